@@ -1,0 +1,108 @@
+//! What a vat can do during a crank. A crank sees its own writes.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Handle, Rejection, Time, Value};
+
+/// A misuse of the host, such as a forged handle or an oversized value. The crank must end as a trap with this text.
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Fault(pub String);
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Fault {}
+
+/// One of the ordered maps of one of the vat's objects. Every map exists, starts empty, and dies with its owner.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct MapId {
+    pub owner: Handle,
+    pub number: u32,
+}
+
+/// Keys without an object sort first, by their bytes. Keys with one sort by it, in a stable but meaningless
+/// order, and then by their bytes. A key keeps its object alive.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Key<'a> {
+    pub object: Option<Handle>,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct MapEntry<'a> {
+    pub key: Key<'a>,
+    pub value: Value<'a>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Settled<'a> {
+    Fulfilled(Value<'a>),
+    Rejected(&'a Rejection),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Level {
+    Debug,
+    Info,
+    Warn,
+    Error,
+}
+
+pub trait Host {
+    /// Fixed for the whole crank.
+    fn now(&mut self) -> Time;
+    /// Unpredictable to other vats and kernels.
+    fn random(&mut self) -> u64;
+    /// Lines are shown to operators even if the crank is rolled back.
+    fn log(&mut self, level: Level, text: &str);
+
+    /// Makes an object of this vat. `class` is the vat's own label for its type.
+    fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault>;
+    /// The class of a live object of this vat; `None` for any other reference.
+    fn class_of(&mut self, handle: Handle) -> Result<Option<u32>, Fault>;
+    fn is_promise(&mut self, handle: Handle) -> Result<bool, Fault>;
+    /// The record of a live object of this vat.
+    fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault>;
+    fn write(&mut self, object: Handle, state: Value<'_>) -> Result<(), Fault>;
+    /// Deletes the record and maps of one of this vat's objects. Calls to it are rejected as [`Code::Revoked`].
+    fn revoke(&mut self, object: Handle) -> Result<(), Fault>;
+    /// Asks for one [`crate::Delivery::Broken`] to `watcher`, an object of this vat, when `target` breaks. The
+    /// watch keeps the watcher alive but not the target, and ends when this kernel no longer holds the target.
+    fn watch(&mut self, target: Handle, watcher: Handle) -> Result<(), Fault>;
+
+    fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault>;
+    /// Sets an entry, or with `None` removes it.
+    fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault>;
+    /// The first entry at `from` or, unless `inclusive`, strictly after it.
+    fn map_next(&mut self, map: MapId, from: Key<'_>, inclusive: bool)
+    -> Result<Option<MapEntry<'_>>, Fault>;
+
+    /// Sends a call to an object or a promise, and returns the promise of its result. If backpressure refuses the
+    /// call, that promise is already rejected. Method names are not empty.
+    fn call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Handle, Fault>;
+    /// Sends a call with no result. Returns the code if backpressure refuses it. Any later failure comes back as
+    /// [`crate::Delivery::SendFailed`], with `label`.
+    fn notify(
+        &mut self,
+        target: Handle,
+        method: &str,
+        args: Value<'_>,
+        label: u64,
+    ) -> Result<Option<Code>, Fault>;
+
+    /// Opens a promise, and returns it and its resolver. A resolver is stored like any reference, but only this
+    /// vat can use it. With no deadline the promise lasts 30 s, and does not survive a restart.
+    fn open(&mut self, deadline: Option<Time>) -> Result<(Handle, Handle), Fault>;
+    /// Returns false if it is too late: the promise has been resolved or has expired.
+    fn fulfil(&mut self, resolver: Handle, value: Value<'_>) -> Result<bool, Fault>;
+    /// Rejects as [`Code::Threw`]. Returns false if it is too late.
+    fn reject(&mut self, resolver: Handle, message: &str, data: &[u8]) -> Result<bool, Fault>;
+    /// How a promise has settled, if it had before this crank, or was refused in it.
+    fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault>;
+}

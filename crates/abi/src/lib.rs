@@ -1,0 +1,144 @@
+//! The contract between a kernel and the code of its vats.
+//!
+//! The kernel hands a vat one [`Delivery`]. The vat acts through [`Host`] and finishes with an [`End`]. That is
+//! one crank. Unless it ends in [`End::Return`] or [`End::Wait`], nothing that it did through the host is kept.
+//! The sandbox carries this contract across the WebAssembly boundary; tests implement it natively.
+
+mod error;
+mod host;
+
+pub use error::{Code, Effect, Rejection};
+pub use host::{Fault, Host, Key, Level, MapEntry, MapId, Settled};
+
+use serde::{Deserialize, Serialize};
+
+/// The most bytes in the body of a message, result, object or map value.
+pub const MAX_BODY_BYTES: usize = 2 << 20;
+/// The most references in a message, result, object or map value.
+pub const MAX_REFS: usize = 16_384;
+/// The most bytes in the saved state of a suspended call.
+pub const MAX_STATE_BYTES: usize = 8 << 20;
+/// The most references in the saved state of a suspended call.
+pub const MAX_STATE_REFS: usize = 65_536;
+/// The most bytes in a map key.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The most bytes in a method name.
+pub const MAX_METHOD_BYTES: usize = 128;
+/// The most bytes kept of a rejection's message or of a log line. A rejection's data has the same limit.
+pub const MAX_TEXT_BYTES: usize = 4096;
+
+/// A body is CBOR. A reference in it is the one-entry map `{"$ref": n}`, where `n` indexes the value's references.
+pub const REF_KEY: &str = "$ref";
+/// The body of a value that is just its first reference: `{"$ref": 0}`. Only a promise fulfilled with exactly
+/// this accepts calls. If that reference is itself a promise, the first follows it.
+pub const REF_BODY: &[u8] = b"\xa1\x64$ref\x00";
+/// CBOR `null`.
+pub const NULL_BODY: &[u8] = b"\xf6";
+
+/// An object, promise or resolver, as one crank knows it. Within a crank, equal references have equal handles.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
+#[repr(transparent)]
+pub struct Handle(pub u32);
+
+/// Milliseconds since the Unix epoch, by the kernel's wall clock.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Default, Serialize, Deserialize)]
+pub struct Time(pub u64);
+
+/// A body and the references in it. The kernel never parses a body.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Value<'a> {
+    pub body: &'a [u8],
+    pub refs: &'a [Handle],
+}
+
+/// An owned [`Value`].
+#[derive(Clone, PartialEq, Eq, Debug, Default)]
+pub struct ValueBuf {
+    pub body: Vec<u8>,
+    pub refs: Vec<Handle>,
+}
+
+impl ValueBuf {
+    pub fn as_value(&self) -> Value<'_> {
+        Value { body: &self.body, refs: &self.refs }
+    }
+
+    /// The value that is just this reference.
+    pub fn reference(handle: Handle) -> Self {
+        Self { body: REF_BODY.to_vec(), refs: vec![handle] }
+    }
+}
+
+impl Value<'_> {
+    pub fn to_buf(self) -> ValueBuf {
+        ValueBuf { body: self.body.to_vec(), refs: self.refs.to_vec() }
+    }
+}
+
+/// Why a vat is being run.
+#[derive(Clone, Copy, Debug)]
+pub enum Delivery<'a> {
+    /// The first crank. It must create the root object and return just that reference.
+    Start { args: Value<'a> },
+    /// A call to one of the vat's objects. `class` is what the object was created with; `state` is its record.
+    Call { target: Handle, class: u32, state: Value<'a>, method: &'a str, args: Value<'a> },
+    /// What an [`End::Wait`] waited for has happened. Runs on the code that began the call.
+    Resume { state: Value<'a>, timed_out: bool },
+    /// A one-way send of this vat failed. `label` is the one given to [`Host::notify`].
+    SendFailed { root: Handle, label: u64, method: &'a str, error: &'a Rejection },
+    /// A reference given to [`Host::watch`] has broken.
+    Broken { watcher: Handle, class: u32, target: Handle, error: &'a Rejection },
+    /// The first crank on new code. It must return; otherwise the vat keeps its old code.
+    Upgrade { root: Handle, args: Value<'a> },
+    /// An operator cancelled a suspended call. Runs on the vat's current code, and its end settles that call.
+    Cancel { root: Handle, state: Value<'a> },
+}
+
+/// When a suspended call wakes.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Until {
+    /// Every promise has settled.
+    All,
+    /// Every promise is fulfilled, or one is rejected.
+    AllOrRejection,
+    /// One promise has settled.
+    First,
+}
+
+/// How a crank finished.
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub enum End {
+    /// Commit, and fulfil the call's result.
+    Return(ValueBuf),
+    /// Commit, and deliver `state` back when `until` holds of `promises` or at `deadline`, whichever is first.
+    /// With no promises it sleeps until the deadline; with no deadline either, it wakes at once. `label` is what
+    /// operators see, such as the method's name.
+    Wait { state: ValueBuf, promises: Vec<Handle>, until: Until, deadline: Option<Time>, label: String },
+    /// Roll back, and reject the result as [`Code::Threw`]. If the crank had a send refused, the code is that of
+    /// the refusal instead, so that a caller knows to retry.
+    Throw { message: String, data: Vec<u8> },
+    /// Roll back, and reject the result as [`Code::NoSuchMethod`].
+    NoSuchMethod(String),
+    /// Roll back, and reject the result as [`Code::BadArguments`].
+    BadArguments(String),
+    /// Roll back, and reject the result as [`Code::Trapped`]. A suspended call that traps is kept for an operator.
+    Trap(String),
+    /// Like a trap, as [`Code::OutOfFuel`].
+    OutOfFuel,
+    /// Like a trap, as [`Code::OutOfMemory`].
+    OutOfMemory,
+}
+
+/// The BLAKE3 hash of a module.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
+pub struct CodeId(pub [u8; 32]);
+
+/// Runs vats' code. It keeps nothing from one crank to the next, so vats with the same code may share an instance.
+pub trait Vm {
+    /// Makes `module` ready to run, or says what is wrong with it. The kernel calls this once a boot for each
+    /// module, before it first runs it.
+    fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String>;
+
+    /// Runs one crank. Returns its end and the fuel that it used.
+    fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64);
+}

@@ -1,0 +1,300 @@
+//! Operators' commands and their answers. Listings come in pages and never hold a token, tag or message body.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_abi::{Rejection, Time};
+use vatkeep_wire::{Incarnation, KernelId, Name, Token};
+
+use crate::{ClientValue, Want};
+
+/// Where a page starts. A page may be short, or even empty, and still have a `next`.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Paging {
+    pub from: u64,
+    pub limit: u32,
+}
+
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub rows: Vec<T>,
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Command {
+    /// [`Answer::Status`].
+    Status,
+    /// [`Answer::Url`] of the new vat's root, pinned. Repeating a deploy of the same module under the same name
+    /// changes nothing and gives the same URL.
+    Deploy {
+        vat: String,
+        #[serde(with = "serde_bytes")]
+        module: Vec<u8>,
+        args: ClientValue,
+    },
+    /// [`Answer::Done`]. An upgrade to the module that the vat already runs changes nothing.
+    Upgrade {
+        vat: String,
+        #[serde(with = "serde_bytes")]
+        module: Vec<u8>,
+        args: ClientValue,
+    },
+    /// [`Answer::Done`]. The name is free again at once.
+    Terminate { vat: String },
+    /// [`Answer::Url`]: the pinned URL of a vat's root; a new one if that was revoked.
+    Root { vat: String },
+    /// [`Answer::Vats`].
+    Vats,
+    /// [`Answer::Calls`]: suspended calls, oldest first. `stuck` keeps those that trapped or are on old code.
+    Calls { vat: Option<String>, stuck: bool, paging: Paging },
+    /// [`Answer::Done`]: runs a trapped call's last crank again.
+    RetryCall { id: u64 },
+    /// [`Answer::Done`]: hands a suspended call to the cancel handler of the vat's current code.
+    CancelCall { id: u64 },
+    /// [`Answer::Name`] of the object behind a URL, which is pinned so that the name stays good.
+    Share { url: Token },
+    /// [`Answer::Url`], pinned, for an object named by its home's operator. The same name gives the same URL.
+    Import { name: Name },
+    /// [`Answer::Peers`].
+    Peers,
+    /// [`Answer::Done`]: parts with a peer for good.
+    RetirePeer { peer: KernelId },
+    /// [`Answer::Outbox`]; `paging.from` is a stream number.
+    Outbox { peer: KernelId, paging: Paging },
+    /// [`Answer::Promises`]: unsettled ones, oldest first.
+    Promises { paging: Paging },
+    /// [`Answer::Promises`]: this promise, then those that it waits on in this kernel, nearest first.
+    Promise { id: u64 },
+    /// [`Answer::DeadLetters`]. Only with `export` do they carry their arguments.
+    DeadLetters { export: bool, paging: Paging },
+    /// [`Answer::Breaks`]: references and promises that broke when an incarnation ended or a peer was retired.
+    Breaks { paging: Paging },
+    /// [`Answer::Actions`]: every command that changed something.
+    Actions { paging: Paging },
+    /// [`Answer::Audit`], once it has finished: compares this kernel's tables with one peer's or every peer's,
+    /// entry by entry and both ways. With `recount` it also recounts local references. It waits for peers that
+    /// are away; [`Status::jobs`] shows progress.
+    Audit { peer: Option<KernelId>, recount: bool },
+    /// [`Answer::Path`]: what keeps an object alive, from a root down to the object.
+    Why { object: u64 },
+}
+
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Done,
+    Url(Token),
+    Name(Name),
+    Status(Box<Status>),
+    Vats(Vec<VatInfo>),
+    Calls(Page<CallInfo>),
+    Peers(Vec<PeerInfo>),
+    Outbox(Page<OutboxEntry>),
+    Promises(Page<PromiseInfo>),
+    DeadLetters(Page<DeadLetter>),
+    Breaks(Page<Break>),
+    Actions(Page<Action>),
+    Audit(AuditReport),
+    Path(Vec<String>),
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{0}")]
+pub struct AdminError(pub String);
+
+#[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    #[default]
+    Running,
+    /// The store is a copy, and these peers have not confirmed it.
+    Unconfirmed { waiting_for: Vec<KernelId> },
+    /// This peer has seen history that the store lacks.
+    Fenced { by: KernelId },
+}
+
+#[derive(Clone, PartialEq, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub id: KernelId,
+    pub incarnation: Incarnation,
+    pub mode: Mode,
+    pub vats: u64,
+    pub rows: RowCounts,
+    /// Deliveries waiting for a vat.
+    pub queued: u64,
+    pub outbox_entries: u64,
+    pub outbox_bytes: u64,
+    /// Entries that connected peers say they still have for this kernel.
+    pub inbound_entries: u64,
+    /// How long the backlog to and from connected peers will take at the present rate, if there is one.
+    pub drain_s: Option<f64>,
+    pub jobs: Vec<JobInfo>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct RowCounts {
+    /// Local objects, imports and resolvers.
+    pub objects: u64,
+    /// Settled ones included, while something holds them.
+    pub promises: u64,
+    pub open_promises: u64,
+    pub suspended_calls: u64,
+    pub trapped_calls: u64,
+    pub imports: u64,
+    pub exports: u64,
+    /// Promise IDs, handoff pins and unanswered claims in the peer tables. Zero once traffic has stopped.
+    pub in_flight: u64,
+    pub map_entries: u64,
+    pub timers: u64,
+    pub urls: u64,
+    pub outcomes: u64,
+    pub dead_letters: u64,
+    pub suspects: u64,
+}
+
+/// Events since boot.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub cranks: u64,
+    pub cranks_rolled_back: u64,
+    pub records: u64,
+    pub record_bytes: u64,
+    pub calls_sent: u64,
+    pub resolutions_sent: u64,
+    pub drops_sent: u64,
+    pub entries_received: u64,
+    pub sends_refused: u64,
+    pub requests_refused: u64,
+    pub objects_collected: u64,
+    pub handoffs: u64,
+    /// Drops ignored because they crossed a new mention.
+    pub stale_drops: u64,
+    /// Claims that made an export: the home had never sent the object to that peer, or had seen it dropped.
+    pub claims_making_exports: u64,
+    /// Claims queued while the same kernel's drop of that object may still have been in its outbox.
+    pub claims_crossing_drops: u64,
+    pub claims_refused: u64,
+    /// Resolutions held back until pipelined calls had drained from the old path.
+    pub embargoes: u64,
+    pub incarnations_ended: u64,
+    pub tables_confirmed: u64,
+    pub table_differences: u64,
+    pub cycle_objects_collected: u64,
+    pub cycle_traces_cancelled: u64,
+    pub promise_cycles: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct JobInfo {
+    pub what: String,
+    pub rows_done: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct VatInfo {
+    pub name: String,
+    /// The BLAKE3 hash of its module, in hex.
+    pub code: String,
+    pub root: u64,
+    pub queued: u64,
+    /// Since boot.
+    pub cranks: u64,
+    pub rolled_back: u64,
+    /// Its cranks keep running long, so its calls queue apart.
+    pub slow: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct CallInfo {
+    pub id: u64,
+    pub vat: String,
+    pub label: String,
+    pub old_code: bool,
+    pub waits_on: Vec<u64>,
+    pub deadline: Option<Time>,
+    pub trapped: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct PeerInfo {
+    pub id: KernelId,
+    pub incarnation: Incarnation,
+    pub connected: bool,
+    pub retired: bool,
+    pub want: Want,
+    pub sent: u64,
+    pub acknowledged: u64,
+    pub received: u64,
+    pub outbox_entries: u64,
+    pub outbox_bytes: u64,
+    pub imports: u64,
+    pub exports: u64,
+    /// Digests of the two tables. When nothing is in flight, each equals the peer's opposite one.
+    pub import_digest: String,
+    pub export_digest: String,
+    /// Promises that the peer decides and we wait for.
+    pub awaited: u64,
+    /// Our exports have been found equal to the peer's imports since this connection began.
+    pub reconciled: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct OutboxEntry {
+    pub number: u64,
+    pub kind: String,
+    pub method: Option<String>,
+    pub bytes: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct PromiseInfo {
+    pub id: u64,
+    pub age_s: u64,
+    /// In words: who decides it, and what that is waiting for.
+    pub waits_for: String,
+    pub vat: Option<String>,
+    pub peer: Option<KernelId>,
+    pub deadline: Option<Time>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct DeadLetter {
+    pub id: u64,
+    pub at: Time,
+    pub peer: KernelId,
+    pub incarnation: Incarnation,
+    pub entry: OutboxEntry,
+    pub error: Rejection,
+    /// The CBOR of a call's arguments or a resolution's value, in hex.
+    pub body: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Break {
+    pub id: u64,
+    pub at: Time,
+    pub peer: KernelId,
+    pub incarnation: Incarnation,
+    /// `import`, `export` or `promise`.
+    pub kind: String,
+    /// The local ID of the object or promise.
+    pub local: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Action {
+    pub id: u64,
+    pub at: Time,
+    pub what: String,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct AuditReport {
+    pub peers: u64,
+    pub entries_compared: u64,
+    pub rows_recounted: u64,
+    pub difference_count: u64,
+    /// The first thousand, each in words, with what was done about it.
+    pub differences: Vec<String>,
+}

@@ -1,0 +1,251 @@
+//! What goes into a kernel and what comes out.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_abi::{Level, Rejection, Time};
+use vatkeep_wire::{Ack, Incarnation, KernelId, Token};
+
+use crate::admin::{AdminError, Answer, Command};
+
+/// The rows of the newest checkpoint. The view may move to a later checkpoint between any two calls.
+///
+/// Reads cannot fail. An implementation that meets damage must unwind, and its owner must then drop the kernel.
+pub trait Storage {
+    /// Shows `found` the value at `key`, if there is one.
+    fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8]));
+    /// Shows `visit` each key and value from `from` on, in byte order, until it returns false.
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool);
+}
+
+/// Both clocks. Deadlines that programs state use `wall`. Everything else uses `steady_us`, so a wall clock that
+/// jumps expires no lease, idempotency key or default deadline.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
+pub struct Now {
+    pub wall: Time,
+    /// Microseconds since any fixed moment of this process. It never goes back.
+    pub steady_us: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Boot {
+    pub id: KernelId,
+    pub now: Now,
+    /// Fresh and secret.
+    pub entropy: [u8; 32],
+    pub start: Start,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Start {
+    /// Carry on from the store, which must not be empty.
+    Resume,
+    /// The store is a backup or a copy: run nothing until every peer has confirmed it. The kernel saves this state.
+    Copied,
+    /// Begin an incarnation that is later than the store's, than `after` and than the wall clock's milliseconds.
+    /// An empty store becomes an empty kernel. Any other keeps its vats, and every tie to a peer breaks.
+    NewIncarnation { after: Incarnation },
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
+pub enum BootError {
+    #[error("the store is empty; restore it, or start a new incarnation")]
+    Empty,
+    #[error("the store belongs to kernel {0}")]
+    WrongKernel(KernelId),
+    #[error("the store's rows have format {0}, which this version cannot read")]
+    Format(u32),
+    #[error("the log holds a malformed record")]
+    Malformed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub peer_outbox_entries: u64,
+    pub peer_outbox_bytes: u64,
+    pub kernel_outbox_entries: u64,
+    pub kernel_outbox_bytes: u64,
+    /// An outbox below this many entries, and 512 bytes for each, is never refused because of other peers'.
+    pub short_outbox_entries: u64,
+    /// How many sends past an outbox limit each vat may make to one peer to finish calls that it has begun.
+    pub vat_overdraft_entries: u64,
+    pub vat_overdraft_bytes: u64,
+    /// New calls waiting for one vat.
+    pub vat_queue_entries: u64,
+    pub vat_queue_bytes: u64,
+    /// Calls waiting for one promise.
+    pub promise_queue_entries: u32,
+    /// Clients' calls that are waiting for their vat's first crank, for each vat.
+    pub client_queue_entries: u64,
+    /// Clients' requests that have no reply yet.
+    pub open_requests: usize,
+    /// Fuel for one crank, before `fuel_per_byte` for each byte delivered.
+    pub crank_fuel: u64,
+    pub fuel_per_byte: u64,
+    /// What one crank may read, write and send.
+    pub crank_bytes: usize,
+    /// How long a promise with no stated deadline stays open.
+    pub open_promise_ms: u64,
+    /// How long an outcome is kept under its idempotency key.
+    pub outcome_retention_ms: u64,
+    /// How long a URL lasts unless it is pinned.
+    pub lease_ms: u64,
+    /// A record is a cut once this many bytes have been logged since the last one.
+    pub checkpoint_bytes: usize,
+    /// The most rows that a background job handles in one slice.
+    pub slice_rows: usize,
+    /// How long an object must have been suspected before the cycle collector traces from it.
+    pub suspect_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            peer_outbox_entries: 8_000_000,
+            peer_outbox_bytes: 4 << 30,
+            kernel_outbox_entries: 8_000_000,
+            kernel_outbox_bytes: 4 << 30,
+            short_outbox_entries: 4096,
+            vat_overdraft_entries: 1_000_000,
+            vat_overdraft_bytes: 512 << 20,
+            vat_queue_entries: 100_000,
+            vat_queue_bytes: 256 << 20,
+            promise_queue_entries: 1024,
+            client_queue_entries: 4096,
+            open_requests: 200_000,
+            crank_fuel: 50_000_000,
+            fuel_per_byte: 200,
+            crank_bytes: 32 << 20,
+            open_promise_ms: 30_000,
+            outcome_retention_ms: 24 * 3_600_000,
+            lease_ms: 24 * 3_600_000,
+            checkpoint_bytes: 16 << 20,
+            slice_rows: 256,
+            suspect_ms: 5000,
+        }
+    }
+}
+
+/// Chosen by the caller of [`crate::Kernel::request`], and unique among its open requests.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
+pub struct RequestId(pub u64);
+
+/// A CBOR body whose `{"$ref": n}` entries index `refs`.
+#[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct ClientValue {
+    #[serde(with = "serde_bytes")]
+    pub body: Vec<u8>,
+    pub refs: Vec<Token>,
+}
+
+pub type ClientOutcome = Result<ClientValue, Rejection>;
+
+/// The most bytes in an idempotency key.
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Answered by [`Reply::Outcome`] once the call's result settles. Arguments are a CBOR array.
+    Call { target: Token, method: String, args: ClientValue, key: Option<String> },
+    /// The outcome of the call that had this key. Unless `wait`, an open call is answered by [`Reply::Pending`].
+    Outcome { target: Token, key: String, wait: bool },
+    /// The outcome of a promise that a result held.
+    Promise { promise: Token, wait: bool },
+    /// Keeps a URL until it is revoked.
+    Pin(Token),
+    /// Ends one URL, and lets go of its reference.
+    Revoke(Token),
+    /// Only the owner's socket may send these.
+    Admin(Box<Command>),
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Outcome(ClientOutcome),
+    Pending,
+    Done,
+    /// Nothing was changed or recorded.
+    Refused(Refusal),
+    Admin(Box<Result<Answer, AdminError>>),
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("no such URL: it never existed, its lease has ended, or it was revoked long ago")]
+    UnknownUrl,
+    #[error("this URL was revoked")]
+    UrlRevoked,
+    #[error("no call has this idempotency key")]
+    UnknownKey,
+    #[error("this idempotency key was used with another method or other arguments")]
+    KeyReused,
+    /// Backpressure.
+    #[error("{0}; try again later")]
+    Busy(String),
+    #[error("{0}")]
+    Invalid(String),
+    /// The kernel is fenced, or its store is a copy that has not been confirmed.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// Why a connection must close. The outbox and tables are untouched.
+#[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error("the peer broke the protocol: {0}")]
+    Violation(String),
+    #[error("the peer is incarnation {theirs}, which ended when {known} began")]
+    EndedIncarnation { theirs: Incarnation, known: Incarnation },
+    #[error("the peer knows a later incarnation of this kernel, {0}")]
+    Superseded(Incarnation),
+    #[error("the peer's store has gone back in time")]
+    PeerRolledBack,
+    #[error("the peer is retired, or not on the roster")]
+    Stranger,
+    #[error("this kernel is fenced")]
+    Fenced,
+    /// Nothing is wrong. Dial again if the kernel still wants the peer.
+    #[error("the handshake only checked a copied store")]
+    Probe,
+    /// Nothing is wrong. Dial again.
+    #[error("another connection moved the streams during the handshake")]
+    Stale,
+}
+
+/// How much the kernel needs a connection to a peer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Want {
+    Nothing,
+    /// Only references remain: dial slowly, to learn of a new incarnation.
+    Table,
+    /// Entries or resolutions are owed, either way: dial at once, and keep the link open.
+    Owed,
+}
+
+/// Something that may be acted on once its [`Sealed`] batch is durable, and not before.
+#[derive(Clone, Debug)]
+pub enum Output {
+    Reply(RequestId, Reply),
+    /// Send this on the peer's current connection. Discard it if that has closed since the seal.
+    Ack(KernelId, Ack),
+    /// The peer's connection must close. The kernel has already disconnected it.
+    Close(KernelId, LinkError),
+    Log {
+        vat: String,
+        level: Level,
+        text: String,
+    },
+    /// Something that an operator should hear about, such as a fence or a difference between two tables.
+    Alarm(String),
+}
+
+/// The end of a batch of inputs and cranks.
+#[derive(Debug, Default)]
+pub struct Sealed {
+    /// Append this to the log. With `None`, the outputs wait only for the records before them.
+    pub record: Option<Vec<u8>>,
+    pub outputs: Vec<Output>,
+    /// Peers that have new entries for [`crate::Kernel::outgoing`], or whose [`Want`] may have changed. This may be
+    /// acted on at once. The first batch after boot lists every known peer.
+    pub peers: Vec<KernelId>,
+}

@@ -1,0 +1,11 @@
+//! What kernels say to each other and to their stores. Each message's rules are written beside its type.
+
+mod ids;
+pub mod record;
+mod session;
+
+pub use ids::{Incarnation, KernelId, Name, ParseIdError, Tag, Token};
+pub use session::{Ack, Batch, Hello, Mark};
+
+/// The version of everything sent between kernels.
+pub const PROTOCOL_VERSION: u16 = 1;

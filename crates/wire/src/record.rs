@@ -1,0 +1,138 @@
+//! The redo record: the rows that a batch of cranks changed, applied together or not at all.
+//!
+//! A record is one byte of flags, then its changes. A change is an operation byte, a key and, unless it deletes, a
+//! value; each is its length as a varint, then its bytes. A key appears at most once in a record.
+//!
+//! A record may be a **cut**. A checkpoint always covers the log exactly up to a cut, though it may skip cuts. The
+//! kernel relies on that to forget rows that are born and die between two cuts.
+
+const CUT: u8 = 1;
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Change<'a> {
+    Put {
+        key: &'a [u8],
+        value: &'a [u8],
+    },
+    /// A put of a key that is known to be absent, so a later delete cancels it.
+    Create {
+        key: &'a [u8],
+        value: &'a [u8],
+    },
+    /// The key may already be absent.
+    Delete {
+        key: &'a [u8],
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, thiserror::Error)]
+#[error("malformed record")]
+pub struct Malformed;
+
+/// A record being written.
+#[derive(Clone, Debug)]
+pub struct Writer(Vec<u8>);
+
+impl Writer {
+    pub fn with_capacity(bytes: usize) -> Self {
+        let mut buffer = Vec::with_capacity(bytes);
+        buffer.push(0);
+        Self(buffer)
+    }
+
+    pub fn push(&mut self, change: Change<'_>) {
+        let (operation, key, value) = match change {
+            Change::Put { key, value } => (0, key, Some(value)),
+            Change::Create { key, value } => (1, key, Some(value)),
+            Change::Delete { key } => (2, key, None),
+        };
+        self.0.push(operation);
+        put_sized(&mut self.0, key);
+        if let Some(value) = value {
+            put_sized(&mut self.0, value);
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn finish(mut self, cut: bool) -> Vec<u8> {
+        self.0[0] = if cut { CUT } else { 0 };
+        self.0
+    }
+}
+
+/// The empty record is no cut.
+pub fn is_cut(record: &[u8]) -> bool {
+    record.first().is_some_and(|flags| flags & CUT != 0)
+}
+
+/// The empty record has no changes. The iterator ends after an error.
+pub fn changes(record: &[u8]) -> impl Iterator<Item = Result<Change<'_>, Malformed>> {
+    let mut rest = record.get(1..).unwrap_or_default();
+    std::iter::from_fn(move || {
+        let operation = *rest.split_off_first()?;
+        let change = take_change(operation, &mut rest);
+        if change.is_err() {
+            rest = &[];
+        }
+        Some(change)
+    })
+}
+
+fn take_change<'a>(operation: u8, rest: &mut &'a [u8]) -> Result<Change<'a>, Malformed> {
+    let key = take_sized(rest)?;
+    match operation {
+        0 => Ok(Change::Put { key, value: take_sized(rest)? }),
+        1 => Ok(Change::Create { key, value: take_sized(rest)? }),
+        2 => Ok(Change::Delete { key }),
+        _ => Err(Malformed),
+    }
+}
+
+/// Appends `bytes`, behind their length as a varint.
+#[inline]
+pub fn put_sized(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    append(buffer, serde_bytes::Bytes::new(bytes));
+}
+
+/// Takes what [`put_sized`] wrote from the front of `rest`.
+#[inline]
+pub fn take_sized<'a>(rest: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let (bytes, after) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+    *rest = after;
+    Ok(bytes)
+}
+
+/// Appends the postcard encoding of `value`.
+#[inline]
+pub fn append<T: serde::Serialize + ?Sized>(buffer: &mut Vec<u8>, value: &T) {
+    struct Tail<'a>(&'a mut Vec<u8>);
+
+    impl postcard::ser_flavors::Flavor for Tail<'_> {
+        type Output = ();
+
+        #[inline]
+        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+            // Most writes are one-byte varints, for which a call to `memcpy` is the whole cost.
+            match bytes {
+                [byte] => self.0.push(*byte),
+                _ => self.0.extend_from_slice(bytes),
+            }
+            Ok(())
+        }
+
+        #[inline]
+        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+            self.0.push(byte);
+            Ok(())
+        }
+
+        fn finalize(self) -> postcard::Result<()> {
+            Ok(())
+        }
+    }
+
+    postcard::serialize_with_flavor(value, Tail(buffer)).expect("our types all have a postcard encoding");
+}
