@@ -1,0 +1,147 @@
+//! One proxied connection: two sockets and a pipe each way. It is dropped when both pipes have ended.
+
+use std::{
+    io,
+    net::{Shutdown, SocketAddr, TcpStream},
+    time::{Duration, Instant},
+};
+
+use polling::{Event, PollMode, Poller};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::{
+    End,
+    pipe::{Ending, Pipe, Side},
+    rules::Rules,
+};
+
+/// Everything here is indexed by side: 0 is the dialler, 1 the upstream. A pipe carries what its side sends.
+pub(crate) struct Connection {
+    ends: [End; 2],
+    upstream: SocketAddr,
+    /// The upstream is not dialled while a cut would have lost the dialler's first packet.
+    sides: Vec<Side>,
+    pipes: [Pipe; 2],
+    delivered: [bool; 2],
+    /// This side lost power while the connection stood, so it knows nothing of it now.
+    forgotten_by: Option<usize>,
+    /// The poller's key for side 0; side 1 has the next.
+    key: usize,
+    pub timer: Option<Instant>,
+}
+
+pub(crate) enum Next {
+    Event,
+    At(Instant),
+    Close,
+}
+
+impl Connection {
+    pub fn new(ends: [End; 2], upstream: SocketAddr, key: usize, rules: &mut Rules) -> Self {
+        let pipes = [0, 1].map(|side| Pipe::new(rules.counter(ends[side], ends[1 - side]), Instant::now()));
+        let sides = Vec::with_capacity(2);
+        let mut connection = Self {
+            ends,
+            upstream,
+            sides,
+            pipes,
+            delivered: [false; 2],
+            forgotten_by: None,
+            key,
+            timer: None,
+        };
+        connection.obey(rules);
+        connection
+    }
+
+    pub fn attach(&mut self, stream: TcpStream, poller: &Poller) -> io::Result<()> {
+        stream.set_nonblocking(true)?;
+        stream.set_nodelay(true)?;
+        let interest = Event::all(self.key + self.sides.len());
+        // SAFETY: the stream moves into `sides`, and `detach` removes it from the poller before it is closed.
+        unsafe { poller.add_with_mode(&stream, interest, PollMode::Edge)? };
+        self.sides.push(Side { stream, readable: false, writable: false });
+        Ok(())
+    }
+
+    pub fn detach(self, poller: &Poller) {
+        for side in &self.sides {
+            let _ = poller.delete(&side.stream);
+            if self.delivered != [true; 2] {
+                let _ = SockRef::from(&side.stream).set_linger(Some(Duration::ZERO));
+            }
+        }
+    }
+
+    pub fn obey(&mut self, rules: &Rules) {
+        for side in 0..2 {
+            self.pipes[side].verdict = rules.verdict(self.ends[side], self.ends[1 - side]);
+            if self.pipes[side].verdict.sender_off && side < self.sides.len() {
+                self.forgotten_by = Some(side);
+            }
+        }
+    }
+
+    pub fn notice(&mut self, event: Event) {
+        if let Some(side) = self.sides.get_mut(event.key - self.key) {
+            side.readable |= event.readable;
+            side.writable |= event.writable;
+        }
+    }
+
+    pub fn advance(&mut self, poller: &Poller, buffer: &mut [u8], now: Instant) -> Next {
+        if self.pipes[0].verdict.down {
+            return Next::Close;
+        }
+        for (pipe, side) in self.pipes.iter_mut().zip(&mut self.sides) {
+            pipe.fill(side, buffer, now);
+        }
+        if let Some(side) = self.forgotten_by {
+            let survivor = &self.pipes[1 - side];
+            let answered = !survivor.verdict.silent && !survivor.is_empty();
+            let over = answered || survivor.has_ended() || self.sides.len() < 2;
+            return if over { Next::Close } else { self.next(now, false) };
+        }
+        if self.sides.len() < 2 {
+            if self.pipes[0].verdict.silent {
+                return if self.pipes[0].has_ended() { Next::Close } else { self.next(now, false) };
+            }
+            if dial(self.upstream).and_then(|stream| self.attach(stream, poller)).is_err() {
+                return Next::Close;
+            }
+        }
+        for side in 0..2 {
+            if self.delivered[side] {
+                continue;
+            }
+            match self.pipes[side].drain(&mut self.sides[1 - side], now) {
+                None => {}
+                Some(Ending::Reset) => return Next::Close,
+                Some(Ending::Closed) => {
+                    let _ = self.sides[1 - side].stream.shutdown(Shutdown::Write);
+                    self.delivered[side] = true;
+                }
+            }
+        }
+        if self.delivered == [true; 2] { Next::Close } else { self.next(now, true) }
+    }
+
+    fn next(&self, now: Instant, forwarding: bool) -> Next {
+        if self.pipes.iter().zip(&self.sides).any(|(pipe, side)| side.readable && pipe.has_room()) {
+            return Next::At(now);
+        }
+        let open = (0..2).filter(|side| forwarding && !self.delivered[*side]);
+        open.filter_map(|side| self.pipes[side].due_at(&self.sides[1 - side]))
+            .min()
+            .map_or(Next::Event, Next::At)
+    }
+}
+
+fn dial(upstream: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(upstream), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    match socket.connect(&upstream.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(socket.into()),
+    }
+}

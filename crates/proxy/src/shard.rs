@@ -1,0 +1,199 @@
+//! The proxy's threads. Each owns some listeners and connections, and sleeps until an event, an order or a timer.
+
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    io,
+    net::{SocketAddr, TcpListener, TcpStream},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering},
+        mpsc::{self, Receiver, Sender},
+    },
+    time::Instant,
+};
+
+use polling::{Event, Events, PollMode, Poller};
+use slab::Slab;
+
+use crate::{
+    End,
+    connection::{Connection, Next},
+    rules::Rules,
+};
+
+/// Poller keys from here up are listeners; those below are twice a connection's slot, plus its side.
+const FIRST_LISTENER: usize = 1 << 30;
+/// How many reads a connection gets before the others have a turn.
+const READS_IN_A_ROW: usize = 4;
+
+pub(crate) struct Route {
+    pub listener: TcpListener,
+    pub upstream: SocketAddr,
+    pub from: Option<End>,
+    pub to: End,
+}
+
+pub(crate) enum Order {
+    Listen(Route),
+    Serve(TcpStream, [End; 2], SocketAddr),
+    /// The rules have changed. Drop the sender once they are in force.
+    Obey(Sender<()>),
+    Stop,
+}
+
+pub(crate) struct Shared {
+    rules: Mutex<Rules>,
+    shards: Vec<(Poller, Sender<Order>)>,
+    turn: AtomicUsize,
+}
+
+impl Shared {
+    pub fn new(senders: Vec<Sender<Order>>) -> io::Result<Self> {
+        let shards =
+            senders.into_iter().map(|sender| Ok((Poller::new()?, sender))).collect::<io::Result<_>>()?;
+        Ok(Self { rules: Mutex::default(), shards, turn: AtomicUsize::new(0) })
+    }
+
+    pub fn rules(&self) -> MutexGuard<'_, Rules> {
+        self.rules.lock().expect("no one panics while holding the rules")
+    }
+
+    /// Edits the rules, and waits until every connection follows them.
+    pub fn change<T>(&self, edit: impl FnOnce(&mut Rules) -> T) -> T {
+        let result = edit(&mut self.rules());
+        let (done, all_done) = mpsc::channel();
+        self.order_all(|| Order::Obey(done.clone()));
+        drop(done);
+        let _ = all_done.recv();
+        result
+    }
+
+    pub fn order_any(&self, order: Order) {
+        self.order(self.turn.fetch_add(1, Ordering::Relaxed) % self.shards.len(), order);
+    }
+
+    pub fn order_all(&self, order: impl Fn() -> Order) {
+        (0..self.shards.len()).for_each(|shard| self.order(shard, order()));
+    }
+
+    fn order(&self, shard: usize, order: Order) {
+        let (poller, orders) = &self.shards[shard];
+        if orders.send(order).is_ok() {
+            poller.notify().expect("a poller can be woken");
+        }
+    }
+}
+
+pub(crate) struct Shard {
+    shared: Arc<Shared>,
+    index: usize,
+    orders: Receiver<Order>,
+    routes: Vec<Route>,
+    connections: Slab<Connection>,
+    /// May hold stale entries; the one that counts is [`Connection::timer`].
+    timers: BinaryHeap<Reverse<(Instant, usize)>>,
+    buffer: Vec<u8>,
+}
+
+impl Shard {
+    pub fn new(shared: Arc<Shared>, index: usize, orders: Receiver<Order>) -> Self {
+        let (connections, timers) = (Slab::new(), BinaryHeap::new());
+        Self { shared, index, orders, routes: Vec::new(), connections, timers, buffer: vec![0; 256 << 10] }
+    }
+
+    pub fn run(mut self) {
+        let shared = self.shared.clone();
+        let poller = &shared.shards[self.index].0;
+        let mut events = Events::new();
+        while self.take_orders(poller) {
+            events.clear();
+            match self.timers.peek() {
+                Some(Reverse((due, _))) => poller.wait_deadline(&mut events, *due),
+                None => poller.wait(&mut events, None),
+            }
+            .expect("a poller can wait");
+            for event in events.iter() {
+                if event.key >= FIRST_LISTENER {
+                    self.accept(event.key - FIRST_LISTENER);
+                } else if let Some(connection) = self.connections.get_mut(event.key / 2) {
+                    connection.notice(event);
+                    self.advance(event.key / 2, poller);
+                }
+            }
+            self.fire_timers(poller);
+        }
+        self.connections.drain().for_each(|connection| connection.detach(poller));
+        for route in &self.routes {
+            let _ = poller.delete(&route.listener);
+        }
+    }
+
+    /// Returns false when told to stop.
+    fn take_orders(&mut self, poller: &Poller) -> bool {
+        while let Ok(order) = self.orders.try_recv() {
+            match order {
+                Order::Listen(route) => {
+                    let interest = Event::readable(FIRST_LISTENER + self.routes.len());
+                    // SAFETY: the listener stays in `routes` until `run` has removed it from the poller.
+                    unsafe { poller.add_with_mode(&route.listener, interest, PollMode::Edge) }
+                        .expect("a poller takes a listener");
+                    self.routes.push(route);
+                }
+                Order::Serve(stream, ends, upstream) => {
+                    let slot = self.connections.vacant_key();
+                    let mut connection = Connection::new(ends, upstream, 2 * slot, &mut self.shared.rules());
+                    if connection.attach(stream, poller).is_ok() {
+                        self.connections.insert(connection);
+                        self.advance(slot, poller);
+                    }
+                }
+                Order::Obey(_done) => {
+                    let slots: Vec<usize> = self.connections.iter().map(|(slot, _)| slot).collect();
+                    for slot in slots {
+                        self.connections[slot].obey(&self.shared.rules());
+                        self.advance(slot, poller);
+                    }
+                }
+                Order::Stop => return false,
+            }
+        }
+        true
+    }
+
+    fn accept(&self, route: usize) {
+        let route = &self.routes[route];
+        while let Ok((stream, source)) = route.listener.accept() {
+            let from = route.from.unwrap_or_else(|| End::dialling_from(source.ip()));
+            self.shared.order_any(Order::Serve(stream, [from, route.to], route.upstream));
+        }
+    }
+
+    fn fire_timers(&mut self, poller: &Poller) {
+        let now = Instant::now();
+        while let Some(&Reverse((due, slot))) = self.timers.peek().filter(|Reverse((due, _))| *due < now) {
+            self.timers.pop();
+            if let Some(connection) = self.connections.get_mut(slot).filter(|found| found.timer == Some(due))
+            {
+                connection.timer = None;
+                self.advance(slot, poller);
+            }
+        }
+    }
+
+    fn advance(&mut self, slot: usize, poller: &Poller) {
+        let connection = &mut self.connections[slot];
+        for reads in 1.. {
+            let now = Instant::now();
+            match connection.advance(poller, &mut self.buffer, now) {
+                Next::At(due) if due <= now && reads < READS_IN_A_ROW => {}
+                Next::At(due) if connection.timer.is_none_or(|set| due < set) => {
+                    connection.timer = Some(due);
+                    return self.timers.push(Reverse((due, slot)));
+                }
+                Next::At(_) | Next::Event => return,
+                Next::Close => return self.connections.remove(slot).detach(poller),
+            }
+        }
+    }
+}
