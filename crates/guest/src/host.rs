@@ -1,0 +1,201 @@
+//! [`Host`] over the sandbox's imports, and the body of the entry point.
+
+use std::mem::ManuallyDrop;
+use std::panic::{self, PanicHookInfo};
+
+use vatkeep_abi::{
+    Code, Delivery, End, Fault, Handle, Host, Key, Level, MapEntry, MapId, Rejection, Settled, Time, Value,
+};
+
+use crate::imports::{self, raw, raw_key, span};
+use crate::layout::{CODES, LEVELS, NONE, Reader, UNTILS, failure, place};
+
+/// Most replies fit in this, and so need no second call.
+const FIRST_REPLY_WORDS: usize = 128;
+
+/// Runs one crank. Nothing is dropped, since the sandbox is about to reset the heap.
+#[inline]
+pub fn run(delivery_bytes: usize, crank: impl FnOnce(Delivery<'_>, &mut dyn Host) -> End) {
+    panic::set_hook(Box::new(report_panic));
+    let mut words = ManuallyDrop::new(Vec::new());
+    take(&mut words, delivery_bytes);
+    let mut rejection = ManuallyDrop::new(None);
+    let mut host = ManuallyDrop::new(WasmHost::new());
+    let end = ManuallyDrop::new(crank(Reader(&words).delivery(&mut rejection), &mut *host));
+    match &*end {
+        End::Return(value) => imports::end_return(&raw(value.as_value())),
+        End::Wait { state, promises, until, deadline, label } => imports::end_wait(
+            &raw(state.as_value()),
+            &span(promises),
+            place(&UNTILS, *until),
+            raw_deadline(*deadline),
+            &span(label.as_bytes()),
+        ),
+        End::Throw { message, data } => fail(failure::THROW, message, data),
+        End::NoSuchMethod(message) => fail(failure::NO_SUCH_METHOD, message, &[]),
+        End::BadArguments(message) => fail(failure::BAD_ARGUMENTS, message, &[]),
+        End::Trap(message) => fail(failure::TRAP, message, &[]),
+        End::OutOfFuel => fail(failure::OUT_OF_FUEL, "", &[]),
+        End::OutOfMemory => fail(failure::OUT_OF_MEMORY, "", &[]),
+    }
+}
+
+/// The latest time there is must still be a deadline.
+fn raw_deadline(deadline: Option<Time>) -> u64 {
+    deadline.map_or(NONE, |time| time.0.min(NONE - 1))
+}
+
+fn fail(failure: u32, message: &str, data: &[u8]) {
+    imports::end_failed(failure, &span(message.as_bytes()), &span(data));
+}
+
+fn report_panic(info: &PanicHookInfo<'_>) {
+    let message = info.payload_as_str().unwrap_or("no message");
+    let at = info.location().map(|at| format!(" at {}:{}", at.file(), at.line())).unwrap_or_default();
+    fail(failure::TRAP, &format!("panicked{at}: {message}"), &[]);
+}
+
+fn take(words: &mut Vec<u32>, bytes: usize) {
+    *words = Vec::with_capacity(bytes / 4);
+    // SAFETY: the sandbox writes exactly the number of bytes that it announced, which is a multiple of four.
+    unsafe {
+        imports::take(words.as_mut_ptr());
+        words.set_len(bytes / 4);
+    }
+}
+
+/// Reads the reply of an import that is given a buffer and its size in bytes.
+#[inline]
+fn ask(words: &mut Vec<u32>, import: impl FnOnce(*mut u32, usize) -> usize) -> Option<Reader<'_>> {
+    words.clear();
+    words.reserve(FIRST_REPLY_WORDS);
+    let room_bytes = words.capacity() * 4;
+    match import(words.as_mut_ptr(), room_bytes) {
+        0 => return None,
+        // SAFETY: the reply fitted, so the sandbox has written it.
+        bytes if bytes <= room_bytes => unsafe { words.set_len(bytes / 4) },
+        bytes => take(words, bytes),
+    }
+    Some(Reader(words))
+}
+
+/// The kernel, as a module sees it. No method returns a [`Fault`]: the sandbox ends the crank instead.
+#[derive(Default)]
+pub struct WasmHost {
+    reply: Vec<u32>,
+    rejection: Option<Rejection>,
+}
+
+impl WasmHost {
+    pub const fn new() -> Self {
+        Self { reply: Vec::new(), rejection: None }
+    }
+}
+
+impl Host for WasmHost {
+    fn now(&mut self) -> Time {
+        Time(imports::now())
+    }
+
+    fn random(&mut self) -> u64 {
+        imports::random()
+    }
+
+    fn log(&mut self, level: Level, text: &str) {
+        imports::log_line(place(&LEVELS, level), &span(text.as_bytes()));
+    }
+
+    fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault> {
+        Ok(imports::create(class, &raw(state)))
+    }
+
+    fn class_of(&mut self, handle: Handle) -> Result<Option<u32>, Fault> {
+        Ok(imports::class_of(handle).try_into().ok())
+    }
+
+    fn is_promise(&mut self, handle: Handle) -> Result<bool, Fault> {
+        Ok(imports::is_promise(handle) != 0)
+    }
+
+    fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply = ask(&mut self.reply, |at, room| unsafe { imports::read(object, at, room) });
+        Ok(reply.expect("a read always has a reply").value())
+    }
+
+    fn write(&mut self, object: Handle, state: Value<'_>) -> Result<(), Fault> {
+        imports::write(object, &raw(state));
+        Ok(())
+    }
+
+    fn revoke(&mut self, object: Handle) -> Result<(), Fault> {
+        imports::revoke(object);
+        Ok(())
+    }
+
+    fn watch(&mut self, target: Handle, watcher: Handle) -> Result<(), Fault> {
+        imports::watch(target, watcher);
+        Ok(())
+    }
+
+    fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply =
+            ask(&mut self.reply, |at, room| unsafe { imports::map_get(&raw_key(map, key), at, room) });
+        Ok(reply.map(|mut reply| reply.value()))
+    }
+
+    fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {
+        match value {
+            Some(value) => imports::map_set(&raw_key(map, key), &raw(value)),
+            None => imports::map_remove(&raw_key(map, key)),
+        }
+        Ok(())
+    }
+
+    fn map_next(
+        &mut self,
+        map: MapId,
+        from: Key<'_>,
+        inclusive: bool,
+    ) -> Result<Option<MapEntry<'_>>, Fault> {
+        let from = raw_key(map, from);
+        // SAFETY: `ask` lends a buffer of that size.
+        let import = |at, room| unsafe { imports::map_next(&from, inclusive.into(), at, room) };
+        Ok(ask(&mut self.reply, import).map(|mut reply| reply.entry()))
+    }
+
+    fn call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Handle, Fault> {
+        Ok(imports::call(target, &span(method.as_bytes()), &raw(args)))
+    }
+
+    fn notify(
+        &mut self,
+        target: Handle,
+        method: &str,
+        args: Value<'_>,
+        label: u64,
+    ) -> Result<Option<Code>, Fault> {
+        let code = imports::notify(target, &span(method.as_bytes()), &raw(args), label);
+        Ok((code != NONE).then(|| CODES[code as usize]))
+    }
+
+    fn open(&mut self, deadline: Option<Time>) -> Result<(Handle, Handle), Fault> {
+        let pair = imports::open(raw_deadline(deadline));
+        Ok((Handle(pair as u32), Handle((pair >> 32) as u32)))
+    }
+
+    fn fulfil(&mut self, resolver: Handle, value: Value<'_>) -> Result<bool, Fault> {
+        Ok(imports::fulfil(resolver, &raw(value)) != 0)
+    }
+
+    fn reject(&mut self, resolver: Handle, message: &str, data: &[u8]) -> Result<bool, Fault> {
+        Ok(imports::reject(resolver, &span(message.as_bytes()), &span(data)) != 0)
+    }
+
+    fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply = ask(&mut self.reply, |at, room| unsafe { imports::outcome(promise, at, room) });
+        Ok(reply.map(|mut reply| reply.settled(&mut self.rejection)))
+    }
+}
