@@ -1,0 +1,78 @@
+//! The pipelined form. After an HTTP upgrade, each side writes one JSON object a line.
+//!
+//! Requests reach the kernel in line order. Each gets one answer, with its `id`, in the order in which they settle.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
+
+use crate::{Error, Json};
+
+pub const PATH: &str = "/v1/stream";
+/// The value of the `Upgrade` header.
+pub const PROTOCOL: &str = "vatkeep-stream/1";
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Op {
+    Call,
+    /// The outcome of the call that had `key`, or with no key, of the promise `ref`.
+    Outcome,
+    Pin,
+    Revoke,
+    /// Stops waiting for the request that has this `id`, which may then get no answer. Its call carries on.
+    Cancel,
+    /// Answered at once by the gateway.
+    Ping,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RequestLine<'a> {
+    /// Chosen by the client, and unique among its unanswered requests on this stream.
+    pub id: u64,
+    pub op: Op,
+    #[serde(rename = "ref", borrow, default, skip_serializing_if = "Option::is_none")]
+    pub target: Option<Text<'a>>,
+    #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
+    pub method: Option<Text<'a>>,
+    #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<Text<'a>>,
+    /// With [`Op::Outcome`]: answer only once it has settled.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wait: bool,
+    #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
+    pub args: Option<&'a RawValue>,
+}
+
+/// A string that is borrowed from the line unless it has escapes. (`serde` never borrows an `Option<Cow>`.)
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
+
+impl<'a> RequestLine<'a> {
+    pub fn bare(id: u64, op: Op) -> Self {
+        Self { id, op, target: None, method: None, key: None, wait: false, args: None }
+    }
+
+    pub fn with_args(self, args: &'a Json) -> Self {
+        Self { args: Some(&args.0), ..self }
+    }
+}
+
+/// An HTTP response's body is the same object without `id`. With no `result`, `error` or `pending`, it is `done`.
+#[derive(Debug, Deserialize)]
+pub struct AnswerLine {
+    /// Absent when the request's line could not be read, after which the gateway closes the stream.
+    pub id: Option<u64>,
+    #[serde(default, deserialize_with = "even_if_null")]
+    pub result: Option<Json>,
+    pub error: Option<Error>,
+    #[serde(default)]
+    pub pending: bool,
+}
+
+fn even_if_null<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Json>, D::Error> {
+    Json::deserialize(from).map(Some)
+}

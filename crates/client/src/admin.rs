@@ -1,0 +1,154 @@
+//! The client of a node's admin socket. Each command has its own connection, so a restart between two is not noticed,
+//! and none is retried.
+
+use std::{
+    fmt::Debug,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+
+use serde::Serialize;
+use tokio::net::UnixStream;
+use vatkeep_api::{
+    Code, Effect, Error, Json, Ref,
+    admin::{AdminAnswer, AdminRequest, SocketName, read_frame, write_frame},
+    node::{LinkInfo, NodeAnswer, NodeCommand, NodeInfo},
+    transcode,
+};
+use vatkeep_kernel::{
+    ClientValue,
+    admin::{Answer, AuditReport, Command, Page, Paging, PeerInfo, PromiseInfo, Status, VatInfo},
+};
+use vatkeep_wire::{KernelId, Name};
+
+#[derive(Clone, Debug)]
+pub struct Admin {
+    socket: PathBuf,
+}
+
+fn unexpected(answer: impl Debug) -> Error {
+    Error::new(Code::Unknown, Effect::InDoubt, format!("the node gave the wrong kind of answer: {answer:?}"))
+}
+
+/// Awaits an answer and takes it apart.
+macro_rules! expect {
+    ($answer:expr, $kind:pat => $value:expr) => {
+        match $answer.await? {
+            $kind => Ok($value),
+            other => Err(unexpected(other)),
+        }
+    };
+}
+
+impl Admin {
+    pub fn new(socket: impl Into<PathBuf>) -> Self {
+        Self { socket: socket.into() }
+    }
+
+    pub fn socket(&self) -> &Path {
+        &self.socket
+    }
+
+    /// Turns a tuple, or [`Json`] that is an array, into the arguments of a deploy or an upgrade.
+    pub fn arguments(args: &(impl Serialize + ?Sized)) -> Result<ClientValue, Error> {
+        let json = Json::of(args)?;
+        transcode::arguments(if json.as_str() == "null" { "" } else { json.as_str() })
+    }
+
+    async fn exchange(&self, request: AdminRequest) -> Result<AdminAnswer, Error> {
+        let path = self.socket.display();
+        let connect = async { UnixStream::connect(&SocketName::of(&self.socket)?.path).await };
+        let mut socket = connect.await.map_err(|error| {
+            let why = match error.kind() {
+                ErrorKind::NotFound | ErrorKind::ConnectionRefused => "the kernel is not running".into(),
+                ErrorKind::PermissionDenied => "only the kernel's owner may use it".into(),
+                _ => error.to_string(),
+            };
+            Error::refused(Code::Unavailable, format!("cannot open the admin socket {path}: {why}"))
+        })?;
+        let answer = async { write_frame(&mut socket, &request).await.map(|()| &mut socket) };
+        match async { read_frame(answer.await?).await }.await {
+            Ok(AdminAnswer::Failed { code, effect, message }) => Err(Error::new(code, effect, message)),
+            Ok(answer) => Ok(answer),
+            Err(error) => Err(Error::interrupted(format!("no answer came on {path}: {error}"))),
+        }
+    }
+
+    /// Fails as [`Code::NotLeader`] or [`Code::Unavailable`] unless this copy runs the kernel, and as
+    /// [`Code::AdminRefused`] if the kernel says no.
+    pub async fn kernel(&self, command: Command) -> Result<Answer, Error> {
+        expect!(self.exchange(AdminRequest::Kernel(command)), AdminAnswer::Kernel(answer) => answer)
+    }
+
+    pub async fn node(&self, command: NodeCommand) -> Result<NodeAnswer, Error> {
+        expect!(self.exchange(AdminRequest::Node(command)), AdminAnswer::Node(answer) => answer)
+    }
+
+    pub async fn info(&self) -> Result<NodeInfo, Error> {
+        expect!(self.node(NodeCommand::Info), NodeAnswer::Info(info) => info)
+    }
+
+    pub async fn links(&self) -> Result<Vec<LinkInfo>, Error> {
+        expect!(self.node(NodeCommand::Links), NodeAnswer::Links(links) => links)
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        expect!(self.kernel(Command::Status), Answer::Status(status) => *status)
+    }
+
+    pub async fn peers(&self) -> Result<Vec<PeerInfo>, Error> {
+        expect!(self.kernel(Command::Peers), Answer::Peers(peers) => peers)
+    }
+
+    pub async fn vats(&self) -> Result<Vec<VatInfo>, Error> {
+        expect!(self.kernel(Command::Vats), Answer::Vats(vats) => vats)
+    }
+
+    /// Unsettled promises, oldest first.
+    pub async fn promises(&self, paging: Paging) -> Result<Page<PromiseInfo>, Error> {
+        expect!(self.kernel(Command::Promises { paging }), Answer::Promises(page) => page)
+    }
+
+    pub async fn audit(&self, peer: Option<KernelId>, recount: bool) -> Result<AuditReport, Error> {
+        expect!(self.kernel(Command::Audit { peer, recount }), Answer::Audit(report) => report)
+    }
+
+    /// Returns the new vat's root.
+    pub async fn deploy(
+        &self,
+        vat: &str,
+        module: &[u8],
+        args: &(impl Serialize + ?Sized),
+    ) -> Result<Ref, Error> {
+        self.url(Command::Deploy { vat: vat.into(), module: module.into(), args: Self::arguments(args)? })
+            .await
+    }
+
+    pub async fn upgrade(
+        &self,
+        vat: &str,
+        module: &[u8],
+        args: &(impl Serialize + ?Sized),
+    ) -> Result<(), Error> {
+        let command =
+            Command::Upgrade { vat: vat.into(), module: module.into(), args: Self::arguments(args)? };
+        self.kernel(command).await.map(drop)
+    }
+
+    pub async fn root(&self, vat: &str) -> Result<Ref, Error> {
+        self.url(Command::Root { vat: vat.into() }).await
+    }
+
+    /// The name by which another kernel's operator can import this object.
+    pub async fn share(&self, url: Ref) -> Result<Name, Error> {
+        expect!(self.kernel(Command::Share { url: url.0 }), Answer::Name(name) => name)
+    }
+
+    pub async fn import(&self, name: Name) -> Result<Ref, Error> {
+        self.url(Command::Import { name }).await
+    }
+
+    async fn url(&self, command: Command) -> Result<Ref, Error> {
+        expect!(self.kernel(command), Answer::Url(token) => Ref(token))
+    }
+}

@@ -1,0 +1,196 @@
+//! Calls that are retried, under one idempotency key, until their outcome is known.
+//!
+//! An error says "did not run" only if that holds for every try: once one try is in doubt, so is any later failure
+//! that is not the call's own outcome.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{sleep, timeout};
+use vatkeep_api::{Code, Effect, Error, Json, Ref};
+
+use crate::{Address, Connection, Reply, Request, Trust, leader::Leader};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(5);
+const LAST_BACKOFF: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long one request may take, with all its retries. The default is 90 s, past the 60 s in which a promise
+    /// settles. With `None` it waits for ever.
+    pub timeout: Option<Duration>,
+    /// Needed for `https` addresses.
+    pub trust: Option<Trust>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Some(Duration::from_secs(90)), trust: None }
+    }
+}
+
+/// A fresh idempotency key: a version 7 UUID. Keys made close in time sort together, which keeps the kernel's
+/// index of outcomes cheap to write.
+pub fn new_key() -> String {
+    uuid::Uuid::now_v7().simple().to_string()
+}
+
+/// A client of one kernel. Clones share one pipelined connection, which is opened on first use.
+///
+/// Concurrent calls may run in any order, since one may be retried while another is not.
+#[derive(Clone)]
+pub struct Client {
+    leader: Arc<Leader>,
+    timeout: Option<Duration>,
+}
+
+impl Client {
+    /// `addresses` are the kernel's copies.
+    pub fn new(addresses: &[Address]) -> Self {
+        Self::with_options(addresses, Options::default())
+    }
+
+    pub fn with_options(addresses: &[Address], options: Options) -> Self {
+        assert!(!addresses.is_empty(), "a client needs at least one address");
+        Self { leader: Leader::new(addresses.to_vec(), options.trust), timeout: options.timeout }
+    }
+
+    /// A client of the kernel that a capability URL names, and that URL's reference.
+    pub fn for_url(url: &str) -> Result<(Self, Ref), Error> {
+        Ok((Self::new(&[url.parse()?]), url.trim().parse()?))
+    }
+
+    /// The same connection, with another time limit.
+    pub fn with_timeout(&self, timeout: Option<Duration>) -> Self {
+        Self { leader: self.leader.clone(), timeout }
+    }
+
+    /// Calls a method under a fresh key. `args` is a tuple, such as `&()`, `&(5,)` or `&("alice", 5)`.
+    ///
+    /// If the call must not be repeated after this process restarts, save a key first and use
+    /// [`Client::call_with_key`].
+    pub async fn call<R: DeserializeOwned>(
+        &self,
+        target: Ref,
+        method: &str,
+        args: &(impl Serialize + ?Sized),
+    ) -> Result<R, Error> {
+        let key = new_key();
+        self.call_with_key(target, method, args, &key).await.map_err(|mut error| {
+            if error.effect == Effect::InDoubt && !error.is_outcome() {
+                error.message += &format!("; its idempotency key is {key}");
+            }
+            error
+        })
+    }
+
+    /// Calls a method. Repeating it with the same target and key gives the same outcome, and runs nothing.
+    pub async fn call_with_key<R: DeserializeOwned>(
+        &self,
+        target: Ref,
+        method: &str,
+        args: &(impl Serialize + ?Sized),
+        key: &str,
+    ) -> Result<R, Error> {
+        self.request(&Request::call(target, method, Json::of(args)?, Some(key.to_owned()))).await?.decode()
+    }
+
+    /// The outcome of the call that had this key, or `None` while it is open.
+    pub async fn outcome<R: DeserializeOwned>(&self, target: Ref, key: &str) -> Result<Option<R>, Error> {
+        self.request(&Request::Outcome { target, key: key.to_owned(), wait: false })
+            .await?
+            .decode_if_settled()
+    }
+
+    pub async fn await_outcome<R: DeserializeOwned>(&self, target: Ref, key: &str) -> Result<R, Error> {
+        self.request(&Request::Outcome { target, key: key.to_owned(), wait: true }).await?.decode()
+    }
+
+    /// The outcome of a promise that a result held, or `None` while it is open.
+    pub async fn promise<R: DeserializeOwned>(&self, promise: Ref) -> Result<Option<R>, Error> {
+        self.request(&Request::Promise { promise, wait: false }).await?.decode_if_settled()
+    }
+
+    pub async fn await_promise<R: DeserializeOwned>(&self, promise: Ref) -> Result<R, Error> {
+        self.request(&Request::Promise { promise, wait: true }).await?.decode()
+    }
+
+    /// Keeps a URL past its lease, until it is revoked.
+    pub async fn pin(&self, url: Ref) -> Result<(), Error> {
+        self.request(&Request::Pin(url)).await.map(drop)
+    }
+
+    /// Ends one URL, and lets go of its reference. Revoking it again is no error.
+    pub async fn revoke(&self, url: Ref) -> Result<(), Error> {
+        match self.request(&Request::Revoke(url)).await {
+            Err(error) if error.code != Code::UrlRevoked => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// The connection to the copy that is serving, for requests that must keep their order.
+    pub async fn connection(&self) -> Result<Connection, Error> {
+        self.leader.connection().await
+    }
+
+    /// Sends a request once, to the copy that is serving, and waits for its answer with no time limit.
+    pub async fn attempt(&self, request: &Request) -> Result<Reply, Error> {
+        self.connection().await.map_err(|error| request.not_sent(error))?.send(request).await
+    }
+
+    /// Sends a request until it gets a final answer or the time limit passes. A call with no key is not sent again
+    /// once a try is in doubt.
+    pub async fn request(&self, request: &Request) -> Result<Reply, Error> {
+        let mut tries = Tries { doubted: request.is_look_up(), waiting: false, last: None };
+        let retrying = self.retry(request, &mut tries);
+        let ended = match self.timeout {
+            Some(limit) => timeout(limit, retrying).await.ok(),
+            None => Some(retrying.await),
+        };
+        let error = match ended {
+            Some(Ok(reply)) => return Ok(reply),
+            Some(Err(error)) => error,
+            None => tries.last.take().filter(|_| !tries.waiting).unwrap_or_else(|| {
+                Error::refused(
+                    Code::TimedOut,
+                    format!("no outcome within {:?}", self.timeout.unwrap_or_default()),
+                )
+            }),
+        };
+        Err(if (tries.doubted || tries.waiting) && !error.is_outcome() { error.in_doubt() } else { error })
+    }
+
+    async fn retry(&self, request: &Request, tries: &mut Tries) -> Result<Reply, Error> {
+        let repeatable = !matches!(request, Request::Call { key: None, .. });
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            let error = match self.connection().await {
+                Ok(connection) => {
+                    tries.waiting = true;
+                    let answer = connection.send(request).await;
+                    tries.waiting = false;
+                    match answer {
+                        Ok(reply) => return Ok(reply),
+                        Err(error) => error,
+                    }
+                }
+                Err(error) => error,
+            };
+            tries.doubted |= error.effect != Effect::DidNotRun;
+            if !error.retry || (tries.doubted && !repeatable) {
+                return Err(error);
+            }
+            tries.last = Some(error);
+            sleep(backoff.mul_f64(0.5 + fastrand::f64())).await;
+            backoff = LAST_BACKOFF.min(backoff * 2);
+        }
+    }
+}
+
+struct Tries {
+    /// An earlier try may have run.
+    doubted: bool,
+    /// A try has been sent and not answered.
+    waiting: bool,
+    last: Option<Error>,
+}

@@ -1,0 +1,98 @@
+//! Opens a socket to one copy and upgrades it to a stream. Only a copy that is serving agrees.
+
+use std::{io, path::Path, sync::Arc};
+
+use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+};
+use vatkeep_api::{Code, Error, stream};
+
+use crate::Address;
+
+const MAX_RESPONSE_BYTES: usize = 64 << 10;
+
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
+/// Whom to accept at an `https` address.
+#[derive(Clone, Debug)]
+pub struct Trust(pub Arc<rustls::ClientConfig>);
+
+impl Trust {
+    /// Trusts the certificate authorities in a PEM file, such as the system's bundle or a network's own.
+    pub fn from_pem_file(path: &Path) -> Result<Self, Error> {
+        let bad = |why: String| Error::refused(Code::BadRequest, format!("{}: {why}", path.display()));
+        let pem = std::fs::read_to_string(path).map_err(|error| bad(error.to_string()))?;
+        let certificates: Result<Vec<_>, _> =
+            CertificateDer::pem_slice_iter(pem.trim_start_matches('\u{feff}').as_bytes()).collect();
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(certificates.map_err(|error| bad(error.to_string()))?);
+        if roots.is_empty() {
+            return Err(bad("the file holds no certificate".into()));
+        }
+        let config =
+            rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+                .with_safe_default_protocol_versions()
+                .expect("ring supports the default versions");
+        Ok(Self(Arc::new(config.with_root_certificates(roots).with_no_client_auth())))
+    }
+}
+
+pub(crate) async fn dial(address: &Address, trust: Option<&Trust>) -> Result<Box<dyn Socket>, Error> {
+    if address.tls && trust.is_none() {
+        return Err(Error::refused(
+            Code::BadRequest,
+            format!("{address} needs a certificate authority to trust"),
+        ));
+    }
+    upgrade(address, trust.filter(|_| address.tls)).await.unwrap_or_else(|error| {
+        let untrusted = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
+        Err(Error {
+            retry: !untrusted,
+            ..Error::refused(Code::Unavailable, format!("cannot reach {address}: {error}"))
+        })
+    })
+}
+
+async fn upgrade(address: &Address, trust: Option<&Trust>) -> io::Result<Result<Box<dyn Socket>, Error>> {
+    let tcp = TcpStream::connect((address.bare_host(), address.port)).await?;
+    tcp.set_nodelay(true)?;
+    let mut socket: Box<dyn Socket> = match trust {
+        Some(Trust(config)) => {
+            let name = ServerName::try_from(address.bare_host().to_owned()).map_err(io::Error::other)?;
+            Box::new(tokio_rustls::TlsConnector::from(config.clone()).connect(name, tcp).await?)
+        }
+        None => Box::new(tcp),
+    };
+    let (path, protocol, Address { host, port, .. }) = (stream::PATH, stream::PROTOCOL, address);
+    let request = format!(
+        "GET {path} HTTP/1.1\r\nHost: {host}:{port}\r\nConnection: upgrade\r\nUpgrade: {protocol}\r\n\r\n"
+    );
+    socket.write_all(request.as_bytes()).await?;
+    socket.flush().await?;
+
+    let mut response = Vec::with_capacity(1024);
+    while response.len() < MAX_RESPONSE_BYTES && socket.read_buf(&mut response).await? > 0 {
+        let mut headers = [httparse::EMPTY_HEADER; 32];
+        let mut head = httparse::Response::new(&mut headers);
+        let httparse::Status::Complete(length) = head.parse(&response).map_err(io::Error::other)? else {
+            continue;
+        };
+        if head.code == Some(101) {
+            return Ok(Ok(socket));
+        }
+        match serde_json::from_slice::<stream::AnswerLine>(&response[length..]) {
+            Ok(stream::AnswerLine { error: Some(error), .. }) => return Ok(Err(error)),
+            Err(error) if error.is_eof() => {}
+            _ => {
+                return Err(io::Error::other(format!(
+                    "it is not a kernel: HTTP {}",
+                    head.code.unwrap_or_default()
+                )));
+            }
+        }
+    }
+    Err(io::Error::other("it closed the connection without an answer"))
+}
