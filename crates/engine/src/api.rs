@@ -1,0 +1,115 @@
+//! What an engine takes from its driver and gives back.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_abi::Level;
+use vatkeep_kernel::{LinkError, Reply, RequestId};
+use vatkeep_link::{ConnId, Expired, Settings, Violation};
+use vatkeep_wire::KernelId;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub links: Settings,
+    /// Cranks wait while this many bytes of records are not yet durable.
+    pub max_unsynced_bytes: usize,
+    /// Set this when the kernel has copies. A reply or greeting that changed nothing then waits for an empty
+    /// record, so a leader that has been deposed answers no stale read.
+    pub read_barrier: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { links: Settings::default(), max_unsynced_bytes: 16 << 20, read_barrier: false }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Side {
+    Dialled,
+    Accepted,
+}
+
+/// Append this to the log, and pass its number to [`crate::Engine::durable`] once it is synced.
+#[derive(Debug)]
+pub struct Record {
+    /// Each engine counts from 1.
+    pub number: u64,
+    pub bytes: Vec<u8>,
+}
+
+/// Something for the driver to do now. Whatever depends on a crank has already passed the gate.
+#[derive(Debug)]
+pub enum Action {
+    /// Start an attempt, and end it with `opened` or `dial_failed`. The engine does not wait for an attempt that
+    /// hangs: it asks for another.
+    Dial(KernelId),
+    /// This connection's `outbound` has bytes. Not repeated until it has been emptied.
+    Write(ConnId),
+    /// The handshake is done.
+    Connected(ConnId, KernelId),
+    /// Write `last_bytes` if that is possible, then close. The engine has forgotten the connection.
+    Close {
+        conn: ConnId,
+        peer: KernelId,
+        why: Closing,
+        last_bytes: Vec<u8>,
+    },
+    Reply(RequestId, Reply),
+    Log {
+        vat: String,
+        level: Level,
+        text: String,
+    },
+    Alarm(String),
+}
+
+/// Why a connection ended. None of these touches an outbox, a table or a promise.
+#[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
+pub enum Closing {
+    #[error("another connection to the peer took its place")]
+    Replaced,
+    #[error("{0}")]
+    Expired(Expired),
+    #[error("the peer broke the protocol: {0}")]
+    Violation(Violation),
+    #[error("{0}")]
+    Kernel(LinkError),
+    #[error("the peer closed the link, saying {0:?}")]
+    Goodbye(String),
+    /// The driver's own reason, such as a socket error or a withdrawn key.
+    #[error("{0}")]
+    Lost(String),
+}
+
+impl Closing {
+    /// Whether an operator need not hear of it.
+    pub fn is_routine(&self) -> bool {
+        matches!(
+            self,
+            Self::Replaced | Self::Expired(Expired::Idle) | Self::Kernel(LinkError::Probe | LinkError::Stale)
+        )
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct LinkInfo {
+    pub peer: KernelId,
+    pub connected: bool,
+    /// How long something has been owed with no connection.
+    pub down_ms: Option<u64>,
+    pub given_up: bool,
+    pub last_error: Option<String>,
+}
+
+/// Events since the engine was made.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub dials: u64,
+    pub handshakes: u64,
+    /// Connections refused because another to the same peer won.
+    pub dials_crossed: u64,
+    pub silent_links: u64,
+    pub violations: u64,
+    pub give_ups: u64,
+}

@@ -1,0 +1,129 @@
+//! Which connection a pair keeps. A peer has at most one live connection, and at most one of our dials in handshake.
+//!
+//! The dialler greets first. A greeting on an accepted connection replaces whatever we had, since the peer dials
+//! only when it has nothing, with two exceptions. When dials cross, the one made by the lower ID wins. And a
+//! greeting older than the live connection's, from the same start of the peer, was overtaken and is refused.
+
+use vatkeep_kernel::LinkError;
+use vatkeep_link::{ConnId, Greeting, Link, Message};
+use vatkeep_wire::{Hello, KernelId};
+
+use crate::{
+    Action, Closing, Engine, Side,
+    sessions::{Session, Stage},
+};
+
+/// Connections from one peer that are not live. The oldest makes way.
+const MAX_SPARE_CONNECTIONS: usize = 8;
+
+impl Engine {
+    /// A connection has been made and the peer has proved who it is. With `None`, close it: it is not needed.
+    pub fn opened(&mut self, peer: KernelId, side: Side) -> Option<ConnId> {
+        if !self.roster.contains(&peer) {
+            return None;
+        }
+        let state = self.peers.entry(peer).or_default();
+        if side == Side::Dialled && (state.live.is_some() || state.dialled.is_some()) {
+            return None;
+        }
+        self.last_conn += 1;
+        let conn = ConnId(self.last_conn);
+        state.conns.push(conn);
+        let mut spare = state.conns.iter().filter(|&&other| Some(other) != state.live);
+        let oldest = spare.next().copied().filter(|_| spare.count() >= MAX_SPARE_CONNECTIONS);
+        let stage = match side {
+            Side::Accepted => Stage::Accepted,
+            Side::Dialled => {
+                state.dialled = Some(conn);
+                self.dialler.engage(peer);
+                Stage::Dialled(self.greet(conn, peer))
+            }
+        };
+        self.sessions.insert(conn, Session::new(peer, Link::new(self.now_us, self.options.links), stage));
+        self.touch(conn);
+        if let Some(oldest) = oldest {
+            self.close(oldest, Closing::Replaced);
+        }
+        Some(conn)
+    }
+
+    pub fn dial_failed(&mut self, peer: KernelId, why: String) {
+        let state = self.peers.entry(peer).or_default();
+        if state.live.is_none() && state.dialled.is_none() {
+            state.last_error = Some(why);
+            self.dialler.retry(self.now_us, peer, false);
+        }
+    }
+
+    pub(crate) fn dial_due(&mut self) {
+        while let Some(due) = self.dialler.next_due(self.now_us) {
+            self.counters.dials += 1;
+            self.actions.push_back(Action::Dial(due.peer));
+            if due.gives_up {
+                self.counters.give_ups += 1;
+                self.actions.push_back(Action::Alarm(format!(
+                    "peer {} has been unreachable for {} s; it is now dialled less often, and nothing is discarded",
+                    due.peer,
+                    self.options.links.give_up_ms / 1000
+                )));
+            }
+        }
+    }
+
+    fn greet(&mut self, conn: ConnId, peer: KernelId) -> Hello {
+        let hello = self.kernel_mut().greet(peer);
+        self.serial.number += 1;
+        let window_bytes = self.options.links.base_window_bytes;
+        self.unsealed.push((conn, Message::Greeting(Greeting { hello, serial: self.serial, window_bytes })));
+        hello
+    }
+
+    pub(crate) fn take_greeting(&mut self, conn: ConnId, theirs: Greeting) -> Result<(), Closing> {
+        let Session { peer, stage, .. } = self.sessions[&conn];
+        let ours = match stage {
+            Stage::Dialled(ours) => ours,
+            _ if self.loses(peer, &theirs) => {
+                self.counters.dials_crossed += 1;
+                return Err(Closing::Replaced);
+            }
+            // The greeting goes out even if the kernel refuses: it is how a rolled-back peer finds that out.
+            _ => self.greet(conn, peer),
+        };
+        self.kernel_mut().connect(peer, ours, theirs.hello).map_err(Closing::Kernel)?;
+
+        let state = self.peers.get_mut(&peer).expect("made by `opened`");
+        let replaced = [state.live.replace(conn), state.dialled.take().filter(|&dialled| dialled != conn)];
+        state.last_error = None;
+        self.dialler.connected(peer);
+        let session = self.sessions.get_mut(&conn).expect("read above");
+        session.stage = Stage::Live { serial: theirs.serial, since_us: self.now_us };
+        for other in replaced.into_iter().flatten() {
+            self.close(other, Closing::Replaced);
+        }
+        self.counters.handshakes += 1;
+        self.actions.push_back(Action::Connected(conn, peer));
+        Ok(())
+    }
+
+    fn loses(&self, peer: KernelId, theirs: &Greeting) -> bool {
+        let state = &self.peers[&peer];
+        let is_overtaken = state.live.is_some_and(|live| {
+            matches!(self.sessions[&live].stage, Stage::Live { serial, .. }
+                if serial.boot == theirs.serial.boot && serial.number > theirs.serial.number)
+        });
+        is_overtaken || (state.dialled.is_some() && self.id < peer)
+    }
+
+    /// Stops taking input from a connection, and closes it once our reason has passed the gate.
+    pub(crate) fn refuse(&mut self, conn: ConnId, why: Closing) {
+        if matches!(why, Closing::Violation(_) | Closing::Kernel(LinkError::Violation(_))) {
+            self.counters.violations += 1;
+        }
+        self.detach(conn, &why);
+        self.unsealed.push((conn, Message::Goodbye(why.to_string())));
+        let session = self.sessions.get_mut(&conn).expect("callers hold an open connection");
+        session.stage = Stage::Refused;
+        session.refusal = Some(why);
+        self.is_ready = true;
+    }
+}

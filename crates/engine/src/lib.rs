@@ -1,0 +1,180 @@
+//! A kernel with its links and its output gate, and no I/O, clock or threads. The node and the simulator both drive it.
+//!
+//! The driver repeats one loop: [`Engine::set_time`]; give inputs; [`Engine::work`]; [`Engine::seal`], and append
+//! the record; carry out each [`Engine::next_action`]. It calls [`Engine::durable`] when records are synced, and goes
+//! round again on any input, at once if [`Engine::is_ready`], and otherwise at [`Engine::wake_at`]. It may work
+//! several times for one seal, which makes fewer and larger records.
+//!
+//! After a failed write or sync, drop the engine and recover from disk: what it held never leaves.
+
+mod api;
+mod dial;
+mod handshake;
+mod seal;
+mod sessions;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub use api::*;
+use dial::Dialler;
+use sessions::{Peer, Session};
+use vatkeep_kernel::{Kernel, Now, Output, Request, RequestId};
+pub use vatkeep_link::{ConnId, Settings};
+use vatkeep_link::{Gate, Message, Pool, Serial};
+use vatkeep_wire::KernelId;
+
+pub struct Engine {
+    kernel: Kernel,
+    id: KernelId,
+    options: Options,
+    now_us: u64,
+    roster: BTreeSet<KernelId>,
+    peers: BTreeMap<KernelId, Peer>,
+    sessions: BTreeMap<ConnId, Session>,
+    last_conn: u64,
+    serial: Serial,
+    dialler: Dialler,
+    pool: Pool,
+    gate: Gate<Output>,
+    /// Greetings and goodbyes, which depend on state that the next seal will record.
+    unsealed: Vec<(ConnId, Message)>,
+    /// Connections whose credit or outbox the next seal must look at.
+    visits: VecDeque<ConnId>,
+    /// How many connections had a backlog when they were last visited.
+    backlogged: u64,
+    tick_at_us: Option<u64>,
+    is_ready: bool,
+    actions: VecDeque<Action>,
+    counters: Counters,
+}
+
+impl Engine {
+    /// `kernel` has just booted, with the same `roster` of every other member. `seed` must differ at each start.
+    pub fn new(
+        kernel: Kernel,
+        id: KernelId,
+        roster: &[KernelId],
+        options: Options,
+        now: Now,
+        seed: u64,
+    ) -> Self {
+        let mut random = fastrand::Rng::with_seed(seed);
+        Self {
+            kernel,
+            id,
+            options,
+            now_us: now.steady_us,
+            roster: roster.iter().copied().collect(),
+            peers: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            last_conn: 0,
+            serial: Serial { boot: random.u64(..), number: 0 },
+            dialler: Dialler::new(options.links, random),
+            pool: Pool::default(),
+            gate: Gate::default(),
+            unsealed: Vec::new(),
+            visits: VecDeque::new(),
+            backlogged: 0,
+            tick_at_us: None,
+            is_ready: true,
+            actions: VecDeque::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Sets the time for the inputs and work that follow.
+    pub fn set_time(&mut self, now: Now) {
+        self.now_us = now.steady_us;
+        self.kernel.set_time(now);
+    }
+
+    /// Connections to members that have left are closed. Their outboxes stay.
+    pub fn set_roster(&mut self, roster: &[KernelId]) {
+        let before = std::mem::replace(&mut self.roster, roster.iter().copied().collect());
+        self.kernel.set_roster(roster);
+        let changed: Vec<KernelId> = before.symmetric_difference(&self.roster).copied().collect();
+        for peer in changed {
+            self.close_all(peer, "the peer has left the roster");
+            self.read_want(peer);
+        }
+        self.is_ready = true;
+    }
+
+    /// Every request gets one [`Action::Reply`], unless it is cancelled or the engine is dropped.
+    pub fn request(&mut self, id: RequestId, request: Request) {
+        self.kernel_mut().request(id, request);
+    }
+
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.kernel.cancel_request(id);
+    }
+
+    /// Runs timers, then cranks and jobs for about `budget_us`. Returns whether the kernel has more to run.
+    pub fn work(&mut self, budget_us: u64) -> bool {
+        if self.tick_at_us.is_some_and(|at| at <= self.now_us) {
+            self.tick();
+        }
+        self.dial_due();
+        self.is_ready = self.can_crank() && self.kernel.work(budget_us);
+        self.is_ready
+    }
+
+    fn can_crank(&self) -> bool {
+        self.gate.unsynced_bytes() < self.options.max_unsynced_bytes && !self.kernel.is_stalled()
+    }
+
+    /// The storage has moved to a later checkpoint.
+    pub fn checkpointed(&mut self) {
+        self.kernel_mut().checkpointed();
+    }
+
+    pub fn next_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Whether `work` and `seal` have something to do now.
+    pub fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+
+    /// The `steady_us` at which to call `work` and `seal` even with no input.
+    pub fn wake_at(&self) -> Option<u64> {
+        let kernel = if self.can_crank() { self.kernel.wake_at() } else { None };
+        [kernel, self.tick_at_us, self.dialler.wake_at()].into_iter().flatten().min()
+    }
+
+    /// Whether every record that has been sealed is durable.
+    pub fn is_synced(&self) -> bool {
+        self.gate.durable_records() == self.gate.records()
+    }
+
+    /// Every peer that has been dialled or met, in order.
+    pub fn links(&self) -> Vec<LinkInfo> {
+        let describe = |(&peer, state): (&KernelId, &Peer)| {
+            let (down_since_us, given_up) = self.dialler.outage(peer);
+            LinkInfo {
+                peer,
+                connected: state.live.is_some(),
+                down_ms: down_since_us.map(|since| (self.now_us - since) / 1000),
+                given_up,
+                last_error: state.last_error.clone(),
+            }
+        };
+        self.peers.iter().map(describe).collect()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Reads made here have not passed the gate: show clients only what [`Action::Reply`] carries.
+    pub fn kernel(&self) -> &Kernel {
+        &self.kernel
+    }
+
+    /// Sealing and the calls about peers are the engine's to make.
+    pub fn kernel_mut(&mut self) -> &mut Kernel {
+        self.is_ready = true;
+        &mut self.kernel
+    }
+}

@@ -1,0 +1,135 @@
+//! The end of a batch. Everything that the kernel gives out enters the gate here, behind the batch's record, and
+//! leaves only in [`Engine::release`].
+
+use vatkeep_kernel::Output;
+use vatkeep_link::{ConnId, Message};
+
+use crate::{Action, Closing, Engine, Record, sessions::Stage};
+
+/// One seal reads at most this many full batches from all outboxes, so that draining them never holds up cranks.
+const BATCHES_PER_SEAL: u64 = 4;
+
+impl Engine {
+    /// Ends the batch. Call it after [`Engine::work`].
+    pub fn seal(&mut self) -> Option<Record> {
+        let sealed = self.kernel.seal();
+        let is_read = |output: &Output| matches!(output, Output::Reply(..));
+        let needs_barrier =
+            self.options.read_barrier && (!self.unsealed.is_empty() || sealed.outputs.iter().any(is_read));
+        let record = sealed.record.or_else(|| needs_barrier.then(Vec::new));
+        let record = record.map(|bytes| Record { number: self.gate.record(bytes.len()), bytes });
+
+        self.hold_unsealed();
+        for output in sealed.outputs {
+            self.hold(output);
+        }
+        self.hold_unsealed();
+        for peer in sealed.peers {
+            if let Some(conn) = self.read_want(peer) {
+                self.visit(conn);
+            }
+        }
+        self.serve_visits();
+        self.dial_due();
+        self.release();
+        record
+    }
+
+    /// Every record up to this number is durable.
+    pub fn durable(&mut self, number: u64) {
+        let was_blocked = !self.can_crank();
+        self.gate.open_through(number);
+        self.is_ready |= was_blocked && self.can_crank();
+        self.release();
+    }
+
+    fn hold_unsealed(&mut self) {
+        for (conn, message) in self.unsealed.drain(..) {
+            self.gate.hold_message(conn, message);
+        }
+    }
+
+    fn hold(&mut self, output: Output) {
+        let live = |peer| self.peers.get(&peer).and_then(|state| state.live);
+        match output {
+            Output::Ack(peer, ack) => {
+                if let Some(conn) = live(peer) {
+                    self.gate.hold_message(conn, Message::Ack(ack));
+                }
+            }
+            Output::Close(peer, error) => {
+                if let Some(conn) = live(peer) {
+                    self.refuse(conn, Closing::Kernel(error));
+                }
+            }
+            other => self.gate.hold_output(other),
+        }
+    }
+
+    /// Those that the budget does not reach keep their place at the front.
+    fn serve_visits(&mut self) {
+        let mut budget_bytes = BATCHES_PER_SEAL * self.options.links.batch_bytes;
+        for _ in 0..self.visits.len() {
+            if budget_bytes == 0 {
+                self.is_ready = true;
+                break;
+            }
+            let conn = self.visits.pop_front().expect("counted above");
+            budget_bytes = budget_bytes.saturating_sub(self.serve(conn));
+        }
+    }
+
+    /// Grants credit and reads one batch from the outbox. Returns that batch's size.
+    fn serve(&mut self, conn: ConnId) -> u64 {
+        let Some(session) = self.sessions.get_mut(&conn) else { return 0 };
+        session.is_listed = false;
+        if !matches!(session.stage, Stage::Live { .. }) {
+            return 0;
+        }
+        let (peer, link, settings) = (session.peer, &mut session.link, &self.options.links);
+        let inbox_bytes = self.kernel.inbox_bytes(peer) as u64;
+        if let Some(credit) = link.grant(inbox_bytes, &mut self.pool) {
+            self.gate.hold_message(conn, credit);
+        }
+
+        let share_bytes = settings.pool_bytes / self.backlogged.max(1);
+        let buffer_bytes = share_bytes.clamp(settings.base_window_bytes, settings.max_window_bytes);
+        let room_bytes = link.room_bytes(buffer_bytes).min(settings.batch_bytes);
+        let batch = if room_bytes > 0 { self.kernel.outgoing(peer, room_bytes as usize) } else { None };
+        let backlog = self.kernel.backlog(peer);
+        let read_bytes = batch.as_ref().map_or(0, |batch| batch.entries.len() as u64);
+        if let Some(batch) = batch {
+            link.reserve(&batch);
+            self.gate.hold_message(conn, Message::Batch { batch, backlog });
+        }
+
+        self.backlogged = self.backlogged + u64::from(backlog > 0) - u64::from(session.has_backlog);
+        session.has_backlog = backlog > 0;
+        let can_read_more = read_bytes > 0 && backlog > 0 && link.room_bytes(buffer_bytes) > 0;
+        self.is_ready |= can_read_more;
+        if can_read_more || inbox_bytes > 0 {
+            self.visit(conn);
+        }
+        self.touch(conn);
+        read_bytes
+    }
+
+    fn release(&mut self) {
+        while let Some((conn, message)) = self.gate.next_message() {
+            let Some(session) = self.sessions.get_mut(&conn) else { continue };
+            session.link.offer(message);
+            match session.refusal.clone().filter(|_| session.link.has_said_goodbye()) {
+                Some(why) => self.close(conn, why),
+                None => self.touch(conn),
+            }
+        }
+        while let Some(output) = self.gate.next_output() {
+            self.actions.push_back(match output.into_inner() {
+                Output::Reply(id, reply) => Action::Reply(id, reply),
+                Output::Log { vat, level, text } => Action::Log { vat, level, text },
+                Output::Alarm(text) => Action::Alarm(text),
+                Output::Ack(..) | Output::Close(..) => unreachable!("`hold` turns these into messages"),
+            });
+        }
+    }
+}
