@@ -62,8 +62,8 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Names the first key whose value cannot work.
-    pub fn check(&self) -> Result<(), String> {
+    /// The first key whose value cannot work, and why.
+    pub fn check(&self) -> Result<(), (&'static str, String)> {
         const YEAR_MS: u64 = 365 * 86_400_000;
         let ranges = [
             ("tick_ms", self.tick_ms, 1, 60_000),
@@ -83,9 +83,7 @@ impl Settings {
             ("table_redial_ms", self.table_redial_ms, 1, YEAR_MS),
         ];
         match ranges.into_iter().find(|(_, value, least, most)| value < least || value > most) {
-            Some((key, value, least, most)) => {
-                Err(format!("`{key}` is {value}, but must be from {least} to {most}"))
-            }
+            Some((key, value, least, most)) => Err((key, format!("{value} is not from {least} to {most}"))),
             None => Ok(()),
         }
     }

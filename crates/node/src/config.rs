@@ -1,0 +1,230 @@
+//! `kernel.toml`: what one process needs to know about itself. It is read at start-up; the roster and the key are
+//! also read at each reload.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+pub use vatkeep_engine::Settings as LinkSettings;
+use vatkeep_kernel::Limits;
+use vatkeep_wire::KernelId;
+
+use crate::files::{self, Mistake};
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+const MAX_NAME_BYTES: usize = 64;
+
+/// Relative paths start at the kernel's directory.
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    #[serde(default = "format_version")]
+    pub version: u32,
+    pub id: KernelId,
+    pub name: String,
+    pub peer_listen: SocketAddr,
+    /// Must be a loopback address unless `client_tls` is set.
+    pub client_listen: SocketAddr,
+    /// What capability URLs start with, if clients do not reach `client_listen` directly.
+    pub client_url: Option<String>,
+    /// The local address that peers and copies are dialled from.
+    pub dial_from: Option<IpAddr>,
+    #[serde(default = "default_roster")]
+    pub roster: PathBuf,
+    /// Where compiled modules are kept. Kernels of one owner may share it.
+    #[serde(default = "default_code_cache")]
+    pub code_cache: PathBuf,
+    pub client_tls: Option<ClientTls>,
+    pub copies: Option<Copies>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub limits: Limits,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub links: LinkSettings,
+}
+
+/// PEM files for the client port.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientTls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// The processes that hold this kernel. All have the same `id`, and keys that the roster lists under it.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Copies {
+    /// The number of this process's copy.
+    pub this: u64,
+    /// Where the other copies reach this one.
+    pub listen: SocketAddr,
+    /// Every copy, this one included.
+    #[serde(rename = "member")]
+    pub members: Vec<CopyMember>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CopyMember {
+    /// From 1.
+    pub number: u64,
+    /// `HOST:PORT` of its `copies.listen`.
+    pub address: String,
+    /// Where clients are redirected while it leads, as `http://HOST:PORT`.
+    pub client_url: String,
+}
+
+pub(crate) fn format_version() -> u32 {
+    FORMAT_VERSION
+}
+
+fn default_roster() -> PathBuf {
+    "roster.toml".into()
+}
+
+fn default_code_cache() -> PathBuf {
+    "cache".into()
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Config {
+    pub fn new(
+        id: KernelId,
+        name: impl Into<String>,
+        peer_listen: SocketAddr,
+        client_listen: SocketAddr,
+    ) -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            id,
+            name: name.into(),
+            peer_listen,
+            client_listen,
+            client_url: None,
+            dial_from: None,
+            roster: default_roster(),
+            code_cache: default_code_cache(),
+            client_tls: None,
+            copies: None,
+            limits: Limits::default(),
+            links: LinkSettings::default(),
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = files::read_text(path)?;
+        let config: Self = files::parse_toml(path, &text)?;
+        config.check().map_err(|mistake| mistake.locate(path, &text))?;
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        self.check()?;
+        files::write_toml(path, self)
+    }
+
+    /// What capability URLs start with.
+    pub fn client_url(&self) -> String {
+        let scheme = if self.client_tls.is_some() { "https" } else { "http" };
+        let url = self.client_url.clone().unwrap_or_else(|| format!("{scheme}://{}", self.client_listen));
+        url.trim_end_matches('/').to_owned()
+    }
+
+    pub fn check(&self) -> Result<(), Mistake> {
+        check_version(self.version)?;
+        check_name(&self.name).map_err(|problem| Mistake::new("name", problem))?;
+        if !self.client_listen.ip().is_loopback() && self.client_tls.is_none() {
+            let problem =
+                "capability URLs are secrets, so an address other than loopback needs `[client_tls]`";
+            return Err(Mistake::new("client_listen", problem));
+        }
+        if let Some(url) = &self.client_url {
+            check_url(url).map_err(|problem| Mistake::new("client_url", problem))?;
+        }
+        self.links.check().map_err(|(key, problem)| Mistake::new(format!("links.{key}"), problem))?;
+        check_limits(&self.limits)?;
+        self.copies.as_ref().map_or(Ok(()), Copies::check)
+    }
+}
+
+impl Copies {
+    fn check(&self) -> Result<(), Mistake> {
+        for (index, member) in self.members.iter().enumerate() {
+            let mistake =
+                |key: &str, problem: String| Mistake::new(format!("copies.member.{index}.{key}"), problem);
+            if member.number == 0 || self.members[..index].iter().any(|other| other.number == member.number) {
+                return Err(mistake("number", "each copy needs a number of its own, from 1".into()));
+            }
+            check_address(&member.address).map_err(|problem| mistake("address", problem))?;
+            check_url(&member.client_url).map_err(|problem| mistake("client_url", problem))?;
+        }
+        if self.members.iter().all(|member| member.number != self.this) {
+            return Err(Mistake::new(
+                "copies.this",
+                format!("no `[[copies.member]]` has number {}", self.this),
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// With any of these at zero, a kernel would refuse or stall everything.
+fn check_limits(limits: &Limits) -> Result<(), Mistake> {
+    let values = [
+        ("peer_outbox_entries", limits.peer_outbox_entries),
+        ("peer_outbox_bytes", limits.peer_outbox_bytes),
+        ("kernel_outbox_entries", limits.kernel_outbox_entries),
+        ("kernel_outbox_bytes", limits.kernel_outbox_bytes),
+        ("open_requests", limits.open_requests as u64),
+        ("crank_fuel", limits.crank_fuel),
+        ("crank_bytes", limits.crank_bytes as u64),
+        ("checkpoint_bytes", limits.checkpoint_bytes as u64),
+        ("slice_rows", limits.slice_rows as u64),
+    ];
+    match values.into_iter().find(|(_, value)| *value == 0) {
+        Some((key, _)) => Err(Mistake::new(format!("limits.{key}"), "must be at least 1")),
+        None => Ok(()),
+    }
+}
+
+pub(crate) fn check_version(version: u32) -> Result<(), Mistake> {
+    if version != FORMAT_VERSION {
+        return Err(Mistake::new(
+            "version",
+            format!("this program reads version {FORMAT_VERSION}, not {version}"),
+        ));
+    }
+    Ok(())
+}
+
+pub(crate) fn check_name(name: &str) -> Result<(), String> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
+        return Err(format!("a name has 1 to {MAX_NAME_BYTES} bytes and no control characters"));
+    }
+    Ok(())
+}
+
+pub(crate) fn check_address(address: &str) -> Result<(), String> {
+    let is_host = |host: &str| !host.is_empty() && !host.contains(|c: char| c == '/' || c.is_whitespace());
+    match address.rsplit_once(':') {
+        Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok_and(|port| port > 0) => Ok(()),
+        _ => Err(format!("{address:?} is not HOST:PORT")),
+    }
+}
+
+fn check_url(url: &str) -> Result<(), String> {
+    match url.strip_prefix("http://").or(url.strip_prefix("https://")) {
+        Some(rest)
+            if !rest.is_empty() && rest.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'"') =>
+        {
+            Ok(())
+        }
+        _ => Err(format!("{url:?} is not http://HOST:PORT or https://HOST:PORT")),
+    }
+}

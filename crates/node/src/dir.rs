@@ -1,0 +1,160 @@
+//! A kernel's directory, which only its owner can enter.
+//!
+//! ```text
+//! kernel.toml       the [`Config`]
+//! roster.toml       the [`Roster`], unless the config names another file
+//! key.pem           the private key
+//! key.next.pem      the key that will replace it, during a rotation
+//! store/            the log and checkpoints
+//! cache/            compiled modules; safe to delete
+//! new-incarnation   if present, the next start begins an incarnation and then removes it
+//! incarnation       the last incarnation run here, so that the next is later even if the clock has gone back
+//! admin.sock        the operator's socket
+//! ```
+
+use std::{
+    fs::{self, DirBuilder, File, TryLockError},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail};
+use vatkeep_wire::Incarnation;
+
+use crate::{Config, Key, PublicKey, Roster, files};
+
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Dir(PathBuf);
+
+/// No kernel runs in the directory while this is held, other than its holder's.
+pub struct DirLock {
+    _directory: File,
+}
+
+impl Dir {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// Makes a directory whose first run begins an incarnation. The roster is the caller's to write, at
+    /// [`Dir::roster_path`].
+    pub fn init(path: impl Into<PathBuf>, config: &Config, key: &Key) -> Result<Self> {
+        let dir = Self::new(path);
+        config.check()?;
+        if dir.config_path().exists() {
+            bail!("{} already holds a kernel", dir.0.display());
+        }
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(dir.store_path());
+        made.with_context(|| format!("cannot make {}", dir.0.display()))?;
+        key.save(&dir.key_path())?;
+        dir.new_incarnation()?;
+        config.save(&dir.config_path())?;
+        Ok(dir)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn config_path(&self) -> PathBuf {
+        self.0.join("kernel.toml")
+    }
+
+    pub fn roster_path(&self, config: &Config) -> PathBuf {
+        self.0.join(&config.roster)
+    }
+
+    pub fn key_path(&self) -> PathBuf {
+        self.0.join("key.pem")
+    }
+
+    pub fn next_key_path(&self) -> PathBuf {
+        self.0.join("key.next.pem")
+    }
+
+    pub fn store_path(&self) -> PathBuf {
+        self.0.join("store")
+    }
+
+    pub fn admin_socket(&self) -> PathBuf {
+        self.0.join("admin.sock")
+    }
+
+    fn marker_path(&self) -> PathBuf {
+        self.0.join("new-incarnation")
+    }
+
+    fn incarnation_path(&self) -> PathBuf {
+        self.0.join("incarnation")
+    }
+
+    pub fn config(&self) -> Result<Config> {
+        if !self.config_path().exists() {
+            bail!("{} holds no kernel; make one with `vatkeep init`", self.0.display());
+        }
+        Config::load(&self.config_path())
+    }
+
+    pub fn roster(&self) -> Result<Roster> {
+        Roster::load(&self.roster_path(&self.config()?))
+    }
+
+    pub fn key(&self) -> Result<Key> {
+        Key::load(&self.key_path())
+    }
+
+    pub fn lock(&self) -> Result<DirLock> {
+        let directory = File::open(&self.0).with_context(|| format!("cannot open {}", self.0.display()))?;
+        match directory.try_lock() {
+            Ok(()) => Ok(DirLock { _directory: directory }),
+            Err(TryLockError::WouldBlock) => {
+                bail!(
+                    "the store in {} is already open: another process is running this kernel",
+                    self.0.display()
+                )
+            }
+            Err(TryLockError::Error(error)) => {
+                Err(error).context(format!("cannot lock {}", self.0.display()))
+            }
+        }
+    }
+
+    /// The first step of a rotation: makes the next key, unless there is one, for every roster to list.
+    pub fn prepare_key(&self) -> Result<PublicKey> {
+        if !self.next_key_path().exists() {
+            Key::generate().save(&self.next_key_path())?;
+        }
+        Ok(Key::load(&self.next_key_path())?.public())
+    }
+
+    /// The second step: the next key becomes the key, which a running kernel uses from its next reload.
+    pub fn switch_key(&self) -> Result<PublicKey> {
+        let next = Key::load(&self.next_key_path()).context("no next key has been prepared")?.public();
+        if !self.roster()?.member(self.config()?.id).is_some_and(|member| member.keys.contains(&next)) {
+            bail!("the roster does not list {next} for this kernel; add it to every member's roster first");
+        }
+        fs::rename(self.next_key_path(), self.key_path())?;
+        files::sync_parent(&self.key_path())?;
+        Ok(next)
+    }
+
+    /// The operator's explicit step: the next start begins an incarnation, on whatever the store holds.
+    pub fn new_incarnation(&self) -> Result<()> {
+        let _stopped = self.lock()?;
+        files::write_file(&self.marker_path(), b"", 0o600)
+    }
+
+    /// If the next start must begin an incarnation, the one that it must come after.
+    pub fn pending_incarnation(&self) -> Option<Incarnation> {
+        let last = || fs::read_to_string(self.incarnation_path()).ok()?.trim().parse().ok();
+        self.marker_path().exists().then(|| Incarnation(last().unwrap_or(0)))
+    }
+
+    /// Call this once the incarnation is durable and before anyone hears of it: with the marker left behind, the next
+    /// start would end it.
+    pub(crate) fn began_incarnation(&self, incarnation: Incarnation) -> Result<()> {
+        files::write_file(&self.incarnation_path(), format!("{incarnation}\n").as_bytes(), 0o600)?;
+        fs::remove_file(self.marker_path())?;
+        files::sync_parent(&self.marker_path())
+    }
+}
