@@ -1,0 +1,102 @@
+//! Compiled code on disk, shared by the kernels of one machine.
+//!
+//! A file is named by a hash of the instrumented module and of everything in wasmtime that affects its code. It
+//! holds a checksum, keyed by that name, and then the code. One that is torn, damaged or misplaced is compiled
+//! again, so nothing here needs a sync. The files are native code, so no other user may be able to write them.
+
+use std::fs::{DirBuilder, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use wasmtime::{Engine, Module};
+
+/// The kernel that holds a file's lock may have been paused, so no one waits for it for ever.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Cache {
+    dir: PathBuf,
+}
+
+impl Cache {
+    pub fn open(dir: PathBuf) -> Result<Self, String> {
+        make_private(&dir)
+            .map_err(|error| format!("cannot use the code cache {}: {error}", dir.display()))?;
+        Ok(Self { dir })
+    }
+
+    /// A cache that cannot be read or written, as on a full disk, costs only time.
+    pub fn get_or_compile(&self, engine: &Engine, module: &[u8]) -> wasmtime::Result<Module> {
+        let mut settings = DefaultHasher::new();
+        engine.precompile_compatibility_hash().hash(&mut settings);
+        let name = blake3::Hasher::new().update(&settings.finish().to_le_bytes()).update(module).finalize();
+        let path = self.dir.join(name.to_hex().as_str());
+        let warn =
+            |error: &io::Error| tracing::warn!("cannot use {} in the code cache: {error}", path.display());
+
+        let file = match self.find(&path, &name).inspect_err(warn) {
+            // SAFETY: the checksum shows that these are the bytes that `serialize` gave below.
+            Ok(Found::Code(code)) => return unsafe { Module::deserialize(engine, code) },
+            Ok(Found::Missing(file)) => Some(file),
+            Err(_) => None,
+        };
+        let compiled = Module::from_binary(engine, module)?;
+        if let Some(file) = file {
+            let code = compiled.serialize()?;
+            let contents = [blake3::keyed_hash(name.as_bytes(), &code).as_bytes(), &code[..]].concat();
+            let written = file.write_all_at(&contents, 0).and_then(|()| file.set_len(contents.len() as u64));
+            written.unwrap_or_else(|error| warn(&error));
+        }
+        Ok(compiled)
+    }
+
+    /// Of many kernels that start at once, one compiles and the others wait for it here.
+    fn find(&self, path: &Path, name: &blake3::Hash) -> io::Result<Found> {
+        make_private(&self.dir)?;
+        let started = Instant::now();
+        loop {
+            let mut file =
+                File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+            // Locking first means that whoever wrote the file before has finished.
+            let locked = match file.try_lock() {
+                Ok(()) => true,
+                Err(fs::TryLockError::WouldBlock) => false,
+                Err(fs::TryLockError::Error(error)) => return Err(error),
+            };
+            let mut contents = Vec::new();
+            file.read_to_end(&mut contents)?;
+            if let Some((checksum, code)) = contents.split_first_chunk::<32>()
+                && blake3::keyed_hash(name.as_bytes(), code) == *checksum
+            {
+                return Ok(Found::Code(code.to_vec()));
+            }
+            if locked {
+                return Ok(Found::Missing(file));
+            }
+            if started.elapsed() > LOCK_PATIENCE {
+                return Err(io::Error::other("another process keeps it locked"));
+            }
+            thread::sleep(Duration::from_millis(25));
+        }
+    }
+}
+
+enum Found {
+    Code(Vec<u8>),
+    /// The file to write, locked.
+    Missing(File),
+}
+
+fn make_private(dir: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    let metadata = fs::metadata(dir)?;
+    if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
+        return Err(io::Error::other(
+            "it holds native code, so this user must own it and be its only writer",
+        ));
+    }
+    Ok(())
+}

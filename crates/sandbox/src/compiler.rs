@@ -1,0 +1,81 @@
+//! Turns modules into code that is ready to instantiate, once a process and, with a cache, once a machine.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use vatkeep_abi::CodeId;
+use wasmtime::{Config, Engine, InstancePre, Linker, Module};
+
+use crate::cache::Cache;
+use crate::instance::{State, initial_image};
+use crate::memory::Image;
+use crate::{MAX_STACK_BYTES, barrier, check, imports};
+
+#[derive(Clone)]
+pub(crate) struct Compiled {
+    pub linked: InstancePre<State>,
+    pub image: Arc<Image>,
+}
+
+/// Cheap to clone; clones share what has been compiled. It starts no threads.
+#[derive(Clone)]
+pub struct Compiler(Arc<Shared>);
+
+struct Shared {
+    linker: Linker<State>,
+    cache: Option<Cache>,
+    /// Never held while compiling, so a deploy does not hold up the kernel's thread.
+    ready: Mutex<HashMap<CodeId, Compiled>>,
+}
+
+impl Compiler {
+    /// Kernels that run as one user should share `cache_dir`. It is made if it is missing, and may be emptied at
+    /// any time.
+    pub fn new(cache_dir: Option<PathBuf>) -> Result<Self, String> {
+        let mut config = Config::new();
+        config
+            .consume_fuel(true)
+            .max_wasm_stack(MAX_STACK_BYTES)
+            .cranelift_nan_canonicalization(true)
+            .memory_may_move(false)
+            // A vat's data is a few pages, which are cheaper to copy than to map.
+            .memory_init_cow(false)
+            .table_lazy_init(false)
+            .wasm_backtrace_max_frames(None)
+            .generate_address_map(false);
+        let linker = Engine::new(&config)
+            .and_then(|engine| imports::linker(&engine))
+            .map_err(|error| format!("cannot start wasmtime: {error:#}"))?;
+        let cache = cache_dir.map(Cache::open).transpose()?;
+        Ok(Self(Arc::new(Shared { linker, cache, ready: Mutex::default() })))
+    }
+
+    /// Does the slow part of [`vatkeep_abi::Vm::load`] on the calling thread, or says what is wrong with the module.
+    pub fn prepare(&self, module: &[u8]) -> Result<CodeId, String> {
+        let code = CodeId(blake3::hash(module).into());
+        self.compiled(code, module).map(|_| code)
+    }
+
+    pub(crate) fn compiled(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
+        if let Some(compiled) = self.ready().get(&code) {
+            return Ok(compiled.clone());
+        }
+        let instrumented = barrier::instrument(module, check::check(module)?.as_ref())?;
+        let Shared { linker, cache, .. } = &*self.0;
+        let native = match cache {
+            Some(cache) => cache.get_or_compile(linker.engine(), &instrumented),
+            None => Module::from_binary(linker.engine(), &instrumented),
+        };
+        let native = native.map_err(|error| format!("the module does not compile: {error:#}"))?;
+        let linked = linker
+            .instantiate_pre(&native)
+            .map_err(|error| format!("the module needs a host function that this kernel lacks: {error:#}"))?;
+        let image = initial_image(&linked).map_err(|error| format!("the module cannot start: {error:#}"))?;
+        Ok(self.ready().entry(code).or_insert(Compiled { linked, image: Arc::new(image) }).clone())
+    }
+
+    fn ready(&self) -> MutexGuard<'_, HashMap<CodeId, Compiled>> {
+        self.0.ready.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

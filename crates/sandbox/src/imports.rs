@@ -1,0 +1,255 @@
+//! The functions that a module may import, each carried over to the [`Host`].
+//!
+//! Every argument is hostile: addresses, lengths, text and enums are checked here, and handles and sizes by the
+//! host. A bad one ends the crank as a trap. Every write to the vat's memory marks its cards.
+
+use std::slice;
+
+use vatkeep_abi::{End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Time, Value};
+use vatkeep_guest::layout::{CODES, LEVELS, NONE, UNTILS, Writer, failure, place};
+use wasmtime::{Caller, Engine, Linker, Result};
+
+use crate::check::IMPORT_MODULE;
+use crate::instance::{State, Stop};
+use crate::memory::mark;
+
+/// What a call to the host costs, besides one unit for each byte that crosses.
+const CALL_FUEL: u64 = 100;
+
+/// Checked reads of the vat's memory, which count what they read.
+struct Args<'a> {
+    memory: &'a [u8],
+    bytes_read: u64,
+}
+
+fn misuse(what: &str) -> Fault {
+    Fault(format!("the vat gave the host {what}"))
+}
+
+impl<'a> Args<'a> {
+    fn slice(&self, at: u32, len: usize) -> Result<&'a [u8], Fault> {
+        let bytes = self.memory.get(at as usize..).and_then(|rest| rest.get(..len));
+        bytes.ok_or_else(|| misuse("an address outside its memory"))
+    }
+
+    fn word(&self, at: u32, index: usize) -> Result<u32, Fault> {
+        let words = self.slice(at, 4 * index + 4)?;
+        Ok(u32::from_le_bytes(*words.last_chunk().expect("there is at least a word")))
+    }
+
+    /// The span whose two words start at word `index` of `at`.
+    fn span(&mut self, at: u32, index: usize, item_bytes: usize) -> Result<&'a [u8], Fault> {
+        let bytes = self.slice(self.word(at, index)?, self.word(at, index + 1)? as usize * item_bytes)?;
+        self.bytes_read += bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    fn bytes(&mut self, at: u32) -> Result<&'a [u8], Fault> {
+        self.span(at, 0, 1)
+    }
+
+    fn text(&mut self, at: u32) -> Result<&'a str, Fault> {
+        str::from_utf8(self.bytes(at)?).map_err(|_| misuse("text that is not UTF-8"))
+    }
+
+    fn short_text(&mut self, at: u32) -> Result<String, Fault> {
+        let text = self.text(at)?;
+        Ok(text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned())
+    }
+
+    fn handles(&mut self, at: u32, index: usize) -> Result<&'a [Handle], Fault> {
+        let bytes = self.span(at, index, 4)?;
+        let first = bytes.as_ptr().cast::<Handle>();
+        if !first.is_aligned() {
+            return Err(misuse("handles that are not aligned"));
+        }
+        // SAFETY: they are aligned and in bounds, and a `Handle` is a transparent `u32`.
+        Ok(unsafe { slice::from_raw_parts(first, bytes.len() / 4) })
+    }
+
+    fn value(&mut self, at: u32) -> Result<Value<'a>, Fault> {
+        Ok(Value { body: self.bytes(at)?, refs: self.handles(at, 2)? })
+    }
+
+    fn key(&mut self, at: u32) -> Result<(MapId, Key<'a>), Fault> {
+        let map = MapId { owner: Handle(self.word(at, 0)?), number: self.word(at, 1)? };
+        let object = (self.word(at, 3)? == 0).then_some(Handle(self.word(at, 2)?));
+        Ok((map, Key { object, bytes: self.span(at, 4, 1)? }))
+    }
+}
+
+fn listed<T: Copy>(list: &[T], place: u32) -> Result<T, Fault> {
+    list.get(place as usize).copied().ok_or_else(|| misuse("a number that names nothing"))
+}
+
+fn deadline(time: u64) -> Option<Time> {
+    (time != NONE).then_some(Time(time))
+}
+
+fn trap(fault: Fault) -> Stop {
+    Stop(End::Trap(fault.0))
+}
+
+fn charge(state: &mut State, fuel: u64) -> Result<()> {
+    state.host_fuel = state.host_fuel.checked_sub(fuel).ok_or(Stop(End::OutOfFuel))?;
+    Ok(())
+}
+
+type Vat<'a> = Caller<'a, State>;
+
+#[inline]
+fn serve<T>(
+    vat: &mut Vat<'_>,
+    body: impl FnOnce(&mut Args<'_>, &mut State) -> Result<T, Fault>,
+) -> Result<T> {
+    let (memory, _) = vat.data().memories.expect("the instance is complete");
+    let (memory, state) = memory.data_and_store_mut(vat);
+    let mut args = Args { memory, bytes_read: 0 };
+    let result = body(&mut args, state).map_err(trap)?;
+    charge(state, CALL_FUEL + args.bytes_read)?;
+    Ok(result)
+}
+
+#[inline]
+fn act<T>(
+    mut vat: Vat<'_>,
+    body: impl FnOnce(&mut Args<'_>, &mut dyn Host) -> Result<T, Fault>,
+) -> Result<T> {
+    serve(&mut vat, |args, state| body(args, state.host().0))
+}
+
+#[inline]
+fn end(mut vat: Vat<'_>, body: impl FnOnce(&mut Args<'_>) -> Result<End, Fault>) -> Result<()> {
+    serve(&mut vat, |args, state| body(args).map(|end| state.end = Some(end)))
+}
+
+/// Serves an import that has a reply. Returns the reply's length, and writes it at `to` if it fits.
+#[inline]
+fn ask(
+    mut vat: Vat<'_>,
+    (to, room_bytes): (u32, u32),
+    body: impl FnOnce(&mut Args<'_>, &mut dyn Host, &mut Writer<'_>) -> Result<(), Fault>,
+) -> Result<u32> {
+    serve(&mut vat, |args, state| {
+        let (host, reply) = state.host();
+        reply.clear();
+        body(args, host, &mut Writer(reply))?;
+        args.bytes_read += reply.len() as u64;
+        Ok(())
+    })?;
+    let reply_bytes = vat.data().reply.len() as u32;
+    if (1..=room_bytes).contains(&reply_bytes) {
+        take(vat, to)?;
+    }
+    Ok(reply_bytes)
+}
+
+/// A reply is given once, and has been paid for.
+fn take(mut vat: Vat<'_>, to: u32) -> Result<()> {
+    let (memory, cards) = vat.data().memories.expect("the instance is complete");
+    let (memory, state) = memory.data_and_store_mut(&mut vat);
+    let range = to as usize..to as usize + state.reply.len();
+    let room = memory.get_mut(range.clone()).ok_or_else(|| trap(misuse("an address outside its memory")))?;
+    room.copy_from_slice(&state.reply);
+    state.reply.clear();
+    mark(cards.data_mut(&mut vat), range);
+    charge(vat.data_mut(), CALL_FUEL)
+}
+
+pub fn linker(engine: &Engine) -> Result<Linker<State>> {
+    let mut linker = Linker::new(engine);
+    macro_rules! import {
+        ($($name:ident($($arg:ident: $type:ty),*) => $helper:ident($($rest:tt)*);)*) => {$(
+            linker.func_wrap(IMPORT_MODULE, stringify!($name), |vat: Vat<'_>, $($arg: $type),*| {
+                $helper(vat, $($rest)*)
+            })?;
+        )*};
+    }
+    import! {
+        take(to: u32) => take(to);
+
+        now() => act(|_, host| Ok(host.now().0));
+        random() => act(|_, host| Ok(host.random()));
+        log_line(level: u32, text: u32) => act(|args, host| {
+            host.log(listed(&LEVELS, level)?, args.text(text)?);
+            Ok(())
+        });
+
+        create(class: u32, state: u32) => act(|args, host| Ok(host.create(class, args.value(state)?)?.0));
+        class_of(handle: u32) => act(|_, host| Ok(host.class_of(Handle(handle))?.map_or(NONE, u64::from)));
+        is_promise(handle: u32) => act(|_, host| host.is_promise(Handle(handle)).map(u32::from));
+        read(object: u32, to: u32, room: u32) => ask((to, room), |_, host, reply| {
+            reply.value(host.read(Handle(object))?);
+            Ok(())
+        });
+        write(object: u32, state: u32) => act(|args, host| host.write(Handle(object), args.value(state)?));
+        revoke(object: u32) => act(|_, host| host.revoke(Handle(object)));
+        watch(target: u32, watcher: u32) => act(|_, host| host.watch(Handle(target), Handle(watcher)));
+
+        map_get(key: u32, to: u32, room: u32) => ask((to, room), |args, host, reply| {
+            let (map, key) = args.key(key)?;
+            host.map_get(map, key)?.map(|value| reply.value(value));
+            Ok(())
+        });
+        map_set(key: u32, value: u32) => act(|args, host| {
+            let (map, key) = args.key(key)?;
+            host.map_set(map, key, Some(args.value(value)?))
+        });
+        map_remove(key: u32) => act(|args, host| {
+            let (map, key) = args.key(key)?;
+            host.map_set(map, key, None)
+        });
+        map_next(from: u32, inclusive: u32, to: u32, room: u32) => ask((to, room), |args, host, reply| {
+            let (map, from) = args.key(from)?;
+            host.map_next(map, from, inclusive != 0)?.map(|entry| reply.entry(entry));
+            Ok(())
+        });
+
+        call(target: u32, method: u32, value: u32) => act(|args, host| {
+            Ok(host.call(Handle(target), args.text(method)?, args.value(value)?)?.0)
+        });
+        notify(target: u32, method: u32, value: u32, label: u64) => act(|args, host| {
+            let refusal = host.notify(Handle(target), args.text(method)?, args.value(value)?, label)?;
+            Ok(refusal.map_or(NONE, |code| place(&CODES, code).into()))
+        });
+
+        open(time: u64) => act(|_, host| {
+            let (promise, resolver) = host.open(deadline(time))?;
+            Ok(u64::from(promise.0) | u64::from(resolver.0) << 32)
+        });
+        fulfil(resolver: u32, value: u32) => act(|args, host| {
+            host.fulfil(Handle(resolver), args.value(value)?).map(u32::from)
+        });
+        reject(resolver: u32, message: u32, data: u32) => act(|args, host| {
+            host.reject(Handle(resolver), args.text(message)?, args.bytes(data)?).map(u32::from)
+        });
+        outcome(promise: u32, to: u32, room: u32) => ask((to, room), |_, host, reply| {
+            host.outcome(Handle(promise))?.map(|settled| reply.settled(settled));
+            Ok(())
+        });
+
+        end_return(value: u32) => end(|args| Ok(End::Return(args.value(value)?.to_buf())));
+        end_wait(state: u32, promises: u32, until: u32, time: u64, label: u32) => end(|args| {
+            Ok(End::Wait {
+                state: args.value(state)?.to_buf(),
+                promises: args.handles(promises, 0)?.to_vec(),
+                until: listed(&UNTILS, until)?,
+                deadline: deadline(time),
+                label: args.short_text(label)?,
+            })
+        });
+        end_failed(kind: u32, message: u32, data: u32) => end(|args| {
+            let message = args.short_text(message)?;
+            Ok(match kind {
+                failure::THROW => End::Throw { message, data: args.bytes(data)?.to_vec() },
+                failure::NO_SUCH_METHOD => End::NoSuchMethod(message),
+                failure::BAD_ARGUMENTS => End::BadArguments(message),
+                failure::TRAP => End::Trap(message),
+                failure::OUT_OF_FUEL => End::OutOfFuel,
+                failure::OUT_OF_MEMORY => End::OutOfMemory,
+                _ => return Err(misuse("a number that names nothing")),
+            })
+        });
+    }
+    Ok(linker)
+}

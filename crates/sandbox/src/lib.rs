@@ -1,0 +1,80 @@
+//! Runs vats on wasmtime.
+//!
+//! A crank's end and fuel depend only on its module, its delivery and the host's answers. There is no WASI, no
+//! thread and no clock, NaNs are canonical, and every crank starts from the module's initial memory and globals.
+//! `vatkeep-guest` describes the interface that a module sees.
+//!
+//! A [`Compiler`] is shared between threads. A [`Sandbox`] belongs to one kernel's thread, which needs
+//! [`MAX_STACK_BYTES`] of stack on top of its own.
+
+mod barrier;
+mod cache;
+mod check;
+mod compiler;
+mod imports;
+mod instance;
+mod memory;
+
+pub use compiler::Compiler;
+
+use foldhash::HashMap;
+use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
+
+use crate::compiler::Compiled;
+use crate::instance::Instance;
+
+/// The most bytes in a module.
+pub const MAX_MODULE_BYTES: usize = 8 << 20;
+/// The most linear memory that a module may start with: its stack and its data.
+pub const MAX_INITIAL_MEMORY_BYTES: usize = 16 << 20;
+/// The most linear memory that a crank may use.
+pub const MAX_MEMORY_BYTES: usize = 128 << 20;
+/// The most native stack that a crank may use.
+pub const MAX_STACK_BYTES: usize = 512 << 10;
+
+/// Each instance reserves 8 GiB of addresses, and one is made again in well under a millisecond.
+const MAX_INSTANCES: usize = 256;
+
+/// One instance for each module, shared by all the vats that run it.
+pub struct Sandbox {
+    compiler: Compiler,
+    modules: HashMap<CodeId, Loaded>,
+}
+
+struct Loaded {
+    compiled: Compiled,
+    /// Only ever one that has been reset. It is out of here during a crank, so a panic discards it.
+    instance: Option<Box<Instance>>,
+}
+
+impl Sandbox {
+    pub fn new(compiler: Compiler) -> Self {
+        Self { compiler, modules: HashMap::default() }
+    }
+}
+
+impl Vm for Sandbox {
+    fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
+        let compiled = self.compiler.compiled(code, module)?;
+        if self.modules.values().filter(|loaded| loaded.instance.is_some()).count() >= MAX_INSTANCES {
+            self.modules.values_mut().for_each(|loaded| loaded.instance = None);
+        }
+        self.modules.entry(code).or_insert(Loaded { compiled, instance: None });
+        Ok(())
+    }
+
+    fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        let loaded = self.modules.get_mut(&code).expect("a module is loaded before it is run");
+        let mut instance = match loaded.instance.take().map_or_else(|| Instance::new(&loaded.compiled), Ok) {
+            Ok(instance) => instance,
+            // The compiler has made one before, so it is the machine that has no room.
+            Err(error) => {
+                tracing::error!("cannot make an instance of a vat's module: {error:#}");
+                return (End::OutOfMemory, 0);
+            }
+        };
+        let outcome = instance.crank(fuel, delivery, host);
+        loaded.instance = instance.reset();
+        outcome
+    }
+}

@@ -1,0 +1,59 @@
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use vatkeep_sandbox::Compiler;
+
+use crate::support::{Vat, module};
+
+/// Runs a vat that returns `word`, as a newly started kernel would.
+fn assert_runs(cache: &Path, word: &str) {
+    let module = module(
+        &format!(r#"(data (i32.const 500) "{word}")"#),
+        "(call $finish (i32.const 500) (i32.const 3))",
+    );
+    assert_eq!(Vat::with(Compiler::new(Some(cache.into())).unwrap(), &module).returned(0), word.as_bytes());
+}
+
+fn files(cache: &Path) -> Vec<PathBuf> {
+    fs::read_dir(cache).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn kernels_that_start_together_share_one_file_and_later_ones_leave_it_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let cache = dir.path().join("cache");
+    thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(|| assert_runs(&cache, "one"))));
+    let [file] = &files(&cache)[..] else { panic!("there should be one file") };
+    let old = std::time::UNIX_EPOCH;
+    fs::File::open(file).unwrap().set_modified(old).unwrap();
+    assert_runs(&cache, "one");
+    assert_eq!(fs::metadata(file).unwrap().modified().unwrap(), old);
+}
+
+#[test]
+fn a_damaged_torn_or_misplaced_file_is_compiled_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cache, other) = (dir.path().join("cache"), dir.path().join("other"));
+    assert_runs(&cache, "one");
+    assert_runs(&other, "two");
+    let file = &files(&cache)[0];
+    let good = fs::read(file).unwrap();
+    let mut flipped = good.clone();
+    flipped[good.len() / 2] ^= 1;
+    let misplaced = fs::read(&files(&other)[0]).unwrap();
+    for bad in [flipped, good[..100].to_vec(), [&good[..], b"more"].concat(), misplaced] {
+        fs::write(file, bad).unwrap();
+        assert_runs(&cache, "one");
+        assert!(fs::read(file).unwrap() == good);
+    }
+}
+
+#[test]
+fn a_cache_that_others_can_write_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::set_permissions(dir.path(), Permissions::from_mode(0o777)).unwrap();
+    let error = Compiler::new(Some(dir.path().into())).err().unwrap();
+    assert!(error.contains("native code"), "{error}");
+}

@@ -1,0 +1,79 @@
+use vatkeep_abi::End;
+
+use crate::support::{FUEL, Vat};
+
+fn trap_of(body: &str) -> String {
+    match Vat::new("(func $down (call $down) (drop (call $now)))", body).run(0).0 {
+        End::Trap(text) => text,
+        end => panic!("`{body}` ended as {end:?}"),
+    }
+}
+
+#[test]
+fn every_kind_of_endless_loop_runs_out_of_fuel() {
+    for work in [
+        "",
+        "(drop (call $now))",
+        "(memory.fill (i32.const 0) (i32.const 1) (i32.const 1000000))",
+        "(call $finish (i32.const 0) (i32.const 1000000))",
+        "(drop (call $read (i32.const 0) (i32.const 0) (i32.const 0)))",
+    ] {
+        assert_eq!(Vat::new("", &format!("(loop {work} (br 0))")).run(0), (End::OutOfFuel, FUEL), "{work}");
+    }
+}
+
+#[test]
+fn memory_stops_at_its_limit() {
+    let mut vat =
+        Vat::new("", "(drop (memory.grow (local.get $choice))) (call $finish (i32.const 0) (i32.const 0))");
+    for pages in [2048, 70_000, u32::MAX] {
+        assert_eq!(vat.run(pages).0, End::OutOfMemory);
+    }
+    assert_eq!(vat.returned(2000), []);
+}
+
+#[test]
+fn endless_recursion_is_a_trap() {
+    assert!(trap_of("(call $down)").contains("overflowed its stack"));
+}
+
+#[test]
+fn a_crank_that_ends_and_then_traps_does_not_commit() {
+    assert_eq!(trap_of("(call $finish (i32.const 0) (i32.const 0)) unreachable"), "the vat aborted");
+    assert!(trap_of("").contains("without ending"));
+}
+
+#[test]
+fn bad_arguments_to_the_host_are_traps() {
+    for (body, complaint) in [
+        ("(call $finish (i32.const -1) (i32.const -1))", "outside its memory"),
+        ("(call $end_return (i32.const -4))", "outside its memory"),
+        ("(drop (call $read (i32.const 0) (i32.const -8) (i32.const -1)))", "outside its memory"),
+        (
+            "(i64.store (i32.const 8) (i64.const 0x100000001)) (call $write (i32.const 0) (i32.const 0))",
+            "aligned",
+        ),
+        (
+            "(i64.store (i32.const 8) (i64.const 0x4000000000000000)) (call $end_return (i32.const 0))",
+            "outside",
+        ),
+        ("(call $log (i32.const 4) (i32.const 0))", "names nothing"),
+        (
+            "(i64.store (i32.const 0) (i64.const 0x8000000ff)) (i32.store (i32.const 255) (i32.const -1))
+          (call $log (i32.const 0) (i32.const 0))",
+            "UTF-8",
+        ),
+    ] {
+        assert!(trap_of(body).contains(complaint), "{body}");
+    }
+}
+
+#[test]
+fn nan_has_one_form() {
+    let mut vat = Vat::new(
+        "",
+        "(f32.store (i32.const 64) (f32.add (f32.reinterpret_i32 (local.get $choice)) (f32.const 1)))
+         (call $finish (i32.const 64) (i32.const 4))",
+    );
+    assert_eq!(vat.returned(0xffc1_2345), 0x7fc0_0000_u32.to_le_bytes());
+}

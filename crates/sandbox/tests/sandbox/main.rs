@@ -1,0 +1,7 @@
+//! The sandbox against modules written by hand, most of them hostile.
+
+mod cache;
+mod limits;
+mod reset;
+mod support;
+mod wrong_modules;
