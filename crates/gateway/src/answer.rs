@@ -1,0 +1,80 @@
+//! Writes a reply as JSON, in the one shape that HTTP bodies and stream lines share.
+//!
+//! An error's `effect` is always about the call. A look-up that fails has learned nothing about its call, so it says
+//! in doubt: otherwise a client could read "unknown key, did not run" as leave to pay again.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use vatkeep_api::{Error, transcode};
+use vatkeep_kernel::Reply;
+
+use crate::port::{Charge, Shared};
+
+pub(crate) struct Outcome {
+    pub reply: Result<Reply, Box<Error>>,
+    pub look_up: bool,
+    pub charge: Option<Charge>,
+}
+
+impl Outcome {
+    pub fn of(reply: Result<Reply, Error>, look_up: bool) -> Self {
+        Self { reply: reply.map_err(Box::new), look_up, charge: None }
+    }
+
+    /// Appends the object and a line break. Returns its HTTP status, and the charge to hold until it is sent.
+    pub fn write(
+        self,
+        shared: &Shared,
+        id: Option<u64>,
+        url_prefix: &str,
+        out: &mut Vec<u8>,
+    ) -> (u16, Option<Charge>) {
+        out.push(b'{');
+        if let Some(id) = id {
+            out.extend_from_slice(b"\"id\":");
+            out.extend_from_slice(itoa::Buffer::new().format(id).as_bytes());
+            out.push(b',');
+        }
+        let start = out.len();
+        let status = write_reply(self.reply, self.look_up, url_prefix, out).unwrap_or_else(|error| {
+            out.truncate(start);
+            out.extend_from_slice(b"\"error\":");
+            serde_json::to_writer(&mut *out, &error).expect("an error serialises");
+            error.http_status()
+        });
+        out.extend_from_slice(b"}\n");
+        shared.answered.fetch_add(1, Relaxed);
+        if status == 429 {
+            shared.refused_busy.fetch_add(1, Relaxed);
+        }
+        (status, self.charge)
+    }
+}
+
+fn write_reply(
+    reply: Result<Reply, Box<Error>>,
+    look_up: bool,
+    url_prefix: &str,
+    out: &mut Vec<u8>,
+) -> Result<u16, Error> {
+    let unanswered = |error: Error| if look_up { error.in_doubt() } else { error };
+    match reply.map_err(|error| unanswered(*error))? {
+        Reply::Outcome(Ok(value)) => {
+            out.extend_from_slice(b"\"result\":");
+            transcode::write_json(&value.body, &value.refs, url_prefix, out).map(|()| 200)
+        }
+        // Backpressure passes for a new call, but a promise that it rejected stays rejected.
+        Reply::Outcome(Err(rejection)) if look_up => Err(Error { retry: false, ..rejection.into() }),
+        Reply::Outcome(Err(rejection)) => Err(rejection.into()),
+        Reply::Pending => {
+            out.extend_from_slice(b"\"pending\":true");
+            Ok(202)
+        }
+        Reply::Done => {
+            out.extend_from_slice(b"\"done\":true");
+            Ok(200)
+        }
+        Reply::Refused(refusal) => Err(unanswered(refusal.into())),
+        Reply::Admin(_) => unreachable!("the client port sends no admin commands"),
+    }
+}

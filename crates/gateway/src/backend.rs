@@ -1,0 +1,54 @@
+//! What the gateway needs from the node that owns it.
+
+use std::{pin::Pin, vec};
+
+use vatkeep_api::node::{NodeAnswer, NodeCommand};
+use vatkeep_kernel::{Request, RequestId, admin::AdminError};
+
+use crate::{Metrics, port::Charge};
+
+pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+/// None of these may block.
+pub trait Backend: Send + Sync + 'static {
+    /// Passes inputs to the kernel, in order. While the role is [`Role::Serving`], each request must get its
+    /// [`crate::Port::reply`] or be cancelled; at other times a batch may be dropped. The gateway bounds the batches
+    /// that have not been consumed, so they may wait in an unbounded queue.
+    fn submit(&self, batch: Batch);
+
+    fn admin(&self, command: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>>;
+
+    /// Adds the node's own metrics to a scrape. The gateway adds the kernel's, the links' and its own.
+    fn metrics(&self, metrics: &mut Metrics);
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Request(RequestId, Request),
+    /// It may name a request that has had its reply.
+    Cancel(RequestId),
+}
+
+pub struct Batch {
+    pub(crate) inputs: Vec<Input>,
+    pub(crate) _charge: Charge,
+}
+
+impl IntoIterator for Batch {
+    type Item = Input;
+    type IntoIter = vec::IntoIter<Input>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.inputs.into_iter()
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub enum Role {
+    /// A kernel is taking requests. A fenced kernel is still serving: it gives its own refusals.
+    Serving,
+    /// `leader` is its client address, as `http://HOST:PORT` or `https://HOST:PORT`.
+    Follower { leader: Option<String> },
+    /// The reason is shown to clients.
+    Unavailable(String),
+}

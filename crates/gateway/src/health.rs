@@ -1,0 +1,146 @@
+//! Readiness and metrics. The kernel's figures come through its output gate like any reply, so a kernel that cannot
+//! sync shows as not ready. No token, tag or text from a vat appears here.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use foldhash::HashMap;
+use serde::Serialize;
+use tokio::time::timeout;
+use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand};
+use vatkeep_kernel::{
+    Want,
+    admin::{Answer, Command, Mode, Paging, PeerInfo, Status},
+};
+
+use crate::{Metrics, session::Context};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+
+async fn ask(context: &Context, command: Command) -> Result<Answer, String> {
+    match timeout(ANSWER_WITHIN, context.command(command)).await {
+        Ok(answer) => answer.map_err(|error| error.message),
+        Err(_) => Err(format!("the kernel did not answer within {} s", ANSWER_WITHIN.as_secs())),
+    }
+}
+
+async fn ask_node(context: &Context, command: NodeCommand) -> Option<NodeAnswer> {
+    timeout(ANSWER_WITHIN, context.backend.admin(command)).await.ok()?.ok()
+}
+
+/// Whether a call sent here now would be run, or why not.
+pub(crate) async fn running(context: &Context) -> Result<(), String> {
+    let Answer::Status(status) = ask(context, Command::Status).await? else {
+        unreachable!("asked for the status")
+    };
+    match status.mode {
+        Mode::Running => Ok(()),
+        Mode::Unconfirmed { .. } => Err("its store is a copy that its peers have not all confirmed".into()),
+        Mode::Fenced { .. } => Err("it is fenced, because its store has gone back in time".into()),
+    }
+}
+
+pub(crate) async fn scrape(context: &Context) -> String {
+    let (status, peers, promises, info, links) = tokio::join!(
+        ask(context, Command::Status),
+        ask(context, Command::Peers),
+        ask(context, Command::Promises { paging: Paging { from: 0, limit: 1 } }),
+        ask_node(context, NodeCommand::Info),
+        ask_node(context, NodeCommand::Links),
+    );
+    let mut metrics = Metrics::default();
+    let shared = &context.shared;
+    if let Some(NodeAnswer::Info(info)) = info {
+        let labels =
+            [("kernel", &*info.name), ("id", &info.id.to_string()), ("version", env!("CARGO_PKG_VERSION"))];
+        metrics.gauges("info", "Names this process's kernel.").sample(&labels, 1);
+        metrics.gauge(
+            "alarms",
+            "Conditions that need an operator; `vatkeep check` lists them.",
+            info.alarms.len(),
+        );
+    }
+    metrics.gauge("serving", "1 if this copy runs the kernel.", u8::from(shared.check_serving().is_ok()));
+    let ready = matches!(&status, Ok(Answer::Status(status)) if status.mode == Mode::Running);
+    metrics.gauge("ready", "1 if a call sent to this copy would be run.", u8::from(ready));
+    metrics.gauge("client_connections", "Open connections to the client port.", shared.connections.used());
+    metrics.gauge("client_open_requests", "Requests that have no answer yet.", shared.open_requests.used());
+    metrics.counter("client_answers", "Answers sent to clients.", shared.answered.load(Relaxed));
+    metrics.counter(
+        "client_busy_answers",
+        "Answers that were backpressure.",
+        shared.refused_busy.load(Relaxed),
+    );
+    if let Ok(Answer::Status(status)) = status {
+        kernel_metrics(&mut metrics, &status);
+    }
+    if let Ok(Answer::Promises(page)) = promises {
+        let age = page.rows.first().map_or(0, |promise| promise.age_s);
+        metrics.gauge("oldest_promise_age_seconds", "The age of the oldest unsettled promise.", age);
+    }
+    if let (Ok(Answer::Peers(peers)), Some(NodeAnswer::Links(links))) = (peers, links) {
+        peer_metrics(&mut metrics, &peers, &links);
+    }
+    context.backend.metrics(&mut metrics);
+    metrics.into_text()
+}
+
+/// A struct of numbers, by field name, so that the kernel's new figures appear with no change here.
+fn fields(numbers: &impl Serialize) -> serde_json::Map<String, serde_json::Value> {
+    serde_json::to_value(numbers).and_then(serde_json::from_value).expect("a struct is a JSON object")
+}
+
+fn kernel_metrics(metrics: &mut Metrics, status: &Status) {
+    let fenced = u8::from(matches!(status.mode, Mode::Fenced { .. }));
+    metrics.gauge("fenced", "1 if a peer has seen history that this store lacks.", fenced);
+    metrics.gauge("vats", "Running vats.", status.vats);
+    metrics.gauge("queued_deliveries", "Deliveries waiting for a vat.", status.queued);
+    metrics.gauge("outbox_entries", "Entries in all outboxes.", status.outbox_entries);
+    metrics.gauge("outbox_bytes", "Bytes in all outboxes.", status.outbox_bytes);
+    metrics.gauge(
+        "inbound_entries",
+        "Entries that connected peers still have for this kernel.",
+        status.inbound_entries,
+    );
+    metrics.gauge(
+        "drain_seconds",
+        "How long the backlog will take at the present rate.",
+        status.drain_s.unwrap_or(0.0),
+    );
+    metrics.gauge("jobs", "Background jobs in progress.", status.jobs.len());
+    let mut rows = metrics.gauges("rows", "What the kernel stores, by kind.");
+    for (kind, count) in fields(&status.rows) {
+        rows.sample(&[("kind", &kind)], count);
+    }
+    for (name, count) in fields(&status.counters) {
+        metrics.counter(
+            &name,
+            &format!("The kernel's count of {} since it booted.", name.replace('_', " ")),
+            count,
+        );
+    }
+}
+
+fn peer_metrics(metrics: &mut Metrics, peers: &[PeerInfo], links: &[LinkInfo]) {
+    type Figure = fn(&PeerInfo, Option<&LinkInfo>) -> u64;
+    let figures: [(&str, &str, Figure); 8] = [
+        ("peer_connected", "1 if the link is up. An idle link is closed.", |peer, _| peer.connected.into()),
+        ("peer_owed", "1 if anything is owed to or by the peer.", |peer, _| (peer.want == Want::Owed).into()),
+        ("peer_given_up", "1 if redialling has slowed.", |_, link| {
+            link.is_some_and(|link| link.given_up).into()
+        }),
+        ("peer_outbox_entries", "Entries that the peer has not acknowledged.", |peer, _| peer.outbox_entries),
+        ("peer_outbox_bytes", "Bytes that the peer has not acknowledged.", |peer, _| peer.outbox_bytes),
+        ("peer_awaited_promises", "Promises that wait for the peer's decision.", |peer, _| peer.awaited),
+        ("peer_imports", "References held to the peer's objects.", |peer, _| peer.imports),
+        ("peer_exports", "References that the peer holds to this kernel's objects.", |peer, _| peer.exports),
+    ];
+    let links: HashMap<_, _> = links.iter().map(|link| (link.id, link)).collect();
+    for (name, help, figure) in figures {
+        let mut family = metrics.gauges(name, help);
+        for peer in peers.iter().filter(|peer| !peer.retired) {
+            let link = links.get(&peer.id).copied();
+            let name = link.map_or_else(|| peer.id.to_string(), |link| link.name.clone());
+            family.sample(&[("peer", &name)], figure(peer, link));
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! The client port's routes. `docs/openapi.yaml` describes them.
+//!
+//! "Pending" is only ever the kernel's word. When a wait runs out the gateway asks again without waiting, because
+//! saying so itself would tell a client that a call is saved before it is.
+
+use std::{borrow::Cow, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{
+    Method, StatusCode,
+    body::{Body, Incoming},
+    header::{self, HeaderValue},
+    http::request::Parts,
+};
+use hyper_util::rt::TokioIo;
+use tokio::{sync::OwnedSemaphorePermit, time::timeout};
+use vatkeep_api::{Code, Error, MAX_REQUEST_BYTES, REFS_PATH, stream::PROTOCOL};
+use vatkeep_kernel::{Refusal, Reply, Request};
+use vatkeep_wire::Token;
+
+use crate::{
+    answer::Outcome,
+    health,
+    patience::PATIENCE,
+    port::Charge,
+    requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
+    session::{Context, Session},
+    stream,
+};
+
+pub(crate) type Response = hyper::Response<Full<Bytes>>;
+
+/// How long the rest of a refused body is read and discarded, so that the client gets to read the refusal.
+const LINGER: Duration = Duration::from_secs(2);
+
+pub(crate) struct Http {
+    pub context: Context,
+    pub scheme: &'static str,
+    /// `HOST:PORT` for URLs, when a request has no usable `Host`.
+    pub own_host: String,
+    /// This connection's place, which outlives HTTP if it becomes a stream.
+    pub _place: Charge,
+}
+
+impl Http {
+    pub async fn respond(self: Arc<Self>, mut request: hyper::Request<Incoming>) -> Response {
+        if request.method() == Method::GET && request.uri().path() == vatkeep_api::stream::PATH {
+            match self.clone().upgrade(&mut request) {
+                Ok(response) => return response,
+                Err(error) => return self.json(&request.into_parts().0, Outcome::of(Err(error), false)),
+            }
+        }
+        let (head, body) = request.into_parts();
+        let reads = matches!(head.method, Method::GET | Method::HEAD);
+        let outcome = match head.uri.path() {
+            "/metrics" if reads => {
+                return respond(200, "text/plain; version=0.0.4", health::scrape(&self.context).await.into());
+            }
+            "/health/live" if reads => return respond(200, "text/plain; charset=utf-8", "live\n".into()),
+            "/health/ready" if reads => {
+                let (status, text) = match health::running(&self.context).await {
+                    Ok(()) => (200, "ready\n".into()),
+                    Err(why) => (503, format!("not ready: {why}\n")),
+                };
+                return respond(status, "text/plain; charset=utf-8", text.into());
+            }
+            _ => self.use_url(&head, body).await,
+        };
+        let outcome = outcome.unwrap_or_else(|error| {
+            let look_up = reads && error.code != Code::NoSuchRoute;
+            Outcome::of(Err(error), look_up)
+        });
+        self.json(&head, outcome)
+    }
+
+    fn upgrade(self: Arc<Self>, request: &mut hyper::Request<Incoming>) -> Result<Response, Error> {
+        if request.headers().get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
+            return Err(bad(format!("a stream needs the header `Upgrade: {PROTOCOL}`")));
+        }
+        let stops = self.context.shared.stops.subscribe();
+        self.context.shared.check_serving()?;
+        let upgraded = hyper::upgrade::on(request);
+        tokio::spawn(async move {
+            if let Ok(socket) = upgraded.await {
+                stream::serve(&self.context, TokioIo::new(socket), stops).await;
+            }
+        });
+        let response = hyper::Response::builder().status(StatusCode::SWITCHING_PROTOCOLS);
+        let response = response.header(header::CONNECTION, "upgrade").header(header::UPGRADE, PROTOCOL);
+        Ok(response.body(Full::default()).expect("the headers are constants"))
+    }
+
+    async fn use_url(&self, head: &Parts, body: Incoming) -> Result<Outcome, Error> {
+        let shared = &self.context.shared;
+        // The body comes first: closing a socket with unread bytes resets it, and the refusal would be lost.
+        let (body, room) = self.read_body(head, body).await?;
+        let no_route = || {
+            let help =
+                "call a method with POST URL/METHOD; look up, pin or revoke with GET, PUT or DELETE URL";
+            Error::refused(Code::NoSuchRoute, help)
+        };
+        let rest = head.uri.path().strip_prefix(REFS_PATH).ok_or_else(no_route)?;
+        let (token, method) =
+            rest.split_once('/').map_or((rest, None), |(token, method)| (token, Some(method)));
+        let target: Token = token.parse().map_err(|_| Refusal::UnknownUrl)?;
+        let Options { key, wait } = Options::read(head)?;
+        let key = key.as_deref();
+        shared.check_room()?;
+        let request = match (&head.method, method) {
+            (&Method::POST, Some(_)) if wait.is_some() && key.is_none() => {
+                return Err(bad(
+                    "a call with `wait` needs an idempotency key, or its outcome could not be found",
+                ));
+            }
+            (&Method::POST, Some(method)) => {
+                let method = percent_encoding::percent_decode_str(method).decode_utf8();
+                let method = method.map_err(|_| bad("the method's name is not UTF-8"))?;
+                let args = str::from_utf8(&body).map_err(|_| bad("the body is not UTF-8"))?;
+                requests::call(target, &method, args, key)?
+            }
+            (&Method::GET, None) => requests::look_up(target, key, wait.is_some())?,
+            (&Method::PUT, None) => Request::Pin(target),
+            (&Method::DELETE, None) => Request::Revoke(target),
+            _ => return Err(no_route()),
+        };
+        drop((body, room));
+
+        let waits = matches!(head.method, Method::POST | Method::GET);
+        let mut session = Session::new(self.context.clone());
+        session.stage(0, request)?;
+        if let Some(wait) = wait.filter(|_| waits) {
+            if let Ok((_, outcome)) = timeout(wait, session.next()).await {
+                return Ok(outcome);
+            }
+            // If this is refused, the role has changed, and the first request's reply is on its way.
+            if session.stage(1, requests::look_up(target, key, false)?).is_ok() {
+                let (tag, outcome) = session.next().await;
+                if tag == 0 || matches!(outcome.reply, Ok(Reply::Pending)) {
+                    return Ok(session
+                        .take()
+                        .filter(|(tag, _)| *tag == 0)
+                        .map_or(outcome, |(_, first)| first));
+                }
+            }
+        }
+        Ok(session.next().await.1)
+    }
+
+    async fn read_body(
+        &self,
+        head: &Parts,
+        mut body: Incoming,
+    ) -> Result<(Vec<u8>, Option<OwnedSemaphorePermit>), Error> {
+        let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        if announced > MAX_REQUEST_BYTES && head.headers.contains_key(header::EXPECT) {
+            return Err(too_large());
+        }
+        if body.is_end_stream() {
+            return Ok((Vec::new(), None));
+        }
+        let (mut bytes, mut room) = (Vec::new(), None);
+        let read = async {
+            while let Some(frame) = body.frame().await {
+                let frame = frame.map_err(|error| bad(format!("the body could not be read: {error}")))?;
+                let Some(data) = frame.data_ref() else { continue };
+                let length = announced.max(bytes.len() + data.len());
+                if length > MAX_REQUEST_BYTES {
+                    return Err(too_large());
+                }
+                if length > SMALL_REQUEST_BYTES && room.is_none() {
+                    room = self.context.shared.large_requests.clone().acquire_owned().await.ok();
+                }
+                bytes.extend_from_slice(data);
+            }
+            Ok(())
+        };
+        let slow =
+            || Error::refused(Code::Busy, format!("the body was not read within {} s", PATIENCE.as_secs()));
+        if let Err(error) = timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(slow())) {
+            tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = body.frame().await {} }));
+            return Err(error);
+        }
+        Ok((bytes, room))
+    }
+
+    fn json(&self, head: &Parts, outcome: Outcome) -> Response {
+        let host = head.headers.get(header::HOST).and_then(|host| host.to_str().ok()).filter(|host| {
+            (1..=260).contains(&host.len())
+                && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte))
+        });
+        let url_prefix = [self.scheme, "://", host.unwrap_or(&self.own_host), REFS_PATH].concat();
+        let leader = outcome.reply.as_ref().err().and_then(|error| error.leader.clone());
+        let mut text = Vec::with_capacity(256);
+        let body = match outcome.write(&self.context.shared, None, &url_prefix, &mut text) {
+            (status, None) => (status, text.into()),
+            (status, Some(charge)) => (status, Bytes::from_owner(Charged(text, charge))),
+        };
+        let mut response = respond(body.0, "application/json", body.1);
+        let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
+        if let Some(Ok(location)) = leader.map(|leader| HeaderValue::try_from(leader + path)) {
+            response.headers_mut().insert(header::LOCATION, location);
+        }
+        if matches!(body.0, 429 | 503) {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}
+
+struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is held for its drop")] Charge);
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+fn respond(status: u16, content_type: &'static str, body: Bytes) -> Response {
+    let mut response = Response::new(Full::new(body));
+    *response.status_mut() = StatusCode::from_u16(status).expect("codes have valid statuses");
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
+}
+
+/// What the query and headers say. An unknown parameter is refused, since a misspelt `key` would repeat a payment.
+struct Options<'a> {
+    key: Option<Cow<'a, str>>,
+    wait: Option<Duration>,
+}
+
+impl<'a> Options<'a> {
+    fn read(head: &'a Parts) -> Result<Self, Error> {
+        let not_utf8 = |_| bad("the idempotency key is not UTF-8");
+        let mut options = Self { key: None, wait: None };
+        for header in head.headers.get_all("idempotency-key") {
+            options.set_key(str::from_utf8(header.as_bytes()).map_err(not_utf8)?.into())?;
+        }
+        let query = head.uri.query().unwrap_or_default();
+        // The form decoder would replace bad bytes, and so make two keys one.
+        percent_encoding::percent_decode_str(query).decode_utf8().map_err(not_utf8)?;
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+            match &*name {
+                "key" => options.set_key(value)?,
+                "wait" => {
+                    let seconds = value.parse().ok().filter(|seconds| (0.0..=86_400.0).contains(seconds));
+                    let seconds =
+                        seconds.ok_or_else(|| bad("`wait` is a number of seconds, from 0 to 86400"))?;
+                    options.wait = Some(Duration::from_secs_f64(f64::abs(seconds)));
+                }
+                _ => return Err(bad("the only query parameters are `key` and `wait`")),
+            }
+        }
+        Ok(options)
+    }
+
+    fn set_key(&mut self, key: Cow<'a, str>) -> Result<(), Error> {
+        match self.key.replace(key) {
+            Some(other) if self.key.as_ref() != Some(&other) => {
+                Err(bad("the request has two idempotency keys"))
+            }
+            _ => Ok(()),
+        }
+    }
+}

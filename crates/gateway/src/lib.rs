@@ -1,0 +1,27 @@
+//! A kernel's front door: the client port (HTTP, the stream form, health and metrics) and the admin socket.
+//!
+//! The gateway runs on its owner's Tokio runtime, with no thread of its own and no timer while idle. It passes
+//! requests to a [`Backend`] and takes the replies through a [`Port`]. It keeps nothing durable and decides no
+//! outcome: it only refuses what cannot be passed on.
+
+// An error is an ordinary outcome here, and is moved once, so boxing it would only add an allocation.
+#![allow(clippy::result_large_err)]
+
+mod admin;
+mod answer;
+mod backend;
+mod health;
+mod http;
+mod metrics;
+mod patience;
+mod port;
+mod requests;
+mod server;
+mod session;
+mod stream;
+
+pub use backend::{Backend, Batch, BoxFuture, Input, Role};
+pub use metrics::{Family, Metrics};
+pub use port::Port;
+pub use server::{BindError, Config, Gateway, Limits};
+pub use vatkeep_api::node;

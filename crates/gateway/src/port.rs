@@ -1,0 +1,214 @@
+//! The table of open requests, and the limits on what the gateway holds.
+//!
+//! A request enters the table only while the role is serving, and both change under one lock. So each one leaves by
+//! its reply, by a cancel, or as in doubt when the role changes: none is stranded.
+
+use std::{
+    collections::VecDeque,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, watch};
+use vatkeep_api::{Code, Error};
+use vatkeep_kernel::{Reply, RequestId};
+
+use crate::{Limits, Role};
+
+/// A reply this small is bounded by its request's place among the open ones, and is never turned away.
+const SMALL_REPLY_BYTES: usize = 512;
+
+/// How much of something is in use.
+#[derive(Default)]
+pub(crate) struct Meter(Arc<AtomicUsize>);
+
+/// A share of a [`Meter`], given back on drop.
+pub(crate) struct Charge(Arc<AtomicUsize>, usize);
+
+impl Meter {
+    pub fn used(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    pub fn charge(&self, amount: usize) -> Charge {
+        self.0.fetch_add(amount, Relaxed);
+        Charge(self.0.clone(), amount)
+    }
+}
+
+impl Charge {
+    pub fn add(&mut self, amount: usize) {
+        self.0.fetch_add(amount, Relaxed);
+        self.1 += amount;
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+pub(crate) struct Delivery {
+    pub tag: u64,
+    pub id: RequestId,
+    pub reply: Result<Reply, Box<Error>>,
+    /// Held until the reply has been written.
+    pub charge: Option<Charge>,
+}
+
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    pub deliveries: Mutex<VecDeque<Delivery>>,
+    pub filled: Notify,
+}
+
+struct Waiter {
+    mailbox: Arc<Mailbox>,
+    tag: u64,
+}
+
+impl Waiter {
+    fn deliver(self, id: RequestId, reply: Result<Reply, Box<Error>>, charge: Option<Charge>) {
+        let mut deliveries = self.mailbox.deliveries.lock();
+        deliveries.push_back(Delivery { tag: self.tag, id, reply, charge });
+        if deliveries.len() == 1 {
+            self.mailbox.filled.notify_one();
+        }
+    }
+}
+
+struct Table {
+    role: Role,
+    last_id: u64,
+    waiters: HashMap<RequestId, Waiter>,
+}
+
+pub(crate) struct Shared {
+    table: Mutex<Table>,
+    pub limits: Limits,
+    /// Marked as changed each time this copy stops serving.
+    pub stops: watch::Sender<()>,
+    pub open_requests: Meter,
+    pub untaken_bytes: Meter,
+    pub reply_bytes: Meter,
+    pub large_requests: Arc<Semaphore>,
+    pub connections: Meter,
+    pub answered: AtomicU64,
+    pub refused_busy: AtomicU64,
+}
+
+/// The node's handle on its gateway. It may be used from any thread, and never blocks for long.
+#[derive(Clone)]
+pub struct Port(pub(crate) Arc<Shared>);
+
+impl Port {
+    pub(crate) fn new(limits: Limits) -> Self {
+        let role = Role::Unavailable("the kernel is starting".into());
+        Self(Arc::new(Shared {
+            table: Mutex::new(Table { role, last_id: 0, waiters: HashMap::default() }),
+            limits,
+            stops: watch::Sender::new(()),
+            open_requests: Meter::default(),
+            untaken_bytes: Meter::default(),
+            reply_bytes: Meter::default(),
+            large_requests: Semaphore::new(limits.large_requests).into(),
+            connections: Meter::default(),
+            answered: AtomicU64::new(0),
+            refused_busy: AtomicU64::new(0),
+        }))
+    }
+
+    /// Sends replies to their clients, so they must be durable. Those that no one waits for are dropped.
+    pub fn reply(&self, replies: impl IntoIterator<Item = (RequestId, Reply)>) {
+        let shared = &self.0;
+        for (id, reply) in replies {
+            let Some(waiter) = shared.table.lock().waiters.remove(&id) else { continue };
+            let bytes = match &reply {
+                Reply::Outcome(Ok(value)) => value.body.len() + size_of_val(&value.refs[..]),
+                Reply::Outcome(Err(rejection)) => rejection.message.len() + rejection.data.len(),
+                _ => 0,
+            };
+            if bytes <= SMALL_REPLY_BYTES {
+                waiter.deliver(id, Ok(reply), None);
+            } else if shared.reply_bytes.used() < shared.limits.reply_bytes {
+                waiter.deliver(id, Ok(reply), Some(shared.reply_bytes.charge(bytes)));
+            } else {
+                let error = Error::interrupted("too many results are waiting to be read; ask again by key");
+                waiter.deliver(id, Err(error.into()), None);
+            }
+        }
+    }
+
+    /// A gateway starts as [`Role::Unavailable`]. Leaving [`Role::Serving`] fails every open request as in doubt and
+    /// closes every stream, so do it whenever a kernel is dropped, even if another follows at once.
+    pub fn set_role(&self, role: Role) {
+        let mut table = self.0.table.lock();
+        let why = match &role {
+            Role::Serving => None,
+            Role::Follower { .. } => Some("this copy no longer leads"),
+            Role::Unavailable(why) => Some(why.as_str()),
+        };
+        if let Some(why) = why.filter(|_| table.role == Role::Serving) {
+            let error = Box::new(Error::interrupted(format!("{why}; repeat the request under the same key")));
+            for (id, waiter) in mem::take(&mut table.waiters) {
+                waiter.deliver(id, Err(error.clone()), None);
+            }
+            self.0.stops.send_replace(());
+        }
+        table.role = role;
+    }
+}
+
+impl Table {
+    fn check_serving(&self) -> Result<(), Error> {
+        match &self.role {
+            Role::Serving => Ok(()),
+            Role::Follower { leader: Some(leader) } => Err(Error {
+                leader: Some(leader.clone()),
+                ..Error::refused(Code::NotLeader, format!("this copy follows the one at {leader}"))
+            }),
+            Role::Follower { leader: None } => {
+                Err(Error::refused(Code::Unavailable, "this kernel's copies have no leader at the moment"))
+            }
+            Role::Unavailable(why) => Err(Error::refused(Code::Unavailable, why.clone())),
+        }
+    }
+}
+
+impl Shared {
+    pub fn check_serving(&self) -> Result<(), Error> {
+        self.table.lock().check_serving()
+    }
+
+    /// Cheap enough to ask before a request's arguments are read.
+    pub fn check_room(&self) -> Result<(), Error> {
+        let why = if self.open_requests.used() >= self.limits.open_requests {
+            "too many requests are open; try again later"
+        } else if self.untaken_bytes.used() >= self.limits.untaken_bytes {
+            "the kernel is behind; try again later"
+        } else {
+            return Ok(());
+        };
+        Err(Error::refused(Code::Busy, why))
+    }
+
+    pub fn open(&self, mailbox: &Arc<Mailbox>, tag: u64) -> Result<RequestId, Error> {
+        let mut table = self.table.lock();
+        table.check_serving()?;
+        table.last_id += 1;
+        let id = RequestId(table.last_id);
+        table.waiters.insert(id, Waiter { mailbox: mailbox.clone(), tag });
+        Ok(id)
+    }
+
+    /// Whether the request was still waiting for its reply.
+    pub fn forget(&self, id: RequestId) -> bool {
+        self.table.lock().waiters.remove(&id).is_some()
+    }
+}

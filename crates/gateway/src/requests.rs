@@ -1,0 +1,53 @@
+//! Checks what a client sent, by either form, and makes the kernel's request from it.
+
+use vatkeep_abi::MAX_METHOD_BYTES;
+use vatkeep_api::{Code, Error, MAX_REQUEST_BYTES, transcode};
+use vatkeep_kernel::{MAX_IDEMPOTENCY_KEY_BYTES, Request};
+use vatkeep_wire::Token;
+
+/// A request past this size must hold one of [`crate::Limits::large_requests`] while it is read.
+pub(crate) const SMALL_REQUEST_BYTES: usize = 64 << 10;
+
+pub(crate) fn bad(message: impl Into<String>) -> Error {
+    Error::refused(Code::BadRequest, message)
+}
+
+pub(crate) fn too_large() -> Error {
+    Error::refused(Code::TooLarge, format!("a request may take {MAX_REQUEST_BYTES} bytes of JSON"))
+}
+
+fn bounded(what: &str, text: &str, limit: usize) -> Result<String, Error> {
+    match text.len() {
+        0 => Err(bad(format!("{what} cannot be empty"))),
+        length if length > limit => {
+            Err(bad(format!("{what} may take {limit} bytes, and this takes {length}")))
+        }
+        _ => Ok(text.to_owned()),
+    }
+}
+
+fn key(key: &str) -> Result<String, Error> {
+    bounded("an idempotency key", key, MAX_IDEMPOTENCY_KEY_BYTES)
+}
+
+pub(crate) fn call(
+    target: Token,
+    method: &str,
+    args: &str,
+    with_key: Option<&str>,
+) -> Result<Request, Error> {
+    Ok(Request::Call {
+        target,
+        method: bounded("a method's name", method, MAX_METHOD_BYTES)?,
+        key: with_key.map(key).transpose()?,
+        args: transcode::arguments(args)?,
+    })
+}
+
+/// With no key, `target` is a promise.
+pub(crate) fn look_up(target: Token, with_key: Option<&str>, wait: bool) -> Result<Request, Error> {
+    Ok(match with_key {
+        Some(text) => Request::Outcome { target, key: key(text)?, wait },
+        None => Request::Promise { promise: target, wait },
+    })
+}

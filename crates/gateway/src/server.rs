@@ -1,0 +1,205 @@
+//! Binds the client port and the admin socket, and accepts connections on both.
+//!
+//! URLs are secrets, so without TLS the client port is on loopback or is not opened.
+
+use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use vatkeep_api::{Code, Error};
+
+use crate::{
+    Backend, Port, Role,
+    admin::AdminSocket,
+    http::Http,
+    patience::{PATIENCE, Patient},
+    session::Context,
+};
+
+/// The most bytes in a request's head, and in one read of its body.
+const HTTP_BUFFER_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Connections to the client port.
+    pub connections: usize,
+    /// Requests whose answers have not been written.
+    pub open_requests: usize,
+    /// Requests that the kernel has not yet taken, each counted as 1 KiB and its arguments.
+    pub untaken_bytes: usize,
+    /// Results that their clients have not yet read.
+    pub reply_bytes: usize,
+    /// How many requests over 64 KiB are read at once. The rest wait their turn.
+    pub large_requests: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 4096,
+            open_requests: 200_000,
+            untaken_bytes: 32 << 20,
+            reply_bytes: 128 << 20,
+            large_requests: 8,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub listen: SocketAddr,
+    /// A socket left there by a process that has died is replaced.
+    pub admin_socket: PathBuf,
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub limits: Limits,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    #[error("the client port {0} is not on loopback, so it needs a TLS certificate and key")]
+    NeedsTls(SocketAddr),
+    #[error("cannot listen for clients on {0}: {1}")]
+    ClientPort(SocketAddr, io::Error),
+    #[error("cannot open the admin socket {0}: {1}")]
+    AdminSocket(PathBuf, io::Error),
+    #[error("the client port's limits must all be at least 1")]
+    ZeroLimit,
+}
+
+pub struct Gateway {
+    listener: std::net::TcpListener,
+    address: SocketAddr,
+    admin: AdminSocket,
+    tls: Option<TlsAcceptor>,
+    port: Port,
+}
+
+impl Gateway {
+    /// Needs no runtime.
+    pub fn bind(config: Config) -> Result<Self, BindError> {
+        let Config { listen, admin_socket, tls, limits } = config;
+        if tls.is_none() && !listen.ip().to_canonical().is_loopback() {
+            return Err(BindError::NeedsTls(listen));
+        }
+        let Limits { connections, open_requests, untaken_bytes, reply_bytes, large_requests } = limits;
+        if [connections, open_requests, untaken_bytes, reply_bytes, large_requests].contains(&0) {
+            return Err(BindError::ZeroLimit);
+        }
+        let (listener, address) = listen_on(listen).map_err(|error| BindError::ClientPort(listen, error))?;
+        let admin =
+            AdminSocket::bind(&admin_socket).map_err(|error| BindError::AdminSocket(admin_socket, error))?;
+        Ok(Self { listener, address, admin, tls: tls.map(TlsAcceptor::from), port: Port::new(limits) })
+    }
+
+    /// The client port, as bound.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn port(&self) -> Port {
+        self.port.clone()
+    }
+
+    /// Runs until it is dropped, which closes every connection.
+    pub async fn serve(self, backend: Arc<dyn Backend>) {
+        let _stop = Stop(self.port.clone());
+        let context = Context { shared: self.port.0, backend };
+        let listener = TcpListener::from_std(self.listener).expect("the runtime has I/O enabled");
+        let admin = self.admin.listen();
+        let mut connections = JoinSet::new();
+        loop {
+            let accepted = tokio::select! {
+                accepted = listener.accept() => accepted.map(|(socket, _)| {
+                    if let Some(http) = admit(&context, self.tls.is_some(), &socket) {
+                        connections.spawn(serve_client(http, socket, self.tls.clone()));
+                    }
+                }),
+                accepted = admin.accept(&context) => accepted.map(|task| drop(connections.spawn(task))),
+                Some(_) = connections.join_next() => Ok(()),
+            };
+            if let Err(error) = accepted {
+                // Most likely the process is out of file descriptors, and trying again at once would spin.
+                tracing::warn!("cannot accept a client: {error}");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Streams have tasks of their own, and end when the role does.
+struct Stop(Port);
+
+impl Drop for Stop {
+    fn drop(&mut self) {
+        self.0.set_role(Role::Unavailable("the kernel is stopping".into()));
+    }
+}
+
+fn listen_on(address: SocketAddr) -> io::Result<(std::net::TcpListener, SocketAddr)> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    // Accepted sockets inherit these. Keepalives free the places of clients whose machines have died.
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
+    socket.bind(&address.into())?;
+    socket.listen(4096)?;
+    let listener = std::net::TcpListener::from(socket);
+    let address = listener.local_addr()?;
+    Ok((listener, address))
+}
+
+fn admit(context: &Context, tls: bool, socket: &TcpStream) -> Option<Http> {
+    let shared = &context.shared;
+    if shared.connections.used() >= shared.limits.connections {
+        if !tls {
+            let error = Error::refused(Code::Busy, "too many connections are open; try again later");
+            let body = serde_json::json!({ "error": error }).to_string();
+            let head =
+                "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nconnection: close";
+            let response = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+            drop(socket2::SockRef::from(socket).send(response.as_bytes()));
+        }
+        return None;
+    }
+    Some(Http {
+        context: context.clone(),
+        scheme: if tls { "https" } else { "http" },
+        own_host: socket.local_addr().ok()?.to_string(),
+        _place: shared.connections.charge(1),
+    })
+}
+
+async fn serve_client(http: Http, socket: TcpStream, tls: Option<TlsAcceptor>) {
+    let socket = Patient::new(socket);
+    match tls {
+        None => serve_http(http, socket).await,
+        Some(tls) => {
+            if let Ok(Ok(socket)) = timeout(PATIENCE, tls.accept(socket)).await {
+                serve_http(http, socket).await;
+            }
+        }
+    }
+}
+
+async fn serve_http(http: Http, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    let http = Arc::new(http);
+    let service = service_fn(move |request| {
+        let response = http.clone().respond(request);
+        async move { Ok::<_, Infallible>(response.await) }
+    });
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(HTTP_BUFFER_BYTES);
+    // A failure here is the client's: it has gone, or hyper has already told it what was wrong.
+    drop(builder.serve_connection(TokioIo::new(socket), service).with_upgrades().await);
+}

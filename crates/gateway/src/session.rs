@@ -1,0 +1,129 @@
+//! One client's open requests. Dropping a session cancels them all; their calls carry on.
+
+use std::{mem, sync::Arc};
+
+use foldhash::HashMap;
+use vatkeep_api::{Code, Error};
+use vatkeep_kernel::{
+    Reply, Request, RequestId,
+    admin::{Answer, Command},
+};
+
+use crate::{
+    Backend, Batch, Input,
+    answer::Outcome,
+    port::{Charge, Mailbox, Shared},
+};
+
+/// What a waiting request is taken to cost, besides its arguments.
+const REQUEST_OVERHEAD_BYTES: usize = 1024;
+
+/// Everything that a connection's task needs.
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub shared: Arc<Shared>,
+    pub backend: Arc<dyn Backend>,
+}
+
+impl Context {
+    /// Operators are served however busy clients keep the gateway.
+    pub async fn command(&self, command: Command) -> Result<Answer, Error> {
+        let mut session = Session::new(self.clone());
+        session.stage(0, Request::Admin(Box::new(command)))?;
+        match session.next().await.1.reply.map_err(|error| *error)? {
+            Reply::Admin(answer) => answer.map_err(|error| Error::refused(Code::AdminRefused, error.0)),
+            Reply::Refused(refusal) => Err(refusal.into()),
+            other => unreachable!("the kernel answered an admin command with {other:?}"),
+        }
+    }
+}
+
+struct Open {
+    id: RequestId,
+    look_up: bool,
+    _place: Charge,
+}
+
+/// Requests are named by tags, which the client chooses.
+pub(crate) struct Session {
+    context: Context,
+    mailbox: Arc<Mailbox>,
+    open: HashMap<u64, Open>,
+    staged: Vec<Input>,
+    staged_charge: Charge,
+}
+
+impl Session {
+    pub fn new(context: Context) -> Self {
+        let staged_charge = context.shared.untaken_bytes.charge(0);
+        Self { context, mailbox: Arc::default(), open: HashMap::default(), staged: Vec::new(), staged_charge }
+    }
+
+    pub fn is_open(&self, tag: u64) -> bool {
+        self.open.contains_key(&tag)
+    }
+
+    /// Adds a request to the next batch. `tag` must not be open.
+    pub fn stage(&mut self, tag: u64, request: Request) -> Result<(), Error> {
+        let shared = &self.context.shared;
+        let id = shared.open(&self.mailbox, tag)?;
+        let look_up = matches!(request, Request::Outcome { .. } | Request::Promise { .. });
+        self.open.insert(tag, Open { id, look_up, _place: shared.open_requests.charge(1) });
+        let argument_bytes = match &request {
+            Request::Call { args, .. } => args.body.capacity() + size_of_val(&args.refs[..]),
+            _ => 0,
+        };
+        self.staged_charge.add(REQUEST_OVERHEAD_BYTES + argument_bytes);
+        self.staged.push(Input::Request(id, request));
+        Ok(())
+    }
+
+    pub fn cancel(&mut self, tag: u64) {
+        if let Some(Open { id, .. }) = self.open.remove(&tag)
+            && self.context.shared.forget(id)
+        {
+            self.staged.push(Input::Cancel(id));
+        }
+    }
+
+    pub fn submit(&mut self) {
+        if !self.staged.is_empty() {
+            let charge = mem::replace(&mut self.staged_charge, self.context.shared.untaken_bytes.charge(0));
+            self.context.backend.submit(Batch { inputs: mem::take(&mut self.staged), _charge: charge });
+        }
+    }
+
+    /// A reply that has already come, with its tag.
+    pub fn take(&mut self) -> Option<(u64, Outcome)> {
+        loop {
+            let delivery = self.mailbox.deliveries.lock().pop_front()?;
+            // The tag may have been cancelled, and even used again, since the reply was delivered.
+            if let Some(open) = self.open.get(&delivery.tag).filter(|open| open.id == delivery.id) {
+                let outcome =
+                    Outcome { reply: delivery.reply, look_up: open.look_up, charge: delivery.charge };
+                self.open.remove(&delivery.tag);
+                return Some((delivery.tag, outcome));
+            }
+        }
+    }
+
+    /// Submits what is staged, and waits for a reply. Safe to cancel.
+    pub async fn next(&mut self) -> (u64, Outcome) {
+        self.submit();
+        loop {
+            match self.take() {
+                Some(reply) => return reply,
+                None => self.mailbox.filled.notified().await,
+            }
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        for tag in self.open.keys().copied().collect::<Vec<_>>() {
+            self.cancel(tag);
+        }
+        self.submit();
+    }
+}

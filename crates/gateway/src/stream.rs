@@ -1,0 +1,233 @@
+//! Serves one stream: every line of one read goes to the kernel as one batch, and every reply that has gathered goes
+//! out in one write.
+//!
+//! A client that does not read its answers is not read from, so a stream holds at most one long request, and one
+//! long answer past [`FULL_OUTPUT_BYTES`].
+
+use std::{io, time::Duration};
+
+use serde::Deserialize;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::{OwnedSemaphorePermit, watch},
+    time::{Instant, timeout, timeout_at},
+};
+use vatkeep_api::{
+    Error, MAX_REQUEST_BYTES, Ref,
+    stream::{Op, RequestLine},
+};
+use vatkeep_kernel::{Reply, Request};
+
+use crate::{
+    answer::Outcome,
+    patience::PATIENCE,
+    port::Charge,
+    requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
+    session::{Context, Session},
+};
+
+const READ_BYTES: usize = 32 << 10;
+const FULL_OUTPUT_BYTES: usize = 64 << 10;
+/// How long a closing stream's last answers are given to arrive.
+const LINGER: Duration = Duration::from_secs(2);
+
+pub(crate) async fn serve(
+    context: &Context,
+    socket: impl AsyncRead + AsyncWrite,
+    mut stops: watch::Receiver<()>,
+) {
+    let (mut reader, mut writer) = tokio::io::split(socket);
+    let mut input = Input::default();
+    let mut stream = Stream { context, session: Session::new(context.clone()), output: Output::default() };
+    let last_word = loop {
+        let has_room = stream.output.bytes.len() < FULL_OUTPUT_BYTES;
+        tokio::select! {
+            biased;
+            written = stream.output.write(&mut writer), if !stream.output.bytes.is_empty() => {
+                if written.is_err() {
+                    return;
+                }
+            }
+            (tag, outcome) = stream.session.next(), if has_room => {
+                stream.answer(Some(tag), outcome);
+                stream.answer_ready();
+            }
+            _ = stops.changed() => break None,
+            read = input.read(context, &mut reader), if has_room => {
+                let handled = match read {
+                    Ok(0) | Err(_) => return,
+                    Ok(count) => input.lines(count, |line| stream.handle(line)),
+                };
+                stream.session.submit();
+                if let Err(error) = handled {
+                    break Some(error);
+                }
+                // The kernel may share this thread, and a busy socket is always readable.
+                if input.filled_read {
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    };
+    stream.answer_ready();
+    if let Some(error) = last_word {
+        stream.answer(None, Outcome::of(Err(error), false));
+    }
+    let Stream { session, output, .. } = stream;
+    drop((session, input));
+    let close = async {
+        writer.write_all(&output.bytes[output.written..]).await?;
+        writer.shutdown().await?;
+        tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
+    };
+    drop(timeout(LINGER, close).await);
+}
+
+#[derive(Default)]
+struct Input {
+    bytes: Vec<u8>,
+    /// While a long line is being read: its place, and when it must end.
+    long: Option<(OwnedSemaphorePermit, Instant)>,
+    filled_read: bool,
+}
+
+impl Input {
+    /// Safe to cancel.
+    async fn read(&mut self, context: &Context, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+        if self.bytes.len() > SMALL_REQUEST_BYTES && self.long.is_none() {
+            let place =
+                context.shared.large_requests.clone().acquire_owned().await.map_err(io::Error::other)?;
+            self.long = Some((place, Instant::now() + PATIENCE));
+        }
+        self.bytes.reserve(READ_BYTES);
+        let mut socket = socket.take(READ_BYTES as u64);
+        match self.long {
+            Some((_, deadline)) => timeout_at(deadline, socket.read_buf(&mut self.bytes)).await?,
+            None => socket.read_buf(&mut self.bytes).await,
+        }
+    }
+
+    /// Hands over each line that the last `count` bytes completed.
+    fn lines(
+        &mut self,
+        count: usize,
+        mut handle: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.filled_read = count == READ_BYTES;
+        let old = self.bytes.len() - count;
+        let mut start = 0;
+        for end in memchr::memchr_iter(b'\n', &self.bytes[old..]).map(|at| old + at) {
+            if end - start > MAX_REQUEST_BYTES {
+                return Err(too_large());
+            }
+            handle(self.bytes[start..end].trim_ascii())?;
+            start = end + 1;
+        }
+        self.bytes.drain(..start);
+        if start > 0 && self.long.take().is_some() {
+            self.bytes.shrink_to(2 * READ_BYTES);
+        }
+        if self.bytes.len() > MAX_REQUEST_BYTES { Err(too_large()) } else { Ok(()) }
+    }
+}
+
+#[derive(Default)]
+struct Output {
+    bytes: Vec<u8>,
+    written: usize,
+    charges: Vec<Charge>,
+}
+
+impl Output {
+    /// Safe to cancel.
+    async fn write(&mut self, socket: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        while self.written < self.bytes.len() {
+            match socket.write(&self.bytes[self.written..]).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => self.written += count,
+            }
+        }
+        socket.flush().await?;
+        self.written = 0;
+        self.bytes.clear();
+        self.bytes.shrink_to(2 * FULL_OUTPUT_BYTES);
+        self.charges.clear();
+        Ok(())
+    }
+}
+
+struct Stream<'a> {
+    context: &'a Context,
+    session: Session,
+    output: Output,
+}
+
+impl Stream<'_> {
+    fn answer(&mut self, id: Option<u64>, outcome: Outcome) {
+        let (_, charge) = outcome.write(&self.context.shared, id, "", &mut self.output.bytes);
+        self.output.charges.extend(charge);
+    }
+
+    fn answer_ready(&mut self) {
+        while self.output.bytes.len() < FULL_OUTPUT_BYTES
+            && let Some((tag, outcome)) = self.session.take()
+        {
+            self.answer(Some(tag), outcome);
+        }
+    }
+
+    /// Fails if the line cannot be given an answer of its own, which ends the stream.
+    fn handle(&mut self, line: &[u8]) -> Result<(), Error> {
+        if line.is_empty() {
+            return Ok(());
+        }
+        let text =
+            str::from_utf8(line).map_err(|_| bad("a line is not UTF-8"))?.trim_start_matches('\u{feff}');
+        let line = serde_json::from_str::<RequestLine>(text).map_err(|error| {
+            // The parser quotes what it did not expect, which may be megabytes long.
+            bad(format!("malformed request: {:.200}", error.to_string()))
+        });
+        let id = match &line {
+            Ok(RequestLine { id, op: Op::Cancel, .. }) => {
+                self.session.cancel(*id);
+                return Ok(());
+            }
+            Ok(line) => line.id,
+            Err(error) => serde_json::from_str::<OnlyId>(text).map_err(|_| error.clone())?.id,
+        };
+        if self.session.is_open(id) {
+            return Err(bad(format!("the id {id} belongs to a request that is still open")));
+        }
+        let look_up = line.as_ref().is_ok_and(|line| line.op == Op::Outcome);
+        if let Some(reply) = line.and_then(|line| self.start(line)).transpose() {
+            self.answer(Some(id), Outcome::of(reply, look_up));
+        }
+        Ok(())
+    }
+
+    /// Returns the reply, if the kernel is not needed for it.
+    fn start(&mut self, line: RequestLine<'_>) -> Result<Option<Reply>, Error> {
+        if line.op == Op::Ping {
+            return Ok(Some(Reply::Done));
+        }
+        self.context.shared.check_room()?;
+        let Ref(target) = line.target.ok_or_else(|| bad("the request has no `ref`"))?.0.parse()?;
+        let key = line.key.as_ref().map(|key| &*key.0);
+        let request = match line.op {
+            Op::Call => {
+                let method = line.method.ok_or_else(|| bad("the call has no `method`"))?;
+                requests::call(target, &method.0, line.args.map_or("", |args| args.get()), key)?
+            }
+            Op::Outcome => requests::look_up(target, key, line.wait)?,
+            Op::Pin => Request::Pin(target),
+            Op::Revoke => Request::Revoke(target),
+            Op::Cancel | Op::Ping => unreachable!("handled above"),
+        };
+        self.session.stage(line.id, request).map(|()| None)
+    }
+}
+
+#[derive(Deserialize)]
+struct OnlyId {
+    id: u64,
+}
