@@ -1,0 +1,98 @@
+//! A backup is one stream: a checkpoint's rows, then the committed records after it.
+//!
+//! After a line that names the format come parts, each its length (4 bytes), a checksum (8) and a postcard [`Part`].
+//! Each checksum is seeded with the one before, so parts cannot be lost or reordered unnoticed. Who the kernel's
+//! copies were is left out: a restored store starts as one copy.
+
+use std::{
+    io::{self, Read, Write},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Disk, Error, FORMAT_VERSION, Options, Result, Store, Tail};
+
+const MAGIC: &[u8] = b"vatkeep backup\n";
+const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Part {
+    Rows(Bytes),
+    Record(Bytes),
+    End,
+}
+
+impl Store {
+    /// Writes all that is committed, while the store goes on being used. Returns the backup's size. It holds the
+    /// kernel's secrets, and the caller syncs it.
+    pub fn backup(&self, mut to: impl Write) -> Result<u64> {
+        let (mut snapshot, entries) = self.snapshot_and_log();
+        to.write_all(&[MAGIC, &FORMAT_VERSION.to_le_bytes()].concat())?;
+        let (mut sum, mut size) = (0, MAGIC.len() as u64 + 4);
+        let mut write = |part: Part| {
+            let body = postcard::to_stdvec(&part).expect("our types all have a postcard encoding");
+            sum = xxh3_64_with_seed(&body, sum);
+            size += 12 + body.len() as u64;
+            to.write_all(&[&(body.len() as u32).to_le_bytes()[..], &sum.to_le_bytes(), &body].concat())
+        };
+        while let Some(chunk) = snapshot.next_chunk(CHUNK_BYTES)? {
+            write(Part::Rows(chunk.into()))?;
+        }
+        for record in Tail(entries) {
+            write(Part::Record(record?))?;
+        }
+        write(Part::End)?;
+        to.flush()?;
+        Ok(size)
+    }
+
+    /// Fills an empty store from a backup. The result [is known for a copy](Store::is_copied). If this fails or is
+    /// interrupted, the store is still empty.
+    pub fn restore(disk: Arc<dyn Disk>, options: Options, mut from: impl Read) -> Result<()> {
+        if read_array::<{ MAGIC.len() }>(&mut from)? != MAGIC {
+            return Err(Error::BadBackup("it does not start like one"));
+        }
+        match u32::from_le_bytes(read_array(&mut from)?) {
+            FORMAT_VERSION => {}
+            other => return Err(Error::Format(other)),
+        }
+        let store = Self::open(disk, options)?;
+        if !store.is_empty() {
+            return Err(Error::NotEmpty);
+        }
+        store.begin_install()?;
+        let (mut sum, mut tail) = (0, Vec::new());
+        loop {
+            match read_part(&mut from, &mut sum)? {
+                Part::Rows(chunk) => store.install_chunk(&chunk)?,
+                Part::Record(record) => tail.push(record),
+                Part::End => break,
+            }
+        }
+        store.finish_restore(tail)
+    }
+}
+
+fn read_part(from: &mut impl Read, sum: &mut u64) -> Result<Part> {
+    let length = u32::from_le_bytes(read_array(from)?);
+    let stated = u64::from_le_bytes(read_array(from)?);
+    let mut body = Vec::new();
+    if from.take(length.into()).read_to_end(&mut body)? < length as usize {
+        return Err(Error::BadBackup("it ends too soon"));
+    }
+    *sum = xxh3_64_with_seed(&body, *sum);
+    postcard::from_bytes(&body).ok().filter(|_| *sum == stated).ok_or(Error::BadBackup("it fails a checksum"))
+}
+
+fn read_array<const N: usize>(from: &mut impl Read) -> Result<[u8; N]> {
+    let mut bytes = [0; N];
+    match from.read_exact(&mut bytes) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            Err(Error::BadBackup("it ends too soon"))
+        }
+        result => Ok(result.map(|()| bytes)?),
+    }
+}

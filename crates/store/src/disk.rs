@@ -1,0 +1,75 @@
+//! All that the store asks of a disk.
+//!
+//! It assumes that a write is durable once a later `sync` of its file succeeds, and that power loss leaves each
+//! 512-byte sector of an unsynced write either old or new (or leaves a prefix of the write). It assumes no order
+//! between unsynced writes, and does not assume that what it reads is what it wrote.
+
+mod real;
+mod sim;
+
+use std::{io, sync::Arc};
+
+pub use real::RealDisk;
+pub use sim::SimDisk;
+
+pub(crate) const SECTOR_BYTES: usize = 512;
+
+/// One flat directory. Files are never renamed or removed.
+pub trait Disk: Send + Sync {
+    /// A missing file is made, empty, and exists durably when this returns.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    fn names(&self) -> io::Result<Vec<String>>;
+    /// Lasts across restarts, and differs in a copy of the files. Never zero.
+    fn identity(&self) -> io::Result<u128>;
+}
+
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// A write past the end extends the file, and any gap reads as zeros.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    /// Never called to lengthen a file.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// After a failure, reads show what the disk really holds, which may lack any of the unsynced writes.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Lengthens the file to `size` with zeros that take up space.
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        write_zeros(self, self.size()?, size)
+    }
+
+    /// Pushes writes towards the disk, so that a later `sync` is no burst. It promises nothing.
+    fn write_back(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// How much a background job writes before it waits for the disk. A log sync queues behind at most this much.
+pub(crate) const WRITE_BACK_BYTES: usize = 512 << 10;
+
+pub(crate) fn write_zeros(file: &(impl File + ?Sized), mut from: u64, to: u64) -> io::Result<()> {
+    let zeros = vec![0; to.saturating_sub(from).min(WRITE_BACK_BYTES as u64) as usize];
+    while from < to {
+        let piece = (to - from).min(zeros.len() as u64);
+        file.write_at(from, &zeros[..piece as usize])?;
+        file.write_back()?;
+        from += piece;
+    }
+    Ok(())
+}
+
+pub(crate) fn is_zero(bytes: &[u8]) -> bool {
+    bytes.chunks(SECTOR_BYTES).all(|sector| sector == &[0; SECTOR_BYTES][..sector.len()])
+}
+
+/// A pointer past the end of a file is damage, not a passing failure.
+pub(crate) fn read_vec(file: &dyn File, name: &str, offset: u64, bytes: usize) -> crate::Result<Vec<u8>> {
+    let mut buffer = vec![0; bytes];
+    match file.read_at(offset, &mut buffer) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            Err(crate::Error::Damaged(format!("`{name}` ends before byte {}", offset + bytes as u64)))
+        }
+        result => Ok(result.map(|()| buffer)?),
+    }
+}

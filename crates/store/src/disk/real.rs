@@ -1,0 +1,128 @@
+//! A directory on a real file system, locked against a second process for as long as any of its files is open.
+
+use std::{
+    fs::{self, TryLockError},
+    io,
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::UNIX_EPOCH,
+};
+
+use super::{Disk, File};
+
+const LOCK: &str = "lock";
+
+pub struct RealDisk {
+    directory: PathBuf,
+    lock: Arc<fs::File>,
+}
+
+impl RealDisk {
+    /// Makes the directory if it is missing. Fails with `WouldBlock` if the store is already open.
+    pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        if !directory.exists() {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+            fs::File::open(directory.join(".."))?.sync_all()?;
+        }
+        let lock = open_private(&directory.join(LOCK))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { directory, lock: Arc::new(lock) }),
+            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::WouldBlock) => Err(io::Error::new(
+                io::ErrorKind::WouldBlock,
+                format!("the store in {} is already open in another process", directory.display()),
+            )),
+        }
+    }
+}
+
+fn open_private(path: &Path) -> io::Result<fs::File> {
+    fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+impl Disk for RealDisk {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = open_private(&self.directory.join(name))?;
+        // An empty file may have been made by a process that died before it synced the directory.
+        if file.metadata()?.len() == 0 {
+            fs::File::open(&self.directory)?.sync_all()?;
+        }
+        Ok(Arc::new(RealFile { file, _lock: self.lock.clone() }))
+    }
+
+    fn names(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            names.extend(entry?.file_name().into_string().ok().filter(|name| name != LOCK));
+        }
+        Ok(names)
+    }
+
+    /// The inode number and birth time of `state`: no copying tool keeps either. The device number is left out,
+    /// because it can change at a reboot.
+    fn identity(&self) -> io::Result<u128> {
+        let metadata = fs::metadata(self.directory.join(crate::store::STATE_FILE))?;
+        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(u128::from(metadata.ino()) << 64 | u128::from(born.unwrap_or_default().as_nanos() as u64) | 1)
+    }
+}
+
+struct RealFile {
+    file: fs::File,
+    _lock: Arc<fs::File>,
+}
+
+impl File for RealFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().inspect_err(|_| self.forget_cache())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size) {
+            Err(rustix::io::Errno::OPNOTSUPP) => super::write_zeros(self, self.size()?, size),
+            result => Ok(result?),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_back(&self) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+        // Waiting first and starting after leaves one piece in flight while the caller makes the next.
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
+            return Ok(());
+        }
+        // The call has consumed the error, so the next sync would not report it.
+        let error = io::Error::last_os_error();
+        self.forget_cache();
+        Err(error)
+    }
+}
+
+impl RealFile {
+    /// Linux marks pages clean when it fails to write them, and would go on serving them as if they were on disk.
+    fn forget_cache(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+}

@@ -1,0 +1,119 @@
+//! A kernel's durable state: a redo log, and a checkpoint that the log is netted into.
+//!
+//! [`Store`] is synchronous steps with no threads or clock, so the simulator runs what we ship. [`Solo`] runs those
+//! steps on two threads for a kernel with one copy.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `log.N` | one segment of the log (`log`) |
+//! | `rows` | the checkpoint: a copy-on-write tree in which each pointer carries its target's checksum (`tree`) |
+//! | `state` | which disk the store was last used on, and a copy's term and vote |
+//! | `reserve` | space that is given up when the disk fills |
+
+mod backup;
+mod disk;
+mod log;
+mod net;
+mod reserve;
+mod runtime;
+mod store;
+mod tree;
+mod twin;
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    io,
+};
+
+pub use disk::{Disk, File, RealDisk, SimDisk};
+pub use log::{Entries, Entry, Kind, Position, Tail};
+pub use runtime::{Append, Event, Events, Maintainer, Solo, Tenure};
+pub use store::{Snapshot, Stats, Store};
+pub use tree::Reader;
+
+/// The version of every file in a store, and of a backup.
+pub const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
+pub enum Error {
+    /// Release nothing, and open the store again.
+    #[error("the disk failed: {message}")]
+    Io { kind: io::ErrorKind, message: String },
+    #[error("the store is damaged: {0}; restore a backup, or let the other copies refill it")]
+    Damaged(String),
+    #[error("the store has format {0}, and this version reads only format {FORMAT_VERSION}")]
+    Format(u32),
+    #[error("not a whole backup: {0}")]
+    BadBackup(&'static str),
+    #[error("the store is not empty; move it aside before restoring")]
+    NotEmpty,
+}
+
+impl Error {
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Io { kind: io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded, .. })
+    }
+
+    /// Opening the store again will not help.
+    pub fn is_lasting(&self) -> bool {
+        !matches!(self, Self::Io { .. })
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Io { kind: error.kind(), message: error.to_string() }
+    }
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Each later segment is twice as long, up to `segment_bytes`.
+    pub first_segment_bytes: u64,
+    pub segment_bytes: u64,
+    /// The unit of space in `rows`. It is fixed when the store is made.
+    pub page_bytes: u32,
+    /// Checked blocks kept by each [`Reader`].
+    pub cache_bytes: usize,
+    /// A checkpoint that is behind skips cuts, but nets no more than this at once unless one cut is longer.
+    pub net_bytes: u64,
+    /// The most that is set aside for draining on a full disk. A small store sets aside less.
+    pub reserve_bytes: u64,
+    /// The most log that [`Store::keep_log_from`] holds back.
+    pub kept_log_bytes: u64,
+    /// Mixed into the log's checksums, so that no message can pass for an entry.
+    pub salt: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            first_segment_bytes: 256 << 10,
+            segment_bytes: 8 << 20,
+            page_bytes: 4096,
+            cache_bytes: 32 << 20,
+            net_bytes: 36 << 20,
+            reserve_bytes: 64 << 20,
+            kept_log_bytes: 1 << 30,
+            salt: RandomState::new().hash_one(0),
+        }
+    }
+}
+
+impl Options {
+    /// Sizes at which a few kilobytes of records reach every rare path.
+    pub fn tiny() -> Self {
+        Self {
+            first_segment_bytes: 2048,
+            segment_bytes: 8192,
+            page_bytes: 256,
+            cache_bytes: 8192,
+            net_bytes: 16 << 10,
+            reserve_bytes: 4096,
+            kept_log_bytes: 32 << 10,
+            salt: 0,
+        }
+    }
+}

@@ -1,0 +1,333 @@
+//! The redo log, which is also a copy's Raft log.
+//!
+//! Frames are only ever added. An entry whose index is already in the log replaces that entry and all after it, so
+//! truncation needs no write of its own. Three locks keep appending, syncing and preparing segments from waiting on
+//! each other's disk work: `state` is never held across any.
+
+mod frame;
+mod index;
+mod scan;
+mod segment;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use vatkeep_wire::record;
+
+pub use self::index::{Entries, Tail};
+use self::{
+    index::{Index, Place, Slot},
+    segment::{LABEL_BYTES, LogFile, Segment},
+};
+use crate::{Disk, Error, Options, Result};
+
+/// Used files beyond this many spare segments give their space back.
+const MOST_SPARES: usize = 6;
+const KEPT_BUFFER_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct Position {
+    pub index: u64,
+    pub term: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Kind {
+    /// A [`vatkeep_wire::record`], perhaps an empty one.
+    Record,
+    /// Who the kernel's copies are. A checkpoint keeps the last one that it covers, and never looks inside.
+    Members,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    pub kind: Kind,
+    pub data: Bytes,
+}
+
+/// Where a frame starts, and the number that it must have.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    serial: u64,
+    offset: u64,
+    number: u64,
+}
+
+pub(crate) struct Log {
+    disk: Arc<dyn Disk>,
+    options: Options,
+    state: Mutex<State>,
+    writer: Mutex<Writer>,
+    files: Mutex<Files>,
+    pub was_torn: bool,
+}
+
+struct State {
+    index: Index,
+    unwritten: Vec<Entry>,
+    next_number: u64,
+    committed: u64,
+    keep_from: u64,
+    /// Oldest first. The last is being written.
+    written: VecDeque<Arc<Segment>>,
+    spares: VecDeque<Arc<Segment>>,
+    /// The checkpoint needs no segment before this one.
+    start_serial: u64,
+}
+
+struct Writer {
+    end: Cursor,
+    buffer: Vec<u8>,
+}
+
+struct Files {
+    count: usize,
+    unused: Vec<LogFile>,
+    next_serial: u64,
+}
+
+impl Log {
+    /// Makes the first segment, and returns where it starts.
+    pub fn create(disk: &dyn Disk, options: &Options) -> Result<Cursor> {
+        for home in LogFile::all(disk)? {
+            if scan::holds_frames(&home)? {
+                return Err(Error::Damaged("there is a log but no checkpoint".into()));
+            }
+        }
+        LogFile::open(disk, 0)?.prepare(0, options)?;
+        Ok(Cursor { serial: 0, offset: LABEL_BYTES, number: 0 })
+    }
+
+    pub fn open(disk: Arc<dyn Disk>, options: Options, checkpoint: Position, start: Cursor) -> Result<Self> {
+        let files = LogFile::all(&*disk)?;
+        let count = files.len();
+        let scan::Found { index, segments: mut written, end, unused, torn } =
+            scan::scan(files, checkpoint, start)?;
+        let files = Files { count, unused, next_serial: start.serial + written.len() as u64 };
+        let state = State {
+            index,
+            unwritten: Vec::new(),
+            next_number: end.number,
+            committed: checkpoint.index,
+            keep_from: u64::MAX,
+            spares: written.split_off((end.serial - start.serial) as usize + 1),
+            written,
+            start_serial: start.serial,
+        };
+        let writer = Mutex::new(Writer { end, buffer: Vec::new() });
+        Ok(Self { disk, options, state: Mutex::new(state), writer, files: Mutex::new(files), was_torn: torn })
+    }
+
+    /// `make` is given the log's last position.
+    pub fn append(&self, make: impl FnOnce(Position) -> Entry) -> u64 {
+        let state = &mut *self.state.lock();
+        let entry = make(state.index.last());
+        let index = entry.position.index;
+        assert!(index > state.committed, "entry {index} would replace a committed one");
+        let slot = Slot {
+            term: entry.position.term,
+            number: state.next_number,
+            data_bytes: entry.data.len() as u32,
+            kind: entry.kind,
+            cut: entry.kind == Kind::Record && record::is_cut(&entry.data),
+            place: Place::Memory(entry.data.clone()),
+        };
+        state.index.push(index, slot);
+        state.next_number += 1;
+        state.unwritten.push(entry);
+        index
+    }
+
+    /// Writes and syncs all that has been appended, as one group. Returns the group's size.
+    pub fn sync(&self) -> Result<u64> {
+        let Writer { end, buffer } = &mut *self.writer.lock();
+        let mut state = self.state.lock();
+        let group = std::mem::take(&mut state.unwritten);
+        if group.is_empty() {
+            return Ok(0);
+        }
+        let group_bytes = group.iter().map(|entry| frame::frame_bytes(entry.data.len()) as u64).sum::<u64>();
+        // With no spare ready, the segment grows instead: a slower sync, but no wait for another thread.
+        if end.offset + group_bytes > state.current().room_bytes
+            && let Some(spare) = state.spares.pop_front()
+        {
+            (end.serial, end.offset) = (spare.serial, LABEL_BYTES);
+            state.written.push_back(spare);
+        }
+        let segment = state.current().clone();
+        drop(state);
+
+        buffer.clear();
+        for (entry, nth) in group.iter().zip(0..) {
+            let seed = segment.seed(end.offset + buffer.len() as u64);
+            frame::encode(buffer, seed, entry, end.number + u64::from(nth), nth);
+        }
+        segment.home.file.write_at(end.offset, buffer)?;
+        segment.home.file.sync()?;
+        buffer.clear();
+        buffer.shrink_to(KEPT_BUFFER_BYTES);
+
+        let mut state = self.state.lock();
+        for entry in &group {
+            if let Some(slot) =
+                state.index.slot_mut(entry.position.index).filter(|slot| slot.number == end.number)
+            {
+                slot.place = Place::Disk(segment.clone(), end.offset);
+            }
+            end.offset += frame::frame_bytes(entry.data.len()) as u64;
+            end.number += 1;
+        }
+        state.index.synced_number = end.number;
+        drop(state);
+        Ok(group_bytes)
+    }
+
+    pub fn commit(&self, index: u64) {
+        let mut state = self.state.lock();
+        assert!(index <= state.index.last().index, "entry {index} is committed but not in the log");
+        state.committed = state.committed.max(index);
+    }
+
+    pub fn keep_from(&self, index: u64) {
+        self.state.lock().keep_from = index;
+    }
+
+    pub fn base(&self) -> Position {
+        self.state.lock().index.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.state.lock().index.last()
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.state.lock().index.durable()
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.state.lock().committed
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.state.lock().index.held_bytes
+    }
+
+    pub fn term_at(&self, at: u64) -> Option<u64> {
+        let index = &self.state.lock().index;
+        if at == index.base.index { Some(index.base.term) } else { index.slot(at).map(|slot| slot.term) }
+    }
+
+    pub fn entries(&self, first: u64, last: u64, most_bytes: u64) -> Option<Entries> {
+        self.state.lock().index.entries(first, last, most_bytes)
+    }
+
+    pub fn has_cut_ready(&self) -> bool {
+        self.state.lock().ready_cuts().next().is_some()
+    }
+
+    /// The entries for the checkpoint after the one at `after`, and where the log goes on from them.
+    pub fn next_cut(&self, after: u64) -> Option<(Entries, Cursor)> {
+        let state = self.state.lock();
+        let slot = |index| state.index.slot(index).expect("the log holds all that follows the checkpoint");
+        let (mut last, mut bytes) = (after, 0);
+        for cut in state.ready_cuts() {
+            bytes += (last + 1..=cut).map(|index| slot(index).frame_bytes()).sum::<u64>();
+            if last > after && bytes > self.options.net_bytes {
+                break;
+            }
+            last = cut;
+        }
+        (last > after).then_some(())?;
+        Some((state.index.entries(after + 1, last, u64::MAX)?, slot(last).end().expect("it is durable")))
+    }
+
+    /// A checkpoint now covers the log up to `index`.
+    pub fn trim(&self, Position { index, .. }: Position, start: Cursor) {
+        let state = &mut *self.state.lock();
+        state.start_serial = start.serial;
+        state.index.cuts.retain(|&cut| cut > index);
+        while state.index.base.index < index
+            && (state.index.base.index + 1 < state.keep_from
+                || state.index.held_bytes > self.options.kept_log_bytes)
+        {
+            state.index.pop_front();
+        }
+    }
+
+    /// Where the next group will go, unless it starts a segment.
+    pub fn end(&self) -> Cursor {
+        self.writer.lock().end
+    }
+
+    /// A checkpoint from elsewhere has replaced the whole log, which ended at `start`.
+    pub fn restart(&self, base: Position, start: Cursor) {
+        let state = &mut *self.state.lock();
+        assert_eq!(state.next_number, start.number, "an entry was appended while a checkpoint was installed");
+        state.index = Index::after(base, start.number);
+        (state.committed, state.start_serial) = (base.index, start.serial);
+    }
+
+    pub fn wants_segment(&self) -> bool {
+        let state = self.state.lock();
+        state.spares.len() < state.least_spares(&self.options) || state.has_finished_segment()
+    }
+
+    /// Recycles finished segments, and adds files only if those leave too few spares.
+    pub fn prepare_segments(&self) -> Result<()> {
+        let files = &mut *self.files.lock();
+        loop {
+            let mut state = self.state.lock();
+            let finished = state.has_finished_segment().then(|| state.written.pop_front()).flatten();
+            let (spares, least) = (state.spares.len(), state.least_spares(&self.options));
+            drop(state);
+            match finished {
+                Some(segment) if spares >= MOST_SPARES => {
+                    segment.home.file.truncate(0)?;
+                    segment.home.file.sync()?;
+                    files.unused.insert(0, segment.home.clone());
+                    continue;
+                }
+                Some(segment) => files.unused.push(segment.home.clone()),
+                None if spares >= least => return Ok(()),
+                None if files.unused.is_empty() => {
+                    files.unused.push(LogFile::open(&*self.disk, files.count)?);
+                    files.count += 1;
+                }
+                // The longest needs the least new space.
+                None => files.unused.sort_by_cached_key(|home| home.file.size().unwrap_or(0)),
+            }
+            let spare =
+                files.unused.last().expect("one was just added").prepare(files.next_serial, &self.options)?;
+            files.unused.pop();
+            files.next_serial += 1;
+            self.state.lock().spares.push_back(Arc::new(spare));
+        }
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        state.written.iter().chain(&state.spares).map(|segment| segment.room_bytes).sum()
+    }
+}
+
+impl State {
+    fn current(&self) -> &Arc<Segment> {
+        self.written.back().expect("the segment being written is never recycled")
+    }
+
+    fn ready_cuts(&self) -> impl Iterator<Item = u64> {
+        let ready = |&cut: &u64| cut <= self.committed && cut <= self.index.durable();
+        self.index.cuts.iter().copied().take_while(ready)
+    }
+
+    fn least_spares(&self, options: &Options) -> usize {
+        if self.current().room_bytes < options.segment_bytes { 1 } else { 2 }
+    }
+
+    fn has_finished_segment(&self) -> bool {
+        self.written[0].serial < self.start_serial && Arc::strong_count(&self.written[0]) == 1
+    }
+}

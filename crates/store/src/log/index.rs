@@ -1,0 +1,172 @@
+//! Where each entry of the log is. Entries are in memory until they are synced, and on disk after.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+
+use super::{
+    Cursor, Entry, Kind, Position,
+    frame::{HEADER_BYTES, Header, frame_bytes},
+    segment::Segment,
+};
+use crate::{Result, disk::read_vec};
+
+const READ_BYTES: u64 = 1 << 20;
+
+#[derive(Clone)]
+pub(super) enum Place {
+    Memory(Bytes),
+    /// A segment is not recycled while anything points to it.
+    Disk(Arc<Segment>, u64),
+}
+
+#[derive(Clone)]
+pub(super) struct Slot {
+    pub term: u64,
+    pub number: u64,
+    pub data_bytes: u32,
+    pub kind: Kind,
+    pub cut: bool,
+    pub place: Place,
+}
+
+pub(super) struct Index {
+    /// The entry before the first slot.
+    pub base: Position,
+    pub slots: VecDeque<Slot>,
+    /// The indexes of the cuts after the checkpoint.
+    pub cuts: VecDeque<u64>,
+    /// Every frame with a lower number is durable.
+    pub synced_number: u64,
+    pub held_bytes: u64,
+}
+
+impl Slot {
+    pub fn frame_bytes(&self) -> u64 {
+        frame_bytes(self.data_bytes as usize) as u64
+    }
+
+    /// Where the next frame starts, once this one is on disk.
+    pub fn end(&self) -> Option<Cursor> {
+        let Place::Disk(segment, offset) = &self.place else { return None };
+        Some(Cursor { serial: segment.serial, offset: offset + self.frame_bytes(), number: self.number + 1 })
+    }
+}
+
+impl Index {
+    pub fn after(base: Position, synced_number: u64) -> Self {
+        Self { base, slots: VecDeque::new(), cuts: VecDeque::new(), synced_number, held_bytes: 0 }
+    }
+
+    pub fn last(&self) -> Position {
+        let index = self.base.index + self.slots.len() as u64;
+        Position { index, term: self.slots.back().map_or(self.base.term, |slot| slot.term) }
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.base.index + self.slots.partition_point(|slot| slot.number < self.synced_number) as u64
+    }
+
+    pub fn slot(&self, index: u64) -> Option<&Slot> {
+        self.slots.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    pub fn slot_mut(&mut self, index: u64) -> Option<&mut Slot> {
+        self.slots.get_mut(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    /// Replaces the entry at `index`, and drops those after it.
+    pub fn push(&mut self, index: u64, slot: Slot) {
+        assert!(
+            index > self.base.index && index <= self.last().index + 1,
+            "entry {index} leaves a gap in the log"
+        );
+        for replaced in self.slots.drain((index - self.base.index - 1) as usize..) {
+            self.held_bytes -= replaced.frame_bytes();
+        }
+        while self.cuts.pop_back_if(|cut| *cut >= index).is_some() {}
+        if slot.cut {
+            self.cuts.push_back(index);
+        }
+        self.held_bytes += slot.frame_bytes();
+        self.slots.push_back(slot);
+    }
+
+    pub fn pop_front(&mut self) {
+        let slot = self.slots.pop_front().expect("only entries in the log are dropped");
+        self.base = Position { index: self.base.index + 1, term: slot.term };
+        self.held_bytes -= slot.frame_bytes();
+    }
+
+    /// The entries from `first` to `last`, stopping once they pass `most_bytes`.
+    pub fn entries(&self, first: u64, last: u64, most_bytes: u64) -> Option<Entries> {
+        let mut bytes = 0;
+        let slots = (self.slots.iter().skip(first.checked_sub(self.base.index + 1)? as usize))
+            .take((last + 1).saturating_sub(first) as usize)
+            .take_while(|slot| {
+                bytes += slot.frame_bytes();
+                bytes - slot.frame_bytes() <= most_bytes
+            });
+        Some(Entries { next_index: first, slots: slots.cloned().collect(), buffer: Bytes::new() })
+    }
+}
+
+/// A stretch of the log, read as it is asked for. Later appends and checkpoints do not change it.
+pub struct Entries {
+    next_index: u64,
+    slots: VecDeque<Slot>,
+    /// The frames of the first slots, if they have been read.
+    buffer: Bytes,
+}
+
+impl Entries {
+    fn read(&mut self, slot: &Slot) -> Result<Bytes> {
+        let (segment, offset) = match &slot.place {
+            Place::Memory(data) => return Ok(data.clone()),
+            Place::Disk(segment, offset) => (segment, *offset),
+        };
+        if self.buffer.is_empty() {
+            let mut end = offset + slot.frame_bytes();
+            for next in &self.slots {
+                let adjoins =
+                    matches!(&next.place, Place::Disk(its, at) if Arc::ptr_eq(its, segment) && *at == end);
+                if !adjoins || end - offset >= READ_BYTES {
+                    break;
+                }
+                end += next.frame_bytes();
+            }
+            self.buffer =
+                read_vec(&*segment.home.file, &segment.home.name, offset, (end - offset) as usize)?.into();
+        }
+        let frame = self.buffer.split_to(slot.frame_bytes() as usize);
+        match Header::decode(&frame, segment.seed(offset)).and_then(|header| header.data(&frame)) {
+            Some(data) => Ok(frame.slice(HEADER_BYTES..HEADER_BYTES + data.len())),
+            None => Err(segment.home.damaged(offset, "has an entry that fails its checksum")),
+        }
+    }
+}
+
+impl Iterator for Entries {
+    type Item = Result<Entry>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let slot = self.slots.pop_front()?;
+        let position = Position { index: self.next_index, term: slot.term };
+        self.next_index += 1;
+        Some(self.read(&slot).map(|data| Entry { position, kind: slot.kind, data }))
+    }
+}
+
+/// The records after a checkpoint, in order. Empty ones are left out.
+pub struct Tail(pub(crate) Entries);
+
+impl Iterator for Tail {
+    type Item = Result<Bytes>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.find_map(|entry| match entry {
+            Ok(entry) => (entry.kind == Kind::Record && !entry.data.is_empty()).then_some(Ok(entry.data)),
+            Err(error) => Some(Err(error)),
+        })
+    }
+}

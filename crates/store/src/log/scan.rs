@@ -1,0 +1,118 @@
+//! Reads the log at start-up, and tells a torn tail from damage.
+//!
+//! Groups of frames are written one at a time, each after the last was synced. So a bad frame is a torn tail only if
+//! power loss can explain its bytes and no frame of a later group follows it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use vatkeep_wire::record;
+
+use super::{
+    Cursor, Index, Kind, Place, Position, Slot,
+    frame::{HEADER_BYTES, Header, looks_torn},
+    segment::{LABEL_BYTES, LogFile, Segment},
+};
+use crate::{
+    Error, Result,
+    disk::{is_zero, read_vec, write_zeros},
+};
+
+pub(super) struct Found {
+    pub index: Index,
+    /// In order, from the checkpoint's segment to the last spare.
+    pub segments: VecDeque<Arc<Segment>>,
+    pub end: Cursor,
+    pub unused: Vec<LogFile>,
+    pub torn: bool,
+}
+
+pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor) -> Result<Found> {
+    let (mut segments, mut unused) = (Vec::new(), Vec::new());
+    for home in files {
+        // What a dead process left unsynced must not be acted on and then lost.
+        home.file.sync()?;
+        match home.segment()? {
+            Some(segment) if segment.serial >= start.serial => segments.push(Arc::new(segment)),
+            Some(_) => unused.push(home),
+            None if holds_frames(&home)? => return Err(home.damaged(0, "has a bad label")),
+            None => unused.push(home),
+        }
+    }
+    segments.sort_by_key(|segment| segment.serial);
+    if segments.is_empty()
+        || !segments.iter().zip(start.serial..).all(|(segment, serial)| segment.serial == serial)
+    {
+        return Err(Error::Damaged("a segment of the log is missing".into()));
+    }
+
+    let mut index = Index::after(checkpoint, start.number);
+    let (mut end, mut scraps) = (start, Vec::new());
+    for segment in &segments {
+        let bytes = read_vec(&*segment.home.file, &segment.home.name, 0, segment.room_bytes as usize)?;
+        let from = if segment.serial == start.serial { start.offset } else { LABEL_BYTES };
+        if from > segment.room_bytes {
+            return Err(segment.home.damaged(segment.room_bytes, "ends too soon"));
+        }
+        let stop = read_frames(segment, &bytes, from as usize, &mut index, &mut end)?;
+        if !is_zero(&bytes[stop..]) {
+            let last = bytes.iter().rposition(|&byte| byte != 0).expect("it is not all zeros");
+            check_torn(segment, &bytes, stop..last + 1, end.number)?;
+            scraps.push((segment, stop as u64, last as u64 + 1));
+        }
+    }
+    // Only now is the whole log known to be sound. A damaged one is left as it was found.
+    for &(segment, from, to) in &scraps {
+        write_zeros(&*segment.home.file, from, to)?;
+        segment.home.file.sync()?;
+    }
+    index.synced_number = end.number;
+    Ok(Found { torn: !scraps.is_empty(), index, segments: segments.into(), end, unused })
+}
+
+pub(super) fn holds_frames(home: &LogFile) -> Result<bool> {
+    let bytes = read_vec(&*home.file, &home.name, 0, home.file.size()? as usize)?;
+    Ok(!is_zero(bytes.get(LABEL_BYTES as usize..).unwrap_or_default()))
+}
+
+/// Returns the offset of the first thing that is not a whole frame.
+fn read_frames(
+    segment: &Arc<Segment>,
+    bytes: &[u8],
+    mut offset: usize,
+    index: &mut Index,
+    end: &mut Cursor,
+) -> Result<usize> {
+    while let Some(header) = Header::decode(&bytes[offset..], segment.seed(offset as u64))
+        && let Some(data) = header.data(&bytes[offset..])
+    {
+        let follows = (index.base.index + 1..=index.last().index + 1).contains(&header.position.index);
+        if header.number != end.number || !follows {
+            return Err(segment.home.damaged(offset as u64, "lacks the entries before the one"));
+        }
+        index.push(
+            header.position.index,
+            Slot {
+                term: header.position.term,
+                number: header.number,
+                data_bytes: data.len() as u32,
+                cut: header.kind == Kind::Record && record::is_cut(data),
+                kind: header.kind,
+                place: Place::Disk(segment.clone(), offset as u64),
+            },
+        );
+        offset += header.frame_bytes();
+        *end = Cursor { serial: segment.serial, offset: offset as u64, number: header.number + 1 };
+    }
+    Ok(offset)
+}
+
+/// `scrap` runs from the bad frame, which should have had `number`, to the last byte that is not zero.
+fn check_torn(segment: &Segment, bytes: &[u8], scrap: std::ops::Range<usize>, number: u64) -> Result<()> {
+    let header_at = |offset: usize| Header::decode(&bytes[offset..], segment.seed(offset as u64));
+    let length = header_at(scrap.start).map_or(HEADER_BYTES, |header| header.frame_bytes());
+    let was_synced = |later: Header| later.number.saturating_sub(later.unsynced_before.into()) > number;
+    if !looks_torn(bytes, scrap.start, length) || scrap.clone().filter_map(header_at).any(was_synced) {
+        return Err(segment.home.damaged(scrap.start as u64, "has a synced entry that fails its checksum"));
+    }
+    Ok(())
+}

@@ -1,0 +1,262 @@
+//! What a node sees of its store, whether the kernel has one copy or three, and the threads that serve one copy.
+//!
+//! Events come in order. Every [`Event::Durable`] and [`Event::Checkpointed`] belongs to the tenure that the last
+//! [`Event::Lead`] began, and none comes between [`Event::Stopped`] and the next tenure.
+
+use std::{
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::{Disk, Error, Options, Result, Store};
+
+/// The pause before a failed store is opened again, and between looks for space on a full disk.
+const RETRY: Duration = Duration::from_millis(250);
+
+pub enum Event {
+    /// Boot a kernel.
+    Lead(Tenure),
+    /// Outputs that wait for this ticket, or an earlier one, may leave.
+    Durable { ticket: u64, sync_time: Duration },
+    /// Call [`crate::Reader::advance`], then tell the kernel.
+    Checkpointed,
+    /// While true, refuse new work. Each tenure starts with it false.
+    SpaceLow(bool),
+    /// Drop the kernel, its reader and every output that it still holds. Unless `fatal`, a new tenure may follow.
+    Stopped { why: String, fatal: bool },
+}
+
+/// Called on the store's threads, so it should only queue the event.
+pub type Events = Arc<dyn Fn(Event) + Send + Sync>;
+
+/// One kernel's time in charge of the log.
+pub struct Tenure {
+    /// For [`Store::recover`], backups and figures. Append only through `log`.
+    pub store: Store,
+    /// The store is a backup or a copy.
+    pub copied: bool,
+    pub log: Box<dyn Append>,
+}
+
+/// Tickets count from 1 in each tenure. Once the tenure has ended, calls do nothing.
+pub trait Append: Send {
+    fn append(&mut self, record: Vec<u8>) -> u64;
+    /// The ticket for outputs that have no record of their own. With one copy it is the last ticket, which may be
+    /// durable already or zero. With three it also proves that this copy still leads.
+    fn barrier(&mut self) -> u64;
+    /// Ends the tenure because a read failed.
+    fn fail(&mut self, error: Error);
+}
+
+/// Work for one thread: it sleeps until told, and stops when told.
+#[derive(Default)]
+struct Bell {
+    state: Mutex<Ring>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct Ring {
+    rung: bool,
+    failure: Option<Error>,
+    stop: bool,
+}
+
+impl Bell {
+    fn ring(&self, change: impl FnOnce(&mut Ring)) {
+        let mut state = self.state.lock();
+        state.rung = true;
+        change(&mut state);
+        drop(state);
+        self.changed.notify_one();
+    }
+
+    fn fail(&self, error: Error) {
+        self.ring(|ring| ring.failure = ring.failure.take().or(Some(error)));
+    }
+
+    /// Returns whether to go on.
+    fn wait(&self) -> Result<bool> {
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |ring| !ring.rung && !ring.stop);
+        state.rung = false;
+        state.failure.take().map_or(Ok(!state.stop), Err)
+    }
+
+    /// Returns whether to go on.
+    fn pause(&self, time: Duration) -> bool {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |ring| !ring.stop, time);
+        !state.stop
+    }
+}
+
+/// The thread that runs [`Store::maintain`]. Dropping it waits for the round in progress.
+pub struct Maintainer {
+    store: Store,
+    bell: Arc<Bell>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Maintainer {
+    /// `report` hears [`Event::Checkpointed`], [`Event::SpaceLow`], and the failure that ends the thread.
+    pub fn start(store: Store, report: impl Fn(Result<Event>) + Send + 'static) -> Self {
+        let bell = Arc::new(Bell::default());
+        let (its_store, its_bell) = (store.clone(), bell.clone());
+        let thread = spawn("checkpoint", move || {
+            if let Err(error) = maintain(&its_store, &its_bell, |event| report(Ok(event))) {
+                report(Err(error));
+            }
+        });
+        Self { store, bell, thread: Some(thread) }
+    }
+
+    /// Call after each sync or commit.
+    pub fn nudge(&self) {
+        if self.store.needs_maintenance() {
+            self.bell.ring(|_| {});
+        }
+    }
+}
+
+fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
+    loop {
+        let was_low = store.is_space_low();
+        let moved = store.maintain()?;
+        if moved {
+            report(Event::Checkpointed);
+        }
+        if store.is_space_low() != was_low {
+            report(Event::SpaceLow(!was_low));
+        }
+        let go_on = match (moved, store.is_space_low()) {
+            (true, _) => bell.pause(Duration::ZERO),
+            (false, true) => bell.pause(RETRY),
+            (false, false) => bell.wait()?,
+        };
+        if !go_on {
+            return Ok(());
+        }
+    }
+}
+
+impl Drop for Maintainer {
+    fn drop(&mut self) {
+        stop(&self.bell, &mut self.thread);
+    }
+}
+
+/// A kernel's only copy: a thread that syncs whatever has gathered, and a [`Maintainer`]. After a disk failure it
+/// opens the store again by itself. Dropping it syncs what was appended and waits for both threads.
+pub struct Solo {
+    bell: Arc<Bell>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Solo {
+    /// Fails at once if the store is damaged or of another format. A full or failing disk is waited for.
+    pub fn start(disk: Arc<dyn Disk>, options: Options, events: Events) -> Result<Self> {
+        let mut opened = match Store::open(disk.clone(), options) {
+            Err(error) if error.is_lasting() => return Err(error),
+            opened => opened,
+        };
+        let bell = Arc::new(Bell::default());
+        let its_bell = bell.clone();
+        let thread = spawn("sync", move || {
+            let mut reported = None;
+            loop {
+                let result = opened.and_then(|store| {
+                    reported = None;
+                    serve(store, &its_bell, &events)
+                });
+                let Err(error) = result else { return };
+                if reported.replace(error.clone()).as_ref() != Some(&error) {
+                    events(Event::Stopped { why: error.to_string(), fatal: error.is_lasting() });
+                }
+                if error.is_lasting() || !its_bell.pause(RETRY) {
+                    return;
+                }
+                opened = Store::open(disk.clone(), options);
+            }
+        });
+        Ok(Self { bell, thread: Some(thread) })
+    }
+}
+
+impl Drop for Solo {
+    fn drop(&mut self) {
+        stop(&self.bell, &mut self.thread);
+    }
+}
+
+/// Runs one tenure.
+fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
+    let base = store.last().index;
+    store.commit(base);
+    bell.state.lock().failure = None;
+    let log = Box::new(SoloLog { store: store.clone(), bell: bell.clone(), base, last_ticket: 0 });
+    events(Event::Lead(Tenure { store: store.clone(), copied: store.is_copied(), log }));
+    let (its_bell, its_events) = (bell.clone(), events.clone());
+    let maintainer = Maintainer::start(store.clone(), move |report| match report {
+        Ok(event) => its_events(event),
+        Err(error) => its_bell.fail(error),
+    });
+    let mut durable = base;
+    loop {
+        let go_on = bell.wait()?;
+        let began = Instant::now();
+        let synced = store.sync()?;
+        if synced > std::mem::replace(&mut durable, synced) {
+            // Committed first, so that a backup holds all that anyone has been told.
+            store.commit(durable);
+            events(Event::Durable { ticket: durable - base, sync_time: began.elapsed() });
+            maintainer.nudge();
+        }
+        if !go_on {
+            return Ok(());
+        }
+    }
+}
+
+struct SoloLog {
+    store: Store,
+    bell: Arc<Bell>,
+    base: u64,
+    last_ticket: u64,
+}
+
+impl Append for SoloLog {
+    fn append(&mut self, record: Vec<u8>) -> u64 {
+        self.last_ticket = self.store.append_record(record) - self.base;
+        self.bell.ring(|_| {});
+        self.last_ticket
+    }
+
+    fn barrier(&mut self) -> u64 {
+        self.last_ticket
+    }
+
+    fn fail(&mut self, error: Error) {
+        self.bell.fail(error);
+    }
+}
+
+/// A panic in a store thread would otherwise leave a kernel that answers nothing and never restarts.
+fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    let run = move || {
+        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).is_err() {
+            std::process::abort();
+        }
+    };
+    thread::Builder::new().name(name.into()).spawn(run).expect("the system can start a thread")
+}
+
+fn stop(bell: &Bell, thread: &mut Option<JoinHandle<()>>) {
+    bell.ring(|ring| ring.stop = true);
+    if let Some(thread) = thread.take() {
+        thread.join().expect("a panic in the thread aborts the process");
+    }
+}

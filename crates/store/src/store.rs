@@ -1,0 +1,412 @@
+//! The log and the checkpoint as one store.
+//!
+//! A checkpoint covers only entries that are both committed and durable here, and ends at a cut. After a failure
+//! that leaves the disk's contents unknown, every later step fails too, so nothing is confirmed until the store has
+//! been opened again.
+
+use std::{
+    cell::Cell,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use vatkeep_wire::record::{self, Change};
+
+use crate::{
+    Disk, Entry, Error, Kind, Options, Position, Reader, Result, Tail,
+    log::{Cursor, Entries, Log},
+    net::net,
+    reserve::Reserve,
+    tree::{Draft, Latest, ROWS_FILE, Tree, Version, View},
+    twin::Twin,
+};
+
+pub(crate) const STATE_FILE: &str = "state";
+
+/// Clones share one store. One thread may append, a second sync and a third maintain, all at once.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    options: Options,
+    log: Log,
+    rows: Mutex<Rows>,
+    /// Held while the log is trimmed, so that a checkpoint and its tail can be taken together.
+    latest: Latest,
+    state: Mutex<(Twin, State)>,
+    identity: u128,
+    copied: AtomicBool,
+    reserve: Reserve,
+    space_low: AtomicBool,
+    failure: OnceLock<Error>,
+    counters: Counters,
+}
+
+struct Rows {
+    tree: Tree,
+    /// A checkpoint that is arriving from elsewhere. The store makes none of its own meanwhile.
+    arriving: Option<Draft>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    /// The disk that the store was last written on, or zero for a restored backup.
+    identity: u128,
+    /// A restore is under way, so the store counts as empty.
+    restoring: bool,
+    ballot: Bytes,
+}
+
+#[derive(Default)]
+struct Counters {
+    syncs: AtomicU64,
+    log_bytes: AtomicU64,
+    checkpoints: AtomicU64,
+    checkpoint_bytes: AtomicU64,
+    rows_file_bytes: AtomicU64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    /// These four count from when the store was opened.
+    pub syncs: u64,
+    pub log_bytes_written: u64,
+    pub checkpoints: u64,
+    pub checkpoint_bytes_written: u64,
+    /// Entries that are still in the log.
+    pub log_bytes_held: u64,
+    /// The space that the log and the checkpoint take up.
+    pub disk_bytes: u64,
+    /// Opening cut a torn tail from the log.
+    pub torn_tail: bool,
+}
+
+impl Store {
+    /// An empty disk becomes an empty store.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        let (twin, state) = Twin::open::<State>(disk.open(STATE_FILE)?, STATE_FILE)?;
+        if state.as_ref().is_some_and(|state| state.restoring) {
+            Self::erase(&*disk)?;
+            return Self::open(disk, options);
+        }
+        let identity = disk.identity()?;
+        let tree = Tree::open(&*disk, &options)?;
+        let version = tree.version();
+        let log = Log::open(disk.clone(), options, version.header.position, version.header.log_start)?;
+        let state = match state {
+            Some(state) => state,
+            None if log.last().index > 0 => return Err(Error::Damaged(format!("`{STATE_FILE}` is missing"))),
+            None => {
+                let state = State { identity, restoring: false, ballot: Bytes::new() };
+                twin.save(&state)?;
+                state
+            }
+        };
+        Ok(Self(Arc::new(Shared {
+            options,
+            log,
+            latest: tree.latest.clone(),
+            counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
+            rows: Mutex::new(Rows { tree, arriving: None }),
+            copied: (state.identity != identity).into(),
+            state: Mutex::new((twin, state)),
+            identity,
+            reserve: Reserve::open(&*disk, options.reserve_bytes)?,
+            space_low: false.into(),
+            failure: OnceLock::new(),
+        })))
+    }
+
+    /// Throws away whatever store is on the disk. If it is interrupted, what is left is damaged or unchanged, and
+    /// never an older store that looks whole.
+    pub fn erase(disk: &dyn Disk) -> Result<()> {
+        let mut names = disk.names()?;
+        names.retain(|name| name == ROWS_FILE || name == STATE_FILE || name.starts_with("log."));
+        names.sort_by_key(|name| (name != ROWS_FILE, name == STATE_FILE, name.clone()));
+        for name in names {
+            let file = disk.open(&name)?;
+            file.truncate(0)?;
+            file.sync()?;
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.last().index == 0
+    }
+
+    /// The store is a restored backup, or its files were copied. That holds until an entry appended since it was
+    /// opened is durable, so the first such entry should record the fact.
+    pub fn is_copied(&self) -> bool {
+        self.0.copied.load(Relaxed)
+    }
+
+    /// The checkpoint, and every record after it.
+    pub fn recover(&self) -> (Reader, Tail) {
+        let (version, entries) = self.version_and_log(u64::MAX - 1);
+        (Reader::new(version, self.0.latest.clone(), self.0.options.cache_bytes), Tail(entries))
+    }
+
+    fn version_and_log(&self, last: u64) -> (Arc<Version>, Entries) {
+        let version = self.0.latest.lock();
+        let entries = self.0.log.entries(version.header.position.index + 1, last, u64::MAX);
+        (version.clone(), entries.expect("the log holds all that follows the checkpoint"))
+    }
+
+    /// Adds a record in the last entry's term, and returns its index. Nothing is written until [`Store::sync`].
+    pub fn append_record(&self, record: Vec<u8>) -> u64 {
+        self.0.log.append(|last| Entry {
+            position: Position { index: last.index + 1, term: last.term.max(1) },
+            kind: Kind::Record,
+            data: record.into(),
+        })
+    }
+
+    /// Adds an entry in place of any with that index or a later one, none of which may be committed.
+    pub fn append(&self, entry: Entry) {
+        self.0.log.append(|_| entry);
+    }
+
+    /// Makes all that was appended durable with one write and one sync, and returns the last durable index.
+    pub fn sync(&self) -> Result<u64> {
+        self.guard(|| {
+            let bytes = self.0.log.sync()?;
+            if bytes > 0 {
+                self.0.counters.syncs.fetch_add(1, Relaxed);
+                self.0.counters.log_bytes.fetch_add(bytes, Relaxed);
+                if self.is_copied() {
+                    self.change_state(|state| state.identity = self.0.identity)?;
+                }
+            }
+            Ok(self.0.log.durable())
+        })
+    }
+
+    /// Entries up to `index` will never be replaced, so a checkpoint may cover them.
+    pub fn commit(&self, index: u64) {
+        self.0.log.commit(index);
+    }
+
+    /// While space is low this stays true, so pause between tries.
+    pub fn needs_maintenance(&self) -> bool {
+        self.is_space_low() || self.0.log.wants_segment() || self.0.log.has_cut_ready()
+    }
+
+    /// One round of background work: at most one checkpoint, then segments and the reserve. Returns whether there
+    /// is a new checkpoint. A full disk is no failure here; see [`Store::is_space_low`].
+    pub fn maintain(&self) -> Result<bool> {
+        self.guard(|| {
+            let short = Cell::new(false);
+            let unless_full = |result: Result<bool>| match result {
+                Err(error) if error.is_disk_full() && self.0.failure.get().is_none() => {
+                    short.set(true);
+                    self.0.reserve.release().map(|()| false)
+                }
+                result => result,
+            };
+            unless_full(self.0.log.prepare_segments().map(|()| false))?;
+            let moved = unless_full(self.checkpoint())?;
+            unless_full(self.0.log.prepare_segments().map(|()| false))?;
+            if !short.get() {
+                unless_full(
+                    self.0.reserve.fill(self.stats().disk_bytes, self.is_space_low()).map(|()| false),
+                )?;
+            }
+            self.0.space_low.store(short.get(), Relaxed);
+            Ok(moved)
+        })
+    }
+
+    /// The disk has filled, and the reserve has been given up to let the kernel drain. Refuse new work.
+    pub fn is_space_low(&self) -> bool {
+        self.0.space_low.load(Relaxed)
+    }
+
+    fn checkpoint(&self) -> Result<bool> {
+        let Rows { tree, arriving: None } = &mut *self.0.rows.lock() else { return Ok(false) };
+        let header = tree.version().header.clone();
+        let Some((entries, log_start)) = self.0.log.next_cut(header.position.index) else { return Ok(false) };
+        let entries = entries.collect::<Result<Vec<Entry>>>()?;
+        let of_kind = |kind| entries.iter().filter(move |entry| entry.kind == kind);
+        let members =
+            of_kind(Kind::Members).next_back().map_or(header.members, |entry| entry.data.to_vec().into());
+        let position = entries.last().expect("the cut is one of them").position;
+        let mut draft = tree.draft()?;
+        draft.apply(&net(of_kind(Kind::Record).map(|entry| &entry.data[..]))?)?;
+        self.publish(tree, draft, position, log_start, members, Log::trim)?;
+        Ok(true)
+    }
+
+    fn publish(
+        &self,
+        tree: &mut Tree,
+        mut draft: Draft,
+        position: Position,
+        log_start: Cursor,
+        members: Bytes,
+        move_log: fn(&Log, Position, Cursor),
+    ) -> Result<()> {
+        let header = tree.seal(&mut draft, position, log_start, members)?;
+        self.guard(|| tree.save(&header))?;
+        let written = tree.publish(draft, header, || move_log(&self.0.log, position, log_start));
+        self.0.counters.checkpoints.fetch_add(1, Relaxed);
+        self.0.counters.checkpoint_bytes.fetch_add(written, Relaxed);
+        self.0.counters.rows_file_bytes.store(tree.file_bytes(), Relaxed);
+        Ok(())
+    }
+
+    pub fn stats(&self) -> Stats {
+        let Shared { counters, log, .. } = &*self.0;
+        Stats {
+            syncs: counters.syncs.load(Relaxed),
+            log_bytes_written: counters.log_bytes.load(Relaxed),
+            checkpoints: counters.checkpoints.load(Relaxed),
+            checkpoint_bytes_written: counters.checkpoint_bytes.load(Relaxed),
+            log_bytes_held: log.held_bytes(),
+            disk_bytes: log.file_bytes() + counters.rows_file_bytes.load(Relaxed),
+            torn_tail: log.was_torn,
+        }
+    }
+
+    /// Runs a step whose failure leaves the disk's contents unknown.
+    fn guard<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {
+        if let Some(failure) = self.0.failure.get() {
+            return Err(failure.clone());
+        }
+        step().map_err(|error| {
+            if error.is_disk_full() {
+                // The next opening needs the space. There is nothing more to do if even this fails.
+                let _ = self.0.reserve.release();
+            }
+            self.0.failure.get_or_init(|| error).clone()
+        })
+    }
+
+    fn change_state(&self, change: impl FnOnce(&mut State)) -> Result<()> {
+        let (twin, state) = &mut *self.0.state.lock();
+        change(state);
+        self.guard(|| twin.save(state))?;
+        self.0.copied.store(state.identity != self.0.identity, Relaxed);
+        Ok(())
+    }
+
+    /// Ends an install into an empty store. The rows must end at a cut, so the records after it go in the log.
+    pub(crate) fn finish_restore(&self, tail: Vec<Bytes>) -> Result<()> {
+        self.change_state(|state| (state.identity, state.restoring) = (0, true))?;
+        self.finish_install(Position { index: 1, term: 1 }, Bytes::new())?;
+        for record in tail {
+            self.append_record(record.into());
+        }
+        self.0.log.sync()?;
+        self.change_state(|state| state.restoring = false)
+    }
+}
+
+/// What a kernel's copies need beyond the above.
+impl Store {
+    pub fn last(&self) -> Position {
+        self.0.log.last()
+    }
+
+    /// The entry before the first that the log still holds.
+    pub fn log_base(&self) -> Position {
+        self.0.log.base()
+    }
+
+    /// Known from the log's base to its last entry.
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        self.0.log.term_at(index)
+    }
+
+    /// Entries `first` to `last`, stopping once they pass `most_bytes`. `None` if `first` has left the log.
+    pub fn entries(&self, first: u64, last: u64, most_bytes: u64) -> Option<Entries> {
+        self.0.log.entries(first, last, most_bytes)
+    }
+
+    /// Asks later checkpoints to leave the entries from `index` on in the log, up to [`Options::kept_log_bytes`].
+    pub fn keep_log_from(&self, index: u64) {
+        self.0.log.keep_from(index);
+    }
+
+    /// What [`Store::save_ballot`] last saved.
+    pub fn ballot(&self) -> Bytes {
+        self.0.state.lock().1.ballot.clone()
+    }
+
+    /// Durably replaces a copy's term and vote.
+    pub fn save_ballot(&self, ballot: Bytes) -> Result<()> {
+        self.change_state(|state| state.ballot = ballot)
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { version: self.0.latest.lock().clone(), next_key: Some(Vec::new()) }
+    }
+
+    /// The checkpoint, and the committed entries after it.
+    pub(crate) fn snapshot_and_log(&self) -> (Snapshot, Entries) {
+        let (version, entries) = self.version_and_log(self.0.log.committed());
+        (Snapshot { version, next_key: Some(Vec::new()) }, entries)
+    }
+
+    /// Starts to take in another store's [`Snapshot`], in place of any that was arriving. Until
+    /// [`Store::finish_install`] returns, the store is as it was.
+    pub fn begin_install(&self) -> Result<()> {
+        let rows = &mut *self.0.rows.lock();
+        rows.arriving = Some(self.guard(|| rows.tree.empty_draft())?);
+        Ok(())
+    }
+
+    pub fn install_chunk(&self, chunk: &[u8]) -> Result<()> {
+        let rows = &mut *self.0.rows.lock();
+        let draft = rows.arriving.as_mut().expect("an install has begun");
+        self.guard(|| draft.apply(&net([chunk].into_iter())?))
+    }
+
+    pub fn cancel_install(&self) {
+        self.0.rows.lock().arriving = None;
+    }
+
+    /// Atomically replaces the rows and the whole log. Nothing may be appended meanwhile.
+    pub fn finish_install(&self, position: Position, members: Bytes) -> Result<()> {
+        self.guard(|| {
+            self.0.log.sync()?;
+            let Rows { tree, arriving } = &mut *self.0.rows.lock();
+            let draft = arriving.take().expect("an install has begun");
+            self.publish(tree, draft, position, self.0.log.end(), members, Log::restart)
+        })
+    }
+}
+
+/// One checkpoint's rows, read in pieces. Its space is not reused until it is dropped.
+pub struct Snapshot {
+    version: Arc<Version>,
+    next_key: Option<Vec<u8>>,
+}
+
+impl Snapshot {
+    pub fn position(&self) -> Position {
+        self.version.header.position
+    }
+
+    /// The last [`Kind::Members`] entry that it covers, or nothing.
+    pub fn members(&self) -> Bytes {
+        self.version.header.members.clone()
+    }
+
+    /// A record that puts the next rows: about `bytes` of them, or one longer row. `None` after the last.
+    pub fn next_chunk(&mut self, bytes: usize) -> Result<Option<Vec<u8>>> {
+        let Some(from) = self.next_key.take() else { return Ok(None) };
+        let mut chunk = record::Writer::with_capacity(bytes + bytes / 8);
+        View::new(self.version.clone(), 1 << 16).scan(&from, &mut |key, value| {
+            chunk.push(Change::Put { key, value });
+            self.next_key = (chunk.size_bytes() >= bytes).then(|| [key, &[0]].concat());
+            self.next_key.is_none()
+        })?;
+        Ok(Some(chunk.finish(false)))
+    }
+}

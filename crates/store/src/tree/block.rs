@@ -1,0 +1,251 @@
+//! A block of rows in key order. Leaves are level 0. In higher blocks, each row is a child's first key and a pointer.
+//!
+//! A block is its level (1 byte), the length of its keys' common prefix (1), its row count (4), that prefix, where
+//! each row ends (4 each), and the rows. A row is a varint (twice the length of the rest of its key, plus one if the
+//! value is a pointer), the rest of its key, and its value. Blocks are parsed only after their checksum has passed.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::ROWS_FILE;
+use crate::{Error, File, Result, disk::read_vec};
+
+pub(super) const BLOCK_HEADER_BYTES: usize = 6;
+
+/// The checksum lives in the pointer, so a stale or misplaced block fails it as a flipped bit does.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug, Serialize, Deserialize)]
+pub(super) struct Pointer {
+    pub offset: u64,
+    pub bytes: u32,
+    pub sum: u64,
+}
+
+impl Pointer {
+    pub fn encode(self) -> [u8; 20] {
+        let mut encoded = [0; 20];
+        encoded[..8].copy_from_slice(&self.offset.to_le_bytes());
+        encoded[8..12].copy_from_slice(&self.bytes.to_le_bytes());
+        encoded[12..].copy_from_slice(&self.sum.to_le_bytes());
+        encoded
+    }
+
+    pub fn decode(encoded: &[u8]) -> Self {
+        let long = |at: usize| u64::from_le_bytes(encoded[at..at + 8].try_into().unwrap());
+        Self { offset: long(0), bytes: word(encoded, 8) as u32, sum: long(12) }
+    }
+
+    pub fn read(self, file: &dyn File) -> Result<Vec<u8>> {
+        let bytes = read_vec(file, ROWS_FILE, self.offset, self.bytes as usize)?;
+        if xxh3_64(&bytes) != self.sum {
+            return Err(Error::Damaged(format!("`{ROWS_FILE}` fails a checksum at byte {}", self.offset)));
+        }
+        Ok(bytes)
+    }
+}
+
+#[inline]
+fn word(bytes: &[u8], at: usize) -> usize {
+    u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Row<'a> {
+    pub prefix: &'a [u8],
+    pub suffix: &'a [u8],
+    pub value: &'a [u8],
+    /// `value` is a pointer: to a child, or to a value too long for a leaf.
+    pub indirect: bool,
+}
+
+impl<'a> Row<'a> {
+    pub fn whole(key: &'a [u8], value: &'a [u8], indirect: bool) -> Self {
+        Self { prefix: &[], suffix: key, value, indirect }
+    }
+
+    pub fn compare(&self, key: &[u8]) -> Ordering {
+        let (start, rest) = key.split_at(self.prefix.len().min(key.len()));
+        compare(self.prefix, start).then_with(|| compare(self.suffix, rest))
+    }
+
+    pub fn copy_key(&self, to: &mut Vec<u8>) {
+        to.clear();
+        to.extend_from_slice(self.prefix);
+        to.extend_from_slice(self.suffix);
+    }
+}
+
+/// What is left of a key after the common prefix is mostly a byte or two, for which `memcmp` is all overhead.
+#[inline]
+fn compare(left: &[u8], right: &[u8]) -> Ordering {
+    left.iter().cmp(right)
+}
+
+pub(super) struct Block {
+    bytes: Vec<u8>,
+    count: usize,
+    ends_at: usize,
+}
+
+impl Block {
+    pub fn read(file: &dyn File, pointer: Pointer) -> Result<Self> {
+        let bytes = pointer.read(file)?;
+        Ok(Self { count: word(&bytes, 2), ends_at: BLOCK_HEADER_BYTES + usize::from(bytes[1]), bytes })
+    }
+
+    pub fn level(&self) -> usize {
+        self.bytes[0].into()
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    #[inline]
+    pub fn row(&self, nth: usize) -> Row<'_> {
+        let start = if nth == 0 {
+            self.ends_at + 4 * self.count
+        } else {
+            word(&self.bytes, self.ends_at + 4 * nth - 4)
+        };
+        let row = &self.bytes[start..word(&self.bytes, self.ends_at + 4 * nth)];
+        let (tag, rest) = match row {
+            [tag @ ..0x80, rest @ ..] => (usize::from(*tag), rest),
+            _ => postcard::take_from_bytes(row).expect("the block passed its checksum"),
+        };
+        let (suffix, value) = rest.split_at(tag / 2);
+        Row { prefix: &self.bytes[BLOCK_HEADER_BYTES..self.ends_at], suffix, value, indirect: tag % 2 == 1 }
+    }
+
+    /// The row with this key, or else where it would go.
+    pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        let prefix = &self.bytes[BLOCK_HEADER_BYTES..self.ends_at];
+        let Some(rest) = key.strip_prefix(prefix) else {
+            return Err(if key < prefix { 0 } else { self.count });
+        };
+        let (mut low, mut high) = (0, self.count);
+        while low < high {
+            let middle = (low + high) / 2;
+            match compare(self.row(middle).suffix, rest) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => high = middle,
+            }
+        }
+        Err(low)
+    }
+
+    /// The child whose range holds `key`. The first child also takes every key before its own.
+    pub fn child_for(&self, key: &[u8]) -> usize {
+        self.search(key).unwrap_or_else(|after| after.saturating_sub(1))
+    }
+
+    pub fn child(&self, nth: usize) -> Pointer {
+        Pointer::decode(self.row(nth).value)
+    }
+}
+
+/// Rows waiting to be cut into blocks of one level.
+#[derive(Default)]
+pub(super) struct Packer {
+    /// Each row's whole key, then its value.
+    bytes: Vec<u8>,
+    rows: Vec<Packed>,
+}
+
+struct Packed {
+    start: usize,
+    key_end: usize,
+    end: usize,
+    indirect: bool,
+}
+
+/// A row's end and, for all but long keys, its varint.
+const ROW_OVERHEAD_BYTES: usize = 5;
+/// With fewer, long keys would make the tree tall without limit.
+const LEAST_ROWS: usize = 4;
+
+impl Packer {
+    #[inline]
+    pub fn push(&mut self, row: Row<'_>) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(row.prefix);
+        self.bytes.extend_from_slice(row.suffix);
+        let key_end = self.bytes.len();
+        self.bytes.extend_from_slice(row.value);
+        self.rows.push(Packed { start, key_end, end: self.bytes.len(), indirect: row.indirect });
+    }
+
+    pub fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn only_pointer(&self) -> Option<Pointer> {
+        let [row] = &self.rows[..] else { return None };
+        Some(Pointer::decode(&self.bytes[row.key_end..row.end]))
+    }
+
+    pub fn key(&self, nth: usize) -> &[u8] {
+        &self.bytes[self.rows[nth].start..self.rows[nth].key_end]
+    }
+
+    fn prefix_bytes(&self, count: usize) -> usize {
+        self.key(0)
+            .iter()
+            .zip(self.key(count - 1))
+            .take(255)
+            .take_while(|(left, right)| left == right)
+            .count()
+    }
+
+    /// The size of a block of the first `count` rows, if no key is long.
+    pub fn block_bytes(&self, count: usize) -> usize {
+        let shared = (count - 1) * self.prefix_bytes(count);
+        BLOCK_HEADER_BYTES + self.rows[count - 1].end + count * ROW_OVERHEAD_BYTES - shared
+    }
+
+    /// Whether there is enough to cut a full block and still leave a good one. It is cheap, and errs on the late side.
+    #[inline]
+    pub fn has_plenty(&self, page_bytes: usize) -> bool {
+        self.bytes.len() > 8 * page_bytes && self.rows.len() > 2 * LEAST_ROWS
+    }
+
+    /// How many rows the next block should take. The last two blocks share their rows evenly.
+    pub fn next_count(&self, page_bytes: usize) -> usize {
+        let (all, least) = (self.rows.len(), LEAST_ROWS.min(self.rows.len()));
+        let room = self.block_bytes(least).next_multiple_of(page_bytes);
+        let (mut fits, mut too_many) = (least, all + 1);
+        while too_many - fits > 1 {
+            let middle = (fits + too_many) / 2;
+            *(if self.block_bytes(middle) <= room { &mut fits } else { &mut too_many }) = middle;
+        }
+        if fits < all && all < 2 * fits { all.div_ceil(2) } else { fits }
+    }
+
+    /// Moves the first `count` rows into `block`.
+    pub fn cut(&mut self, level: usize, count: usize, block: &mut Vec<u8>) {
+        let prefix = self.prefix_bytes(count);
+        block.clear();
+        block.extend([level as u8, prefix as u8]);
+        block.extend((count as u32).to_le_bytes());
+        block.extend_from_slice(&self.key(0)[..prefix]);
+        let ends_at = block.len();
+        block.resize(ends_at + 4 * count, 0);
+        for (nth, row) in self.rows[..count].iter().enumerate() {
+            match 2 * (row.key_end - row.start - prefix) + usize::from(row.indirect) {
+                tag @ ..0x80 => block.push(tag as u8),
+                tag => vatkeep_wire::record::append(block, &tag),
+            }
+            block.extend_from_slice(&self.bytes[row.start + prefix..row.end]);
+            let end = block.len() as u32;
+            block[ends_at + 4 * nth..][..4].copy_from_slice(&end.to_le_bytes());
+        }
+        let used = self.rows[count - 1].end;
+        self.bytes.drain(..used);
+        self.rows.drain(..count);
+        for row in &mut self.rows {
+            (row.start, row.key_end, row.end) = (row.start - used, row.key_end - used, row.end - used);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The free pages of `rows`. Low pages are used first, so the file can shrink from its end.
+
+use serde::{Deserialize, Serialize};
+
+/// A run of pages: the first, and how many.
+pub(super) type Extent = (u64, u64);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Space {
+    /// In order, and apart. `take` may leave some empty.
+    free: Vec<Extent>,
+    /// No page from here on is used.
+    end: u64,
+    /// For each power of two, where the search for an extent of about that size got to.
+    #[serde(skip)]
+    searched: [usize; 32],
+}
+
+impl Space {
+    pub fn new(first_page: u64) -> Self {
+        Self { free: Vec::new(), end: first_page, searched: [0; 32] }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn take(&mut self, pages: u64) -> u64 {
+        let searched = &mut self.searched[pages.ilog2() as usize];
+        while let Some((first, count)) = self.free.get_mut(*searched) {
+            if *count >= pages {
+                (*first, *count) = (*first + pages, *count - pages);
+                return *first - pages;
+            }
+            *searched += 1;
+        }
+        self.end += pages;
+        self.end - pages
+    }
+
+    /// Takes one known extent, which lies in a free one or past the end.
+    pub fn take_exactly(&mut self, (first, count): Extent) {
+        let (start, end) =
+            match self.free.iter().position(|&(start, length)| (start..start + length).contains(&first)) {
+                Some(place) => {
+                    let (start, length) = self.free.remove(place);
+                    (start, start + length)
+                }
+                None => (std::mem::replace(&mut self.end, first + count), first + count),
+            };
+        self.give([(start, first - start), (first + count, end - first - count)]);
+    }
+
+    pub fn give(&mut self, extents: impl IntoIterator<Item = Extent>) {
+        self.free.extend(extents);
+        self.free.retain(|&(_, count)| count > 0);
+        self.free.sort();
+        self.free.dedup_by(|next, kept| {
+            assert!(kept.0 + kept.1 <= next.0, "page {} was freed twice", next.0);
+            let adjoins = kept.0 + kept.1 == next.0;
+            kept.1 += if adjoins { next.1 } else { 0 };
+            adjoins
+        });
+        if let Some((first, _)) = self.free.pop_if(|&mut (first, count)| first + count == self.end) {
+            self.end = first;
+        }
+        self.searched = [0; 32];
+    }
+
+    /// Every used extent from `first_page` on.
+    pub fn used(&self, mut first_page: u64) -> Vec<Extent> {
+        let gaps = self.free.iter().copied().chain([(self.end, 0)]);
+        gaps.map(|(first, count)| {
+            let start = std::mem::replace(&mut first_page, first + count);
+            (start, first - start)
+        })
+        .collect()
+    }
+}
