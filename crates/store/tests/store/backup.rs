@@ -1,0 +1,80 @@
+use std::sync::Arc;
+
+use vatkeep_store::{Error, Options, RealDisk, Result, SimDisk, Store};
+
+use crate::model::*;
+
+fn backup() -> (Vec<u8>, Rows) {
+    let (store, rows) = filled(&SimDisk::new(1), 1, 80);
+    store.append_record(put(b"not committed", b"", false));
+    let mut bytes = Vec::new();
+    assert_eq!(store.backup(&mut bytes), Ok(bytes.len() as u64));
+    (bytes, rows)
+}
+
+fn restore(disk: &SimDisk, bytes: &[u8]) -> Result<()> {
+    Store::restore(Arc::new(disk.clone()), Options::tiny(), bytes)
+}
+
+#[test]
+fn a_restored_store_is_known_for_a_copy_until_it_has_recorded_that() {
+    let ((bytes, rows), disk) = (backup(), SimDisk::new(2));
+    restore(&disk, &bytes).unwrap();
+    assert_eq!(restore(&disk, &bytes), Err(Error::NotEmpty));
+    assert!(open(&disk).unwrap().is_copied());
+    let store = open(&disk).unwrap();
+    assert!(store.is_copied() && recovered(&store).unwrap() == rows);
+    store.append_record(put(b"unconfirmed", b"", false));
+    store.sync().unwrap();
+    assert!(!open(&disk).unwrap().is_copied());
+    assert!(open(&disk.copy()).unwrap().is_copied());
+}
+
+#[test]
+fn a_restore_cut_short_at_any_step_leaves_all_or_nothing() {
+    let (bytes, rows) = backup();
+    for step in 0.. {
+        let disk = SimDisk::new(step);
+        disk.crash_after(step);
+        let finished = restore(&disk, &bytes).is_ok();
+        disk.power_loss();
+        let store = open(&disk).unwrap();
+        assert!((store.is_empty() && !finished) || (store.is_copied() && recovered(&store).unwrap() == rows));
+        if finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_short_or_damaged_backup_restores_nothing() {
+    let (bytes, _) = backup();
+    for at in (0..bytes.len()).step_by(97).chain([bytes.len() - 1]) {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 4;
+        for bad in [&bytes[..at], &flipped] {
+            let disk = SimDisk::new(3);
+            assert!(matches!(restore(&disk, bad), Err(Error::BadBackup(_))), "at byte {at}");
+            assert!(open(&disk).unwrap().is_empty());
+        }
+    }
+}
+
+#[test]
+fn real_files_that_were_copied_are_known_for_a_copy_and_moved_ones_are_not() {
+    let root = tempfile::tempdir().unwrap();
+    let open =
+        |name| Store::open(Arc::new(RealDisk::open(root.path().join(name)).unwrap()), Options::default());
+    let store = open("first").unwrap();
+    store.append_record(put(b"a", b"1", true));
+    settle(&store).unwrap();
+    drop(store);
+
+    std::fs::create_dir(root.path().join("copied")).unwrap();
+    for file in std::fs::read_dir(root.path().join("first")).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), root.path().join("copied").join(file.file_name())).unwrap();
+    }
+    std::fs::rename(root.path().join("first"), root.path().join("moved")).unwrap();
+    assert!(open("copied").unwrap().is_copied());
+    assert!(!open("moved").unwrap().is_copied());
+}

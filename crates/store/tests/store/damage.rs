@@ -1,0 +1,77 @@
+use vatkeep_store::{Disk, Error, SimDisk};
+
+use crate::model::*;
+
+#[test]
+fn a_flipped_bit_in_any_byte_is_reported_or_harmless() {
+    let original = SimDisk::new(1);
+    let (_, rows) = filled(&original, 1, 30);
+    let mut reported = 0;
+    for name in original.names().unwrap() {
+        for offset in 0..original.open(&name).unwrap().size().unwrap() {
+            let disk = original.image();
+            disk.flip_bit_at(&name, offset, offset as u8 % 8);
+            match open(&disk).and_then(|store| recovered(&store)) {
+                Ok(found) => assert!(found == rows, "byte {offset} of {name} changed what was served"),
+                Err(Error::Damaged(_)) => reported += 1,
+                Err(other) => panic!("byte {offset} of {name}: {other}"),
+            }
+        }
+    }
+    assert!(reported > 1000);
+}
+
+#[test]
+fn a_flipped_bit_is_never_copied_into_a_later_checkpoint() {
+    for seed in 0..500 {
+        let disk = SimDisk::new(seed);
+        let (store, mut rows) = filled(&disk, seed, 30);
+        disk.flip_bit();
+        for number in 0..150 {
+            let record = put(&key(number as u8 % 3, number), b"later", number == 149);
+            apply(&mut rows, &record);
+            store.append_record(record);
+        }
+        match settle(&store).and_then(|()| recovered(&store)) {
+            Ok(found) => assert!(found == rows, "seed {seed}"),
+            Err(error) => assert!(matches!(error, Error::Damaged(_)), "seed {seed}: {error}"),
+        }
+    }
+}
+
+#[test]
+fn a_zeroed_sector_before_the_tail_is_damage_and_the_log_is_left_alone() {
+    let disk = SimDisk::new(1);
+    let store = open(&disk).unwrap();
+    for number in 0..6 {
+        store.append_record(put(&key(0, number), &[9; 250], false));
+        store.sync().unwrap();
+    }
+    disk.open("log.0").unwrap().write_at(512, &[0; 512]).unwrap();
+    for _ in 0..2 {
+        let error = open(&disk).err().unwrap();
+        assert!(error.to_string().contains("`log.0` has a synced entry that fails its checksum"), "{error}");
+    }
+}
+
+#[test]
+fn a_store_that_has_lost_a_file_does_not_open() {
+    let original = SimDisk::new(1);
+    let store = open(&original).unwrap();
+    store.append_record(put(b"a", b"1", false));
+    store.sync().unwrap();
+    for name in ["rows", "state", "log.0"] {
+        let disk = original.image();
+        disk.open(name).unwrap().truncate(0).unwrap();
+        assert!(matches!(open(&disk), Err(Error::Damaged(_))), "{name}");
+    }
+}
+
+#[test]
+fn a_store_of_a_later_format_is_refused_by_number() {
+    let disk = SimDisk::new(1);
+    let mut header = [&b"vatkeep\n"[..], &7u32.to_le_bytes(), &0u32.to_le_bytes()].concat();
+    header.extend(xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes());
+    disk.open("state").unwrap().write_at(0, &header).unwrap();
+    assert_eq!(open(&disk).err(), Some(Error::Format(7)));
+}

@@ -1,0 +1,7 @@
+mod backup;
+mod crashes;
+mod damage;
+mod model;
+mod rows;
+mod solo;
+mod space;

@@ -1,0 +1,67 @@
+use std::sync::{Arc, mpsc};
+
+use vatkeep_store::{Disk, Event, Options, RealDisk, SimDisk, Solo, Tenure};
+
+use crate::model::*;
+
+struct Node {
+    events: mpsc::Receiver<Event>,
+    _solo: Solo,
+}
+
+impl Node {
+    fn start(disk: impl Disk + 'static) -> Self {
+        let (sender, events) = mpsc::channel();
+        let solo =
+            Solo::start(Arc::new(disk), Options::tiny(), Arc::new(move |event| _ = sender.send(event)));
+        Self { events, _solo: solo.unwrap() }
+    }
+
+    fn tenure(&self) -> Tenure {
+        self.events
+            .iter()
+            .find_map(|event| if let Event::Lead(tenure) = event { Some(tenure) } else { None })
+            .unwrap()
+    }
+
+    /// False if the tenure ends first.
+    fn confirms(&self, wanted: u64) -> bool {
+        let verdict = self.events.iter().find_map(|event| match event {
+            Event::Durable { ticket, .. } if ticket >= wanted => Some(true),
+            Event::Stopped { .. } => Some(false),
+            _ => None,
+        });
+        verdict.unwrap()
+    }
+}
+
+#[test]
+fn records_survive_a_restart_on_a_real_disk_that_only_one_store_can_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = Node::start(RealDisk::open(directory.path()).unwrap());
+    let mut tenure = node.tenure();
+    for number in 0..5000 {
+        assert_eq!(tenure.log.append(put(&key(1, number), &[1; 50], number % 500 == 0)), number + 1);
+    }
+    assert!(node.confirms(tenure.log.barrier()));
+    assert!(RealDisk::open(directory.path()).err().unwrap().to_string().contains("already open"));
+    drop((node, tenure));
+
+    let node = Node::start(RealDisk::open(directory.path()).unwrap());
+    assert_eq!(recovered(&node.tenure().store).unwrap().len(), 5000);
+}
+
+#[test]
+fn a_failed_write_ends_the_tenure_unconfirmed_and_another_begins_unaided() {
+    let disk = SimDisk::new(1);
+    let node = Node::start(disk.clone());
+    let mut old = node.tenure();
+    assert!(node.confirms(old.log.append(put(b"saved", b"", false))));
+    disk.crash();
+    assert!(!node.confirms(old.log.append(put(b"lost", b"", false))));
+
+    let mut new = node.tenure();
+    old.log.append(put(b"too late", b"", false));
+    assert!(node.confirms(new.log.append(put(b"saved too", b"", false))));
+    assert_eq!(recovered(&new.store).unwrap().into_keys().collect::<Vec<_>>(), [&b"saved"[..], b"saved too"]);
+}

@@ -1,0 +1,59 @@
+use vatkeep_store::{Result, SimDisk, Store};
+use vatkeep_wire::record::Change;
+
+use crate::model::*;
+
+fn enqueue(store: &Store, number: u64) -> Result<()> {
+    store.append_record(put(&key(1, number), &[3; 40], number % 20 == 19));
+    settle(store)
+}
+
+fn dequeue(store: &Store, number: u64) -> Result<()> {
+    store.append_record(record([Change::Delete { key: &key(1, number) }], number % 20 == 19));
+    settle(store)
+}
+
+#[test]
+fn a_queue_filled_and_drained_again_and_again_reuses_its_space() {
+    let disk = SimDisk::new(1);
+    let mut sizes = Vec::new();
+    for round in 0..6 {
+        let store = open(&disk).unwrap();
+        let numbers = round * 4000..(round + 1) * 4000;
+        numbers.clone().try_for_each(|number| enqueue(&store, number)).unwrap();
+        numbers.clone().try_for_each(|number| dequeue(&store, number)).unwrap();
+        assert!(recovered(&store).unwrap().is_empty());
+        sizes.push(disk.used_bytes());
+    }
+    assert!(sizes[5] < sizes[0] + sizes[0] / 10, "{sizes:?}");
+}
+
+#[test]
+fn a_store_that_fills_its_disk_says_so_and_can_still_drain() {
+    let disk = SimDisk::new(1);
+    disk.set_capacity(Some(150_000));
+    let store = open(&disk).unwrap();
+    let mut count = 0;
+    while !store.is_space_low() {
+        enqueue(&store, count).unwrap();
+        count += 1;
+    }
+    (0..count).try_for_each(|number| dequeue(&store, number)).unwrap();
+    assert!(recovered(&store).unwrap().is_empty());
+    assert!(store.stats().log_bytes_held < 4000);
+
+    disk.set_capacity(None);
+    store.maintain().unwrap();
+    assert!(!store.is_space_low());
+}
+
+#[test]
+fn the_log_is_kept_for_a_slow_copy_but_only_up_to_a_limit() {
+    let store = open(&SimDisk::new(1)).unwrap();
+    store.keep_log_from(10);
+    (0..100).try_for_each(|number| enqueue(&store, number)).unwrap();
+    assert_eq!(store.entries(10, 100, u64::MAX).unwrap().map(Result::unwrap).count(), 91);
+    assert!(store.entries(9, 100, u64::MAX).is_none());
+    (100..2000).try_for_each(|number| enqueue(&store, number)).unwrap();
+    assert!(store.stats().log_bytes_held <= 32 << 10);
+}
