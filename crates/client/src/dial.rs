@@ -32,8 +32,12 @@ impl Trust {
         if roots.is_empty() {
             return Err(bad("the file holds no certificate".into()));
         }
-        let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
-        Ok(Self(Arc::new(config)))
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but kernels use it too")]
+        let config =
+            rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let config =
+            config.with_safe_default_protocol_versions().expect("ring supports the default versions");
+        Ok(Self(Arc::new(config.with_root_certificates(roots).with_no_client_auth())))
     }
 }
 

@@ -1,0 +1,151 @@
+//! Asks every kernel for its state at a steady pace, and keeps a bounded history.
+//!
+//! A kernel that does not answer is shown as down, never with its last figures, and leaves a gap in its history.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::{Arc, Mutex},
+    time::{Duration, SystemTime},
+};
+
+use tokio::{
+    sync::Semaphore,
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, timeout},
+};
+use vatkeep_client::{Admin, Code, Error, node::LinkInfo};
+use vatkeep_kernel::{
+    Want,
+    admin::{Paging, PeerInfo, PromiseInfo, Status},
+};
+use vatkeep_wire::KernelId;
+
+use crate::Source;
+
+const PERIOD: Duration = Duration::from_secs(2);
+/// Half an hour.
+const HISTORY_POINTS: usize = 900;
+/// Well under the usual limit of 1,024 open files.
+const ASKED_AT_ONCE: usize = 128;
+pub(crate) const OLDEST_PROMISES: usize = 10;
+/// A page of promises may be empty and still have a successor.
+const PROMISE_PAGES: usize = 8;
+
+pub(crate) struct Network {
+    pub kernels: Vec<Kernel>,
+    /// Milliseconds since the Unix epoch, one for each point of every history.
+    pub times: VecDeque<u64>,
+    pub names: HashMap<KernelId, String>,
+}
+
+pub(crate) struct Kernel {
+    pub source: Source,
+    pub sample: Result<Sample, String>,
+    pub outbox_history: VecDeque<Option<u64>>,
+}
+
+pub(crate) struct Sample {
+    pub status: Status,
+    pub alarms: Vec<String>,
+    pub peers: Vec<PeerInfo>,
+    /// Empty unless it was needed: the listing has a row for every member of the network.
+    pub links: Vec<LinkInfo>,
+    pub promises: Vec<PromiseInfo>,
+}
+
+/// An idle link is closed, so only one that has work to carry is a problem.
+pub(crate) fn is_cut(peer: &PeerInfo) -> bool {
+    !peer.connected && !peer.retired && peer.want == Want::Owed
+}
+
+impl Network {
+    pub fn new(sources: Vec<Source>) -> Self {
+        let kernel =
+            |source| Kernel { source, sample: Err("not asked yet".into()), outbox_history: VecDeque::new() };
+        Self {
+            kernels: sources.into_iter().map(kernel).collect(),
+            times: VecDeque::new(),
+            names: HashMap::new(),
+        }
+    }
+
+    fn record(&mut self, samples: Vec<(usize, Result<Sample, String>)>) {
+        for (index, sample) in samples {
+            let kernel = &mut self.kernels[index];
+            push(&mut kernel.outbox_history, sample.as_ref().ok().map(|sample| sample.status.outbox_entries));
+            kernel.sample = sample;
+            if let Ok(sample) = &mut kernel.sample {
+                self.names.extend(sample.links.iter().map(|link| (link.id, link.name.clone())));
+                self.names.insert(sample.status.id, kernel.source.name.clone());
+                sample.links.retain(|link| link.last_error.is_some() || link.given_up);
+                sample.links.shrink_to_fit();
+            }
+        }
+        push(&mut self.times, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+    }
+}
+
+fn push<T>(history: &mut VecDeque<T>, point: T) {
+    if history.len() == HISTORY_POINTS {
+        history.pop_front();
+    }
+    history.push_back(point);
+}
+
+pub(crate) async fn keep_sampling(network: &Mutex<Network>) {
+    let turns = Arc::new(Semaphore::new(ASKED_AT_ONCE));
+    let mut ticks = interval(PERIOD);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        let mut asking = JoinSet::new();
+        {
+            let network = network.lock().expect("not poisoned");
+            for (index, kernel) in network.kernels.iter().enumerate() {
+                let unnamed = |peer: &PeerInfo| !peer.retired && !network.names.contains_key(&peer.id);
+                let needs_names = kernel.sample.as_ref().is_ok_and(|sample| sample.peers.iter().any(unnamed));
+                let (source, turns) = (kernel.source.clone(), turns.clone());
+                asking.spawn(async move {
+                    let _turn = turns.acquire().await;
+                    (index, ask_copies(source, needs_names).await)
+                });
+            }
+        }
+        let samples = asking.join_all().await;
+        network.lock().expect("not poisoned").record(samples);
+    }
+}
+
+async fn ask_copies(source: Source, needs_names: bool) -> Result<Sample, String> {
+    let mut copies: JoinSet<_> = (source.admin_sockets.into_iter())
+        .map(|socket| timeout(PERIOD, ask(Admin::new(socket), needs_names)))
+        .collect();
+    let mut why = String::from("it has no admin socket");
+    while let Some(Ok(answer)) = copies.join_next().await {
+        why = match answer {
+            Ok(Ok(sample)) => return Ok(sample),
+            Ok(Err(error)) if error.code == Code::NotLeader => {
+                format!("its leader is not watched: {}", error.message)
+            }
+            Ok(Err(error)) => error.message,
+            Err(_) => format!("it did not answer within {} s", PERIOD.as_secs()),
+        };
+    }
+    Err(why)
+}
+
+async fn ask(admin: Admin, needs_names: bool) -> Result<Sample, Error> {
+    let status = admin.status().await?;
+    let peers = admin.peers().await?;
+    let alarms = admin.info().await?.alarms;
+    let links = if needs_names || peers.iter().any(is_cut) { admin.links().await? } else { Vec::new() };
+    let mut promises = Vec::new();
+    let mut next = (status.rows.open_promises > 0).then_some(0);
+    for _ in 0..PROMISE_PAGES {
+        let Some(from) = next.filter(|_| promises.len() < OLDEST_PROMISES) else { break };
+        let page = admin.promises(Paging { from, limit: (OLDEST_PROMISES - promises.len()) as u32 }).await?;
+        promises.extend(page.rows);
+        next = page.next;
+    }
+    Ok(Sample { status, alarms, peers, links, promises })
+}

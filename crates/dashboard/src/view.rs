@@ -1,0 +1,173 @@
+//! What the page shows, for the whole network or one kernel. Lists are sorted worst first and cut here, so the page's
+//! size grows with the number of kernels and not with the number of links.
+
+use std::cmp::Reverse;
+
+use serde::Serialize;
+use vatkeep_kernel::admin::{Mode, PeerInfo};
+
+use crate::sample::{Kernel, Network, OLDEST_PROMISES, Sample, is_cut};
+
+const NETWORK_LINK_ROWS: usize = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum State {
+    Down,
+    Fenced,
+    Unconfirmed,
+    Attention,
+    Running,
+}
+
+#[derive(Serialize)]
+struct KernelRow<'a> {
+    name: &'a str,
+    state: State,
+    notes: Vec<String>,
+    outbox: Option<u64>,
+    open_promises: Option<u64>,
+    oldest_s: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct LinkRow<'a> {
+    kernel: usize,
+    peer: String,
+    state: &'static str,
+    outbox: u64,
+    outbox_bytes: u64,
+    awaited: u64,
+    references: u64,
+    error: Option<&'a str>,
+}
+
+#[derive(Serialize)]
+struct PromiseRow<'a> {
+    kernel: usize,
+    id: String,
+    age_s: u64,
+    vat: Option<&'a str>,
+    peer: Option<String>,
+    waits_for: &'a str,
+}
+
+#[derive(Serialize)]
+struct View<'a> {
+    selected: Option<usize>,
+    kernels: Vec<KernelRow<'a>>,
+    /// Times, and the entries in the outboxes of the kernels that answered.
+    history: Vec<(u64, Option<u64>)>,
+    /// Each link counts once for each of its ends that is watched.
+    link_count: usize,
+    cut_link_count: usize,
+    links: Vec<LinkRow<'a>>,
+    promises: Vec<PromiseRow<'a>>,
+}
+
+pub(crate) fn render(network: &Network, selected: Option<usize>) -> Vec<u8> {
+    let selected = selected.filter(|&index| index < network.kernels.len());
+    let shown =
+        || network.kernels.iter().enumerate().filter(|(index, _)| selected.is_none_or(|one| one == *index));
+    let samples = || shown().filter_map(|(index, kernel)| Some((index, kernel.sample.as_ref().ok()?)));
+    let name = |id| network.names.get(&id).cloned().unwrap_or_else(|| id.to_string());
+
+    let history = network.times.iter().enumerate().map(|(point, &time)| {
+        (time, shown().filter_map(|(_, kernel)| kernel.outbox_history[point]).reduce(u64::saturating_add))
+    });
+
+    let mut links: Vec<_> = samples()
+        .flat_map(|(index, sample)| sample.peers.iter().map(move |peer| (index, sample, peer)))
+        .collect();
+    links.sort_by_key(|(_, _, peer)| Reverse((is_cut(peer), peer.outbox_entries, peer.awaited)));
+    let link_rows = if selected.is_some() { links.len() } else { NETWORK_LINK_ROWS };
+
+    let mut promises: Vec<_> = samples()
+        .flat_map(|(index, sample)| sample.promises.iter().map(move |promise| (index, promise)))
+        .collect();
+    promises.sort_by_key(|(_, promise)| Reverse(promise.age_s));
+
+    let view = View {
+        selected,
+        kernels: network.kernels.iter().map(kernel_row).collect(),
+        history: history.collect(),
+        link_count: links.len(),
+        cut_link_count: links.iter().filter(|(_, _, peer)| is_cut(peer)).count(),
+        links: (links.iter().take(link_rows))
+            .map(|&(kernel, sample, peer)| link_row(kernel, sample, peer, name(peer.id)))
+            .collect(),
+        promises: (promises.iter().take(OLDEST_PROMISES))
+            .map(|&(kernel, promise)| PromiseRow {
+                kernel,
+                id: promise.id.to_string(),
+                age_s: promise.age_s,
+                vat: promise.vat.as_deref(),
+                peer: promise.peer.map(name),
+                waits_for: &promise.waits_for,
+            })
+            .collect(),
+    };
+    serde_json::to_vec(&view).expect("the view serialises")
+}
+
+fn kernel_row(kernel: &Kernel) -> KernelRow<'_> {
+    let name = &kernel.source.name;
+    let sample = match &kernel.sample {
+        Ok(sample) => sample,
+        Err(why) => {
+            let notes = vec![why.clone()];
+            return KernelRow {
+                name,
+                state: State::Down,
+                notes,
+                outbox: None,
+                open_promises: None,
+                oldest_s: None,
+            };
+        }
+    };
+    let status = &sample.status;
+    let counts = [
+        (sample.peers.iter().filter(|peer| is_cut(peer)).count() as u64, "cut link"),
+        (status.rows.trapped_calls, "trapped call"),
+        (status.rows.dead_letters, "dead letter"),
+    ];
+    let counted = (counts.into_iter().filter(|(count, _)| *count > 0))
+        .map(|(count, what)| format!("{count} {what}{}", if count == 1 { "" } else { "s" }));
+    let notes: Vec<_> = counted.chain(sample.alarms.iter().cloned()).collect();
+    let state = match status.mode {
+        Mode::Fenced { .. } => State::Fenced,
+        Mode::Unconfirmed { .. } => State::Unconfirmed,
+        Mode::Running if notes.is_empty() => State::Running,
+        Mode::Running => State::Attention,
+    };
+    KernelRow {
+        name,
+        state,
+        notes,
+        outbox: Some(status.outbox_entries),
+        open_promises: Some(status.rows.open_promises),
+        oldest_s: sample.promises.first().map(|promise| promise.age_s),
+    }
+}
+
+fn link_row<'a>(kernel: usize, sample: &'a Sample, peer: &PeerInfo, name: String) -> LinkRow<'a> {
+    let link = sample.links.iter().find(|link| link.id == peer.id).filter(|_| is_cut(peer));
+    let state = match peer {
+        _ if link.is_some_and(|link| link.given_up) => "given up",
+        peer if is_cut(peer) => "cut",
+        PeerInfo { retired: true, .. } => "retired",
+        PeerInfo { connected: true, .. } => "up",
+        _ => "idle",
+    };
+    LinkRow {
+        kernel,
+        peer: name,
+        state,
+        outbox: peer.outbox_entries,
+        outbox_bytes: peer.outbox_bytes,
+        awaited: peer.awaited,
+        references: peer.imports + peer.exports,
+        error: link.and_then(|link| link.last_error.as_deref()),
+    }
+}
