@@ -1,0 +1,50 @@
+//! The attribute macros of `vatkeep-sdk`. Import them from there.
+
+mod methods;
+mod state;
+
+use proc_macro::TokenStream;
+use syn::parse_macro_input;
+
+fn expand(result: syn::Result<proc_macro2::TokenStream>) -> TokenStream {
+    result.unwrap_or_else(syn::Error::into_compile_error).into()
+}
+
+/// Makes a struct or enum usable as an argument, a result, a field and a map's value. `#[serde(..)]` attributes
+/// apply.
+///
+/// `#[record(version = 2, from = Old)]` reads stored records of earlier versions as `Old`, and converts them with
+/// `From<Old>`. A version belongs to what is stored directly: a map's value or an object.
+#[proc_macro_attribute]
+pub fn record(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(state::record(options.into(), parse_macro_input!(item)))
+}
+
+/// Makes a struct the state of an object. Its `Map` fields are stored entry by entry, and the rest as one record.
+///
+/// It takes `version` and `from` like [`macro@record`]. Stored objects know their type by its name, and maps by
+/// their field's, so after a rename give the old one: `#[object(name = "Old")]`, `#[map(name = "old")]`.
+#[proc_macro_attribute]
+pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(state::object(options.into(), parse_macro_input!(item)))
+}
+
+/// Makes an object's `pub` methods callable, and defines the trait `<Type>Calls`, through which they are called.
+///
+/// A plain method takes `&self` or `&mut self`, then optionally `this: Ref<Self>`, and is one crank. An `async`
+/// method takes `this: Ref<Self>` instead of `self`. One plain method may be marked `#[on_broken]`; it takes the
+/// broken `Ref` and an `Error`. Functions that take neither `self` nor `this` are left alone.
+#[proc_macro_attribute]
+pub fn methods(options: TokenStream, item: TokenStream) -> TokenStream {
+    parse_macro_input!(options as syn::parse::Nothing);
+    expand(methods::methods(parse_macro_input!(item)))
+}
+
+/// `tail!(Self::method(this, arguments))` ends an `async` method by becoming a call of another, or of itself, in the same
+/// crank and with the same caller. The history starts again, and only the new arguments are kept.
+///
+/// The target is an object of this vat, and the method is `async`, returns the same type, and is visible here.
+#[proc_macro]
+pub fn tail(call: TokenStream) -> TokenStream {
+    expand(methods::tail(parse_macro_input!(call)))
+}

@@ -1,0 +1,312 @@
+//! `#[methods]` and `tail!`: a dispatcher for the receiving side, and a trait of stubs for the sending side.
+
+use proc_macro2::{Ident, Span, TokenStream, TokenTree};
+use quote::{ToTokens, format_ident, quote};
+use syn::{
+    Error, Expr, ExprCall, FnArg, GenericArgument, ImplItem, ImplItemFn, ItemImpl, Pat, PathArguments,
+    PathSegment, Result, ReturnType, Type, Visibility, ext::IdentExt, parse_quote,
+};
+
+/// Methods of references and promises, which would hide a stub of the same name.
+const TAKEN: &[&str] = &[
+    "call",
+    "cast",
+    "is_own",
+    "notify",
+    "notify_as",
+    "pipeline",
+    "read",
+    "revoke",
+    "settled",
+    "update",
+    "watch",
+];
+
+pub fn last_segment(of: &Type) -> Option<&PathSegment> {
+    if let Type::Path(path) = of { path.path.segments.last() } else { None }
+}
+
+/// `T`, if the type is `wrapper<T>`.
+fn unwrap<'a>(of: &'a Type, wrapper: &str) -> Option<&'a Type> {
+    let last = last_segment(of).filter(|last| last.ident == wrapper)?;
+    let PathArguments::AngleBracketed(arguments) = &last.arguments else { return None };
+    if let GenericArgument::Type(inner) = arguments.args.first()? { Some(inner) } else { None }
+}
+
+/// In the trait of stubs, `Self` is the reference and not the object.
+fn replace_self(tokens: TokenStream, object: &Type) -> TokenStream {
+    let replace = |tree| match tree {
+        TokenTree::Ident(word) if word == "Self" => object.to_token_stream(),
+        TokenTree::Group(group) => {
+            proc_macro2::Group::new(group.delimiter(), replace_self(group.stream(), object))
+                .into_token_stream()
+        }
+        other => other.into(),
+    };
+    tokens.into_iter().map(replace).collect()
+}
+
+enum Kind {
+    Read,
+    Update,
+    Async,
+}
+
+struct Method<'a> {
+    item: &'a ImplItemFn,
+    kind: Kind,
+    takes_this: bool,
+    names: Vec<Ident>,
+    types: Vec<&'a Type>,
+    /// The result without its `Result`, and whether it had one.
+    value: Type,
+    fallible: bool,
+}
+
+impl<'a> Method<'a> {
+    /// `None` for a function that is not a method, and for a helper.
+    fn parse(item: &'a ImplItemFn, hook: bool) -> Result<Option<Self>> {
+        let signature = &item.sig;
+        let mut typed = signature
+            .inputs
+            .iter()
+            .filter_map(|input| if let FnArg::Typed(typed) = input { Some(typed) } else { None })
+            .peekable();
+        let takes_this =
+            typed.next_if(|first| matches!(&*first.pat, Pat::Ident(name) if name.ident == "this")).is_some();
+        let public = matches!(item.vis, Visibility::Public(_));
+        let kind = match (signature.receiver(), signature.asyncness) {
+            (None, Some(_)) if takes_this => Kind::Async,
+            (Some(receiver), Some(_)) if public => {
+                let advice =
+                    "no borrow can cross an await: take `this: Ref<Self>`, and use `read` and `update`";
+                return Err(Error::new_spanned(receiver, advice));
+            }
+            (Some(receiver), None) if public || hook => match (&receiver.reference, receiver.mutability) {
+                (None, _) => return Err(Error::new_spanned(receiver, "take `&self` or `&mut self`")),
+                (_, None) => Kind::Read,
+                (_, Some(_)) => Kind::Update,
+            },
+            _ => return Ok(None),
+        };
+        let (mut names, mut types) = (Vec::new(), Vec::new());
+        for (place, input) in typed.enumerate() {
+            if matches!(*input.ty, Type::Reference(_) | Type::ImplTrait(_))
+                || !signature.generics.params.is_empty()
+            {
+                let advice = "a callable method's arguments are owned and of fixed types";
+                return if public { Err(Error::new_spanned(input, advice)) } else { Ok(None) };
+            }
+            names.push(match &*input.pat {
+                Pat::Ident(name) => name.ident.clone(),
+                _ => format_ident!("argument_{place}"),
+            });
+            types.push(&*input.ty);
+        }
+        if public && TAKEN.iter().any(|taken| signature.ident == taken) {
+            return Err(Error::new_spanned(
+                &signature.ident,
+                "references already have a method of this name",
+            ));
+        }
+        let output = match &signature.output {
+            ReturnType::Default => parse_quote!(()),
+            ReturnType::Type(_, output) => (**output).clone(),
+        };
+        let inner = unwrap(&output, "Result").cloned();
+        let fallible = inner.is_some();
+        Ok(Some(Self { item, kind, takes_this, names, types, value: inner.unwrap_or(output), fallible }))
+    }
+
+    fn text(&self) -> String {
+        self.item.sig.ident.unraw().to_string()
+    }
+
+    fn is_public(&self) -> bool {
+        matches!(self.item.vis, Visibility::Public(_))
+    }
+
+    /// The call, as a `Result`.
+    fn invoke(&self, object: TokenStream, this: TokenStream, arguments: TokenStream) -> TokenStream {
+        let name = &self.item.sig.ident;
+        let this = self.takes_this.then(|| quote!(#this,));
+        let call = match self.kind {
+            Kind::Async => quote!(Self::#name(#this #arguments).await),
+            _ => quote!(Self::#name(#object, #this #arguments)),
+        };
+        if self.fallible {
+            quote!(#call.map_err(::core::convert::Into::<::vatkeep_sdk::Error>::into))
+        } else {
+            quote!(::vatkeep_sdk::Result::<_>::Ok(#call))
+        }
+    }
+
+    /// A function of its own keeps one method's stack frame and code out of the way of the others.
+    fn entry(&self) -> TokenStream {
+        let (names, types) = (&self.names, &self.types);
+        let labels = names.iter().map(|name| name.unraw().to_string().trim_start_matches('_').to_owned());
+        let [call, args, object] =
+            ["call", "args", "object"].map(|name| Ident::new(name, Span::mixed_site()));
+        let invoked = self.invoke(quote!(#object), quote!(#call.this()), quote!(#(#names),*));
+        let reply = |lend: TokenStream| quote!(Ok(::vatkeep_sdk::__private::reply(&#call.#lend(|#object| #invoked)?)));
+        let body = match self.kind {
+            Kind::Read => reply(quote!(read)),
+            Kind::Update => reply(quote!(update)),
+            Kind::Async => quote!(::vatkeep_sdk::__private::drive(async move { #invoked })),
+        };
+        let entry = format_ident!("__enter_{}", self.text());
+        quote! {
+            #[inline(never)]
+            #[allow(clippy::unit_arg, clippy::used_underscore_binding)]
+            fn #entry(#call: &::vatkeep_sdk::__private::Call<'_>) -> ::vatkeep_sdk::Result<::vatkeep_sdk::__private::Flow> {
+                #[allow(unused_mut)]
+                let mut #args = #call.args()?;
+                #(let #names: #types = #args.take(#labels)?;)*
+                #args.finish()?;
+                #body
+            }
+        }
+    }
+
+    fn arm(&self) -> TokenStream {
+        let (text, entry) = (self.text(), format_ident!("__enter_{}", self.text()));
+        let guard = (!self.is_public()).then(|| quote!(if !call.is_message()));
+        quote!(#text #guard => Self::#entry(call),)
+    }
+
+    /// Parameters that take a value or a borrow of one, and the tuple that sends them.
+    fn sending(&self, object: &Type) -> (TokenStream, TokenStream) {
+        let (mut parameters, mut values) = (Vec::new(), Vec::new());
+        for (name, of) in self.names.iter().zip(&self.types) {
+            let (bound, method) = if last_segment(of).is_some_and(|last| last.ident == "String") {
+                (quote!(::core::convert::AsRef<str>), quote!(as_ref))
+            } else {
+                let of = replace_self(of.to_token_stream(), object);
+                (quote!(::core::borrow::Borrow<#of>), quote!(borrow))
+            };
+            parameters.push(quote!(#name: impl #bound));
+            values.push(quote!(<_ as #bound>::#method(&#name)));
+        }
+        (quote!(#(#parameters),*), quote!((#(#values,)*)))
+    }
+
+    fn stub(&self, object: &Type) -> TokenStream {
+        let (name, text) = (&self.item.sig.ident, self.text());
+        let docs = self.item.attrs.iter().filter(|attribute| attribute.path().is_ident("doc"));
+        let (parameters, values) = self.sending(object);
+        // The kernel makes a call's result follow a promise that its method returns.
+        let value =
+            replace_self(unwrap(&self.value, "Promise").unwrap_or(&self.value).to_token_stream(), object);
+        quote! {
+            #(#docs)*
+            fn #name(self, #parameters) -> Self::Sent<#value> {
+                ::vatkeep_sdk::Target::call::<#value>(self, #text, #values)
+            }
+        }
+    }
+
+    fn tail(&self, object: &Type) -> TokenStream {
+        let (text, name, visibility) = (self.text(), tail_name(&self.item.sig.ident), &self.item.vis);
+        let (parameters, values) = self.sending(object);
+        let output = match &self.item.sig.output {
+            ReturnType::Default => quote!(()),
+            ReturnType::Type(_, output) => quote!(#output),
+        };
+        quote! {
+            #[doc(hidden)]
+            #visibility fn #name(this: ::vatkeep_sdk::Ref<Self>, #parameters) -> ::core::future::Pending<#output> {
+                ::vatkeep_sdk::__private::tail(this, #text, #values)
+            }
+        }
+    }
+
+    fn broken(&self) -> TokenStream {
+        let invoked = self.invoke(quote!(object), quote!(this), quote!(target.cast(), error.clone()));
+        quote! {
+            fn broken(
+                this: ::vatkeep_sdk::Ref<Self>,
+                target: ::vatkeep_sdk::Ref,
+                error: ::vatkeep_sdk::Error,
+            ) -> ::vatkeep_sdk::Result<()> {
+                this.update(|object| #invoked)
+            }
+        }
+    }
+}
+
+fn tail_name(method: &Ident) -> Ident {
+    format_ident!("__tail_{}", method.unraw(), span = method.span())
+}
+
+pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
+    let object = (*block.self_ty).clone();
+    let Some(last) = last_segment(&object).filter(|_| block.trait_.is_none()) else {
+        return Err(Error::new_spanned(&block.self_ty, "expected `impl` of an #[object] struct"));
+    };
+    let mut functions = Vec::new();
+    for item in &mut block.items {
+        let ImplItem::Fn(function) = item else { continue };
+        let hook =
+            function.attrs.extract_if(.., |attribute| attribute.path().is_ident("on_broken")).count() > 0;
+        functions.push((function.clone(), hook));
+    }
+    let (mut methods, mut broken) = (Vec::new(), Vec::new());
+    for (function, hook) in &functions {
+        match Method::parse(function, *hook)? {
+            Some(method) if !hook => methods.push(method),
+            Some(method) if !matches!(method.kind, Kind::Async) => broken.push(method.broken()),
+            _ if *hook => return Err(Error::new_spanned(&function.sig, "#[on_broken] marks a plain method")),
+            _ => {}
+        }
+    }
+    let public: Vec<_> = methods.iter().filter(|method| method.is_public()).collect();
+    let names = public.iter().map(|method| method.text()).collect::<Vec<_>>().join(", ");
+    let names = if names.is_empty() { "none" } else { &names };
+    let (entries, arms) = (methods.iter().map(Method::entry), methods.iter().map(Method::arm));
+    let tails =
+        methods.iter().filter(|method| matches!(method.kind, Kind::Async)).map(|method| method.tail(&object));
+    let stubs = public.iter().map(|method| method.stub(&object));
+    let calls = format_ident!("{}Calls", last.ident);
+    let doc = format!("Sends calls to a [`{}`], through a reference, a promise or `notify()`.", last.ident);
+    Ok(quote! {
+        #block
+
+        #[allow(dead_code, clippy::too_many_arguments)]
+        impl #object {
+            #(#entries)*
+            #(#tails)*
+        }
+
+        impl ::vatkeep_sdk::__private::Methods for #object {
+            const NAMES: &'static str = #names;
+
+            fn dispatch(call: &::vatkeep_sdk::__private::Call<'_>) -> ::vatkeep_sdk::Result<::vatkeep_sdk::__private::Flow> {
+                match call.method() {
+                    #(#arms)*
+                    _ => Ok(::vatkeep_sdk::__private::Flow::NoSuchMethod),
+                }
+            }
+
+            #(#broken)*
+        }
+
+        #[doc = #doc]
+        #[allow(dead_code, private_interfaces, private_bounds, clippy::too_many_arguments, clippy::wrong_self_convention)]
+        pub trait #calls: ::vatkeep_sdk::Target<#object> {
+            #(#stubs)*
+        }
+
+        impl<T: ::vatkeep_sdk::Target<#object>> #calls for T {}
+    })
+}
+
+pub fn tail(mut call: ExprCall) -> Result<TokenStream> {
+    match &mut *call.func {
+        Expr::Path(function) if function.path.segments.len() > 1 => {
+            let method = &mut function.path.segments.last_mut().expect("checked above").ident;
+            *method = tail_name(method);
+            Ok(quote!(return #call.await))
+        }
+        other => Err(Error::new_spanned(other, "expected `Self::method(this, arguments)`")),
+    }
+}

@@ -1,0 +1,126 @@
+//! `#[record]` and `#[object]`. Class and map numbers are hashes of names, and are stored: the hash must not change.
+
+use proc_macro2::TokenStream;
+use quote::quote;
+use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
+
+#[derive(Default)]
+struct Options {
+    name: Option<LitStr>,
+    version: Option<LitInt>,
+    from: Option<Type>,
+}
+
+impl Options {
+    fn parse(tokens: TokenStream) -> Result<Self> {
+        let mut options = Self::default();
+        syn::meta::parser(|meta| {
+            match meta.path.require_ident()?.to_string().as_str() {
+                "name" => options.name = Some(meta.value()?.parse()?),
+                "version" => options.version = Some(meta.value()?.parse()?),
+                "from" => options.from = Some(meta.value()?.parse()?),
+                _ => return Err(meta.error("expected `name`, `version` or `from`")),
+            }
+            Ok(())
+        })
+        .parse2(tokens)?;
+        Ok(options)
+    }
+}
+
+/// FNV-1a.
+fn hash(name: &str) -> u32 {
+    name.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+}
+
+fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
+    let name = &item.ident;
+    let version = options.version.as_ref().map_or(Ok(1), LitInt::base10_parse::<u8>)?;
+    if version == 0 {
+        return Err(Error::new_spanned(&options.version, "versions run from 1 to 255"));
+    }
+    let migrate = options.from.as_ref().map(|old| {
+        let text = name.to_string();
+        quote! {
+            fn migrate(version: u8, record: ::vatkeep_sdk::abi::Value<'_>) -> Self {
+                const { assert!(<#old as ::vatkeep_sdk::Stored>::VERSION < #version, "`from` needs a later `version`") };
+                if version > #version {
+                    ::vatkeep_sdk::__private::unknown_version(#text, version);
+                }
+                <#old as ::vatkeep_sdk::Stored>::load(version, record).into()
+            }
+        }
+    });
+    let (generics, arguments, _) = item.generics.split_for_impl();
+    Ok(quote! {
+        #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize)]
+        #[serde(crate = "::vatkeep_sdk::serde")]
+        #item
+
+        impl #generics ::vatkeep_sdk::Stored for #name #arguments where Self: ::vatkeep_sdk::Data {
+            const VERSION: u8 = #version;
+            #migrate
+        }
+    })
+}
+
+pub fn record(options: TokenStream, item: DeriveInput) -> Result<TokenStream> {
+    let options = Options::parse(options)?;
+    match &options.name {
+        Some(name) => Err(Error::new_spanned(name, "a record's name is not stored")),
+        None => stored(&options, &item),
+    }
+}
+
+/// The stored name of a field that is a map.
+fn map_name(field: &mut Field) -> Result<Option<String>> {
+    let marked = field.attrs.iter().position(|attribute| attribute.path().is_ident("map"));
+    let named = match marked.map(|place| field.attrs.remove(place).meta) {
+        Some(syn::Meta::List(list)) => Options::parse(list.tokens)?.name,
+        _ => None,
+    };
+    let is_map =
+        marked.is_some() || crate::methods::last_segment(&field.ty).is_some_and(|last| last.ident == "Map");
+    let own = field.ident.as_ref().map(ToString::to_string);
+    Ok(named.map(|name| name.value()).or(own).filter(|_| is_map))
+}
+
+pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream> {
+    let options = Options::parse(options)?;
+    let name = item.ident.clone();
+    let fields = match &mut item.data {
+        Data::Struct(syn::DataStruct { fields: syn::Fields::Named(fields), .. })
+            if item.generics.params.is_empty() =>
+        {
+            &mut fields.named
+        }
+        _ => {
+            return Err(Error::new_spanned(name, "an object is a struct with braces and no type parameters"));
+        }
+    };
+    let (mut maps, mut numbers) = (Vec::new(), Vec::new());
+    for field in fields {
+        let Some(number) = map_name(field)?.map(|name| hash(&name)) else { continue };
+        if numbers.contains(&number) {
+            return Err(Error::new_spanned(field, "this map has the same number as another; rename it"));
+        }
+        field.attrs.push(parse_quote!(#[serde(skip)]));
+        maps.push(field.ident.clone());
+        numbers.push(number);
+    }
+    let text = options.name.as_ref().map_or_else(|| name.to_string(), LitStr::value);
+    let class = hash(&text);
+    let stored = stored(&options, &item)?;
+    Ok(quote! {
+        #stored
+
+        impl ::vatkeep_sdk::Object for #name {
+            const NAME: &'static str = #text;
+            const CLASS: u32 = #class;
+
+            fn bind(&mut self, _owner: ::vatkeep_sdk::abi::Handle) {
+                #(self.#maps.bind(_owner, #numbers);)*
+            }
+        }
+    })
+}

@@ -1,0 +1,154 @@
+//! Values as CBOR bodies with a table of references.
+//!
+//! The shapes match JSON one to one: a struct is a map with field names, an enum is externally tagged, and `()` and
+//! `None` are `null`. A reference is `{"$ref": n}`, and `n` is always looked up in the table of the value being
+//! read, so no body can name a reference that did not come with it.
+
+mod decode;
+mod encode;
+mod merge;
+
+use std::{
+    cell::{Cell, RefCell},
+    fmt,
+};
+
+pub(crate) use decode::Decoder;
+pub(crate) use encode::Encoder;
+pub(crate) use merge::merge;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
+
+/// The deepest nesting of lists and maps that is read.
+pub const MAX_DEPTH: u32 = 64;
+
+// Major types, and the other first bytes that are used.
+const UNSIGNED: u8 = 0x00;
+const NEGATIVE: u8 = 0x20;
+const BYTES: u8 = 0x40;
+const TEXT: u8 = 0x60;
+const LIST: u8 = 0x80;
+const MAP: u8 = 0xa0;
+const TAG: u8 = 0xc0;
+const SIMPLE: u8 = 0xe0;
+const UNSTATED_LENGTH: u8 = 0x1f;
+const BIG_UNSIGNED: u8 = 0xc2;
+const BIG_NEGATIVE: u8 = 0xc3;
+const FALSE: u8 = 0xf4;
+const TRUE: u8 = 0xf5;
+const NULL: u8 = 0xf6;
+const FLOAT_16: u8 = 0xf9;
+const FLOAT_32: u8 = 0xfa;
+const FLOAT_64: u8 = 0xfb;
+const BREAK: u8 = 0xff;
+/// A reference, up to its number.
+const REF_PREFIX: &[u8; 6] = REF_BODY.first_chunk().unwrap();
+
+/// Panics if the value's own `Serialize` fails.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
+    Encoder::new().finish(value)
+}
+
+pub fn decode<T: de::DeserializeOwned>(value: Value<'_>) -> Result<T, Error> {
+    let mut decoder = Decoder::new(value.body);
+    let decoded = decoder.read(value.refs)?;
+    decoder.end().map(|()| decoded)
+}
+
+thread_local! {
+    /// The references of the value being read. Serde has no way to pass them down.
+    static READING: Cell<*const [Handle]> = const { Cell::new(&[]) };
+    static WRITING: RefCell<Vec<Handle>> = const { RefCell::new(Vec::new()) };
+}
+
+fn reading<R>(refs: &[Handle], read: impl FnOnce() -> R) -> R {
+    struct Restore(*const [Handle]);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            READING.set(self.0);
+        }
+    }
+    let _restore = Restore(READING.replace(refs));
+    read()
+}
+
+/// The encoder and decoder know this name, and take a short cut.
+const REF_STRUCT: &str = REF_KEY;
+
+pub(crate) fn write_reference<S: Serializer>(handle: Handle, to: S) -> Result<S::Ok, S::Error> {
+    let place = WRITING.with_borrow_mut(|refs| {
+        refs.push(handle);
+        refs.len() as u32 - 1
+    });
+    to.serialize_newtype_variant(REF_STRUCT, 0, REF_KEY, &place)
+}
+
+pub(crate) fn read_reference<'de, D: Deserializer<'de>>(from: D) -> Result<Handle, D::Error> {
+    struct Place;
+    impl<'de> de::Visitor<'de> for Place {
+        type Value = u64;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a reference")
+        }
+
+        fn visit_u64<E>(self, place: u64) -> Result<u64, E> {
+            Ok(place)
+        }
+
+        // Serde's untagged and flattened types copy a value first, and show the copy as the map that it is.
+        fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<u64, A::Error> {
+            match map.next_entry::<String, u64>()? {
+                Some((key, place)) if key == REF_KEY => Ok(place),
+                _ => Err(de::Error::custom("expected a reference")),
+            }
+        }
+    }
+    let place = from.deserialize_struct(REF_STRUCT, &[REF_KEY], Place)?;
+    // SAFETY: the pointer is to a constant, or to a slice that `reading` borrows further up this thread's stack.
+    let refs = unsafe { &*READING.get() };
+    let handle = usize::try_from(place).ok().and_then(|place| refs.get(place));
+    handle.copied().ok_or_else(|| de::Error::custom("a reference that did not come with the value"))
+}
+
+/// Why a value could not be read or written, with the path to the place.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[expect(clippy::box_collection, reason = "one word keeps every `Result` in the codec small")]
+pub struct Error(Box<String>);
+
+impl Error {
+    #[cold]
+    #[inline(never)]
+    fn new(message: fmt::Arguments<'_>) -> Self {
+        Self(Box::new(fmt::format(message)))
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl serde::ser::Error for Error {
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        Self::new(format_args!("{message}"))
+    }
+}
+
+// Serde's own messages print the unexpected value, which would link float formatting into every vat.
+impl de::Error for Error {
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        Self::new(format_args!("{message}"))
+    }
+
+    fn invalid_type(_: de::Unexpected<'_>, expected: &dyn de::Expected) -> Self {
+        Self::new(format_args!("expected {expected}"))
+    }
+
+    fn invalid_value(_: de::Unexpected<'_>, expected: &dyn de::Expected) -> Self {
+        Self::new(format_args!("not a valid {expected}"))
+    }
+}

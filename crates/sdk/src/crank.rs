@@ -1,0 +1,85 @@
+//! The running crank, which every other module reaches without being handed it.
+//!
+//! A [`Crank`] lives on the stack of [`enter`], and is reachable only until that returns or unwinds. Nothing else
+//! in the SDK outlives a crank, so a vat behaves the same natively as in a sandbox that resets its memory.
+
+use std::{
+    cell::{Cell, RefCell},
+    fmt, ptr,
+};
+
+use vatkeep_abi::{Fault, Handle, Host, Level};
+
+use crate::{
+    history::{self, History},
+    map::ReadEntry,
+    vat::Class,
+};
+
+pub(crate) struct Crank<'a> {
+    host: RefCell<&'a mut dyn Host>,
+    pub classes: &'static [Class],
+    /// Only a resumed call can be on old code, and so meet fields that it must keep without knowing them.
+    pub resumed: bool,
+    /// Whether effects go through `history`: in an `async` method, but not inside one of its steps.
+    pub recording: Cell<bool>,
+    pub history: RefCell<History>,
+    /// Objects whose state has been lent out, and whether for writing.
+    pub lent: RefCell<Vec<(Handle, bool)>>,
+    pub read_entries: RefCell<Vec<ReadEntry>>,
+}
+
+thread_local! {
+    static CURRENT: Cell<*const Crank<'static>> = const { Cell::new(ptr::null()) };
+}
+
+pub(crate) fn enter<R>(
+    host: &mut dyn Host,
+    classes: &'static [Class],
+    resumed: bool,
+    body: impl FnOnce() -> R,
+) -> R {
+    struct Restore(*const Crank<'static>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            CURRENT.set(self.0);
+        }
+    }
+    let crank = Crank {
+        host: RefCell::new(host),
+        classes,
+        resumed,
+        recording: Cell::new(false),
+        history: RefCell::default(),
+        lent: RefCell::default(),
+        read_entries: RefCell::default(),
+    };
+    let _restore = Restore(CURRENT.replace(ptr::from_ref(&crank).cast()));
+    body()
+}
+
+#[inline]
+pub(crate) fn with<R>(act: impl FnOnce(&Crank<'_>) -> R) -> R {
+    let crank = CURRENT.get();
+    assert!(!crank.is_null(), "the Vatkeep SDK works only inside a vat; in tests, use vatkeep-testkit");
+    // SAFETY: `enter` is further up this thread's stack, so its crank is alive, and `act` cannot keep the borrow.
+    act(unsafe { &*crank })
+}
+
+/// Uses the host, and traps if it was misused.
+#[inline]
+pub(crate) fn host<R>(act: impl FnOnce(&mut dyn Host) -> Result<R, Fault>) -> R {
+    with(|crank| act(&mut **crank.host.borrow_mut())).unwrap_or_else(|fault| trap(fault))
+}
+
+#[cold]
+fn trap(fault: Fault) -> ! {
+    panic!("{fault}")
+}
+
+pub fn log(level: Level, line: fmt::Arguments<'_>) {
+    if !history::is_replaying() {
+        let line = line.to_string();
+        with(|crank| crank.host.borrow_mut().log(level, &line));
+    }
+}

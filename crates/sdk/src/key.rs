@@ -1,0 +1,199 @@
+//! Map keys, as bytes that sort the way the keys do. No key's bytes are a prefix of another's, so tuples sort by
+//! their parts. This encoding is stored: it must never change.
+
+use vatkeep_abi::{Handle, Key};
+
+use crate::{Bytes, Ref, Time};
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct KeyBuf {
+    object: Option<Handle>,
+    bytes: Vec<u8>,
+}
+
+impl KeyBuf {
+    pub(crate) fn of(key: &(impl KeyPart + ?Sized)) -> Self {
+        let mut buf = Self { object: None, bytes: Vec::with_capacity(48) };
+        key.write(&mut buf);
+        buf
+    }
+
+    pub(crate) fn copy(key: Key<'_>) -> Self {
+        Self { object: key.object, bytes: key.bytes.to_vec() }
+    }
+
+    pub(crate) fn as_key(&self) -> Key<'_> {
+        Key { object: self.object, bytes: &self.bytes }
+    }
+}
+
+pub struct KeyReader<'a>(pub(crate) Key<'a>);
+
+const CHANGED: &str = "a stored key is not of this map's key type";
+
+impl KeyReader<'_> {
+    fn byte(&mut self) -> u8 {
+        *self.0.bytes.split_off_first().expect(CHANGED)
+    }
+}
+
+/// A key, or the borrowed form of one. Implement it for your own type by writing its fields in order.
+pub trait KeyPart {
+    fn write(&self, key: &mut KeyBuf);
+}
+
+/// Integers, text, bytes, times, references, and tuples of them with at most one reference. Keys with a reference
+/// sort by it first, in a stable but meaningless order.
+pub trait MapKey: KeyPart {
+    fn read(key: &mut KeyReader<'_>) -> Self;
+}
+
+/// Its length, then its significant bytes.
+impl KeyPart for u64 {
+    fn write(&self, key: &mut KeyBuf) {
+        let len = 8 - self.leading_zeros() / 8;
+        key.bytes.push(len as u8);
+        for place in (0..len).rev() {
+            key.bytes.push((self >> (8 * place)) as u8);
+        }
+    }
+}
+
+impl MapKey for u64 {
+    fn read(key: &mut KeyReader<'_>) -> Self {
+        (0..key.byte()).fold(0, |number, _| number << 8 | Self::from(key.byte()))
+    }
+}
+
+macro_rules! through_u64 {
+    ($($key:ty: |$own:ident| $to:expr, |$number:ident| $from:expr;)+) => {$(
+        impl KeyPart for $key {
+            fn write(&self, key: &mut KeyBuf) {
+                let $own = *self;
+                KeyPart::write(&$to, key);
+            }
+        }
+
+        impl MapKey for $key {
+            fn read(key: &mut KeyReader<'_>) -> Self {
+                let $number = u64::read(key);
+                $from
+            }
+        }
+    )+};
+}
+
+through_u64! {
+    u8: |own| u64::from(own), |number| number.try_into().expect(CHANGED);
+    u16: |own| u64::from(own), |number| number.try_into().expect(CHANGED);
+    u32: |own| u64::from(own), |number| number.try_into().expect(CHANGED);
+    i64: |own| (own ^ i64::MIN).cast_unsigned(), |number| number.cast_signed() ^ i64::MIN;
+    Time: |own| own.0, |number| Time(number);
+}
+
+/// Ends with 0. Within it, 0 and 1 become 1 1 and 1 2.
+impl KeyPart for [u8] {
+    fn write(&self, key: &mut KeyBuf) {
+        if self.iter().all(|&byte| byte > 1) {
+            key.bytes.extend_from_slice(self);
+        } else {
+            for &byte in self {
+                key.bytes.extend(
+                    if byte > 1 { [None, Some(byte)] } else { [Some(1), Some(byte + 1)] }.iter().flatten(),
+                );
+            }
+        }
+        key.bytes.push(0);
+    }
+}
+
+impl KeyPart for Bytes {
+    fn write(&self, key: &mut KeyBuf) {
+        self.as_slice().write(key);
+    }
+}
+
+impl MapKey for Bytes {
+    fn read(key: &mut KeyReader<'_>) -> Self {
+        let mut bytes = Self::new();
+        loop {
+            match key.byte() {
+                0 => return bytes,
+                1 => bytes.push(key.byte() - 1),
+                byte => bytes.push(byte),
+            }
+        }
+    }
+}
+
+impl KeyPart for str {
+    fn write(&self, key: &mut KeyBuf) {
+        self.as_bytes().write(key);
+    }
+}
+
+impl KeyPart for String {
+    fn write(&self, key: &mut KeyBuf) {
+        self.as_bytes().write(key);
+    }
+}
+
+impl MapKey for String {
+    fn read(key: &mut KeyReader<'_>) -> Self {
+        Self::from_utf8(Bytes::read(key).into_vec()).unwrap_or_else(|_| panic!("{}", CHANGED))
+    }
+}
+
+impl<T> KeyPart for Ref<T> {
+    fn write(&self, key: &mut KeyBuf) {
+        assert!(key.object.replace(self.handle()).is_none(), "a key can hold only one reference");
+    }
+}
+
+impl<T> MapKey for Ref<T> {
+    fn read(key: &mut KeyReader<'_>) -> Self {
+        Self::from_handle(key.0.object.expect(CHANGED))
+    }
+}
+
+macro_rules! tuple {
+    ($($part:ident $place:tt),+) => {
+        impl<$($part: KeyPart),+> KeyPart for ($($part),+) {
+            fn write(&self, key: &mut KeyBuf) {
+                $(self.$place.write(key);)+
+            }
+        }
+
+        impl<$($part: MapKey),+> MapKey for ($($part),+) {
+            fn read(key: &mut KeyReader<'_>) -> Self {
+                ($($part::read(key)),+)
+            }
+        }
+    };
+}
+
+tuple!(A 0, B 1);
+tuple!(A 0, B 1, C 2);
+tuple!(A 0, B 1, C 2, D 3);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_sorted_and_readable<K: MapKey + PartialEq + std::fmt::Debug>(keys: &[K]) {
+        let encoded: Vec<_> = keys.iter().map(KeyBuf::of).collect();
+        assert!(encoded.windows(2).all(|pair| pair[0].bytes < pair[1].bytes));
+        for (key, buf) in keys.iter().zip(&encoded) {
+            assert_eq!(&K::read(&mut KeyReader(buf.as_key())), key);
+        }
+    }
+
+    #[test]
+    fn keys_sort_as_their_values_do() {
+        assert_sorted_and_readable(&[0, 1, 255, 256, 65_535, 1 << 32, u64::MAX]);
+        assert_sorted_and_readable(&[i64::MIN, -256, -1, 0, 1, i64::MAX]);
+        let pairs =
+            [("", 9), ("\0", 0), ("\0\0", 0), ("\u{1}", 0), ("a", 1), ("a", 300), ("a\0", 0), ("ab", 0)];
+        assert_sorted_and_readable(&pairs.map(|(text, number): (_, u32)| (text.to_owned(), number)));
+    }
+}

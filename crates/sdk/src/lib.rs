@@ -1,0 +1,150 @@
+//! Write a vat: objects whose state is durable, and whose methods may await other vats.
+//!
+//! ```
+//! use vatkeep_sdk::prelude::*;
+//!
+//! #[object]
+//! pub struct Counter {
+//!     count: u64,
+//! }
+//!
+//! #[methods]
+//! impl Counter {
+//!     pub fn add(&mut self, amount: u64) -> u64 {
+//!         self.count += amount;
+//!         self.count
+//!     }
+//!
+//!     pub async fn copy(this: Ref<Self>, other: Ref<Counter>) -> Result<()> {
+//!         let count = other.add(0).await?;
+//!         this.update(|counter| counter.count = count);
+//!         Ok(())
+//!     }
+//! }
+//!
+//! impl Vat for Counter {
+//!     fn start(_: Args) -> Result<Ref<Self>> {
+//!         Ok(Ref::new(Counter { count: 0 }))
+//!     }
+//! }
+//!
+//! vat!(Counter);
+//! export!(run);
+//! ```
+//!
+//! Everything here acts on the running crank, and panics outside one. `vatkeep-testkit` runs vats in tests.
+
+mod args;
+pub mod cbor;
+mod clock;
+mod crank;
+mod error;
+mod history;
+mod key;
+mod map;
+mod promise;
+mod reference;
+mod stored;
+mod vat;
+mod wait;
+
+pub use args::{Args, Arguments};
+pub use clock::{Time, now, random};
+pub use error::{Error, Result};
+pub use key::{KeyBuf, KeyPart, KeyReader, MapKey};
+pub use map::{Entries, Map};
+pub use promise::{Promise, Resolver};
+pub use reference::{Any, OneWay, Ref, Target};
+pub use serde;
+/// Bytes, which JSON shows as `{"$bytes": "base64"}`. A `Vec<u8>` would be a list of numbers.
+pub use serde_bytes::ByteBuf as Bytes;
+pub use stored::{Data, Object, Stored};
+pub use vat::{Cancelled, Reply, SendFailure, Vat};
+pub use vatkeep_abi::{self as abi, Code, Effect};
+pub use vatkeep_sdk_macros::{methods, object, record, tail};
+pub use wait::{Elapsed, Wait, first, join, join_all, sleep, sleep_until, timeout, timeout_at, try_join_all};
+
+/// What nearly every vat uses.
+pub mod prelude {
+    pub use std::time::Duration;
+
+    pub use crate::{
+        Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Promise, Ref, Reply, Resolver, Result,
+        SendFailure, Target, Time, Vat, bail, debug, ensure, error, export, first, info, join, join_all,
+        methods, now, object, random, record, sleep, sleep_until, tail, timeout, timeout_at, try_join_all,
+        vat, warn,
+    };
+}
+
+/// What the macros expand to.
+#[doc(hidden)]
+pub mod __private {
+    pub use vatkeep_guest::entry;
+
+    pub use crate::{
+        crank::log,
+        stored::unknown_version,
+        vat::{Call, Class, Flow, Methods, distinct, drive, reply, run, tail},
+    };
+}
+
+/// Lists a vat's object types, the root first, and defines `pub fn run`, which runs one of its cranks.
+#[macro_export]
+macro_rules! vat {
+    ($root:ty $(, $object:ty)* $(,)?) => {
+        /// Runs one crank of this vat.
+        pub fn run(delivery: $crate::abi::Delivery<'_>, host: &mut dyn $crate::abi::Host) -> $crate::abi::End {
+            use $crate::__private::Class;
+            const CLASSES: &[Class] = &[Class::of::<$root>() $(, Class::of::<$object>())*];
+            const _: () = assert!(
+                $crate::__private::distinct(CLASSES),
+                "two of these object types have the same class; rename one, or use #[object(name = \"..\")]"
+            );
+            $crate::__private::run::<$root>(CLASSES, delivery, host)
+        }
+    };
+}
+
+/// Makes a `run` function from [`vat!`] the entry point of this WebAssembly module. Does nothing on other targets.
+#[macro_export]
+macro_rules! export {
+    ($run:path) => {
+        $crate::__private::entry!($run);
+    };
+}
+
+/// Returns an [`Error`] with a formatted message.
+#[macro_export]
+macro_rules! bail {
+    ($($message:tt)+) => { return ::core::result::Result::Err($crate::Error::new(::std::format!($($message)+))) };
+}
+
+/// Returns an [`Error`] with a formatted message unless the condition holds.
+#[macro_export]
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => { if !$condition { $crate::bail!($($message)+); } };
+}
+
+/// Logs a line for `vatkeep vat logs`, like [`info!`].
+#[macro_export]
+macro_rules! debug {
+    ($($line:tt)+) => { $crate::__private::log($crate::abi::Level::Debug, ::core::format_args!($($line)+)) };
+}
+
+/// Logs a line for `vatkeep vat logs`. It is shown even if the crank is rolled back, and not again on replay.
+#[macro_export]
+macro_rules! info {
+    ($($line:tt)+) => { $crate::__private::log($crate::abi::Level::Info, ::core::format_args!($($line)+)) };
+}
+
+/// Logs a line for `vatkeep vat logs`, like [`info!`].
+#[macro_export]
+macro_rules! warn {
+    ($($line:tt)+) => { $crate::__private::log($crate::abi::Level::Warn, ::core::format_args!($($line)+)) };
+}
+
+/// Logs a line for `vatkeep vat logs`, like [`info!`].
+#[macro_export]
+macro_rules! error {
+    ($($line:tt)+) => { $crate::__private::log($crate::abi::Level::Error, ::core::format_args!($($line)+)) };
+}

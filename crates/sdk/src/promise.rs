@@ -1,0 +1,99 @@
+//! Promises, and the resolvers of those that a program leaves open.
+
+use std::borrow::Borrow;
+
+use serde::{Serialize, de::DeserializeOwned};
+use vatkeep_abi::Settled;
+
+use crate::{Error, Ref, Result, Time, cbor, crank, history, reference::handle_type};
+
+handle_type!(
+    /// A result to come. It can be awaited, stored, sent and returned; dropping it cancels nothing. If its value is
+    /// a [`Ref`], it takes that object's calls before it settles.
+    Promise
+);
+
+handle_type!(
+    /// The right to settle an open promise, which only the vat that opened it can use. When nothing holds it any
+    /// more, the promise is rejected as `Abandoned`.
+    Resolver
+);
+
+impl<T> Promise<T> {
+    /// Opens a promise for a short while. It is rejected as `Overdue` after 30 s, and as `PeerRestarted` if this
+    /// kernel restarts first.
+    pub fn open() -> (Self, Resolver<T>) {
+        Self::open_with(None)
+    }
+
+    /// Opens a promise that survives restarts, and is rejected as `Overdue` at `deadline`.
+    pub fn open_until(deadline: Time) -> (Self, Resolver<T>) {
+        Self::open_with(Some(deadline))
+    }
+
+    fn open_with(deadline: Option<Time>) -> (Self, Resolver<T>) {
+        history::value_step(|| {
+            let (promise, resolver) = crank::host(|host| host.open(deadline.map(Time::into)));
+            (Self::from_handle(promise), Resolver::from_handle(resolver))
+        })
+    }
+
+    /// Returning this fails a call but, unlike returning an error, keeps what its crank did.
+    pub fn rejected(error: impl Into<Error>) -> Self {
+        let (promise, resolver) = Self::open();
+        resolver.reject(error);
+        promise
+    }
+}
+
+impl<T: DeserializeOwned> Promise<T> {
+    /// The outcome, without waiting, if the promise had settled before this crank or was refused in it.
+    pub fn settled(self) -> Option<Result<T>> {
+        let settled = history::number_step(|| crank::host(|host| Ok(host.outcome(self.0)?.is_some().into())));
+        (settled == 1).then(|| self.outcome())
+    }
+
+    /// Not a step: a settled promise never changes.
+    pub(crate) fn outcome(&self) -> Result<T> {
+        crank::host(|host| {
+            Ok(match host.outcome(self.0)?.expect(history::DIVERGED) {
+                Settled::Fulfilled(value) => cbor::decode(value).map_err(Error::bad_result),
+                Settled::Rejected(rejection) => Err(rejection.into()),
+            })
+        })
+    }
+}
+
+impl<T> Promise<Ref<T>> {
+    /// The promise in the place of its object, for code that only sends calls. It never equals that object.
+    pub fn pipeline(self) -> Ref<T> {
+        Ref::from_handle(self.0)
+    }
+}
+
+impl<T> Resolver<T> {
+    /// Returns false if it is too late: the promise has been resolved, or has expired.
+    pub fn fulfil(self, value: impl Borrow<T>) -> bool
+    where
+        T: Serialize,
+    {
+        let fulfilled = history::number_step(|| {
+            let value = cbor::encode(value.borrow());
+            crank::host(|host| host.fulfil(self.handle(), value.as_value())).into()
+        });
+        fulfilled == 1
+    }
+
+    /// Settles the promise as `other` does. Returns false if it is too late.
+    pub fn follow(self, other: Promise<T>) -> bool {
+        self.cast::<Promise<T>>().fulfil(other)
+    }
+
+    /// Rejects the promise as `Threw`. Returns false if it is too late.
+    pub fn reject(self, error: impl Into<Error>) -> bool {
+        let error = error.into();
+        let message = error.to_string();
+        history::number_step(|| crank::host(|host| host.reject(self.0, &message, error.raw_data())).into())
+            == 1
+    }
+}

@@ -1,0 +1,230 @@
+//! References to objects, and the three ways to send to one: directly, through a promise, and one-way.
+//!
+//! A reference's type is a claim that only its object's own vat can check. It is checked before any state is lent.
+
+use std::marker::PhantomData;
+
+use serde::{Deserialize, Serialize, de::IgnoredAny};
+use vatkeep_abi::{Handle, ValueBuf};
+
+use crate::{Arguments, Data, Error, Object, Promise, Result, crank, history, stored};
+
+/// The type of an object or value that this vat knows nothing about. It reads as any value, and writes as `null`.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize)]
+pub struct Any;
+
+impl<'de> Deserialize<'de> for Any {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        IgnoredAny::deserialize(from).map(|_| Self)
+    }
+}
+
+/// Defines a typed handle that can be copied, compared, stored and sent.
+macro_rules! handle_type {
+    ($(#[$attribute:meta])* $name:ident) => {
+        $(#[$attribute])*
+        pub struct $name<T = crate::Any>(vatkeep_abi::Handle, std::marker::PhantomData<fn() -> T>);
+
+        impl<T> $name<T> {
+            pub(crate) fn from_handle(handle: vatkeep_abi::Handle) -> Self {
+                Self(handle, std::marker::PhantomData)
+            }
+
+            pub(crate) fn handle(&self) -> vatkeep_abi::Handle {
+                self.0
+            }
+
+            /// The same reference under another type.
+            pub fn cast<U>(self) -> $name<U> {
+                $name::from_handle(self.0)
+            }
+        }
+
+        impl<T> Clone for $name<T> {
+            fn clone(&self) -> Self {
+                *self
+            }
+        }
+
+        impl<T> Copy for $name<T> {}
+
+        impl<T> PartialEq for $name<T> {
+            fn eq(&self, other: &Self) -> bool {
+                self.0 == other.0
+            }
+        }
+
+        impl<T> Eq for $name<T> {}
+
+        // A handle's number differs from crank to crank, so it is neither shown, ordered nor hashed.
+        impl<T> std::fmt::Debug for $name<T> {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(stringify!($name))
+            }
+        }
+
+        impl<T> serde::Serialize for $name<T> {
+            fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                crate::cbor::write_reference(self.0, to)
+            }
+        }
+
+        impl<'de, T> serde::Deserialize<'de> for $name<T> {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                crate::cbor::read_reference(from).map(Self::from_handle)
+            }
+        }
+
+        impl<T> crate::Stored for $name<T> {}
+    };
+}
+pub(crate) use handle_type;
+
+handle_type!(
+    /// An object, in this vat or any other. Two are equal exactly when they are the same object, by whatever route
+    /// they came. An object lives for as long as a record, map, message or suspended call holds its reference.
+    Ref
+);
+
+impl<T> Ref<T> {
+    /// Calls the `#[on_broken]` method of `watcher`, an object of this vat, once this reference breaks. The watch
+    /// lasts for as long as this kernel holds the reference.
+    pub fn watch<W: Object>(self, watcher: Ref<W>) {
+        history::unit_step(|| crank::host(|host| host.watch(self.0, watcher.0)));
+    }
+}
+
+impl<T: Object> Ref<T> {
+    /// Makes an object of this vat.
+    #[track_caller]
+    pub fn new(state: T) -> Self {
+        let listed = crank::with(|crank| crank.classes.iter().any(|class| class.id == T::CLASS));
+        assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
+        Self::from_handle(history::reference_step(&mut || {
+            let record = stored::store(&state, None);
+            crank::host(|host| host.create(T::CLASS, record.as_value()))
+        }))
+    }
+
+    /// Whether this is an unrevoked `T` of this vat. Check a reference from a caller before reading or updating it.
+    pub fn is_own(self) -> bool {
+        history::number_step(|| stored::is_own(self.0, T::CLASS).into()) == 1
+    }
+
+    /// Looks at an object of this vat. In an `async` method, the result is saved and `look` is skipped on replay.
+    #[track_caller]
+    pub fn read<R: Data>(self, look: impl Fn(&T) -> R) -> R {
+        let at = std::panic::Location::caller();
+        history::value_step(|| {
+            stored::read(self.0, stored::fetch(self.0, T::CLASS, T::NAME, at).as_value(), look)
+        })
+    }
+
+    /// Changes an object of this vat. In an `async` method, the result is saved and `change` is skipped on replay;
+    /// that is why it cannot change the method's own variables.
+    #[track_caller]
+    pub fn update<R: Data>(self, change: impl Fn(&mut T) -> R) -> R {
+        let at = std::panic::Location::caller();
+        history::value_step(|| {
+            stored::update(self.0, stored::fetch(self.0, T::CLASS, T::NAME, at).as_value(), change)
+        })
+    }
+
+    /// Deletes an object of this vat, with its maps. Calls to it are rejected as `Revoked` from now on.
+    pub fn revoke(self) {
+        history::unit_step(|| {
+            stored::cancel_writes(self.0);
+            crank::host(|host| host.revoke(self.0));
+        });
+    }
+}
+
+/// Where calls to a `T` can be sent. `#[methods]` gives each of these the methods of `T`.
+pub trait Target<T>: Copy {
+    /// What sending a call whose result is an `R` gives.
+    type Sent<R>;
+
+    /// Sends a call by name: `target.call::<u64>("add", (1,))`.
+    fn call<R>(self, method: &str, args: impl Arguments) -> Self::Sent<R>;
+
+    #[doc(hidden)]
+    fn target(self) -> Ref<T>;
+
+    /// Sends with no result: `target.notify().add(1)?`. The error is a refusal by backpressure. Any later failure
+    /// goes to [`crate::Vat::send_failed`].
+    fn notify(self) -> OneWay<T> {
+        self.notify_as(0)
+    }
+
+    /// Like [`Target::notify`], with a label that comes back in a failure report.
+    fn notify_as(self, label: u64) -> OneWay<T> {
+        OneWay { target: self.target().0, label, object: PhantomData }
+    }
+}
+
+fn send(target: Handle, method: &str, args: &dyn Fn() -> ValueBuf) -> Handle {
+    history::reference_step(&mut || {
+        let args = args();
+        crank::host(|host| host.call(target, method, args.as_value()))
+    })
+}
+
+impl<T> Target<T> for Ref<T> {
+    type Sent<R> = Promise<R>;
+
+    fn call<R>(self, method: &str, args: impl Arguments) -> Promise<R> {
+        Promise::from_handle(send(self.0, method, &|| args.encode()))
+    }
+
+    fn target(self) -> Self {
+        self
+    }
+}
+
+/// Pipelining: the call leaves at once, and runs when the promise has been fulfilled with an object.
+impl<T> Target<T> for Promise<Ref<T>> {
+    type Sent<R> = Promise<R>;
+
+    fn call<R>(self, method: &str, args: impl Arguments) -> Promise<R> {
+        self.pipeline().call(method, args)
+    }
+
+    fn target(self) -> Ref<T> {
+        self.pipeline()
+    }
+}
+
+/// What [`Target::notify`] gives.
+pub struct OneWay<T> {
+    target: Handle,
+    label: u64,
+    object: PhantomData<fn() -> T>,
+}
+
+impl<T> Clone for OneWay<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for OneWay<T> {}
+
+fn notify(target: Handle, label: u64, method: &str, args: &dyn Fn() -> ValueBuf) -> Result<()> {
+    let refusal = history::value_step(|| {
+        let args = args();
+        crank::host(|host| host.notify(target, method, args.as_value(), label))
+    });
+    refusal.map_or(Ok(()), |code| Err(Error::refused(code)))
+}
+
+impl<T> Target<T> for OneWay<T> {
+    type Sent<R> = Result<()>;
+
+    fn call<R>(self, method: &str, args: impl Arguments) -> Result<()> {
+        notify(self.target, self.label, method, &|| args.encode())
+    }
+
+    fn target(self) -> Ref<T> {
+        Ref::from_handle(self.target)
+    }
+}

@@ -1,0 +1,182 @@
+//! Records in the store, and lending an object's record to code.
+//!
+//! A record of version 1 is plain CBOR; a later one starts with a tag that gives its version. Older records are
+//! migrated as they are read. A newer one is never read, so old code cannot misunderstand it. An object is lent for
+//! writing to one borrower at a time, and written back only if it changed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    panic::Location,
+};
+
+use serde::{Serialize, de::DeserializeOwned};
+use vatkeep_abi::{Handle, Value, ValueBuf};
+
+use crate::{
+    Bytes, Time,
+    cbor::{self, Decoder, Encoder},
+    crank,
+};
+
+/// Anything that can be an argument, a result or a field.
+pub trait Data: Serialize + DeserializeOwned {}
+
+impl<T: Serialize + DeserializeOwned> Data for T {}
+
+/// What can be an object's record or a map's value. `#[record]` and `#[object]` implement it; for any other
+/// [`Data`], an empty `impl` will do.
+pub trait Stored: Data {
+    #[doc(hidden)]
+    const VERSION: u8 = 1;
+
+    /// Reads a record of any other version.
+    #[doc(hidden)]
+    fn migrate(version: u8, _record: Value<'_>) -> Self {
+        unknown_version(std::any::type_name::<Self>(), version)
+    }
+
+    #[doc(hidden)]
+    fn load(version: u8, record: Value<'_>) -> Self {
+        if version == Self::VERSION { decode(record).0 } else { Self::migrate(version, record) }
+    }
+}
+
+macro_rules! stored {
+    ($($plain:ty),+) => { $(impl Stored for $plain {})+ };
+}
+stored!((), bool, u8, u16, u32, u64, u128, i8, i16, i32, i64, i128, f64, String, Bytes, Time);
+impl<T: Data> Stored for Option<T> {}
+impl<T: Data> Stored for Vec<T> {}
+impl<T: Data + Ord> Stored for BTreeSet<T> {}
+impl<K: Data + Ord, V: Data> Stored for BTreeMap<K, V> {}
+impl<A: Data, B: Data> Stored for (A, B) {}
+impl<A: Data, B: Data, C: Data> Stored for (A, B, C) {}
+
+/// The state of an object. `#[object]` implements it.
+pub trait Object: Stored {
+    #[doc(hidden)]
+    const NAME: &'static str;
+    #[doc(hidden)]
+    const CLASS: u32;
+    /// Tells the object's maps whose they are.
+    #[doc(hidden)]
+    fn bind(&mut self, owner: Handle);
+}
+
+#[cold]
+pub fn unknown_version(name: &str, version: u8) -> ! {
+    panic!("this code cannot read version {version} of `{name}`; if it is old code, cancel the call")
+}
+
+/// The first two bytes of a CBOR tag whose third is a version.
+const VERSION_TAG: [u8; 2] = [0xd9, 0x76];
+
+/// A record that has fields which this code does not know.
+pub(crate) struct Unknown {
+    whole: ValueBuf,
+    known: ValueBuf,
+}
+
+/// Also returns whether any field was passed over.
+fn decode<T: Data>(record: Value<'_>) -> (T, bool) {
+    let mut decoder = Decoder::new(record.body);
+    match decoder.read(record.refs) {
+        Ok(state) => (state, decoder.skipped_a_field()),
+        Err(error) => unreadable(std::any::type_name::<T>(), &error),
+    }
+}
+
+#[cold]
+fn unreadable(name: &str, error: &cbor::Error) -> ! {
+    panic!("a stored `{name}` cannot be read ({error}); a changed type needs a `version` and a `from`")
+}
+
+pub(crate) fn load<T: Stored>(record: Value<'_>) -> (T, Option<Box<Unknown>>) {
+    let (version, body) = match record.body.strip_prefix(&VERSION_TAG) {
+        Some([version, body @ ..]) => (*version, body),
+        _ => (1, record.body),
+    };
+    let record = Value { body, refs: record.refs };
+    if version != T::VERSION {
+        return (T::migrate(version, record), None);
+    }
+    let (state, skipped) = decode(record);
+    let unknown = (skipped && crank::with(|crank| crank.resumed))
+        .then(|| Box::new(Unknown { whole: record.to_buf(), known: cbor::encode(&state) }));
+    (state, unknown)
+}
+
+pub(crate) fn store<T: Stored>(state: &T, unknown: Option<&Unknown>) -> ValueBuf {
+    finish_record(Encoder::new().finish(state), T::VERSION, unknown)
+}
+
+fn finish_record(mut record: ValueBuf, version: u8, unknown: Option<&Unknown>) -> ValueBuf {
+    if let Some(Unknown { whole, known }) = unknown {
+        record = cbor::merge(whole.as_value(), known.as_value(), record.as_value());
+    }
+    if version > 1 {
+        record.body = [&VERSION_TAG[..], &[version], &record.body].concat();
+    }
+    record
+}
+
+pub(crate) fn is_own(object: Handle, class: u32) -> bool {
+    crank::host(|host| host.class_of(object)) == Some(class)
+}
+
+pub(crate) fn fetch(object: Handle, class: u32, name: &str, at: &Location<'_>) -> ValueBuf {
+    assert!(is_own(object, class), "the reference at {at} is not an unrevoked `{name}` of this vat");
+    crank::host(|host| host.read(object).map(Value::to_buf))
+}
+
+fn lend(object: Handle, writing: bool) {
+    crank::with(|crank| {
+        let mut lent = crank.lent.borrow_mut();
+        let clash = lent.iter().any(|&(other, written)| other == object && (writing || written));
+        assert!(!clash, "this object is already in use further up the stack; use `self` instead");
+        lent.push((object, writing));
+    });
+}
+
+/// Returns whether the object is still to be written.
+fn take_back() -> bool {
+    crank::with(|crank| crank.lent.borrow_mut().pop()).is_some_and(|(_, writing)| writing)
+}
+
+/// An object may revoke itself in one of its methods.
+pub(crate) fn cancel_writes(object: Handle) {
+    crank::with(|crank| {
+        for (other, writing) in crank.lent.borrow_mut().iter_mut() {
+            *writing &= *other != object;
+        }
+    });
+}
+
+fn open<T: Object>(object: Handle, record: Value<'_>, writing: bool) -> (T, Option<Box<Unknown>>) {
+    lend(object, writing);
+    let (mut state, unknown) = load::<T>(record);
+    state.bind(object);
+    (state, unknown)
+}
+
+fn close<T: Object>(object: Handle, record: Value<'_>, state: &T, unknown: Option<&Unknown>) {
+    if take_back() {
+        let changed = store(state, unknown);
+        if changed.as_value() != record {
+            crank::host(|host| host.write(object, changed.as_value()));
+        }
+    }
+}
+
+pub(crate) fn read<T: Object, R>(object: Handle, record: Value<'_>, look: impl FnOnce(&T) -> R) -> R {
+    let result = look(&open(object, record, false).0);
+    take_back();
+    result
+}
+
+pub(crate) fn update<T: Object, R>(object: Handle, record: Value<'_>, change: impl FnOnce(&mut T) -> R) -> R {
+    let (mut state, unknown) = open(object, record, true);
+    let result = change(&mut state);
+    close(object, record, &state, unknown.as_deref());
+    result
+}

@@ -1,0 +1,272 @@
+//! Turns a delivery into a call of a method or a hook, and its result into the end of the crank.
+//!
+//! Only `pub` methods answer messages. A private `async` method is reached only by a tail call, or by resuming one.
+
+use std::{
+    future::Future,
+    pin::pin,
+    task::{Context, Poll, Waker},
+};
+
+use serde::Serialize;
+use vatkeep_abi::{Delivery, End, Handle, Host, Value, ValueBuf};
+
+use crate::{
+    Args, Arguments, Error, Object, Ref, Result, cbor, crank,
+    history::{self, Head, History, Stop},
+    stored,
+};
+
+/// The root object's type, and what the vat does when the kernel rather than a caller speaks to it.
+pub trait Vat: Object {
+    /// Makes the root. `args` are those of the deploy.
+    fn start(args: Args<'_>) -> Result<Ref<Self>>;
+
+    /// The first crank on new code. If it fails, the vat keeps its old code and nothing has changed.
+    fn upgrade(_this: Ref<Self>, args: Args<'_>) -> Result<()> {
+        args.finish()
+    }
+
+    /// A one-way send has failed.
+    fn send_failed(_this: Ref<Self>, failure: SendFailure) -> Result<()> {
+        crate::warn!("one-way `{}` failed: {}", failure.method, failure.error);
+        Ok(())
+    }
+
+    /// An operator has cancelled a suspended call, perhaps one that older code began. The result goes to its caller.
+    fn cancel(_this: Ref<Self>, call: Cancelled<'_>) -> Result<Reply> {
+        crate::bail!("an operator cancelled `{}`", call.method)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct SendFailure {
+    /// What was given to [`crate::Target::notify_as`], or 0.
+    pub label: u64,
+    pub method: String,
+    pub error: Error,
+}
+
+/// A suspended call, as of its latest tail call. What it did before its last `await` stays done.
+pub struct Cancelled<'a> {
+    pub target: Ref,
+    pub method: &'a str,
+    pub args: Args<'a>,
+}
+
+/// A result of any type.
+pub struct Reply(ValueBuf);
+
+impl Reply {
+    pub fn new(value: &impl Serialize) -> Self {
+        Self(cbor::encode(value))
+    }
+}
+
+/// A call on its way to a method.
+pub struct Call<'a> {
+    head: Head<'a>,
+    /// The target's record, if the call is a message.
+    record: Option<Value<'a>>,
+}
+
+impl<'a> Call<'a> {
+    pub fn method(&self) -> &'a str {
+        self.head.method
+    }
+
+    pub fn is_message(&self) -> bool {
+        self.record.is_some()
+    }
+
+    pub fn this<T>(&self) -> Ref<T> {
+        Ref::from_handle(self.head.target)
+    }
+
+    pub fn args(&self) -> Result<Args<'a>> {
+        Args::new(self.head.args)
+    }
+
+    fn record(&self) -> Value<'a> {
+        self.record.expect("only messages reach plain methods")
+    }
+
+    pub fn read<T: Object, R>(&self, look: impl FnOnce(&T) -> R) -> R {
+        stored::read(self.head.target, self.record(), look)
+    }
+
+    pub fn update<T: Object, R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
+        stored::update(self.head.target, self.record(), change)
+    }
+}
+
+pub enum Flow {
+    Returned(ValueBuf),
+    /// The history says why.
+    Stopped,
+    NoSuchMethod,
+}
+
+/// `#[methods]` implements this.
+pub trait Methods: Object {
+    /// The `pub` methods, for the message that an unknown one gets.
+    const NAMES: &'static str;
+
+    fn dispatch(call: &Call<'_>) -> Result<Flow>;
+
+    fn broken(_this: Ref<Self>, _target: Ref, _error: Error) -> Result<()> {
+        panic!("`{}` watches a reference, but has no #[on_broken] method", Self::NAME)
+    }
+}
+
+/// One type of object.
+pub struct Class {
+    pub(crate) id: u32,
+    name: &'static str,
+    methods: &'static str,
+    dispatch: fn(&Call<'_>) -> Result<Flow>,
+    broken: fn(Handle, Ref, Error) -> Result<()>,
+}
+
+impl Class {
+    pub const fn of<T: Methods>() -> Self {
+        Self {
+            id: T::CLASS,
+            name: T::NAME,
+            methods: T::NAMES,
+            dispatch: T::dispatch,
+            broken: |this, target, error| T::broken(Ref::from_handle(this), target, error),
+        }
+    }
+}
+
+pub const fn distinct(mut classes: &[Class]) -> bool {
+    while let [class, rest @ ..] = classes {
+        let mut others = rest;
+        while let [other, further @ ..] = others {
+            if other.id == class.id {
+                return false;
+            }
+            others = further;
+        }
+        classes = rest;
+    }
+    true
+}
+
+pub fn reply<T: Serialize>(value: &T) -> Flow {
+    Flow::Returned(cbor::encode(value))
+}
+
+/// Runs an `async` method up to its first wait that is not in the history.
+pub fn drive<T: Serialize>(method: impl Future<Output = Result<T>>) -> Result<Flow> {
+    crank::with(|crank| crank.recording.set(true));
+    let polled = pin!(method).poll(&mut Context::from_waker(Waker::noop()));
+    crank::with(|crank| crank.recording.set(false));
+    match polled {
+        Poll::Ready(result) => {
+            assert!(history::with(|history| history.timed_out.is_none()), "{}", history::DIVERGED);
+            Ok(reply(&result?))
+        }
+        Poll::Pending => Ok(Flow::Stopped),
+    }
+}
+
+/// Never finishes: the caller's future is dropped, and the method takes its place.
+pub fn tail<T: Object, R>(
+    this: Ref<T>,
+    method: &'static str,
+    args: impl Arguments,
+) -> std::future::Pending<R> {
+    stop_for_tail(this.handle(), T::CLASS, method, args.encode());
+    std::future::pending()
+}
+
+fn stop_for_tail(target: Handle, class: u32, method: &'static str, args: ValueBuf) {
+    assert!(stored::is_own(target, class), "a tail call to `{method}` needs an object of this vat");
+    history::with(|history| history.stop(Stop::Tail { class, target, method, args }));
+}
+
+fn find(class: u32) -> Option<&'static Class> {
+    crank::with(|crank| crank.classes.iter().find(|other| other.id == class))
+}
+
+const REMOVED: &str = "this object's type is no longer in the vat's code";
+
+/// Returns the tail call that comes next, unless the crank is over.
+fn call_once(call: &Call<'_>) -> Result<Stop, End> {
+    let method = call.head.method;
+    let class = find(call.head.class).ok_or_else(|| End::NoSuchMethod(REMOVED.to_owned()))?;
+    match (class.dispatch)(call).map_err(Error::into_end)? {
+        Flow::Returned(value) => Err(End::Return(value)),
+        Flow::NoSuchMethod => Err(End::NoSuchMethod(format!(
+            "{} has no method `{method}`; it has {}",
+            class.name, class.methods
+        ))),
+        Flow::Stopped => {
+            let mut history = history::with(std::mem::take);
+            assert!(history.timed_out.is_none(), "{}", history::DIVERGED);
+            match history.stop.take().expect("a method can await only the SDK's promises, joins and sleeps") {
+                Stop::Wait { promises, until, deadline } => {
+                    let label = [class.name, ".", method].concat();
+                    Err(End::Wait { state: history.save(call.head), promises, until, deadline, label })
+                }
+                tail => Ok(tail),
+            }
+        }
+    }
+}
+
+fn call(first: &Call<'_>) -> End {
+    let mut next = call_once(first);
+    loop {
+        next = match next {
+            Ok(Stop::Tail { class, target, method, args }) => {
+                call_once(&Call { head: Head { class, target, method, args: args.as_value() }, record: None })
+            }
+            Ok(Stop::Wait { .. }) => unreachable!("a wait ends the crank"),
+            Err(end) => return end,
+        };
+    }
+}
+
+pub fn run<V: Vat>(classes: &'static [Class], delivery: Delivery<'_>, host: &mut dyn Host) -> End {
+    let resumed = matches!(delivery, Delivery::Resume { .. });
+    let null = |()| cbor::encode(&());
+    crank::enter(host, classes, resumed, || {
+        let hooked = match delivery {
+            Delivery::Call { target, class, state, method, args } => {
+                return call(&Call { head: Head { class, target, method, args }, record: Some(state) });
+            }
+            Delivery::Resume { state, timed_out } => {
+                let (head, steps) = history::open(state);
+                history::with(|history| *history = History::resume(steps, timed_out));
+                return call(&Call { head, record: None });
+            }
+            Delivery::Start { args } => {
+                Args::new(args).and_then(V::start).map(|root| ValueBuf::reference(root.handle()))
+            }
+            Delivery::Upgrade { root, args } => {
+                let root = Ref::<V>::from_handle(root);
+                assert!(root.is_own(), "the vat's root is not a `{}`; is this the right module?", V::NAME);
+                root.read(|_| ());
+                Args::new(args).and_then(|args| V::upgrade(root, args)).map(null)
+            }
+            Delivery::SendFailed { root, label, method, error } => {
+                let failure = SendFailure { label, method: method.to_owned(), error: error.into() };
+                V::send_failed(Ref::from_handle(root), failure).map(null)
+            }
+            Delivery::Broken { watcher, class, target, error } => {
+                (find(class).expect(REMOVED).broken)(watcher, Ref::from_handle(target), error.into())
+                    .map(null)
+            }
+            Delivery::Cancel { root, state } => {
+                let (Head { target, method, args, .. }, _) = history::open(state);
+                let call =
+                    Args::new(args).map(|args| Cancelled { target: Ref::from_handle(target), method, args });
+                call.and_then(|call| V::cancel(Ref::from_handle(root), call)).map(|reply| reply.0)
+            }
+        };
+        hooked.map_or_else(Error::into_end, End::Return)
+    })
+}

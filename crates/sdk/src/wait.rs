@@ -1,0 +1,266 @@
+//! What an `async` method can await. Each is one wait in the kernel, so a join wakes its method once.
+
+use std::{
+    fmt,
+    future::{Future, IntoFuture},
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use serde::de::DeserializeOwned;
+use vatkeep_abi::{Handle, Settled, Until};
+
+use crate::{
+    Promise, Result, Time, clock, crank,
+    history::{self, Stop},
+};
+
+/// A promise, or a join of promises. It can be awaited, or given to [`timeout`].
+pub trait Wait {
+    type Output;
+    #[doc(hidden)]
+    const UNTIL: Until;
+    #[doc(hidden)]
+    fn handles(&self) -> Vec<Handle>;
+    /// `decider` is the place of the one promise that ended the wait, if it did not take them all.
+    #[doc(hidden)]
+    fn output(&self, decider: Option<usize>) -> Self::Output;
+}
+
+/// The deadline came first. The promises are untouched, and their calls may still run.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Elapsed;
+
+impl fmt::Display for Elapsed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("timed out")
+    }
+}
+
+impl std::error::Error for Elapsed {}
+
+#[derive(Clone, Copy)]
+enum Deadline {
+    Never,
+    At(Time),
+    After(Duration),
+}
+
+// How a wait ended, as the history records it.
+const TIMED_OUT: usize = 0;
+const ALL_SETTLED: usize = 1;
+const FIRST_DECIDER: usize = 2;
+
+/// How the wait has ended, if it has.
+fn verdict(promises: &[Handle], until: Until) -> Option<usize> {
+    let mut all = until != Until::First;
+    for (place, &promise) in promises.iter().enumerate() {
+        let rejected =
+            crank::host(|host| Ok(host.outcome(promise)?.map(|end| matches!(end, Settled::Rejected(_)))));
+        match (rejected, until) {
+            (None, Until::All) => return None,
+            (None, _) => all = false,
+            (Some(_), Until::First) | (Some(true), Until::AllOrRejection) => {
+                return Some(FIRST_DECIDER + place);
+            }
+            (Some(_), _) => {}
+        }
+    }
+    all.then_some(ALL_SETTLED)
+}
+
+/// `Until::First` of no promises is a sleep.
+fn poll_wait(promises: &dyn Fn() -> Vec<Handle>, until: Until, deadline: Deadline) -> Poll<usize> {
+    assert!(crank::with(|crank| crank.recording.get()), "only an `async` method can await");
+    let (replayed, timed_out) = history::with(|history| {
+        history.count_await();
+        let timed_out = if history.is_replaying() { None } else { history.timed_out.take() };
+        (history.replay_number(), timed_out)
+    });
+    if let Some(verdict) = replayed {
+        return Poll::Ready(verdict);
+    }
+    let promises = promises();
+    let ended = match timed_out {
+        Some(true) => Some(TIMED_OUT),
+        Some(false) if promises.is_empty() => Some(TIMED_OUT),
+        Some(false) if until == Until::All => Some(ALL_SETTLED),
+        _ => verdict(&promises, until),
+    };
+    if let Some(verdict) = ended {
+        history::with(|history| history.record_number(verdict));
+        return Poll::Ready(verdict);
+    }
+    let deadline = match deadline {
+        Deadline::Never => None,
+        Deadline::At(time) => Some(time.into()),
+        Deadline::After(span) => Some((clock::unrecorded_now() + span).into()),
+    };
+    history::with(|history| history.stop(Stop::Wait { promises, until, deadline }));
+    Poll::Pending
+}
+
+fn poll<W: Wait>(wait: &W, deadline: Deadline) -> Poll<Result<W::Output, Elapsed>> {
+    poll_wait(&|| wait.handles(), W::UNTIL, deadline).map(|verdict| match verdict {
+        TIMED_OUT => Err(Elapsed),
+        _ => Ok(wait.output(verdict.checked_sub(FIRST_DECIDER))),
+    })
+}
+
+/// The future of a [`Wait`] with no deadline.
+pub struct Waiting<W>(W);
+
+impl<W: Wait> Future for Waiting<W> {
+    type Output = W::Output;
+
+    fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<W::Output> {
+        poll(&self.0, Deadline::Never).map(|output| output.expect("a wait with no deadline cannot time out"))
+    }
+}
+
+/// Waits, but for no longer than `span`.
+pub fn timeout<W: Wait>(span: Duration, wait: W) -> impl Future<Output = Result<W::Output, Elapsed>> {
+    std::future::poll_fn(move |_| poll(&wait, Deadline::After(span)))
+}
+
+/// Waits, but not past `deadline`.
+pub fn timeout_at<W: Wait>(deadline: Time, wait: W) -> impl Future<Output = Result<W::Output, Elapsed>> {
+    std::future::poll_fn(move |_| poll(&wait, Deadline::At(deadline)))
+}
+
+/// Always ends the crank, so `sleep(Duration::ZERO)` commits what has been done and lets other work run.
+pub fn sleep(span: Duration) -> impl Future<Output = ()> {
+    sleep_for(Deadline::After(span))
+}
+
+pub fn sleep_until(time: Time) -> impl Future<Output = ()> {
+    sleep_for(Deadline::At(time))
+}
+
+fn sleep_for(deadline: Deadline) -> impl Future<Output = ()> {
+    std::future::poll_fn(move |_| poll_wait(&Vec::new, Until::First, deadline).map(drop))
+}
+
+impl<T: DeserializeOwned> Wait for Promise<T> {
+    type Output = Result<T>;
+    const UNTIL: Until = Until::All;
+
+    fn handles(&self) -> Vec<Handle> {
+        vec![self.handle()]
+    }
+
+    fn output(&self, _: Option<usize>) -> Result<T> {
+        self.outcome()
+    }
+}
+
+fn handles<T>(promises: &[Promise<T>]) -> Vec<Handle> {
+    promises.iter().map(Promise::handle).collect()
+}
+
+pub struct Join<A, B>(Promise<A>, Promise<B>);
+
+/// The outcomes of two promises, once both have settled.
+pub fn join<A, B>(a: Promise<A>, b: Promise<B>) -> Join<A, B> {
+    Join(a, b)
+}
+
+impl<A: DeserializeOwned, B: DeserializeOwned> Wait for Join<A, B> {
+    type Output = (Result<A>, Result<B>);
+    const UNTIL: Until = Until::All;
+
+    fn handles(&self) -> Vec<Handle> {
+        vec![self.0.handle(), self.1.handle()]
+    }
+
+    fn output(&self, _: Option<usize>) -> Self::Output {
+        (self.0.outcome(), self.1.outcome())
+    }
+}
+
+pub struct JoinAll<'a, T>(&'a [Promise<T>]);
+
+/// Every promise's outcome, once all have settled.
+pub fn join_all<T>(promises: &[Promise<T>]) -> JoinAll<'_, T> {
+    JoinAll(promises)
+}
+
+impl<T: DeserializeOwned> Wait for JoinAll<'_, T> {
+    type Output = Vec<Result<T>>;
+    const UNTIL: Until = Until::All;
+
+    fn handles(&self) -> Vec<Handle> {
+        handles(self.0)
+    }
+
+    fn output(&self, _: Option<usize>) -> Self::Output {
+        self.0.iter().map(Promise::outcome).collect()
+    }
+}
+
+pub struct TryJoinAll<'a, T>(&'a [Promise<T>]);
+
+/// Every promise's value, or the place and error of one that failed, as soon as one is rejected.
+pub fn try_join_all<T>(promises: &[Promise<T>]) -> TryJoinAll<'_, T> {
+    TryJoinAll(promises)
+}
+
+impl<T: DeserializeOwned> Wait for TryJoinAll<'_, T> {
+    type Output = Result<Vec<T>, (usize, crate::Error)>;
+    const UNTIL: Until = Until::AllOrRejection;
+
+    fn handles(&self) -> Vec<Handle> {
+        handles(self.0)
+    }
+
+    fn output(&self, rejected: Option<usize>) -> Self::Output {
+        // Starting at the rejected promise, if there is one, reads none that is still open.
+        let promises = self.0.iter().enumerate().skip(rejected.unwrap_or(0));
+        promises.map(|(place, promise)| promise.outcome().map_err(|error| (place, error))).collect()
+    }
+}
+
+pub struct First<'a, T>(&'a [Promise<T>]);
+
+/// The place and outcome of the first promise to settle.
+#[track_caller]
+pub fn first<T>(promises: &[Promise<T>]) -> First<'_, T> {
+    assert!(!promises.is_empty(), "the first of no promises would never come");
+    First(promises)
+}
+
+impl<T: DeserializeOwned> Wait for First<'_, T> {
+    type Output = (usize, Result<T>);
+    const UNTIL: Until = Until::First;
+
+    fn handles(&self) -> Vec<Handle> {
+        handles(self.0)
+    }
+
+    fn output(&self, settled: Option<usize>) -> Self::Output {
+        let place = settled.expect("one promise ends this wait");
+        (place, self.0[place].outcome())
+    }
+}
+
+macro_rules! awaitable {
+    ($($wait:ty where $($value:ident)+),+) => {$(
+        impl<$($value: DeserializeOwned),+> IntoFuture for $wait {
+            type Output = <Self as Wait>::Output;
+            type IntoFuture = Waiting<Self>;
+
+            fn into_future(self) -> Waiting<Self> {
+                Waiting(self)
+            }
+        }
+    )+};
+}
+
+awaitable!(
+    Promise<T> where T,
+    Join<A, B> where A B,
+    JoinAll<'_, T> where T,
+    TryJoinAll<'_, T> where T,
+    First<'_, T> where T
+);

@@ -1,0 +1,9 @@
+//! The repository's vats as WebAssembly, so that running them needs no WebAssembly toolchain.
+//! `scripts/build-vats` rebuilds them.
+
+pub mod template;
+
+/// The escrow of `examples/settlement`.
+pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
+/// The ledger of `examples/settlement`.
+pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");

@@ -1,0 +1,66 @@
+//! The project that `vatkeep new` makes. Nothing is written unless the whole project can be.
+
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+const FILES: &[(&str, &str)] = &[
+    ("Cargo.toml", include_str!("../template/Cargo.toml.in")),
+    (".gitignore", "/target\n"),
+    ("README.md", include_str!("../template/README.md")),
+    ("src/lib.rs", include_str!("../template/src/lib.rs")),
+    ("tests/counter.rs", include_str!("../template/tests/counter.rs")),
+];
+
+fn refusal(message: String) -> io::Error {
+    io::Error::new(ErrorKind::InvalidInput, message)
+}
+
+/// The `crates` folder of `checkout`, or else of the source that this program was built from, if that is still there.
+fn sources(checkout: Option<&Path>) -> io::Result<Option<PathBuf>> {
+    let crates =
+        checkout.map_or_else(|| Path::new(env!("CARGO_MANIFEST_DIR")).join(".."), |root| root.join("crates"));
+    match (crates.join("sdk/Cargo.toml").is_file(), checkout) {
+        (true, _) => crates.canonicalize().map(Some),
+        (false, None) => Ok(None),
+        (false, Some(root)) => Err(refusal(format!("{} is not a checkout of Vatkeep", root.display()))),
+    }
+}
+
+/// Makes a vat project in `dir`, which must be new or empty, and returns what to do next. The project takes the SDK
+/// from `checkout`; by default from the source that this program was built from, or failing that from the registry.
+pub fn create(dir: &Path, checkout: Option<&Path>) -> io::Result<String> {
+    let whole = std::path::absolute(dir)?;
+    let name = whole.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+    let allowed =
+        |letter: char| letter.is_ascii_lowercase() || letter.is_ascii_digit() || "-_".contains(letter);
+    if !name.starts_with(|first: char| first.is_ascii_lowercase()) || !name.chars().all(allowed) {
+        return Err(refusal(format!("`{name}` cannot name a vat: use a-z, then a-z, 0-9, - and _")));
+    }
+    if fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(refusal(format!("{} is not empty", dir.display())));
+    }
+    let crates = sources(checkout)?;
+    let dependency = |folder: &str| match &crates {
+        Some(crates) => {
+            format!("{{ path = {} }}", toml::Value::from(crates.join(folder).to_string_lossy().as_ref()))
+        }
+        None => format!("\"{}\"", env!("CARGO_PKG_VERSION")),
+    };
+    let fill = |text: &str| {
+        text.replace("VAT-NAME", name)
+            .replace("vat_name", &name.replace('-', "_"))
+            .replace("TESTKIT-SOURCE", &dependency("testkit"))
+            .replace("SDK-SOURCE", &dependency("sdk"))
+    };
+    for (file, text) in FILES {
+        let path = dir.join(file);
+        fs::create_dir_all(path.parent().unwrap_or(dir))?;
+        fs::write(path, fill(text))?;
+    }
+    let steps = fill(include_str!("../template/README.md"));
+    let commands = steps.split("```").nth(1).unwrap_or_default().trim_start_matches("sh");
+    Ok(format!("Made {0}. Next:\n\n  cd {0}{1}", dir.display(), commands.trim_end().replace('\n', "\n  ")))
+}

@@ -1,0 +1,129 @@
+//! What clients give an escrow, and what they get back.
+
+use vatkeep_sdk::prelude::*;
+
+use crate::{Decision, Hold, Teller, check_id};
+
+const MAX_LEGS: usize = 1000;
+const MAX_NOTE_BYTES: usize = 4096;
+
+#[record]
+#[derive(Clone, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct Settlement {
+    pub id: String,
+    pub legs: Vec<Leg>,
+    /// Refund if still undecided after this long.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+    /// Commit only if this is fulfilled, and count the timeout from then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub when: Option<Promise>,
+    /// Travels with each commit, release and receipt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<Bytes>,
+}
+
+#[record]
+#[derive(Clone, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct Leg {
+    /// Anything with a teller's methods, as a ledger's root has.
+    pub ledger: Ref<Teller>,
+    pub account: u64,
+    /// Negative to pay, positive to receive.
+    pub amount: i64,
+    /// Travels with the reserve.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memo: Option<Bytes>,
+}
+
+impl Leg {
+    pub fn new<T>(ledger: Ref<T>, account: u64, amount: i64) -> Self {
+        Self { ledger: ledger.cast(), account, amount, memo: None }
+    }
+}
+
+impl Settlement {
+    pub fn new(id: impl Into<String>, legs: Vec<Leg>) -> Self {
+        Self { id: id.into(), legs, timeout_ms: None, when: None, note: None }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        check_id(&self.id)?;
+        ensure!((2..=MAX_LEGS).contains(&self.legs.len()), "a settlement has 2 to {MAX_LEGS} legs");
+        let sum: i128 = self.legs.iter().map(|leg| i128::from(leg.amount)).sum();
+        ensure!(sum == 0, "the legs' amounts must add up to zero");
+        let note_bytes = self.note.as_ref().map_or(0, |note| note.len());
+        ensure!(note_bytes <= MAX_NOTE_BYTES, "a note is at most {MAX_NOTE_BYTES} bytes");
+        Ok(())
+    }
+
+    /// Catches an ID that is reused by mistake, without keeping the legs for ever.
+    pub(super) fn checksum(&self) -> u64 {
+        let words = self.legs.iter().flat_map(|leg| [leg.account, leg.amount.cast_unsigned()]);
+        words.fold(1, |sum: u64, word| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
+    }
+}
+
+/// It never changes once it is not `Pending`.
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Pending,
+    Committed,
+    Refunded,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Status {
+    pub id: String,
+    pub outcome: Outcome,
+    /// Every ledger has durably applied the outcome.
+    pub applied: bool,
+    /// Why it was refunded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// The legs that wait for an operator.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub in_doubt: Vec<u32>,
+}
+
+/// A leg whose ledger never confirmed the escrow's decision.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Doubt {
+    pub id: String,
+    pub leg: u32,
+    pub account: u64,
+    pub amount: i64,
+    pub decision: Decision,
+    pub error: String,
+}
+
+/// The record of an operator's closing an in-doubt leg.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct LegResolution {
+    pub id: String,
+    pub leg: u32,
+    pub account: u64,
+    pub amount: i64,
+    pub decision: Decision,
+    pub note: String,
+    pub at: Time,
+    /// The ledger confirmed it. If not, its operator must apply it, with `resolve` or `adjust`.
+    pub applied: bool,
+}
+
+/// A leg whose reserve has been sent.
+#[record]
+#[derive(Clone, Copy)]
+pub(super) struct Sent {
+    pub ledger: Ref<Teller>,
+    pub account: u64,
+    pub amount: i64,
+    pub hold: Promise<Ref<Hold>>,
+}

@@ -1,0 +1,70 @@
+//! One account's arithmetic. However its open holds end, `balance` stays between `balance - held` and
+//! `balance + incoming`, so checking those two at each reserve rules out both overdraft and overflow.
+
+use vatkeep_sdk::prelude::*;
+
+use crate::Decision;
+
+#[record]
+pub(super) struct Account {
+    balance: i64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    held: i64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    incoming: i64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    unlimited: bool,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Balance {
+    pub account: u64,
+    pub balance: i64,
+    /// Reserved for payments.
+    pub held: i64,
+    /// Reserved for receipts.
+    pub incoming: i64,
+}
+
+impl Account {
+    pub fn open(balance: i64, unlimited: bool) -> Self {
+        Self { balance, held: 0, incoming: 0, unlimited }
+    }
+
+    pub fn show(&self, account: u64) -> Balance {
+        Balance { account, balance: self.balance, held: self.held, incoming: self.incoming }
+    }
+
+    pub fn reserve(&mut self, number: u64, amount: i64) -> Result<()> {
+        let overflow = || format!("the amount would overflow account {number}");
+        if amount < 0 {
+            let held = self.held.checked_sub(amount).ok_or_else(overflow)?;
+            let lowest = self.balance.checked_sub(held).ok_or_else(overflow)?;
+            ensure!(lowest >= 0 || self.unlimited, "insufficient funds in account {number}");
+            self.held = held;
+        } else {
+            let incoming = self.incoming.checked_add(amount).ok_or_else(overflow)?;
+            self.balance.checked_add(incoming).ok_or_else(overflow)?;
+            self.incoming = incoming;
+        }
+        Ok(())
+    }
+
+    /// Ends a reserved amount, and returns the balance.
+    pub fn end(&mut self, amount: i64, decision: Decision) -> i64 {
+        if amount < 0 {
+            self.held += amount;
+        } else {
+            self.incoming -= amount;
+        }
+        if decision == Decision::Commit {
+            self.balance += amount;
+        }
+        self.balance
+    }
+}
