@@ -2,168 +2,153 @@
 //!
 //! [`Network::create`] makes the directories, [`Network::route`] may then send links through proxies, and
 //! [`Network::start_all`] starts the processes. No process outlives the [`Network`], even if its owner is killed.
-#![allow(unused_variables, dead_code)]
 
+mod access;
+mod control;
+mod disks;
+mod layout;
 mod options;
 mod ports;
 mod process;
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::ExitStatus;
 
 use anyhow::Result;
+pub use layout::Addresses;
+use layout::Layout;
 pub use options::{Options, Program, Slot, Spread};
+use parking_lot::{Mutex, MutexGuard};
 pub use ports::Ports;
 pub use process::{Group, Process, Usage};
-use vatkeep_kernel::admin::{Answer, Command, Status};
-use vatkeep_wire::{KernelId, Token};
+use vatkeep_node::{Config, Dir};
+use vatkeep_wire::KernelId;
 
-/// Where a slot listens.
-#[derive(Clone, Copy, Debug)]
-pub struct Addresses {
-    pub peer: SocketAddr,
-    pub client: SocketAddr,
-    pub copies: SocketAddr,
+/// Naming a slot that is on another machine, in a method that needs its directory or process, is a bug and panics.
+pub struct Network {
+    // In this order, processes are reaped before their directories go and their ports are freed.
+    slots: BTreeMap<Slot, Mutex<SlotState>>,
+    group: Group,
+    layout: Layout,
+    program: Program,
 }
 
-/// `Send + Sync`. Also, once the client crate exists: `client(kernel) -> vatkeep_client::Client` (knows all
-/// copies) and `admin(slot) -> vatkeep_client::Admin`.
-pub struct Network(());
+#[derive(Default)]
+struct SlotState {
+    process: Option<Process>,
+    /// Of the processes before this one.
+    earlier: Usage,
+    args: Vec<OsString>,
+    routes: BTreeMap<Slot, SocketAddr>,
+}
 
 impl Network {
-    /// Makes directories, keys and rosters. Starts nothing.
+    /// Makes directories, keys and rosters, or takes over those already in [`Options::dir`]. Starts nothing.
     pub fn create(options: Options) -> Result<Self> {
-        unimplemented!()
+        let layout = Layout::create(&options)?;
+        let slots = layout.here().into_iter().map(|slot| (slot, Mutex::default())).collect();
+        Ok(Self { slots, group: Group::new()?, layout, program: options.program })
     }
-    /// `create`, then `start_all`.
+
+    /// [`Network::create`], then [`Network::start_all`].
     pub async fn launch(options: Options) -> Result<Self> {
-        unimplemented!()
+        let network = Self::create(options)?;
+        network.start_all().await?;
+        Ok(network)
     }
+
     pub fn root(&self) -> &Path {
-        unimplemented!()
+        &self.layout.root
     }
+
     pub fn kernels(&self) -> usize {
-        unimplemented!()
+        self.layout.ids.len()
     }
+
     pub fn copies(&self) -> usize {
-        unimplemented!()
+        self.layout.copies
     }
+
     /// The slots on this machine.
     pub fn slots(&self) -> Vec<Slot> {
-        unimplemented!()
+        self.slots.keys().copied().collect()
     }
+
+    /// The index in [`Spread::hosts`] of a slot's machine.
+    pub fn place(&self, slot: impl Into<Slot>) -> usize {
+        self.layout.place(slot.into())
+    }
+
     pub fn id(&self, kernel: usize) -> KernelId {
-        unimplemented!()
+        self.layout.ids[kernel]
     }
+
     pub fn dir(&self, slot: impl Into<Slot>) -> PathBuf {
-        unimplemented!()
+        self.layout.dir(slot.into())
     }
+
     pub fn store_dir(&self, slot: impl Into<Slot>) -> PathBuf {
-        unimplemented!()
+        self.kernel_dir(slot).store_path()
     }
+
     /// The file that takes the process's stdout and stderr.
     pub fn log(&self, slot: impl Into<Slot>) -> PathBuf {
-        unimplemented!()
+        self.dir(slot).join("kernel.log")
     }
+
+    /// The last lines of [`Network::log`], for an error message.
+    pub fn log_tail(&self, slot: impl Into<Slot>) -> String {
+        let bytes = std::fs::read(self.log(slot)).unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes);
+        let lines: Vec<_> = text.lines().collect();
+        lines[lines.len().saturating_sub(15)..].join("\n")
+    }
+
     pub fn addresses(&self, slot: impl Into<Slot>) -> Addresses {
-        unimplemented!()
+        self.layout.addresses(slot.into())
     }
+
+    /// A loopback address for the caller to listen on, reserved as long as the network lasts.
+    pub fn spare_address(&self) -> Result<SocketAddr> {
+        self.layout.ports.lock().take()
+    }
+
+    /// Edits a slot's `kernel.toml`, for its next start.
+    pub fn configure(&self, slot: impl Into<Slot>, edit: impl FnOnce(&mut Config)) -> Result<()> {
+        layout::configure(&self.kernel_dir(slot), edit)
+    }
+
+    /// From its next start, every kernel dials `via` to reach the peer port of `slot`, which may be on any machine.
+    pub fn advertise(&self, slot: impl Into<Slot>, via: SocketAddr) {
+        self.layout.advertise(slot.into(), via);
+    }
+
     /// From its next start, `from` dials `via` to reach `to`: the peer port of another kernel, or the copies port
-    /// of another copy of its own. A link has two directions of dialling; route both.
+    /// of another copy of its own. Either end may dial a link, so route both.
     pub fn route(&self, from: impl Into<Slot>, to: impl Into<Slot>, via: SocketAddr) {
-        unimplemented!()
+        self.state(from).routes.insert(to.into(), via);
     }
-    /// Arguments that go before the directory from the slot's next start.
+
+    /// Arguments that go before the directory, from the slot's next start.
     pub fn set_args(&self, slot: impl Into<Slot>, args: Vec<OsString>) {
-        unimplemented!()
+        self.state(slot).args = args;
     }
 
-    /// Starts every slot that is not running, and waits until every kernel takes calls.
-    pub async fn start_all(&self) -> Result<()> {
-        unimplemented!()
-    }
-    /// Starts the process and returns at once.
-    pub fn start(&self, slot: impl Into<Slot>) -> Result<()> {
-        unimplemented!()
-    }
-    /// Waits until the kernel answers its operator, and says which copy leads. Fails if its processes have ended.
-    pub async fn ready(&self, kernel: usize) -> Result<Slot> {
-        unimplemented!()
-    }
-    /// The copy that leads now, if one says so promptly.
-    pub async fn leader(&self, kernel: usize) -> Option<Slot> {
-        unimplemented!()
-    }
-    /// SIGKILL. The process is gone on return.
-    pub fn kill(&self, slot: impl Into<Slot>) {
-        unimplemented!()
-    }
-    /// SIGTERM, then waits for the process to end.
-    pub async fn stop(&self, slot: impl Into<Slot>) -> Result<ExitStatus> {
-        unimplemented!()
-    }
-    pub async fn stop_all(&self) -> Result<()> {
-        unimplemented!()
-    }
-    pub fn pause(&self, slot: impl Into<Slot>) {
-        unimplemented!()
-    }
-    pub fn resume(&self, slot: impl Into<Slot>) {
-        unimplemented!()
-    }
-    pub fn pid(&self, slot: impl Into<Slot>) -> Option<u32> {
-        unimplemented!()
-    }
-    /// How the process ended, if it did so by itself.
-    pub fn exit_status(&self, slot: impl Into<Slot>) -> Option<ExitStatus> {
-        unimplemented!()
-    }
-    /// Over all the slot's processes so far.
-    pub fn usage(&self, slot: impl Into<Slot>) -> Usage {
-        unimplemented!()
+    fn kernel_dir(&self, slot: impl Into<Slot>) -> Dir {
+        Dir::new(self.dir(slot))
     }
 
-    /// Kills the process and empties its store.
-    pub fn wipe(&self, slot: impl Into<Slot>) -> Result<()> {
-        unimplemented!()
-    }
-    /// The operator's explicit step: the next start begins a new incarnation, on whatever the store holds.
-    pub fn new_incarnation(&self, slot: impl Into<Slot>) -> Result<()> {
-        unimplemented!()
-    }
-    /// A crash-consistent image of the store, taken with the process paused.
-    pub fn save_disk(&self, slot: impl Into<Slot>, image: &Path) -> Result<()> {
-        unimplemented!()
-    }
-    /// Kills the process and puts an image's bytes back into the same files, as a disk that rolls back would.
-    pub fn roll_back_disk(&self, slot: impl Into<Slot>, image: &Path) -> Result<()> {
-        unimplemented!()
-    }
-    pub fn disk_bytes(&self, slot: impl Into<Slot>) -> Result<u64> {
-        unimplemented!()
+    fn state(&self, slot: impl Into<Slot>) -> MutexGuard<'_, SlotState> {
+        let slot = slot.into();
+        self.slots.get(&slot).unwrap_or_else(|| panic!("{slot} is not on this machine")).lock()
     }
 
-    /// Runs an operator's command on the leading copy.
-    pub async fn command(&self, kernel: usize, command: Command) -> Result<Answer> {
-        unimplemented!()
-    }
-    pub async fn status(&self, kernel: usize) -> Result<Status> {
-        unimplemented!()
-    }
-    /// Returns the token of the vat's root. `args` is a JSON array.
-    pub async fn deploy(
-        &self,
-        kernel: usize,
-        vat: &str,
-        module: &[u8],
-        args: serde_json::Value,
-    ) -> Result<Token> {
-        unimplemented!()
-    }
-    /// Gives kernel `to` a first reference to the object behind `home`'s token.
-    pub async fn introduce(&self, home: usize, token: Token, to: usize) -> Result<Token> {
-        unimplemented!()
+    fn copies_here(&self, kernel: usize) -> Vec<Slot> {
+        self.layout.copies_of(kernel).filter(|slot| self.slots.contains_key(slot)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -22,7 +22,7 @@ impl From<usize> for Slot {
 
 impl fmt::Display for Slot {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "kernel {} (copy {})", self.kernel, self.copy)
+        write!(f, "k{} (copy {})", self.kernel, crate::layout::number(*self))
     }
 }
 

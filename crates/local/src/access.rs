@@ -1,0 +1,56 @@
+//! Talking to the kernels, as their clients and as their operator.
+
+use anyhow::Result;
+use vatkeep_client::{Address, Admin, Client, Ref};
+use vatkeep_kernel::admin::{Answer, Command, Status};
+use vatkeep_wire::Token;
+
+use crate::{Network, Slot};
+
+impl Network {
+    /// A new client, with a connection of its own, that knows every copy on this machine.
+    pub fn client(&self, kernel: usize) -> Client {
+        Client::new(&self.client_addresses(kernel))
+    }
+
+    pub fn client_addresses(&self, kernel: usize) -> Vec<Address> {
+        self.copies_here(kernel).into_iter().map(|slot| self.addresses(slot).client.into()).collect()
+    }
+
+    pub fn admin(&self, slot: impl Into<Slot>) -> Admin {
+        Admin::new(self.kernel_dir(slot).admin_socket())
+    }
+
+    /// The admin client of the copy that leads. With three copies, it waits for there to be one.
+    pub async fn operator(&self, kernel: usize) -> Result<Admin> {
+        Ok(self.admin(if self.copies() == 1 { kernel.into() } else { self.ready(kernel).await? }))
+    }
+
+    pub async fn command(&self, kernel: usize, command: Command) -> Result<Answer> {
+        Ok(self.operator(kernel).await?.kernel(command).await?)
+    }
+
+    pub async fn status(&self, kernel: usize) -> Result<Status> {
+        Ok(self.operator(kernel).await?.status().await?)
+    }
+
+    /// Returns the token of the vat's root. `args` is a JSON array.
+    pub async fn deploy(
+        &self,
+        kernel: usize,
+        vat: &str,
+        module: &[u8],
+        args: serde_json::Value,
+    ) -> Result<Token> {
+        Ok(self.operator(kernel).await?.deploy(vat, module, &args).await?.0)
+    }
+
+    /// Gives kernel `to` a first reference to the object behind `home`'s token.
+    pub async fn introduce(&self, home: usize, token: Token, to: usize) -> Result<Token> {
+        if home == to {
+            return Ok(token);
+        }
+        let name = self.operator(home).await?.share(Ref(token)).await?;
+        Ok(self.operator(to).await?.import(name).await?.0)
+    }
+}
