@@ -1,0 +1,142 @@
+//! Making authenticated connections. Handshakes run on the side thread, so a storm of them, or a stranger, never
+//! holds up cranks; the socket is registered with the thread that will use it.
+
+use std::{
+    io::{self, ErrorKind},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
+use tokio::{
+    io::BufReader,
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    runtime::Handle,
+    task::JoinSet,
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use vatkeep_wire::KernelId;
+
+use crate::{Members, PublicKey};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// rustls alone would read 4 KiB a system call.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const WRITE_BUFFER_BYTES: usize = 128 << 10;
+const LISTEN_BACKLOG: u32 = 4096;
+
+pub type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// A connection whose other end has proved that it holds `key`, which the roster listed for `member`.
+pub struct Connection {
+    pub member: KernelId,
+    pub key: PublicKey,
+    pub stream: Box<Stream>,
+}
+
+/// What a handshake needs.
+#[derive(Clone)]
+pub struct Connector {
+    pub members: Arc<Members>,
+    pub dial_from: Option<IpAddr>,
+    /// The runtime that will poll the connection.
+    pub home: Handle,
+}
+
+impl Connector {
+    /// Tries every address at once, and gives the first that answers as `member`.
+    pub async fn dial(&self, member: KernelId, addresses: &[String]) -> Result<Connection, String> {
+        let mut attempts = JoinSet::new();
+        for address in addresses {
+            let (connector, address) = (self.clone(), address.clone());
+            attempts.spawn(async move {
+                let dialled = in_time(connector.dial_address(member, &address)).await;
+                dialled.map_err(|error| format!("{address}: {}", explain(&error)))
+            });
+        }
+        let mut failures = Vec::new();
+        while let Some(Ok(attempt)) = attempts.join_next().await {
+            match attempt {
+                Ok(connection) => return Ok(connection),
+                Err(failure) => failures.push(failure),
+            }
+        }
+        failures.sort();
+        Err(if failures.is_empty() { "the roster gives it no address".into() } else { failures.join("; ") })
+    }
+
+    async fn dial_address(&self, member: KernelId, address: &str) -> io::Result<Connection> {
+        let mut connected = Err(io::Error::other("the name has no address"));
+        for target in lookup_host(address).await? {
+            let socket = socket_for(target)?;
+            if let Some(ip) = self.dial_from.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
+                socket.bind(SocketAddr::new(ip, 0))?;
+            }
+            connected = socket.connect(target).await;
+            if connected.is_ok() {
+                break;
+            }
+        }
+        let unused_name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
+        let connector = TlsConnector::from(self.members.client.clone());
+        let mut stream = connector.connect(unused_name, self.adopt(connected?)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        let connection = self.identify(stream.into())?;
+        if connection.member != member {
+            return Err(io::Error::other(format!("{} answered", self.members.describe(connection.member))));
+        }
+        Ok(connection)
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
+        let acceptor = TlsAcceptor::from(self.members.server.clone());
+        let mut stream = in_time(acceptor.accept(self.adopt(socket)?)).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        self.identify(stream.into())
+    }
+
+    fn adopt(&self, socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+        socket.set_nodelay(true)?;
+        let socket = socket.into_std()?;
+        let _home = self.home.enter();
+        Ok(BufReader::with_capacity(READ_BUFFER_BYTES, TcpStream::from_std(socket)?))
+    }
+
+    fn identify(&self, stream: Stream) -> io::Result<Connection> {
+        let key = stream.get_ref().1.peer_certificates().and_then(|keys| PublicKey::from_spki(keys.first()?));
+        let owned = key.and_then(|key| Some((key, self.members.owner(key)?)));
+        let (key, member) = owned.ok_or_else(|| io::Error::other("it showed no key"))?;
+        Ok(Connection { member, key, stream: Box::new(stream) })
+    }
+}
+
+async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(HANDSHAKE_TIMEOUT, step).await.unwrap_or_else(|_| Err(ErrorKind::TimedOut.into()))
+}
+
+/// With `SO_REUSEADDR` on dialled sockets too, none of them can keep a restarting kernel from its port.
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = socket_for(address)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// A socket or TLS error, in an operator's terms.
+pub(crate) fn explain(error: &io::Error) -> String {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure)) => {
+            "its key is not on our roster".into()
+        }
+        Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => "our key is not on its roster".into(),
+        _ if error.kind() == ErrorKind::UnexpectedEof => "it closed the connection".into(),
+        _ => error.to_string(),
+    }
+}

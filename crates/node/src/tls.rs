@@ -1,0 +1,179 @@
+//! Mutual TLS 1.3 with raw public keys (RFC 7250). There are no certificates, names or expiry dates: a key is good
+//! exactly while the roster lists it. Sessions are never resumed, so a withdrawn key cannot come back on a ticket.
+
+use std::{collections::HashMap, path::Path, sync::Arc};
+
+use anyhow::{Context, Result};
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
+    client::{
+        AlwaysResolvesClientRawPublicKeys, Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::{
+        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+    sign::CertifiedKey,
+    version::TLS13,
+};
+use vatkeep_wire::KernelId;
+
+use crate::{ClientTls, Key, PublicKey, Roster, files};
+
+/// The roster and our key, as they were at one reload.
+pub struct Members {
+    roster: Roster,
+    pins: Arc<Pins>,
+    pub(crate) client: Arc<ClientConfig>,
+    pub(crate) server: Arc<ServerConfig>,
+}
+
+impl Members {
+    pub fn new(roster: Roster, key: &Key) -> Self {
+        let provider = provider();
+        let owners = roster.members.iter().flat_map(|member| member.keys.iter().map(|&key| (key, member.id)));
+        let pins = Arc::new(Pins { owners: owners.collect(), algorithms: provider.signature_verification_algorithms });
+        let ours = Arc::new(CertifiedKey::new(vec![key.public().to_spki().into()], key.signer()));
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(pins.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(ours.clone())));
+        client.resumption = Resumption::disabled();
+        client.enable_sni = false;
+
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring has TLS 1.3")
+            .with_client_cert_verifier(pins.clone())
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+
+        Self { roster, pins, client: Arc::new(client), server: Arc::new(server) }
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn owner(&self, key: PublicKey) -> Option<KernelId> {
+        self.pins.owners.get(&key).copied()
+    }
+
+    pub(crate) fn others(&self, us: KernelId) -> Vec<KernelId> {
+        self.roster.members.iter().map(|member| member.id).filter(|&id| id != us).collect()
+    }
+
+    /// A member as messages name it.
+    pub(crate) fn describe(&self, id: KernelId) -> String {
+        self.roster.member(id).map_or_else(|| id.to_string(), |member| format!("{} ({id})", member.name))
+    }
+}
+
+/// AES-128 comes first because it is the cheapest on processors with AES instructions.
+fn provider() -> Arc<CryptoProvider> {
+    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256};
+    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+/// The client port uses ordinary certificates, for curl's sake.
+pub(crate) fn for_clients(dir: &Path, files: &ClientTls) -> Result<Arc<ServerConfig>> {
+    let (chain_path, key_path) = (dir.join(&files.certificate), dir.join(&files.key));
+    let chain = CertificateDer::pem_slice_iter(files::read_text(&chain_path)?.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
+        .with_context(|| format!("{} is not a PEM certificate chain", chain_path.display()))?;
+    // The parser's error can quote the file.
+    let key = PrivateKeyDer::from_pem_slice(files::read_secret(&key_path)?.as_bytes()).ok();
+    let key = key.with_context(|| format!("{} is not a PEM private key", key_path.display()))?;
+    let config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .with_context(|| format!("cannot use {} with {}", chain_path.display(), key_path.display()))?;
+    Ok(Arc::new(config))
+}
+
+#[derive(Debug)]
+struct Pins {
+    owners: HashMap<PublicKey, KernelId>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl Pins {
+    fn check(&self, spki: &[u8]) -> Result<(), Error> {
+        match PublicKey::from_spki(spki) {
+            Some(key) if self.owners.contains_key(&key) => Ok(()),
+            _ => Err(CertificateError::ApplicationVerificationFailure.into()),
+        }
+    }
+}
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! verify_raw_keys {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            spki: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            verify_tls13_signature_with_raw_key(message, &spki.as_ref().into(), signature, &self.algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for Pins {
+    fn verify_server_cert(
+        &self,
+        spki: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check(spki).map(|()| ServerCertVerified::assertion())
+    }
+
+    verify_raw_keys!();
+}
+
+impl ClientCertVerifier for Pins {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        spki: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check(spki).map(|()| ClientCertVerified::assertion())
+    }
+
+    verify_raw_keys!();
+}
