@@ -1,18 +1,29 @@
 //! A kernel as a process: its directory, threads, sockets and TLS around one [`vatkeep_engine::Engine`].
-#![allow(dead_code)]
 
+mod backend;
+mod backup;
+mod boot;
+mod commit;
 mod config;
+pub mod connect;
 mod dir;
+mod event_loop;
+mod figures;
 pub mod files;
 mod key;
+mod logs;
+mod mailbox;
+mod process;
 mod roster;
+mod running;
+mod shared;
+mod sockets;
+mod tls;
 
+pub use backup::restore;
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};
 pub use dir::{Dir, DirLock};
 pub use key::{Key, ParseKeyError, PublicKey, random};
+pub use process::{run, run_on};
 pub use roster::{Member, Roster};
-
-/// Runs the kernel until SIGTERM, SIGINT or a `Stop` command. SIGHUP reloads the roster and the key.
-pub fn run(_dir: &Dir) -> anyhow::Result<()> {
-    unimplemented!()
-}
+pub use tls::Members;

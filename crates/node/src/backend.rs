@@ -1,0 +1,61 @@
+//! The node as the gateway sees it. Commands that read files or write them run off the kernel thread.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tokio::sync::oneshot;
+use vatkeep_api::node::{NodeAnswer, NodeCommand};
+use vatkeep_gateway::{Batch, BoxFuture, Metrics};
+use vatkeep_kernel::admin::AdminError;
+
+use crate::{
+    backup,
+    mailbox::{Input, KernelInput},
+    shared::{Shared, lock},
+};
+
+pub(crate) struct Backend(pub Arc<Shared>);
+
+impl vatkeep_gateway::Backend for Backend {
+    fn submit(&self, batch: Batch) {
+        self.0.mailbox.tell(KernelInput::Clients(batch));
+    }
+
+    fn admin(&self, command: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>> {
+        let (answerer, answer) = oneshot::channel();
+        match command {
+            NodeCommand::Reload => self.run_aside(answerer, reload),
+            NodeCommand::Backup { to } => self.run_aside(answerer, move |shared| {
+                let store = lock(&shared.figures).store.clone().context("this copy is not running the kernel")?;
+                backup::write(&store, &to)?;
+                shared.mailbox.tell(KernelInput::Acted(format!("backed up to {}", to.display())));
+                Ok(())
+            }),
+            read => self.0.mailbox.send(Input::Admin(read, answerer)),
+        }
+        Box::pin(async { answer.await.unwrap_or_else(|_| Err(AdminError("the kernel is stopping".into()))) })
+    }
+
+    fn metrics(&self, metrics: &mut Metrics) {
+        lock(&self.0.figures).write(metrics);
+    }
+}
+
+impl Backend {
+    fn run_aside(&self, answerer: crate::mailbox::Answerer, job: impl FnOnce(&Shared) -> Result<()> + Send + 'static) {
+        let shared = self.0.clone();
+        self.0.side.spawn_blocking(move || {
+            let done = job(&shared).map(|()| NodeAnswer::Done);
+            drop(answerer.send(done.map_err(|error| AdminError(format!("{error:#}")))));
+        });
+    }
+}
+
+pub(crate) fn reload(shared: &Shared) -> Result<()> {
+    shared.reload()?;
+    let members = shared.members();
+    let what = format!("reloaded a roster of {}, with key {}", members.roster().members.len(), members.our_key());
+    tracing::info!("{what}");
+    shared.mailbox.tell(KernelInput::Acted(what));
+    Ok(())
+}

@@ -1,0 +1,38 @@
+//! Backup files. One holds the kernel's secrets, so only its owner can read it; it appears whole or not at all.
+
+use std::{
+    fs::File,
+    io::{BufReader, BufWriter},
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::NamedTempFile;
+use vatkeep_store::{Options, RealDisk, Store};
+
+use crate::{Dir, files};
+
+pub(crate) fn write(store: &Store, to: &Path) -> Result<()> {
+    ensure!(!to.exists(), "{} already exists", to.display());
+    let write = || -> Result<()> {
+        let file = NamedTempFile::new_in(files::parent(to))?;
+        store.backup(BufWriter::new(file.as_file()))?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(to)?;
+        files::sync_parent(to)
+    };
+    write().with_context(|| format!("cannot back up to {}", to.display()))
+}
+
+/// Fills a stopped kernel's empty store from a backup. At its next start the kernel answers no one until its peers
+/// have confirmed that nothing happened after the backup, unless [`Dir::new_incarnation`] is called first.
+pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
+    let _stopped = dir.lock()?;
+    let from = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
+    let disk = Arc::new(RealDisk::open(dir.store_path())?);
+    Store::restore(disk, Options::default(), BufReader::new(from))
+        .with_context(|| format!("cannot restore {} into {}", backup.display(), dir.store_path().display()))?;
+    // A directory that was made for the restore still has the marker of its first run.
+    dir.cancel_new_incarnation()
+}

@@ -1,0 +1,237 @@
+//! The kernel thread's loop. It shares the thread with the gateway's connections, so a call crosses no thread on its
+//! way in or out. It sleeps until there is input or a timer is due, and never polls.
+
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::Poll,
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use tokio::{
+    task::yield_now,
+    time::{Instant, Sleep, sleep},
+};
+use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand, NodeInfo};
+use vatkeep_gateway::{Port, Role};
+use vatkeep_kernel::Start;
+use vatkeep_store::{Event, Tenure};
+
+use crate::{
+    boot::{boot, unless_unreadable},
+    commit::Committer,
+    logs::VatLogs,
+    mailbox::Input,
+    running::{Running, given_up},
+    shared::{Condition, Shared, lock},
+};
+
+/// How long a stopping kernel waits for its last records, and then for its last replies to be written.
+const STOP_PATIENCE_US: u64 = 2_000_000;
+const LAST_REPLIES: Duration = Duration::from_millis(10);
+const MAX_LOG_LINES: usize = 10_000;
+
+pub(crate) struct EventLoop {
+    shared: Arc<Shared>,
+    port: Port,
+    running: Option<Running>,
+    logs: VatLogs,
+    inputs: Vec<Input>,
+    stop_by_us: Option<u64>,
+}
+
+impl EventLoop {
+    pub fn new(shared: Arc<Shared>, port: Port) -> Self {
+        Self { shared, port, running: None, logs: VatLogs::default(), inputs: Vec::new(), stop_by_us: None }
+    }
+
+    pub async fn run(mut self) -> Result<()> {
+        let mut timer = pin!(sleep(Duration::ZERO));
+        while !self.has_stopped() {
+            if self.stop_by_us.is_none() && self.running.as_ref().is_some_and(|running| running.engine.is_ready()) {
+                yield_now().await;
+            } else {
+                self.wait(timer.as_mut()).await;
+            }
+            if self.guarded(Self::take_inputs)? {
+                let_others_run().await;
+            }
+            self.guarded(Self::turn)?;
+        }
+        sleep(LAST_REPLIES).await;
+        Ok(())
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.stop_by_us.is_some_and(|by_us| {
+            self.running.as_ref().is_none_or(Running::is_settled) || self.shared.now().steady_us >= by_us
+        })
+    }
+
+    async fn wait(&self, mut timer: Pin<&mut Sleep>) {
+        let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.engine.wake_at());
+        let deadline = wake_at_us.and_then(|us| self.shared.started.checked_add(Duration::from_micros(us)));
+        // A timer that is set too early costs one wake-up; moving it at every turn would cost more.
+        if let Some(deadline) = deadline.map(Instant::from_std)
+            && (timer.is_elapsed() || deadline < timer.deadline())
+        {
+            timer.as_mut().reset(deadline.max(Instant::now()));
+        }
+        poll_fn(|context| {
+            let has_mail = self.shared.mailbox.poll(context.waker());
+            if has_mail || (deadline.is_some() && timer.as_mut().poll(context).is_ready()) {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
+            }
+        })
+        .await;
+        // Mail that never stops must not keep the gateway and the sockets from being polled.
+        tokio::task::coop::consume_budget().await;
+    }
+
+    /// Runs a step, then the engine's actions. Returns whether any client has a reply to write.
+    fn guarded(&mut self, step: fn(&mut Self) -> Result<()>) -> Result<bool> {
+        let stepped = unless_unreadable(|| {
+            step(self)?;
+            Ok(self.running.as_mut().is_some_and(|running| running.act(&mut self.logs)))
+        });
+        stepped.unwrap_or_else(|error| {
+            if let Some(running) = &mut self.running {
+                running.committer.fail(error.clone());
+            }
+            self.drop_kernel(Role::Unavailable(error.to_string()));
+            Ok(false)
+        })
+    }
+
+    fn take_inputs(&mut self) -> Result<()> {
+        // Inputs are left over only if a read failed half-way through them.
+        if self.inputs.is_empty() {
+            self.shared.mailbox.take(&mut self.inputs);
+            self.inputs.reverse();
+        }
+        if let Some(running) = &mut self.running {
+            running.engine.set_time(self.shared.now());
+        }
+        while let Some(input) = self.inputs.pop() {
+            match (input, &mut self.running) {
+                (Input::Kernel(input), Some(running)) if self.stop_by_us.is_none() => running.take(input),
+                (Input::Reloaded, Some(running)) => running.reload(),
+                (Input::Kernel(_) | Input::Reloaded, _) => {}
+                (Input::Store(event), _) => self.take_event(event)?,
+                (Input::Admin(command, answerer), _) => drop(answerer.send(Ok(self.answer(command)))),
+                (Input::Stop, _) => {
+                    self.stop_by_us.get_or_insert(self.shared.now().steady_us + STOP_PATIENCE_US);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self) -> Result<()> {
+        self.running.as_mut().map_or(Ok(()), |running| running.turn(self.stop_by_us.is_none()))
+    }
+
+    fn take_event(&mut self, event: Event) -> Result<()> {
+        match (event, &mut self.running) {
+            (Event::Durable { ticket, sync_time }, Some(running)) => running.synced(ticket, sync_time)?,
+            (Event::Checkpointed, Some(running)) => running.checkpointed(),
+            (Event::SpaceLow(is_low), Some(running)) => {
+                running.is_space_low = is_low;
+                let text = "the disk is full; new calls are refused until there is space";
+                self.shared.alarm(Condition::Space, is_low.then(|| text.into()));
+            }
+            (Event::Durable { .. } | Event::Checkpointed | Event::SpaceLow(_), None) => {}
+            (Event::Lead(tenure), _) => self.lead(tenure)?,
+            (Event::Stopped { why, fatal: true }, _) => bail!("{}: {why}", self.shared.dir.store_path().display()),
+            (Event::Stopped { why, fatal: false }, _) => {
+                self.shared.alarm(Condition::Store, Some(format!("the kernel is waiting for its store: {why}")));
+                self.drop_kernel(Role::Unavailable(why));
+            }
+        }
+        Ok(())
+    }
+
+    fn lead(&mut self, Tenure { store, copied, mut log }: Tenure) -> Result<()> {
+        let start = match self.shared.dir.pending_incarnation() {
+            Some(after) => Start::NewIncarnation { after },
+            None if copied => Start::Copied,
+            None => Start::Resume,
+        };
+        let (mut engine, reader) = match unless_unreadable(|| boot(&self.shared, &store, start)) {
+            Ok(booted) => booted?,
+            Err(error) => {
+                log.fail(error);
+                return Ok(());
+            }
+        };
+        let mut figures = lock(&self.shared.figures);
+        figures.boots += 1;
+        figures.store = Some(store);
+        drop(figures);
+        let incarnation = engine.kernel_mut().status().incarnation;
+        let unnoted = matches!(start, Start::NewIncarnation { .. }).then_some(incarnation);
+        let (shared, port) = (self.shared.clone(), self.port.clone());
+        let running = self.running.insert(Running::new(shared, port, (engine, reader), Committer::new(log), unnoted));
+        // The boot's own record comes before any input.
+        running.turn(false)?;
+        self.shared.alarm(Condition::Store, None);
+        self.shared.is_serving.store(true, Relaxed);
+        self.port.set_role(Role::Serving);
+        tracing::info!("running as incarnation {incarnation}");
+        Ok(())
+    }
+
+    fn drop_kernel(&mut self, role: Role) {
+        self.shared.is_serving.store(false, Relaxed);
+        self.port.set_role(role);
+        self.running = None;
+        self.shared.alarm(Condition::Space, None);
+        lock(&self.shared.figures).store = None;
+    }
+
+    fn answer(&self, command: NodeCommand) -> NodeAnswer {
+        match command {
+            NodeCommand::Info => NodeAnswer::Info(self.info()),
+            NodeCommand::Links => NodeAnswer::Links(self.links()),
+            NodeCommand::Logs { vat, from, limit } => {
+                NodeAnswer::Logs(self.logs.read(vat.as_deref(), from, MAX_LOG_LINES.min(limit as usize)))
+            }
+            _ => unreachable!("the backend runs other commands off this thread"),
+        }
+    }
+
+    fn info(&self) -> NodeInfo {
+        let config = &self.shared.config;
+        let mut alarms = lock(&self.shared.alarms).list();
+        alarms.extend(self.links().iter().filter(|link| link.given_up).map(|link| given_up(&link.name)));
+        NodeInfo { id: config.id, name: config.name.clone(), client_address: config.client_url(), alarms }
+    }
+
+    fn links(&self) -> Vec<LinkInfo> {
+        let members = self.shared.members();
+        let others = members.roster().members.iter().filter(|member| member.id != self.shared.config.id);
+        let mut links: Vec<LinkInfo> =
+            others.map(|member| LinkInfo { id: member.id, name: member.name.clone(), ..LinkInfo::default() }).collect();
+        if let Some(running) = &self.running {
+            running.describe_links(&mut links);
+        }
+        links
+    }
+}
+
+/// Goes to the back of the runtime's queue. Unlike `yield_now`, this costs no system call.
+async fn let_others_run() {
+    let mut has_waited = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

@@ -1,0 +1,55 @@
+//! The node's own metrics: its syncs, its store and its links.
+
+use std::time::Duration;
+
+use vatkeep_engine::Counters;
+use vatkeep_gateway::Metrics;
+use vatkeep_store::Store;
+
+const SYNC_BOUNDS_S: [f64; 13] =
+    [0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 2.0, f64::INFINITY];
+
+#[derive(Default)]
+pub(crate) struct Figures {
+    sync_counts: [u64; SYNC_BOUNDS_S.len()],
+    sync_time: Duration,
+    pub boots: u64,
+    /// Of the running kernel.
+    pub links: Counters,
+    pub store: Option<Store>,
+}
+
+impl Figures {
+    pub fn synced(&mut self, time: Duration) {
+        self.sync_counts[SYNC_BOUNDS_S.partition_point(|&bound| bound < time.as_secs_f64())] += 1;
+        self.sync_time += time;
+    }
+
+    pub fn syncs(&self) -> u64 {
+        self.sync_counts.iter().sum()
+    }
+
+    pub fn write(&self, to: &mut Metrics) {
+        let buckets = SYNC_BOUNDS_S.into_iter().zip(self.sync_counts);
+        to.histogram("sync_seconds", "How long a batch took to become durable.", buckets, self.sync_time.as_secs_f64());
+        let links = self.links;
+        let store = self.store.as_ref().map(Store::stats).unwrap_or_default();
+        let counters = [
+            ("boots", "Kernels booted by this process; it rises after a disk failure or an election.", self.boots),
+            ("link_sent_bytes", "Bytes sent to peers, before TLS.", links.bytes_sent),
+            ("link_received_bytes", "Bytes received from peers, after TLS.", links.bytes_received),
+            ("link_dials", "Attempts to connect to peers.", links.dials),
+            ("link_handshakes", "Links established.", links.handshakes),
+            ("link_silences", "Links closed because the peer went silent.", links.silent_links),
+            ("link_violations", "Links closed because the peer broke the protocol.", links.violations),
+            ("log_written_bytes", "Bytes written to the log.", store.log_bytes_written),
+            ("checkpoints", "Checkpoints written.", store.checkpoints),
+            ("checkpoint_written_bytes", "Bytes written by checkpoints.", store.checkpoint_bytes_written),
+        ];
+        for (name, help, value) in counters {
+            to.counter(name, help, value);
+        }
+        to.gauge("log_bytes", "Entries that are still in the log.", store.log_bytes_held);
+        to.gauge("store_bytes", "The space that the log and the checkpoint take up.", store.disk_bytes);
+    }
+}

@@ -1,0 +1,101 @@
+//! The one queue into the kernel's loop. Its senders bound themselves: the gateway by its limits, sockets by one
+//! wake-up each, the store by one event a sync.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    task::{Wake, Waker},
+};
+
+use tokio::sync::oneshot;
+use vatkeep_api::node::{NodeAnswer, NodeCommand};
+use vatkeep_engine::ConnId;
+use vatkeep_kernel::{Request, RequestId, admin::AdminError};
+use vatkeep_wire::KernelId;
+
+use crate::connect::Connection;
+
+pub(crate) type Answerer = oneshot::Sender<Result<NodeAnswer, AdminError>>;
+
+pub(crate) enum Input {
+    Store(vatkeep_store::Event),
+    Admin(NodeCommand, Answerer),
+    /// The roster and key have been read again.
+    Reloaded,
+    Stop,
+    Kernel(KernelInput),
+}
+
+/// These mean nothing unless a kernel is running.
+pub(crate) enum KernelInput {
+    Clients(vatkeep_gateway::Batch),
+    /// The socket may be readable or writable.
+    Ready(ConnId),
+    Accepted(Connection),
+    Dialled(KernelId, Result<Connection, String>),
+    /// A deploy or upgrade whose module has been compiled, or found wrong, for this tenure's kernel.
+    Compiled {
+        tenure: u64,
+        id: RequestId,
+        request: Result<Request, String>,
+    },
+    /// Something that the node did, for the record of admin actions.
+    Acted(String),
+}
+
+#[derive(Default)]
+struct Queue {
+    inputs: Vec<Input>,
+    /// Set only while the loop is waiting.
+    waiting: Option<Waker>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Mailbox(Arc<Mutex<Queue>>);
+
+impl Mailbox {
+    fn lock(&self) -> MutexGuard<'_, Queue> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn send(&self, input: Input) {
+        let mut queue = self.lock();
+        queue.inputs.push(input);
+        let waiting = queue.waiting.take();
+        drop(queue);
+        if let Some(waker) = waiting {
+            waker.wake();
+        }
+    }
+
+    pub fn tell(&self, input: KernelInput) {
+        self.send(Input::Kernel(input));
+    }
+
+    /// Whether there is mail. If not, `waker` is woken when there is.
+    pub fn poll(&self, waker: &Waker) -> bool {
+        let mut queue = self.lock();
+        let is_empty = queue.inputs.is_empty();
+        queue.waiting = is_empty.then(|| waker.clone());
+        !is_empty
+    }
+
+    /// Swaps the mail with `empty`, so that neither buffer is allocated again.
+    pub fn take(&self, empty: &mut Vec<Input>) {
+        let mut queue = self.lock();
+        queue.waiting = None;
+        std::mem::swap(&mut queue.inputs, empty);
+    }
+
+    /// A waker that names the connection, so the loop polls only sockets that have news.
+    pub fn waker_for(&self, conn: ConnId) -> Waker {
+        struct SocketWaker(Mailbox, ConnId);
+
+        impl Wake for SocketWaker {
+            fn wake(self: Arc<Self>) {
+                self.0.tell(KernelInput::Ready(self.1));
+            }
+        }
+
+        Arc::new(SocketWaker(self.clone(), conn)).into()
+    }
+}

@@ -1,0 +1,155 @@
+//! Starting and stopping. A process has four threads: the kernel's (cranks, peers' sockets and the gateway), the side
+//! thread (handshakes and signals), and the store's two. Compiling and backups borrow another while they run.
+
+use std::{
+    sync::{Arc, Mutex},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    net::TcpListener,
+    runtime::{Builder, Handle, LocalOptions},
+    signal::unix::{SignalKind, signal},
+    sync::Semaphore,
+};
+use vatkeep_gateway::Gateway;
+use vatkeep_sandbox::Compiler;
+use vatkeep_store::{Disk, RealDisk, Solo};
+
+use crate::{
+    Dir, backend,
+    connect::{explain, listen},
+    event_loop::EventLoop,
+    mailbox::{Input, KernelInput},
+    shared::{Shared, read_members},
+    tls,
+};
+
+const KERNEL_STACK_BYTES: usize = vatkeep_sandbox::MAX_STACK_BYTES + (8 << 20);
+const MAX_HANDSHAKES: usize = 2048;
+const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
+
+/// Runs the kernel until SIGTERM or SIGINT. SIGHUP reloads the roster and the key.
+pub fn run(dir: &Dir) -> Result<()> {
+    dir.config()?;
+    run_on(dir, Arc::new(RealDisk::open(dir.store_path())?))
+}
+
+/// Like [`run`], with the store on `disk`.
+pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
+    let _only_process = dir.lock()?;
+    raise_file_limit();
+    let side = Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("side")
+        .thread_keep_alive(Duration::from_secs(1))
+        .enable_all()
+        .build()?;
+    let ended = thread::scope(|scope| {
+        let builder = thread::Builder::new().name("kernel".into()).stack_size(KERNEL_STACK_BYTES);
+        let kernel = builder.spawn_scoped(scope, || serve(dir, disk, side.handle().clone()))?;
+        kernel.join().unwrap_or_else(|_| Err(anyhow!("the kernel stopped on a bug; nothing unsynced has left it")))
+    });
+    side.shutdown_background();
+    ended
+}
+
+/// A hub needs more than the usual soft limit of 1,024 files.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}
+
+fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
+    let config = dir.config()?;
+    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let shared = Arc::new(Shared {
+        members: Mutex::new(Arc::new(read_members(dir, &config)?)),
+        compiler: Compiler::new(Some(dir.path().join(&config.code_cache))).map_err(|error| anyhow!(error))?,
+        dir: dir.clone(),
+        config,
+        mailbox: Default::default(),
+        home: runtime.handle().clone(),
+        side,
+        started: Instant::now(),
+        is_serving: false.into(),
+        figures: Default::default(),
+        alarms: Default::default(),
+    });
+    let config = &shared.config;
+    shared.check_own_key();
+    start_side_tasks(&shared)?;
+    let gateway = Gateway::bind(vatkeep_gateway::Config {
+        listen: config.client_listen,
+        admin_socket: dir.admin_socket(),
+        tls: config.client_tls.as_ref().map(|files| tls::for_clients(dir.path(), files)).transpose()?,
+        limits: config.clients,
+    })?;
+
+    let mailbox = shared.mailbox.clone();
+    let events = Arc::new(move |event| mailbox.send(Input::Store(event)));
+    let store = Solo::start(disk, vatkeep_store::Options::default(), events);
+    let _store = store.with_context(|| dir.store_path().display().to_string())?;
+    tracing::info!("kernel {} has peers on {} and clients on {}", config.name, config.peer_listen, config.client_url());
+
+    // As a task, and not the runtime's main future, the loop is woken from this thread without a system call.
+    let event_loop = runtime.spawn_local(EventLoop::new(shared.clone(), gateway.port()).run());
+    runtime.spawn_local(gateway.serve(Arc::new(backend::Backend(shared.clone()))));
+    runtime.block_on(event_loop).unwrap_or_else(|bug| std::panic::resume_unwind(bug.into_panic()))
+}
+
+fn start_side_tasks(shared: &Arc<Shared>) -> Result<()> {
+    let _side = shared.side.enter();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()] {
+        let (mut signals, shared) = (signal(kind)?, shared.clone());
+        tokio::spawn(async move {
+            while signals.recv().await.is_some() {
+                if kind == SignalKind::hangup() {
+                    let shared = shared.clone();
+                    // A failure has raised an alarm.
+                    tokio::task::spawn_blocking(move || drop(backend::reload(&shared)));
+                } else {
+                    shared.mailbox.send(Input::Stop);
+                }
+            }
+        });
+    }
+    let address = shared.config.peer_listen;
+    let listener = listen(address).with_context(|| format!("cannot listen for peers on {address}"))?;
+    tokio::spawn(accept_peers(shared.clone(), listener));
+    Ok(())
+}
+
+async fn accept_peers(shared: Arc<Shared>, listener: TcpListener) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let logged_at = Arc::new(Mutex::new(None::<Instant>));
+    loop {
+        let place = handshakes.clone().acquire_owned().await.expect("never closed");
+        let (socket, from) = crate::connect::next_socket(&listener).await;
+        // A copy that does not lead hangs up, and the dialler takes the answer of the one that does.
+        if !shared.is_serving() {
+            continue;
+        }
+        let (shared, logged_at) = (shared.clone(), logged_at.clone());
+        tokio::spawn(async move {
+            match shared.connector().accept(socket).await {
+                Ok(connection) => shared.mailbox.tell(KernelInput::Accepted(connection)),
+                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+                    let mut logged_at = crate::shared::lock(&logged_at);
+                    if logged_at.is_none_or(|at| at.elapsed() >= REFUSAL_LOG_GAP) {
+                        *logged_at = Some(Instant::now());
+                        tracing::warn!("refused a connection from {from}: {}", explain(&error));
+                    }
+                }
+                // The dialler went away, or found another copy first.
+                Err(_) => {}
+            }
+            drop(place);
+        });
+    }
+}

@@ -1,0 +1,191 @@
+//! One kernel's life in this process, from a boot until its store fails, it is deposed or the process stops.
+//! Dropping it closes its connections and discards every output that was not yet durable.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use vatkeep_api::node::LinkInfo;
+use vatkeep_engine::{Action, Engine, Side};
+use vatkeep_gateway::{Input as ClientInput, Port};
+use vatkeep_kernel::{
+    Refusal, Reply, Request, RequestId,
+    admin::{AdminError, Command},
+};
+use vatkeep_store::Reader;
+use vatkeep_wire::Incarnation;
+
+use crate::{
+    commit::Committer,
+    logs::VatLogs,
+    mailbox::KernelInput,
+    shared::{Shared, lock},
+    sockets::Sockets,
+};
+
+/// How long cranks run between two looks at the sockets.
+const WORK_SLICE_US: u64 = 200;
+
+pub(crate) struct Running {
+    shared: Arc<Shared>,
+    port: Port,
+    tenure: u64,
+    pub engine: Engine,
+    pub committer: Committer,
+    reader: Reader,
+    sockets: Sockets,
+    /// The incarnation that this boot began, until the directory has been told.
+    unnoted: Option<Incarnation>,
+    /// There has been work since the last seal.
+    is_unsealed: bool,
+    pub is_space_low: bool,
+}
+
+impl Running {
+    pub fn new(
+        shared: Arc<Shared>,
+        port: Port,
+        (engine, reader): (Engine, Reader),
+        committer: Committer,
+        unnoted: Option<Incarnation>,
+    ) -> Self {
+        let tenure = lock(&shared.figures).boots;
+        let sockets = Sockets::new(shared.clone());
+        Self { shared, port, tenure, engine, committer, reader, sockets, unnoted, is_unsealed: true, is_space_low: false }
+    }
+
+    pub fn take(&mut self, input: KernelInput) {
+        let engine = &mut self.engine;
+        match input {
+            KernelInput::Clients(batch) => {
+                for input in batch {
+                    match input {
+                        ClientInput::Request(id, request) => self.request(id, request),
+                        ClientInput::Cancel(id) => self.engine.cancel_request(id),
+                    }
+                }
+            }
+            KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
+            KernelInput::Accepted(connection) => self.sockets.adopt(engine, connection, Side::Accepted),
+            KernelInput::Dialled(_, Ok(connection)) => self.sockets.adopt(engine, connection, Side::Dialled),
+            KernelInput::Dialled(peer, Err(why)) => self.sockets.dial_failed(engine, peer, why),
+            KernelInput::Compiled { tenure, .. } if tenure != self.tenure => {}
+            KernelInput::Compiled { id, request: Ok(request), .. } => engine.request(id, request),
+            KernelInput::Compiled { id, request: Err(why), .. } => {
+                self.port.reply([(id, Reply::Admin(Box::new(Err(AdminError(why)))))]);
+            }
+            KernelInput::Acted(what) => engine.kernel_mut().record_action(what),
+        }
+    }
+
+    fn request(&mut self, id: RequestId, request: Request) {
+        if module_of(&request).is_some() {
+            let (shared, tenure) = (self.shared.clone(), self.tenure);
+            self.shared.side.spawn_blocking(move || {
+                let compiled = shared.compiler.prepare(module_of(&request).expect("checked above"));
+                shared.mailbox.tell(KernelInput::Compiled { tenure, id, request: compiled.map(|_| request) });
+            });
+        } else if self.is_space_low && matches!(request, Request::Call { .. }) {
+            self.port.reply([(id, Reply::Refused(Refusal::Busy("the kernel's disk is full".into())))]);
+        } else {
+            self.engine.request(id, request);
+        }
+    }
+
+    pub fn reload(&mut self) {
+        self.engine.set_roster(&self.shared.members().others(self.shared.config.id));
+        self.sockets.close_withdrawn(&mut self.engine);
+    }
+
+    pub fn checkpointed(&mut self) {
+        if self.reader.advance() {
+            self.engine.checkpointed();
+        }
+    }
+
+    pub fn synced(&mut self, ticket: u64, time: Duration) -> Result<()> {
+        lock(&self.shared.figures).synced(time);
+        self.committer.synced(ticket, time);
+        self.open_gate()
+    }
+
+    fn open_gate(&mut self) -> Result<()> {
+        let Some(number) = self.committer.take_durable() else { return Ok(()) };
+        if let Some(incarnation) = self.unnoted.take() {
+            self.shared.dir.began_incarnation(incarnation).context("cannot note the new incarnation")?;
+        }
+        self.engine.durable(number);
+        Ok(())
+    }
+
+    /// Runs a slice of cranks if any may be ready, and seals if the log has room.
+    pub fn turn(&mut self, may_work: bool) -> Result<()> {
+        let now = self.shared.now();
+        self.engine.set_time(now);
+        if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us)) {
+            self.engine.work(WORK_SLICE_US);
+            self.is_unsealed = true;
+        }
+        if self.is_unsealed && self.committer.wants_seal(now.steady_us) {
+            self.is_unsealed = false;
+            if let Some(record) = self.engine.seal() {
+                self.committer.append(record, now.steady_us, !self.engine.is_ready());
+                self.open_gate()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Everything that has run is durable.
+    pub fn is_settled(&self) -> bool {
+        !self.is_unsealed && self.engine.is_synced()
+    }
+
+    /// Carries out the engine's actions. Returns whether any client has a reply to write.
+    pub fn act(&mut self, logs: &mut VatLogs) -> bool {
+        let mut has_replied = false;
+        while let Some(action) = self.engine.next_action() {
+            match action {
+                Action::Reply(id, reply) => {
+                    self.port.reply([(id, reply)]);
+                    has_replied = true;
+                }
+                Action::Write(conn) => self.sockets.write(&mut self.engine, conn),
+                Action::Dial(peer) => self.sockets.dial(peer),
+                Action::Connected(_, peer) => self.sockets.connected(peer),
+                Action::Close { conn, peer, why, last_bytes } => self.sockets.close(conn, peer, &why, last_bytes),
+                Action::Log { vat, level, text } => logs.push(self.shared.now().wall, vat, level, text),
+                Action::Alarm(text) => lock(&self.shared.alarms).raise(text),
+                Action::GaveUp(peer) => tracing::error!("{}", given_up(&self.shared.members().describe(peer))),
+            }
+        }
+        lock(&self.shared.figures).links = self.engine.counters();
+        has_replied
+    }
+
+    /// Fills in what the engine knows of each member.
+    pub fn describe_links(&self, members: &mut [LinkInfo]) {
+        let links = self.engine.links();
+        for member in members {
+            if let Ok(index) = links.binary_search_by_key(&member.id, |link| link.peer) {
+                let link = &links[index];
+                member.connected = link.connected;
+                member.given_up = link.given_up;
+                member.last_error = link.last_error.clone();
+            }
+        }
+    }
+}
+
+pub(crate) fn given_up(peer: &str) -> String {
+    format!("{peer} has long been unreachable; it is dialled less often, and nothing is discarded")
+}
+
+fn module_of(request: &Request) -> Option<&[u8]> {
+    match request {
+        Request::Admin(command) => match &**command {
+            Command::Deploy { module, .. } | Command::Upgrade { module, .. } => Some(module),
+            _ => None,
+        },
+        _ => None,
+    }
+}

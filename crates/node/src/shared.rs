@@ -1,0 +1,140 @@
+//! What the threads of one process share. Nothing here depends on a crank.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::Result;
+use tokio::runtime::Handle;
+use vatkeep_abi::Time;
+use vatkeep_kernel::Now;
+use vatkeep_sandbox::Compiler;
+
+use crate::{
+    Config, Dir, Members, Roster,
+    connect::Connector,
+    figures::Figures,
+    mailbox::{Input, Mailbox},
+};
+
+/// How long something that happened once stays among the alarms, and how many such there may be.
+const EVENT_ALARM_LIFE: Duration = Duration::from_secs(3600);
+const MAX_EVENT_ALARMS: usize = 32;
+
+pub(crate) struct Shared {
+    pub dir: Dir,
+    pub config: Config,
+    pub mailbox: Mailbox,
+    pub compiler: Compiler,
+    /// The kernel thread's runtime.
+    pub home: Handle,
+    /// The side thread's runtime: handshakes, signals, and blocking jobs.
+    pub side: Handle,
+    pub started: Instant,
+    /// A kernel is running, so peers are welcome.
+    pub is_serving: AtomicBool,
+    pub members: Mutex<Arc<Members>>,
+    pub figures: Mutex<Figures>,
+    pub alarms: Mutex<Alarms>,
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
+}
+
+/// Something that stays wrong until it is put right.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Condition {
+    Store,
+    Space,
+    Roster,
+}
+
+#[derive(Default)]
+pub(crate) struct Alarms {
+    conditions: BTreeMap<Condition, String>,
+    events: VecDeque<(Instant, String)>,
+}
+
+impl Alarms {
+    pub fn set(&mut self, condition: Condition, text: Option<String>) {
+        match text {
+            Some(text) => {
+                if self.conditions.insert(condition, text.clone()).as_ref() != Some(&text) {
+                    tracing::error!("{text}");
+                }
+            }
+            None => {
+                if let Some(text) = self.conditions.remove(&condition) {
+                    tracing::info!("no longer true: {text}");
+                }
+            }
+        }
+    }
+
+    pub fn raise(&mut self, text: String) {
+        tracing::error!("{text}");
+        if self.events.len() == MAX_EVENT_ALARMS {
+            self.events.pop_front();
+        }
+        self.events.push_back((Instant::now(), text));
+    }
+
+    pub fn list(&self) -> Vec<String> {
+        let recent = self.events.iter().filter(|(at, _)| at.elapsed() < EVENT_ALARM_LIFE).map(|(_, text)| text);
+        self.conditions.values().chain(recent).cloned().collect()
+    }
+}
+
+pub(crate) fn read_members(dir: &Dir, config: &Config) -> Result<Members> {
+    Ok(Members::new(Roster::load(&dir.roster_path(config))?, &dir.key()?))
+}
+
+impl Shared {
+    pub fn now(&self) -> Now {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { wall: Time(wall.as_millis() as u64), steady_us: self.started.elapsed().as_micros() as u64 }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.is_serving.load(Relaxed)
+    }
+
+    pub fn members(&self) -> Arc<Members> {
+        lock(&self.members).clone()
+    }
+
+    pub fn connector(&self) -> Connector {
+        Connector { members: self.members(), dial_from: self.config.dial_from, home: self.home.clone() }
+    }
+
+    pub fn alarm(&self, condition: Condition, text: Option<String>) {
+        lock(&self.alarms).set(condition, text);
+    }
+
+    /// Reads the roster and the key again. If either is wrong, the old ones stay in force. This blocks.
+    pub fn reload(&self) -> Result<()> {
+        // Held throughout, so that a slow reload cannot put back what a later one withdrew.
+        static RELOADING: Mutex<()> = Mutex::new(());
+        let _one_at_a_time = lock(&RELOADING);
+        let members = read_members(&self.dir, &self.config).inspect_err(|error| {
+            self.alarm(Condition::Roster, Some(format!("the old roster and key are still in force: {error:#}")));
+        })?;
+        *lock(&self.members) = Arc::new(members);
+        self.check_own_key();
+        self.mailbox.send(Input::Reloaded);
+        Ok(())
+    }
+
+    pub fn check_own_key(&self) {
+        let members = self.members();
+        let key = members.our_key();
+        let problem = format!("the roster does not list this kernel's key, {key}, under its ID, {}", self.config.id);
+        self.alarm(Condition::Roster, (members.owner(key) != Some(self.config.id)).then_some(problem));
+    }
+}
