@@ -17,6 +17,10 @@ pub enum NodeCommand {
     Logs { vat: Option<String>, from: u64, limit: u32 },
     /// [`NodeAnswer::Done`], once the backup is synced.
     Backup { to: PathBuf },
+    /// [`NodeAnswer::Done`]: reads the roster and the key again, and closes connections made with withdrawn keys.
+    Reload,
+    /// [`NodeAnswer::Done`]: the process then ends, as it does on SIGTERM.
+    Stop,
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]

@@ -60,6 +60,8 @@ pub enum Action {
         text: String,
     },
     Alarm(String),
+    /// Something has long been owed to a peer that cannot be reached. It is now dialled less often.
+    GaveUp(KernelId),
 }
 
 /// Why a connection ended. None of these touches an outbox, a table or a promise.

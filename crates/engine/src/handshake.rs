@@ -61,11 +61,7 @@ impl Engine {
             self.actions.push_back(Action::Dial(due.peer));
             if due.gives_up {
                 self.counters.give_ups += 1;
-                self.actions.push_back(Action::Alarm(format!(
-                    "peer {} has been unreachable for {} s; it is now dialled less often, and nothing is discarded",
-                    due.peer,
-                    self.options.links.give_up_ms / 1000
-                )));
+                self.actions.push_back(Action::GaveUp(due.peer));
             }
         }
     }

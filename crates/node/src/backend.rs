@@ -26,11 +26,16 @@ impl vatkeep_gateway::Backend for Backend {
         match command {
             NodeCommand::Reload => self.run_aside(answerer, reload),
             NodeCommand::Backup { to } => self.run_aside(answerer, move |shared| {
-                let store = lock(&shared.figures).store.clone().context("this copy is not running the kernel")?;
+                let store =
+                    lock(&shared.figures).store.clone().context("this copy is not running the kernel")?;
                 backup::write(&store, &to)?;
                 shared.mailbox.tell(KernelInput::Acted(format!("backed up to {}", to.display())));
                 Ok(())
             }),
+            NodeCommand::Stop => {
+                drop(answerer.send(Ok(NodeAnswer::Done)));
+                self.0.mailbox.send(Input::Stop);
+            }
             read => self.0.mailbox.send(Input::Admin(read, answerer)),
         }
         Box::pin(async { answer.await.unwrap_or_else(|_| Err(AdminError("the kernel is stopping".into()))) })
@@ -42,7 +47,11 @@ impl vatkeep_gateway::Backend for Backend {
 }
 
 impl Backend {
-    fn run_aside(&self, answerer: crate::mailbox::Answerer, job: impl FnOnce(&Shared) -> Result<()> + Send + 'static) {
+    fn run_aside(
+        &self,
+        answerer: crate::mailbox::Answerer,
+        job: impl FnOnce(&Shared) -> Result<()> + Send + 'static,
+    ) {
         let shared = self.0.clone();
         self.0.side.spawn_blocking(move || {
             let done = job(&shared).map(|()| NodeAnswer::Done);
@@ -54,7 +63,8 @@ impl Backend {
 pub(crate) fn reload(shared: &Shared) -> Result<()> {
     shared.reload()?;
     let members = shared.members();
-    let what = format!("reloaded a roster of {}, with key {}", members.roster().members.len(), members.our_key());
+    let what =
+        format!("reloaded a roster of {}, with key {}", members.roster().members.len(), members.our_key());
     tracing::info!("{what}");
     shared.mailbox.tell(KernelInput::Acted(what));
     Ok(())

@@ -31,8 +31,9 @@ pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
     let _stopped = dir.lock()?;
     let from = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
-    Store::restore(disk, Options::default(), BufReader::new(from))
-        .with_context(|| format!("cannot restore {} into {}", backup.display(), dir.store_path().display()))?;
+    Store::restore(disk, Options::default(), BufReader::new(from)).with_context(|| {
+        format!("cannot restore {} into {}", backup.display(), dir.store_path().display())
+    })?;
     // A directory that was made for the restore still has the marker of its first run.
     dir.cancel_new_incarnation()
 }

@@ -58,6 +58,7 @@ pub(crate) fn boot(shared: &Shared, store: &Store, start: Start) -> Result<(Engi
     }
     let roster = shared.members().others(config.id);
     let kernel = recovery.boot(&roster).map_err(explain)?;
-    let options = Options { links: config.links, read_barrier: config.copies.is_some(), ..Options::default() };
+    let options =
+        Options { links: config.links, read_barrier: config.copies.is_some(), ..Options::default() };
     Ok((Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random())), reader))
 }

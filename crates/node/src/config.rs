@@ -43,6 +43,8 @@ pub struct Config {
     pub limits: Limits,
     #[serde(default, skip_serializing_if = "is_default")]
     pub links: LinkSettings,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub clients: vatkeep_gateway::Limits,
 }
 
 /// PEM files for the client port.
@@ -114,6 +116,7 @@ impl Config {
             copies: None,
             limits: Limits::default(),
             links: LinkSettings::default(),
+            clients: vatkeep_gateway::Limits::default(),
         }
     }
 

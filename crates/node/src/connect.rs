@@ -129,13 +129,28 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+pub(crate) async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => {
+                // Most likely the process is out of files, and trying again at once would spin.
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
 /// A socket or TLS error, in an operator's terms.
 pub(crate) fn explain(error: &io::Error) -> String {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure)) => {
             "its key is not on our roster".into()
         }
-        Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => "our key is not on its roster".into(),
+        Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => {
+            "our key is not on its roster".into()
+        }
         _ if error.kind() == ErrorKind::UnexpectedEof => "it closed the connection".into(),
         _ => error.to_string(),
     }

@@ -154,7 +154,15 @@ impl Dir {
     /// start would end it.
     pub(crate) fn began_incarnation(&self, incarnation: Incarnation) -> Result<()> {
         files::write_file(&self.incarnation_path(), format!("{incarnation}\n").as_bytes(), 0o600)?;
-        fs::remove_file(self.marker_path())?;
-        files::sync_parent(&self.marker_path())
+        self.cancel_new_incarnation()
+    }
+
+    /// Undoes [`Dir::new_incarnation`]. A directory made for a copy that joins a running kernel needs this.
+    pub fn cancel_new_incarnation(&self) -> Result<()> {
+        if self.marker_path().exists() {
+            fs::remove_file(self.marker_path())?;
+            files::sync_parent(&self.marker_path())?;
+        }
+        Ok(())
     }
 }

@@ -50,7 +50,9 @@ impl EventLoop {
     pub async fn run(mut self) -> Result<()> {
         let mut timer = pin!(sleep(Duration::ZERO));
         while !self.has_stopped() {
-            if self.stop_by_us.is_none() && self.running.as_ref().is_some_and(|running| running.engine.is_ready()) {
+            if self.stop_by_us.is_none()
+                && self.running.as_ref().is_some_and(|running| running.engine.is_ready())
+            {
                 yield_now().await;
             } else {
                 self.wait(timer.as_mut()).await;
@@ -146,9 +148,13 @@ impl EventLoop {
             }
             (Event::Durable { .. } | Event::Checkpointed | Event::SpaceLow(_), None) => {}
             (Event::Lead(tenure), _) => self.lead(tenure)?,
-            (Event::Stopped { why, fatal: true }, _) => bail!("{}: {why}", self.shared.dir.store_path().display()),
+            (Event::Stopped { why, fatal: true }, _) => {
+                bail!("{}: {why}", self.shared.dir.store_path().display())
+            }
             (Event::Stopped { why, fatal: false }, _) => {
-                self.shared.alarm(Condition::Store, Some(format!("the kernel is waiting for its store: {why}")));
+                lock(&self.shared.figures).disk_errors += 1;
+                self.shared
+                    .alarm(Condition::Store, Some(format!("the kernel is waiting for its store: {why}")));
                 self.drop_kernel(Role::Unavailable(why));
             }
         }
@@ -175,7 +181,8 @@ impl EventLoop {
         let incarnation = engine.kernel_mut().status().incarnation;
         let unnoted = matches!(start, Start::NewIncarnation { .. }).then_some(incarnation);
         let (shared, port) = (self.shared.clone(), self.port.clone());
-        let running = self.running.insert(Running::new(shared, port, (engine, reader), Committer::new(log), unnoted));
+        let running =
+            self.running.insert(Running::new(shared, port, (engine, reader), Committer::new(log), unnoted));
         // The boot's own record comes before any input.
         running.turn(false)?;
         self.shared.alarm(Condition::Store, None);
@@ -214,8 +221,9 @@ impl EventLoop {
     fn links(&self) -> Vec<LinkInfo> {
         let members = self.shared.members();
         let others = members.roster().members.iter().filter(|member| member.id != self.shared.config.id);
-        let mut links: Vec<LinkInfo> =
-            others.map(|member| LinkInfo { id: member.id, name: member.name.clone(), ..LinkInfo::default() }).collect();
+        let mut links: Vec<LinkInfo> = others
+            .map(|member| LinkInfo { id: member.id, name: member.name.clone(), ..LinkInfo::default() })
+            .collect();
         if let Some(running) = &self.running {
             running.describe_links(&mut links);
         }

@@ -14,6 +14,7 @@ pub(crate) struct Figures {
     sync_counts: [u64; SYNC_BOUNDS_S.len()],
     sync_time: Duration,
     pub boots: u64,
+    pub disk_errors: u64,
     /// Of the running kernel.
     pub links: Counters,
     pub store: Option<Store>,
@@ -25,17 +26,23 @@ impl Figures {
         self.sync_time += time;
     }
 
-    pub fn syncs(&self) -> u64 {
-        self.sync_counts.iter().sum()
-    }
-
     pub fn write(&self, to: &mut Metrics) {
         let buckets = SYNC_BOUNDS_S.into_iter().zip(self.sync_counts);
-        to.histogram("sync_seconds", "How long a batch took to become durable.", buckets, self.sync_time.as_secs_f64());
+        to.histogram(
+            "sync_seconds",
+            "How long a batch took to become durable.",
+            buckets,
+            self.sync_time.as_secs_f64(),
+        );
         let links = self.links;
         let store = self.store.as_ref().map(Store::stats).unwrap_or_default();
         let counters = [
-            ("boots", "Kernels booted by this process; it rises after a disk failure or an election.", self.boots),
+            (
+                "boots",
+                "Kernels booted by this process; it rises after a disk failure or an election.",
+                self.boots,
+            ),
+            ("disk_errors", "Times that the store stopped because the disk failed.", self.disk_errors),
             ("link_sent_bytes", "Bytes sent to peers, before TLS.", links.bytes_sent),
             ("link_received_bytes", "Bytes received from peers, after TLS.", links.bytes_received),
             ("link_dials", "Attempts to connect to peers.", links.dials),

@@ -32,7 +32,8 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse_toml(path, &read_text(path)?)
 }
 
-pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+/// `path` is only for messages.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
     let describe = |error: &toml::de::Error, key: String| {
         let place =
             error.span().map(|span| format!(", line {}", line_of(text, span.start))).unwrap_or_default();
@@ -102,6 +103,6 @@ pub(crate) fn sync_parent(path: &Path) -> Result<()> {
     Ok(File::open(parent(path))?.sync_all()?)
 }
 
-fn parent(path: &Path) -> &Path {
+pub(crate) fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

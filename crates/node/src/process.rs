@@ -51,7 +51,9 @@ pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
     let ended = thread::scope(|scope| {
         let builder = thread::Builder::new().name("kernel".into()).stack_size(KERNEL_STACK_BYTES);
         let kernel = builder.spawn_scoped(scope, || serve(dir, disk, side.handle().clone()))?;
-        kernel.join().unwrap_or_else(|_| Err(anyhow!("the kernel stopped on a bug; nothing unsynced has left it")))
+        kernel
+            .join()
+            .unwrap_or_else(|_| Err(anyhow!("the kernel stopped on a bug; nothing unsynced has left it")))
     });
     side.shutdown_background();
     ended
@@ -95,7 +97,12 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
     let events = Arc::new(move |event| mailbox.send(Input::Store(event)));
     let store = Solo::start(disk, vatkeep_store::Options::default(), events);
     let _store = store.with_context(|| dir.store_path().display().to_string())?;
-    tracing::info!("kernel {} has peers on {} and clients on {}", config.name, config.peer_listen, config.client_url());
+    tracing::info!(
+        "kernel {} has peers on {} and clients on {}",
+        config.name,
+        config.peer_listen,
+        config.client_url()
+    );
 
     // As a task, and not the runtime's main future, the loop is woken from this thread without a system call.
     let event_loop = runtime.spawn_local(EventLoop::new(shared.clone(), gateway.port()).run());

@@ -50,7 +50,18 @@ impl Running {
     ) -> Self {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());
-        Self { shared, port, tenure, engine, committer, reader, sockets, unnoted, is_unsealed: true, is_space_low: false }
+        Self {
+            shared,
+            port,
+            tenure,
+            engine,
+            committer,
+            reader,
+            sockets,
+            unnoted,
+            is_unsealed: true,
+            is_space_low: false,
+        }
     }
 
     pub fn take(&mut self, input: KernelInput) {
@@ -121,7 +132,8 @@ impl Running {
     pub fn turn(&mut self, may_work: bool) -> Result<()> {
         let now = self.shared.now();
         self.engine.set_time(now);
-        if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us)) {
+        if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us))
+        {
             self.engine.work(WORK_SLICE_US);
             self.is_unsealed = true;
         }
@@ -152,10 +164,14 @@ impl Running {
                 Action::Write(conn) => self.sockets.write(&mut self.engine, conn),
                 Action::Dial(peer) => self.sockets.dial(peer),
                 Action::Connected(_, peer) => self.sockets.connected(peer),
-                Action::Close { conn, peer, why, last_bytes } => self.sockets.close(conn, peer, &why, last_bytes),
+                Action::Close { conn, peer, why, last_bytes } => {
+                    self.sockets.close(conn, peer, &why, last_bytes)
+                }
                 Action::Log { vat, level, text } => logs.push(self.shared.now().wall, vat, level, text),
                 Action::Alarm(text) => lock(&self.shared.alarms).raise(text),
-                Action::GaveUp(peer) => tracing::error!("{}", given_up(&self.shared.members().describe(peer))),
+                Action::GaveUp(peer) => {
+                    tracing::error!("{}", given_up(&self.shared.members().describe(peer)))
+                }
             }
         }
         lock(&self.shared.figures).links = self.engine.counters();

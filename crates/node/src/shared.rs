@@ -86,7 +86,8 @@ impl Alarms {
     }
 
     pub fn list(&self) -> Vec<String> {
-        let recent = self.events.iter().filter(|(at, _)| at.elapsed() < EVENT_ALARM_LIFE).map(|(_, text)| text);
+        let recent =
+            self.events.iter().filter(|(at, _)| at.elapsed() < EVENT_ALARM_LIFE).map(|(_, text)| text);
         self.conditions.values().chain(recent).cloned().collect()
     }
 }
@@ -123,7 +124,10 @@ impl Shared {
         static RELOADING: Mutex<()> = Mutex::new(());
         let _one_at_a_time = lock(&RELOADING);
         let members = read_members(&self.dir, &self.config).inspect_err(|error| {
-            self.alarm(Condition::Roster, Some(format!("the old roster and key are still in force: {error:#}")));
+            self.alarm(
+                Condition::Roster,
+                Some(format!("the old roster and key are still in force: {error:#}")),
+            );
         })?;
         *lock(&self.members) = Arc::new(members);
         self.check_own_key();
@@ -134,7 +138,8 @@ impl Shared {
     pub fn check_own_key(&self) {
         let members = self.members();
         let key = members.our_key();
-        let problem = format!("the roster does not list this kernel's key, {key}, under its ID, {}", self.config.id);
+        let problem =
+            format!("the roster does not list this kernel's key, {key}, under its ID, {}", self.config.id);
         self.alarm(Condition::Roster, (members.owner(key) != Some(self.config.id)).then_some(problem));
     }
 }

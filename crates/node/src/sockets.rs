@@ -133,7 +133,9 @@ impl Sockets {
         if !why.is_routine() {
             self.log_trouble(peer, &why.to_string());
         }
-        let Some(Socket { connection: Connection { mut stream, .. }, .. }) = self.open.remove(&conn) else { return };
+        let Some(Socket { connection: Connection { mut stream, .. }, .. }) = self.open.remove(&conn) else {
+            return;
+        };
         if why.is_routine() || matches!(why, Closing::Kernel(_) | Closing::Violation(_)) {
             // Closing with input unread would reset the connection, and the peer might lose our last bytes.
             tokio::spawn(timeout(LINGER, async move {

@@ -5,7 +5,8 @@ use std::{collections::HashMap, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
     client::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -26,6 +27,7 @@ use crate::{ClientTls, Key, PublicKey, Roster, files};
 /// The roster and our key, as they were at one reload.
 pub struct Members {
     roster: Roster,
+    our_key: PublicKey,
     pins: Arc<Pins>,
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
@@ -35,7 +37,10 @@ impl Members {
     pub fn new(roster: Roster, key: &Key) -> Self {
         let provider = provider();
         let owners = roster.members.iter().flat_map(|member| member.keys.iter().map(|&key| (key, member.id)));
-        let pins = Arc::new(Pins { owners: owners.collect(), algorithms: provider.signature_verification_algorithms });
+        let pins = Arc::new(Pins {
+            owners: owners.collect(),
+            algorithms: provider.signature_verification_algorithms,
+        });
         let ours = Arc::new(CertifiedKey::new(vec![key.public().to_spki().into()], key.signer()));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -55,11 +60,15 @@ impl Members {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Self { roster, pins, client: Arc::new(client), server: Arc::new(server) }
+        Self { roster, our_key: key.public(), pins, client: Arc::new(client), server: Arc::new(server) }
     }
 
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    pub fn our_key(&self) -> PublicKey {
+        self.our_key
     }
 
     pub fn owner(&self, key: PublicKey) -> Option<KernelId> {
@@ -77,9 +86,13 @@ impl Members {
 }
 
 /// AES-128 comes first because it is the cheapest on processors with AES instructions.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/links.md states")]
 fn provider() -> Arc<CryptoProvider> {
-    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256};
-    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
+    use ring::cipher_suite::{
+        TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
+    };
+    let cipher_suites =
+        vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
     Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
 }
 
