@@ -1,0 +1,5 @@
+mod credit;
+mod frames;
+mod gate;
+mod heartbeats;
+mod support;
