@@ -1,0 +1,19 @@
+"""The Python client for Vatkeep kernels."""
+
+from ._client import PENDING, Client, Pending, new_key
+from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
+from ._values import Pairs, Ref
+
+__all__ = [
+    "PENDING",
+    "Client",
+    "Effect",
+    "Error",
+    "OutcomeUnknown",
+    "Pairs",
+    "Pending",
+    "Ref",
+    "Refused",
+    "Rejected",
+    "new_key",
+]

@@ -1,0 +1,151 @@
+"""Calls that are retried, under one idempotency key, until their outcome is known.
+
+`Refused` is raised only if every try was refused. Once one may have run, a failure is `OutcomeUnknown`.
+"""
+
+import math
+import random
+import secrets
+import ssl
+import time
+from collections.abc import Sequence
+from enum import Enum
+from typing import Any, Final
+from urllib.parse import quote, urlencode
+
+from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
+from ._transport import Transport
+from ._values import REFS_PATH, Ref, dumps
+
+# A frozen leader closes nothing, so each wait is short, and one that overruns moves to the next copy.
+_WAIT_S = 1.0
+_OVERRUN_S = 2.0
+_FIRST_BACKOFF_S = 0.005
+_LAST_BACKOFF_S = 0.2
+_MAX_REQUEST_BYTES = 4 << 20
+
+
+class Pending(Enum):
+    """The type of `PENDING`. `None` would not do, since a call may return it."""
+
+    PENDING = "pending"
+
+
+PENDING: Final = Pending.PENDING
+
+
+def new_key() -> str:
+    """A fresh idempotency key. Keys made close in time sort together, which is cheaper for the kernel."""
+    return f"{time.time_ns() // 1_000_000:012x}{secrets.token_hex(10)}"
+
+
+class Client:
+    """A client of one kernel, which threads may share.
+
+    `addresses` are the kernel's copies. `timeout_s` bounds each method with all its retries; `None` waits
+    for ever. `tls` says whom to trust at `https` addresses; the default is the system's authorities.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str],
+        *,
+        timeout_s: float | None = 90.0,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls)
+        self.timeout_s = timeout_s
+
+    @classmethod
+    def for_url(cls, url: str) -> tuple["Client", Ref]:
+        """A client of the kernel that a capability URL names, and that URL's reference."""
+        return cls(url), Ref(url)
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def call(self, target: Ref, method: str, /, *args: object, key: str | None = None) -> Any:
+        """Calls a method and returns its result.
+
+        Pass a `key` that you have saved if the call must not be repeated after this process restarts.
+        """
+        key = new_key() if key is None else key
+        body = dumps(args)
+        if len(body) > _MAX_REQUEST_BYTES:
+            message = f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON"
+            raise Refused("TooLarge", Effect.DID_NOT_RUN, message, key)
+        return self._request("POST", target, key=key, wait=True, method=method, body=body)
+
+    def outcome(self, target: Ref, key: str, *, wait: bool = True) -> Any:
+        """The result of the call that had this key. Unless `wait`, an open call gives `PENDING`."""
+        return self._request("GET", target, key=key, wait=wait)
+
+    def promise(self, promise: Ref, *, wait: bool = True) -> Any:
+        """The value of a promise that a result held. Unless `wait`, an open one gives `PENDING`."""
+        return self._request("GET", promise, wait=wait)
+
+    def pin(self, url: Ref) -> None:
+        """Keeps a URL past its lease, until it is revoked."""
+        self._request("PUT", url)
+
+    def revoke(self, url: Ref) -> None:
+        """Ends one URL, and lets go of its reference. Revoking it again is no error."""
+        try:
+            self._request("DELETE", url)
+        except Error as error:
+            if error.code != "UrlRevoked":
+                raise
+
+    def _request(
+        self,
+        verb: str,
+        target: Ref,
+        *,
+        key: str | None = None,
+        wait: bool = False,
+        method: str = "",
+        body: bytes | None = None,
+    ) -> Any:
+        deadline = time.monotonic() + (math.inf if self.timeout_s is None else self.timeout_s)
+        doubted = verb == "GET"
+        backoff_s = _FIRST_BACKOFF_S
+        while True:
+            wait_s = round(max(0.0, min(_WAIT_S, deadline - time.monotonic())), 3)
+            query = {"key": key, "wait": wait_s if wait else None}
+            path = REFS_PATH + target.token + (f"/{quote(method, safe='')}" if verb == "POST" else "")
+            path += "?" + urlencode({name: value for name, value in query.items() if value is not None})
+            try:
+                status, answer = self._transport.exchange(verb, path, body, wait_s + _OVERRUN_S)
+            except Refused as refusal:
+                raise _unanswered(refusal.code, refusal.message, key, doubted) from None
+            if status == 200:
+                return answer.get("result")
+            if status == 202:
+                if not wait:
+                    return PENDING
+                # The call is saved, so from here on it is only looked up.
+                verb, body, doubted = "GET", None, True
+                if time.monotonic() >= deadline:
+                    raise _unanswered("TimedOut", f"no outcome within {self.timeout_s} s", key, doubted)
+                continue
+            error = answer["error"]
+            code, effect, message = error["code"], Effect(error["effect"]), error["message"]
+            if status == 422:
+                raise Rejected(code, effect, message, key, error.get("data"), error.get("state_lost"))
+            doubted |= effect is not Effect.DID_NOT_RUN
+            if not error["retry"] or time.monotonic() >= deadline:
+                raise _unanswered(code, message, key, doubted)
+            time.sleep(backoff_s * random.uniform(0.5, 1.5))
+            backoff_s = min(2 * backoff_s, _LAST_BACKOFF_S)
+
+
+def _unanswered(code: str, message: str, key: str | None, doubted: bool) -> Error:
+    if doubted:
+        return OutcomeUnknown(code, Effect.IN_DOUBT, message, key)
+    return Refused(code, Effect.DID_NOT_RUN, message, key)

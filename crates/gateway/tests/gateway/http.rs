@@ -1,0 +1,175 @@
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::net::TcpStream;
+use vatkeep_abi::{Code, Effect, Rejection};
+use vatkeep_api::MAX_REQUEST_BYTES;
+use vatkeep_gateway::{BindError, Config, Gateway, Input, Role};
+use vatkeep_kernel::{
+    Refusal, Reply, Request,
+    admin::{Answer, Mode, Status},
+};
+
+use crate::stage::{Stage, TARGET, config};
+
+#[tokio::test]
+async fn a_reference_in_a_result_is_a_url_at_the_host_that_was_asked() {
+    let mut stage = Stage::new();
+    let args = format!(r#"[{{"$ref":"{}"}}]"#, TARGET.0);
+    let response = stage.http("POST URL/echo", "Idempotency-Key: k 1\r\n", args.as_bytes());
+    assert_eq!(stage.echo().await.as_deref(), Some("k 1"));
+    let url = TARGET.url(format!("http://{}", stage.address));
+    assert_eq!(response.await.unwrap().body, format!("{{\"result\":[{{\"$ref\":\"{url}\"}}]}}\n"));
+}
+
+#[tokio::test]
+async fn a_bad_request_never_reaches_the_kernel() {
+    let stage = Stage::new();
+    let long_key = format!("POST URL/m?key={}", "k".repeat(257));
+    let huge = vec![b' '; 2 * MAX_REQUEST_BYTES];
+    let cases: [(&str, &str, &[u8], &str); 11] = [
+        ("POST URL/m", "", b"[1,", "400 BadRequest"),
+        ("POST URL/m", "", b"[\"\xff\"]", "400 BadRequest"),
+        ("POST URL/", "", b"", "400 BadRequest"),
+        ("POST URL/m?kee=1", "", b"", "400 BadRequest"),
+        ("POST URL/m?key=%ff", "", b"", "400 BadRequest"),
+        ("POST URL/m?key=a", "Idempotency-Key: b\r\n", b"", "400 BadRequest"),
+        ("POST URL/m?wait=1", "", b"", "400 BadRequest"),
+        (&long_key, "", b"", "400 BadRequest"),
+        ("POST URL/m", "", &huge, "413 TooLarge"),
+        ("POST /v1/refs/guess/m", "", b"", "404 UnknownUrl"),
+        ("GET URL/m", "", b"", "404 NoSuchRoute"),
+    ];
+    for (line, headers, body, expected) in cases {
+        assert_eq!(
+            stage.http(line, headers, body).await.unwrap().failure(),
+            format!("{expected} did_not_run"),
+            "{line}"
+        );
+    }
+    assert!(stage.is_untouched());
+}
+
+#[tokio::test]
+async fn only_the_kernel_can_say_that_a_call_is_pending() {
+    let mut stage = Stage::new();
+    let response = stage.http("POST URL/m?key=k&wait=0", "", b"");
+    let (call, _) = stage.request().await;
+    let (look_up, Request::Outcome { wait: false, .. }) = stage.request().await else {
+        panic!("expected a look-up")
+    };
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    assert!(!response.is_finished());
+
+    stage.port.reply([(look_up, Reply::Pending)]);
+    assert_eq!(response.await.unwrap().status, 202);
+    assert!(matches!(stage.input().await, Input::Cancel(id) if id == call));
+}
+
+#[tokio::test]
+async fn a_reused_key_is_not_mistaken_for_the_earlier_call_that_is_pending() {
+    let mut stage = Stage::new();
+    let response = stage.http("POST URL/m?key=k&wait=0", "", b"");
+    let ((call, _), (look_up, _)) = (stage.request().await, stage.request().await);
+    stage.port.reply([(call, Reply::Refused(Refusal::KeyReused)), (look_up, Reply::Pending)]);
+    assert_eq!(response.await.unwrap().failure(), "409 KeyReused did_not_run");
+}
+
+#[tokio::test]
+async fn a_failed_look_up_never_says_that_the_call_did_not_run() {
+    let mut stage = Stage::new();
+    let response = stage.http("GET URL?key=k", "", b"");
+    stage.answer(Reply::Refused(Refusal::UnknownKey)).await;
+    assert_eq!(response.await.unwrap().failure(), "404 UnknownKey in_doubt");
+
+    stage.port.set_role(Role::Unavailable("recovering".into()));
+    assert_eq!(stage.http("GET URL?key=k", "", b"").await.unwrap().failure(), "503 Unavailable in_doubt");
+}
+
+#[tokio::test]
+async fn backpressure_is_429_only_for_a_call_that_did_not_run() {
+    let mut stage = Stage::new();
+    for (line, effect, expected) in [
+        ("POST URL/m", Effect::DidNotRun, "429 OutboxFull did_not_run"),
+        ("POST URL/m", Effect::Ran, "422 OutboxFull ran"),
+        ("GET URL", Effect::DidNotRun, "422 OutboxFull did_not_run"),
+    ] {
+        let response = stage.http(line, "", b"");
+        stage.answer(Reply::Outcome(Err(Rejection::new(Code::OutboxFull, effect, "full")))).await;
+        assert_eq!(response.await.unwrap().failure(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_deposed_leader_fails_open_calls_as_in_doubt_and_redirects_new_ones() {
+    let (mut old, new) = (Stage::new(), Stage::new());
+    let open = old.http("POST URL/m", "", b"");
+    old.request().await;
+    old.follow(&new);
+    assert_eq!(open.await.unwrap().failure(), "503 Interrupted in_doubt");
+
+    let response = old.http("POST URL/m?key=k", "", b"").await.unwrap();
+    assert_eq!(response.failure(), "307 NotLeader did_not_run");
+    assert!(
+        response
+            .head
+            .contains(&format!("location: {}/m?key=k", TARGET.url(format!("http://{}", new.address))))
+    );
+    assert!(old.is_untouched());
+}
+
+#[tokio::test]
+async fn a_client_that_hangs_up_has_its_request_cancelled() {
+    let mut stage = Stage::new();
+    let response = stage.http("POST URL/m", "", b"");
+    let (call, _) = stage.request().await;
+    response.abort();
+    assert!(matches!(stage.input().await, Input::Cancel(id) if id == call));
+}
+
+#[tokio::test]
+async fn a_connection_past_the_limit_is_told_why() {
+    let stage = Stage::with(|config| config.limits.connections = 1);
+    let _first = TcpStream::connect(stage.address).await.unwrap();
+    assert_eq!(stage.http("POST URL/m", "", b"[]").await.unwrap().failure(), "429 Busy did_not_run");
+}
+
+#[tokio::test]
+async fn a_fenced_kernel_is_live_and_not_ready() {
+    let mut stage = Stage::new();
+    assert_eq!(stage.http("GET /health/live", "", b"").await.unwrap().status, 200);
+    for (mode, expected) in [(Mode::Running, 200), (Mode::Fenced { by: Default::default() }, 503)] {
+        let response = stage.http("GET /health/ready", "", b"");
+        stage
+            .answer(Reply::Admin(Ok(Answer::Status(Status { mode, ..Status::default() }.into())).into()))
+            .await;
+        assert_eq!(response.await.unwrap().status, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_copy_with_no_kernel_can_still_be_scraped() {
+    let stage = Stage::new();
+    stage.port.set_role(Role::Follower { leader: None });
+    let text = stage.http("GET /metrics", "", b"").await.unwrap().body;
+    assert!(text.contains("\nvatkeep_ready 0\n"));
+    assert!(text.contains(r#"vatkeep_odd{name="a\"b\\c\nd"} 1"#));
+}
+
+#[test]
+fn without_tls_the_port_opens_only_on_loopback() {
+    let directory = TempDir::new().unwrap();
+    let config = Config { listen: ([0, 0, 0, 0], 0).into(), ..config(&directory) };
+    assert!(matches!(Gateway::bind(config), Err(BindError::NeedsTls(_))));
+}
+
+#[test]
+fn the_openapi_description_lists_every_code_that_the_port_can_send() {
+    use vatkeep_api::Code;
+    let description =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.yaml")).unwrap();
+    for code in Code::ALL {
+        let never_sent = matches!(code, Code::TimedOut | Code::AdminRefused | Code::Unknown);
+        assert_eq!(description.contains(&format!("- {code}\n")), !never_sent, "{code}");
+    }
+}

@@ -1,0 +1,133 @@
+use std::time::Duration;
+
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinHandle,
+};
+use vatkeep_abi::Rejection;
+use vatkeep_client::{Client, Code, Effect, Error, Json, Request, new_key};
+use vatkeep_gateway::{Input, Role};
+use vatkeep_kernel::{Refusal, Reply, Request as KernelRequest};
+
+use crate::stage::{Stage, TARGET};
+
+fn start_call(client: Client) -> JoinHandle<Result<(u8,), Error>> {
+    tokio::spawn(async move { client.call(TARGET, "m", &(5,)).await })
+}
+
+fn key_of(request: KernelRequest) -> Option<String> {
+    let KernelRequest::Call { key: key @ Some(_), .. } = request else {
+        panic!("expected a call with a key")
+    };
+    key
+}
+
+fn restart(stage: &Stage) {
+    stage.port.set_role(Role::Unavailable("recovering".into()));
+    stage.port.set_role(Role::Serving);
+}
+
+#[tokio::test]
+async fn a_call_keeps_its_key_through_backpressure_and_a_restart() {
+    let mut stage = Stage::new();
+    let call = start_call(stage.client());
+    let key = key_of(stage.answer(Reply::Refused(Refusal::Busy("full".into()))).await);
+    assert_eq!(key_of(stage.request().await.1), key);
+    restart(&stage);
+    assert_eq!(stage.echo().await, key);
+    assert_eq!(call.await.unwrap(), Ok((5,)));
+}
+
+#[tokio::test]
+async fn a_refusal_after_a_try_that_may_have_run_is_in_doubt_but_an_outcome_stands() {
+    let thrown = Rejection::new(vatkeep_abi::Code::Threw, Effect::DidNotRun, "no");
+    for (reply, expected) in [
+        (Reply::Refused(Refusal::UrlRevoked), (Code::UrlRevoked, Effect::InDoubt)),
+        (Reply::Outcome(Err(thrown)), (Code::Threw, Effect::DidNotRun)),
+    ] {
+        let mut stage = Stage::new();
+        let call = start_call(stage.client());
+        stage.request().await;
+        restart(&stage);
+        stage.answer(reply).await;
+        let error = call.await.unwrap().unwrap_err();
+        assert_eq!((error.code, error.effect), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_call_with_no_key_is_not_repeated_once_it_may_have_run() {
+    let mut stage = Stage::new();
+    let (client, request) = (stage.client(), Request::call(TARGET, "m", Json::of(&()).unwrap(), None));
+    let call = tokio::spawn(async move { client.request(&request).await });
+    stage.request().await;
+    restart(&stage);
+    assert_eq!(call.await.unwrap().unwrap_err().code, Code::Interrupted);
+    assert!(stage.is_untouched());
+}
+
+#[tokio::test]
+async fn a_call_that_times_out_is_in_doubt_and_names_its_key() {
+    let mut stage = Stage::new();
+    let client = stage.client();
+    client.connection().await.unwrap();
+    let error = start_call(client.with_timeout(Some(Duration::from_millis(50)))).await.unwrap().unwrap_err();
+    assert_eq!((error.code, error.effect), (Code::TimedOut, Effect::InDoubt));
+    assert!(error.message.ends_with(&key_of(stage.request().await.1).unwrap()));
+    assert!(matches!(stage.input().await, Input::Cancel(_)));
+}
+
+#[tokio::test]
+async fn a_call_that_never_reached_a_kernel_did_not_run() {
+    let stage = Stage::new();
+    stage.port.set_role(Role::Follower { leader: None });
+    let call = start_call(stage.client().with_timeout(Some(Duration::from_millis(100))));
+    assert_eq!(call.await.unwrap().unwrap_err().effect, Effect::DidNotRun);
+}
+
+#[tokio::test]
+async fn a_client_that_knows_only_a_follower_finds_each_new_leader() {
+    let (mut first, mut second, follower) = (Stage::new(), Stage::new(), Stage::new());
+    follower.follow(&first);
+    let call = start_call(follower.client());
+    let key = key_of(first.request().await.1);
+    first.serving.abort();
+    follower.follow(&second);
+    assert_eq!(second.echo().await, key);
+    assert_eq!(call.await.unwrap(), Ok((5,)));
+}
+
+#[tokio::test]
+async fn a_client_leaves_a_frozen_leader_once_another_copy_serves() {
+    let (mut frozen, mut next) = (Stage::new(), Stage::new());
+    next.port.set_role(Role::Follower { leader: None });
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let call = start_call(Client::new(&[relay.local_addr().unwrap().into(), next.address.into()]));
+    let (mut near, _) = relay.accept().await.unwrap();
+    let mut far = TcpStream::connect(frozen.address).await.unwrap();
+    let key = tokio::select! {
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the relay ended"),
+        (_, request) = frozen.request() => key_of(request),
+    };
+
+    next.port.set_role(Role::Serving);
+    assert_eq!(next.echo().await, key);
+    assert_eq!(call.await.unwrap(), Ok((5,)));
+}
+
+#[tokio::test]
+async fn a_slow_call_on_a_live_leader_is_not_sent_again() {
+    let mut stage = Stage::new();
+    let call = start_call(stage.client());
+    let (id, KernelRequest::Call { args, .. }) = stage.request().await else { panic!("expected a call") };
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    assert!(stage.is_untouched());
+    stage.port.reply([(id, Reply::Outcome(Ok(args)))]);
+    assert_eq!(call.await.unwrap(), Ok((5,)));
+}
+
+#[test]
+fn keys_sort_in_the_order_that_they_were_made() {
+    let keys: Vec<_> = (0..10_000).map(|_| new_key()).collect();
+    assert!(keys.is_sorted_by(|earlier, later| earlier < later));
+}

@@ -1,0 +1,192 @@
+use std::sync::Arc;
+
+use rustls::pki_types::PrivateKeyDer;
+use serde_json::Value;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+};
+use vatkeep_api::MAX_REQUEST_BYTES;
+use vatkeep_client::{Bytes, Client, Code, Effect, Json, Options, Request, Trust};
+use vatkeep_gateway::Input;
+use vatkeep_kernel::{Reply, Request as KernelRequest};
+
+use crate::stage::{Stage, TARGET};
+
+fn call(args: &impl serde::Serialize) -> Request {
+    Request::call(TARGET, "m", Json::of(args).unwrap(), None)
+}
+
+struct Raw(BufReader<TcpStream>);
+
+impl Raw {
+    async fn open(stage: &Stage) -> Self {
+        let mut raw = Self(BufReader::new(TcpStream::connect(stage.address).await.unwrap()));
+        raw.send("GET /v1/stream HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\n\r\n").await;
+        while raw.line().await != "\r\n" {}
+        raw
+    }
+
+    async fn send(&mut self, text: &str) {
+        self.0.write_all(text.replace("TOKEN", &TARGET.0.to_string()).as_bytes()).await.unwrap();
+    }
+
+    async fn line(&mut self) -> String {
+        let mut line = String::new();
+        self.0.read_line(&mut line).await.unwrap();
+        line
+    }
+
+    /// The next answer's ID and error code.
+    async fn failure(&mut self) -> String {
+        let answer: Value = serde_json::from_str(&self.line().await).unwrap();
+        format!("{} {}", answer["id"], answer["error"]["code"].as_str().unwrap())
+    }
+}
+
+#[tokio::test]
+async fn calls_arrive_in_order_and_each_gets_its_own_answer_in_any_order() {
+    let mut stage = Stage::new();
+    let connection = stage.client().connection().await.unwrap();
+    let answers: Vec<_> =
+        (0..5000u128).map(|number| connection.send(&call(&(u128::MAX - number,)))).collect();
+    let mut replies = Vec::new();
+    for number in 0..5000 {
+        let (id, KernelRequest::Call { args, .. }) = stage.request().await else { panic!("expected a call") };
+        assert_eq!(args.body.last_chunk(), Some(&(u16::MAX - number).to_be_bytes()));
+        replies.push((id, Reply::Outcome(Ok(args))));
+    }
+    stage.port.reply(replies.into_iter().rev());
+    for (number, answer) in (0..).zip(answers) {
+        assert_eq!(answer.await.unwrap().decode::<(u128,)>().unwrap().0, u128::MAX - number);
+    }
+}
+
+#[tokio::test]
+async fn a_bad_line_with_an_id_fails_alone_and_one_without_ends_the_stream() {
+    let stage = Stage::new();
+    let mut raw = Raw::open(&stage).await;
+    raw.send("{\"id\":1,\"op\":\"call\",\"ref\":\"TOKEN\",\"method\":\"m\",\"kee\":\"k\"}\r\n\r\n").await;
+    assert_eq!(raw.failure().await, "1 BadRequest");
+    let deep = "[".repeat(100_000) + &"]".repeat(100_000);
+    raw.send(&format!("{{\"id\":2,\"op\":\"call\",\"ref\":\"TOKEN\",\"method\":\"m\",\"args\":{deep}}}\n"))
+        .await;
+    assert_eq!(raw.failure().await, "2 TooDeep");
+    raw.send("{\"id\":3,\n").await;
+    assert_eq!(raw.failure().await, "null BadRequest");
+    assert_eq!(raw.line().await, "");
+    assert!(stage.is_untouched());
+}
+
+#[tokio::test]
+async fn a_line_that_never_ends_is_cut_off_at_the_limit() {
+    let mut raw = Raw::open(&Stage::new()).await;
+    raw.send(&" ".repeat(2 * MAX_REQUEST_BYTES)).await;
+    assert_eq!(raw.failure().await, "null TooLarge");
+}
+
+#[tokio::test]
+async fn an_id_used_again_after_a_cancel_never_gets_the_old_reply() {
+    let mut stage = Stage::new();
+    let mut raw = Raw::open(&stage).await;
+    let look_up = "{\"id\":1,\"op\":\"outcome\",\"ref\":\"TOKEN\"}\n";
+    raw.send(&format!("{look_up}{{\"id\":1,\"op\":\"cancel\"}}\n{look_up}")).await;
+    let (old, _) = stage.request().await;
+    assert!(matches!(stage.input().await, Input::Cancel(id) if id == old));
+    stage.port.reply([(old, Reply::Done)]);
+    stage.answer(Reply::Pending).await;
+    assert_eq!(raw.line().await, "{\"id\":1,\"pending\":true}\n");
+}
+
+#[tokio::test]
+async fn requests_past_the_limit_are_refused_until_there_is_room() {
+    let mut stage = Stage::with(|config| config.limits.open_requests = 2);
+    let connection = stage.client().connection().await.unwrap();
+    let [first, _second, third] = [1, 2, 3].map(|number| connection.send(&call(&(number,))));
+    let refusal = third.await.unwrap_err();
+    assert!(refusal.is_backpressure() && refusal.effect == Effect::DidNotRun);
+
+    stage.echo().await;
+    first.await.unwrap();
+    let fourth = connection.send(&call(&(4,)));
+    stage.request().await;
+    stage.echo().await;
+    assert_eq!(fourth.await.unwrap().decode::<(u8,)>(), Ok((4,)));
+}
+
+#[tokio::test]
+async fn a_kernel_that_takes_nothing_is_handed_only_a_bounded_backlog() {
+    let stage = Stage::with(|config| config.limits.untaken_bytes = 1 << 20);
+    let connection = stage.client().connection().await.unwrap();
+    let [_first, _second, third] = [(); 3].map(|()| connection.send(&call(&("x".repeat(600_000),))));
+    assert_eq!(third.await.unwrap_err().code, Code::Busy);
+}
+
+#[tokio::test]
+async fn results_past_the_memory_limit_are_dropped_as_in_doubt() {
+    let mut stage = Stage::with(|config| config.limits.reply_bytes = 1000);
+    let connection = stage.client().connection().await.unwrap();
+    let request = call(&(Bytes(vec![0; 2000]),));
+    let [first, second] = [(); 2].map(|()| connection.send(&request));
+    let replies = [stage.request().await, stage.request().await].map(|(id, request)| match request {
+        KernelRequest::Call { args, .. } => (id, Reply::Outcome(Ok(args))),
+        _ => panic!("expected a call"),
+    });
+    stage.port.reply(replies);
+    first.await.unwrap();
+    assert_eq!(second.await.unwrap_err().effect, Effect::InDoubt);
+
+    let third = connection.send(&request);
+    stage.echo().await;
+    third.await.unwrap();
+}
+
+#[tokio::test]
+async fn more_large_requests_than_are_read_at_once_all_arrive() {
+    let mut stage = Stage::with(|config| config.limits.large_requests = 1);
+    let payload = (Bytes(vec![7; 1 << 20]),);
+    let calls = [(); 4].map(|()| {
+        let (client, payload) = (stage.client(), payload.clone());
+        tokio::spawn(async move { client.call::<(Bytes,)>(TARGET, "m", &payload).await })
+    });
+    for _ in 0..4 {
+        stage.echo().await;
+    }
+    for call in calls {
+        assert!(call.await.unwrap().unwrap() == payload);
+    }
+}
+
+#[tokio::test]
+async fn no_arguments_and_arguments_on_several_lines_both_work() {
+    let mut stage = Stage::new();
+    let client = stage.client();
+    let (none, _) = tokio::join!(client.call::<Json>(TARGET, "m", &()), stage.echo());
+    assert_eq!(none.unwrap().as_str(), "[]");
+    let lines: Json = "[\r\n \"a\\nb\"\r\n]".parse().unwrap();
+    let (text, _) = tokio::join!(client.call::<(String,)>(TARGET, "m", &lines), stage.echo());
+    assert_eq!(text.unwrap().0, "a\nb");
+}
+
+#[tokio::test]
+async fn under_tls_a_client_speaks_only_to_a_certificate_that_it_trusts() {
+    let [ours, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+    let tls = rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let key = PrivateKeyDer::Pkcs8(ours.signing_key.serialize_der().into());
+    let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let tls = tls.with_single_cert(vec![ours.cert.der().clone()], key).unwrap();
+    let mut stage = Stage::with(|config| config.tls = Some(Arc::new(tls)));
+    let [trusting, doubting] = [ours, other].map(|authority| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, authority.cert.pem()).unwrap();
+        let options =
+            Options { trust: Some(Trust::from_pem_file(file.path()).unwrap()), ..Options::default() };
+        Client::with_options(&[format!("https://{}", stage.address).parse().unwrap()], options)
+    });
+
+    assert_eq!(doubting.call::<Json>(TARGET, "m", &()).await.unwrap_err().effect, Effect::DidNotRun);
+    let payload = ("x".repeat(1 << 20),);
+    let (echoed, _) = tokio::join!(trusting.call::<(String,)>(TARGET, "m", &payload), stage.echo());
+    assert!(echoed.unwrap() == payload);
+}

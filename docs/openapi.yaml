@@ -1,0 +1,233 @@
+openapi: 3.1.0
+info:
+  title: Vatkeep client port
+  version: "1"
+  description: >-
+    Calls to the objects in one kernel. The token in a URL is the only credential: whoever has the URL may use it.
+    docs/clients.md explains idempotency keys, limits and the stream form.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: "{address}"
+    variables:
+      address: { default: "http://127.0.0.1:7400", description: The address at the start of a capability URL. }
+security: []
+
+paths:
+  /v1/refs/{token}/{method}:
+    post:
+      operationId: call
+      summary: Call a method, and wait for its outcome
+      parameters:
+        - $ref: "#/components/parameters/Token"
+        - { name: method, in: path, required: true, schema: { type: string, minLength: 1, maxLength: 128 } }
+        - name: Idempotency-Key
+          in: header
+          description: The same as `key`. If both are given they must be equal.
+          schema: { $ref: "#/components/schemas/Key" }
+        - $ref: "#/components/parameters/Key"
+        - name: wait
+          in: query
+          description: Answer 202 if the call is still open after this many seconds. It needs a key.
+          schema: { $ref: "#/components/schemas/Seconds" }
+      requestBody:
+        description: The arguments. An empty body means none. The content type is not checked.
+        content:
+          application/json:
+            schema: { type: array, items: { $ref: "#/components/schemas/Value" } }
+      responses:
+        "200": { $ref: "#/components/responses/Result" }
+        "202": { $ref: "#/components/responses/Pending" }
+        "307": { $ref: "#/components/responses/NotLeader" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "404": { $ref: "#/components/responses/Unknown" }
+        "409": { $ref: "#/components/responses/KeyReused" }
+        "410": { $ref: "#/components/responses/UrlRevoked" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "422": { $ref: "#/components/responses/Rejected" }
+        "429": { $ref: "#/components/responses/Backpressure" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/refs/{token}:
+    parameters:
+      - $ref: "#/components/parameters/Token"
+    get:
+      operationId: outcome
+      summary: Look up the call that had a key or, with no key, the promise that this URL names
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - name: wait
+          in: query
+          description: Wait up to this many seconds for it to settle.
+          schema: { $ref: "#/components/schemas/Seconds" }
+      responses:
+        "200": { $ref: "#/components/responses/Result" }
+        "202": { $ref: "#/components/responses/Pending" }
+        "307": { $ref: "#/components/responses/NotLeader" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "404": { $ref: "#/components/responses/Unknown" }
+        "410": { $ref: "#/components/responses/UrlRevoked" }
+        "422": { $ref: "#/components/responses/Rejected" }
+        "429": { $ref: "#/components/responses/Backpressure" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    put:
+      operationId: pin
+      summary: Keep this URL until it is revoked
+      responses: &changesUrl
+        "200": { $ref: "#/components/responses/Done" }
+        "307": { $ref: "#/components/responses/NotLeader" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "404": { $ref: "#/components/responses/Unknown" }
+        "410": { $ref: "#/components/responses/UrlRevoked" }
+        "429": { $ref: "#/components/responses/Backpressure" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: revoke
+      summary: End this URL, and let go of its reference
+      responses: *changesUrl
+
+  /v1/stream:
+    get:
+      operationId: stream
+      summary: Turn the connection into a pipelined stream of JSON lines
+      parameters:
+        - { name: Upgrade, in: header, required: true, schema: { const: vatkeep-stream/1 } }
+      responses:
+        "101": { description: The stream has begun. }
+        "307": { $ref: "#/components/responses/NotLeader" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /health/live:
+    get:
+      operationId: live
+      summary: Whether the process answers
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+
+  /health/ready:
+    get:
+      operationId: ready
+      summary: Whether a call sent to this copy would be run. A follower is not ready.
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        "503": { $ref: "#/components/responses/Text" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Metrics in Prometheus's text format
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+
+components:
+  parameters:
+    Token: { name: token, in: path, required: true, schema: { type: string, pattern: "^[0-9a-fA-F]{32}$" } }
+    Key: { name: key, in: query, schema: { $ref: "#/components/schemas/Key" } }
+
+  responses:
+    Result:
+      description: The call or promise was fulfilled.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [result]
+            additionalProperties: false
+            properties: { result: { $ref: "#/components/schemas/Value" } }
+    Pending:
+      description: The call is saved, and still open.
+      content:
+        application/json:
+          schema: { type: object, required: [pending], additionalProperties: false, properties: { pending: { const: true } } }
+    Done:
+      description: The change is saved.
+      content:
+        application/json:
+          schema: { type: object, required: [done], additionalProperties: false, properties: { done: { const: true } } }
+    Text:
+      description: Plain text.
+      content: { text/plain: { schema: { type: string } } }
+    NotLeader:
+      description: "`NotLeader`: repeat the request at the leader."
+      headers: { Location: { required: true, schema: { type: string } } }
+      content: &failure
+        application/json: { schema: { $ref: "#/components/schemas/Failure" } }
+    BadRequest: { description: "`BadRequest` or `TooDeep`.", content: *failure }
+    Unknown: { description: "`UnknownUrl`, `UnknownKey` or `NoSuchRoute`.", content: *failure }
+    KeyReused: { description: "`KeyReused`: the key belongs to another method or other arguments.", content: *failure }
+    UrlRevoked: { description: "`UrlRevoked`.", content: *failure }
+    TooLarge: { description: "`TooLarge`.", content: *failure }
+    Rejected: { description: The final outcome of the call or promise is a rejection., content: *failure }
+    Backpressure:
+      description: "`Busy`, `OutboxFull` or `QueueFull`. Nothing was recorded: repeat the request later."
+      headers: &retryAfter
+        Retry-After: { schema: { type: integer } }
+      content: *failure
+    Unavailable:
+      description: "`Unavailable` or `Interrupted`. Repeat the request under the same key, here or at another copy."
+      headers: *retryAfter
+      content: *failure
+
+  schemas:
+    Key:
+      description: An idempotency key, of up to 256 bytes. It is scoped to the URL.
+      type: string
+      minLength: 1
+      maxLength: 256
+    Seconds: { type: number, minimum: 0, maximum: 86400 }
+    Value:
+      description: >-
+        Any JSON, up to 64 deep. Integers keep every digit from -2^127 to 2^128 - 1. Four objects of one key stand for
+        what JSON lacks: {"$ref": "URL or token"}, {"$bytes": "base64"}, {"$map": [[key, value], ...]} and
+        {"$float": "NaN", "inf" or "-inf"}.
+    Failure:
+      type: object
+      required: [error]
+      additionalProperties: false
+      properties: { error: { $ref: "#/components/schemas/Error" } }
+    Error:
+      type: object
+      required: [code, effect, message, retry]
+      additionalProperties: false
+      properties:
+        code:
+          description: Stable. Later versions may add more.
+          enum:
+            - Threw
+            - Trapped
+            - OutOfFuel
+            - OutOfMemory
+            - NoSuchMethod
+            - BadArguments
+            - NoSuchObject
+            - BadTarget
+            - Revoked
+            - VatTerminated
+            - Overdue
+            - Abandoned
+            - Cycle
+            - PeerRestarted
+            - PeerRetired
+            - OutboxFull
+            - QueueFull
+            - BadResult
+            - BadRequest
+            - TooLarge
+            - TooDeep
+            - NoSuchRoute
+            - UnknownUrl
+            - UrlRevoked
+            - UnknownKey
+            - KeyReused
+            - Busy
+            - NotLeader
+            - Unavailable
+            - Interrupted
+        effect:
+          description: What became of the call. A look-up that fails has learned nothing, and says `in_doubt`.
+          enum: [did_not_run, ran, in_doubt]
+        message: { type: string, description: For people. It may change. }
+        retry: { type: boolean, description: Whether the same request may get another answer later. }
+        data: { $ref: "#/components/schemas/Value", description: "What the program threw, besides its message." }
+        state_lost: { type: boolean, description: "With `PeerRestarted`: whether that kernel's incarnation has ended." }
+        leader: { type: string, description: "With `NotLeader`: the leader's address." }
