@@ -1,0 +1,76 @@
+use vatkeep_engine::Options;
+use vatkeep_kernel::{Request, admin::Command};
+
+use crate::support::World;
+
+fn status() -> Request {
+    Request::Admin(Box::new(Command::Status))
+}
+
+#[test]
+fn a_call_its_result_and_its_reply_each_wait_for_their_own_sync() {
+    let mut world = World::connected();
+    let wire = world.last_wire();
+    let sync = |world: &mut World, member: usize| {
+        world.members[member].is_syncing = true;
+        world.turn(member);
+        world.members[member].is_syncing = false;
+    };
+    world.members.iter_mut().for_each(|member| member.is_syncing = false);
+
+    let call = world.call(0);
+    for member in [0, 1] {
+        assert_eq!(world.intercept(wire, member), []);
+        sync(&mut world, member);
+        world.carry(wire, member);
+    }
+    assert!(!world.is_fulfilled(0, call));
+    sync(&mut world, 0);
+    assert!(world.is_fulfilled(0, call));
+}
+
+#[test]
+fn a_greeting_and_a_status_wait_for_the_records_before_them() {
+    let mut world = World::new(Options::default());
+    world.members[0].is_syncing = false;
+    world.call(0);
+    let read = world.request(0, status());
+    world.open(0).unwrap();
+    world.run(100);
+    assert!(world.handshakes() == [0, 0] && !world.members[0].replies.contains_key(&read));
+
+    world.members[0].is_syncing = true;
+    world.turn(0);
+    world.run(10);
+    assert!(world.handshakes() == [1, 1] && world.members[0].replies.contains_key(&read));
+}
+
+#[test]
+fn with_copies_a_read_waits_for_a_record_of_its_own() {
+    let mut world = World::new(Options { read_barrier: true, ..Options::default() });
+    world.members[0].is_syncing = false;
+    let read = world.request(0, status());
+    assert!(!world.members[0].replies.contains_key(&read));
+    assert_eq!(world.members[0].records.last(), Some(&0));
+}
+
+#[test]
+fn cranks_stop_while_too_much_is_unsynced_and_start_again_by_themselves() {
+    let mut world = World::new(Options { max_unsynced_bytes: 1, ..Options::default() });
+    world.is_reachable = true;
+    world.run(2000);
+    world.members[1].is_syncing = false;
+    let cranks = |world: &mut World| world.members[1].engine.kernel_mut().status().counters.cranks;
+    let before = cranks(&mut world);
+    let calls = [(); 5].map(|()| {
+        let call = world.call(0);
+        world.run(5);
+        call
+    });
+    assert_eq!(cranks(&mut world), before + 1);
+
+    world.members[1].is_syncing = true;
+    world.turn(1);
+    world.run(5);
+    assert!(calls.iter().all(|&call| world.is_fulfilled(0, call)));
+}

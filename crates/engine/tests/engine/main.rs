@@ -1,0 +1,3 @@
+mod dialling;
+mod gate;
+mod support;
