@@ -7,3 +7,5 @@ pub mod template;
 pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
 /// The ledger of `examples/settlement`.
 pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
+/// The vat of `vatkeep-lab bench`.
+pub const BENCH: &[u8] = include_bytes!("../wasm/bench.wasm");

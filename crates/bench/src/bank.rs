@@ -1,0 +1,252 @@
+//! The example escrow and ledger vats, swaps on them, and what every balance must then be.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::{Exp, Zipf};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use vatkeep_client::{Bytes, Code, Json, Ref, Request, new_key};
+
+use crate::rig::{Object, Rig};
+use crate::waits::{ms_since, pieces, together, until};
+
+const OPENING_BALANCE: i64 = 1_000_000_000_000;
+
+#[derive(Serialize)]
+struct Settlement<'a> {
+    id: &'a str,
+    legs: Vec<Leg<'a>>,
+}
+
+#[derive(Serialize)]
+struct Leg<'a> {
+    ledger: Ref,
+    account: u64,
+    amount: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    memo: Option<&'a Bytes>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Status {
+    id: String,
+    outcome: String,
+    applied: bool,
+}
+
+/// An escrow, and legs that are each a ledger, an account and an amount.
+pub struct Deal {
+    escrow: usize,
+    legs: Vec<(usize, u64, i64)>,
+}
+
+/// What to do when the kernel is busy.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Busy {
+    Retry,
+    GiveUp,
+}
+
+struct Escrow {
+    object: Object,
+    /// The ledgers on other kernels, each with its reference here.
+    ledgers: Vec<(usize, Ref)>,
+}
+
+struct Ledger {
+    object: Object,
+    /// How far each account should be from its opening balance.
+    changes: Vec<AtomicI64>,
+    legs: AtomicU64,
+}
+
+pub struct Bank {
+    escrows: Vec<Escrow>,
+    ledgers: Vec<Ledger>,
+    accounts: Zipf<f64>,
+    memo: Option<Bytes>,
+}
+
+impl Bank {
+    /// Each escrow needs two ledgers on kernels other than its own.
+    pub async fn open(
+        rig: &Rig,
+        escrow_kernels: impl Iterator<Item = usize>,
+        ledger_kernels: impl Iterator<Item = usize>,
+        accounts_each: u64,
+        memo_bytes: usize,
+    ) -> Result<Arc<Self>> {
+        let mut ledgers = Vec::new();
+        for kernel in ledger_kernels {
+            let object = rig.deploy(kernel, "ledger", vatkeep_vats::LEDGER).await?;
+            let changes = (0..accounts_each).map(|_| AtomicI64::new(0)).collect();
+            ledgers.push(Ledger { object, changes, legs: AtomicU64::new(0) });
+        }
+        let openings = pieces(accounts_each, 1000).flat_map(|(first, count)| {
+            ledgers.iter().map(|ledger| ledger.object.clone()).map(move |ledger| async move {
+                ledger.call::<u64>("open_accounts", (first, count, OPENING_BALANCE)).await
+            })
+        });
+        together(2 * ledgers.len(), openings).await?;
+
+        let mut escrows = Vec::new();
+        for kernel in escrow_kernels {
+            let object = rig.deploy(kernel, "escrow", vatkeep_vats::ESCROW).await?;
+            let mut escrow = Escrow { object, ledgers: Vec::new() };
+            for (index, ledger) in ledgers.iter().enumerate().filter(|(_, l)| l.object.kernel != kernel) {
+                escrow.ledgers.push((index, rig.introduce(&ledger.object, kernel).await?));
+            }
+            escrows.push(escrow);
+        }
+        let memo = (memo_bytes > 0).then(|| Bytes((0..memo_bytes).map(|_| rand::random()).collect()));
+        Ok(Arc::new(Self { escrows, ledgers, accounts: Zipf::new(accounts_each as f64, 0.99)?, memo }))
+    }
+
+    /// A settlement of `pairs` payments between two ledgers. With one pair it is a swap.
+    pub fn draw(&self, rng: &mut SmallRng, pairs: usize) -> Deal {
+        let escrow = rng.random_range(0..self.escrows.len());
+        let choices = self.escrows[escrow].ledgers.len();
+        let payer = rng.random_range(0..choices);
+        let payee = (payer + rng.random_range(1..choices)) % choices;
+        let mut legs = Vec::with_capacity(2 * pairs);
+        for _ in 0..pairs {
+            let amount = rng.random_range(1..=1000);
+            for (ledger, amount) in [(payer, -amount), (payee, amount)] {
+                legs.push((ledger, rng.sample(self.accounts) as u64 - 1, amount));
+            }
+        }
+        Deal { escrow, legs }
+    }
+
+    /// Settles under an idempotency key. Returns false if the kernel refused it, and so changed nothing.
+    pub async fn settle(&self, deal: &Deal, busy: Busy) -> Result<bool> {
+        let Some(status) = self.submit(deal, busy).await? else { return Ok(false) };
+        ensure!(status.outcome == "committed", "a good settlement ended as {status:?}");
+        for &(choice, account, amount) in &deal.legs {
+            let ledger = &self.ledgers[self.escrows[deal.escrow].ledgers[choice].0];
+            ledger.changes[account as usize].fetch_add(amount, Relaxed);
+            ledger.legs.fetch_add(1, Relaxed);
+        }
+        Ok(true)
+    }
+
+    /// Settles a swap whose payer cannot pay, which must release the other leg.
+    pub async fn refund(&self) -> Result<()> {
+        let legs = vec![(0, 0, 2 * OPENING_BALANCE), (1, 0, -2 * OPENING_BALANCE)];
+        match self.submit(&Deal { escrow: 0, legs }, Busy::GiveUp).await? {
+            Some(status) if status.outcome == "refunded" => Ok(()),
+            other => bail!("an overdraft ended as {other:?}"),
+        }
+    }
+
+    async fn submit(&self, deal: &Deal, busy: Busy) -> Result<Option<Status>> {
+        let Escrow { object, ledgers } = &self.escrows[deal.escrow];
+        let id = new_key();
+        let leg = |&(choice, account, amount): &(usize, u64, i64)| Leg {
+            ledger: ledgers[choice].1,
+            account,
+            amount,
+            memo: self.memo.as_ref(),
+        };
+        let args = Json::of(&(Settlement { id: &id, legs: deal.legs.iter().map(leg).collect() },))?;
+        let request = Request::call(object.url, "settle", args, Some(id.clone()));
+        let reply = match busy {
+            Busy::Retry => object.client.request(&request).await,
+            Busy::GiveUp => object.client.attempt(&request).await,
+        };
+        let status: Status = match reply {
+            Err(error) if error.code == Code::Busy => return Ok(None),
+            reply => reply?.decode()?,
+        };
+        ensure!(status.id == id && status.applied, "settlement {id} was answered with {status:?}");
+        Ok(Some(status))
+    }
+
+    /// Swaps that arrive at random, `per_s` a second, whatever became of earlier ones.
+    pub fn arrivals(self: &Arc<Self>, per_s: f64, busy: Busy) -> Result<Arrivals> {
+        let (gaps, bank, runtime) = (Exp::new(per_s)?, self.clone(), tokio::runtime::Handle::current());
+        let (results, received) = mpsc::unbounded_channel();
+        let stopped = Arc::new(AtomicBool::new(false));
+        let stop = stopped.clone();
+        // Tokio's timers would make each arrival up to a millisecond late.
+        std::thread::spawn(move || {
+            let (mut rng, mut due) = (SmallRng::seed_from_u64(per_s.to_bits()), Instant::now());
+            while !stop.load(Relaxed) && !results.is_closed() {
+                let (deal, bank, results) = (bank.draw(&mut rng, 1), bank.clone(), results.clone());
+                due += Duration::from_secs_f64(rng.sample(gaps));
+                std::thread::sleep(due.saturating_duration_since(Instant::now()));
+                runtime.spawn(async move {
+                    let wait = |settled| (due, if settled { ms_since(due) } else { f64::INFINITY });
+                    _ = results.send(bank.settle(&deal, busy).await.map(wait));
+                });
+            }
+        });
+        Ok(Arrivals { stopped, received })
+    }
+
+    /// Once every settlement has been answered: each account has moved by just what was committed, no hold is
+    /// open, and each leg has had one receipt.
+    pub async fn check(&self) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Page {
+            rows: Vec<Balance>,
+            next: Option<Json>,
+        }
+        #[derive(Debug, Deserialize)]
+        struct Balance {
+            account: usize,
+            balance: i64,
+            held: i64,
+        }
+        #[derive(Debug, Deserialize)]
+        struct Summary {
+            open_holds: u64,
+            receipts: u64,
+        }
+        for Ledger { object, changes, legs } in &self.ledgers {
+            let legs = legs.load(Relaxed);
+            let summary = async || object.ask::<Summary>("summary", ()).await;
+            until("every receipt has arrived", async || Ok(summary().await?.receipts >= legs)).await?;
+            let summary = summary().await?;
+            ensure!(summary.open_holds == 0 && summary.receipts == legs, "{legs} legs left {summary:?}");
+
+            let (mut after, mut seen) = (None, 0);
+            loop {
+                let page: Page = object.ask("balances", (after,)).await?;
+                for row in &page.rows {
+                    let expected = OPENING_BALANCE + changes[row.account].load(Relaxed);
+                    ensure!(row.balance == expected && row.held == 0, "{row:?} should have {expected}");
+                }
+                seen += page.rows.len();
+                after = page.next;
+                if after.is_none() {
+                    break;
+                }
+            }
+            ensure!(seen == changes.len(), "a ledger lists {seen} of its {} accounts", changes.len());
+        }
+        Ok(())
+    }
+}
+
+pub struct Arrivals {
+    stopped: Arc<AtomicBool>,
+    received: mpsc::UnboundedReceiver<Result<(Instant, f64)>>,
+}
+
+impl Arrivals {
+    /// Waits for those that are under way. Returns when each swap was due, and its wait in milliseconds.
+    pub async fn stop(mut self) -> Result<Vec<(Instant, f64)>> {
+        self.stopped.store(true, Relaxed);
+        let mut swaps = Vec::new();
+        while let Some(swap) = self.received.recv().await {
+            swaps.push(swap?);
+        }
+        Ok(swaps)
+    }
+}

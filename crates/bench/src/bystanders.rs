@@ -1,0 +1,78 @@
+//! Swaps that pass through the kernel under test, with other peers, while something happens to it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tokio::time::sleep;
+
+use crate::bank::{Arrivals, Bank, Busy};
+use crate::report::Report;
+use crate::rig::Rig;
+use crate::waits::{Waits, seconds};
+
+/// How many kernels they need besides the one under test. They take the last ones of the rig.
+pub const KERNELS: usize = 2;
+
+#[derive(clap::Args, Debug)]
+#[group(id = "bystanders")]
+pub struct Args {
+    /// Swaps a second through the same kernel with other peers.
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    bystanders: u32,
+    /// How long to watch the bystanders before anything happens.
+    #[arg(long, default_value = "5", value_parser = seconds)]
+    calm_s: Duration,
+}
+
+pub struct Bystanders {
+    pub bank: Arc<Bank>,
+    arrivals: Arrivals,
+    calm: Range<Instant>,
+    events: Vec<(&'static str, Range<Instant>)>,
+}
+
+impl Bystanders {
+    /// Their escrow is on kernel 0. Returns after the calm.
+    pub async fn start(args: &Args, rig: &Rig) -> Result<Self> {
+        let kernels = rig.network.kernels();
+        let bank = Bank::open(rig, 0..1, kernels - KERNELS..kernels, 10_000, 0).await?;
+        let arrivals = bank.arrivals(args.bystanders.into(), Busy::Retry)?;
+        sleep(args.calm_s / 5).await;
+        let start = Instant::now();
+        sleep(args.calm_s).await;
+        Ok(Self { bank, arrivals, calm: start..Instant::now(), events: Vec::new() })
+    }
+
+    /// Counts the swaps due from `start` until now as bystanders of this event.
+    pub fn watched(&mut self, event: &'static str, start: Instant) {
+        self.events.push((event, start..Instant::now()));
+    }
+
+    /// Lets the swaps of the last event end before their kernel is killed, or those that it delayed end after.
+    /// They are no bystanders of that.
+    pub async fn gap(&self) {
+        sleep(Duration::from_secs(1)).await;
+    }
+
+    /// The ratio and the extra wait are those of the worst event.
+    pub async fn finish(self, report: &mut Report) -> Result<()> {
+        let swaps = self.arrivals.stop().await?;
+        let p99 = |span: &Range<Instant>| {
+            Waits::from_iter(swaps.iter().filter(|(due, _)| span.contains(due)).map(|swap| swap.1))
+                .percentile(99.0)
+        };
+        let calm = p99(&self.calm);
+        report.figure("bystander_calm_p99_ms", calm);
+        let mut worst = f64::NAN;
+        for (event, span) in &self.events {
+            report.figure(&format!("bystander_{event}_p99_ms"), p99(span));
+            worst = worst.max(p99(span));
+        }
+        report.figure("bystander_extra_ms", worst - calm);
+        let met = worst <= 2.0 * calm || worst <= calm + 5.0;
+        report.judged("bystander_ratio", worst / calm, met, "at most 2, or 5 ms extra");
+        self.bank.check().await
+    }
+}

@@ -1,0 +1,81 @@
+//! `vatkeep-lab bench`: benchmarks on real kernel processes, with default settings, through the public interfaces.
+//!
+//! Each checks every answer and fails on a wrong one. A figure that misses its target is reported as a miss, and
+//! is not a failure, so small sizes of the same benchmarks serve as tests on any machine.
+
+mod backlog;
+mod bank;
+mod bystanders;
+mod commit;
+mod cycles;
+mod drops;
+mod features;
+mod flow;
+mod pair;
+mod plant;
+mod probe;
+mod report;
+mod rig;
+mod settle;
+mod storm;
+mod waits;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+
+use crate::report::Report;
+
+/// Measures real kernels, and checks every answer.
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    /// End with one line of JSON that holds every figure.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    rig: rig::Args,
+}
+
+#[derive(clap::Subcommand, Debug)]
+enum Benchmark {
+    /// Awaited vat-to-vat calls between two kernels.
+    Pair(pair::Args),
+    /// Swaps through the client interface: alone, at saturation and beyond it.
+    Settle(settle::Args),
+    /// Group commit on a fast and a slow disk, and outputs across power losses.
+    Commit(commit::Args),
+    /// Millions of awaited calls behind a cut.
+    Backlog(backlog::Args),
+    /// A hub whose peers all reconnect, are audited and start again.
+    Storm(storm::Args),
+    /// Garbage cycles across kernels, beside live ones.
+    Cycles(cycles::Args),
+    /// A steady stream of dropped references on one pair.
+    Drops(drops::Args),
+    /// Each feature, small and large.
+    Features(features::Args),
+}
+
+/// Kernels run as `kernel DIR` subcommands of the running program.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let mut report = Report::default();
+    let (rig, out) = (&args.rig, &mut report);
+    let outcome = runtime.block_on(async {
+        match &args.benchmark {
+            Benchmark::Pair(args) => pair::run(args, rig, out).await,
+            Benchmark::Settle(args) => settle::run(args, rig, out).await,
+            Benchmark::Commit(args) => commit::run(args, rig, out).await,
+            Benchmark::Backlog(args) => backlog::run(args, rig, out).await,
+            Benchmark::Storm(args) => storm::run(args, rig, out).await,
+            Benchmark::Cycles(args) => cycles::run(args, rig, out).await,
+            Benchmark::Drops(args) => drops::run(args, rig, out).await,
+            Benchmark::Features(args) => features::run(args, rig, out).await,
+        }
+    });
+    let code = if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    report.finish(outcome, args.json);
+    Ok(code)
+}

@@ -1,0 +1,249 @@
+//! The kernels of one benchmark, each running the bench vat, and the proxy between those that it will cut apart.
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use vatkeep_client::{Admin, Client, Json, Ref, Request};
+use vatkeep_kernel::Limits;
+use vatkeep_kernel::admin::Status;
+use vatkeep_local::{Network, Options, Program, Slot};
+use vatkeep_proxy::{End, Ends, Proxy, Shape};
+
+use crate::report::MIB;
+use crate::waits::{PATIENCE, s_since, together, until};
+
+#[derive(clap::Args, Debug)]
+#[group(id = "rig")]
+pub struct Args {
+    /// Copies of each kernel: 1 or 3.
+    #[arg(long, global = true, default_value_t = 1)]
+    pub copies: usize,
+    /// A round trip to add between the kernels that are measured.
+    #[arg(long, global = true, default_value_t = 0)]
+    pub rtt_ms: u64,
+    /// Keep the kernels' stores and logs here. Without it they go in a temporary directory.
+    #[arg(long, global = true, value_name = "DIR")]
+    pub keep: Option<PathBuf>,
+}
+
+/// An object, and the client that reaches it.
+#[derive(Clone)]
+pub struct Object {
+    pub kernel: usize,
+    pub client: Client,
+    pub url: Ref,
+}
+
+impl Object {
+    /// Calls once, under an idempotency key.
+    pub async fn call<R: DeserializeOwned>(&self, method: &str, args: impl Serialize) -> Result<R> {
+        let answer = self.client.call(self.url, method, &args).await;
+        answer.with_context(|| format!("`{method}` on kernel {}", self.kernel))
+    }
+
+    /// Calls with no key, so that the kernel keeps no outcome. It is not retried once it may have run.
+    pub async fn ask<R: DeserializeOwned>(&self, method: &str, args: impl Serialize) -> Result<R> {
+        let request = Request::call(self.url, method, Json::of(&args)?, None);
+        let answer = self.client.request(&request).await.and_then(|reply| reply.decode());
+        answer.with_context(|| format!("`{method}` on kernel {}", self.kernel))
+    }
+
+    /// Calls a method that returns a new object.
+    pub async fn make(&self, method: &str, args: impl Serialize) -> Result<Self> {
+        Ok(Self { url: self.call(method, args).await?, ..self.clone() })
+    }
+}
+
+/// A network that has not been started.
+pub struct Plan {
+    pub network: Network,
+    proxy: Proxy,
+    proxy_all: bool,
+}
+
+impl Plan {
+    pub fn new(args: &Args, kernels: usize, limits: Limits) -> Result<Self> {
+        let options = Options::new(Program::this("kernel")?, kernels);
+        let network =
+            Network::create(Options { copies: args.copies, dir: args.keep.clone(), limits, ..options })?;
+        let proxy = Proxy::start(2)?;
+        proxy.shape_all(Shape::half_of(Duration::from_millis(args.rtt_ms), Duration::ZERO));
+        Ok(Self { network, proxy, proxy_all: args.rtt_ms > 0 })
+    }
+
+    /// Sends the links between `hub` and each of `peers` through the proxy.
+    pub fn proxy(self, hub: usize, peers: Range<usize>) -> Result<Self> {
+        for (from, to) in peers.flat_map(|peer| [(hub, peer), (peer, hub)]) {
+            for upstream in slots(&self.network, to) {
+                let (listen, address) =
+                    ((Ipv4Addr::LOCALHOST, 0).into(), self.network.addresses(upstream).peer);
+                let via = self.proxy.route(listen, address, Some(end(from)), end(to))?;
+                slots(&self.network, from).for_each(|dialler| self.network.route(dialler, upstream, via));
+            }
+        }
+        Ok(Self { proxy_all: false, ..self })
+    }
+
+    /// If no link has been given to the proxy and there is a round trip to add, all of them are.
+    pub async fn start(mut self) -> Result<Arc<Rig>> {
+        let kernels = self.network.kernels();
+        if self.proxy_all {
+            for hub in 0..kernels {
+                self = self.proxy(hub, hub + 1..kernels)?;
+            }
+        }
+        self.network.start_all().await?;
+        let clients = (0..kernels).map(|kernel| self.network.client(kernel).with_timeout(Some(PATIENCE)));
+        Ok(Arc::new(Rig { clients: clients.collect(), network: self.network, proxy: self.proxy }))
+    }
+}
+
+pub fn end(kernel: usize) -> End {
+    End(kernel as u32)
+}
+
+pub fn ends(kernels: Range<usize>) -> Ends {
+    kernels.map(end).collect()
+}
+
+fn slots(network: &Network, kernel: usize) -> impl Iterator<Item = Slot> + use<> {
+    (0..network.copies()).map(move |copy| Slot { kernel, copy })
+}
+
+pub struct Rig {
+    pub network: Network,
+    pub proxy: Proxy,
+    clients: Vec<Client>,
+}
+
+impl Rig {
+    pub async fn start(args: &Args, kernels: usize) -> Result<Arc<Self>> {
+        Plan::new(args, kernels, Limits::default())?.start().await
+    }
+
+    pub fn slots(&self, kernel: usize) -> impl Iterator<Item = Slot> + use<> {
+        slots(&self.network, kernel)
+    }
+
+    pub async fn admin(&self, kernel: usize) -> Result<Admin> {
+        self.network.operator(kernel).await
+    }
+
+    pub async fn status(&self, kernel: usize) -> Result<Status> {
+        Ok(self.admin(kernel).await?.status().await?)
+    }
+
+    pub async fn deploy(&self, kernel: usize, name: &str, module: &[u8]) -> Result<Object> {
+        let url = self.admin(kernel).await?.deploy(name, module, &()).await?;
+        Ok(Object { kernel, client: self.clients[kernel].clone(), url })
+    }
+
+    /// Deploys the bench vat on each of `kernels`, and returns its roots.
+    pub async fn roots(self: &Arc<Self>, kernels: Range<usize>) -> Result<Vec<Object>> {
+        let deploy = |kernel| {
+            let rig = self.clone();
+            async move { rig.deploy(kernel, "bench", vatkeep_vats::BENCH).await }
+        };
+        together(16, kernels.map(deploy)).await
+    }
+
+    /// A reference to `object` that is good at kernel `to`.
+    pub async fn introduce(&self, object: &Object, to: usize) -> Result<Ref> {
+        if object.kernel == to {
+            return Ok(object.url);
+        }
+        Ok(Ref(self.network.introduce(object.kernel, object.url.0, to).await?))
+    }
+
+    pub fn kill(&self, kernel: usize) {
+        self.slots(kernel).for_each(|slot| self.network.kill(slot));
+    }
+
+    /// Starts the kernel of a bench vat's root, and returns the seconds until its first durable crank.
+    pub async fn restart(&self, root: &Object) -> Result<f64> {
+        let start = Instant::now();
+        self.slots(root.kernel).try_for_each(|slot| self.network.start(slot))?;
+        self.network.ready(root.kernel).await?;
+        // The client of `root` may be backing off, which is not the kernel's time.
+        let fresh = Object { client: self.network.client(root.kernel), ..root.clone() };
+        fresh.make("sink", ()).await?;
+        Ok(s_since(start))
+    }
+
+    /// Over every copy of these kernels.
+    pub fn cpu_s(&self, kernels: Range<usize>) -> f64 {
+        self.each_slot(kernels, |slot| self.network.usage(slot).cpu.as_secs_f64()).sum()
+    }
+
+    /// The most that any copy of these kernels has had.
+    pub fn peak_rss_mib(&self, kernels: Range<usize>) -> f64 {
+        self.each_slot(kernels, |slot| self.network.usage(slot).peak_rss_bytes as f64 / MIB)
+            .fold(0.0, f64::max)
+    }
+
+    /// The most that any copy of these kernels has now.
+    pub fn rss_mib(&self, kernels: Range<usize>) -> f64 {
+        self.each_slot(kernels, |slot| self.network.usage(slot).rss_bytes as f64 / MIB).fold(0.0, f64::max)
+    }
+
+    /// The largest store of any copy of these kernels.
+    pub fn disk_mib(&self, kernels: Range<usize>) -> Result<f64> {
+        let mut sizes = self.each_slot(kernels, |slot| self.network.disk_bytes(slot));
+        sizes.try_fold(0.0, |most: f64, bytes| Ok(most.max(bytes? as f64 / MIB)))
+    }
+
+    fn each_slot<T>(&self, kernels: Range<usize>, read: impl Fn(Slot) -> T) -> impl Iterator<Item = T> {
+        kernels.flat_map(|kernel| self.slots(kernel)).map(read)
+    }
+
+    /// Waits until nothing is queued, owed or being swept in any of `kernels`.
+    pub async fn quiet(&self, kernels: Range<usize>) -> Result<()> {
+        for kernel in kernels {
+            until(&format!("kernel {kernel} is quiet"), async || {
+                let status = self.status(kernel).await?;
+                Ok(status.queued + status.outbox_entries + status.rows.in_flight == 0
+                    && status.jobs.is_empty())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// The last check of a benchmark: everything drains, and each kernel's tables agree with its peers'.
+    pub async fn check_tables(&self) -> Result<()> {
+        self.quiet(0..self.network.kernels()).await?;
+        for kernel in 0..self.network.kernels() {
+            let audit = self.admin(kernel).await?.audit(None, false).await?;
+            ensure!(audit.difference_count == 0, "kernel {kernel}'s tables differ: {:?}", audit.differences);
+        }
+        Ok(())
+    }
+}
+
+/// Samples memory and disk use over a run, to show whether they level off.
+#[derive(Default)]
+pub struct Levels(Vec<[f64; 2]>);
+
+impl Levels {
+    pub fn sample(&mut self, rig: &Rig, kernels: Range<usize>) -> Result<()> {
+        self.0.push([rig.rss_mib(kernels.clone()), rig.disk_mib(kernels)?]);
+        Ok(())
+    }
+
+    /// The peaks of memory and disk in each third of the run.
+    pub fn report(&self, report: &mut crate::report::Report) {
+        for (column, what) in ["rss", "disk"].into_iter().enumerate() {
+            for (third, when) in ["early", "middle", "late"].into_iter().enumerate() {
+                let samples = &self.0[self.0.len() * third / 3..self.0.len() * (third + 1) / 3];
+                let peak = samples.iter().map(|sample| sample[column]).fold(f64::NAN, f64::max);
+                report.figure(&format!("{what}_{when}_mib"), peak);
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Swaps through the client interface, each under an idempotency key. Every kernel runs an escrow and a ledger,
+//! and a swap's legs are on two kernels other than its escrow's.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::time::sleep;
+
+use crate::bank::{Bank, Busy};
+use crate::probe;
+use crate::report::Report;
+use crate::rig::{self, Levels, Rig};
+use crate::waits::{Waits, s_since, seconds, together};
+
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..))]
+    kernels: u16,
+    /// Over all the ledgers. They are drawn by Zipf 0.99 within each.
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..))]
+    accounts: u64,
+    /// Bytes to carry with each leg's reserve.
+    #[arg(long, default_value_t = 0)]
+    memo_bytes: usize,
+    /// How many swaps to time one by one.
+    #[arg(long, default_value_t = 500)]
+    lone: u32,
+    /// How long to hold saturation.
+    #[arg(long, default_value = "10", value_parser = seconds)]
+    seconds: Duration,
+    /// Swaps in flight at saturation.
+    #[arg(long, default_value_t = 3072, value_parser = clap::value_parser!(u32).range(1..))]
+    window: u32,
+    /// How long to offer twice the saturated rate.
+    #[arg(long, default_value = "5", value_parser = seconds)]
+    overload_s: Duration,
+    /// How long to offer half the saturated rate.
+    #[arg(long, default_value = "0", value_parser = seconds)]
+    soak_s: Duration,
+}
+
+pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
+    let all = 0..usize::from(args.kernels);
+    let rig = Rig::start(rig, all.end).await?;
+    let accounts_each = args.accounts.div_ceil(args.kernels.into());
+    let bank = Bank::open(&rig, all.clone(), all.clone(), accounts_each, args.memo_bytes).await?;
+
+    let rate = saturate(args, &rig, &bank, report).await?;
+    rig.quiet(all.clone()).await?;
+
+    let mut rng = SmallRng::seed_from_u64(0);
+    let swap = async || bank.settle(&bank.draw(&mut rng, 1), Busy::Retry).await.map(drop);
+    let (lone_ms, probe_ms) = probe::medians(rig.network.root(), 2, args.lone, swap).await?;
+    report.figure("lone_p50_ms", lone_ms);
+    report.figure("probe_p50_ms", probe_ms);
+    report.at_most("floor_ratio", lone_ms / probe_ms, 1.5);
+
+    if !args.soak_s.is_zero() {
+        soak(args, &rig, &bank, rate / 2.0, report).await?;
+    }
+    if !args.overload_s.is_zero() {
+        overload(args, &bank, rate, report).await?;
+    }
+    report.figure("max_rss_mib", rig.peak_rss_mib(all));
+    bank.check().await?;
+    rig.check_tables().await
+}
+
+/// Returns the swaps a second.
+async fn saturate(args: &Args, rig: &Rig, bank: &Arc<Bank>, report: &mut Report) -> Result<f64> {
+    let warm_up = args.seconds / 5;
+    let end = Instant::now() + warm_up + args.seconds;
+    let (settled, window) = (Arc::new(AtomicU64::new(0)), args.window as usize);
+    let clients: Vec<_> = (0..args.window)
+        .map(|seed| {
+            let (bank, settled) = (bank.clone(), settled.clone());
+            async move {
+                let mut rng = SmallRng::seed_from_u64(seed.into());
+                while Instant::now() < end {
+                    ensure!(bank.settle(&bank.draw(&mut rng, 1), Busy::Retry).await?, "a kernel stayed busy");
+                    settled.fetch_add(1, Relaxed);
+                }
+                Ok(())
+            }
+        })
+        .collect();
+    let running = tokio::spawn(together(window, clients));
+
+    let cpu_s = || rig.cpu_s(0..args.kernels.into());
+    sleep(warm_up).await;
+    let (start, swaps_before, cpu_before) = (Instant::now(), settled.load(Relaxed), cpu_s());
+    sleep(args.seconds).await;
+    let (seconds, swaps, cpu_s) =
+        (s_since(start), settled.load(Relaxed) - swaps_before, cpu_s() - cpu_before);
+    running.await??;
+
+    report.figure("settlements_per_s", swaps as f64 / seconds);
+    report.figure("cores", cpu_s / seconds);
+    report.at_least("settlements_per_core_s", swaps as f64 / cpu_s, 8000.0);
+    ensure!(swaps > 0, "no swap ended in {seconds:.1} s");
+    Ok(swaps as f64 / seconds)
+}
+
+async fn soak(args: &Args, rig: &Rig, bank: &Arc<Bank>, rate: f64, report: &mut Report) -> Result<()> {
+    let arrivals = bank.arrivals(rate, Busy::GiveUp)?;
+    let mut levels = Levels::default();
+    for _ in 0..60 {
+        sleep(args.soak_s / 60).await;
+        levels.sample(rig, 0..args.kernels.into())?;
+    }
+    let waits: Waits = arrivals.stop().await?.into_iter().map(|(_, wait)| wait).collect();
+    report.figure("soak_per_s", rate);
+    report.figure("soak_p50_ms", waits.percentile(50.0));
+    report.figure("soak_p99_ms", waits.percentile(99.0));
+    report.at_most("soak_p999_ms", waits.percentile(99.9), 20.0);
+    levels.report(report);
+    Ok(())
+}
+
+async fn overload(args: &Args, bank: &Arc<Bank>, rate: f64, report: &mut Report) -> Result<()> {
+    let warm_up = args.overload_s / 5;
+    let arrivals = bank.arrivals(2.0 * rate, Busy::GiveUp)?;
+    let start = Instant::now() + warm_up;
+    let timed = start..start + args.overload_s;
+    sleep(warm_up + args.overload_s).await;
+    let swaps = arrivals.stop().await?;
+
+    let accepted: Vec<_> = swaps.iter().filter(|(_, wait)| wait.is_finite()).collect();
+    let ends = accepted.iter().map(|(due, wait)| *due + Duration::from_secs_f64(wait / 1000.0));
+    let kept_per_s = ends.filter(|end| timed.contains(end)).count() as f64 / args.overload_s.as_secs_f64();
+    report.at_least("overload_throughput_ratio", kept_per_s / rate, 0.9);
+    report.figure("overload_refused_pct", 100.0 * (1.0 - accepted.len() as f64 / swaps.len() as f64));
+    report.figure(
+        "overload_accepted_p99_ms",
+        Waits::from_iter(accepted.iter().map(|swap| swap.1)).percentile(99.0),
+    );
+    Ok(())
+}

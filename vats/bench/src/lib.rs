@@ -1,0 +1,56 @@
+//! The vat that the benchmarks run. Its root makes one kind of object for each kind of load.
+//!
+//! Every object keeps enough of a count for a benchmark to check, afterwards, that nothing was lost or repeated.
+
+mod calls;
+mod references;
+mod rings;
+mod sizes;
+mod stamps;
+
+use vatkeep_sdk::prelude::*;
+
+use calls::{Sink, Source};
+use references::{Item, Keeper};
+use rings::{Link, Smith};
+use sizes::Sizes;
+use stamps::Stamper;
+
+#[object]
+pub struct Bench {}
+
+#[methods]
+impl Bench {
+    pub fn sink(&self) -> Ref<Sink> {
+        Ref::new(Sink::default())
+    }
+
+    pub fn source(&self, sink: Ref<Sink>, payload_bytes: u32) -> Ref<Source> {
+        Ref::new(Source::new(sink, payload_bytes))
+    }
+
+    pub fn keeper(&self) -> Ref<Keeper> {
+        Ref::new(Keeper::new())
+    }
+
+    pub fn smith(&self) -> Ref<Smith> {
+        Ref::new(Smith::new())
+    }
+
+    pub fn sizes(&self) -> Ref<Sizes> {
+        Ref::new(Sizes::new())
+    }
+
+    pub fn stamper(&self) -> Ref<Stamper> {
+        Ref::new(Stamper::new())
+    }
+}
+
+impl Vat for Bench {
+    fn start(_: Args) -> Result<Ref<Self>> {
+        Ok(Ref::new(Self {}))
+    }
+}
+
+vat!(Bench, Sink, Source, Keeper, Item, Smith, Link, Sizes, Stamper);
+export!(run);
