@@ -19,6 +19,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 pub use layout::Addresses;
 use layout::Layout;
+pub use nix::sys::signal::Signal;
 pub use options::{Options, Program, Slot, Spread};
 use parking_lot::{Mutex, MutexGuard};
 pub use ports::Ports;

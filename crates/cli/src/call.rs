@@ -1,0 +1,189 @@
+//! `call`, `outcome`, `url` and `ref`: using references, and passing the first one to another kernel.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use serde_json::json;
+use vatkeep_client::{Address, Client, Effect, Json, Options, Ref, Trust, new_key};
+use vatkeep_wire::Name;
+
+use crate::operator::{Global, Operator};
+use crate::output::{Consent, printable, say};
+use crate::{Exit, files};
+
+/// The arguments of a call, a deploy or an upgrade.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Each is one JSON value, such as 5, '"text"' or '{"$ref": "URL"}'
+    #[arg(value_name = "ARGUMENT", allow_negative_numbers = true)]
+    values: Vec<String>,
+    /// Read the arguments from a file that holds a JSON array; - is stdin
+    #[arg(long, value_name = "FILE", conflicts_with = "values")]
+    args_file: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub fn json(&self) -> Result<Json> {
+        if let Some(path) = &self.args_file {
+            let parsed = files::read_text(path)?.parse::<Json>();
+            return parsed.map_err(|error| anyhow!("{}: {}", path.display(), error.message));
+        }
+        let parse = |(index, text): (usize, &String)| {
+            text.parse::<Json>().map_err(|error| {
+                anyhow!("argument {}: {}. Text needs its quotes, as in '\"text\"'", index + 1, error.message)
+            })
+        };
+        Ok(Json::of(&self.values.iter().enumerate().map(parse).collect::<Result<Vec<_>>>()?)?)
+    }
+}
+
+/// A reference, and how to reach its kernel.
+#[derive(clap::Args)]
+pub struct Target {
+    /// A capability URL; or, for the kernel in --dir, a token or a vat's name
+    target: String,
+    /// Give up waiting after this long. A call carries on
+    #[arg(long, default_value_t = 90, value_name = "SECONDS")]
+    timeout: u64,
+    /// The certificate authority of an https kernel, in PEM
+    #[arg(long, value_name = "FILE", env = "VATKEEP_CA")]
+    ca: Option<PathBuf>,
+}
+
+impl Target {
+    async fn open(&self, global: &Global) -> Result<(Client, Ref)> {
+        let (address, target): (Address, Ref) = if self.target.contains("://") {
+            (self.target.parse()?, self.target.trim().parse()?)
+        } else {
+            let operator = Operator::open(global)?;
+            (operator.admin.info().await?.client_address.parse()?, operator.reference(&self.target).await?)
+        };
+        let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
+        let options = Options { timeout: Some(Duration::from_secs(self.timeout)), trust };
+        Ok((Client::with_options(&[address], options), target))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Call {
+    #[command(flatten)]
+    target: Target,
+    method: String,
+    #[command(flatten)]
+    arguments: Arguments,
+    /// The idempotency key: repeating a call with it gives the same outcome and runs nothing
+    #[arg(long)]
+    key: Option<String>,
+}
+
+impl Call {
+    pub async fn run(self, global: &Global) -> Result<Exit> {
+        let arguments = self.arguments.json()?;
+        let (client, target) = self.target.open(global).await?;
+        let key = self.key.unwrap_or_else(new_key);
+        let outcome = client.call_with_key(target, &self.method, &arguments, &key).await;
+        if outcome.as_ref().is_err_and(|error| error.effect == Effect::InDoubt && !error.is_outcome()) {
+            eprintln!(
+                "The call may have run. To learn its outcome, repeat it with --key {}",
+                printable(&key)
+            );
+        }
+        print_outcome(global, outcome?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Outcome {
+    #[command(flatten)]
+    target: Target,
+    /// The call's idempotency key. Without it, the target must be a promise
+    key: Option<String>,
+    /// Wait until it settles
+    #[arg(long)]
+    wait: bool,
+}
+
+impl Outcome {
+    pub async fn run(self, global: &Global) -> Result<Exit> {
+        let (client, target) = self.target.open(global).await?;
+        let outcome = match (&self.key, self.wait) {
+            (Some(key), true) => Some(client.await_outcome(target, key).await?),
+            (Some(key), false) => client.outcome(target, key).await?,
+            (None, true) => Some(client.await_promise(target).await?),
+            (None, false) => client.promise(target).await?,
+        };
+        match outcome {
+            Some(result) => print_outcome(global, result),
+            None => global.output().either(&json!({ "pending": true }), "pending").map(|()| Exit::Unfinished),
+        }
+    }
+}
+
+fn print_outcome(global: &Global, result: Json) -> Result<Exit> {
+    // Not through `json!`, which would round integers past 64 bits.
+    if global.json { say!("{{\"result\":{result}}}") } else { say!("{result}") }?;
+    Ok(Exit::Success)
+}
+
+#[derive(clap::Subcommand)]
+pub enum UrlVerb {
+    /// Keep a URL past its lease, until it is revoked
+    Pin(Target),
+    /// End one URL and let go of its reference
+    Revoke {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+impl UrlVerb {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        match self {
+            Self::Pin(target) => {
+                let (client, url) = target.open(global).await?;
+                client.pin(url).await?;
+                global.output().done("Pinned.")
+            }
+            Self::Revoke { target, consent } => {
+                let (client, url) = target.open(global).await?;
+                consent.ask(
+                    "Everyone who holds this URL loses it. If nothing else holds its object, that is collected.",
+                )?;
+                client.revoke(url).await?;
+                global.output().done("Revoked.")
+            }
+        }
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum RefVerb {
+    /// Print the reference that another kernel's operator can import. It is a secret
+    Share {
+        /// A capability URL or token of this kernel, or a vat's name
+        target: String,
+    },
+    /// Take a reference that its home's operator shared, and print a pinned URL for it
+    Import {
+        /// vatkeep:HOME:INCARNATION:NUMBER:TAG, or - to read it from stdin
+        reference: String,
+    },
+}
+
+impl RefVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        match self {
+            Self::Share { target } => {
+                let name = operator.admin.share(operator.reference(&target).await?).await?.to_string();
+                operator.output.either(&json!({ "reference": name }), &name)
+            }
+            Self::Import { reference } => {
+                let text = if reference == "-" { files::read_text("-".as_ref())? } else { reference };
+                operator.print_url(operator.admin.import(text.parse::<Name>()?).await?).await
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What is wrong with a kernel, and `check`, which turns that into the exit codes that monitors expect.
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::json;
+use vatkeep_client::Code;
+use vatkeep_client::node::NodeInfo;
+use vatkeep_kernel::Limits;
+use vatkeep_kernel::admin::{Mode, PromiseInfo, Status};
+
+use crate::Exit;
+use crate::operator::{Global, Operator};
+use crate::output::{printable, span};
+use crate::paging::Pages;
+use crate::peer::{Peer, State, peers};
+
+/// Every promise that has no stated deadline should settle within this.
+const STALE_S: u64 = 60;
+/// How many of the oldest promises are looked at.
+const OLDEST: u64 = 1000;
+/// How many peers in trouble are named one by one.
+const NAMED_PEERS: usize = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, derive_more::Display)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "UPPERCASE")]
+pub enum Severity {
+    Ok,
+    Warning,
+    Critical,
+}
+
+#[derive(Serialize, derive_more::Display)]
+#[display("{severity}: {}", printable(text))]
+pub struct Problem {
+    severity: Severity,
+    text: String,
+}
+
+/// One look at a running node.
+#[derive(Serialize)]
+pub struct Survey {
+    pub node: NodeInfo,
+    /// `None` on a copy that follows another, or whose kernel is not running.
+    pub kernel: Option<Status>,
+    /// Why there is no `kernel`.
+    pub note: Option<String>,
+    /// The worst first.
+    pub problems: Vec<Problem>,
+    #[serde(skip)]
+    pub peers: Vec<Peer>,
+}
+
+impl Survey {
+    pub async fn take(operator: &Operator) -> Result<Self> {
+        let node = operator.admin.info().await?;
+        let problems =
+            node.alarms.iter().map(|alarm| Problem { severity: Severity::Warning, text: alarm.clone() });
+        let mut survey =
+            Self { problems: problems.collect(), node, kernel: None, note: None, peers: Vec::new() };
+        match operator.admin.status().await {
+            Ok(status) => {
+                survey.peers = peers(operator).await?;
+                survey.judge_kernel(operator, &status);
+                survey.judge_peers(&operator.config.limits);
+                if status.mode == Mode::Running {
+                    let fetch = async |paging| Ok(operator.admin.promises(paging).await?);
+                    survey.judge_promises(&Pages::first(OLDEST).collect(fetch).await?);
+                }
+                survey.kernel = Some(status);
+            }
+            Err(error) if error.code == Code::NotLeader => survey.note = Some(error.message),
+            Err(error) => survey.add(Severity::Critical, error.message),
+        }
+        survey.problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
+        Ok(survey)
+    }
+
+    fn add(&mut self, severity: Severity, text: String) {
+        self.problems.push(Problem { severity, text });
+    }
+
+    fn judge_kernel(&mut self, operator: &Operator, status: &Status) {
+        match &status.mode {
+            Mode::Running => {}
+            Mode::Fenced { by } => {
+                let (by, next) =
+                    (operator.name(*by), "bring the newer store, or run `vatkeep incarnation new`");
+                self.add(
+                    Severity::Critical,
+                    format!("fenced: {by} has seen history that this store lacks; {next}"),
+                );
+            }
+            Mode::Unconfirmed { waiting_for } => {
+                let names: Vec<_> = waiting_for.iter().map(|peer| operator.name(*peer)).collect();
+                let names = names.join(", ");
+                self.add(
+                    Severity::Critical,
+                    format!("the store is a copy, and waits to be confirmed by {names}"),
+                );
+            }
+        }
+        let limits = operator.config.limits;
+        let used = [
+            (status.outbox_entries, limits.kernel_outbox_entries),
+            (status.outbox_bytes, limits.kernel_outbox_bytes),
+        ];
+        self.judge_fullness("all outboxes together are", used);
+        if status.rows.trapped_calls > 0 {
+            let count = status.rows.trapped_calls;
+            self.add(
+                Severity::Warning,
+                format!("{count} suspended calls have trapped; see `vatkeep vat calls --stuck`"),
+            );
+        }
+    }
+
+    fn judge_fullness(&mut self, what: &str, used: [(u64, u64); 2]) {
+        let percent =
+            used.map(|(used, limit)| used.saturating_mul(100) / limit.max(1)).into_iter().max().unwrap_or(0);
+        match percent {
+            100.. => self.add(Severity::Critical, format!("{what} full, so new work is refused")),
+            80.. => self.add(Severity::Warning, format!("{what} {percent}% full")),
+            _ => {}
+        }
+    }
+
+    fn judge_peers(&mut self, limits: &Limits) {
+        let peers = std::mem::take(&mut self.peers);
+        let troubled: Vec<_> = peers.iter().filter(|peer| peer.state <= State::Away).collect();
+        for peer in troubled.iter().take(NAMED_PEERS) {
+            let severity = if peer.state == State::GivenUp { Severity::Critical } else { Severity::Warning };
+            let why = peer.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
+            self.add(
+                severity,
+                format!("peer {} is {}{why}; {} wait on it", peer.name, peer.state, peer.owed()),
+            );
+        }
+        if let Some(more @ 1..) = troubled.len().checked_sub(NAMED_PEERS) {
+            self.add(Severity::Warning, format!("{more} more peers are away; see `vatkeep peer list`"));
+        }
+        for peer in &peers {
+            let used = [
+                (peer.count(|it| it.outbox_entries), limits.peer_outbox_entries),
+                (peer.count(|it| it.outbox_bytes), limits.peer_outbox_bytes),
+            ];
+            self.judge_fullness(&format!("the outbox to {} is", peer.name), used);
+        }
+        self.peers = peers;
+    }
+
+    /// A promise that a peer decides may have a deadline that only the peer knows, so age alone says nothing of it.
+    fn judge_promises(&mut self, oldest: &[PromiseInfo]) {
+        let held_up = |promise: &&PromiseInfo| {
+            let away = |peer: &Peer| Some(peer.id) == promise.peer && peer.state <= State::Away;
+            promise.age_s > STALE_S && self.peers.iter().any(away)
+        };
+        if let Some(PromiseInfo { id, age_s, .. }) = oldest.iter().find(held_up) {
+            let text = format!("promise {id} has waited {}; see `vatkeep promise show {id}`", span(*age_s));
+            self.add(Severity::Warning, text);
+        }
+    }
+}
+
+pub async fn run(global: &Global) -> Result<Exit> {
+    let survey = async { Survey::take(&Operator::open(global)?).await };
+    let critical = |text| vec![Problem { severity: Severity::Critical, text }];
+    let problems = match tokio::time::timeout(std::time::Duration::from_secs(10), survey).await {
+        Ok(Ok(survey)) => survey.problems,
+        Ok(Err(error)) => critical(crate::explain(&error)),
+        Err(_) => critical("the kernel did not answer within 10 s".into()),
+    };
+    let severity = problems.first().map_or(Severity::Ok, |problem| problem.severity);
+    let lines: Vec<_> = problems.iter().map(ToString::to_string).collect();
+    let text = if lines.is_empty() { "OK".into() } else { lines.join("\n") };
+    global.output().either(&json!({ "severity": severity, "problems": problems }), text)?;
+    Ok(match severity {
+        Severity::Ok => Exit::Success,
+        Severity::Warning => Exit::Failure,
+        Severity::Critical => Exit::Critical,
+    })
+}

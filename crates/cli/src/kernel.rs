@@ -1,0 +1,187 @@
+//! `init`, `run`, `backup`, `restore` and `incarnation`: the life of a kernel's directory.
+
+use std::fs::{self, DirBuilder};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tracing_subscriber::filter::LevelFilter;
+use vatkeep_client::node::NodeCommand;
+use vatkeep_node::{Config, Dir, DirLock, Key, Member, Roster, random};
+use vatkeep_wire::KernelId;
+
+use crate::members::print_card;
+use crate::operator::{Global, Operator};
+use crate::output::{Consent, size, with_progress};
+
+/// The port for peers. Clients use the next, and copies the one after.
+pub const DEFAULT_PORT: u16 = 7400;
+
+/// Where a kernel listens so that others reach it at `host`, which may be a name or lie behind a translator.
+pub fn listen_ip(host: &str) -> IpAddr {
+    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// Default: --dir
+    directory: Option<PathBuf>,
+    /// Default: the directory's name
+    #[arg(long)]
+    name: Option<String>,
+    /// Where peers reach this kernel
+    #[arg(long, value_name = "HOST:PORT", default_value_t = format!("127.0.0.1:{DEFAULT_PORT}"))]
+    address: String,
+    /// The loopback port for clients. Default: the one after --address's
+    #[arg(long, value_name = "PORT")]
+    client_port: Option<u16>,
+    /// Accept a single copy on a network that spans machines
+    #[arg(long)]
+    one_copy: bool,
+}
+
+impl Init {
+    pub fn run(self, global: &Global) -> Result<()> {
+        let path = self.directory.as_ref().unwrap_or(&global.dir);
+        let name = self.name.or_else(|| Some(std::path::absolute(path).ok()?.file_name()?.to_str()?.into()));
+        let name = name.context("give the kernel a --name")?;
+        let address =
+            self.address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?)));
+        let (host, port) = address.context("--address is HOST:PORT")?;
+        let peer_listen = SocketAddr::new(listen_ip(host), port);
+        ensure!(
+            peer_listen.ip().is_loopback() || self.one_copy,
+            "a network that spans machines needs three copies of each kernel, or a lost disk loses its state. \
+             Leave out --address and `vatkeep apply` a network file, or add --one-copy"
+        );
+        let client_port =
+            self.client_port.or(port.checked_add(1)).filter(|client| ![0, port].contains(client));
+        let client_port = client_port.context("choose another --client-port")?;
+
+        let (id, key) = (KernelId(random()), Key::generate());
+        let config = Config::new(id, &name, peer_listen, (Ipv4Addr::LOCALHOST, client_port).into());
+        let roster = Roster::new(vec![Member {
+            id,
+            name,
+            keys: vec![key.public()],
+            addresses: vec![self.address.clone()],
+        }]);
+        roster.check()?;
+        roster.save(&Dir::init(path, &config, &key)?.roster_path(&config))?;
+        eprintln!(
+            "Made {0}. Start it with `vatkeep run {0}`. Its public card, for other members:\n",
+            path.display()
+        );
+        print_card(global.output(), &roster.members[0])
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// Default: --dir
+    directory: Option<PathBuf>,
+    /// The least serious lines to log: error, warn, info or debug
+    #[arg(long, env = "VATKEEP_LOG", default_value = "info", value_name = "LEVEL")]
+    log: LevelFilter,
+}
+
+impl Run {
+    pub fn run(self, global: &Global) -> Result<()> {
+        let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(self.log);
+        // The log may share a full disk with the store, and reporting that on stderr would panic.
+        logger.with_target(false).log_internal_errors(false).init();
+        vatkeep_node::run(&Dir::new(self.directory.as_ref().unwrap_or(&global.dir)))
+    }
+}
+
+pub async fn backup(operator: &Operator, to: &Path) -> Result<()> {
+    let command = NodeCommand::Backup { to: std::path::absolute(to)? };
+    let describe = async || format!("copying a store of {}", size(bytes_in(&operator.dir.store_path())));
+    with_progress(operator.admin.node(command), describe).await?;
+    eprintln!("A backup holds the kernel's secrets, but not its key: keep key.pem and kernel.toml as well.");
+    operator.output.done(format_args!("Backed up {} to {}.", size(bytes_in(to)), to.display()))
+}
+
+fn bytes_in(path: &Path) -> u64 {
+    let files = walkdir::WalkDir::new(path).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+    files.filter(|file| file.is_file()).map(|file| file.len()).sum()
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    backup: PathBuf,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Restore {
+    pub fn run(self, operator: &Operator) -> Result<()> {
+        ensure!(self.backup.is_file(), "there is no backup file at {}", self.backup.display());
+        let lock = stopped(operator)?;
+        let store = operator.dir.store_path();
+        let aside = (1..).map(|n| store.with_extension(format!("replaced-{n}"))).find(|path| !path.exists());
+        let aside = aside.filter(|_| bytes_in(&store) > 0);
+        if let Some(aside) = &aside {
+            self.consent.ask(format_args!(
+                "This takes {} back to the backup, and undoes whatever it has done since.\n\
+                 Its present store is kept as {}.",
+                operator.config.name,
+                aside.display(),
+            ))?;
+            fs::rename(&store, aside).with_context(|| format!("cannot move {} aside", store.display()))?;
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(&store)?;
+        drop(lock);
+        if let Err(error) = vatkeep_node::restore(&operator.dir, &self.backup) {
+            if let Some(aside) = aside {
+                let _stopped = stopped(operator)?;
+                fs::remove_dir_all(&store)?;
+                fs::rename(aside, &store)?;
+            }
+            return Err(error);
+        }
+        eprintln!(
+            "The kernel will answer no one until all its peers have confirmed the store. If one has seen later\n\
+             history, it is fenced: bring the newer store, or run `vatkeep incarnation new`."
+        );
+        operator.output.done("Restored.")
+    }
+}
+
+fn stopped(operator: &Operator) -> Result<DirLock> {
+    operator.dir.lock().context("stop the kernel first")
+}
+
+#[derive(clap::Subcommand)]
+pub enum IncarnationVerb {
+    /// Make the next start begin a new incarnation, on whatever the store holds
+    New(Consent),
+}
+
+impl IncarnationVerb {
+    pub fn run(self, operator: &Operator) -> Result<()> {
+        let Self::New(consent) = self;
+        stopped(operator)?;
+        let state = match bytes_in(&operator.dir.store_path()) {
+            0 => "The store is empty, so the kernel starts with no vats.",
+            _ => "Its vats keep the state that is in the store.",
+        };
+        consent.ask(format_args!(
+            "This ends the present incarnation of {} for good: no store of it will be accepted again.\n\
+             {state} Every reference and promise between it and its peers breaks,\n\
+             and what either side has queued for the other becomes dead letters.",
+            operator.config.name
+        ))?;
+        operator.dir.new_incarnation()?;
+        eprintln!(
+            "Once it runs, see `vatkeep broken list` and `vatkeep dead-letter list` here and at each peer."
+        );
+        operator.output.done("The next start begins a new incarnation.")
+    }
+}

@@ -1,0 +1,228 @@
+//! The `vatkeep` program: a kernel, and the commands of its operator.
+
+mod call;
+mod check;
+mod dashboard;
+mod demo;
+mod example;
+mod files;
+mod kernel;
+mod members;
+mod network;
+mod operator;
+mod output;
+mod paging;
+mod peer;
+mod promise;
+mod records;
+mod status;
+mod up;
+mod vat;
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use operator::{Global, Operator};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use vatkeep_client::{Code, Effect};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Durable, exactly-once object calls between independent kernels.
+#[derive(Parser)]
+#[command(name = "vatkeep", version, after_help = "Start with `vatkeep demo`, then `vatkeep up --example`.")]
+struct Cli {
+    #[command(flatten)]
+    global: Global,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Settle escrows on three kernels through a crash and a cut link, and check the result
+    Demo,
+    /// Run a network on this machine until Ctrl-C
+    Up(up::Up),
+    /// Make a vat project
+    New {
+        directory: PathBuf,
+        /// Take the SDK from this checkout of Vatkeep
+        #[arg(long, value_name = "CHECKOUT")]
+        sdk: Option<PathBuf>,
+    },
+    /// Make a kernel's directory, with its ID and key
+    Init(kernel::Init),
+    /// Run a kernel until SIGTERM or Ctrl-C
+    Run(kernel::Run),
+    /// Apply this kernel's part of a network file. Applying it again changes nothing
+    Apply(network::Apply),
+    /// Call a method and print its result
+    Call(call::Call),
+    /// Look up the outcome of a call or a promise
+    Outcome(call::Outcome),
+    /// Say what is stuck, and on whom
+    Status,
+    /// For monitors: exit 0 if all is well, 1 on a warning, 2 if critical
+    Check,
+    /// Compare tables with peers entry by entry, and recount references. Exits 1 on a difference
+    Audit(status::Audit),
+    /// Serve a read-only web page of kernels, links, outboxes and old promises
+    Dashboard(dashboard::Dashboard),
+    /// Vats, their suspended calls and their logs
+    #[command(subcommand)]
+    Vat(vat::VatVerb),
+    /// The other kernels, and what waits on each
+    #[command(subcommand)]
+    Peer(peer::PeerVerb),
+    /// What is saved for a peer
+    #[command(subcommand)]
+    Outbox(peer::OutboxVerb),
+    /// Unsettled promises
+    #[command(subcommand)]
+    Promise(promise::PromiseVerb),
+    /// What keeps an object alive
+    #[command(subcommand)]
+    Object(promise::ObjectVerb),
+    /// Messages whose peer lost its state or was retired
+    #[command(subcommand)]
+    DeadLetter(records::DeadLetterVerb),
+    /// References and promises that broke when an incarnation ended or a peer was retired
+    #[command(subcommand)]
+    Broken(records::BrokenVerb),
+    /// The record of what operators have done
+    #[command(subcommand)]
+    Action(records::ActionVerb),
+    /// Capability URLs
+    #[command(subcommand)]
+    Url(call::UrlVerb),
+    /// Pass a first reference between kernels
+    #[command(subcommand)]
+    Ref(call::RefVerb),
+    /// The roster: who may connect, with which keys, and where they are
+    #[command(subcommand)]
+    Member(members::MemberVerb),
+    /// This kernel's key, and its rotation
+    #[command(subcommand)]
+    Key(members::KeyVerb),
+    /// Copy a running kernel's store to a new file
+    Backup { to: PathBuf },
+    /// Put a backup in place of a stopped kernel's store
+    Restore(kernel::Restore),
+    /// Start again after a disk was lost or went back in time
+    #[command(subcommand)]
+    Incarnation(kernel::IncarnationVerb),
+}
+
+/// The exit codes. A mistake on the command line is also 2.
+#[derive(Clone, Copy)]
+pub enum Exit {
+    Success = 0,
+    Failure = 1,
+    Critical = 2,
+    /// The work is pending, or may or may not have been done.
+    Unfinished = 3,
+}
+
+impl From<()> for Exit {
+    fn from((): ()) -> Self {
+        Self::Success
+    }
+}
+
+fn main() -> ExitCode {
+    let Cli { global, command } = Cli::parse();
+    let outcome = match command {
+        // A kernel makes its own threads and runtime.
+        Command::Run(run) => run.run(&global).map(Exit::from),
+        command => tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .map_err(Into::into)
+            .and_then(|runtime| runtime.block_on(command.run(&global))),
+    };
+    ExitCode::from(outcome.unwrap_or_else(|error| report(&global, &error)) as u8)
+}
+
+impl Command {
+    async fn run(self, global: &Global) -> Result<Exit> {
+        let operator = || Operator::open(global);
+        Ok(match self {
+            Self::Demo => demo::run().await?,
+            Self::Up(up) => up.run(global).await?.into(),
+            Self::New { directory, sdk } => {
+                global.output().done(vatkeep_vats::template::create(&directory, sdk.as_deref())?)?.into()
+            }
+            Self::Init(init) => init.run(global)?.into(),
+            Self::Run(_) => unreachable!("`main` runs a kernel outside the runtime"),
+            Self::Apply(apply) => apply.run(&operator()?).await?,
+            Self::Call(call) => call.run(global).await?,
+            Self::Outcome(outcome) => outcome.run(global).await?,
+            Self::Status => status::status(&operator()?).await?.into(),
+            Self::Check => check::run(global).await?,
+            Self::Audit(audit) => audit.run(&operator()?).await?,
+            Self::Dashboard(dashboard) => dashboard.run(global).await?.into(),
+            Self::Vat(verb) => verb.run(&operator()?).await?.into(),
+            Self::Peer(verb) => verb.run(&operator()?).await?.into(),
+            Self::Outbox(verb) => verb.run(&operator()?).await?.into(),
+            Self::Promise(verb) => verb.run(&operator()?).await?.into(),
+            Self::Object(verb) => verb.run(&operator()?).await?.into(),
+            Self::DeadLetter(verb) => verb.run(&operator()?).await?.into(),
+            Self::Broken(verb) => verb.run(&operator()?).await?.into(),
+            Self::Action(verb) => verb.run(&operator()?).await?.into(),
+            Self::Url(verb) => verb.run(global).await?.into(),
+            Self::Ref(verb) => verb.run(&operator()?).await?.into(),
+            Self::Member(verb) => verb.run(&operator()?).await?.into(),
+            Self::Key(verb) => verb.run(&operator()?).await?.into(),
+            Self::Backup { to } => kernel::backup(&operator()?, &to).await?.into(),
+            Self::Restore(restore) => restore.run(&operator()?)?.into(),
+            Self::Incarnation(verb) => verb.run(&operator()?)?.into(),
+        })
+    }
+}
+
+fn report(global: &Global, error: &anyhow::Error) -> Exit {
+    if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+        return Exit::Failure;
+    }
+    let typed = error.downcast_ref::<vatkeep_client::Error>();
+    eprintln!("error: {}", explain(error).lines().map(output::printable).collect::<Vec<_>>().join("\n  "));
+    if global.json {
+        // Not through `json!`, which would round large integers in what a program threw.
+        let detail = typed.and_then(|typed| serde_json::to_string(typed).ok());
+        let detail = detail.unwrap_or_else(|| json!({ "message": explain(error) }).to_string());
+        let _ = output::say!("{{\"error\":{detail}}}");
+    }
+    if typed.is_some_and(|typed| typed.effect == Effect::InDoubt) { Exit::Unfinished } else { Exit::Failure }
+}
+
+/// An error and its causes, without the code and effect where they would add nothing.
+fn explain(error: &anyhow::Error) -> String {
+    let cause =
+        |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref::<vatkeep_client::Error>() {
+            Some(typed)
+                if matches!(typed.code, Code::AdminRefused | Code::Unavailable | Code::BadRequest)
+                    && typed.effect == Effect::DidNotRun =>
+            {
+                typed.message.clone()
+            }
+            _ => cause.to_string(),
+        };
+    error.chain().map(cause).collect::<Vec<_>>().join(": ")
+}
+
+/// Ends at Ctrl-C or SIGTERM. From this call on, those no longer end the process by themselves.
+fn shutdown() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

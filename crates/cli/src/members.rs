@@ -1,0 +1,205 @@
+//! `member` and `key`: changing the roster and this kernel's key, with no restart.
+//!
+//! A card is one member's entry in a roster. It holds nothing secret.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use vatkeep_node::{Key, Member, PublicKey, Roster};
+
+use crate::files;
+use crate::operator::Operator;
+use crate::output::{Consent, Output, cells, printable};
+
+#[derive(clap::Subcommand)]
+pub enum MemberVerb {
+    /// List the roster
+    List,
+    /// Print this kernel's ID, name, public keys and addresses, for other members to add
+    Card,
+    /// Add the members in a file of cards, or bring them up to date
+    Add {
+        /// - is stdin
+        file: PathBuf,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Change one member's keys or addresses
+    Set {
+        member: String,
+        #[command(flatten)]
+        change: Change,
+    },
+    /// Lock a member out. What is owed to it is kept until it returns or is retired
+    Remove {
+        member: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Have the running kernel read a roster that was edited by hand
+    Reload,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct Change {
+    /// Also accept this key
+    #[arg(long, value_name = "KEY")]
+    add_key: Vec<PublicKey>,
+    /// Refuse this key, and close the connections that use it
+    #[arg(long, value_name = "KEY")]
+    withdraw_key: Vec<PublicKey>,
+    /// Replaces its addresses; give one for each copy
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Vec<String>,
+}
+
+impl MemberVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        let (mut roster, output) = (operator.roster()?, operator.output);
+        let done = match self {
+            Self::List => {
+                let row = |it: &Member| cells![it.name, it.id, it.addresses.join(" "), keys(it)];
+                return output.rows(&["NAME", "ID", "ADDRESSES", "KEYS"], &roster.members, row);
+            }
+            Self::Card => return print_card(output, own(operator, &mut roster)?),
+            Self::Reload => {
+                operator.reload().await?;
+                return output.done("The roster is in force.");
+            }
+            Self::Add { file, consent } => {
+                add(&mut roster, Roster::load(files::input(&file))?.members, consent)?
+            }
+            Self::Set { member, change } => change.apply(find(&mut roster, &member)?)?,
+            Self::Remove { member, consent } => {
+                let Member { id, name, .. } = find(&mut roster, &member)?.clone();
+                ensure!(id != operator.config.id, "{name} is this kernel");
+                consent.ask(format_args!(
+                    "{name} will be unable to connect. What waits on it goes on waiting, until it is added again or\n\
+                     you run `vatkeep peer retire {id}`. References to its objects that arrive meanwhile are broken."
+                ))?;
+                roster.members.retain(|member| member.id != id);
+                format!("Removed {name}.")
+            }
+        };
+        operator.save_roster(&roster).await?;
+        output.done(done)
+    }
+}
+
+fn add(roster: &mut Roster, cards: Vec<Member>, consent: Consent) -> Result<String> {
+    ensure!(!cards.is_empty(), "the file holds no `[[member]]` card");
+    let describe =
+        |it: &Member| printable(&format!("{} at {} with {}", it.name, it.addresses.join(" "), keys(it)));
+    let (mut done, mut changes) = (Vec::new(), Vec::new());
+    for card in cards {
+        match roster.members.iter_mut().find(|member| member.id == card.id) {
+            Some(member) if *member == card => done.push(format!("{} is up to date.", card.name)),
+            Some(member) => {
+                changes.push(format!("  from  {}\n  to    {}", describe(member), describe(&card)));
+                done.push(format!("Updated {}.", card.name));
+                *member = card;
+            }
+            None => {
+                done.push(format!("Added {}.", card.name));
+                roster.members.push(card);
+            }
+        }
+    }
+    roster.check().map_err(|mistake| anyhow::anyhow!("the roster cannot take this: {}", mistake.problem))?;
+    if !changes.is_empty() {
+        let changes = changes.join("\n");
+        consent
+            .ask(format_args!("Whoever holds a member's key acts as that member. This changes\n{changes}"))?;
+    }
+    Ok(done.join(" "))
+}
+
+impl Change {
+    fn apply(self, member: &mut Member) -> Result<String> {
+        for key in &self.withdraw_key {
+            ensure!(member.keys.contains(key), "{} has no key {key}", member.name);
+        }
+        self.add_key.into_iter().for_each(|key| list_key(member, key));
+        member.keys.retain(|key| !self.withdraw_key.contains(key));
+        if !self.address.is_empty() {
+            member.addresses = self.address;
+        }
+        Ok(format!("Updated {}.", member.name))
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum KeyVerb {
+    /// Print the public key, and the next one during a rotation
+    Show,
+    /// Make the next key and print it, for every member to add
+    Prepare,
+    /// Start using the next key, once every member has added it
+    Switch(Consent),
+}
+
+impl KeyVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        let (dir, name) = (&operator.dir, &operator.config.name);
+        let key = dir.key()?.public();
+        let next = dir.next_key_path().exists().then(|| Key::load(&dir.next_key_path())).transpose()?;
+        let next = next.map(|next| next.public());
+        match self {
+            Self::Show => {
+                next.inspect(|next| eprintln!("The next key is {next}."));
+                operator.output.either(&json!({ "key": key, "next": next }), key)
+            }
+            Self::Prepare => {
+                let (mut roster, next) = (operator.roster()?, dir.prepare_key()?);
+                list_key(own(operator, &mut roster)?, next);
+                operator.save_roster(&roster).await?;
+                eprintln!("Have every other member and copy run `vatkeep member set {name} --add-key KEY`.");
+                eprintln!("Then run `vatkeep key switch` here.");
+                operator.output.either(&json!({ "key": key, "next": next }), next)
+            }
+            Self::Switch(consent) => {
+                let next = next.context("there is no next key; run `vatkeep key prepare` first")?;
+                consent.ask(format_args!(
+                    "This deletes the present private key. A member that has not added {next}\n\
+                     cannot connect until it does; its messages wait."
+                ))?;
+                dir.switch_key()?;
+                operator.reload().await?;
+                eprintln!(
+                    "Now have every member, this one too, run `vatkeep member set {name} --withdraw-key {key}`."
+                );
+                operator.output.either(&json!({ "key": next, "old": key }), next)
+            }
+        }
+    }
+}
+
+pub fn print_card(output: Output, member: &Member) -> Result<()> {
+    #[derive(serde::Serialize)]
+    struct Card<'a> {
+        member: [&'a Member; 1],
+    }
+    output.either(member, toml::to_string(&Card { member: [member] })?.trim_end())
+}
+
+fn keys(member: &Member) -> String {
+    member.keys.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ")
+}
+
+fn list_key(member: &mut Member, key: PublicKey) {
+    if !member.keys.contains(&key) {
+        member.keys.push(key);
+    }
+}
+
+fn find<'a>(roster: &'a mut Roster, name_or_id: &str) -> Result<&'a mut Member> {
+    let id = roster.find(name_or_id).map(|member| member.id);
+    let found = roster.members.iter_mut().find(|member| Some(member.id) == id);
+    found.with_context(|| format!("{name_or_id} is not on the roster; see `vatkeep member list`"))
+}
+
+fn own<'a>(operator: &Operator, roster: &'a mut Roster) -> Result<&'a mut Member> {
+    find(roster, &operator.config.id.to_string())
+}

@@ -1,0 +1,310 @@
+//! The network file: machines, kernels, vats, and who starts with which reference. It holds nothing secret.
+//!
+//! A file that loads is whole: every name in it refers to something, no two processes share a port, and its vats
+//! and references can be made in some order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+use anyhow::Result;
+use serde::Deserialize;
+use vatkeep_node::files::{self, Mistake};
+use vatkeep_node::{ClientTls, Config, Copies, CopyMember, Member, PublicKey, Roster};
+use vatkeep_wire::KernelId;
+
+use super::arguments::Arguments;
+use crate::kernel::{DEFAULT_PORT, listen_ip};
+
+const VERSION: u32 = 1;
+/// For peers, clients and copies.
+const PORTS_A_COPY: u16 = 3;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkFile {
+    version: u32,
+    /// Each machine's host name or IP address.
+    machines: BTreeMap<String, String>,
+    #[serde(rename = "kernel")]
+    pub kernels: Vec<Kernel>,
+    #[serde(default, rename = "vat")]
+    pub vats: Vec<Vat>,
+    #[serde(default, rename = "reference")]
+    pub references: Vec<Reference>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Kernel {
+    pub name: String,
+    pub id: KernelId,
+    pub keys: Vec<PublicKey>,
+    /// The machine of each copy.
+    pub machines: Vec<String>,
+    copies: Option<usize>,
+    port: Option<u16>,
+    pub client_tls: Option<ClientTls>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vat {
+    pub kernel: String,
+    pub name: String,
+    pub module: String,
+    #[serde(default)]
+    pub args: Arguments,
+}
+
+/// A vat's root, or what one of its methods returns, and the kernels that start with it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reference {
+    pub name: String,
+    pub kernel: String,
+    pub vat: String,
+    pub method: Option<String>,
+    #[serde(default)]
+    pub args: Arguments,
+    #[serde(default)]
+    pub to: Vec<String>,
+}
+
+/// Where one copy runs.
+struct Place {
+    /// In brackets, if it is an IPv6 address.
+    host: String,
+    port: u16,
+}
+
+fn require(holds: bool, key: String, problem: impl Into<String>) -> Result<(), Mistake> {
+    if holds { Ok(()) } else { Err(Mistake::new(key, problem)) }
+}
+
+impl NetworkFile {
+    pub fn load(path: &Path) -> Result<Self> {
+        let (file, text): (Self, _) = (files::read_toml(path)?, files::read_text(path)?);
+        file.check().map_err(|mistake| mistake.locate(path, &text))?;
+        Ok(file)
+    }
+
+    fn host(&self, machine: &str) -> String {
+        let host = self.machines[machine].trim().trim_matches(['[', ']']);
+        if host.contains(':') { format!("[{host}]") } else { host.into() }
+    }
+
+    /// Copies that share a machine take its ports in turn.
+    fn places(&self, kernel: &Kernel) -> Vec<Place> {
+        let place = |(copy, machine): (usize, &String)| {
+            let before = kernel.machines[..copy].iter().filter(|other| *other == machine).count() as u16;
+            Place {
+                host: self.host(machine),
+                port: kernel.port.unwrap_or(DEFAULT_PORT) + PORTS_A_COPY * before,
+            }
+        };
+        kernel.machines.iter().enumerate().map(place).collect()
+    }
+
+    pub fn spans_machines(&self) -> bool {
+        let hosts = self.kernels.iter().flat_map(|kernel| &kernel.machines).map(|machine| self.host(machine));
+        hosts.collect::<BTreeSet<_>>().len() > 1
+    }
+
+    pub fn roster(&self) -> Roster {
+        let member = |kernel: &Kernel| Member {
+            id: kernel.id,
+            name: kernel.name.clone(),
+            keys: kernel.keys.clone(),
+            addresses: self.places(kernel).iter().map(|it| format!("{}:{}", it.host, it.port)).collect(),
+        };
+        Roster::new(self.kernels.iter().map(member).collect())
+    }
+
+    /// `config`, with what the file says of one copy of `kernel`. The rest is its operator's, and is kept.
+    pub fn configure(&self, kernel: &Kernel, copy: usize, config: &Config) -> Config {
+        let places = self.places(kernel);
+        let client_url = |it: &Place| match kernel.client_tls {
+            Some(_) => format!("https://{}:{}", it.host, it.port + 1),
+            None => format!("http://{}:{}", Ipv4Addr::LOCALHOST, it.port + 1),
+        };
+        let member = |(index, it): (usize, &Place)| CopyMember {
+            number: index as u64 + 1,
+            address: format!("{}:{}", it.host, it.port + 2),
+            client_url: client_url(it),
+        };
+        let (ip, port) = (listen_ip(&places[copy].host), places[copy].port);
+        let client_ip = if kernel.client_tls.is_some() { ip } else { Ipv4Addr::LOCALHOST.into() };
+        Config {
+            name: kernel.name.clone(),
+            peer_listen: (ip, port).into(),
+            client_listen: (client_ip, port + 1).into(),
+            client_url: kernel.client_tls.is_some().then(|| client_url(&places[copy])),
+            client_tls: kernel.client_tls.clone(),
+            copies: (places.len() > 1).then(|| Copies {
+                this: copy as u64 + 1,
+                listen: (ip, port + 2).into(),
+                members: places.iter().enumerate().map(member).collect(),
+            }),
+            ..config.clone()
+        }
+    }
+
+    fn check(&self) -> Result<(), Mistake> {
+        require(self.version == VERSION, "version".into(), format!("this program reads version {VERSION}"))?;
+        for machine in self.machines.keys() {
+            let host = self.host(machine);
+            let is_name =
+                !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+            let is_host = is_name || host.trim_matches(['[', ']']).parse::<std::net::Ipv6Addr>().is_ok();
+            require(
+                is_host,
+                format!("machines.{machine}"),
+                "must be a host name or IP address, with no port",
+            )?;
+        }
+        for (index, kernel) in self.kernels.iter().enumerate() {
+            for machine in &kernel.machines {
+                let problem = format!("{machine:?} is not under [machines]");
+                require(self.machines.contains_key(machine), format!("kernel.{index}.machines"), problem)?;
+            }
+        }
+        self.check_places()?;
+        let in_this_file =
+            |mistake: Mistake| Mistake::new(mistake.key.replacen("member", "kernel", 1), mistake.problem);
+        self.roster().check().map_err(in_this_file)?;
+        self.check_names()?;
+        self.check_order()
+    }
+
+    fn check_places(&self) -> Result<(), Mistake> {
+        let (spans, mut taken) = (self.spans_machines(), BTreeMap::new());
+        for (index, kernel) in self.kernels.iter().enumerate() {
+            let key = |key: &str| format!("kernel.{index}.{key}");
+            let listed = kernel.machines.len();
+            let copies = kernel.copies.unwrap_or(if spans || listed == 3 { 3 } else { 1 });
+            require(matches!(copies, 1 | 3), key("copies"), "a kernel has 1 or 3 copies")?;
+            let problem = match kernel.copies {
+                None if spans => {
+                    "a network that spans machines has three copies of each kernel, so that a lost disk \
+                                  loses nothing; list three machines, or write `copies = 1`"
+                        .into()
+                }
+                _ => format!("list one machine for each of its {copies} copies"),
+            };
+            require(listed == copies, key("machines"), problem)?;
+            let fits = (1..=u16::MAX - 3 * PORTS_A_COPY).contains(&kernel.port.unwrap_or(DEFAULT_PORT));
+            require(fits, key("port"), "must leave room for the ports after it, and cannot be 0")?;
+
+            let places = self.places(kernel);
+            let hosts: BTreeSet<_> = places.iter().map(|place| &place.host).collect();
+            require(
+                !spans || hosts.len() == copies,
+                key("machines"),
+                "each copy needs a machine of its own",
+            )?;
+            for Place { host, port } in places {
+                for port in port..port + PORTS_A_COPY {
+                    if let Some(other) = taken.insert((host.clone(), port), &kernel.name) {
+                        let problem =
+                            format!("{other} also uses {host}:{port}; each copy takes three ports in a row");
+                        return Err(Mistake::new(key("port"), problem));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_names(&self) -> Result<(), Mistake> {
+        let known = |kernel: &String, key: String| {
+            require(
+                self.kernels.iter().any(|it| it.name == *kernel),
+                key,
+                format!("there is no kernel {kernel:?}"),
+            )
+        };
+        let mut vats = BTreeSet::new();
+        for (index, vat) in self.vats.iter().enumerate() {
+            known(&vat.kernel, format!("vat.{index}.kernel"))?;
+            require(
+                vats.insert((&vat.kernel, &vat.name)),
+                format!("vat.{index}.name"),
+                "its kernel has another vat of this name",
+            )?;
+        }
+        let mut names = BTreeSet::new();
+        for (index, reference) in self.references.iter().enumerate() {
+            let Reference { name, kernel, vat, .. } = reference;
+            let key = |key: &str| format!("reference.{index}.{key}");
+            // It becomes a file's name.
+            let plain = (1..=64).contains(&name.len())
+                && name.chars().all(|c| c.is_alphanumeric() || "-_".contains(c));
+            require(plain, key("name"), "must be 1 to 64 letters, digits, - and _")?;
+            let fresh =
+                names.insert(name) && reference.holders().all(|holder| !vats.contains(&(holder, name)));
+            require(
+                fresh,
+                key("name"),
+                "another reference, or a vat that shares a kernel with it, has this name",
+            )?;
+            known(kernel, key("kernel"))?;
+            require(vats.contains(&(kernel, vat)), key("vat"), format!("{kernel} has no vat {vat:?}"))?;
+            require(
+                reference.method.is_some() || reference.args.is_empty(),
+                key("args"),
+                "needs a `method`",
+            )?;
+            reference.to.iter().try_for_each(|taker| known(taker, key("to")))?;
+        }
+        Ok(())
+    }
+
+    fn check_order(&self) -> Result<(), Mistake> {
+        struct Step<'a> {
+            key: String,
+            kernel: &'a str,
+            needs: Vec<&'a str>,
+            gives: Vec<(&'a str, &'a str)>,
+        }
+        let vats = self.vats.iter().enumerate().map(|(index, it)| Step {
+            key: format!("vat.{index}.args"),
+            kernel: &it.kernel,
+            needs: it.args.names(),
+            gives: vec![(&it.kernel, &it.name)],
+        });
+        let references = self.references.iter().enumerate().map(|(index, it)| Step {
+            key: format!("reference.{index}.args"),
+            kernel: &it.kernel,
+            needs: [it.args.names(), vec![&it.vat]].concat(),
+            gives: it.holders().map(|holder| (holder.as_str(), it.name.as_str())).collect(),
+        });
+        let mut steps: Vec<Step> = vats.chain(references).collect();
+        let all: BTreeSet<_> = steps.iter().flat_map(|step| step.gives.clone()).collect();
+        for Step { key, kernel, needs, .. } in &steps {
+            for name in needs {
+                let problem = format!("{name:?} is neither a vat of {kernel} nor a reference given to it");
+                require(all.contains(&(*kernel, *name)), key.clone(), problem)?;
+            }
+        }
+        let mut made = BTreeSet::new();
+        while let Some(first) = steps.first().map(|step| step.key.clone()) {
+            let is_ready =
+                |step: &mut Step| step.needs.iter().all(|name| made.contains(&(step.kernel, *name)));
+            let ready: Vec<_> = steps.extract_if(.., is_ready).collect();
+            require(
+                !ready.is_empty(),
+                first,
+                "needs references that wait for each other, so none can be made first",
+            )?;
+            made.extend(ready.into_iter().flat_map(|step| step.gives));
+        }
+        Ok(())
+    }
+}
+
+impl Reference {
+    pub fn holders(&self) -> impl Iterator<Item = &String> {
+        std::iter::once(&self.kernel).chain(&self.to)
+    }
+}

@@ -1,0 +1,269 @@
+//! `apply`: makes one kernel match its part of a network file.
+//!
+//! Every step first looks at what is there, so applying again changes nothing and an interrupted apply can be
+//! repeated. Nothing is ever deleted or upgraded: those need an operator who has read their consequences.
+
+mod arguments;
+mod file;
+
+use std::collections::BTreeMap;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use file::{Kernel, NetworkFile, Reference};
+use serde::Serialize;
+use vatkeep_client::{Client, Code, Options, Ref, Trust};
+use vatkeep_wire::Name;
+
+use crate::operator::Operator;
+use crate::output::printable;
+use crate::{Exit, files, vat};
+
+#[derive(clap::Args)]
+pub struct Apply {
+    file: PathBuf,
+    /// Which of the kernel's three copies this directory is, the first time
+    #[arg(long, value_name = "1|2|3", value_parser = clap::value_parser!(u64).range(1..=3))]
+    copy: Option<u64>,
+    /// Where first references are written and read. Default: references/ in the kernel's directory
+    #[arg(long, value_name = "DIRECTORY")]
+    references: Option<PathBuf>,
+    /// The certificate authority of this kernel's client port, if it uses TLS
+    #[arg(long, value_name = "FILE", env = "VATKEEP_CA")]
+    ca: Option<PathBuf>,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    changed: Vec<String>,
+    /// What someone must do before the next apply can finish.
+    waiting: Vec<String>,
+}
+
+impl Apply {
+    pub async fn run(self, operator: &Operator) -> Result<Exit> {
+        let file = NetworkFile::load(&self.file)?;
+        let id = operator.config.id;
+        let kernel = file.kernels.iter().find(|kernel| kernel.id == id).with_context(|| {
+            format!(
+                "{} has no kernel with this directory's ID, {id}; see `vatkeep member card`",
+                self.file.display()
+            )
+        })?;
+        let base = self.file.parent().unwrap_or(Path::new(""));
+        let own_vats = file.vats.iter().filter(|it| it.kernel == kernel.name);
+        let modules =
+            own_vats.map(|it| Ok((it, vat::module(&it.module, base)?))).collect::<Result<Vec<_>>>()?;
+
+        let mut report = Report::default();
+        let applied = async {
+            if self.write_files(operator, &file, kernel, &mut report).await? {
+                let exchange =
+                    self.references.clone().unwrap_or_else(|| operator.dir.path().join("references"));
+                let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
+                let mut part = Part { operator, exchange, trust, held: BTreeMap::new(), report: &mut report };
+                part.make(&file, &kernel.name, &modules).await?;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = applied.await {
+            report.changed.iter().for_each(|change| eprintln!("{}", printable(change)));
+            return Err(error);
+        }
+        let waiting = report.waiting.iter().map(|what| format!("Waiting: {what}"));
+        let lines: Vec<_> =
+            report.changed.iter().cloned().chain(waiting).map(|line| printable(&line)).collect();
+        operator
+            .output
+            .either(&report, if lines.is_empty() { "Nothing to change.".into() } else { lines.join("\n") })?;
+        Ok(if report.waiting.is_empty() { Exit::Success } else { Exit::Unfinished })
+    }
+
+    /// Writes the roster and the config. Returns whether the kernel is running here, ready for its vats.
+    async fn write_files(
+        &self,
+        operator: &Operator,
+        file: &NetworkFile,
+        kernel: &Kernel,
+        report: &mut Report,
+    ) -> Result<bool> {
+        let key = operator.dir.key()?.public();
+        ensure!(
+            kernel.keys.contains(&key),
+            "the file's `keys` for {} lack this directory's key, {key}",
+            kernel.name
+        );
+        let was = operator.config.copies.as_ref().map(|copies| copies.this);
+        let copy = match (kernel.machines.len(), was, self.copy) {
+            (1, None, None | Some(1)) => 1,
+            (1, ..) => bail!("the file gives {} one copy, but this directory is one of three", kernel.name),
+            (_, Some(was), Some(asked)) if was != asked => bail!("this directory is already copy {was}"),
+            (_, Some(copy @ 1..=3), _) | (_, None, Some(copy)) => copy,
+            _ => bail!(
+                "say with --copy which of {}'s copies this is: its place in `machines`, from 1",
+                kernel.name
+            ),
+        };
+        let config = file.configure(kernel, copy as usize - 1, &operator.config);
+        if config.copies.is_some() && file.spans_machines() && kernel.client_tls.is_none() {
+            eprintln!(
+                "Without `client_tls`, a client can reach only the copy on its own machine, which may not lead."
+            );
+        }
+
+        let roster = file.roster();
+        if operator.roster().ok().as_ref() != Some(&roster) {
+            roster.save(&operator.dir.roster_path(&config))?;
+            report.changed.push(format!("Wrote the roster of {} members.", roster.members.len()));
+        }
+        let reconfigured = config != operator.config;
+        if reconfigured {
+            config.save(&operator.dir.config_path())?;
+            report.changed.push("Wrote kernel.toml.".into());
+        }
+        operator.reload().await?;
+
+        let has_work = file.vats.iter().any(|it| it.kernel == kernel.name)
+            || file.references.iter().any(|it| it.to.contains(&kernel.name));
+        let wait = match operator.admin.info().await {
+            Err(_) if !has_work => return Ok(false),
+            Err(_) => format!("start the kernel with `vatkeep run {}`", operator.dir.path().display()),
+            Ok(info) if reconfigured || info.client_address != config.client_url() => {
+                "restart the kernel".into()
+            }
+            Ok(_) => match operator.admin.status().await {
+                Ok(_) => return Ok(true),
+                Err(error) if error.code == Code::NotLeader => {
+                    eprintln!("Vats and references are applied at the copy that leads: {}", error.message);
+                    return Ok(false);
+                }
+                Err(error) => return Err(error.into()),
+            },
+        };
+        report.waiting.push(format!("{wait}, then apply again."));
+        Ok(false)
+    }
+}
+
+/// One kernel's vats and references.
+struct Part<'a> {
+    operator: &'a Operator,
+    exchange: PathBuf,
+    trust: Option<Trust>,
+    /// Vats' roots and references, by name, as they are made.
+    held: BTreeMap<&'a str, Ref>,
+    report: &'a mut Report,
+}
+
+impl<'a> Part<'a> {
+    async fn make(
+        &mut self,
+        file: &'a NetworkFile,
+        kernel: &String,
+        vats: &[(&'a file::Vat, Vec<u8>)],
+    ) -> Result<()> {
+        for reference in file.references.iter().filter(|it| it.kernel != *kernel && it.to.contains(kernel)) {
+            self.take(file, reference).await.with_context(|| format!("reference {}", reference.name))?;
+        }
+        let running = self.operator.admin.vats().await?;
+        loop {
+            let before = self.held.len();
+            for (vat, module) in vats {
+                let name = vat.name.as_str();
+                let (false, Ok(args)) = (self.held.contains_key(name), vat.args.resolve(&self.held)) else {
+                    continue;
+                };
+                let root = self.operator.admin.deploy(name, module, &args).await;
+                self.held.insert(name, root.with_context(|| format!("vat {name}"))?);
+                if running.iter().all(|it| it.name != name) {
+                    self.report.changed.push(format!("Deployed {name}."));
+                }
+            }
+            for reference in file.references.iter().filter(|it| it.kernel == *kernel) {
+                self.give(reference).await.with_context(|| format!("reference {}", reference.name))?;
+            }
+            if self.held.len() == before {
+                break;
+            }
+        }
+        for (vat, _) in vats {
+            if let Err(name) = vat.args.resolve(&self.held) {
+                self.report.waiting.push(format!("the vat {} needs {name}.", vat.name));
+            }
+        }
+        Ok(())
+    }
+
+    fn path(&self, reference: &Reference) -> PathBuf {
+        self.exchange.join(format!("{}.ref", reference.name))
+    }
+
+    fn read(&self, reference: &Reference) -> Result<Option<Name>> {
+        let path = self.path(reference);
+        let read = || files::read_text(&path)?.parse().with_context(|| path.display().to_string());
+        path.exists().then(read).transpose()
+    }
+
+    async fn take(&mut self, file: &NetworkFile, reference: &'a Reference) -> Result<()> {
+        let (path, home) = (self.path(reference), &reference.kernel);
+        let Some(name) = self.read(reference)? else {
+            self.report
+                .waiting
+                .push(format!("ask {home}'s operator for {}, then apply again.", path.display()));
+            return Ok(());
+        };
+        let is_home = file.kernels.iter().any(|it| it.name == *home && it.id == name.home);
+        ensure!(is_home, "{} names an object that is not {home}'s", path.display());
+        let admin = &self.operator.admin;
+        let before = admin.status().await?.rows.imports;
+        self.held.insert(&reference.name, admin.import(name).await?);
+        if admin.status().await?.rows.imports > before {
+            self.report.changed.push(format!("Imported {} from {home}.", reference.name));
+        }
+        Ok(())
+    }
+
+    /// Does nothing if the reference is already held, or needs something that is not.
+    async fn give(&mut self, reference: &'a Reference) -> Result<()> {
+        let (None, Some(&root), Ok(args)) = (
+            self.held.get(&*reference.name),
+            self.held.get(&*reference.vat),
+            reference.args.resolve(&self.held),
+        ) else {
+            return Ok(());
+        };
+        let admin = &self.operator.admin;
+        let status = admin.status().await?;
+        let current = |name: &Name| (name.home, name.incarnation) == (status.id, status.incarnation);
+        let target = match (self.read(reference)?.filter(current), &reference.method) {
+            (Some(name), _) => admin.import(name).await?,
+            (None, method) => {
+                let target = match method {
+                    Some(method) => {
+                        let options = Options { trust: self.trust.clone(), ..Options::default() };
+                        let client =
+                            Client::with_options(&[admin.info().await?.client_address.parse()?], options);
+                        client
+                            .call_with_key(root, method, &args, &format!("apply {}", reference.name))
+                            .await?
+                    }
+                    None => root,
+                };
+                let (name, path) = (admin.share(target).await?, self.path(reference));
+                DirBuilder::new().recursive(true).mode(0o700).create(&self.exchange)?;
+                files::write_secret(&path, &format!("{name}\n"))?;
+                let send = if reference.to.is_empty() {
+                    String::new()
+                } else {
+                    format!(" Send it privately to {}.", reference.to.join(", "))
+                };
+                self.report.changed.push(format!("Wrote {}.{send}", path.display()));
+                admin.import(name).await?
+            }
+        };
+        self.held.insert(&reference.name, target);
+        Ok(())
+    }
+}

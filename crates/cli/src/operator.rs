@@ -1,0 +1,104 @@
+//! The kernel that a command is about: its directory, and its admin socket.
+
+use std::cell::OnceCell;
+use std::collections::HashMap;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use vatkeep_client::node::NodeCommand;
+use vatkeep_client::{Admin, Ref};
+use vatkeep_node::{Config, Dir, Roster};
+use vatkeep_wire::KernelId;
+
+use crate::output::Output;
+
+/// Gives a command to the kernel, and unwraps the variant of `Answer` that it is answered by.
+macro_rules! ask {
+    ($operator:expr, $command:expr => $variant:ident) => {
+        match $operator.admin.kernel($command).await? {
+            vatkeep_kernel::admin::Answer::$variant(value) => anyhow::Ok(value),
+            _ => Err(anyhow::anyhow!("the kernel gave the wrong kind of answer")),
+        }
+    };
+}
+pub(crate) use ask;
+
+#[derive(clap::Args)]
+pub struct Global {
+    /// The kernel's directory
+    #[arg(short, long, global = true, env = "VATKEEP_DIR", default_value = ".", display_order = 100)]
+    pub dir: PathBuf,
+    /// Print JSON
+    #[arg(long, global = true, display_order = 101)]
+    pub json: bool,
+}
+
+impl Global {
+    pub fn output(&self) -> Output {
+        Output { json: self.json }
+    }
+}
+
+pub struct Operator {
+    pub dir: Dir,
+    pub config: Config,
+    pub admin: Admin,
+    pub output: Output,
+    names: OnceCell<HashMap<KernelId, String>>,
+}
+
+impl Operator {
+    pub fn open(global: &Global) -> Result<Self> {
+        let dir = Dir::new(&global.dir);
+        let path = global.dir.display();
+        ensure!(
+            dir.config_path().try_exists().map_err(|error| anyhow::anyhow!("cannot read {path}: {error}"))?,
+            "there is no kernel in {path}; name its directory with -d or VATKEEP_DIR, or make one with `vatkeep init`"
+        );
+        let (config, admin) = (dir.config()?, Admin::new(dir.admin_socket()));
+        Ok(Self { dir, config, admin, output: global.output(), names: OnceCell::new() })
+    }
+
+    pub fn roster(&self) -> Result<Roster> {
+        Roster::load(&self.dir.roster_path(&self.config))
+    }
+
+    /// A member's name; the ID of a kernel that is not on the roster.
+    pub fn name(&self, id: KernelId) -> String {
+        // A roster with a mistake in it must not keep an operator from looking at a running kernel.
+        let members = || self.roster().into_iter().flat_map(|roster| roster.members);
+        let names = self.names.get_or_init(|| members().map(|member| (member.id, member.name)).collect());
+        names.get(&id).cloned().unwrap_or_else(|| id.to_string())
+    }
+
+    /// The reference behind a URL or token, or the root of the vat with this name.
+    pub async fn reference(&self, text: &str) -> Result<Ref> {
+        match text.trim().parse() {
+            Err(_) if !text.contains("://") => Ok(self.admin.root(text).await?),
+            parsed => Ok(parsed?),
+        }
+    }
+
+    pub async fn print_url(&self, target: Ref) -> Result<()> {
+        let url = target.url(self.admin.info().await?.client_address);
+        self.output.either(&json!({ "url": url }), &url)
+    }
+
+    pub async fn is_running(&self) -> bool {
+        self.admin.info().await.is_ok()
+    }
+
+    /// Has the kernel, if it is running, read its roster and key again.
+    pub async fn reload(&self) -> Result<()> {
+        if self.is_running().await {
+            self.admin.node(NodeCommand::Reload).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn save_roster(&self, roster: &Roster) -> Result<()> {
+        roster.save(&self.dir.roster_path(&self.config))?;
+        self.reload().await
+    }
+}

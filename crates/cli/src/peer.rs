@@ -1,0 +1,194 @@
+//! `peer` and `outbox`: who this kernel talks to, and what it still owes them.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use vatkeep_client::node::LinkInfo;
+use vatkeep_kernel::Want;
+use vatkeep_kernel::admin::{Command, OutboxEntry, PeerInfo};
+use vatkeep_wire::KernelId;
+
+use crate::operator::{Operator, ask};
+use crate::output::{Consent, cells, fields, or_dash, size};
+use crate::paging::Pages;
+
+/// A member of the roster, or a kernel that was one, as the kernel and its links know it.
+#[derive(Serialize)]
+pub struct Peer {
+    pub id: KernelId,
+    pub name: String,
+    pub state: State,
+    pub last_error: Option<String>,
+    /// `None` until the two have had dealings.
+    pub streams: Option<PeerInfo>,
+}
+
+/// The most worrying first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, derive_more::Display)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    #[display("given up")]
+    GivenUp,
+    /// It has left the roster without being retired, and something is still owed or held.
+    #[display("off roster")]
+    OffRoster,
+    /// Something is owed, and there is no connection.
+    #[display("away")]
+    Away,
+    #[display("connected")]
+    Connected,
+    #[display("idle")]
+    Idle,
+    #[display("retired")]
+    Retired,
+}
+
+impl Peer {
+    fn new(id: KernelId, link: Option<LinkInfo>, streams: Option<PeerInfo>) -> Self {
+        let want = streams.as_ref().map_or(Want::Nothing, |streams| streams.want);
+        let state = match &link {
+            _ if streams.as_ref().is_some_and(|streams| streams.retired) => State::Retired,
+            None if want > Want::Nothing => State::OffRoster,
+            Some(link) if link.connected => State::Connected,
+            Some(link) if link.given_up => State::GivenUp,
+            _ if want == Want::Owed => State::Away,
+            _ => State::Idle,
+        };
+        let (name, last_error) =
+            link.map_or_else(|| (id.to_string(), None), |link| (link.name, link.last_error));
+        Self { id, name, state, last_error, streams }
+    }
+
+    pub fn count(&self, field: impl Fn(&PeerInfo) -> u64) -> u64 {
+        self.streams.as_ref().map_or(0, field)
+    }
+
+    /// What is waiting on it, in words.
+    pub fn owed(&self) -> String {
+        let (entries, bytes) = (self.count(|it| it.outbox_entries), self.count(|it| it.outbox_bytes));
+        format!("{entries} entries ({}) and {} promises", size(bytes), self.count(|it| it.awaited))
+    }
+}
+
+/// Every peer, those that hold things up first.
+pub async fn peers(operator: &Operator) -> Result<Vec<Peer>> {
+    let mut known: BTreeMap<_, _> = operator.admin.peers().await?.into_iter().map(|it| (it.id, it)).collect();
+    let links = operator.admin.links().await?;
+    let mut peers: Vec<_> = links
+        .into_iter()
+        .map(|link| (link.id, link))
+        .map(|(id, link)| Peer::new(id, Some(link), known.remove(&id)))
+        .collect();
+    peers.extend(known.into_values().map(|streams| Peer::new(streams.id, None, Some(streams))));
+    peers.sort_by_cached_key(|it| {
+        (it.state, std::cmp::Reverse(it.count(|it| it.outbox_entries)), it.name.clone())
+    });
+    Ok(peers)
+}
+
+/// The peer with this name or ID.
+pub async fn find(operator: &Operator, wanted: &str) -> Result<Peer> {
+    let found =
+        peers(operator).await?.into_iter().find(|it| it.name == wanted || wanted.parse() == Ok(it.id));
+    found.with_context(|| format!("there is no peer named {wanted}; see `vatkeep peer list`"))
+}
+
+#[derive(clap::Subcommand)]
+pub enum PeerVerb {
+    /// List the peers, those that hold things up first
+    List,
+    /// Show one peer's link, streams and tables
+    Show { peer: String },
+    /// Part with a peer for good
+    Retire {
+        peer: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+impl PeerVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        match self {
+            Self::List => {
+                let heads = &["NAME", "STATE", "OUTBOX", "AWAITED", "IMPORTS", "EXPORTS", "LAST ERROR"];
+                operator.output.rows(heads, &peers(operator).await?, |peer| {
+                    cells![
+                        peer.name,
+                        peer.state,
+                        peer.count(|it| it.outbox_entries),
+                        peer.count(|it| it.awaited),
+                        peer.count(|it| it.imports),
+                        peer.count(|it| it.exports),
+                        or_dash(peer.last_error.as_ref().filter(|_| peer.state != State::Connected)),
+                    ]
+                })
+            }
+            Self::Show { peer } => {
+                let peer = find(operator, &peer).await?;
+                operator.output.either(&peer, describe(&peer))
+            }
+            Self::Retire { peer, consent } => {
+                let peer = find(operator, &peer).await?;
+                consent.ask(format_args!(
+                    "This parts with {} ({}) for good. {} are waiting on it.\n\
+                     The entries become dead letters. The promises are rejected, in doubt unless their calls never left.\n\
+                     {} references to its objects break, and it loses {} references to ours.",
+                    peer.name,
+                    peer.state,
+                    peer.owed(),
+                    peer.count(|it| it.imports),
+                    peer.count(|it| it.exports),
+                ))?;
+                operator.admin.kernel(Command::RetirePeer { peer: peer.id }).await?;
+                eprintln!("See `vatkeep dead-letter list` and `vatkeep broken list`.");
+                operator.output.done(format_args!("Retired {}.", peer.name))
+            }
+        }
+    }
+}
+
+fn describe(peer: &Peer) -> String {
+    let mut lines = vec![
+        ("peer", format!("{} ({})", peer.name, peer.id)),
+        ("state", peer.state.to_string()),
+        ("last error", or_dash(peer.last_error.as_ref())),
+        ("waiting", peer.owed()),
+    ];
+    if let Some(it) = &peer.streams {
+        lines.extend([
+            ("incarnation", it.incarnation.to_string()),
+            ("sent", format!("{}, of which {} acknowledged", it.sent, it.acknowledged)),
+            ("received", it.received.to_string()),
+            ("imports", format!("{} (digest {})", it.imports, it.import_digest)),
+            ("exports", format!("{} (digest {})", it.exports, it.export_digest)),
+            (
+                "tables",
+                if it.reconciled { "confirmed on this connection" } else { "not yet compared" }.into(),
+            ),
+        ]);
+    }
+    fields(&lines)
+}
+
+#[derive(clap::Subcommand)]
+pub enum OutboxVerb {
+    /// List the entries that a peer has not acknowledged, in the order they go
+    Show {
+        peer: String,
+        #[command(flatten)]
+        pages: Pages,
+    },
+}
+
+impl OutboxVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        let Self::Show { peer, pages } = self;
+        let peer = find(operator, &peer).await?;
+        eprintln!("{} is {}. {} are waiting on it.", peer.name, peer.state, peer.owed());
+        let fetch = async |paging| ask!(operator, Command::Outbox { peer: peer.id, paging } => Outbox);
+        let row = |it: &OutboxEntry| cells![it.number, it.kind, or_dash(it.method.as_ref()), it.bytes];
+        pages.print(operator.output, &["NUMBER", "KIND", "METHOD", "BYTES"], fetch, row).await
+    }
+}

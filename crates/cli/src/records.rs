@@ -1,0 +1,82 @@
+//! `dead-letter`, `broken` and `action`: the lists that a kernel keeps for its operator.
+
+use anyhow::Result;
+use vatkeep_kernel::admin::{Action, Break, Command, DeadLetter};
+
+use crate::operator::{Operator, ask};
+use crate::output::{cells, or_dash, time};
+use crate::paging::{Pages, export};
+
+#[derive(clap::Subcommand)]
+pub enum DeadLetterVerb {
+    /// List them, oldest first
+    List(Pages),
+    /// Print them all as JSON Lines, with their arguments
+    Export,
+}
+
+impl DeadLetterVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        let fetch =
+            async |export, paging| ask!(operator, Command::DeadLetters { export, paging } => DeadLetters);
+        match self {
+            Self::Export => export(async |paging| fetch(true, paging).await).await,
+            Self::List(pages) => {
+                let heads = &["ID", "AT", "PEER", "INCARNATION", "KIND", "METHOD", "ERROR", "EFFECT"];
+                let row = |letter: &DeadLetter| {
+                    cells![
+                        letter.id,
+                        time(letter.at),
+                        operator.name(letter.peer),
+                        letter.incarnation,
+                        letter.entry.kind,
+                        or_dash(letter.entry.method.as_ref()),
+                        letter.error.code.name(),
+                        letter.error.effect,
+                    ]
+                };
+                pages.print(operator.output, heads, async |paging| fetch(false, paging).await, row).await
+            }
+        }
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum BrokenVerb {
+    /// List them, oldest first
+    List(Pages),
+}
+
+impl BrokenVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        let Self::List(pages) = self;
+        let fetch = async |paging| ask!(operator, Command::Breaks { paging } => Breaks);
+        let row = |it: &Break| {
+            cells![it.id, time(it.at), operator.name(it.peer), it.incarnation, it.kind, it.local]
+        };
+        pages
+            .print(operator.output, &["ID", "AT", "PEER", "INCARNATION", "KIND", "LOCAL ID"], fetch, row)
+            .await
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum ActionVerb {
+    /// List them, oldest first
+    List(Pages),
+    /// Print them all as JSON Lines
+    Export,
+}
+
+impl ActionVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        let fetch = async |paging| ask!(operator, Command::Actions { paging } => Actions);
+        match self {
+            Self::Export => export(fetch).await,
+            Self::List(pages) => {
+                let row = |action: &Action| cells![action.id, time(action.at), action.what];
+                pages.print(operator.output, &["ID", "AT", "ACTION"], fetch, row).await
+            }
+        }
+    }
+}

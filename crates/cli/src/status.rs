@@ -1,0 +1,86 @@
+//! `status` and `audit`: the kernel as a whole.
+
+use anyhow::Result;
+use vatkeep_kernel::admin::{JobInfo, Status};
+
+use crate::Exit;
+use crate::check::Survey;
+use crate::operator::Operator;
+use crate::output::{fields, printable, size, span, with_progress};
+use crate::peer::{self, Peer, State};
+
+pub async fn status(operator: &Operator) -> Result<()> {
+    let survey = Survey::take(operator).await?;
+    let node = &survey.node;
+    let mut lines =
+        vec![("kernel", format!("{} ({})", node.name, node.id)), ("clients", node.client_address.clone())];
+    lines.extend(survey.note.iter().map(|note| ("role", note.clone())));
+    lines.extend(survey.kernel.iter().flat_map(|status| describe(status, &survey.peers)));
+    let problems: Vec<_> = survey.problems.iter().map(ToString::to_string).collect();
+    let verdict = if problems.is_empty() { "Nothing is stuck.".into() } else { problems.join("\n") };
+    operator.output.either(&survey, format_args!("{verdict}\n\n{}", fields(&lines)))
+}
+
+fn describe(status: &Status, peers: &[Peer]) -> Vec<(&'static str, String)> {
+    let Status { rows, counters, .. } = status;
+    let connected = peers.iter().filter(|peer| peer.state == State::Connected).count();
+    let mut lines = vec![
+        ("incarnation", status.incarnation.to_string()),
+        ("vats", format!("{}, with {} deliveries queued", status.vats, status.queued)),
+        ("peers", format!("{}, of which {connected} connected", peers.len())),
+        ("outboxes", format!("{} entries ({})", status.outbox_entries, size(status.outbox_bytes))),
+        ("promises", format!("{} open, {} calls suspended", rows.open_promises, rows.suspended_calls)),
+        (
+            "objects",
+            format!(
+                "{}; {} imports, {} exports, {} URLs",
+                rows.objects, rows.imports, rows.exports, rows.urls
+            ),
+        ),
+        ("dead letters", rows.dead_letters.to_string()),
+        ("cranks", format!("{} since boot, {} rolled back", counters.cranks, counters.cranks_rolled_back)),
+    ];
+    if let Some(drain_s) = status.drain_s {
+        let (inbound, drain) = (status.inbound_entries, span(drain_s.ceil() as u64));
+        lines.push(("backlog", format!("{inbound} entries inbound; drains in about {drain}")));
+    }
+    lines.extend(status.jobs.iter().map(|job| ("job", progress(job))));
+    lines
+}
+
+fn progress(job: &JobInfo) -> String {
+    format!("{}: {} rows done", job.what, job.rows_done)
+}
+
+#[derive(clap::Args)]
+pub struct Audit {
+    /// Only this peer's tables
+    peer: Option<String>,
+    /// Do not recount local references
+    #[arg(long)]
+    tables_only: bool,
+}
+
+impl Audit {
+    pub async fn run(self, operator: &Operator) -> Result<Exit> {
+        let peer = match &self.peer {
+            Some(name) => Some(peer::find(operator, name).await?.id),
+            None => None,
+        };
+        let describe = async || {
+            let jobs = operator.admin.status().await.map(|status| status.jobs).unwrap_or_default();
+            let peers = peer::peers(operator).await.unwrap_or_default();
+            let away = peers.iter().filter(|it| it.state <= State::Away && peer.is_none_or(|id| id == it.id));
+            let away = away.take(5).map(|it| format!("waiting for {}", it.name));
+            jobs.iter().map(progress).chain(away).collect::<Vec<_>>().join("; ")
+        };
+        let report = with_progress(operator.admin.audit(peer, !self.tables_only), describe).await?;
+        let mut lines: Vec<_> = report.differences.iter().map(|difference| printable(difference)).collect();
+        lines.push(format!(
+            "{} differences. Compared {} entries with {} peers, and recounted {} rows.",
+            report.difference_count, report.entries_compared, report.peers, report.rows_recounted
+        ));
+        operator.output.either(&report, lines.join("\n"))?;
+        Ok(if report.difference_count == 0 { Exit::Success } else { Exit::Failure })
+    }
+}

@@ -1,0 +1,117 @@
+//! `up`: a whole network on this machine, until Ctrl-C.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use vatkeep_client::Ref;
+use vatkeep_local::{Network, Options, Program, Slot};
+
+use crate::example::{BANKS, ESCROW_KERNEL, Example};
+use crate::operator::Global;
+use crate::output::{cells, print_json, say, with_progress};
+use crate::{files, shutdown};
+
+const LISTED_SLOTS: usize = 12;
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// Where the kernels' directories go. A network that is already there starts again with its state
+    #[arg(default_value = "net", value_name = "DIRECTORY")]
+    root: PathBuf,
+    #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    kernels: u16,
+    /// Copies of each kernel: 1 or 3
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    copies: usize,
+    /// Deploy an escrow on k0 and ledgers on k1 and k2, and write their URLs to DIRECTORY/example.env
+    #[arg(long)]
+    example: bool,
+}
+
+impl Up {
+    pub async fn run(self, global: &Global) -> Result<()> {
+        ensure!(!self.example || self.kernels >= 3, "--example needs three kernels");
+        let stop = shutdown()?;
+        let options = Options::new(Program::this("run")?, self.kernels.into());
+        let network =
+            Network::create(Options { copies: self.copies, dir: Some(self.root.clone()), ..options })?;
+        let serve = async {
+            self.start(&network, global).await?;
+            watch(&network).await
+        };
+        let served = tokio::select! {
+            failure = serve => failure,
+            () = stop => Ok(()),
+        };
+        network.stop_all().await?;
+        served
+    }
+
+    async fn start(&self, network: &Network, global: &Global) -> Result<()> {
+        let began = Instant::now();
+        let slots = network.slots();
+        let running = || slots.iter().filter(|slot| network.pid(**slot).is_some()).count();
+        with_progress(network.start_all(), async || {
+            format!("{} of {} processes started", running(), slots.len())
+        })
+        .await?;
+        let env = self.root.join("example.env");
+        if self.example {
+            let example = Example::install(network).await.context("cannot install the example")?;
+            files::write_secret(&env, &variables(network, &example))?;
+        }
+
+        let dir = |slot: Slot| self.root.join(network.dir(slot).file_name().unwrap_or_default());
+        let address = |slot: Slot| format!("http://{}", network.addresses(slot).client);
+        if global.json {
+            let row = |&slot: &Slot| json!({ "id": network.id(slot.kernel), "dir": dir(slot), "clients": address(slot), "pid": network.pid(slot) });
+            return print_json(&json!({ "kernels": slots.iter().map(row).collect::<Vec<_>>() }));
+        }
+        let shown: Vec<_> = slots.iter().take(LISTED_SLOTS).map(|&slot| (dir(slot), address(slot))).collect();
+        global
+            .output()
+            .rows(&["DIRECTORY", "CLIENTS"], &shown, |(dir, address)| cells![dir.display(), address])?;
+        if slots.len() > shown.len() {
+            say!("and {} more", slots.len() - shown.len())?;
+        }
+        eprintln!("\nTry `vatkeep -d {} status`. Ctrl-C stops everything.", shown[0].0.display());
+        if self.example {
+            eprintln!("For the example's URLs, run `. {}`.", env.display());
+        }
+        Ok(say!("Ready in {:.1} s.", began.elapsed().as_secs_f64())?)
+    }
+}
+
+fn variables(network: &Network, example: &Example) -> String {
+    let url =
+        |kernel: usize, target: Ref| target.url(format_args!("http://{}", network.addresses(kernel).client));
+    let variables = [
+        ("ESCROW", url(ESCROW_KERNEL, example.escrow)),
+        ("TELLER_A", url(ESCROW_KERNEL, example.tellers[0])),
+        ("TELLER_B", url(ESCROW_KERNEL, example.tellers[1])),
+        ("LEDGER_A", url(BANKS[0], example.ledgers[0])),
+        ("LEDGER_B", url(BANKS[1], example.ledgers[1])),
+    ];
+    variables.map(|(name, url)| format!("export {name}={url}\n")).concat()
+}
+
+/// Says when a kernel ends. It is not restarted, so that its user can try out what happens while it is down.
+async fn watch(network: &Network) -> Result<()> {
+    let mut running = network.slots();
+    while !running.is_empty() {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        running.retain(|&slot| {
+            let Some(status) = network.exit_status(slot) else { return true };
+            let (log, dir) = (network.log(slot), network.dir(slot));
+            eprintln!(
+                "{slot} ended ({status}); see {}. `vatkeep run {}` restarts it.",
+                log.display(),
+                dir.display()
+            );
+            false
+        });
+    }
+    anyhow::bail!("every kernel has ended")
+}

@@ -1,0 +1,59 @@
+//! Mistakes get a clear error and change nothing.
+
+use crate::harness::Workshop;
+use crate::operators::open_bank;
+
+#[tokio::test]
+async fn a_running_kernel_names_each_mistake_and_is_unchanged() {
+    let mut shop = Workshop::new();
+    let at = shop.init("alpha").await;
+    let _running = shop.run(&at).await;
+    open_bank(&at).await;
+    let state =
+        async || (at.ok("call ledger summary").await, at.ok("action list").await, at.ok("member list").await);
+    let before = state().await;
+
+    at.put("text.wasm", "not a module");
+    at.put("empty.wasm", b"\0asm\x01\0\0\0");
+    at.put("deep.json", "[".repeat(100) + &"]".repeat(100));
+    at.put("large.json", format!("[\"{}\"]", "x".repeat(5 << 20)));
+    let forged = "0123456789abcdef0123456789abcdef";
+    for (line, why) in [
+        ("run", "already open"),
+        ("init", "already holds a kernel"),
+        ("vat deploy bad text.wasm", "module"),
+        ("vat deploy bad empty.wasm", "module"),
+        ("vat deploy bad missing.wasm", "cannot read missing.wasm"),
+        ("vat deploy ledger example:escrow", "ledger"),
+        ("vat upgrade ledger text.wasm", "module"),
+        ("vat logs nobody", "no vat named nobody"),
+        ("vat retry 12345", "12345"),
+        ("call nobody balance 1", "nobody"),
+        ("call ledger no_such_method", "NoSuchMethod"),
+        ("call ledger balance '\"one\"'", "BadArguments"),
+        ("call ledger balance one", "argument 1"),
+        ("call ledger balance --args-file deep.json", "TooDeep"),
+        ("call ledger balance --args-file large.json", "TooLarge"),
+        (&format!("call {forged} balance 1"), "UnknownUrl"),
+        ("ref import vatkeep:nonsense", "not a valid reference"),
+        ("peer show nobody", "no peer named nobody"),
+        ("promise show 999999", "999999"),
+        ("member set alpha --address nowhere", "HOST:PORT"),
+        ("member remove alpha --yes", "this kernel"),
+        ("key switch --yes", "key prepare"),
+        ("incarnation new --yes", "stop the kernel first"),
+    ] {
+        at.refuses(line, why).await;
+    }
+    assert_eq!(state().await, before);
+}
+
+#[tokio::test]
+async fn one_copy_on_a_network_of_machines_must_be_asked_for_by_name() {
+    let shop = Workshop::new();
+    let at = shop.home("alpha");
+    at.refuses("init --address alpha.example:7400", "--one-copy").await;
+    at.refuses("status", "there is no kernel").await;
+    at.ok("init --address alpha.example:7400 --one-copy").await;
+    at.refuses("status", "not running").await;
+}

@@ -1,0 +1,241 @@
+//! Lost and old disks under a single copy, and what an operator does about them.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::{At, Workshop, World, committed, eventually};
+
+/// Leaves a settlement stuck: the first bank holds its 40, and the second, which is down, has not heard of it.
+async fn strand(world: &World) -> tokio::task::JoinHandle<Value> {
+    let stuck = world.submit("stranded", 40);
+    eventually("the money was on hold", async || world.account(0).await.1 == 40).await;
+    stuck
+}
+
+fn copy(from: &std::path::Path, to: &std::path::Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn an_empty_store_is_refused_until_the_operator_starts_a_new_incarnation() {
+    let world = World::new().await;
+    let (escrow, bank) = (world.at(0), world.at(2));
+    world.settle("before", 5).await;
+    world.quiet().await;
+    world.network.wipe(2).unwrap();
+    let stuck = strand(&world).await;
+
+    bank.refuses("run", "empty").await;
+    bank.refuses("incarnation new", "--yes").await;
+    bank.refuses("run", "empty").await;
+    bank.ok("incarnation new --yes").await;
+    world.restart(2).await;
+
+    assert_eq!(stuck.await.unwrap()["outcome"], "refunded");
+    assert_eq!(world.account(0).await, (-5, 0));
+    assert_eq!(bank.rows("vat list").await.len(), 0);
+    escrow.until("dead-letter list", "reserve").await;
+    let export = escrow.ok("dead-letter export").await;
+    let letters: Vec<Value> = export.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let reserve = letters.iter().find(|letter| letter["entry"]["method"] == "reserve").unwrap();
+    assert_eq!(reserve["error"]["code"]["PeerRestarted"]["state_lost"], true);
+    assert!(reserve["body"].is_string());
+    escrow.until("broken list", "import").await;
+}
+
+#[tokio::test]
+async fn the_latest_backup_waits_for_its_peers_and_then_carries_on_unbroken() {
+    let world = World::new().await;
+    let bank = world.at(2);
+    world.settle("before", 5).await;
+    world.quiet().await;
+    world.network.kill(0);
+    bank.ok("backup latest").await;
+    world.network.wipe(2).unwrap();
+
+    bank.ok("restore latest").await;
+    world.restart(2).await;
+    assert_eq!(bank.until("check", "waits to be confirmed by k0").await.code, Some(2));
+    bank.refuses(format_args!("call {} balance 1 --timeout 1", world.example.ledgers[1].0), "").await;
+
+    world.restart(0).await;
+    world.settle("after", 7).await;
+    assert_eq!(world.account(1).await, (12, 0));
+    assert_eq!(world.at(0).rows("broken list").await.len(), 0);
+}
+
+#[tokio::test]
+async fn an_old_backup_is_fenced_until_the_newer_store_is_brought_back() {
+    let world = World::new().await;
+    let bank = world.at(2);
+    bank.ok("backup old").await;
+    world.settle("after the backup", 5).await;
+    bank.refuses("restore old --yes", "stop the kernel first").await;
+    world.network.kill(2);
+
+    bank.refuses("restore old", "--yes").await;
+    bank.ok("restore old --yes").await;
+    world.restart(2).await;
+    assert_eq!(bank.until("check", "fenced").await.code, Some(2));
+    let stuck = strand(&world).await;
+
+    world.network.kill(2);
+    fs::remove_dir_all(bank.0.join("store")).unwrap();
+    fs::rename(bank.0.join("store.replaced-1"), bank.0.join("store")).unwrap();
+    world.restart(2).await;
+    assert_eq!(stuck.await.unwrap(), committed("stranded"));
+    assert_eq!(world.account(1).await, (45, 0));
+}
+
+#[tokio::test]
+async fn a_new_incarnation_from_a_backup_keeps_its_vats_and_lists_what_broke() {
+    let world = World::new().await;
+    let (escrow, bank) = (world.at(0), world.at(2));
+    world.settle("kept", 5).await;
+    bank.ok("backup old").await;
+    world.settle("lost", 7).await;
+    world.network.kill(2);
+
+    bank.ok("restore old --yes").await;
+    bank.ok("incarnation new --yes").await;
+    world.restart(2).await;
+    assert_eq!(world.account(1).await, (5, 0));
+    bank.until("broken list", "export").await;
+    let old_teller = world.example.tellers[1].0;
+    let ran = escrow.run(format_args!("call {old_teller} receipt '\"x\"' 0")).await;
+    assert!(ran.err.contains("PeerRestarted"), "{ran:?}");
+
+    // The escrow's record says what the ledger lost, and a fresh first reference joins the two again.
+    assert_eq!(escrow.call("escrow status '\"lost\"'").await, committed("lost"));
+    bank.ok("call ledger adjust '\"lost\"' 1 1 7 '\"lost with the disk\"'").await;
+    let ledger = escrow.ok(format_args!("ref import {}", bank.ok("ref share ledger").await)).await;
+    assert_eq!(escrow.call(format_args!("{ledger} balance 1")).await["balance"], 1_000_012);
+}
+
+#[tokio::test]
+async fn a_disk_that_rolled_back_and_ran_ahead_is_fenced_at_first_contact() {
+    let world = World::new().await;
+    let (bank, image) = (world.at(2), world.network.root().join("image"));
+    world.settle("first", 5).await;
+    world.network.save_disk(2, &image).unwrap();
+    world.settle("forgotten", 7).await;
+    world.network.kill(0);
+
+    world.network.roll_back_disk(2, &image).unwrap();
+    world.restart(2).await;
+    let client = world.network.client(2);
+    for account in 100..200 {
+        client.call::<u64>(world.example.ledgers[1], "open_accounts", &(account, 1, 0)).await.unwrap();
+    }
+    world.restart(0).await;
+    let _stuck = strand(&world).await;
+    bank.until("check", "fenced").await;
+
+    world.network.kill(2);
+    world.restart(2).await;
+    assert!(bank.run("check").await.out.contains("fenced"), "a restart lifted the fence");
+}
+
+#[tokio::test]
+async fn an_ended_incarnation_that_returns_is_refused() {
+    let world = World::new().await;
+    let (escrow, bank) = (world.at(0), world.at(2));
+    world.settle("first", 5).await;
+    world.network.kill(2);
+    let (store, lost) = (bank.0.join("store"), bank.0.join("lost"));
+    fs::rename(&store, &lost).unwrap();
+    fs::create_dir(&store).unwrap();
+    bank.ok("incarnation new --yes").await;
+    world.restart(2).await;
+    assert_eq!(world.submit("to the ended one", 7).await.unwrap()["outcome"], "refunded");
+    let later = escrow.json("peer show k2").await["streams"]["incarnation"].clone();
+
+    world.network.kill(2);
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(&lost, &store).unwrap();
+    world.restart(2).await;
+    bank.until("check", "fenced").await;
+    assert_eq!(escrow.json("peer show k2").await["streams"]["incarnation"], later);
+}
+
+#[tokio::test]
+async fn a_second_process_with_the_same_key_and_a_copied_store_moves_no_money() {
+    let (world, mut shop) = (World::new().await, Workshop::new());
+    world.settle("first", 5).await;
+    world.network.kill(2);
+    let twin = At(world.network.root().join("twin"));
+    copy(&world.network.dir(2), &twin.0);
+    world.restart(2).await;
+    world.settle("second", 7).await;
+
+    let dir = vatkeep_node::Dir::new(&twin.0);
+    let mut config = dir.config().unwrap();
+    config.peer_listen.set_port(shop.ports(1));
+    config.client_listen.set_port(shop.ports(1));
+    config.save(&dir.config_path()).unwrap();
+    let _twin = shop.run(&twin).await;
+    twin.until("check", "fenced").await;
+
+    world.settle("third", 9).await;
+    assert_eq!(world.account(1).await, (21, 0));
+}
+
+#[tokio::test]
+async fn a_bad_backup_leaves_the_store_as_it_was() {
+    let world = World::new().await;
+    let bank = world.at(2);
+    world.settle("first", 5).await;
+    bank.ok("backup good").await;
+    bank.refuses("backup good", "already exists").await;
+    world.at(1).ok("backup another-kernels").await;
+    let good = fs::read(world.network.root().join("good")).unwrap();
+    bank.put("cut-short", &good[..good.len() - 9]);
+    world.network.kill(2);
+
+    bank.refuses("restore cut-short --yes", "cannot restore").await;
+    bank.refuses("restore another-kernels --yes", "cannot restore").await;
+    world.restart(2).await;
+    world.settle("second", 7).await;
+    assert_eq!(world.account(1).await, (12, 0));
+}
+
+#[tokio::test]
+async fn a_hold_whose_escrow_lost_its_disk_is_listed_and_can_be_released() {
+    let world = World::new().await;
+    let bank = world.at(1);
+    world.network.kill(2);
+    strand(&world).await.abort();
+    world.network.wipe(0).unwrap();
+    world.at(0).ok("incarnation new --yes").await;
+    world.restart(0).await;
+
+    bank.until("call ledger in_doubt", "stranded").await;
+    let hold = bank.call("ledger in_doubt").await["rows"][0].take();
+    assert_eq!(hold["amount"], -40);
+    bank.ok(format_args!(
+        "call ledger resolve {} '\"release\"' '\"the escrow never decided\"'",
+        hold["hold"]
+    ))
+    .await;
+    assert_eq!(world.account(0).await, (0, 0));
+}
+
+#[tokio::test]
+async fn retiring_a_peer_shows_the_cost_first_and_then_frees_the_money_held_elsewhere() {
+    let world = World::new().await;
+    let escrow = world.at(0);
+    world.settle("first", 5).await;
+    world.network.kill(2);
+    let stuck = strand(&world).await;
+
+    escrow.refuses("peer retire k2", "become dead letters").await;
+    assert_eq!(escrow.json("peer show k2").await["state"], "away");
+    escrow.ok("peer retire k2 --yes").await;
+
+    assert_eq!(stuck.await.unwrap()["outcome"], "refunded");
+    assert_eq!(world.account(0).await, (-5, 0));
+    escrow.until("dead-letter list", "PeerRetired").await;
+    assert!(escrow.ok("action export").await.to_lowercase().contains("retire"));
+}

@@ -1,0 +1,261 @@
+//! Runs commands, kernels and settlements for the stories beside it.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::task::{JoinHandle, JoinSet};
+use vatkeep_client::Client;
+use vatkeep_local::{Group, Network, Options, Ports, Process, Program, Slot};
+
+use crate::example::{BANKS, ESCROW_KERNEL, Example, OPENING_BALANCE};
+
+pub const VATKEEP: &str = env!("CARGO_BIN_EXE_vatkeep");
+/// Only a stuck test waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// The operator of one kernel's directory. Commands run in that directory's parent.
+#[derive(Clone)]
+pub struct At(pub PathBuf);
+
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub out: String,
+    pub err: String,
+}
+
+impl At {
+    pub async fn run(&self, line: impl Display) -> Ran {
+        let mut command = tokio::process::Command::new(VATKEEP);
+        command.args(shlex::split(&line.to_string()).unwrap()).env("VATKEEP_DIR", &self.0);
+        command.current_dir(self.0.parent().unwrap()).stdin(std::process::Stdio::null()).kill_on_drop(true);
+        let output = tokio::time::timeout(PATIENCE, command.output()).await;
+        let output = output.unwrap_or_else(|_| panic!("`{line}` is stuck")).unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap().trim_end().to_owned();
+        Ran { code: output.status.code(), out: text(output.stdout), err: text(output.stderr) }
+    }
+
+    pub async fn ok(&self, line: impl Display) -> String {
+        let ran = self.run(&line).await;
+        assert_eq!(ran.code, Some(0), "`{line}`: {ran:#?}");
+        ran.out
+    }
+
+    pub async fn json(&self, line: impl Display) -> Value {
+        serde_json::from_str(&self.ok(format_args!("--json {line}")).await).unwrap()
+    }
+
+    pub async fn rows(&self, line: impl Display) -> Vec<Value> {
+        self.json(line).await["rows"].as_array().unwrap().clone()
+    }
+
+    /// The result of `vatkeep call`.
+    pub async fn call(&self, line: impl Display) -> Value {
+        self.json(format_args!("call {line}")).await["result"].take()
+    }
+
+    /// Asserts that the command fails, with `why` in its message.
+    pub async fn refuses(&self, line: impl Display, why: &str) {
+        let ran = self.run(&line).await;
+        assert!(ran.code == Some(1) && ran.err.contains(why), "`{line}` should fail with {why:?}: {ran:#?}");
+    }
+
+    /// Repeats the command until it prints `text`.
+    pub async fn until(&self, line: impl Display, text: &str) -> Ran {
+        let began = Instant::now();
+        loop {
+            let ran = self.run(&line).await;
+            if ran.out.contains(text) {
+                return ran;
+            }
+            let log = || std::fs::read_to_string(self.0.join("kernel.log")).unwrap_or_default();
+            assert!(began.elapsed() < PATIENCE, "`{line}` never printed {text:?}: {ran:#?}\n{}", log());
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// Writes a file where commands can name it.
+    pub fn put(&self, name: &str, text: impl AsRef<[u8]>) {
+        std::fs::write(self.0.with_file_name(name), text).unwrap();
+    }
+}
+
+pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < PATIENCE, "it never came to be that {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Room for kernels that are set up by hand.
+pub struct Workshop {
+    group: Group,
+    ports: Ports,
+    pub dir: TempDir,
+}
+
+impl Workshop {
+    pub fn new() -> Self {
+        Self { group: Group::new().unwrap(), ports: Ports::default(), dir: tempfile::tempdir().unwrap() }
+    }
+
+    /// The first of `count` free ports in a row.
+    pub fn ports(&mut self, count: u16) -> u16 {
+        let mut run: Vec<SocketAddr> = Vec::new();
+        while run.len() < count.into() {
+            let address = self.ports.take().unwrap();
+            if run.last().is_some_and(|last| last.port() + 1 != address.port()) {
+                run.clear();
+            }
+            run.push(address);
+        }
+        run[0].port()
+    }
+
+    /// A directory that does not exist yet, in a home of its own.
+    pub fn home(&self, name: &str) -> At {
+        let home = self.dir.path().join(format!("home-{name}"));
+        std::fs::create_dir_all(&home).unwrap();
+        At(home.join(name))
+    }
+
+    pub async fn init(&mut self, name: &str) -> At {
+        let at = self.home(name);
+        at.ok(format_args!("init --address 127.0.0.1:{}", self.ports(2))).await;
+        at
+    }
+
+    pub fn spawn(&self, command: &mut std::process::Command, log: &Path) -> Process {
+        self.group.spawn(command, log).unwrap()
+    }
+
+    pub fn start(&self, at: &At) -> Process {
+        self.spawn(std::process::Command::new(VATKEEP).arg("run").arg(&at.0), &at.0.join("kernel.log"))
+    }
+
+    pub async fn run(&self, at: &At) -> Process {
+        let process = self.start(at);
+        at.until("status", "incarnation").await;
+        process
+    }
+}
+
+/// The settlement example on three kernels.
+pub struct World {
+    pub network: Network,
+    pub example: Example,
+}
+
+impl World {
+    pub fn options() -> Options {
+        Options::new(Program::new(VATKEEP, &["run"]), 3)
+    }
+
+    pub async fn new() -> Self {
+        Self::on(Network::create(Self::options()).unwrap()).await
+    }
+
+    pub async fn on(network: Network) -> Self {
+        network.start_all().await.unwrap();
+        Self { example: Example::install(&network).await.unwrap(), network }
+    }
+
+    pub fn at(&self, slot: impl Into<Slot>) -> At {
+        At(self.network.dir(slot))
+    }
+
+    pub async fn restart(&self, kernel: usize) {
+        self.network.start(kernel).unwrap();
+        self.network.ready(kernel).await.unwrap();
+    }
+
+    /// The terms on which account 1 of the first bank pays account 1 of the second.
+    pub fn terms(&self, id: &str, amount: i64) -> Value {
+        let leg = |bank: usize, amount| json!({ "ledger": self.example.tellers[bank], "account": 1, "amount": amount });
+        json!({ "id": id, "legs": [leg(0, -amount), leg(1, amount)], "timeout_ms": 600_000 })
+    }
+
+    /// Submits a settlement. The task ends with its status.
+    pub fn submit(&self, id: &str, amount: i64) -> JoinHandle<Value> {
+        let (client, escrow, terms) =
+            (self.network.client(ESCROW_KERNEL), self.example.escrow, self.terms(id, amount));
+        tokio::spawn(async move { client.call(escrow, "settle", &(terms,)).await.unwrap() })
+    }
+
+    pub async fn settle(&self, id: &str, amount: i64) {
+        assert_eq!(self.submit(id, amount).await.unwrap(), committed(id));
+    }
+
+    /// How far account 1 of a bank has moved from its opening balance, and how much of it is on hold.
+    pub async fn account(&self, bank: usize) -> (i64, i64) {
+        let client = self.network.client(BANKS[bank]);
+        let account: Value = client.call(self.example.ledgers[bank], "balance", &(1,)).await.unwrap();
+        (account["balance"].as_i64().unwrap() - OPENING_BALANCE, account["held"].as_i64().unwrap())
+    }
+
+    pub async fn quiet(&self) {
+        let is_quiet = async || {
+            let statuses =
+                futures::future::try_join_all((0..3).map(|kernel| self.network.status(kernel))).await;
+            statuses.unwrap().iter().all(|status| status.outbox_entries + status.rows.in_flight == 0)
+        };
+        eventually("traffic stopped", is_quiet).await;
+    }
+
+    /// Clients that settle one unit after another, and panic at any that does not commit.
+    pub fn load(&self, client: Client) -> Load {
+        let mut load = Load { clients: JoinSet::new(), settled: Arc::default(), stop: Arc::default() };
+        for number in 0..8 {
+            let (client, escrow, mut terms) = (client.clone(), self.example.escrow, self.terms("", 1));
+            let (settled, stop) = (load.settled.clone(), load.stop.clone());
+            load.clients.spawn(async move {
+                for id in
+                    (0..).take_while(|_| !stop.load(Relaxed)).map(|turn| format!("load-{number}-{turn}"))
+                {
+                    terms["id"] = json!(id);
+                    assert_eq!(
+                        client.call::<Value>(escrow, "settle", &(&terms,)).await.unwrap(),
+                        committed(&id)
+                    );
+                    settled.fetch_add(1, Relaxed);
+                    // Leaves room for the other tests on a small machine.
+                    tokio::time::sleep(Duration::from_millis(2)).await;
+                }
+            });
+        }
+        load
+    }
+}
+
+pub fn committed(id: &str) -> Value {
+    json!({ "id": id, "outcome": "committed", "applied": true })
+}
+
+pub struct Load {
+    clients: JoinSet<()>,
+    settled: Arc<AtomicI64>,
+    stop: Arc<AtomicBool>,
+}
+
+impl Load {
+    pub async fn flows(&self) {
+        let goal = self.settled.load(Relaxed) + 100;
+        eventually("settlements flowed", async || self.settled.load(Relaxed) >= goal).await;
+    }
+
+    /// Stops, and asserts that the ledgers moved by exactly what the clients were told.
+    pub async fn finish(self, world: &World) {
+        self.flows().await;
+        self.stop.store(true, Relaxed);
+        self.clients.join_all().await;
+        let settled = self.settled.load(Relaxed);
+        assert_eq!((world.account(0).await, world.account(1).await), ((-settled, 0), (settled, 0)));
+    }
+}

@@ -1,0 +1,13 @@
+//! The `vatkeep` program, used as an operator would use it, on real processes.
+
+#[path = "../../src/example.rs"]
+mod example;
+mod harness;
+
+mod bad_input;
+mod disks;
+mod local;
+mod network_file;
+mod operators;
+mod stuck;
+mod under_load;

@@ -1,0 +1,80 @@
+//! Operators who set their kernels up by hand.
+
+use serde_json::json;
+
+use crate::harness::{At, Workshop, committed};
+
+pub async fn exchange_cards(a: &At, b: &At) {
+    for (from, to) in [(a, b), (b, a)] {
+        to.put("card.toml", from.ok("member card").await);
+        to.ok("member add card.toml").await;
+    }
+}
+
+/// Deploys a ledger whose account 1 has 500, and returns the URL of its teller.
+pub async fn open_bank(at: &At) -> String {
+    at.ok("vat deploy ledger example:ledger").await;
+    at.ok("call ledger open_accounts 1 1 500").await;
+    at.call("ledger teller").await["$ref"].as_str().unwrap().to_owned()
+}
+
+/// Has the escrow at `at` move 200 from account 1 of one teller to account 1 of the other.
+pub async fn pay(at: &At, id: &str, from: &str, to: &str) {
+    let leg = |teller, amount| json!({ "ledger": { "$ref": teller }, "account": 1, "amount": amount });
+    let terms = json!({ "id": id, "legs": [leg(from, -200), leg(to, 200)] });
+    assert_eq!(at.call(format_args!("escrow settle '{terms}'")).await, committed(id));
+}
+
+#[tokio::test]
+async fn two_operators_who_share_only_cards_and_one_reference_reach_a_settlement() {
+    let mut shop = Workshop::new();
+    let (alpha, beta) = (shop.init("alpha").await, shop.init("beta").await);
+    let _running = (shop.run(&alpha).await, shop.run(&beta).await);
+    exchange_cards(&alpha, &beta).await;
+
+    let reference = beta.ok(format_args!("ref share {}", open_bank(&beta).await)).await;
+
+    let (ours, theirs) = (open_bank(&alpha).await, alpha.ok(format_args!("ref import {reference}")).await);
+    alpha.ok("vat deploy escrow example:escrow").await;
+    pay(&alpha, "invoice-1", &ours, &theirs).await;
+
+    assert_eq!(alpha.call("ledger balance 1").await["balance"], 300);
+    assert_eq!(beta.call("ledger balance 1").await["balance"], 700);
+    alpha.refuses(format_args!("call {theirs} open_accounts 2 1 999"), "NoSuchMethod").await;
+    assert_eq!(beta.json("audit").await["difference_count"], 0);
+}
+
+#[tokio::test]
+async fn a_member_moves_to_another_address_and_its_references_still_work() {
+    let mut shop = Workshop::new();
+    let (alpha, beta) = (shop.init("alpha").await, shop.init("beta").await);
+    exchange_cards(&alpha, &beta).await;
+    let (_alpha, old_beta) = (shop.run(&alpha).await, shop.run(&beta).await);
+    open_bank(&beta).await;
+    let ledger = alpha.ok(format_args!("ref import {}", beta.ok("ref share ledger").await)).await;
+    assert_eq!(alpha.call(format_args!("{ledger} balance 1")).await["balance"], 500);
+
+    drop(old_beta);
+    let (dir, port) = (vatkeep_node::Dir::new(&beta.0), shop.ports(1));
+    let mut config = dir.config().unwrap();
+    config.peer_listen.set_port(port);
+    config.save(&dir.config_path()).unwrap();
+    // So that only alpha's dialling can join them.
+    beta.ok(format_args!("member set alpha --address 127.0.0.1:{}", shop.ports(1))).await;
+    let _beta = shop.run(&beta).await;
+    alpha.ok(format_args!("member set beta --address 127.0.0.1:{port}")).await;
+    assert_eq!(alpha.call(format_args!("{ledger} balance 1")).await["balance"], 500);
+}
+
+#[tokio::test]
+async fn a_card_that_would_replace_a_members_key_needs_consent() {
+    let mut shop = Workshop::new();
+    let (alpha, beta, other) = (shop.init("alpha").await, shop.init("beta").await, shop.init("other").await);
+    exchange_cards(&alpha, &beta).await;
+    let before = alpha.ok("member list").await;
+
+    let card = beta.ok("member card").await.replace(&beta.ok("key show").await, &other.ok("key show").await);
+    alpha.put("card.toml", card);
+    alpha.refuses("member add card.toml", "acts as that member").await;
+    assert_eq!(alpha.ok("member list").await, before);
+}

@@ -1,0 +1,127 @@
+//! "What is stuck, and on whom?"
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::Value;
+use vatkeep_local::Network;
+
+use crate::harness::{World, committed, eventually};
+
+#[tokio::test]
+async fn every_command_points_at_the_peer_that_is_down_and_is_content_once_it_is_back() {
+    let world = World::new().await;
+    let escrow = world.at(0);
+    world.settle("first", 1).await;
+    world.quiet().await;
+    assert_eq!(escrow.ok("check").await, "OK");
+
+    world.network.kill(2);
+    let ids: Vec<_> = (0..120).map(|n| format!("stuck-{n}")).collect();
+    let stuck: Vec<_> = ids.iter().map(|id| world.submit(id, 1)).collect();
+    eventually("all were on hold", async || world.account(0).await.1 == 120).await;
+
+    assert_eq!(escrow.until("check", "peer k2 is away").await.code, Some(1));
+    assert_eq!(world.at(2).run("check").await.code, Some(2));
+    assert!(escrow.ok("status").await.lines().next().unwrap().contains("k2"));
+    assert_eq!(escrow.rows("peer list").await[0]["name"], "k2");
+
+    let (all, first) = (escrow.rows("outbox show k2 --all").await, escrow.json("outbox show k2").await);
+    assert_eq!(all.iter().filter(|entry| entry["method"] == "reserve").count(), 120);
+    let rest = escrow.rows(format_args!("outbox show k2 --all --from {}", first["next"])).await;
+    assert_eq!([first["rows"].as_array().unwrap().clone(), rest].concat(), all);
+
+    let oldest = escrow.rows("promise list --oldest").await;
+    assert_eq!(oldest.len(), 10);
+    assert!(escrow.ok(format_args!("promise show {}", oldest[0]["id"])).await.contains("k2"));
+    assert_eq!(escrow.rows("vat calls escrow --all").await.len(), 120);
+
+    world.restart(2).await;
+    for (id, settlement) in ids.iter().zip(stuck) {
+        assert_eq!(settlement.await.unwrap(), committed(id));
+    }
+    world.quiet().await;
+    assert_eq!(escrow.ok("check").await, "OK");
+    assert_eq!(escrow.rows("promise list").await, [] as [Value; 0]);
+    assert_eq!(escrow.json("audit").await["difference_count"], 0);
+}
+
+#[tokio::test]
+async fn a_full_outbox_is_critical_refuses_new_work_and_drains_whole() {
+    let mut options = World::options();
+    options.limits.peer_outbox_entries = 20;
+    let world = World::on(Network::create(options).unwrap()).await;
+    world.quiet().await;
+    world.network.kill(2);
+    let mut accepted = Vec::new();
+    for n in 1..=20 {
+        accepted.push(world.submit(&format!("accepted-{n}"), 1));
+        eventually("it was on hold", async || world.account(0).await.1 == n).await;
+    }
+
+    assert_eq!(world.at(0).until("check", "the outbox to k2 is full").await.code, Some(2));
+    let refused =
+        world.at(0).run(format_args!("call escrow settle '{}' --timeout 1", world.terms("refused", 1))).await;
+    assert!(refused.err.contains("OutboxFull") || refused.err.contains("TimedOut"), "{refused:?}");
+
+    world.restart(2).await;
+    futures::future::try_join_all(accepted).await.unwrap();
+    assert_eq!((world.account(0).await, world.account(1).await), ((-20, 0), (20, 0)));
+}
+
+#[tokio::test]
+async fn an_outcome_is_found_by_its_key_after_the_caller_gave_up() {
+    let world = World::new().await;
+    let escrow = world.at(0);
+    world.network.kill(2);
+    let call = format!("call escrow settle '{}' --key late", world.terms("late", 3));
+    assert_eq!(escrow.run(format_args!("{call} --timeout 1")).await.code, Some(3));
+    assert_eq!(escrow.until("outcome escrow late", "pending").await.code, Some(3));
+
+    world.restart(2).await;
+    assert_eq!(escrow.json("outcome escrow late --wait").await["result"], committed("late"));
+    assert_eq!(escrow.json(call).await["result"], committed("late"));
+    assert_eq!(world.account(1).await, (3, 0));
+}
+
+#[tokio::test]
+async fn revoking_a_url_and_terminating_a_vat_give_holders_distinct_errors() {
+    let world = World::new().await;
+    let bank = world.at(1);
+    let [kept, revoked] = [bank.call("ledger teller").await, bank.call("ledger teller").await];
+    let receipt = |url: &Value| format!("call {} receipt '\"x\"' 0", url["$ref"]);
+    bank.ok(format_args!("url pin {}", kept["$ref"])).await;
+    bank.ok(format_args!("url revoke {} --yes", revoked["$ref"])).await;
+    bank.refuses(receipt(&revoked), "UrlRevoked").await;
+
+    let root = bank.rows("vat list").await[0]["root"].clone();
+    assert!(!bank.json(format_args!("object why {root}")).await["path"].as_array().unwrap().is_empty());
+    bank.refuses("vat terminate ledger", "deletes all the state").await;
+    bank.ok("vat terminate ledger --yes").await;
+    bank.refuses(receipt(&kept), "VatTerminated").await;
+}
+
+#[tokio::test]
+async fn no_listing_log_or_open_file_holds_a_secret() {
+    let world = World::new().await;
+    let bank = world.at(1);
+    world.settle("first", 1).await;
+    let reference = bank.ok("ref share ledger").await;
+    bank.ok("backup saved").await;
+    let key = fs::read_to_string(bank.0.join("key.pem")).unwrap();
+    let token = world.example.ledgers[0].0.to_string();
+    let secrets = [reference.rsplit(':').next().unwrap(), key.lines().nth(1).unwrap(), &token];
+
+    let mut shown = fs::read_to_string(world.network.log(1)).unwrap();
+    for line in
+        ["status", "check", "peer list", "vat list", "vat logs", "action export", "member list", "key show"]
+    {
+        shown += &bank.ok(format_args!("--json {line}")).await;
+    }
+    assert!(secrets.iter().all(|secret| !shown.contains(secret)), "{shown}");
+    for path in
+        [bank.0.clone(), bank.0.join("key.pem"), bank.0.join("admin.sock"), bank.0.with_file_name("saved")]
+    {
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+    }
+}
