@@ -37,6 +37,7 @@ const LINGER: Duration = Duration::from_secs(2);
 pub(crate) struct Http {
     pub context: Context,
     pub scheme: &'static str,
+    pub public_address: Option<Arc<str>>,
     /// `HOST:PORT` for URLs, when a request has no usable `Host`.
     pub own_host: String,
     /// This connection's place, which outlives HTTP if it becomes a stream.
@@ -189,19 +190,22 @@ impl Http {
             (1..=260).contains(&host.len())
                 && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte))
         });
-        let url_prefix = [self.scheme, "://", host.unwrap_or(&self.own_host), REFS_PATH].concat();
+        let url_prefix = match &self.public_address {
+            Some(address) => [address, REFS_PATH].concat(),
+            None => [self.scheme, "://", host.unwrap_or(&self.own_host), REFS_PATH].concat(),
+        };
         let leader = outcome.reply.as_ref().err().and_then(|error| error.leader.clone());
         let mut text = Vec::with_capacity(256);
-        let body = match outcome.write(&self.context.shared, None, &url_prefix, &mut text) {
+        let (status, body) = match outcome.write(&self.context.shared, None, &url_prefix, &mut text) {
             (status, None) => (status, text.into()),
             (status, Some(charge)) => (status, Bytes::from_owner(Charged(text, charge))),
         };
-        let mut response = respond(body.0, "application/json", body.1);
+        let mut response = respond(status, "application/json", body);
         let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
         if let Some(Ok(location)) = leader.map(|leader| HeaderValue::try_from(leader + path)) {
             response.headers_mut().insert(header::LOCATION, location);
         }
-        if matches!(body.0, 429 | 503) {
+        if matches!(status, 429 | 503) {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
         response

@@ -81,6 +81,7 @@ pub struct Gateway {
     address: SocketAddr,
     admin: AdminSocket,
     tls: Option<TlsAcceptor>,
+    public_address: Option<Arc<str>>,
     port: Port,
 }
 
@@ -98,7 +99,21 @@ impl Gateway {
         let (listener, address) = listen_on(listen).map_err(|error| BindError::ClientPort(listen, error))?;
         let admin =
             AdminSocket::bind(&admin_socket).map_err(|error| BindError::AdminSocket(admin_socket, error))?;
-        Ok(Self { listener, address, admin, tls: tls.map(TlsAcceptor::from), port: Port::new(limits) })
+        Ok(Self {
+            listener,
+            address,
+            admin,
+            tls: tls.map(TlsAcceptor::from),
+            public_address: None,
+            port: Port::new(limits),
+        })
+    }
+
+    /// What URLs in results start with, such as a proxy's `https://HOST:PORT`. With `None`, the request's `Host`.
+    pub fn with_public_address(self, address: Option<&str>) -> Self {
+        // It is written into JSON strings as it stands.
+        let escaped = |address: &str| serde_json::Value::from(address.trim_end_matches('/')).to_string();
+        Self { public_address: address.map(escaped).map(|quoted| quoted[1..quoted.len() - 1].into()), ..self }
     }
 
     /// The client port, as bound.
@@ -120,7 +135,7 @@ impl Gateway {
         loop {
             let accepted = tokio::select! {
                 accepted = listener.accept() => accepted.map(|(socket, _)| {
-                    if let Some(http) = admit(&context, self.tls.is_some(), &socket) {
+                    if let Some(http) = admit(&context, self.tls.is_some(), &self.public_address, &socket) {
                         connections.spawn(serve_client(http, socket, self.tls.clone()));
                     }
                 }),
@@ -159,7 +174,12 @@ fn listen_on(address: SocketAddr) -> io::Result<(std::net::TcpListener, SocketAd
     Ok((listener, address))
 }
 
-fn admit(context: &Context, tls: bool, socket: &TcpStream) -> Option<Http> {
+fn admit(
+    context: &Context,
+    tls: bool,
+    public_address: &Option<Arc<str>>,
+    socket: &TcpStream,
+) -> Option<Http> {
     let shared = &context.shared;
     if shared.connections.used() >= shared.limits.connections {
         if !tls {
@@ -175,6 +195,7 @@ fn admit(context: &Context, tls: bool, socket: &TcpStream) -> Option<Http> {
     Some(Http {
         context: context.clone(),
         scheme: if tls { "https" } else { "http" },
+        public_address: public_address.clone(),
         own_host: socket.local_addr().ok()?.to_string(),
         _place: shared.connections.charge(1),
     })

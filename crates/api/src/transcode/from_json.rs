@@ -227,13 +227,16 @@ impl<'a> Reader<'a> {
         let mut escaped = false;
         loop {
             let rest = self.text.as_bytes().get(self.at..).unwrap_or_default();
-            self.at +=
-                rest.iter().position(|&byte| matches!(byte, b'"' | b'\\' | ..0x20)).unwrap_or(rest.len());
+            let run = &rest[..memchr::memchr2(b'"', b'\\', rest).unwrap_or(rest.len())];
+            // A minimum is found many bytes at a time, which a search with an early exit is not.
+            if run.iter().copied().fold(u8::MAX, u8::min) < 0x20 {
+                return Err(self.malformed("a control character in a string must be escaped"));
+            }
+            self.at += run.len();
             match self.byte() {
                 Some(b'"') => break,
                 Some(b'\\') => (escaped, self.at) = (true, self.at + 2),
-                Some(_) => return Err(self.malformed("a control character in a string must be escaped")),
-                None => return Err(self.malformed("a string is not closed")),
+                _ => return Err(self.malformed("a string is not closed")),
             }
         }
         self.at += 1;
