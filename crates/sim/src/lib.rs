@@ -1,0 +1,17 @@
+//! The deterministic simulator. It runs the shipped kernel, engine, link and store on a seeded clock, network and
+//! disk, with native vats that report to an all-seeing oracle.
+//!
+//! [`run`] is `vatkeep-lab sim`. Scenario tests drive a [`World`] by hand, under the same oracle.
+
+mod oracle;
+mod random;
+mod runner;
+mod stage;
+mod vat;
+mod world;
+
+pub use oracle::{Id, Vat};
+pub use runner::{Args, Report, run, run_seed, run_seeds};
+pub use stage::Counters;
+pub use vat::{Answer, Crank, Finish, Ref, Task};
+pub use world::{Backup, Restore, Setup, Url, World, kernel_id};

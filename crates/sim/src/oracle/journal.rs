@@ -1,0 +1,121 @@
+//! Which facts are durable, and the undoing of those that turn out not to be.
+//!
+//! A fact enters the model as its crank runs, and goes in its kernel's journal. A crank that aborts, a crash and a
+//! restored disk each cut that journal back. Facts that had been durable are then lost, not undone: others may
+//! have seen them.
+
+use super::{Oracle, model::*};
+
+#[derive(Debug)]
+pub enum Fact {
+    Sent(Id),
+    Delivered(Id),
+    Decided(Id),
+    Seen(Id),
+    Revoked(Id),
+    Waiting(u32),
+    Resumed(u32),
+    Wrote(Cell, Option<u32>),
+    Ordered(Lane, Option<Id>),
+}
+
+#[derive(Default)]
+pub struct Journal {
+    facts: Vec<Fact>,
+    /// How many facts there were when each log position was the last.
+    seals: Vec<(u64, usize)>,
+    durable_facts: usize,
+    durable_position: u64,
+}
+
+impl Journal {
+    fn facts_up_to(&self, position: u64) -> usize {
+        let seals = self.seals.partition_point(|&(sealed, _)| sealed <= position);
+        seals.checked_sub(1).map_or(0, |last| self.seals[last].1)
+    }
+}
+
+impl Oracle {
+    pub(super) fn note(&mut self, kernel: usize, fact: Fact) -> Stamp {
+        let facts = &mut self.kernels[kernel].journal.facts;
+        facts.push(fact);
+        Stamp { kernel, index: facts.len() - 1 }
+    }
+
+    /// Whether a vat in the kernel `observer`, or with `None` a client, may know of this fact yet.
+    pub(super) fn is_visible(&self, stamp: Stamp, observer: Option<usize>) -> bool {
+        observer == Some(stamp.kernel) || stamp.index < self.kernels[stamp.kernel].journal.durable_facts
+    }
+
+    /// The point to give [`Oracle::abort`] if the crank that is starting does not commit.
+    pub fn savepoint(&self, kernel: usize) -> usize {
+        self.kernels[kernel].journal.facts.len()
+    }
+
+    pub fn abort(&mut self, kernel: usize, savepoint: usize) {
+        while self.kernels[kernel].journal.facts.len() > savepoint {
+            let journal = &mut self.kernels[kernel].journal;
+            let fact = journal.facts.pop().expect("the journal is longer than the savepoint");
+            let lost = journal.facts.len() < journal.durable_facts;
+            self.undo(fact, lost);
+        }
+    }
+
+    /// Everything that the kernel has done so far is in its log, which ends at `position`.
+    pub fn sealed(&mut self, kernel: usize, position: u64) {
+        let journal = &mut self.kernels[kernel].journal;
+        journal.seals.pop_if(|(sealed, _)| *sealed == position);
+        journal.seals.push((position, journal.facts.len()));
+        if position <= journal.durable_position {
+            journal.durable_facts = journal.facts.len();
+        }
+    }
+
+    pub fn synced(&mut self, kernel: usize, position: u64) {
+        let journal = &mut self.kernels[kernel].journal;
+        journal.durable_position = journal.durable_position.max(position);
+        journal.durable_facts = journal.facts_up_to(journal.durable_position);
+    }
+
+    /// The kernel is starting from a log that ends at `position`. Unless `may_be_old`, that must be all of it.
+    pub fn recovered(&mut self, kernel: usize, position: u64, may_be_old: bool) {
+        let journal = &self.kernels[kernel].journal;
+        let (kept, synced) = (journal.facts_up_to(position), journal.durable_position);
+        if position < synced {
+            assert!(may_be_old, "durability: k{kernel} synced {synced} records but recovered {position}");
+            self.lose_state();
+            self.born_before_rollback = self.things.len();
+        }
+        self.abort(kernel, kept);
+        self.kernels[kernel].boots += 1;
+        let journal = &mut self.kernels[kernel].journal;
+        journal.seals.retain(|&(sealed, _)| sealed <= position);
+        (journal.durable_position, journal.durable_facts) = (position, kept);
+    }
+
+    fn undo(&mut self, fact: Fact, lost: bool) {
+        match fact {
+            Fact::Sent(id) => self.call_mut(id).sent = if lost { Sent::Maybe } else { Sent::Undone },
+            Fact::Delivered(id) => {
+                let call = self.call_mut(id);
+                call.ran_in_lost_history |= call.delivery.take().is_some_and(|was| was.committed && lost);
+            }
+            Fact::Decided(id) => {
+                let promise = self.promise_mut(id);
+                let decision = promise.decision.take().filter(|_| lost);
+                promise.lost_decisions.extend(decision.map(|(_, decision)| decision));
+            }
+            Fact::Seen(id) => {
+                let seen = &mut self.promise_mut(id).seen;
+                *seen = seen.and_then(|(outcome, count)| (count > 1).then(|| (outcome, count - 1)));
+            }
+            Fact::Revoked(id) => self.object_mut(id).revoked = false,
+            Fact::Waiting(wait) => self.waits[wait as usize].state = WaitState::Undone,
+            Fact::Resumed(wait) => self.waits[wait as usize].state = WaitState::Waiting,
+            Fact::Wrote(cell, Some(version)) => drop(self.cells.insert(cell, version)),
+            Fact::Wrote(cell, None) => drop(self.cells.remove(&cell)),
+            Fact::Ordered(lane, Some(last)) => drop(self.lanes.insert(lane, last)),
+            Fact::Ordered(lane, None) => drop(self.lanes.remove(&lane)),
+        }
+    }
+}

@@ -1,0 +1,354 @@
+//! The all-seeing oracle. Vats and clients tell it what they do and see, and it panics at the first broken promise.
+//!
+//! It is as strict as the contract. Only two things loosen it, each for just the things born before it: lost state
+//! (references may break, and calls be in doubt), and a disk that went back in time (what the old disk had still to
+//! decide may be decided twice).
+
+mod journal;
+mod model;
+mod outcome;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use journal::{Fact, Journal};
+pub use model::*;
+use vatkeep_abi::{Code, Effect, Time, Until};
+
+#[derive(Default)]
+struct KernelModel {
+    journal: Journal,
+    boots: u32,
+    /// The latest that its wall clock has ever read.
+    latest_wall: Time,
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    kernels: Vec<KernelModel>,
+    things: Vec<Thing>,
+    waits: Vec<Wait>,
+    cells: BTreeMap<Cell, u32>,
+    /// The last call to run in each lane.
+    lanes: foldhash::HashMap<Lane, Id>,
+    /// Vats that an operator has asked to terminate, or whose disk was wiped.
+    doomed: BTreeSet<Vat>,
+    versions: u32,
+    born_before_loss: usize,
+    born_before_rollback: usize,
+    pub now_us: u64,
+    pub open_promise_ms: u64,
+    /// The limits are low enough for backpressure to refuse calls.
+    pub tight_limits: bool,
+}
+
+impl Oracle {
+    pub fn add_kernel(&mut self) -> usize {
+        self.kernels.push(KernelModel::default());
+        self.kernels.len() - 1
+    }
+
+    pub fn wall_reads(&mut self, kernel: usize, wall: Time) {
+        let latest = &mut self.kernels[kernel].latest_wall;
+        *latest = wall.max(*latest);
+    }
+
+    pub fn latest_wall(&self, kernel: usize) -> Time {
+        self.kernels[kernel].latest_wall
+    }
+
+    /// An incarnation has ended.
+    pub fn lose_state(&mut self) {
+        self.born_before_loss = self.born_before_loss.max(self.things.len());
+    }
+
+    /// A peer has been retired, so references may break from now on.
+    pub fn lose_peer(&mut self) {
+        self.born_before_loss = usize::MAX;
+    }
+
+    pub fn doom(&mut self, vat: Vat) {
+        self.doomed.insert(vat);
+    }
+
+    pub fn has_lost_state(&self) -> bool {
+        self.born_before_loss > 0
+    }
+
+    fn predates_loss(&self, id: Id) -> bool {
+        (id.0 as usize) < self.born_before_loss
+    }
+
+    fn predates_rollback(&self, id: Id) -> bool {
+        (id.0 as usize) < self.born_before_rollback
+    }
+
+    /// Whether a reference to this object may rightly be broken, and so unequal to another.
+    pub fn may_be_broken(&self, id: Id) -> bool {
+        let object = self.object(id);
+        object.revoked || self.doomed.contains(&object.vat) || self.predates_loss(id)
+    }
+
+    /// A number that no value, record or route has had.
+    pub fn new_version(&mut self) -> u32 {
+        self.versions += 1;
+        self.versions
+    }
+
+    pub fn object(&self, id: Id) -> &Object {
+        let Thing::Object(object) = &self.things[id.0 as usize] else { panic!("{id:?} is no object") };
+        object
+    }
+
+    fn object_mut(&mut self, id: Id) -> &mut Object {
+        let Thing::Object(object) = &mut self.things[id.0 as usize] else { panic!("{id:?} is no object") };
+        object
+    }
+
+    pub fn promise(&self, id: Id) -> &Promise {
+        let Thing::Promise(promise) = &self.things[id.0 as usize] else { panic!("{id:?} is no promise") };
+        promise
+    }
+
+    fn promise_mut(&mut self, id: Id) -> &mut Promise {
+        let Thing::Promise(promise) = &mut self.things[id.0 as usize] else { panic!("{id:?} is no promise") };
+        promise
+    }
+
+    pub fn call(&self, id: Id) -> &Call {
+        let Origin::Call(call) = &self.promise(id).origin else { panic!("{id:?} is no call") };
+        call
+    }
+
+    fn call_mut(&mut self, id: Id) -> &mut Call {
+        let Origin::Call(call) = &mut self.promise_mut(id).origin else { panic!("{id:?} is no call") };
+        call
+    }
+
+    pub fn calls(&self) -> impl Iterator<Item = (Id, &Call)> {
+        self.things.iter().zip(0..).filter_map(|(thing, id)| match thing {
+            Thing::Promise(Promise { origin: Origin::Call(call), .. }) => Some((Id(id), call)),
+            _ => None,
+        })
+    }
+
+    fn next_id(&self) -> Id {
+        Id(self.things.len() as u32)
+    }
+
+    fn add_promise(&mut self, origin: Origin) -> Id {
+        let id = self.next_id();
+        self.things.push(Thing::Promise(Promise {
+            origin,
+            decision: None,
+            lost_decisions: vec![],
+            seen: None,
+        }));
+        id
+    }
+
+    pub fn create(&mut self, vat: Vat) -> Id {
+        let id = self.next_id();
+        self.things.push(Thing::Object(Object { vat, revoked: false }));
+        id
+    }
+
+    pub fn revoke(&mut self, id: Id) {
+        self.object_mut(id).revoked = true;
+        self.note(self.object(id).vat.kernel, Fact::Revoked(id));
+    }
+
+    pub fn write(&mut self, cell: Cell, version: Option<u32>) {
+        let was = match version {
+            Some(version) => self.cells.insert(cell, version),
+            None => self.cells.remove(&cell),
+        };
+        self.note(self.object(cell.owner).vat.kernel, Fact::Wrote(cell, was));
+    }
+
+    /// A key whose object may be broken can be in a map twice, so the model says nothing of it.
+    fn is_modelled(&self, cell: Cell) -> bool {
+        !matches!(cell.place, Place::Keyed(key) if self.may_be_broken(key))
+    }
+
+    pub fn check_read(&self, cell: Cell, found: Option<u32>) {
+        let written = self.cells.get(&cell).copied();
+        assert!(
+            found == written || !self.is_modelled(cell),
+            "state: {cell:?} holds version {found:?}, but the last committed write was {written:?}"
+        );
+    }
+
+    /// A scan of all of an object's map found these places.
+    pub fn check_scan(&self, owner: Id, found: &[Place]) {
+        let all =
+            Cell { owner, place: Place::Numbered(0) }..=Cell { owner, place: Place::Keyed(Id(u32::MAX)) };
+        for (&cell, _) in self.cells.range(all).filter(|(cell, _)| self.is_modelled(**cell)) {
+            let times = found.iter().filter(|&&place| place == cell.place).count();
+            assert!(times == 1, "state: a scan found {cell:?} {times} times");
+        }
+    }
+
+    pub fn open(&mut self, vat: Vat, deadline: Option<Time>) -> Id {
+        let boot = self.kernels[vat.kernel].boots;
+        self.add_promise(Origin::Open { vat, deadline, opened_us: self.now_us, boot })
+    }
+
+    pub fn send(&mut self, sender: Option<Vat>, target: Label, method: &'static str, one_way: bool) -> Id {
+        let id = self.next_id();
+        let sent = sender.map_or(Sent::Maybe, |vat| Sent::At(self.note(vat.kernel, Fact::Sent(id))));
+        let (delivery, ran_in_lost_history, waits) = (None, false, vec![]);
+        let call = Call { sender, sent, target, method, one_way, delivery, ran_in_lost_history, waits };
+        self.add_promise(Origin::Call(call))
+    }
+
+    /// A client's call was refused, so it must not have run and must never run.
+    pub fn refuse(&mut self, id: Id) {
+        let call = self.call_mut(id);
+        assert!(call.delivery.is_none_or(|was| !was.committed), "marks: {id:?} was refused, but it ran");
+        call.sent = Sent::Undone;
+    }
+
+    /// A call to a promise may have been waiting on the old disk, and be forwarded again from there.
+    fn may_run_twice(&self, id: Id) -> bool {
+        self.predates_rollback(id) && self.call(id).target.kind == Kind::Promise
+    }
+
+    /// A call has reached `object`, and its first crank has committed or been rolled back.
+    pub fn deliver(&mut self, id: Id, object: Id, committed: bool) {
+        let vat = self.object(object).vat;
+        if !self.may_run_twice(id) {
+            self.check_delivery(id, object, vat, committed);
+            self.check_order(id, vat);
+        }
+        let stamp = self.note(vat.kernel, Fact::Delivered(id));
+        let call = self.call_mut(id);
+        call.ran_in_lost_history |= call.delivery.is_some_and(|earlier| earlier.committed);
+        call.delivery = Some(Delivered { stamp, object, committed });
+    }
+
+    /// Checks that a call which is about to run was sent, and may be known here.
+    pub fn check_arrival(&self, id: Id, object: Id) {
+        let Object { vat, revoked } = *self.object(object);
+        assert!(!revoked, "revocation: {id:?} reached {object:?}, which was revoked");
+        match self.call(id).sent {
+            Sent::At(stamp) => assert!(
+                self.is_visible(stamp, Some(vat.kernel)),
+                "nothing leaves early: {id:?} reached {vat:?} before its sender's crank was durable"
+            ),
+            Sent::Maybe => {}
+            Sent::Undone => panic!("atomic cranks: {id:?} arrived, but the crank that sent it was undone"),
+        }
+    }
+
+    fn check_delivery(&self, id: Id, object: Id, vat: Vat, committed: bool) {
+        let call = self.call(id);
+        // A refusal is not recorded under a client's key, so a retry runs the call afresh.
+        let may_retry = |earlier: Delivered| call.sender.is_none() && !earlier.committed && self.tight_limits;
+        assert!(call.delivery.is_none_or(may_retry), "exactly once: {id:?} was delivered twice");
+        let right = match call.target.kind {
+            Kind::Object => call.target.id == object,
+            _ => self.may_end(call.target.id, Some(vat.kernel), |end| end == Decision::Object(object)),
+        };
+        assert!(right, "identity: {id:?} was sent to {:?} but reached {object:?}", call.target.id);
+        let denied = matches!(self.promise(id).seen, Some((Seen::Rejected(_, Effect::DidNotRun), _)));
+        assert!(
+            !(denied && committed) || self.predates_rollback(id),
+            "marks: {id:?} ran after its sender was told that it did not"
+        );
+    }
+
+    fn check_order(&mut self, id: Id, to: Vat) {
+        let call = self.call(id);
+        let Some(from) = call.sender else { return };
+        let lane = match call.target {
+            Label { kind: Kind::Promise, id: promise, route } => Lane::Promise { from, promise, route },
+            _ if from.kernel == to.kernel => Lane::Local { from, to },
+            _ => Lane::Peer { from: from.kernel, to },
+        };
+        let last = self.lanes.insert(lane, id);
+        assert!(last < Some(id), "order: {id:?} ran after {last:?}, which was sent later on {lane:?}");
+        self.note(to.kernel, Fact::Ordered(lane, last));
+    }
+
+    /// A call has ended. If it had trapped while suspended, its result was rejected then, and this is only a retry.
+    pub fn finish(&mut self, kernel: usize, id: Id, decision: Decision) {
+        let trap = |code| matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory);
+        match self.promise(id).decision {
+            Some((_, Decision::Rejected(code))) if trap(code) && !self.may_run_twice(id) => {}
+            _ => self.decide(kernel, id, decision),
+        }
+    }
+
+    fn decide(&mut self, kernel: usize, id: Id, decision: Decision) {
+        let stamp = self.note(kernel, Fact::Decided(id));
+        let forked = self.predates_rollback(id);
+        let promise = self.promise_mut(id);
+        if let Some((_, earlier)) = promise.decision.replace((stamp, decision)) {
+            let retried = matches!(promise.origin, Origin::Call(Call { sender: None, .. }));
+            assert!(forked || retried, "one outcome: {id:?} was decided as {earlier:?}, then {decision:?}");
+            promise.lost_decisions.push(earlier);
+        }
+    }
+
+    /// A vat used a resolver, and the kernel said whether that was `in_time`.
+    pub fn resolve(&mut self, id: Id, decision: Decision, in_time: bool) {
+        let promise = self.promise(id);
+        let Origin::Open { vat, .. } = promise.origin else { panic!("{id:?} has no resolver") };
+        let seen = promise.seen.filter(|_| !self.predates_loss(id)).map(|(seen, _)| seen);
+        let undecided = promise.decision.is_none();
+        assert!(
+            !(undecided && matches!(seen, Some(Seen::Rejected(Code::Abandoned, _)))),
+            "reachability: {id:?} was rejected as abandoned while {vat:?} could reach its resolver"
+        );
+        if in_time {
+            assert!(seen.is_none(), "one outcome: {id:?} was resolved after it was seen as {seen:?}");
+            self.decide(vat.kernel, id, decision);
+        } else {
+            let expired = [Code::Overdue, Code::PeerRestarted { state_lost: false }];
+            assert!(
+                !undecided || self.predates_loss(id) || expired.iter().any(|&code| self.may_lapse(id, code)),
+                "open promises: {vat:?} was told that it was too late to resolve {id:?}"
+            );
+        }
+    }
+
+    pub fn wait(
+        &mut self,
+        call: Id,
+        vat: Vat,
+        promises: Vec<Id>,
+        until: Until,
+        deadline: Option<Time>,
+    ) -> u32 {
+        let wait = self.waits.len() as u32;
+        self.waits.push(Wait { call, vat, promises, until, deadline, state: WaitState::Waiting });
+        self.call_mut(call).waits.push(wait);
+        self.note(vat.kernel, Fact::Waiting(wait));
+        wait
+    }
+
+    pub fn waiting(&self, wait: u32) -> &Wait {
+        let found = &self.waits[wait as usize];
+        assert!(found.state == WaitState::Waiting, "exactly once: {found:?} was resumed");
+        found
+    }
+
+    /// A call has woken to find, for each promise that it waited on, whether it is fulfilled, if it has settled.
+    pub fn check_wake(&self, wait: u32, timed_out: bool, found: &[Option<bool>]) {
+        let wait = self.waiting(wait);
+        let all = found.iter().all(Option::is_some);
+        let due = match wait.until {
+            _ if timed_out => wait.deadline.is_some_and(|at| at <= self.kernels[wait.vat.kernel].latest_wall),
+            _ if found.is_empty() => wait.deadline.is_none(),
+            Until::All => all,
+            Until::AllOrRejection => all || found.contains(&Some(false)),
+            Until::First => found.iter().any(Option::is_some),
+        };
+        assert!(due, "waiting: {wait:?} woke early (timed out: {timed_out}), and found {found:?}");
+    }
+
+    pub fn end_wait(&mut self, wait: u32) {
+        self.waits[wait as usize].state = WaitState::Over;
+        self.note(self.waits[wait as usize].vat.kernel, Fact::Resumed(wait));
+    }
+}

@@ -1,0 +1,233 @@
+//! Whether an outcome that someone saw is one that the model can explain, and whether anything is still owed.
+
+use vatkeep_abi::{Code, Effect, Until};
+
+use super::{Oracle, journal::Fact, model::*};
+
+impl Oracle {
+    /// The decisions of a promise that `observer` may know of.
+    fn decisions(&self, id: Id, observer: Option<usize>) -> impl Iterator<Item = Decision> {
+        let promise = self.promise(id);
+        let current = promise.decision.filter(|&(stamp, _)| self.is_visible(stamp, observer));
+        current.map(|(_, decision)| decision).into_iter().chain(promise.lost_decisions.iter().copied())
+    }
+
+    /// A promise and all that it follows.
+    fn chain(&self, id: Id, observer: Option<usize>) -> smallvec::SmallVec<[Id; 4]> {
+        let mut chain = smallvec::smallvec![id];
+        let mut next = 0;
+        while let Some(&link) = chain.get(next) {
+            next += 1;
+            for decision in self.decisions(link, observer) {
+                match decision {
+                    Decision::Follows(other) if !chain.contains(&other) => chain.push(other),
+                    _ => {}
+                }
+            }
+        }
+        chain
+    }
+
+    pub(super) fn may_end(&self, id: Id, observer: Option<usize>, is: impl Fn(Decision) -> bool) -> bool {
+        self.chain(id, observer).into_iter().any(|link| self.decisions(link, observer).any(&is))
+    }
+
+    /// The object that a promise was fulfilled with, unless there is none or an old disk has made it two.
+    pub fn object_of(&self, id: Id, observer: Option<usize>) -> Option<Id> {
+        let chain = self.chain(id, observer);
+        let mut objects =
+            chain.iter().flat_map(|&link| self.decisions(link, observer)).filter_map(|decision| {
+                if let Decision::Object(object) = decision { Some(object) } else { None }
+            });
+        objects.next().filter(|_| objects.next().is_none())
+    }
+
+    /// A vat in the kernel `observer`, or with `None` a client, has seen how a promise or a one-way send ended.
+    pub fn observe(&mut self, observer: Option<usize>, id: Id, seen: Seen) {
+        let explained = match seen {
+            Seen::Value(version) => self.may_end(id, observer, |end| end == Decision::Value(version)),
+            Seen::Object => self.may_end(id, observer, |end| matches!(end, Decision::Object(_))),
+            Seen::Rejected(code, effect) => {
+                self.check_mark(id, code, effect);
+                self.chain(id, observer).into_iter().any(|link| self.may_reject(link, observer, code))
+            }
+        };
+        let promise = self.promise(id);
+        assert!(
+            explained,
+            "outcomes: {id:?} was seen as {seen:?}, which nothing durable explains: {promise:?}"
+        );
+
+        let (first, count) = promise.seen.unwrap_or((seen, 0));
+        assert!(
+            first == seen || self.predates_loss(id) || self.is_loss(first) || self.is_loss(seen),
+            "one outcome: {id:?} was seen as {first:?}, then as {seen:?}"
+        );
+        let one_way = matches!(promise.origin, Origin::Call(Call { one_way: true, .. }));
+        assert!(
+            !one_way || count == 0 || self.predates_rollback(id),
+            "exactly once: the failure of {id:?} was reported twice"
+        );
+        self.promise_mut(id).seen = Some((first, count + 1));
+        if let Some(kernel) = observer {
+            self.note(kernel, Fact::Seen(id));
+        }
+    }
+
+    fn is_loss(&self, seen: Seen) -> bool {
+        matches!(seen, Seen::Rejected(Code::PeerRestarted { state_lost: true } | Code::PeerRetired, _))
+    }
+
+    fn check_mark(&self, id: Id, code: Code, effect: Effect) {
+        let Origin::Call(call) = &self.promise(id).origin else { return };
+        let ran = call.delivery.is_some_and(|delivery| delivery.committed);
+        let right = match effect {
+            // An old disk forgets what it forwarded or ran, and rightly refuses a call that reaches it again.
+            Effect::DidNotRun => !ran || self.may_run_twice(id) || self.ran_on_old_disk(id),
+            Effect::Ran => ran || call.ran_in_lost_history,
+            Effect::InDoubt => self.has_lost_state(),
+        };
+        assert!(right, "marks: {id:?} was rejected as {code:?} ({effect}), but the truth is {call:?}");
+    }
+
+    fn ran_on_old_disk(&self, id: Id) -> bool {
+        self.predates_rollback(id) && !self.promise(id).lost_decisions.is_empty()
+    }
+
+    /// Whether this promise itself, rather than one that it follows, may have been rejected with `code`.
+    fn may_reject(&self, id: Id, observer: Option<usize>, code: Code) -> bool {
+        let refused = code.is_backpressure() && self.tight_limits;
+        let thrown = |decision| decision == Decision::Rejected(if refused { Code::Threw } else { code });
+        let promise = self.promise(id);
+        match code {
+            _ if self.decisions(id, observer).any(thrown) => return true,
+            Code::PeerRestarted { state_lost: true } | Code::PeerRetired => return self.has_lost_state(),
+            Code::Cycle => return self.may_deadlock(id, &mut vec![]),
+            _ => {}
+        }
+        // A vat's termination also settles what it had left following another promise.
+        let undecided = promise.decision.is_none() || self.predates_rollback(id);
+        let following = matches!(promise.decision, Some((_, Decision::Follows(_))));
+        match &promise.origin {
+            Origin::Open { .. } => {
+                (undecided || following && code == Code::VatTerminated) && self.may_lapse(id, code)
+            }
+            Origin::Call(call) => {
+                let suspended_in =
+                    |delivery: Delivered| self.doomed.contains(&self.object(delivery.object).vat);
+                let terminated = code == Code::VatTerminated && call.delivery.is_some_and(suspended_in);
+                let undelivered = call.delivery.is_none() || self.predates_rollback(id);
+                (undecided || following) && terminated
+                    || undelivered && (refused || self.may_miss(call, code))
+            }
+        }
+    }
+
+    /// Whether the kernel may end a promise that a program left open, with `code`.
+    pub(super) fn may_lapse(&self, id: Id, code: Code) -> bool {
+        let Origin::Open { vat, deadline, opened_us, boot } = self.promise(id).origin else { return false };
+        let kernel = &self.kernels[vat.kernel];
+        match (code, deadline) {
+            (Code::Overdue, Some(deadline)) => kernel.latest_wall >= deadline,
+            (Code::Overdue, None) => self.now_us + 1000 >= opened_us + self.open_promise_ms * 1000,
+            (Code::PeerRestarted { state_lost: false }, None) => kernel.boots > boot,
+            (Code::VatTerminated, _) => self.doomed.contains(&vat),
+            // This is checked if the resolver ever turns up again.
+            (Code::Abandoned, _) => true,
+            _ => false,
+        }
+    }
+
+    /// Whether a call may fail to reach its target, with `code`.
+    fn may_miss(&self, call: &Call, code: Code) -> bool {
+        let target = call.target.id;
+        if call.target.kind == Kind::Object {
+            return self.may_break(target, code);
+        }
+        let everywhere = |is: &dyn Fn(Id) -> bool| {
+            (0..self.kernels.len()).any(|kernel| {
+                self.may_end(
+                    target,
+                    Some(kernel),
+                    |end| matches!(end, Decision::Object(object) if is(object)),
+                )
+            })
+        };
+        match code {
+            Code::BadTarget => {
+                let fulfilled = self.object_of(target, None).is_some();
+                let cut_short = |&link: &Id| self.may_reject(link, None, Code::VatTerminated);
+                !fulfilled
+                    || self.has_lost_state()
+                    || self.may_deadlock(target, &mut vec![])
+                    || self.chain(target, None).iter().any(cut_short)
+            }
+            Code::Cycle => false,
+            _ => everywhere(&|object| self.may_break(object, code)),
+        }
+    }
+
+    /// Whether a reference to this object may be broken, with `code`.
+    pub fn may_break(&self, id: Id, code: Code) -> bool {
+        let object = self.object(id);
+        match code {
+            Code::Revoked => object.revoked || self.predates_rollback(id),
+            Code::VatTerminated => self.doomed.contains(&object.vat),
+            Code::NoSuchObject | Code::PeerRestarted { state_lost: true } | Code::PeerRetired => {
+                self.may_be_broken(id)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether the promise has ever waited, with no timer to end the wait, on a loop of promises.
+    fn may_deadlock(&self, id: Id, path: &mut Vec<Id>) -> bool {
+        if path.contains(&id) {
+            return true;
+        }
+        path.push(id);
+        let promise = self.promise(id);
+        let decisions = promise.decision.iter().map(|(_, decision)| decision).chain(&promise.lost_decisions);
+        let mut stuck = |other: &Id| self.may_deadlock(*other, path);
+        let mut found =
+            decisions.into_iter().any(|end| matches!(end, Decision::Follows(other) if stuck(other)));
+        if let Origin::Call(call) = &promise.origin {
+            found = found || call.target.kind == Kind::Promise && stuck(&call.target.id);
+            let mut waits = call.waits.iter().map(|&wait| &self.waits[wait as usize]);
+            found = found
+                || waits.any(|wait| match wait.until {
+                    _ if wait.deadline.is_some() || wait.promises.is_empty() => false,
+                    Until::All | Until::AllOrRejection => wait.promises.iter().any(&mut stuck),
+                    Until::First => wait.promises.iter().all(&mut stuck),
+                });
+        }
+        path.pop();
+        found
+    }
+
+    /// The first thing that is still owed to a vat: a wake-up, or a delivery or the news of its failure.
+    pub fn first_debt(&self) -> Option<String> {
+        let alive = |vat: &Vat| !self.doomed.contains(vat);
+        if let Some(wait) =
+            self.waits.iter().find(|wait| wait.state == WaitState::Waiting && alive(&wait.vat))
+        {
+            return Some(format!("settling: {wait:?} never woke"));
+        }
+        let unaccounted = |&(id, call): &(Id, &Call)| {
+            let owed = matches!(call.sent, Sent::At(_)) && !self.predates_loss(id);
+            if !owed || self.promise(id).seen.is_some() {
+                return false;
+            }
+            if call.one_way && call.sender.as_ref().is_some_and(alive) {
+                return !call.delivery.is_some_and(|delivery| delivery.committed);
+            }
+            // Nobody looked at the result, so any failure that could have happened will do.
+            let failures = [Code::BadTarget, Code::NoSuchObject];
+            call.delivery.is_none()
+                && !self.tight_limits
+                && !failures.iter().any(|&code| self.may_miss(call, code))
+        };
+        let (id, call) = self.calls().find(unaccounted)?;
+        Some(format!("delivery: {id:?} neither ran nor was reported as failed: {call:?}"))
+    }
+}

@@ -1,0 +1,230 @@
+//! The simulator's vats: native code behind the same [`Vm`] contract as the sandbox.
+//!
+//! Every body carries a label for each of its references and says what its receiver is to do, so one piece of code
+//! serves random runs and scenarios. An object's class is its [`Id`], and its first reference is its vat's root.
+
+mod crank;
+mod payload;
+mod random;
+
+use std::{cell::Cell, rc::Rc};
+
+pub use crank::{Answer, Crank, Ref};
+pub use payload::{Payload, Task};
+pub use random::{FIRST_FRIEND, Mood};
+use vatkeep_abi::{Code, CodeId, Delivery, End, Handle, Host, NULL_BODY, Time, Until, Value, ValueBuf, Vm};
+
+use crate::{
+    oracle::{self, Decision, Id, Kind, Label, Place, Seen},
+    stage::Shared,
+};
+
+/// What a scenario has a vat do with a call or a wake-up.
+pub type Script = Rc<dyn Fn(&mut Crank<'_>) -> Finish>;
+
+/// How a crank ends.
+pub enum Finish {
+    Return(Answer),
+    /// When it wakes, its arguments are `promises` and then `keep`.
+    Wait {
+        promises: Vec<Ref>,
+        until: Until,
+        deadline: Option<Time>,
+        keep: Vec<Ref>,
+        then: Task,
+    },
+    /// Rolls back, with the code of a throw, a trap, or any other end that a program can come to.
+    Fail(Code),
+}
+
+impl Finish {
+    pub const DONE: Self = Self::Return(Answer::Value(Vec::new()));
+
+    pub fn with(reference: Ref) -> Self {
+        Self::Return(Answer::Just(reference))
+    }
+
+    pub fn wait_for(promises: &[Ref], then: Task) -> Self {
+        Self::Wait { promises: promises.to_vec(), until: Until::All, deadline: None, keep: vec![], then }
+    }
+}
+
+pub struct NativeVm {
+    pub stage: Shared,
+    pub kernel: usize,
+    /// Set once another process has taken over this kernel's history. Nothing that this one does may be heard of.
+    pub deposed: Rc<Cell<bool>>,
+}
+
+impl Vm for NativeVm {
+    fn load(&mut self, _: CodeId, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn run(&mut self, _: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        if self.deposed.get() {
+            return (End::Trap("this crank ran in a deposed process".into()), 1);
+        }
+        let mut stage = self.stage.borrow_mut();
+        let savepoint = stage.oracle.savepoint(self.kernel);
+        let mut crank = Crank::new(host, &mut stage, self.kernel);
+        let end = match delivery {
+            Delivery::Start { args } => crank.start(args),
+            Delivery::Call { target, class, state, method, args } => {
+                crank.enter(target, Id(class), state);
+                crank.answer_call(savepoint, method, args)
+            }
+            Delivery::Resume { state, timed_out } => crank.resume(savepoint, state, Some(timed_out)),
+            Delivery::Cancel { state, .. } => crank.resume(savepoint, state, None),
+            Delivery::SendFailed { label, error, .. } => {
+                let id = Id(label as u32);
+                crank.stage.say(format_args!("k{} is told that {id:?} failed: {error}", self.kernel));
+                crank.see(id, Seen::Rejected(error.code, error.effect));
+                nothing()
+            }
+            Delivery::Broken { watcher, target, error, .. } => {
+                crank.hear_of_break(watcher, target, error.code)
+            }
+            Delivery::Upgrade { .. } => nothing(),
+        };
+        // Some vats keep running long, so that their calls queue apart.
+        let slow = crank.vat.number % 3 == 2 && crank.stage.mood.slow_vats;
+        let used = if end == End::OutOfFuel {
+            fuel
+        } else if slow {
+            fuel / 2
+        } else {
+            2000
+        };
+        (end, used)
+    }
+}
+
+fn nothing() -> End {
+    End::Return(ValueBuf { body: NULL_BODY.to_vec(), refs: vec![] })
+}
+
+impl Crank<'_> {
+    fn start(&mut self, args: Value<'_>) -> End {
+        let number = Payload::decode(args.body).number as usize;
+        self.vat = self.stage.vats[number].0;
+        let id = self.stage.oracle.create(self.vat);
+        let handle = crank::sure(self.host.create(id.0, Value { body: NULL_BODY, refs: &[] }));
+        self.root = Ref { handle, label: Label::new(id, Kind::Object) };
+        self.hold(self.root, &[]);
+        self.stage.vats[number].1 = Some(id);
+        End::Return(ValueBuf::reference(handle))
+    }
+
+    fn enter(&mut self, target: Handle, id: Id, state: Value<'_>) {
+        self.vat = self.stage.oracle.object(id).vat;
+        assert!(self.vat.kernel == self.kernel, "identity: {id:?} of {:?} ran in k{}", self.vat, self.kernel);
+        self.this = self.meet(target, Label::new(id, Kind::Object));
+        let (record, refs) = self.unpack(state);
+        self.stage.oracle.check_read(oracle::Cell { owner: id, place: Place::Record }, Some(record.number));
+        self.root = refs[0];
+        self.held = refs[1..].to_vec();
+    }
+
+    fn answer_call(&mut self, savepoint: usize, method: &str, args: Value<'_>) -> End {
+        let (vat, object) = (self.vat, self.this.id());
+        let (message, refs) = self.unpack(args);
+        let call = Id(message.number);
+        self.stage.say(format_args!("{vat:?} runs {call:?} {method}{refs:?} on {object:?}"));
+        assert!(method == self.stage.oracle.call(call).method, "delivery: {call:?} arrived as {method}");
+        self.stage.oracle.check_arrival(call, object);
+        self.args = refs;
+        let finish = self.perform(message.task);
+        let committed = !matches!(finish, Finish::Fail(_));
+        if !committed {
+            self.stage.oracle.abort(self.kernel, savepoint);
+        }
+        self.stage.oracle.deliver(call, object, committed);
+        self.end(call, finish)
+    }
+
+    /// With no `timed_out`, an operator has cancelled the call.
+    fn resume(&mut self, savepoint: usize, state: Value<'_>, timed_out: Option<bool>) -> End {
+        let number = Payload::decode(state.body).number;
+        let wait = self.stage.oracle.waiting(number);
+        let (call, vat, awaited) = (wait.call, wait.vat, wait.promises.len());
+        self.vat = vat;
+        let (saved, refs) = self.unpack(state);
+        self.stage.say(format_args!("{vat:?} resumes {call:?} with {refs:?}, timed out: {timed_out:?}"));
+        (self.root, self.this, self.args) = (refs[0], refs[1], refs[2..].to_vec());
+        let finish = timed_out.map_or(Finish::DONE, |timed_out| {
+            let mut found = vec![];
+            for promise in &refs[2..2 + awaited] {
+                let outcome = self.outcome(*promise);
+                found.push(outcome.as_ref().map(Result::is_ok));
+                self.held.extend(outcome.and_then(Result::ok).unwrap_or_default());
+            }
+            self.stage.oracle.check_wake(number, timed_out, &found);
+            self.perform(saved.task)
+        });
+        if let Finish::Fail(code) = finish {
+            self.stage.oracle.abort(self.kernel, savepoint);
+            if code != Code::Threw {
+                self.stage.count("suspended calls that trapped");
+                return self.end(call, finish);
+            }
+        }
+        self.stage.oracle.end_wait(number);
+        self.end(call, finish)
+    }
+
+    fn hear_of_break(&mut self, watcher: Handle, target: Handle, code: Code) -> End {
+        // A watcher's record names its target in its body alone, so as not to keep it alive.
+        let Task::About(id) = Payload::decode(crank::sure(self.host.read(watcher)).body).task else {
+            panic!("watching: an object that watches nothing was told of a break")
+        };
+        self.stage.say(format_args!("k{} is told that {id:?} ({target:?}) broke: {code:?}", self.kernel));
+        assert!(self.stage.oracle.may_break(id, code), "watching: {id:?} is sound, but broke as {code:?}");
+        self.stage.breaks.push((id, code));
+        self.stage.count("watchers told of a break");
+        nothing()
+    }
+
+    fn perform(&mut self, task: Task) -> Finish {
+        match task {
+            Task::Nothing | Task::About(_) => Finish::DONE,
+            Task::Random(energy) => random::act(self, energy),
+            Task::Census => random::census(self),
+            Task::Script(number) => self.stage.scripts[number as usize].clone()(self),
+        }
+    }
+
+    fn end(&mut self, call: Id, finish: Finish) -> End {
+        let vat = self.vat;
+        match finish {
+            Finish::Return(answer) => {
+                let (value, decision) = self.pack_answer(&answer);
+                self.stage.say(format_args!("  returns {decision:?} {answer:?}"));
+                self.stage.oracle.finish(self.kernel, call, decision);
+                End::Return(value)
+            }
+            Finish::Wait { promises, until, deadline, keep, then } => {
+                self.stage.say(format_args!("  waits for {until:?} of {promises:?} until {deadline:?}"));
+                let awaited = promises.iter().map(Ref::id).collect();
+                let number = self.stage.oracle.wait(call, vat, awaited, until, deadline);
+                let refs = [&[self.root, self.this], &promises[..], &keep[..]].concat();
+                let state = Payload::pack(number, then, &refs, 0);
+                let promises = promises.iter().map(|promise| promise.handle).collect();
+                End::Wait { state, promises, until, deadline, label: "wait".into() }
+            }
+            Finish::Fail(code) => {
+                self.stage.say(format_args!("  fails as {code:?}, and is rolled back"));
+                self.stage.oracle.finish(self.kernel, call, Decision::Rejected(code));
+                match code {
+                    Code::Threw => End::Throw { message: "as planned".into(), data: vec![] },
+                    Code::NoSuchMethod => End::NoSuchMethod("as planned".into()),
+                    Code::BadArguments => End::BadArguments("as planned".into()),
+                    Code::Trapped => End::Trap("as planned".into()),
+                    Code::OutOfFuel => End::OutOfFuel,
+                    Code::OutOfMemory => End::OutOfMemory,
+                    _ => panic!("a program cannot fail as {code:?}"),
+                }
+            }
+        }
+    }
+}

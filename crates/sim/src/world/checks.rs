@@ -1,0 +1,168 @@
+//! What must hold once the faults are over: everything settles, the tables agree, and nothing is left.
+
+use vatkeep_kernel::{
+    Request,
+    admin::{Answer, AuditReport, Command, Mode, PeerInfo, RowCounts},
+};
+
+use super::{Url, World, kernel_id};
+use crate::{
+    oracle::{Kind, Label},
+    vat::{Finish, Task},
+};
+
+/// The contract's bound on settling, and the collector's on cycles.
+const PATIENCE_MS: u64 = 60_000;
+
+impl World {
+    /// Runs until `complaint` has none, and panics with the last one if that takes too long.
+    pub fn run_until_content(
+        &mut self,
+        most_ms: u64,
+        mut complaint: impl FnMut(&mut Self) -> Option<String>,
+    ) {
+        let (began_ms, mut pause_ms) = (self.now_ms(), 10);
+        while let Some(complaint) = complaint(self) {
+            assert!(self.now_ms() - began_ms < most_ms, "{complaint} (after {} s)", most_ms / 1000);
+            self.run_for_ms(pause_ms);
+            pause_ms = (pause_ms * 3 / 2).min(1000);
+        }
+    }
+
+    /// The first sign of traffic: a request, a delivery, an entry or a job.
+    fn first_traffic(&mut self) -> Option<String> {
+        self.first_open_request().or_else(|| {
+            self.all_kernels().find_map(|kernel| {
+                let Some(status) = self.status(kernel) else {
+                    return Some(format!("k{kernel} is not running"));
+                };
+                let is_synced = self.peek(self.machine_of(kernel), |engine| engine.is_synced()) == Some(true);
+                let is_idle =
+                    is_synced && status.queued + status.outbox_entries == 0 && status.mode == Mode::Running;
+                (!is_idle).then(|| format!("settling: k{kernel} is still busy: {status:?}"))
+            })
+        })
+    }
+
+    /// Runs until no message is on its way. Promises may still be open.
+    pub fn run_until_quiet(&mut self) {
+        self.run_for_ms(1);
+        self.run_until_content(PATIENCE_MS, Self::first_traffic);
+    }
+
+    pub(crate) fn first_unsettled(&mut self) -> Option<String> {
+        let open = self.first_traffic().or_else(|| {
+            self.all_kernels().find_map(|kernel| {
+                let rows = self.status(kernel)?.rows;
+                let open = rows.open_promises + rows.suspended_calls + rows.in_flight;
+                (open > 0).then(|| format!("settling: k{kernel} still has {rows:?}"))
+            })
+        });
+        open.or_else(|| self.stage.borrow().oracle.first_debt())
+    }
+
+    /// Runs until every promise has settled, and every message has run or been reported.
+    pub fn run_until_settled(&mut self) {
+        self.run_until_content(PATIENCE_MS, Self::first_unsettled);
+    }
+
+    /// What `kernel` holds about `peer`.
+    pub fn peer(&mut self, kernel: usize, peer: usize) -> Option<PeerInfo> {
+        let peers = self.peek(self.leader_of(kernel)?, |engine| engine.kernel_mut().peers())?;
+        peers.into_iter().find(|info| info.id == kernel_id(peer))
+    }
+
+    fn first_disagreement(&mut self) -> Option<String> {
+        for home in self.all_kernels() {
+            for holder in self.all_kernels().filter(|&holder| holder != home) {
+                let exports = self.peer(home, holder).map(|info| (info.exports, info.export_digest));
+                let imports = self.peer(holder, home).map(|info| (info.imports, info.import_digest));
+                let [exports, imports] =
+                    [exports, imports].map(|table| table.filter(|(count, _)| *count > 0));
+                if exports != imports {
+                    return Some(format!(
+                        "tables: k{home} exports {exports:?} to k{holder}, which imports {imports:?}"
+                    ));
+                }
+            }
+        }
+        None
+    }
+
+    pub fn audit(&mut self, kernel: usize) -> AuditReport {
+        match self.admin(kernel, Command::Audit { peer: None, recount: true }) {
+            Answer::Audit(report) => report,
+            other => panic!("an audit was answered with {other:?}"),
+        }
+    }
+
+    /// Compares each pair's tables from outside, and has each kernel audit itself.
+    pub fn assert_tables_agree(&mut self) {
+        self.run_until_content(PATIENCE_MS, |world| {
+            world.first_traffic().or_else(|| world.first_disagreement())
+        });
+        for kernel in self.all_kernels() {
+            let report = self.audit(kernel);
+            assert!(report.difference_count == 0, "tables: the audit of k{kernel} found {report:?}");
+        }
+    }
+
+    /// The root of every vat that a kernel has, including any that an old disk brought back.
+    pub(crate) fn actual_roots(&mut self) -> Vec<Url> {
+        let mut roots = vec![];
+        for kernel in self.all_kernels() {
+            let Answer::Vats(vats) = self.admin(kernel, Command::Vats) else { panic!("no list of vats") };
+            for vat in vats.into_iter().map(|info| info.name) {
+                let number: usize = vat[1..].parse().expect("vats are named by number");
+                let Answer::Url(token) = self.admin(kernel, Command::Root { vat }) else { panic!("no root") };
+                let root = self.stage.borrow().vats[number].1.expect("a deployed vat has started");
+                roots.push(Url { kernel, token, label: Label::new(root, Kind::Object) });
+            }
+        }
+        roots
+    }
+
+    /// Has every root do `task`, and waits for all that follows.
+    pub(crate) fn tell_every_root(&mut self, task: Task) {
+        for root in self.actual_roots() {
+            self.insist(root, &[], task);
+        }
+        self.run_until_settled();
+    }
+
+    /// Has every root and client let go of everything, and demands that only the roots remain.
+    pub fn assert_all_is_collected(&mut self) {
+        let clear = self.script(|vat| {
+            vat.clear(vat.root);
+            Finish::DONE
+        });
+        for url in self.operator.pinned.clone() {
+            self.submit(url.kernel, Request::Revoke(url.token), |_, _, _| {});
+        }
+        self.tell_every_root(clear);
+        self.run_until_collected();
+        self.assert_tables_agree();
+    }
+
+    /// Runs until nothing but the vats' roots is left, once outcomes and leases have had time to expire.
+    fn run_until_collected(&mut self) {
+        let limits = self.setup.limits;
+        let kept_ms = limits.lease_ms.max(limits.outcome_retention_ms).min(2 * PATIENCE_MS);
+        self.run_until_content(kept_ms + PATIENCE_MS, |world| {
+            world.all_kernels().find_map(|kernel| {
+                let status = world.status(kernel)?;
+                let RowCounts { dead_letters, urls, outcomes, timers, .. } = status.rows;
+                let start = RowCounts {
+                    objects: status.vats,
+                    dead_letters,
+                    urls,
+                    outcomes,
+                    timers,
+                    ..RowCounts::default()
+                };
+                (status.rows != start)
+                    .then(|| format!("garbage: k{kernel} has {} vats and {:?}", status.vats, status.rows))
+            })
+        });
+    }
+}

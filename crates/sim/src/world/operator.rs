@@ -1,0 +1,222 @@
+//! What people do for the kernels: deploy vats, pass on first references, and answer alarms.
+
+use std::collections::BTreeSet;
+
+use vatkeep_kernel::{
+    ClientValue, Start,
+    admin::{Answer, Command, Mode, Status},
+};
+use vatkeep_store::Store;
+use vatkeep_wire::{Incarnation, KernelId};
+
+use super::{Url, World, kernel_id};
+use crate::{
+    oracle::{Kind, Label, Vat},
+    vat::{Payload, Task},
+};
+
+pub struct Operator {
+    /// The latest incarnation that each kernel has begun.
+    incarnations: Vec<Incarnation>,
+    /// Kernels that are to begin a new incarnation when they next start.
+    starting: BTreeSet<usize>,
+    /// Kernels that have begun one, or lost their vats, since anyone asked.
+    pub renewed: BTreeSet<usize>,
+    /// The root of each vat that is thought to be alive.
+    pub roots: Vec<(Vat, Url)>,
+    /// Every URL that was pinned, but for those of roots.
+    pub pinned: Vec<Url>,
+    pub retired: BTreeSet<(usize, usize)>,
+    pub alarms: Vec<(usize, String)>,
+}
+
+impl Operator {
+    pub fn new(kernels: usize) -> Self {
+        Self {
+            incarnations: vec![Incarnation(0); kernels],
+            starting: (0..kernels).collect(),
+            renewed: BTreeSet::new(),
+            roots: vec![],
+            pinned: vec![],
+            retired: BTreeSet::new(),
+            alarms: vec![],
+        }
+    }
+
+    pub fn has_run(&self, kernel: usize) -> bool {
+        self.incarnations[kernel] > Incarnation(0)
+    }
+
+    pub fn is_starting(&self, kernel: usize) -> bool {
+        self.starting.contains(&kernel)
+    }
+}
+
+pub fn vat_name(vat: Vat) -> String {
+    format!("v{}", vat.number)
+}
+
+impl World {
+    /// A member that runs no kernel, and says whatever a test has it say.
+    pub fn rogue(&self) -> usize {
+        self.setup.kernels
+    }
+
+    pub(super) fn roster(&self, kernel: usize) -> Vec<KernelId> {
+        (0..=self.rogue()).filter(|&other| other != kernel).map(kernel_id).collect()
+    }
+
+    pub(super) fn way_to_start(&self, kernel: usize, store: &Store) -> Start {
+        match () {
+            _ if self.operator.is_starting(kernel) => {
+                Start::NewIncarnation { after: self.operator.incarnations[kernel] }
+            }
+            _ if store.is_copied() => Start::Copied,
+            _ => Start::Resume,
+        }
+    }
+
+    /// The kernel's first record since it booted is durable.
+    pub(super) fn has_started(&mut self, kernel: usize) {
+        if let Some(status) = self.status(kernel).filter(|_| self.operator.is_starting(kernel)) {
+            self.operator.starting.remove(&kernel);
+            self.operator.incarnations[kernel] = status.incarnation;
+            self.operator.renewed.insert(kernel);
+        }
+    }
+
+    /// It takes effect when the kernel next starts.
+    pub fn order_new_incarnation(&mut self, kernel: usize) {
+        self.operator.starting.insert(kernel);
+    }
+
+    pub(super) fn forget_vats(&mut self, kernel: usize) {
+        self.operator.roots.retain(|(vat, _)| vat.kernel != kernel);
+        let stage = &mut *self.stage.borrow_mut();
+        stage
+            .vats
+            .iter()
+            .filter(|(vat, _)| vat.kernel == kernel)
+            .for_each(|(vat, _)| stage.oracle.doom(*vat));
+    }
+
+    pub(super) fn hear_alarm(&mut self, kernel: usize, text: String) {
+        self.say(format_args!("k{kernel} raises an alarm: {text}"));
+        self.operator.alarms.push((kernel, text));
+    }
+
+    pub fn alarms(&self, kernel: usize) -> Vec<&str> {
+        self.operator.alarms.iter().filter(|(from, _)| *from == kernel).map(|(_, text)| &text[..]).collect()
+    }
+
+    /// The kernel's state as it is in memory, if it is running.
+    pub fn status(&mut self, kernel: usize) -> Option<Status> {
+        self.peek(self.leader_of(kernel)?, |engine| engine.kernel_mut().status())
+    }
+
+    pub fn is_fenced(&mut self, kernel: usize) -> bool {
+        self.status(kernel).is_some_and(|status| matches!(status.mode, Mode::Fenced { .. }))
+    }
+
+    /// Deploys a vat. Once that is done, it is in [`World::roots`].
+    pub fn order_vat(&mut self, kernel: usize) -> Vat {
+        let mut stage = self.stage.borrow_mut();
+        let vat = Vat { kernel, number: stage.vats.len() as u32 };
+        stage.vats.push((vat, None));
+        drop(stage);
+        let body =
+            Payload { number: vat.number, task: Task::Nothing, labels: [][..].into(), padding: 0 }.encode();
+        let args = ClientValue { body, refs: vec![] };
+        self.command(
+            kernel,
+            Command::Deploy { vat: vat_name(vat), module: b"0".to_vec(), args },
+            move |world, answer| {
+                let root = world.stage.borrow().vats[vat.number as usize].1;
+                if let (Ok(Answer::Url(token)), Some(root)) = (answer, root) {
+                    world
+                        .operator
+                        .roots
+                        .push((vat, Url { kernel, token, label: Label::new(root, Kind::Object) }));
+                }
+            },
+        );
+        vat
+    }
+
+    pub fn roots(&self) -> &[(Vat, Url)] {
+        &self.operator.roots
+    }
+
+    pub fn take_renewed(&mut self) -> BTreeSet<usize> {
+        std::mem::take(&mut self.operator.renewed)
+    }
+
+    /// Makes a pinned URL in `kernel` for the object behind `url`. `then` is not called if either side refuses.
+    pub fn order_import(&mut self, url: Url, kernel: usize, then: impl FnOnce(&mut World, Url) + 'static) {
+        self.command(url.kernel, Command::Share { url: url.token }, move |world, answer| {
+            let Ok(Answer::Name(name)) = answer else { return };
+            world.command(kernel, Command::Import { name }, move |world, answer| {
+                let Ok(Answer::Url(token)) = answer else { return };
+                let imported = Url { kernel, token, ..url };
+                world.note_pin(imported);
+                then(world, imported);
+            });
+        });
+    }
+
+    pub(crate) fn note_pin(&mut self, url: Url) {
+        self.operator.pinned.push(url);
+    }
+
+    pub fn order_termination(&mut self, vat: Vat) {
+        self.stage.borrow_mut().oracle.doom(vat);
+        self.operator.roots.retain(|(other, _)| *other != vat);
+        self.command(vat.kernel, Command::Terminate { vat: vat_name(vat) }, |_, _| {});
+    }
+
+    pub fn order_upgrade(&mut self, vat: Vat) {
+        let module = vec![self.rng.u8(..4)];
+        let args = ClientValue { body: vec![0x80], refs: vec![] };
+        self.command(vat.kernel, Command::Upgrade { vat: vat_name(vat), module, args }, |_, _| {});
+    }
+
+    pub fn order_retirement(&mut self, kernel: usize, peer: usize) {
+        if peer != self.rogue() {
+            self.stage.borrow_mut().oracle.lose_peer();
+        }
+        self.operator.retired.insert((kernel, peer));
+        self.command(kernel, Command::RetirePeer { peer: kernel_id(peer) }, |_, _| {});
+    }
+
+    /// Has each side of a retirement retire the other, also if a lost disk has made it forget.
+    pub(crate) fn complete_retirements(&mut self) {
+        for (a, b) in self.operator.retired.clone() {
+            for (kernel, peer) in [(a, b), (b, a)] {
+                let is_running = kernel != self.rogue() && self.is_running(kernel);
+                if is_running && !self.peer(kernel, peer).is_some_and(|info| info.retired) {
+                    self.order_retirement(kernel, peer);
+                }
+            }
+        }
+    }
+
+    /// Retries or cancels each suspended call that has trapped.
+    pub fn order_retries(&mut self, kernel: usize) {
+        let paging = vatkeep_kernel::admin::Paging { from: 0, limit: 1000 };
+        self.list_stuck_calls(kernel, paging);
+    }
+
+    fn list_stuck_calls(&mut self, kernel: usize, paging: vatkeep_kernel::admin::Paging) {
+        self.command(kernel, Command::Calls { vat: None, stuck: true, paging }, move |world, answer| {
+            let Ok(Answer::Calls(page)) = answer else { return };
+            for id in page.rows.iter().filter(|call| call.trapped.is_some()).map(|call| call.id) {
+                let command =
+                    if world.rng.bool() { Command::RetryCall { id } } else { Command::CancelCall { id } };
+                world.command(kernel, command, |_, _| {});
+            }
+            if let Some(from) = page.next {
+                world.list_stuck_calls(kernel, vatkeep_kernel::admin::Paging { from, ..paging });
+            }
+        });
+    }
+}

@@ -1,0 +1,154 @@
+//! Full queues refuse new work, and never lose or block what has begun.
+
+use crate::*;
+
+/// Sends `count` one-way messages of this many bytes, and returns how many were taken.
+fn flood(world: &mut World, vat: Vat, target: Id, count: usize, bytes: u32) -> usize {
+    let sends = world.crank(vat, move |vat| {
+        let target = vat.get(target);
+        vat.padding = bytes;
+        let sends = Vec::from_iter((0..count).map(|_| vat.notify(target, "fill", &[], Task::Nothing)));
+        vat.padding = 0;
+        sends
+    });
+    sends.into_iter().filter(|&send| world.outcome(send).is_none()).count()
+}
+
+#[test]
+fn each_outbox_limit_refuses_new_sends_and_every_send_that_was_taken_arrives() {
+    let limits: [fn(&mut Limits); 4] = [
+        |limits| limits.peer_outbox_entries = 20,
+        |limits| limits.peer_outbox_bytes = 20_000,
+        |limits| (limits.kernel_outbox_entries, limits.short_outbox_entries) = (20, 2),
+        |limits| (limits.kernel_outbox_bytes, limits.short_outbox_entries) = (20_000, 2),
+    ];
+    for limit in limits {
+        let (mut world, [a, b]) = with_limits(limit);
+        let object = world.share_object(b, a);
+
+        world.cut(a.kernel, b.kernel);
+        let taken = flood(&mut world, a, object, 100, 1000);
+        assert!((15..=21).contains(&taken), "{taken} were taken");
+        assert_eq!(ping(&mut world, a, object), rejected(Code::OutboxFull, Effect::DidNotRun));
+        world.heal();
+        world.run_until_settled();
+
+        assert_eq!(world.deliveries(object).len(), taken);
+        assert_eq!(ping(&mut world, a, object), FULFILLED);
+    }
+}
+
+#[test]
+fn a_peer_with_a_short_outbox_is_not_refused_because_of_another() {
+    let (mut world, [a, b, c]) =
+        with_limits(|limits| (limits.kernel_outbox_entries, limits.short_outbox_entries) = (50, 10));
+    let (away, near) = (world.share_object(b, a), world.share_object(c, a));
+
+    world.cut(a.kernel, b.kernel);
+    assert!(flood(&mut world, a, away, 100, 0) <= 50);
+
+    assert_eq!(ping(&mut world, a, near), FULFILLED);
+}
+
+#[test]
+fn two_kernels_that_are_full_towards_each_other_recover() {
+    let (mut world, [a, b]) = with_limits(|limits| limits.peer_outbox_entries = 10);
+    let (at_b, at_a) = (world.share_object(b, a), world.share_object(a, b));
+
+    world.cut(a.kernel, b.kernel);
+    let calls = [(a, at_b), (b, at_a)]
+        .map(|(vat, target)| [(); 15].map(|()| world.send(vat, target, "pay", &[], Task::Nothing)));
+    world.heal();
+    world.run_until_settled();
+
+    for calls in calls {
+        assert_eq!(world.outcome(calls[0]), FULFILLED);
+        assert_eq!(world.outcome(calls[14]), rejected(Code::OutboxFull, Effect::DidNotRun));
+    }
+    world.assert_all_is_collected();
+}
+
+#[test]
+fn a_call_that_has_begun_may_finish_past_a_full_outbox() {
+    let (mut world, [a, b]) = with_limits(|limits| limits.peer_outbox_entries = 10);
+    let (object, promise) = (world.share_object(b, a), open(&mut world, a, None));
+    let commit = world.script(move |vat| {
+        let object = vat.get(object);
+        vat.notify(object, "commit", &[], Task::Nothing);
+        Finish::DONE
+    });
+    let begin = world.script(move |vat| Finish::wait_for(&[vat.get(promise)], commit));
+    world.crank(a, move |vat| vat.notify(vat.root, "begin", &[], begin));
+
+    world.cut(a.kernel, b.kernel);
+    assert!(flood(&mut world, a, object, 20, 0) <= 10);
+    fulfil(&mut world, a, promise, None);
+    world.run_for_ms(1000);
+    world.heal();
+    world.run_until_settled();
+
+    assert_eq!(world.deliveries(object).last(), Some(&"commit"));
+}
+
+#[test]
+fn calls_queued_on_a_promise_are_bounded_and_do_not_block_their_link() {
+    let (mut world, [a, b]) = with_limits(|limits| limits.promise_queue_entries = 10);
+    let (other, object) = (world.share_object(b, a), create(&mut world, b));
+    let (result, promise) = await_open_promise(&mut world, a, b, None);
+
+    let sends = [(); 30].map(|()| world.notify(a, result, "next"));
+    assert_eq!(ping(&mut world, a, other), FULFILLED);
+    fulfil(&mut world, b, promise, Some(object));
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(sends[29]), rejected(Code::QueueFull, Effect::DidNotRun));
+    assert!((10..30).contains(&world.deliveries(object).len()));
+}
+
+#[test]
+fn a_vat_that_floods_its_neighbour_is_refused() {
+    let (mut world, [a]) = with_limits(|limits| limits.vat_queue_entries = 10);
+    let neighbour = world.deploy(a.kernel);
+    let object = world.share_object(neighbour, a);
+
+    let taken = flood(&mut world, a, object, 100, 0);
+    world.run_until_settled();
+
+    assert!(taken <= 10);
+    assert_eq!(world.deliveries(object).len(), taken);
+}
+
+#[test]
+fn clients_past_the_limit_are_refused_and_their_calls_never_run() {
+    let (mut world, [a]) = with_limits(|limits| limits.client_queue_entries = 10);
+    let root = world.root(a);
+
+    for _ in 0..50 {
+        let (id, request) = world.prepare_call(root, &[], Task::Nothing, false);
+        world.submit(a.kernel, request, move |world, reply, _| {
+            drop(world.read_reply(a.kernel, id, reply, false))
+        });
+    }
+    world.run_until_settled();
+
+    assert_eq!(world.counters().get("requests refused"), 40);
+    assert_eq!(world.deliveries(root.label.id).len(), 10);
+}
+
+#[test]
+fn a_vat_that_keeps_running_out_of_fuel_does_not_hold_up_others_on_its_link() {
+    let (mut world, [a, b]) = World::of(1);
+    let looper = world.deploy(b.kernel);
+    let (stuck, sound) = (world.introduce(looper, a), world.introduce(b, a));
+    let spin = world.script(|_| Finish::Fail(Code::OutOfFuel));
+
+    let spins = world.crank(a, move |vat| {
+        let stuck = vat.get(stuck);
+        Vec::from_iter((0..2000).map(|_| vat.notify(stuck, "spin", &[], spin)))
+    });
+    assert_eq!(ping(&mut world, a, sound), FULFILLED);
+
+    assert!(world.counters().get("cranks rolled back") < 1000);
+    world.run_until_settled();
+    assert_eq!(world.outcome(spins[1999]), rejected(Code::OutOfFuel, Effect::DidNotRun));
+}

@@ -1,0 +1,227 @@
+//! Garbage cycles go, live ones stay, and promises that wait on themselves are rejected.
+
+use vatkeep_abi::Until;
+
+use crate::*;
+
+/// Makes a ring of objects, one in each vat. Only the first vat keeps its own, which is returned.
+fn ring(world: &mut World, vats: &[Vat]) -> Id {
+    let objects: Vec<Id> = vats.iter().map(|&vat| create(world, vat)).collect();
+    for (place, &vat) in vats.iter().enumerate() {
+        let before = (place + vats.len() - 1) % vats.len();
+        let (root, holder) = (world.introduce(vats[before], vat), objects[before]);
+        let hold = world.script(move |vat| {
+            let holder = vat.get(holder);
+            vat.hold(holder, &vat.args.clone());
+            Finish::DONE
+        });
+        let call = world.send(vat, root, "hold", &[objects[place]], hold);
+        world.run_until_settled();
+        world.forget(vat, call);
+    }
+    (1..vats.len()).for_each(|place| world.forget(vats[place], objects[place]));
+    objects[0]
+}
+
+fn collected(world: &mut World) -> u64 {
+    world.counters().get("cycle objects collected")
+}
+
+/// Calls an object, which calls the one that it holds, and so on. Returns whether every call ran.
+fn walk(world: &mut World, vat: Vat, first: Id, steps: usize) -> bool {
+    let mut step = Task::Nothing;
+    for _ in 0..steps {
+        step = world.script(move |vat| Finish::with(vat.call(vat.held[0], "step", &[], step)));
+    }
+    let call = world.send(vat, first, "step", &[], step);
+    world.run_until_settled();
+    world.outcome(call) == FULFILLED
+}
+
+fn objects(world: &mut World) -> u64 {
+    world.all_kernels().map(|kernel| world.rows(kernel)).map(|rows| rows.objects - rows.imports).sum()
+}
+
+#[test]
+fn a_garbage_cycle_is_collected_in_one_vat_between_two_and_across_five_kernels() {
+    let (mut world, vats) = World::of::<5>(1);
+    let neighbour = world.deploy(0);
+    for members in [&[vats[0], vats[0]][..], &[vats[0], neighbour], &vats[..2], &vats] {
+        let before = objects(&mut world);
+        let first = ring(&mut world, members);
+        assert_eq!(objects(&mut world), before + members.len() as u64);
+
+        world.forget(vats[0], first);
+        world.run_for_ms(60_000);
+
+        assert_eq!(objects(&mut world), before);
+    }
+    world.assert_tables_agree();
+}
+
+#[test]
+fn a_cycle_whose_one_holder_is_cut_off_survives() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let (first, c_root) = (ring(&mut world, &[a, b]), world.introduce(c, a));
+    give(&mut world, a, c_root, first);
+    world.run_until_settled();
+
+    world.isolate(c.kernel);
+    world.forget(a, first);
+    world.run_for_ms(600_000);
+    world.heal();
+
+    assert!(walk(&mut world, c, first, 4));
+    world.assert_all_is_collected();
+}
+
+#[test]
+fn a_cycle_whose_one_reference_is_in_flight_survives() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let (first, c_root) = (ring(&mut world, &[a, b]), world.introduce(c, a));
+
+    world.isolate(c.kernel);
+    give(&mut world, a, c_root, first);
+    world.forget(a, first);
+    world.run_for_ms(600_000);
+    world.heal();
+    world.run_until_settled();
+
+    assert!(walk(&mut world, c, first, 4));
+    world.assert_all_is_collected();
+}
+
+#[test]
+fn a_cycle_whose_one_holder_keeps_moving_survives() {
+    for seed in 0..20 {
+        let limits = Limits { suspect_ms: 1, ..Setup::default().limits };
+        let (mut world, vats) =
+            World::with_setup::<3>(seed, Setup { limits, jitter_us: 3000, ..Setup::default() });
+        let first = ring(&mut world, &vats);
+        // Each object that is called makes its root hold it for a moment, then hands that job to the next.
+        let mut hop = Task::Nothing;
+        for _ in 0..200 {
+            let go_on = world.script(move |vat| {
+                let next = vat.held_by(vat.this)[0];
+                vat.notify(next, "hop", &[], hop);
+                vat.forget(vat.this.id());
+                Finish::DONE
+            });
+            hop = world.script(move |vat| {
+                vat.keep(vat.this);
+                let deadline = Some(vatkeep_abi::Time(vat.now().0 + seed));
+                Finish::Wait { promises: vec![], until: Until::All, deadline, keep: vec![], then: go_on }
+            });
+        }
+
+        world.send(vats[0], first, "hop", &[], hop);
+        world.run_until_settled();
+
+        assert_eq!(world.deliveries(first).len(), 67);
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
+fn collection_resumes_after_a_cut_and_a_crash_at_any_moment() {
+    for moment_ms in (0..8000).step_by(250) {
+        let (mut world, vats) =
+            World::with_setup::<3>(moment_ms, Setup { latency_us: 100_000, ..Setup::default() });
+        let first = ring(&mut world, &vats);
+        let victim = moment_ms as usize % 3;
+
+        world.forget(vats[0], first);
+        world.run_for_ms(moment_ms);
+        world.lose_power(victim);
+        world.run_for_ms(20_000);
+        world.start(victim);
+        world.run_for_ms(60_000);
+
+        assert_eq!(objects(&mut world), 3, "k{victim} failed after {moment_ms} ms");
+        assert!(collected(&mut world) > 0);
+    }
+}
+
+#[test]
+fn promises_that_follow_each_other_across_kernels_are_both_rejected() {
+    let (mut world, [a, b]) = World::of(1);
+    let (a_follows, b_promise) = await_open_promise(&mut world, a, b, Some(DAY_S));
+    let (b_follows, a_promise) = await_open_promise(&mut world, b, a, Some(DAY_S));
+
+    fulfil(&mut world, a, a_promise, Some(a_follows));
+    fulfil(&mut world, b, b_promise, Some(b_follows));
+    world.run_until_settled();
+
+    assert_eq!(
+        [a_follows, b_follows].map(|call| world.outcome(call)),
+        [rejected(Code::Cycle, Effect::Ran); 2]
+    );
+    world.assert_all_is_collected();
+}
+
+/// Starts a call in each vat that waits for the next one's result. The first also has this deadline.
+fn knot(world: &mut World, vats: &[Vat], deadline_s: Option<u64>) -> Id {
+    let promise = open(world, vats[0], Some(DAY_S));
+    let mut task = world.script(move |vat| {
+        let (promises, deadline) = (vat.args.clone(), deadline_s.map(|seconds| vat.in_s(seconds)));
+        Finish::Wait { promises, until: Until::All, deadline, keep: vec![], then: Task::Nothing }
+    });
+    for pair in vats.windows(2).rev() {
+        let (next, then) = (world.introduce(pair[1], pair[0]), task);
+        task = world.script(move |vat| {
+            let next = vat.get(next);
+            let result = vat.call(next, "wait", &vat.args.clone(), then);
+            let give_up = vat.script(|vat| Finish::with(vat.args[0]));
+            Finish::wait_for(&[result], give_up)
+        });
+    }
+    let own = world.introduce(vats[0], vats[0]);
+    let call = world.send(vats[0], own, "wait", &[promise], task);
+    fulfil(world, vats[0], promise, Some(call));
+    call
+}
+
+#[test]
+fn calls_that_wait_on_each_other_through_five_kernels_are_woken_by_a_cycle_rejection() {
+    let (mut world, vats) = World::of::<5>(1);
+
+    let call = knot(&mut world, &vats, None);
+    world.run_until_settled();
+
+    assert!(world.outcome(call).is_some() && world.counters().get("Cycle") > 0);
+    world.assert_all_is_collected();
+}
+
+#[test]
+fn a_loop_of_waits_that_a_timer_can_end_is_no_cycle() {
+    let (mut world, vats) = World::of::<3>(1);
+
+    let call = knot(&mut world, &vats, Some(600));
+    world.run_for_ms(590_000);
+    assert_eq!(world.outcome(call), None);
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(call), FULFILLED);
+}
+
+#[test]
+fn why_shows_a_path_from_a_root_to_the_object() {
+    let (mut world, [a]) = World::of(1);
+    let Reply::Vats(vats) = world.admin(a.kernel, Command::Vats) else { panic!("no list of vats") };
+    world.crank(a, |vat| {
+        let inner = vat.create(&[]);
+        let outer = vat.create(&[inner]);
+        vat.keep(outer);
+    });
+
+    let paths = (vats[0].root..vats[0].root + 20).filter_map(|object| {
+        match world.try_admin(a.kernel, Command::Why { object }) {
+            Ok(Reply::Path(path)) => Some(path.len()),
+            _ => None,
+        }
+    });
+    let mut lengths: Vec<usize> = paths.collect();
+    lengths.sort_unstable();
+
+    assert!(matches!(lengths[..], [root, outer, inner] if root < outer && outer < inner), "{lengths:?}");
+}

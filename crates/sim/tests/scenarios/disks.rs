@@ -1,0 +1,84 @@
+//! A disk that crashes, fills or rots confirms nothing false.
+
+use crate::*;
+
+#[test]
+fn a_payment_committed_during_a_cut_arrives_once() {
+    let (mut world, [payer, escrow]) = World::of(7);
+    let vault = world.share_object(escrow, payer);
+
+    world.cut(payer.kernel, escrow.kernel);
+    world.notify(payer, vault, "deposit");
+    world.lose_power_and_recover(payer.kernel);
+    world.heal();
+    world.run_until_settled();
+
+    assert_eq!(world.deliveries(vault), ["deposit"]);
+    world.assert_tables_agree();
+}
+
+#[test]
+fn a_crash_at_any_disk_operation_loses_and_repeats_nothing() {
+    for operation in 0..150 {
+        let (mut world, [a, b]) = World::of(operation);
+        let object = world.share_object(b, a);
+
+        world.disk(b.kernel).crash_after(operation);
+        while world.counters().get("crashes inside the disk's work") == 0 {
+            assert_eq!(ping(&mut world, a, object), FULFILLED);
+        }
+        assert_eq!(ping(&mut world, a, object), FULFILLED);
+
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
+fn a_full_disk_confirms_nothing_and_the_kernel_recovers_by_itself_when_space_returns() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    let grow = world.script(|vat| {
+        let object = vat.create(&[]);
+        vat.keep(object);
+        Finish::DONE
+    });
+
+    world.disk(b.kernel).set_full(true);
+    let calls = Vec::from_iter((0..500).map(|_| world.send(a, object, "grow", &[], grow)));
+    world.run_for_ms(10_000);
+    assert!(world.disk(b.kernel).refused_writes() > 0);
+    assert_eq!(world.outcome(calls[499]), None);
+    world.disk(b.kernel).set_full(false);
+    world.run_until_settled();
+
+    assert!(calls.iter().all(|&call| world.outcome(call) == FULFILLED));
+    assert_eq!(world.deliveries(object).len(), 500);
+}
+
+#[test]
+fn a_flipped_bit_is_detected_or_harmless_and_never_served() {
+    let mut detected = 0;
+    for seed in 0..100 {
+        let (mut world, [a]) = World::of(seed);
+        let objects = [(); 60].map(|()| create(&mut world, a));
+
+        world.kill(a.kernel);
+        world.flip_bit(a.kernel);
+        world.start(a.kernel);
+        // The oracle compares each record with the last write.
+        let read_all = world.script(move |vat| {
+            objects.iter().for_each(|&id| {
+                let object = vat.get(id);
+                vat.held_by(object);
+            });
+            Finish::DONE
+        });
+        if let Some(&(_, root)) = world.roots().first() {
+            let (_, request) = world.prepare_call(root, &[], read_all, false);
+            world.submit(a.kernel, request, |_, _, _| {});
+        }
+        world.run_until_settled();
+        detected += world.counters().get("flipped bits detected");
+    }
+    assert!(detected > 10, "only {detected} flips were detected");
+}

@@ -1,0 +1,190 @@
+//! One identity for an object, by whatever route it comes.
+
+use crate::*;
+
+/// B holds an object of A, and knows C.
+fn triangle(seed: u64) -> (World, [Vat; 3], Id, Id) {
+    let (mut world, [a, b, c]) = World::of(seed);
+    let (object, c_root) = (world.share_object(a, b), world.introduce(c, b));
+    (world, [a, b, c], object, c_root)
+}
+
+#[test]
+fn a_reference_from_a_third_kernel_equals_the_one_from_its_home_and_is_the_same_map_key() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let object = create(&mut world, a);
+    for holder in [b, c] {
+        let root = world.introduce(holder, a);
+        give(&mut world, a, root, object);
+    }
+    let c_root = world.introduce(c, b);
+    world.run_until_settled();
+    world.crank(c, move |vat| {
+        let key = vat.get(object);
+        vat.set_keyed(vat.root, key, Some(&[]));
+        vat.forget(object);
+    });
+
+    world.lose_power_and_recover(c.kernel);
+    give(&mut world, b, c_root, object);
+    world.run_until_settled();
+
+    assert!(world.crank(c, move |vat| {
+        let key = vat.get(object);
+        vat.keyed(vat.root, key).is_some()
+    }));
+    assert_eq!(world.peer(c.kernel, a.kernel).map(|peer| peer.imports), Some(1));
+}
+
+#[test]
+fn a_handed_off_reference_works_at_once_and_after_its_giver_has_died() {
+    let (mut world, [_, b, c], object, c_root) = triangle(1);
+    let use_it = world.script(|vat| {
+        vat.notify(vat.args[0], "at once", &[], Task::Nothing);
+        vat.keep(vat.args[0]);
+        Finish::DONE
+    });
+
+    world.send(b, c_root, "take", &[object], use_it);
+    assert!(world.run_until(1000, |world| world.deliveries(c_root).contains(&"take")));
+    world.lose_power(b.kernel);
+
+    assert_eq!(ping(&mut world, c, object), FULFILLED);
+    assert_eq!(world.deliveries(object), ["at once", "ping"]);
+}
+
+#[test]
+fn a_reference_sent_home_is_the_homes_own_object() {
+    let (mut world, [a, b, c], object, c_root) = triangle(1);
+    let a_root = world.introduce(a, c);
+
+    give(&mut world, b, c_root, object);
+    world.run_until_quiet();
+    give(&mut world, c, a_root, object);
+    world.run_until_settled();
+
+    assert!(world.crank(a, move |vat| {
+        let object = vat.get(object);
+        vat.owns(object)
+    }));
+    world.assert_all_is_collected();
+}
+
+#[test]
+fn a_handoff_holds_when_the_giver_drops_it_and_any_of_the_three_fails_at_any_step() {
+    let faults: [fn(&mut World, usize); 3] = [World::lose_power, World::kill, World::isolate];
+    for (victim, fault) in (0..3).flat_map(|victim| faults.map(|fault| (victim, fault))) {
+        for step in 0..150 {
+            let (mut world, [_, b, c], object, c_root) = triangle(step);
+            let keep = world.keeping();
+            world.crank(b, move |vat| {
+                let (taker, given) = (vat.get(c_root), vat.get(object));
+                vat.notify(taker, "take", &[given], keep);
+                vat.forget(object);
+            });
+
+            let mut events = 0..step;
+            world.run_until(1000, |_| events.next().is_none());
+            fault(&mut world, victim);
+            world.run_for_ms(3000);
+            world.heal();
+            world.start(victim);
+            world.run_until_settled();
+
+            assert_eq!(ping(&mut world, c, object), FULFILLED, "k{victim} failed at step {step}");
+            world.assert_all_is_collected();
+        }
+    }
+}
+
+#[test]
+fn a_reference_passed_along_ten_kernels_while_its_home_is_away_ends_up_direct() {
+    let (mut world, vats) = World::of::<11>(1);
+    let (home, last) = (vats[0], vats[10]);
+    let object = world.share_object(home, vats[1]);
+    let mut pass_on = world.keeping();
+    for pair in vats[1..].windows(2).rev() {
+        let (next, then) = (world.introduce(pair[1], pair[0]), pass_on);
+        pass_on = world.script(move |vat| {
+            let next = vat.get(next);
+            vat.notify(next, "take", &vat.args.clone(), then);
+            Finish::DONE
+        });
+    }
+
+    world.isolate(home.kernel);
+    world.crank(vats[1], move |vat| {
+        let given = vat.get(object);
+        vat.notify(vat.root, "take", &[given], pass_on);
+        vat.forget(object);
+    });
+    world.run_for_ms(10_000);
+    (1..10).for_each(|kernel| world.join(home.kernel, kernel));
+    world.run_for_ms(10_000);
+    world.heal();
+    world.run_until_settled();
+    world.assert_tables_agree();
+    assert_eq!(world.rows(home.kernel).exports, 2);
+    (1..10).for_each(|kernel| world.lose_power(kernel));
+
+    assert_eq!(ping(&mut world, last, object), FULFILLED);
+}
+
+#[test]
+fn a_claim_that_crosses_the_same_kernels_drop_keeps_the_object() {
+    let (mut world, [a, b, c], object, c_root) = triangle(1);
+    give(&mut world, b, c_root, object);
+    world.run_until_settled();
+
+    world.cut(a.kernel, c.kernel);
+    world.forget(c, object);
+    world.run_for_ms(5000);
+    give(&mut world, b, c_root, object);
+    world.forget(b, object);
+    world.run_for_ms(5000);
+    world.heal();
+    world.run_until_settled();
+
+    assert!(world.counters().get("claims crossing drops") > 0);
+    assert_eq!(ping(&mut world, c, object), FULFILLED);
+    world.assert_all_is_collected();
+}
+
+#[test]
+fn calls_on_a_promise_keep_their_order_wherever_it_resolves_to() {
+    for home in 0..3 {
+        let (mut world, vats @ [a, b, _]) =
+            World::with_setup(1, Setup { latency_us: 10_000, ..Setup::default() });
+        let object = world.share_object(vats[home], b);
+        let (result, promise) = await_open_promise(&mut world, a, b, None);
+
+        (0..30).for_each(|_| _ = world.notify(a, result, "next"));
+        fulfil(&mut world, b, promise, Some(object));
+        (0..100).for_each(|_| _ = world.notify(a, result, "next"));
+        world.run_until_settled();
+
+        assert_eq!(world.deliveries(object), ["next"; 130]);
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
+fn revoking_an_object_revoking_a_url_and_terminating_a_vat_give_distinct_errors() {
+    use vatkeep_kernel::{Refusal, Reply, Request};
+    let (mut world, [a, b]) = World::of(1);
+    let (revoked, orphaned) = (world.share_object(b, a), world.share_object(b, a));
+    let make = world.script(|vat| Finish::with(vat.create(&[])));
+    let (call, reply) = world.call(world.root(a), &[], make);
+    let url = world.read_reply(a.kernel, call, reply, false).expect("it was fulfilled")[0];
+    let revoke = world.script(|vat| {
+        vat.revoke(vat.this);
+        Finish::DONE
+    });
+
+    world.send(a, revoked, "revoke", &[], revoke);
+    assert_eq!(ping(&mut world, a, revoked), rejected(Code::Revoked, Effect::DidNotRun));
+    world.order_termination(b);
+    assert_eq!(ping(&mut world, a, orphaned), rejected(Code::VatTerminated, Effect::DidNotRun));
+    world.ask(a.kernel, Request::Revoke(url.token));
+    assert!(matches!(world.call(url, &[], Task::Nothing).1, Reply::Refused(Refusal::UrlRevoked)));
+}

@@ -1,0 +1,249 @@
+//! Lost and old disks, and parting with a peer.
+
+use vatkeep_kernel::{Refusal, admin::Mode};
+use vatkeep_sim::{Restore, kernel_id};
+
+use crate::*;
+
+fn mode(world: &mut World, vat: Vat) -> Mode {
+    world.status(vat.kernel).expect("it is running").mode
+}
+
+fn refuses_clients(world: &mut World, vat: Vat) -> bool {
+    let (_, reply) = world.call(world.root(vat), &[], Task::Nothing);
+    matches!(reply, vatkeep_kernel::Reply::Refused(Refusal::Unavailable(_)))
+}
+
+#[test]
+fn a_disk_rolled_back_underneath_is_fenced_on_first_contact_and_stays_fenced() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    let old = world.image(b.kernel).expect("it is running");
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+
+    world.restore(b.kernel, &old, Restore::Unnoticed);
+    world.start(b.kernel);
+    let call = world.send(a, object, "pay", &[], Task::Nothing);
+    world.run_for_ms(10_000);
+    assert_eq!(mode(&mut world, b), Mode::Fenced { by: kernel_id(a.kernel) });
+    world.cut(a.kernel, b.kernel);
+    world.lose_power_and_recover(b.kernel);
+
+    assert!(refuses_clients(&mut world, b));
+    assert!(!world.alarms(b.kernel).is_empty());
+    assert_eq!((world.outcome(call), world.deliveries(object)), (None, vec![]));
+}
+
+#[test]
+fn an_old_disk_that_has_run_far_past_its_lost_position_is_still_fenced() {
+    let (mut world, [a, b]) = World::of(1);
+    let (at_b, at_a) = (world.share_object(b, a), world.share_object(a, b));
+    let old = world.image(b.kernel).expect("it is running");
+    assert_eq!(ping(&mut world, a, at_b), FULFILLED);
+
+    world.cut(a.kernel, b.kernel);
+    world.restore(b.kernel, &old, Restore::Unnoticed);
+    world.start(b.kernel);
+    (0..100).for_each(|_| _ = world.notify(b, at_a, "from another history"));
+    world.heal();
+    world.run_for_ms(10_000);
+
+    assert!(world.is_fenced(b.kernel));
+    assert!(world.deliveries(at_a).is_empty());
+}
+
+#[test]
+fn a_backup_answers_no_one_until_every_peer_has_confirmed_it() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let object = world.share_object(b, a);
+    world.share_object(b, c);
+    world.run_for_ms(10_000);
+    let backup = world.back_up(b.kernel).expect("it is running");
+
+    world.cut(b.kernel, c.kernel);
+    world.restore(b.kernel, &backup, Restore::Copied);
+    world.start(b.kernel);
+    let call = world.send(a, object, "pay", &[], Task::Nothing);
+    world.run_for_ms(10_000);
+    world.lose_power_and_recover(b.kernel);
+    world.run_for_ms(10_000);
+    assert_eq!(mode(&mut world, b), Mode::Unconfirmed { waiting_for: vec![kernel_id(c.kernel)] });
+    assert!(refuses_clients(&mut world, b));
+    assert_eq!(world.outcome(call), None);
+    world.heal();
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(call), FULFILLED);
+    world.assert_tables_agree();
+}
+
+#[test]
+fn a_stale_copy_is_fenced_before_it_runs_a_crank() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    let old = world.image(b.kernel).expect("it is running");
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+    world.run_until_settled();
+
+    world.restore(b.kernel, &old, Restore::Copied);
+    let cranks = world.counters().get("cranks");
+    world.start(b.kernel);
+    assert!(refuses_clients(&mut world, b));
+    world.run_for_ms(10_000);
+
+    assert!(world.is_fenced(b.kernel));
+    assert_eq!(world.counters().get("cranks"), cranks);
+}
+
+#[test]
+fn a_fence_ends_when_the_newer_store_is_brought_back() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    let old = world.image(b.kernel).expect("it is running");
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+    world.run_until_settled();
+
+    world.kill(b.kernel);
+    world.notify(a, object, "meanwhile");
+    let old_mode = world.with_twin(b.kernel, &old, |world| world.run_for_ms(10_000));
+    assert_eq!(old_mode, Mode::Fenced { by: kernel_id(a.kernel) });
+    world.start(b.kernel);
+    world.run_until_settled();
+
+    assert_eq!(world.deliveries(object), ["ping", "meanwhile"]);
+    world.assert_tables_agree();
+}
+
+#[test]
+fn a_new_incarnation_from_a_backup_keeps_its_vats_and_lists_what_broke() {
+    let (mut world, [a, b]) = World::of(1);
+    let (own, imported) = (create(&mut world, b), world.share_object(a, b));
+    let exported = world.share_object(b, a);
+    let (waiting, _) = await_open_promise(&mut world, b, a, Some(DAY_S));
+    world.crank(a, move |vat| {
+        let exported = vat.get(exported);
+        vat.watch(exported);
+    });
+    let backup = world.back_up(b.kernel).expect("it is running");
+
+    world.restore(b.kernel, &backup, Restore::NewIncarnation);
+    world.start(b.kernel);
+
+    assert_eq!(ping(&mut world, b, own), FULFILLED);
+    assert!(matches!(ping(&mut world, b, imported), Some(Err((STATE_LOST, Effect::DidNotRun)))));
+    assert!(matches!(ping(&mut world, a, exported), Some(Err((STATE_LOST, _)))));
+    world.run_until_quiet();
+    assert_eq!(world.outcome(waiting), rejected(STATE_LOST, Effect::InDoubt));
+    assert_eq!(world.breaks(), [(exported, STATE_LOST)]);
+    let Reply::Breaks(breaks) = world.admin(b.kernel, Command::Breaks { paging: EVERYTHING }) else {
+        panic!()
+    };
+    for kind in ["import", "export", "promise"] {
+        assert!(breaks.rows.iter().any(|broken| broken.kind == kind), "no {kind} is listed");
+    }
+    world.assert_all_is_collected();
+}
+
+#[test]
+fn an_ended_incarnation_that_returns_is_refused() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(a, b);
+    world.cut(a.kernel, b.kernel);
+    world.notify(b, object, "from the dead");
+    let ended = world.image(b.kernel).expect("it is running");
+    world.wipe(b.kernel);
+    world.heal();
+    world.start(b.kernel);
+    let b = world.deploy(b.kernel);
+    let successor = world.share_object(b, a);
+
+    world.kill(b.kernel);
+    world.notify(a, successor, "meanwhile");
+    world.with_twin(b.kernel, &ended, |world| world.run_for_ms(10_000));
+    world.start(b.kernel);
+    world.run_until_settled();
+
+    assert_eq!((world.deliveries(object), world.deliveries(successor)), (vec![], vec!["meanwhile"]));
+    world.assert_tables_agree();
+}
+
+#[test]
+fn a_second_process_with_the_same_key_and_an_older_store_is_fenced_and_the_first_carries_on() {
+    let (mut world, [a, b]) = World::of(1);
+    let (at_a, at_b) = (world.share_object(a, b), world.share_object(b, a));
+    world.cut(a.kernel, b.kernel);
+    world.notify(b, at_a, "once");
+    let twin = world.image(b.kernel).expect("it is running");
+    world.heal();
+    assert_eq!(ping(&mut world, a, at_b), FULFILLED);
+
+    let twin_mode = world.with_twin(b.kernel, &twin, |world| world.run_for_ms(10_000));
+
+    assert_eq!(twin_mode, Mode::Fenced { by: kernel_id(a.kernel) });
+    assert_eq!(ping(&mut world, a, at_b), FULFILLED);
+    assert_eq!(world.deliveries(at_a), ["once"]);
+    world.assert_tables_agree();
+}
+
+#[test]
+fn messages_for_an_ended_incarnation_are_reported_and_kept_as_dead_letters() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    world.cut_one_way(b.kernel, a.kernel);
+    let may_have_left = world.notify(a, object, "may have left");
+    world.run_for_ms(5000);
+    let never_left = world.send(a, object, "never left", &[], Task::Nothing);
+
+    world.wipe(b.kernel);
+    world.heal();
+    world.start(b.kernel);
+    world.run_until_settled();
+    world.lose_power_and_recover(a.kernel);
+
+    assert_eq!(world.outcome(may_have_left), rejected(STATE_LOST, Effect::InDoubt));
+    assert_eq!(world.outcome(never_left), rejected(STATE_LOST, Effect::DidNotRun));
+    let letters = dead_letters(&mut world, a.kernel);
+    let calls =
+        letters.iter().filter_map(|letter| Some((letter.entry.method.as_deref()?, letter.body.is_some())));
+    assert_eq!(Vec::from_iter(calls), [("may have left", true), ("never left", true)]);
+}
+
+#[test]
+fn retiring_a_peer_reports_its_messages_and_refuses_it_for_good() {
+    let (mut world, [a, b]) = World::of(1);
+    let (at_b, at_a) = (world.share_object(b, a), world.share_object(a, b));
+    let (waiting, _) = await_open_promise(&mut world, a, b, Some(DAY_S));
+    world.cut(a.kernel, b.kernel);
+    world.run_for_ms(20_000);
+    let queued = world.notify(a, at_b, "queued");
+
+    world.order_retirement(a.kernel, b.kernel);
+    world.run_for_ms(1000);
+    world.lose_power_and_recover(a.kernel);
+    world.heal();
+    world.notify(b, at_a, "unwelcome");
+    world.run_for_ms(60_000);
+
+    assert_eq!(world.outcome(waiting), rejected(Code::PeerRetired, Effect::InDoubt));
+    assert_eq!(world.outcome(queued), rejected(Code::PeerRetired, Effect::DidNotRun));
+    assert_eq!(dead_letters(&mut world, a.kernel).len(), 1);
+    assert_eq!((world.deliveries(at_a), world.deliveries(at_b)), (vec![], vec![]));
+    assert_eq!(world.rows(a.kernel).exports, 0);
+}
+
+#[test]
+fn giving_up_raises_an_alarm_and_discards_nothing() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+
+    world.lose_power(b.kernel);
+    let call = world.send(a, object, "pay", &[], Task::Nothing);
+    let rows = world.rows(a.kernel);
+    world.run_for_ms(3_600_000);
+    assert!(world.alarms(a.kernel).iter().any(|alarm| alarm.contains("unreachable")));
+    assert_eq!((world.rows(a.kernel).imports, world.outcome(call)), (rows.imports, None));
+    world.start(b.kernel);
+    world.run_until_settled();
+
+    assert_eq!((world.outcome(call), world.deliveries(object)), (FULFILLED, vec!["pay"]));
+}
