@@ -27,7 +27,7 @@ use std::{
 
 pub use disk::{Disk, File, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
-pub use runtime::{Append, Event, Events, Maintainer, Solo, Tenure};
+pub use runtime::{Append, Event, Events, Solo, Tenure, spawn};
 pub use store::{Snapshot, Stats, Store};
 pub use tree::Reader;
 

@@ -141,13 +141,14 @@ impl Log {
         index
     }
 
-    /// Writes and syncs all that has been appended, as one group. Returns the group's size.
-    pub fn sync(&self) -> Result<u64> {
+    /// Writes and syncs all that has been appended, as one group. Returns the group's size, and whether a
+    /// record in it has content.
+    pub fn sync(&self) -> Result<(u64, bool)> {
         let Writer { end, buffer } = &mut *self.writer.lock();
         let mut state = self.state.lock();
         let group = std::mem::take(&mut state.unwritten);
         if group.is_empty() {
-            return Ok(0);
+            return Ok((0, false));
         }
         let group_bytes = group.iter().map(|entry| frame::frame_bytes(entry.data.len()) as u64).sum::<u64>();
         // With no spare ready, the segment grows instead: a slower sync, but no wait for another thread.
@@ -182,7 +183,7 @@ impl Log {
         }
         state.index.synced_number = end.number;
         drop(state);
-        Ok(group_bytes)
+        Ok((group_bytes, group.iter().any(|entry| entry.kind == Kind::Record && !entry.data.is_empty())))
     }
 
     pub fn commit(&self, index: u64) {
@@ -222,6 +223,15 @@ impl Log {
 
     pub fn entries(&self, first: u64, last: u64, most_bytes: u64) -> Option<Entries> {
         self.state.lock().index.entries(first, last, most_bytes)
+    }
+
+    pub fn indexes_of(&self, kind: Kind) -> Vec<u64> {
+        let index = &self.state.lock().index;
+        (index.base.index + 1..)
+            .zip(&index.slots)
+            .filter(|(_, slot)| slot.kind == kind)
+            .map(|(at, _)| at)
+            .collect()
     }
 
     pub fn has_cut_ready(&self) -> bool {

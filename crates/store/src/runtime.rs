@@ -27,6 +27,8 @@ pub enum Event {
     SpaceLow(bool),
     /// Drop the kernel, its reader and every output that it still holds. Unless `fatal`, a new tenure may follow.
     Stopped { why: String, fatal: bool },
+    /// The number of the other copy that leads, if one is known to. It never comes during a tenure.
+    Follow { leader: Option<u64> },
 }
 
 /// Called on the store's threads, so it should only queue the event.
@@ -44,6 +46,10 @@ pub struct Tenure {
 /// Tickets count from 1 in each tenure. Once the tenure has ended, calls do nothing.
 pub trait Append: Send {
     fn append(&mut self, record: Vec<u8>) -> u64;
+    /// Like `append`, but may sync on the calling thread, which saves an idle kernel two hops between threads.
+    fn append_here(&mut self, record: Vec<u8>) -> u64 {
+        self.append(record)
+    }
     /// The ticket for outputs that have no record of their own. With one copy it is the last ticket, which may be
     /// durable already or zero. With three it also proves that this copy still leads.
     fn barrier(&mut self) -> u64;
@@ -94,34 +100,6 @@ impl Bell {
     }
 }
 
-/// The thread that runs [`Store::maintain`]. Dropping it waits for the round in progress.
-pub struct Maintainer {
-    store: Store,
-    bell: Arc<Bell>,
-    thread: Option<JoinHandle<()>>,
-}
-
-impl Maintainer {
-    /// `report` hears [`Event::Checkpointed`], [`Event::SpaceLow`], and the failure that ends the thread.
-    pub fn start(store: Store, report: impl Fn(Result<Event>) + Send + 'static) -> Self {
-        let bell = Arc::new(Bell::default());
-        let (its_store, its_bell) = (store.clone(), bell.clone());
-        let thread = spawn("checkpoint", move || {
-            if let Err(error) = maintain(&its_store, &its_bell, |event| report(Ok(event))) {
-                report(Err(error));
-            }
-        });
-        Self { store, bell, thread: Some(thread) }
-    }
-
-    /// Call after each sync or commit.
-    pub fn nudge(&self) {
-        if self.store.needs_maintenance() {
-            self.bell.ring(|_| {});
-        }
-    }
-}
-
 fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
     loop {
         let was_low = store.is_space_low();
@@ -143,13 +121,7 @@ fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
     }
 }
 
-impl Drop for Maintainer {
-    fn drop(&mut self) {
-        stop(&self.bell, &mut self.thread);
-    }
-}
-
-/// A kernel's only copy: a thread that syncs whatever has gathered, and a [`Maintainer`]. After a disk failure it
+/// A kernel's only copy: a thread that syncs whatever has gathered, and one that checkpoints. After a disk failure it
 /// opens the store again by itself. Dropping it syncs what was appended and waits for both threads.
 pub struct Solo {
     bell: Arc<Bell>,
@@ -197,42 +169,86 @@ fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
     let base = store.last().index;
     store.commit(base);
     bell.state.lock().failure = None;
-    let log = Box::new(SoloLog { store: store.clone(), bell: bell.clone(), base, last_ticket: 0 });
-    events(Event::Lead(Tenure { store: store.clone(), copied: store.is_copied(), log }));
-    let (its_bell, its_events) = (bell.clone(), events.clone());
-    let maintainer = Maintainer::start(store.clone(), move |report| match report {
-        Ok(event) => its_events(event),
-        Err(error) => its_bell.fail(error),
+    let syncer = Arc::new(Syncer {
+        store: store.clone(),
+        base,
+        durable: Mutex::new(Some(base)),
+        events: events.clone(),
+        bell: bell.clone(),
+        maintainer: Bell::default(),
     });
-    let mut durable = base;
-    loop {
-        let go_on = bell.wait()?;
+    let log = Box::new(SoloLog { syncer: syncer.clone(), last_ticket: 0 });
+    events(Event::Lead(Tenure { copied: store.is_copied(), store, log }));
+    let its_syncer = syncer.clone();
+    let mut maintainer = Some(spawn("checkpoint", move || {
+        if let Err(error) = maintain(&its_syncer.store, &its_syncer.maintainer, &*its_syncer.events) {
+            its_syncer.bell.fail(error);
+        }
+    }));
+    let result = loop {
+        match bell.wait().and_then(|go_on| syncer.sync().map(|()| go_on)) {
+            Ok(true) => {}
+            ending => break ending.map(drop),
+        }
+    };
+    *syncer.durable.lock() = None;
+    stop(&syncer.maintainer, &mut maintainer);
+    result
+}
+
+struct Syncer {
+    store: Store,
+    /// The index before the tenure's first.
+    base: u64,
+    /// `None` once the tenure has ended, after which the files may belong to another `Store`.
+    durable: Mutex<Option<u64>>,
+    events: Events,
+    bell: Arc<Bell>,
+    maintainer: Bell,
+}
+
+impl Syncer {
+    fn sync(&self) -> Result<()> {
+        let Some(durable) = &mut *self.durable.lock() else { return Ok(()) };
         let began = Instant::now();
-        let synced = store.sync()?;
-        if synced > std::mem::replace(&mut durable, synced) {
+        let synced = self.store.sync()?;
+        if synced > std::mem::replace(durable, synced) {
             // Committed first, so that a backup holds all that anyone has been told.
-            store.commit(durable);
-            events(Event::Durable { ticket: durable - base, sync_time: began.elapsed() });
-            maintainer.nudge();
+            self.store.commit(synced);
+            (self.events)(Event::Durable { ticket: synced - self.base, sync_time: began.elapsed() });
+            if self.store.needs_maintenance() {
+                self.maintainer.ring(|_| {});
+            }
         }
-        if !go_on {
-            return Ok(());
-        }
+        Ok(())
     }
 }
 
 struct SoloLog {
-    store: Store,
-    bell: Arc<Bell>,
-    base: u64,
+    syncer: Arc<Syncer>,
     last_ticket: u64,
+}
+
+impl SoloLog {
+    fn push(&mut self, record: Vec<u8>) -> u64 {
+        self.last_ticket = self.syncer.store.append_record(record) - self.syncer.base;
+        self.last_ticket
+    }
 }
 
 impl Append for SoloLog {
     fn append(&mut self, record: Vec<u8>) -> u64 {
-        self.last_ticket = self.store.append_record(record) - self.base;
-        self.bell.ring(|_| {});
-        self.last_ticket
+        let ticket = self.push(record);
+        self.syncer.bell.ring(|_| {});
+        ticket
+    }
+
+    fn append_here(&mut self, record: Vec<u8>) -> u64 {
+        let ticket = self.push(record);
+        if let Err(error) = self.syncer.sync() {
+            self.fail(error);
+        }
+        ticket
     }
 
     fn barrier(&mut self) -> u64 {
@@ -240,12 +256,14 @@ impl Append for SoloLog {
     }
 
     fn fail(&mut self, error: Error) {
-        self.bell.fail(error);
+        if self.syncer.durable.lock().take().is_some() {
+            self.syncer.bell.fail(error);
+        }
     }
 }
 
-/// A panic in a store thread would otherwise leave a kernel that answers nothing and never restarts.
-fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+/// Starts a thread whose panic ends the process, rather than leave a kernel that answers nothing and never restarts.
+pub fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
     let run = move || {
         if std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).is_err() {
             std::process::abort();

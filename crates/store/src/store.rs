@@ -140,8 +140,8 @@ impl Store {
         self.last().index == 0
     }
 
-    /// The store is a restored backup, or its files were copied. That holds until an entry appended since it was
-    /// opened is durable, so the first such entry should record the fact.
+    /// The store is a restored backup, or its files were copied. That holds until a record with content, appended
+    /// since it was opened, is durable. So the first such record should save the fact.
     pub fn is_copied(&self) -> bool {
         self.0.copied.load(Relaxed)
     }
@@ -175,11 +175,11 @@ impl Store {
     /// Makes all that was appended durable with one write and one sync, and returns the last durable index.
     pub fn sync(&self) -> Result<u64> {
         self.guard(|| {
-            let bytes = self.0.log.sync()?;
+            let (bytes, has_content) = self.0.log.sync()?;
             if bytes > 0 {
                 self.0.counters.syncs.fetch_add(1, Relaxed);
                 self.0.counters.log_bytes.fetch_add(bytes, Relaxed);
-                if self.is_copied() {
+                if has_content && self.is_copied() {
                     self.change_state(|state| state.identity = self.0.identity)?;
                 }
             }
@@ -313,6 +313,11 @@ impl Store {
         self.0.log.last()
     }
 
+    /// See [`Disk::identity`].
+    pub fn identity(&self) -> u128 {
+        self.0.identity
+    }
+
     /// The entry before the first that the log still holds.
     pub fn log_base(&self) -> Position {
         self.0.log.base()
@@ -321,6 +326,13 @@ impl Store {
     /// Known from the log's base to its last entry.
     pub fn term_at(&self, index: u64) -> Option<u64> {
         self.0.log.term_at(index)
+    }
+
+    /// The entries after the checkpoint that are of [`Kind::Members`].
+    pub fn later_members(&self) -> Result<Vec<Entry>> {
+        let after = self.snapshot().position().index;
+        let indexes = self.0.log.indexes_of(Kind::Members).into_iter().filter(|&index| index > after);
+        indexes.filter_map(|index| self.entries(index, index, 0)?.next()).collect()
     }
 
     /// Entries `first` to `last`, stopping once they pass `most_bytes`. `None` if `first` has left the log.
