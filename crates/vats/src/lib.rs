@@ -9,3 +9,5 @@ pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
 pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
 /// The vat of `vatkeep-lab bench`.
 pub const BENCH: &[u8] = include_bytes!("../wasm/bench.wasm");
+/// The vat that the clients' tests call.
+pub const PROBE: &[u8] = include_bytes!("../wasm/probe.wasm");

@@ -1,0 +1,6 @@
+//! What a client sees, on real processes with the probe vat.
+
+mod bad_input;
+mod calls;
+mod handoff;
+mod world;

@@ -1,0 +1,117 @@
+//! The vat that the clients' tests call. Each method does one thing that a client can see.
+
+use std::collections::BTreeMap;
+
+use vatkeep_sdk::prelude::*;
+
+vat!(Probe);
+export!(run);
+
+#[object]
+pub struct Probe {
+    count: u64,
+    kept: Option<Ref<Probe>>,
+    visits: Map<Ref, u64>,
+    resolver: Option<Resolver<String>>,
+}
+
+/// One field for each kind of value whose JSON form could lose something.
+#[record]
+pub struct Sample {
+    unsigned: Option<u128>,
+    signed: Option<i128>,
+    float: Option<f64>,
+    text: Option<String>,
+    bytes: Option<Bytes>,
+    by_number: Option<BTreeMap<u64, String>>,
+    refs: Option<Vec<Ref>>,
+}
+
+impl Vat for Probe {
+    fn start(_: Args) -> Result<Ref<Self>> {
+        Ok(new_probe())
+    }
+}
+
+fn new_probe() -> Ref<Probe> {
+    Ref::new(Probe { count: 0, kept: None, visits: Map::new(), resolver: None })
+}
+
+#[methods]
+impl Probe {
+    pub fn echo(&self, sample: Sample) -> Sample {
+        sample
+    }
+
+    pub fn add(&mut self, amount: u64) -> u64 {
+        self.count += amount;
+        self.count
+    }
+
+    pub fn add_then_throw(&mut self, message: String) -> Result<()> {
+        self.count += 1;
+        Err(Error::new(message).with_data(&u128::MAX))
+    }
+
+    pub fn add_then_panic(&mut self) {
+        self.count += 1;
+        panic!("the probe was asked to panic");
+    }
+
+    pub fn make(&self) -> Ref<Probe> {
+        new_probe()
+    }
+
+    pub fn make_many(&self, count: u32) -> Vec<Ref<Probe>> {
+        (0..count).map(|_| new_probe()).collect()
+    }
+
+    pub fn destroy(&self, probe: Ref<Probe>) {
+        probe.revoke();
+    }
+
+    pub fn keep(&mut self, probe: Option<Ref<Probe>>) {
+        self.kept = probe;
+    }
+
+    pub fn kept(&self) -> Option<Ref<Probe>> {
+        self.kept
+    }
+
+    /// Has `taker` keep the kept reference, and lets go of it in the same crank.
+    pub fn give(&mut self, taker: Ref<Probe>) -> Promise<()> {
+        taker.keep(self.kept.take())
+    }
+
+    pub fn same(&self, one: Ref, other: Ref) -> bool {
+        one == other
+    }
+
+    pub fn owns(&self, probe: Ref<Probe>) -> bool {
+        probe.is_own()
+    }
+
+    /// How many times this reference has been visited, counted in a map that it is a key of.
+    pub fn visit(&mut self, key: Ref) -> u64 {
+        let visits = self.visits.get(&key).unwrap_or(0) + 1;
+        self.visits.insert(&key, &visits);
+        visits
+    }
+
+    /// Stays open, across restarts too, until `release`.
+    pub fn hold(&mut self) -> Promise<String> {
+        let (promise, resolver) = Promise::open_until(now() + Duration::from_secs(3600));
+        self.resolver = Some(resolver);
+        promise
+    }
+
+    /// The promise of `hold`, inside a result.
+    pub fn ticket(&mut self) -> (Promise<String>,) {
+        (self.hold(),)
+    }
+
+    /// Returns whether anything was held.
+    pub fn release(&mut self, value: String) -> bool {
+        self.resolver.take().is_some_and(|resolver| resolver.fulfil(value))
+    }
+}
