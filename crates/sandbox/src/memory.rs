@@ -47,11 +47,13 @@ impl Image {
     fn restore_range(&self, memory: &mut [u8], range: Range<usize>) {
         let from = self.start.clamp(range.start, range.end);
         let to = (self.start + self.bytes.len()).clamp(range.start, range.end);
-        memory[range.start..from].fill(0);
+        // Filling nothing is not free: glibc makes a masked store, which is slow on a page that was never written.
+        for zeros in [range.start..from, to..range.end].into_iter().filter(|zeros| !zeros.is_empty()) {
+            memory[zeros].fill(0);
+        }
         if from < to {
             memory[from..to].copy_from_slice(&self.bytes[from - self.start..to - self.start]);
         }
-        memory[to..range.end].fill(0);
     }
 }
 
