@@ -148,7 +148,7 @@ pub trait Target<T>: Copy {
     fn call<R>(self, method: &str, args: impl Arguments) -> Self::Sent<R>;
 
     #[doc(hidden)]
-    fn target(self) -> Ref<T>;
+    fn __reference(self) -> Ref<T>;
 
     /// Sends with no result: `target.notify().add(1)?`. The error is a refusal by backpressure. Any later failure
     /// goes to [`crate::Vat::send_failed`].
@@ -158,7 +158,7 @@ pub trait Target<T>: Copy {
 
     /// Like [`Target::notify`], with a label that comes back in a failure report.
     fn notify_as(self, label: u64) -> OneWay<T> {
-        OneWay { target: self.target().0, label, object: PhantomData }
+        OneWay { target: self.__reference().0, label, object: PhantomData }
     }
 }
 
@@ -176,7 +176,7 @@ impl<T> Target<T> for Ref<T> {
         Promise::from_handle(send(self.0, method, &|| args.encode()))
     }
 
-    fn target(self) -> Self {
+    fn __reference(self) -> Self {
         self
     }
 }
@@ -189,7 +189,7 @@ impl<T> Target<T> for Promise<Ref<T>> {
         self.pipeline().call(method, args)
     }
 
-    fn target(self) -> Ref<T> {
+    fn __reference(self) -> Ref<T> {
         self.pipeline()
     }
 }
@@ -224,7 +224,7 @@ impl<T> Target<T> for OneWay<T> {
         notify(self.target, self.label, method, &|| args.encode())
     }
 
-    fn target(self) -> Ref<T> {
+    fn __reference(self) -> Ref<T> {
         Ref::from_handle(self.target)
     }
 }

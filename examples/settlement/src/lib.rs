@@ -59,6 +59,11 @@ impl<Row, Cursor> Page<Row, Cursor> {
     }
 }
 
+/// Leaving out a field that has its default keeps records and answers short.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 const MAX_ID_BYTES: usize = 128;
 const MAX_NOTE_BYTES: usize = 1024;
 

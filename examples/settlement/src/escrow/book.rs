@@ -13,6 +13,8 @@ pub(super) struct Record {
     outcome: Outcome,
     /// Every leg has been confirmed or listed as in doubt.
     closed: bool,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    funded: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -25,7 +27,8 @@ pub(super) struct Record {
 impl Record {
     pub fn status(self, id: String) -> Status {
         let applied = self.closed && self.in_doubt.is_empty() && self.unconfirmed.is_empty();
-        Status { id, outcome: self.outcome, applied, reason: self.reason, in_doubt: self.in_doubt }
+        let funded = self.funded && self.outcome == Outcome::Pending;
+        Status { id, outcome: self.outcome, applied, funded, reason: self.reason, in_doubt: self.in_doubt }
     }
 
     fn decision(&self) -> Decision {
@@ -53,12 +56,17 @@ impl Escrow {
             checksum,
             outcome: Outcome::Pending,
             closed: false,
+            funded: false,
             reason: None,
             in_doubt,
             unconfirmed,
         };
         self.settlements.insert(id, &record);
         Ok(Ok(self.witness))
+    }
+
+    pub(super) fn mark_funded(&mut self, id: &str) {
+        self.settlements.update(id, |record| record.funded = true);
     }
 
     /// Returns the decision, which is the earlier one if there was one.

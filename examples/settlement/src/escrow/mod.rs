@@ -61,12 +61,20 @@ impl Sent {
 }
 
 /// Waits until the settlement can commit, or says why it cannot.
-async fn reserved(run: &Run, when: Option<Promise>, patience: Duration) -> Result<(), String> {
+async fn reserved(
+    this: Ref<Escrow>,
+    run: &Run,
+    when: Option<Promise>,
+    patience: Duration,
+) -> Result<(), String> {
     let holds: Vec<_> = run.legs.iter().map(|leg| leg.hold).collect();
     let mut answer = timeout(patience, try_join_all(&holds)).await;
     if let Some(condition) = when
         && !matches!(answer, Ok(Err(_)))
     {
+        if answer.is_ok() {
+            this.update(|escrow| escrow.mark_funded(&run.id));
+        }
         condition.await.map_err(|error| format!("the condition failed: {error}"))?;
         answer = timeout(patience, try_join_all(&holds)).await;
     }
@@ -112,7 +120,7 @@ impl Escrow {
     }
 
     async fn decide(this: Ref<Self>, run: Run, when: Option<Promise>, timeout_ms: u64) -> Result<Status> {
-        let verdict = reserved(&run, when, Duration::from_millis(timeout_ms)).await;
+        let verdict = reserved(this, &run, when, Duration::from_millis(timeout_ms)).await;
         let decision = this.update(|escrow| escrow.record(&run.id, &verdict));
         let attempts: Vec<Attempt> = (0..)
             .zip(&run.legs)

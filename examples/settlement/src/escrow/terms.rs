@@ -83,6 +83,9 @@ pub struct Status {
     pub outcome: Outcome,
     /// Every ledger has durably applied the outcome.
     pub applied: bool,
+    /// Every leg is reserved, and the settlement waits only for its `when`.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub funded: bool,
     /// Why it was refunded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,

@@ -3,7 +3,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use crate::Decision;
+use crate::{Decision, is_default};
 
 #[record]
 pub(super) struct Account {
@@ -14,10 +14,6 @@ pub(super) struct Account {
     incoming: i64,
     #[serde(default, skip_serializing_if = "is_default")]
     unlimited: bool,
-}
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
 }
 
 #[record]

@@ -1,0 +1,100 @@
+use std::{collections::BTreeMap, fmt::Debug};
+
+use vatkeep_sdk::{
+    Data,
+    abi::{Handle, Value, ValueBuf},
+    cbor::{MAX_DEPTH, decode, encode},
+    prelude::*,
+};
+
+#[record]
+#[derive(PartialEq, Debug)]
+enum Shape {
+    Point,
+    Circle(f64),
+    Line(i8, char),
+    Box { sides: BTreeMap<u16, bool>, inside: Vec<Shape>, label: Option<String> },
+}
+
+fn shapes() -> Shape {
+    let inside = vec![Shape::Point, Shape::Circle(0.1), Shape::Line(-100, 'é')];
+    Shape::Box { sides: [(1, true), (300, false)].into(), inside, label: None }
+}
+
+fn plain<T: Data>(body: &[u8]) -> Result<T, String> {
+    decode(Value { body, refs: &[] }).map_err(|error| error.to_string())
+}
+
+fn assert_agrees<T: Data + PartialEq + Debug>(value: T) {
+    let mut theirs = Vec::new();
+    ciborium::into_writer(&value, &mut theirs).unwrap();
+    assert_eq!(plain::<T>(&theirs).as_ref(), Ok(&value));
+    assert_eq!(ciborium::from_reader::<T, _>(&encode(&value).body[..]).unwrap(), value);
+}
+
+#[test]
+fn values_mean_the_same_to_another_cbor_library() {
+    for number in (0..128).flat_map(|bits| [1u128 << bits, (1 << bits) - 1]) {
+        assert_agrees((
+            number,
+            number as u64,
+            number as i64,
+            !(number as i64),
+            number as i128,
+            !(number as i128),
+        ));
+    }
+    assert_agrees([0.0, 1.5, -65504.0, 5.960464477539063e-8, 100_000.0, 1e300, f64::INFINITY]);
+    assert_agrees(((), "x".repeat(300), Bytes::from([0; 70_000]), shapes()));
+}
+
+#[test]
+fn json_forms_are_read_too() {
+    assert_eq!(plain(b"\xa1\x6212\x07"), Ok(BTreeMap::from([(12u64, 7.0)])));
+    assert_eq!(plain(b"\x9f\x01\x02\xff"), Ok(vec![1u8, 2]));
+    assert_eq!(plain::<u64>(b"\x6212"), Err("expected an integer of 0 or more, found text".to_owned()));
+}
+
+#[test]
+fn an_error_gives_the_path_to_the_mistake() {
+    let body = encode(&BTreeMap::from([("Box", BTreeMap::from([("inside", ["Point", "Circle"])]))])).body;
+    assert_eq!(plain::<Shape>(&body).unwrap_err(), "`inside`: item 1: this variant needs a value");
+    assert_eq!(plain::<i64>(&encode(&u64::MAX).body).unwrap_err(), "the integer is out of range");
+}
+
+#[test]
+fn a_body_names_only_the_references_that_came_with_it() {
+    #[record]
+    #[serde(untagged)]
+    enum Either {
+        Number(u64),
+        Object(Ref),
+    }
+    let value = ValueBuf::reference(Handle(7));
+    assert_eq!(encode(&decode::<Ref>(value.as_value()).unwrap()), value);
+    assert_eq!(encode(&decode::<Either>(value.as_value()).unwrap()), value);
+    for forged in [&b"\xa1\x64$ref\x07"[..], b"\xa1\x64$ref\x1b\0\0\0\x01\0\0\0\0", b"\x00", b"\x81\x00"] {
+        assert!(decode::<Ref>(Value { body: forged, refs: &value.refs }).is_err());
+    }
+}
+
+#[test]
+fn nesting_and_stated_lengths_are_bounded() {
+    let nested = |depth| [vec![0x81; depth as usize], vec![0]].concat();
+    assert_eq!(plain(&nested(MAX_DEPTH)), Ok(Any));
+    assert_eq!(plain::<Any>(&nested(1_000_000)).unwrap_err(), "nested more than 64 deep");
+    assert!(plain::<Vec<u8>>(b"\x9b\xff\xff\xff\xff\xff\xff\xff\xff").is_err());
+}
+
+#[test]
+fn no_cut_or_changed_byte_makes_the_decoder_panic() {
+    let body = encode(&shapes()).body;
+    for place in 0..body.len() {
+        assert!(plain::<Shape>(&body[..place]).is_err() && plain::<Any>(&body[..place]).is_err());
+        for byte in 0..=255 {
+            let changed = [&body[..place], &[byte], &body[place + 1..]].concat();
+            // Whatever reads as a shape is at least well formed.
+            assert!(plain::<Any>(&changed).is_ok() || plain::<Shape>(&changed).is_err());
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! The SDK's behaviour, on real kernels.
+
+mod objects;
+mod upgrades;
+mod waiting;

@@ -1,0 +1,106 @@
+use std::time::Duration;
+
+use vatkeep_arbiter::*;
+use vatkeep_settlement::{Escrow, Ledger, LedgerCalls, Leg, Outcome, escrow, ledger};
+use vatkeep_testkit::{Kernel, Remote, World};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// A deal in which account 1 of one bank, which has 500, pays 200 to account 1 of another, which has nothing.
+struct Sale<'w> {
+    kernels: [Kernel; 3],
+    banks: [Remote<'w, Ledger>; 2],
+    arbiter: Remote<'w, Arbiter>,
+    buyer: Remote<'w, Buyer>,
+    seller: Remote<'w, Seller>,
+}
+
+impl<'w> Sale<'w> {
+    fn open(world: &'w World) -> Self {
+        let kernels @ [court, east, west] = world.kernels();
+        let banks = [(east, 500), (west, 0)].map(|(kernel, balance)| {
+            let bank = world.deploy::<Ledger>(kernel, "ledger", ledger::run, ());
+            bank.open_accounts(1, 1, balance, None).wait().unwrap();
+            bank
+        });
+        let escrow = world.deploy::<Escrow>(east, "escrow", escrow::run, ());
+        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (escrow.reference(),));
+        let legs = vec![Leg::new(banks[0].reference(), 1, -200), Leg::new(banks[1].reference(), 1, 200)];
+        let parties = arbiter.open("bicycle", legs).wait().unwrap();
+        Self {
+            kernels,
+            banks,
+            arbiter,
+            buyer: world.remote(parties.buyer),
+            seller: world.remote(parties.seller),
+        }
+    }
+
+    fn outcome(&self) -> Outcome {
+        self.arbiter.outcome("bicycle").wait().unwrap().outcome
+    }
+
+    /// What the buyer and the seller can spend.
+    fn spendable(&self) -> [i64; 2] {
+        self.banks.map(|bank| bank.balance(1).wait().map(|funds| funds.balance - funds.held).unwrap())
+    }
+}
+
+#[test]
+fn the_buyer_releases_on_the_third_day_after_every_kernel_has_restarted() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    world.advance(2 * DAY);
+    sale.kernels.into_iter().for_each(|kernel| world.crash_and_restart(kernel));
+    world.advance(DAY / 2);
+    assert!(sale.seller.status().wait().unwrap().unwrap().funded);
+    assert_eq!(sale.spendable(), [300, 0]);
+
+    sale.buyer.release().wait().unwrap();
+    assert_eq!(sale.outcome(), Outcome::Committed);
+    assert_eq!(sale.spendable(), [300, 200]);
+}
+
+#[test]
+fn the_arbiter_refunds_and_the_ruling_stands() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    world.advance(DAY);
+    sale.arbiter.rule("bicycle", Ruling::Refund, "it has no wheels").wait().unwrap();
+
+    assert_eq!(
+        sale.buyer.release().wait().unwrap_err().message(),
+        "the arbiter has already decided otherwise"
+    );
+    assert_eq!(sale.seller.refund().wait(), Ok(()));
+    assert_eq!(sale.outcome(), Outcome::Refunded);
+    assert_eq!(sale.spendable(), [500, 0]);
+    assert_eq!(sale.arbiter.deal("bicycle").wait().unwrap().verdict.unwrap().reason, "it has no wheels");
+}
+
+#[test]
+fn a_deal_that_no_one_decides_expires_after_three_days() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    world.advance(TERM - Duration::from_secs(1));
+    assert_eq!(sale.spendable(), [300, 0]);
+
+    world.advance(Duration::from_secs(2));
+    assert_eq!(sale.spendable(), [500, 0]);
+    assert_eq!(sale.outcome(), Outcome::Refunded);
+    assert_eq!(sale.buyer.release().wait().unwrap_err().message(), "the deal has expired");
+}
+
+#[test]
+fn a_release_made_in_time_is_honoured_after_a_cut_that_outlasts_the_term() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    world.advance(DAY);
+    world.cut(sale.kernels[0], sale.kernels[1]);
+    sale.buyer.release().wait().unwrap();
+    world.advance(5 * DAY);
+
+    world.heal();
+    assert_eq!(sale.outcome(), Outcome::Committed);
+    assert_eq!(sale.spendable(), [300, 200]);
+}

@@ -1,0 +1,95 @@
+//! The time and fuel of each crank of a swap, host calls included: `cargo bench -p vatkeep-settlement`.
+//! `ESCROW_WASM` and `LEDGER_WASM` name other builds to measure.
+
+use std::{cell::RefCell, collections::BTreeMap, env, fs, rc::Rc, time::Instant};
+
+use vatkeep_sandbox::{Compiler, Sandbox};
+use vatkeep_sdk::{
+    Bytes,
+    abi::{CodeId, Delivery, End, Host, Vm},
+};
+use vatkeep_settlement::*;
+use vatkeep_testkit::{Program, World};
+
+/// By kind of crank: nanoseconds, fuel and bytes of saved state.
+type Samples = Rc<RefCell<BTreeMap<String, Vec<[u64; 3]>>>>;
+
+fn sample(samples: &Samples, delivery: Delivery<'_>, crank: impl FnOnce() -> (End, u64)) -> (End, u64) {
+    let start = Instant::now();
+    let (end, fuel) = crank();
+    let ns = start.elapsed().as_nanos() as u64;
+    let saved = if let End::Wait { state, .. } = &end { state.body.len() as u64 } else { 0 };
+    let kind = match delivery {
+        Delivery::Call { method, .. } => method,
+        Delivery::Resume { .. } if saved > 0 => "(decide)",
+        _ => "(close)",
+    };
+    samples.borrow_mut().entry(kind.to_owned()).or_default().push([ns, fuel, saved]);
+    (end, fuel)
+}
+
+struct Timed(Sandbox, Samples);
+
+impl Vm for Timed {
+    fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
+        self.0.load(code, module)
+    }
+
+    fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        sample(&self.1, delivery, || self.0.run(code, fuel, delivery, host))
+    }
+}
+
+fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledger: impl Program + Clone) {
+    let (compiler, shared) = (Compiler::new(None).unwrap(), samples.clone());
+    let world = World::new().with_vm(move || Box::new(Timed(Sandbox::new(compiler.clone()), shared.clone())));
+    let [hub, east, west] = world.kernels();
+    let escrow = world.deploy::<Escrow>(hub, "escrow", escrow, ());
+    let ledgers = [east, west].map(|kernel| world.deploy::<Ledger>(kernel, "ledger", ledger.clone(), ()));
+    ledgers.iter().for_each(|ledger| _ = ledger.open_accounts(0, 500, 1_000_000_000, None).wait().unwrap());
+    samples.take();
+    let count = 40_000 / legs;
+    for n in 0..count {
+        let legs = (0..legs).map(|leg| Leg {
+            memo: Some(Bytes::from([1; 128])),
+            ..Leg::new(
+                ledgers[leg as usize % 2].reference(),
+                (n + leg) % 500,
+                if leg % 2 == 0 { -300 } else { 300 },
+            )
+        });
+        let settlement = Settlement {
+            note: Some(Bytes::from([2; 64])),
+            ..Settlement::new(format!("swap-{n}"), legs.collect())
+        };
+        let settling = escrow.settle(settlement);
+        if n % 32 == 31 || n + 1 == count {
+            assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+        }
+    }
+    println!("{title}, {legs} legs\n  {:10} {:>9} {:>9} {:>7}", "crank", "median ns", "fuel", "saved");
+    let mut total_ns = 0;
+    for (kind, mut cranks) in samples.take() {
+        cranks.sort_unstable();
+        let [ns, fuel, saved] = cranks[cranks.len() / 2];
+        println!("  {kind:10} {ns:9} {fuel:9} {saved:7}");
+        total_ns += ns * cranks.len() as u64 / count;
+    }
+    println!("  {:10} {total_ns:9}", "settlement");
+}
+
+fn main() {
+    let samples = Samples::default();
+    let [escrow, ledger] = [("ESCROW_WASM", vatkeep_vats::ESCROW), ("LEDGER_WASM", vatkeep_vats::LEDGER)]
+        .map(|(variable, built)| env::var(variable).map_or(built.to_vec(), |path| fs::read(path).unwrap()));
+    for legs in [2, 100, 1000] {
+        measure("WebAssembly", &samples, legs, &escrow[..], &ledger[..]);
+    }
+    let native = |run: fn(Delivery<'_>, &mut dyn Host) -> End| {
+        let samples = samples.clone();
+        move |delivery: Delivery<'_>, host: &mut dyn Host| {
+            sample(&samples, delivery, || (run(delivery, host), 0)).0
+        }
+    };
+    measure("native", &samples, 2, native(escrow::run), native(ledger::run));
+}

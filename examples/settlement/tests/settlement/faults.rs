@@ -1,0 +1,96 @@
+use std::time::Duration;
+
+use vatkeep_testkit::{Limits, admin::Command};
+
+use super::*;
+
+#[test]
+fn a_crash_of_any_kernel_at_any_step_changes_no_outcome() {
+    for (amount, outcome, moved) in [(250, Outcome::Committed, 250), (5000, Outcome::Refunded, 0)] {
+        for (victim, steps) in (0..3).flat_map(|victim| (0..20).map(move |steps| (victim, steps))) {
+            let world = World::new();
+            let market = Market::native(&world);
+            let settling = market.settle("x", amount);
+            (0..steps).for_each(|_| _ = world.step());
+            world.crash_and_restart([market.hub, market.banks[0], market.banks[1]][victim]);
+
+            assert_eq!(settling.wait().unwrap().outcome, outcome);
+            assert_eq!(market.balances(), [OPENING - moved, OPENING + moved]);
+            market.assert_at_rest();
+        }
+    }
+}
+
+#[test]
+fn a_cut_at_any_step_frees_the_other_leg_and_half_applies_nothing() {
+    let mut outcomes = Vec::new();
+    for steps in 0..20 {
+        let world = World::new();
+        let market = Market::native(&world);
+        let settling = market.settle("x", 250);
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(market.hub, market.banks[1]);
+        world.advance(Duration::from_secs(61));
+        assert_eq!(market.open_holds(0), 0);
+        let decided = market.escrow.status("x").wait().unwrap().unwrap().outcome;
+
+        world.heal();
+        assert_eq!(settling.wait().unwrap().outcome, decided);
+        let moved = if decided == Outcome::Committed { 250 } else { 0 };
+        assert_eq!(market.balances(), [OPENING - moved, OPENING + moved]);
+        market.assert_at_rest();
+        outcomes.push(decided);
+    }
+    outcomes.dedup();
+    assert_eq!(outcomes, [Outcome::Refunded, Outcome::Committed]);
+}
+
+#[test]
+fn a_full_outbox_refuses_new_settlements_whole_and_the_old_ones_still_end() {
+    let tight = Limits {
+        peer_outbox_entries: 8,
+        short_outbox_entries: 1,
+        vat_overdraft_entries: 2,
+        ..Limits::default()
+    };
+    let world = World::with_limits(tight);
+    let market = Market::native(&world);
+    world.cut(market.hub, market.banks[1]);
+    let calls: Vec<_> = (0..20).map(|n| market.settle(&n.to_string(), 1)).collect();
+    world.advance(Duration::from_secs(120));
+    assert_eq!(market.open_holds(0), 0);
+
+    world.heal();
+    let mut refused = 0;
+    for (n, call) in calls.into_iter().enumerate() {
+        match call.wait() {
+            Ok(status) => assert_eq!((status.outcome, status.applied), (Outcome::Refunded, true)),
+            Err(error) => {
+                assert!(error.is_backpressure(), "{error}");
+                assert_eq!(market.escrow.status(n.to_string()).wait(), Ok(None));
+                refused += 1;
+            }
+        }
+    }
+    assert!((10..20).contains(&refused), "{refused}");
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_cancelled_settlement_is_refunded_and_listed_until_an_operator_closes_it() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.settle("x", 250);
+    world.run();
+    world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
+    let status = settling.wait().unwrap();
+    assert_eq!((status.outcome, status.in_doubt), (Outcome::Refunded, vec![0, 1]));
+
+    world.heal();
+    for leg in [0, 1] {
+        assert!(market.escrow.resolve("x", leg, Decision::Release, "checked").wait().unwrap().applied);
+    }
+    assert!(market.escrow.status("x").wait().unwrap().unwrap().applied);
+    market.assert_at_rest();
+}

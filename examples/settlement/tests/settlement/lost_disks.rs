@@ -1,0 +1,89 @@
+use super::*;
+
+/// Stops when the escrow has decided to commit, and its commit to the second ledger is stuck behind a cut.
+fn commit_one_leg<'w>(market: &Market<'w>) -> Pending<'w, Status> {
+    let Market { world, hub, banks, .. } = *market;
+    world.cut(hub, banks[0]);
+    let settling = market.settle("x", 250);
+    world.run();
+    world.heal();
+    world.cut(hub, banks[1]);
+    world.run();
+    assert_eq!(market.balances(), [750, 1000]);
+    settling
+}
+
+#[test]
+fn a_commit_whose_ledger_is_lost_is_listed_and_never_refunded() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let before_the_reserve = world.backup(market.banks[1]);
+    let settling = commit_one_leg(&market);
+    world.restore(market.banks[1], &before_the_reserve);
+    world.heal();
+
+    let status = settling.wait().unwrap();
+    assert_eq!((status.outcome, status.applied, status.in_doubt), (Outcome::Committed, false, vec![1]));
+    let [doubt] = &market.escrow.in_doubt(None, None).wait().unwrap().rows[..] else { panic!() };
+    assert_eq!((doubt.leg, doubt.account, doubt.amount, doubt.decision), (1, 2, 250, Decision::Commit));
+
+    for _ in 0..2 {
+        assert_eq!(market.ledgers[1].adjust("x", 1, 2, 250, "lost with disk 4").wait(), Ok(4));
+        assert!(!market.escrow.resolve("x", 1, Decision::Commit, "adjusted").wait().unwrap().applied);
+    }
+    assert!(market.ledgers[1].adjust("x", 1, 2, 251, "typo").wait().is_err());
+    assert!(market.escrow.resolve("x", 1, Decision::Release, "second thoughts").wait().is_err());
+    assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
+    assert_eq!(market.escrow.resolutions(None, None).wait().unwrap().rows[0].note, "adjusted");
+    assert_eq!(market.balances(), [750, 1250]);
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_hold_whose_escrow_is_lost_stays_frozen_and_listed_until_it_is_resolved() {
+    let world = World::new();
+    let market = Market::native(&world);
+    commit_one_leg(&market);
+    let ledger = market.ledgers[1];
+    assert_eq!(ledger.in_doubt(None, None).wait().unwrap().rows, []);
+    world.wipe(market.hub);
+    world.heal();
+    world.run();
+
+    let [hold] = &ledger.in_doubt(None, None).wait().unwrap().rows[..] else { panic!() };
+    assert_eq!((hold.id.as_str(), hold.account, hold.amount), ("x", 2, 250));
+    let resolution = ledger.resolve(hold.hold, Decision::Commit, "the payer's bank confirms").wait().unwrap();
+    assert_eq!(ledger.resolve(hold.hold, Decision::Commit, "again").wait(), Ok(resolution.clone()));
+    assert!(ledger.resolve(hold.hold, Decision::Release, "second thoughts").wait().is_err());
+    assert_eq!(ledger.resolutions(None, None).wait().unwrap().rows, [resolution]);
+    assert_eq!(market.balances(), [750, 1250]);
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_ledger_restored_with_a_hold_open_lists_it() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let settling = commit_one_leg(&market);
+    let with_the_hold = world.backup(market.banks[1]);
+    world.heal();
+    assert!(settling.wait().unwrap().applied);
+
+    world.restore(market.banks[1], &with_the_hold);
+    world.run();
+    let listed = market.ledgers[1].in_doubt(None, None).wait().unwrap().rows;
+    assert_eq!(listed.iter().map(|hold| hold.amount).collect::<Vec<_>>(), [250]);
+}
+
+#[test]
+fn a_commit_that_meets_an_operators_release_is_listed() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let settling = commit_one_leg(&market);
+    market.ledgers[1].resolve(1, Decision::Release, "impatient").wait().unwrap();
+    world.heal();
+
+    assert_eq!(settling.wait().unwrap().in_doubt, [1]);
+    let doubts = market.escrow.in_doubt(None, None).wait().unwrap().rows;
+    assert_eq!(doubts[0].error, "the operator has released hold 1");
+}

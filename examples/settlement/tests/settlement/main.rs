@@ -1,0 +1,102 @@
+mod faults;
+mod lost_disks;
+mod settling;
+mod upgrade;
+
+use vatkeep_sandbox::{Compiler, Sandbox};
+use vatkeep_settlement::*;
+use vatkeep_testkit::{Kernel, Pending, Program, Remote, World};
+
+const OPENING: i64 = 1000;
+
+/// An escrow on one kernel, and a ledger on each of two others, with accounts 1 to 3.
+struct Market<'w> {
+    world: &'w World,
+    hub: Kernel,
+    banks: [Kernel; 2],
+    escrow: Remote<'w, Escrow>,
+    ledgers: [Remote<'w, Ledger>; 2],
+}
+
+fn sandboxed() -> World {
+    let compiler = Compiler::new(None).unwrap();
+    World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())))
+}
+
+impl<'w> Market<'w> {
+    fn native(world: &'w World) -> Self {
+        Self::new(world, escrow::run, ledger::run)
+    }
+
+    /// The built modules, under the real limits of fuel and memory.
+    fn built(world: &'w World) -> Self {
+        Self::new(world, vatkeep_vats::ESCROW, vatkeep_vats::LEDGER)
+    }
+
+    fn new(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
+        let [hub, east, west] = world.kernels();
+        let ledgers = [east, west].map(|kernel| {
+            let ledger = world.deploy::<Ledger>(kernel, "ledger", ledger, ());
+            assert_eq!(ledger.open_accounts(1, 3, OPENING, None).wait(), Ok(3));
+            ledger
+        });
+        let escrow = world.deploy::<Escrow>(hub, "escrow", escrow, ());
+        let market = Self { world, hub, banks: [east, west], escrow, ledgers };
+        // Introduces the kernels to each other, so that a test may start with a fault.
+        let nothing = ledgers.map(|ledger| Leg::new(ledger.reference(), 0, 0));
+        assert_eq!(
+            escrow.settle(Settlement::new("-", nothing.into())).wait().unwrap().outcome,
+            Outcome::Refunded
+        );
+        market
+    }
+
+    /// Account 1 of the first ledger pays account 2 of the second.
+    fn swap(&self, id: &str, amount: i64) -> Settlement {
+        let [payer, payee] = self.ledgers.map(Remote::reference);
+        Settlement::new(id, vec![Leg::new(payer, 1, -amount), Leg::new(payee, 2, amount)])
+    }
+
+    fn settle(&self, id: &str, amount: i64) -> Pending<'w, Status> {
+        self.escrow.settle(self.swap(id, amount))
+    }
+
+    fn balances(&self) -> [i64; 2] {
+        [0, 1].map(|side| self.ledgers[side].balance(side as u64 + 1).wait().unwrap().balance)
+    }
+
+    fn open_holds(&self, side: usize) -> u64 {
+        self.ledgers[side].summary().wait().unwrap().open_holds
+    }
+
+    /// No money is frozen, made or lost, and no call is left waiting.
+    #[track_caller]
+    fn assert_at_rest(&self) {
+        self.world.run();
+        let mut total = 0;
+        for ledger in self.ledgers {
+            let balances = ledger.balances(None, None).wait().unwrap().rows;
+            assert!(balances.iter().all(|funds| (funds.held, funds.incoming) == (0, 0)), "{balances:?}");
+            assert_eq!(ledger.holds(None, None).wait().unwrap().rows, []);
+            let sum: i64 = balances.iter().map(|funds| funds.balance).sum();
+            assert_eq!(statement(ledger).iter().map(|entry| entry.amount).sum::<i64>(), sum);
+            total += sum;
+        }
+        assert_eq!(total, 6 * OPENING);
+        assert_eq!(self.world.suspended_calls(self.hub), []);
+    }
+}
+
+/// Follows the cursor to the end, and checks that no number is missing.
+fn statement(ledger: Remote<'_, Ledger>) -> Vec<Entry> {
+    let (mut entries, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = ledger.statement(cursor, None).wait().unwrap();
+        if page.rows.is_empty() {
+            assert!(entries.iter().zip(1..).all(|(entry, number): (&Entry, _)| entry.number == number));
+            return entries;
+        }
+        entries.extend(page.rows);
+        cursor = page.next;
+    }
+}

@@ -1,0 +1,126 @@
+use std::time::Duration;
+
+use vatkeep_sdk::{Any, Bytes, Code};
+use vatkeep_testkit::Target;
+
+use super::*;
+
+#[test]
+fn a_swap_moves_the_money_once_and_leaves_nothing_behind() {
+    let world = sandboxed();
+    let market = Market::built(&world);
+    market.settle("first", 0).wait().unwrap();
+    world.advance(Duration::from_secs(60));
+    let objects = |kernel| world.status(kernel).rows.objects;
+    let before = [market.hub, market.banks[0], market.banks[1]].map(objects);
+
+    let status = market.settle("rent", 250).wait().unwrap();
+    assert_eq!((status.outcome, status.applied), (Outcome::Committed, true));
+    assert_eq!(market.settle("rent", 250).wait(), Ok(status.clone()));
+    assert_eq!(market.escrow.status("rent").wait(), Ok(Some(status)));
+    assert!(market.settle("rent", 251).wait().unwrap_err().message().contains("other accounts or amounts"));
+
+    assert_eq!(market.balances(), [750, 1250]);
+    assert_eq!(market.ledgers[1].summary().wait().unwrap().receipts, 2);
+    market.assert_at_rest();
+    world.advance(Duration::from_secs(60));
+    assert_eq!([market.hub, market.banks[0], market.banks[1]].map(objects), before);
+}
+
+#[test]
+fn held_money_cannot_be_spent_twice() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (first, second) = (market.settle("a", 600), market.settle("b", 600));
+    assert_eq!(first.wait().unwrap().outcome, Outcome::Committed);
+    let second = second.wait().unwrap();
+    assert_eq!((second.outcome, second.applied), (Outcome::Refunded, true));
+    assert_eq!(second.reason.unwrap(), "leg 0: insufficient funds in account 1");
+    assert_eq!(market.balances(), [400, 1600]);
+    market.assert_at_rest();
+}
+
+#[test]
+fn an_amount_that_would_overflow_is_declined_before_anything_commits() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.ledgers[0].open_accounts(9, 1, 0, Some(true)).wait().unwrap();
+    let mut settlement = market.swap("huge", i64::MAX - OPENING + 1);
+    settlement.legs[0].account = 9;
+    let status = market.escrow.settle(settlement).wait().unwrap();
+    assert_eq!(status.reason.unwrap(), "leg 1: the amount would overflow account 2");
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_leg_that_is_no_ledger_refunds_the_others() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let mut settlement = market.swap("odd", 5);
+    settlement.legs[1].ledger = market.escrow.reference().cast();
+    let status = market.escrow.settle(settlement).wait().unwrap();
+    assert_eq!((status.outcome, status.applied), (Outcome::Refunded, true));
+    market.assert_at_rest();
+}
+
+#[test]
+fn bad_terms_are_refused_and_not_recorded() {
+    let world = sandboxed();
+    let market = Market::built(&world);
+    let mut lopsided = market.swap("bad", 5);
+    lopsided.legs[0].amount = 5;
+    let error = market.escrow.settle(lopsided).wait().unwrap_err();
+    assert_eq!(error.message(), "the legs' amounts must add up to zero");
+    let error = market.escrow.call::<Any>("settle", ("bad",)).wait().unwrap_err();
+    assert_eq!(error.code(), Some(Code::BadArguments));
+    assert_eq!(error.message(), "argument `settlement`: expected a map, found text");
+    assert_eq!(market.escrow.status("bad").wait(), Ok(None));
+}
+
+#[test]
+fn desks_and_tellers_settle_but_cannot_administer() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let desk = world.remote(market.escrow.desk().wait().unwrap());
+    let tellers = market.ledgers.map(|ledger| world.remote(ledger.teller().wait().unwrap()));
+    let legs = vec![Leg::new(tellers[0].reference(), 1, -7), Leg::new(tellers[1].reference(), 2, 7)];
+    assert_eq!(desk.settle(Settlement::new("x", legs)).wait().unwrap().outcome, Outcome::Committed);
+    assert_eq!(market.balances(), [993, 1007]);
+
+    let refused = [
+        desk.cast::<Escrow>().resolve("x", 0, Decision::Release, "mine").wait().unwrap_err(),
+        tellers[0].cast::<Ledger>().open_accounts(9, 1, 9, None).wait().unwrap_err(),
+        market.escrow.call::<Any>("decide", ()).wait().unwrap_err(),
+    ];
+    assert!(refused.iter().all(|error| error.code() == Some(Code::NoSuchMethod)), "{refused:?}");
+}
+
+#[test]
+fn a_hold_ends_once_however_often_it_is_told() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let ledger = market.ledgers[0];
+    let hold = world.remote(ledger.reserve("x", 0, 1, -10, ledger.reference().cast(), None).wait().unwrap());
+    assert_eq!([hold.commit(None).wait(), hold.commit(None).wait()], [Ok(()), Ok(())]);
+    assert_eq!(hold.release(None).wait().unwrap_err().message(), "hold 1 has been committed");
+    assert_eq!(market.balances()[0], 990);
+}
+
+#[test]
+fn the_largest_settlement_opening_and_pages_fit_in_a_crank() {
+    let world = sandboxed();
+    let market = Market::built(&world);
+    assert_eq!(market.ledgers[0].open_accounts(1, 5000, 0, None).wait(), Ok(4997));
+    let ledgers = market.ledgers.map(Remote::reference);
+    let legs = (0..500).flat_map(|n| [Leg::new(ledgers[1], 1, -1), Leg::new(ledgers[0], n + 1, 1)]).collect();
+    let mut settlement = Settlement::new("w".repeat(128), legs);
+    settlement.legs[0].memo = Some(Bytes::from(vec![7; 1 << 20]));
+    settlement.note = Some(Bytes::from(vec![7; 4096]));
+    assert_eq!(market.escrow.settle(&settlement).wait().unwrap().outcome, Outcome::Committed);
+
+    (settlement.id, settlement.legs[999].account) = ("declined".to_owned(), 0);
+    assert_eq!(market.escrow.settle(&settlement).wait().unwrap().outcome, Outcome::Refunded);
+    assert_eq!(statement(market.ledgers[0]).len(), 5500);
+    assert_eq!([market.open_holds(0), market.open_holds(1)], [0, 0]);
+    assert_eq!(market.ledgers[1].balance(1).wait().unwrap().balance, 500);
+}
