@@ -1,0 +1,75 @@
+# Resetting a vat after every crank
+
+## The problem
+
+Linear memory must hold nothing from one crank to the next, also for a module that tries to make it. That is what
+lets the vats of one module share an instance, and what makes a restart invisible. A swap is nine cranks and has about
+125 µs of CPU in all, so a reset of 3 µs would be a fifth of the budget.
+
+## Options
+
+`journal/alternatives/reset` runs the real escrow, ledger and bench modules against a host that is only memory;
+`options.patch` there switches the reset. The figures are µs, the median of three runs that each take the best of nine
+rounds, on one core of a 32-core AMD EPYC VM that was compiling at the time. They include the trial's own host.
+
+| Reset | Echo of 128 B, one crank | Swap, nine cranks | Echo of 64 KiB | Exact? |
+|---|---|---|---|---|
+| None (the floor) | 0.62 | 19.5 | 3.8 | no |
+| The barrier, with no reset | 0.72 | 22.2 | 3.9 | no |
+| **Barrier and cards** | **0.79** | **22.4** | **5.4** | yes |
+| Copy 128 KiB back | 1.45 | 27.5 | 4.6 | only within 128 KiB |
+| Compare 128 KiB, and copy the pages that differ | 2.01 | 32.8 | 5.5 | only within 128 KiB |
+| A new instance for each crank | 56 | 492 | 145 | yes |
+
+Cards cost 0.2 to 0.3 µs a crank over no reset at all, and most of that is the barrier, not the restoring. Copying
+and comparing were given a kinder test than they deserve: a module linked with Rust's defaults has over 1 MiB of
+memory, so they would need linker flags, and a crank with a 64 KiB message would still have to grow its memory.
+A new instance here is wasmtime's on-demand allocator, with no copy-on-write image; an earlier trial of the pooling
+allocator gave 12 to 30 µs, still far over the budget. Page protection was 59 µs in that trial, and was not built again.
+
+## The barrier
+
+The module is validated with one memory, and then rewritten to have a second, which its own code therefore cannot
+name. Each store first sets one byte there for its 512 bytes of memory.
+
+- **No addition.** The address and the store's constant offset are shifted apart, so the offset folds into the card
+  store's own. The mark may then be one card early, so the reset restores 528 bytes past each run of cards.
+- **Small copies take one mark.** Rust emits `memory.copy` for every struct move. Only a length over 512 fills cards.
+- **What cannot be reset cheaply is refused at deploy:** table writes, segment drops and start functions. Rust emits
+  none. The accepted features are a list, so that a new proposal's stores cannot slip past the barrier.
+- The barrier adds 47% to a swap's fuel (151,000 to 223,000) and 14% to its time.
+
+## Grown memory
+
+WebAssembly cannot shrink a memory. Keeping the grown one and faking `memory.size` would let a crank learn, from
+whether an access traps, what another vat's crank had done, and would make every later scan of the cards longer. So
+an instance that grew is thrown away. That costs page faults in proportion to what the crank touched: an echo of
+1 MiB takes 1.5 ms under every option above. To keep that rare, each module gets 1 MiB more than it asks for.
+
+## The allocator
+
+A pure bump allocator is the obvious fit for a heap that lasts one crank, but a loop that allocates and frees would
+run out of memory long before it ran out of fuel, and would dirty a new card on each turn. Power-of-two free lists on
+top of the bump pointer fix both for a few instructions. Its empty state is all zeros, so there is nothing to set up.
+
+## A wrong guess
+
+The first profile had 10.9% of the time in `memset`, for about 5 KB of zeros a crank. It was the fills of *no* bytes:
+glibc's AVX-512 `memset` makes a masked store even then, and the first of them was at address 0, on a page that had
+never been written. Skipping empty ranges took `memset` to 0.9%.
+
+## Fuel
+
+wasmtime 48 charges bulk memory instructions by the byte, so a loop of `memory.fill` stops in time. Three things it
+does not cover are charged by the sandbox: calls to the host (100, and 1 a byte), grown memory, and traps other than
+`unreachable`, which lose the count of the function that they were in and are reported as having used all their
+fuel. Otherwise a vat could hide its cost from the scheduler. The settlement vats burn about 10 fuel a nanosecond.
+
+## Compiling
+
+A module of 200 KB takes 250 to 400 ms to compile on one thread, and 7 to 10 ms to check, rewrite and load from the
+cache. Parallel compilation is off: it would leave a pool of threads in each of 600 idle kernels. The cache's key is a
+hash of the *rewritten* module, so a change to the barrier needs no version number that someone could forget. A lock
+on each file makes one kernel compile while the others wait, for at most 10 s, since the one with the lock may have
+been paused. The code is read into memory and checked before use, not mapped: that costs each kernel 0.7 MB a module,
+and means that a file changed later cannot change running code.
