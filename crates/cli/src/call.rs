@@ -41,7 +41,7 @@ impl Arguments {
 /// A reference, and how to reach its kernel.
 #[derive(clap::Args)]
 pub struct Target {
-    /// A capability URL; or, for the kernel in --dir, a token or a vat's name
+    /// A capability URL; or, for the kernel in --dir, a token or a vat's name. - is stdin
     target: String,
     /// Give up waiting after this long. A call carries on
     #[arg(long, default_value_t = 90, value_name = "SECONDS")]
@@ -53,11 +53,12 @@ pub struct Target {
 
 impl Target {
     async fn open(&self, global: &Global) -> Result<(Client, Ref)> {
-        let (address, target): (Address, Ref) = if self.target.contains("://") {
-            (self.target.parse()?, self.target.trim().parse()?)
+        let text = files::secret(&self.target)?;
+        let (address, target): (Address, Ref) = if text.contains("://") {
+            (text.parse()?, text.parse()?)
         } else {
             let operator = Operator::open(global)?;
-            (operator.admin.info().await?.client_address.parse()?, operator.reference(&self.target).await?)
+            (operator.admin.info().await?.client_address.parse()?, operator.reference(&text).await?)
         };
         let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
         let options = Options { timeout: Some(Duration::from_secs(self.timeout)), trust };
@@ -163,7 +164,7 @@ impl UrlVerb {
 pub enum RefVerb {
     /// Print the reference that another kernel's operator can import. It is a secret
     Share {
-        /// A capability URL or token of this kernel, or a vat's name
+        /// A capability URL or token of this kernel, or a vat's name. - is stdin
         target: String,
     },
     /// Take a reference that its home's operator shared, and print a pinned URL for it
@@ -177,11 +178,15 @@ impl RefVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
         match self {
             Self::Share { target } => {
-                let name = operator.admin.share(operator.reference(&target).await?).await?.to_string();
+                let name = operator
+                    .admin
+                    .share(operator.reference(&files::secret(&target)?).await?)
+                    .await?
+                    .to_string();
                 operator.output.either(&json!({ "reference": name }), &name)
             }
             Self::Import { reference } => {
-                let text = if reference == "-" { files::read_text("-".as_ref())? } else { reference };
+                let text = files::secret(&reference)?;
                 operator.print_url(operator.admin.import(text.parse::<Name>()?).await?).await
             }
         }

@@ -14,6 +14,13 @@ pub fn read_text(path: &Path) -> Result<String> {
     files::read_text(input(path))
 }
 
+/// A URL or reference: `argument`, or stdin if that is `-`. It may be in the `{"$ref": …}` that `call` prints.
+pub fn secret(argument: &str) -> Result<String> {
+    let text = if argument == "-" { read_text(argument.as_ref())? } else { argument.into() };
+    let json: Option<serde_json::Value> = serde_json::from_str(&text).ok();
+    Ok(json.as_ref().and_then(|json| json[vatkeep_abi::REF_KEY].as_str()).unwrap_or(&text).trim().into())
+}
+
 pub fn write_secret(path: &Path, text: &str) -> Result<()> {
     files::write_file(path, text.as_bytes(), 0o600)
 }

@@ -4,9 +4,11 @@ use std::fs::{self, DirBuilder};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tracing_subscriber::filter::LevelFilter;
+use vatkeep_client::Code;
 use vatkeep_client::node::NodeCommand;
 use vatkeep_node::{Config, Dir, DirLock, Key, Member, Roster, random};
 use vatkeep_wire::KernelId;
@@ -100,6 +102,21 @@ impl Run {
     }
 }
 
+pub async fn stop(operator: &Operator) -> Result<()> {
+    match operator.admin.node(NodeCommand::Stop).await {
+        // The process may end before it has answered.
+        Err(error) if error.code != Code::Interrupted => return Err(error.into()),
+        _ => {}
+    }
+    let gone = async {
+        while operator.dir.lock().is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    with_progress(gone, async || "still stopping".into()).await;
+    operator.output.done("Stopped.")
+}
+
 pub async fn backup(operator: &Operator, to: &Path) -> Result<()> {
     let command = NodeCommand::Backup { to: std::path::absolute(to)? };
     let describe = async || format!("copying a store of {}", size(bytes_in(&operator.dir.store_path())));
@@ -162,12 +179,18 @@ fn stopped(operator: &Operator) -> Result<DirLock> {
 pub enum IncarnationVerb {
     /// Make the next start begin a new incarnation, on whatever the store holds
     New(Consent),
+    /// Take back `incarnation new`, if the kernel has not started since
+    Cancel,
 }
 
 impl IncarnationVerb {
     pub fn run(self, operator: &Operator) -> Result<()> {
-        let Self::New(consent) = self;
         stopped(operator)?;
+        let Self::New(consent) = self else {
+            ensure!(operator.dir.pending_incarnation().is_some(), "no new incarnation is pending");
+            operator.dir.cancel_new_incarnation()?;
+            return operator.output.done("The next start carries on from the store.");
+        };
         let state = match bytes_in(&operator.dir.store_path()) {
             0 => "The store is empty, so the kernel starts with no vats.",
             _ => "Its vats keep the state that is in the store.",

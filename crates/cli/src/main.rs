@@ -60,6 +60,8 @@ enum Command {
     Init(kernel::Init),
     /// Run a kernel until SIGTERM or Ctrl-C
     Run(kernel::Run),
+    /// Stop a running kernel, and wait until it has gone
+    Stop,
     /// Apply this kernel's part of a network file. Applying it again changes nothing
     Apply(network::Apply),
     /// Call a method and print its result
@@ -160,6 +162,7 @@ impl Command {
             }
             Self::Init(init) => init.run(global)?.into(),
             Self::Run(_) => unreachable!("`main` runs a kernel outside the runtime"),
+            Self::Stop => kernel::stop(&operator()?).await?.into(),
             Self::Apply(apply) => apply.run(&operator()?).await?,
             Self::Call(call) => call.run(global).await?,
             Self::Outcome(outcome) => outcome.run(global).await?,

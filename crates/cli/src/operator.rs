@@ -74,7 +74,7 @@ impl Operator {
 
     /// The reference behind a URL or token, or the root of the vat with this name.
     pub async fn reference(&self, text: &str) -> Result<Ref> {
-        match text.trim().parse() {
+        match text.parse() {
             Err(_) if !text.contains("://") => Ok(self.admin.root(text).await?),
             parsed => Ok(parsed?),
         }

@@ -87,11 +87,16 @@ impl At {
 }
 
 pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
-    let began = Instant::now();
-    while !holds().await {
-        assert!(began.elapsed() < PATIENCE, "it never came to be that {what}");
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+    assert!(eventually_within(PATIENCE.as_secs(), holds).await, "it never came to be that {what}");
+}
+
+pub async fn eventually_within(seconds: u64, holds: impl AsyncFn() -> bool) -> bool {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(seconds), wait).await.is_ok()
 }
 
 /// Room for kernels that are set up by hand.

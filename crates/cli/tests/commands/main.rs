@@ -6,6 +6,7 @@ mod harness;
 
 mod bad_input;
 mod disks;
+mod docs;
 mod local;
 mod network_file;
 mod operators;
