@@ -81,7 +81,8 @@ pub struct Options {
     pub net_bytes: u64,
     /// The most that is set aside for draining on a full disk. A small store sets aside less.
     pub reserve_bytes: u64,
-    /// The most log that [`Store::keep_log_from`] holds back.
+    /// [`Store::keep_log_from`] holds back this much log, or as much as the checkpoint's size if that is more. A
+    /// fixed limit would let the log run out each time that a large checkpoint is sent.
     pub kept_log_bytes: u64,
     /// Mixed into the log's checksums, so that no message can pass for an entry.
     pub salt: u64,

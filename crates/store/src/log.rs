@@ -225,6 +225,11 @@ impl Log {
         self.state.lock().index.entries(first, last, most_bytes)
     }
 
+    pub fn outline(&self, index: u64) -> Option<Entry> {
+        let (term, kind) = self.state.lock().index.slot(index).map(|slot| (slot.term, slot.kind))?;
+        Some(Entry { position: Position { index, term }, kind, data: Bytes::new() })
+    }
+
     pub fn indexes_of(&self, kind: Kind) -> Vec<u64> {
         let index = &self.state.lock().index;
         (index.base.index + 1..)
@@ -255,13 +260,12 @@ impl Log {
     }
 
     /// A checkpoint now covers the log up to `index`.
-    pub fn trim(&self, Position { index, .. }: Position, start: Cursor) {
+    pub fn trim(&self, index: u64, start: Cursor, most_kept_bytes: u64) {
         let state = &mut *self.state.lock();
         state.start_serial = start.serial;
         state.index.cuts.retain(|&cut| cut > index);
         while state.index.base.index < index
-            && (state.index.base.index + 1 < state.keep_from
-                || state.index.held_bytes > self.options.kept_log_bytes)
+            && (state.index.base.index + 1 < state.keep_from || state.index.held_bytes > most_kept_bytes)
         {
             state.index.pop_front();
         }

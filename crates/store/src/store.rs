@@ -238,7 +238,9 @@ impl Store {
         let position = entries.last().expect("the cut is one of them").position;
         let mut draft = tree.draft()?;
         draft.apply(&net(of_kind(Kind::Record).map(|entry| &entry.data[..]))?)?;
-        self.publish(tree, draft, position, log_start, members, Log::trim)?;
+        let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
+        let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
+        self.publish(tree, draft, position, log_start, members, trim)?;
         Ok(true)
     }
 
@@ -249,11 +251,11 @@ impl Store {
         position: Position,
         log_start: Cursor,
         members: Bytes,
-        move_log: fn(&Log, Position, Cursor),
+        move_log: impl FnOnce(),
     ) -> Result<()> {
         let header = tree.seal(&mut draft, position, log_start, members)?;
         self.guard(|| tree.save(&header))?;
-        let written = tree.publish(draft, header, || move_log(&self.0.log, position, log_start));
+        let written = tree.publish(draft, header, move_log);
         self.0.counters.checkpoints.fetch_add(1, Relaxed);
         self.0.counters.checkpoint_bytes.fetch_add(written, Relaxed);
         self.0.counters.rows_file_bytes.store(tree.file_bytes(), Relaxed);
@@ -328,6 +330,11 @@ impl Store {
         self.0.log.term_at(index)
     }
 
+    /// An entry without its data, which costs no read.
+    pub fn outline(&self, index: u64) -> Option<Entry> {
+        self.0.log.outline(index)
+    }
+
     /// The entries after the checkpoint that are of [`Kind::Members`].
     pub fn later_members(&self) -> Result<Vec<Entry>> {
         let after = self.snapshot().position().index;
@@ -340,7 +347,7 @@ impl Store {
         self.0.log.entries(first, last, most_bytes)
     }
 
-    /// Asks later checkpoints to leave the entries from `index` on in the log, up to [`Options::kept_log_bytes`].
+    /// Asks later checkpoints to leave the entries from `index` on in the log; see [`Options::kept_log_bytes`].
     pub fn keep_log_from(&self, index: u64) {
         self.0.log.keep_from(index);
     }
@@ -389,7 +396,8 @@ impl Store {
             self.0.log.sync()?;
             let Rows { tree, arriving } = &mut *self.0.rows.lock();
             let draft = arriving.take().expect("an install has begun");
-            self.publish(tree, draft, position, self.0.log.end(), members, Log::restart)
+            let end = self.0.log.end();
+            self.publish(tree, draft, position, end, members, || self.0.log.restart(position, end))
         })
     }
 }

@@ -127,15 +127,6 @@ impl SimDisk {
         self.0.lock().capacity = bytes;
     }
 
-    /// Calls off every fault that is set but has not struck.
-    pub fn mend(&self) {
-        let state = &mut *self.0.lock();
-        if !state.is_dead() {
-            state.dies_at = None;
-        }
-        (state.fail_next_sync, state.full, state.capacity) = (false, false, None);
-    }
-
     /// Flips one bit, anywhere, and returns the file and the byte's offset.
     pub fn flip_bit(&self) -> Option<(String, u64)> {
         let (name, offset, bit) = {

@@ -54,6 +54,6 @@ fn the_log_is_kept_for_a_slow_copy_but_only_up_to_a_limit() {
     (0..100).try_for_each(|number| enqueue(&store, number)).unwrap();
     assert_eq!(store.entries(10, 100, u64::MAX).unwrap().map(Result::unwrap).count(), 91);
     assert!(store.entries(9, 100, u64::MAX).is_none());
-    (100..2000).try_for_each(|number| enqueue(&store, number)).unwrap();
+    (100..2000).try_for_each(|number| dequeue(&store, number)).unwrap();
     assert!(store.stats().log_bytes_held <= 32 << 10);
 }

@@ -1,0 +1,255 @@
+//! One copy, from the start of its process to the end: it opens the store, and opens it again after each failure.
+//!
+//! The store is never opened while a job on the last one is still out. A damaged store is erased only once every
+//! other copy has said that it is sound, so a fault that strikes all three destroys nothing.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use fastrand::Rng;
+use vatkeep_store::{Disk, Error, Options, Result, SimDisk, Store};
+
+use crate::{Config, Output, Status, running::Running};
+
+const RETRY_TICKS: u64 = 5;
+
+/// What outlasts one opening of the store.
+pub(crate) struct Context {
+    pub config: Config,
+    pub rng: Rng,
+    pub outputs: VecDeque<Output>,
+    pub tick: u64,
+    pub tenures: u64,
+    pub elections_won: u64,
+    pub checkpoints_received: u64,
+}
+
+impl Context {
+    pub fn note(&mut self, text: String) {
+        self.outputs.push_back(Output::Note(text));
+    }
+}
+
+pub struct Core {
+    disk: Arc<dyn Disk>,
+    options: Options,
+    context: Context,
+    running: Option<Running>,
+    /// Why the store is closed. While it is damaged, `running` only listens, on an empty stand-in.
+    trouble: Option<Error>,
+    openings: u64,
+    busy: [bool; 2],
+    retry_tick: u64,
+    wake_at: u64,
+}
+
+/// Slow disk work, done outside the core. Each lane has at most one job out.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Lane {
+    Sync,
+    Maintain,
+}
+
+/// Run it, at once or later, and give the result to [`Core::finish`].
+#[must_use]
+pub struct Job {
+    lane: Lane,
+    opening: u64,
+    store: Store,
+    mark: u64,
+}
+
+#[must_use]
+pub struct Done {
+    job: Job,
+    result: Result<bool>,
+}
+
+impl Job {
+    pub fn run(self) -> Done {
+        let result = match self.lane {
+            Lane::Sync => self.store.sync().map(|_| false),
+            Lane::Maintain => self.store.maintain(),
+        };
+        Done { job: self, result }
+    }
+}
+
+impl Core {
+    /// `seed` must differ at each start.
+    pub fn new(disk: Arc<dyn Disk>, options: Options, config: Config, seed: u64, now_us: u64) -> Self {
+        let context = Context {
+            config,
+            rng: Rng::with_seed(seed),
+            outputs: VecDeque::new(),
+            tick: 0,
+            tenures: 0,
+            elections_won: 0,
+            checkpoints_received: 0,
+        };
+        let mut core = Self {
+            disk,
+            options,
+            context,
+            running: None,
+            trouble: None,
+            openings: 0,
+            busy: [false; 2],
+            retry_tick: 0,
+            wake_at: now_us,
+        };
+        core.tick(now_us);
+        core
+    }
+
+    pub fn wake_at(&self) -> u64 {
+        self.wake_at
+    }
+
+    /// However late it is called, it counts as one tick: a copy that was paused must not blame the others.
+    pub fn tick(&mut self, now_us: u64) {
+        if now_us < self.wake_at {
+            return;
+        }
+        self.context.tick += 1;
+        if self.running.is_none()
+            && self.busy == [false; 2]
+            && self.context.tick >= self.retry_tick
+            && let Err(error) = self.open()
+        {
+            self.close(error);
+        }
+        let extra_us = self.step(Running::tick).unwrap_or(0);
+        self.wake_at = now_us + self.context.config.tick_us + extra_us;
+        if self.running.as_ref().is_some_and(Running::may_erase) && self.busy == [false; 2] {
+            self.context.note("erasing the damaged store, which the other copies will refill".into());
+            self.running = None;
+            match Store::erase(&*self.disk) {
+                Ok(()) => self.trouble = None,
+                Err(error) => self.close(error),
+            }
+        }
+    }
+
+    fn open(&mut self) -> Result<()> {
+        let damaged = matches!(self.trouble, Some(Error::Damaged(_)));
+        let store = match damaged {
+            true => Store::open(Arc::new(SimDisk::new(0)), Options::tiny())?,
+            false => Store::open(self.disk.clone(), self.options)?,
+        };
+        self.openings += 1;
+        self.running = Some(Running::new(store, damaged, &mut self.context)?);
+        self.trouble.take_if(|_| !damaged);
+        Ok(())
+    }
+
+    fn close(&mut self, error: Error) {
+        if let Some(mut running) = self.running.take() {
+            running.stop(&mut self.context, &error);
+            self.context.config.trusted = running.has_joined();
+        }
+        self.context.config.trusted &= !error.is_lasting();
+        self.retry_tick = self.context.tick + RETRY_TICKS;
+        if self.trouble.as_ref() != Some(&error) {
+            self.context.note(error.to_string());
+        }
+        if !matches!(self.trouble, Some(Error::Damaged(_))) {
+            self.trouble = Some(error);
+        }
+    }
+
+    /// Runs one step, then everything that follows from it.
+    fn step<T>(&mut self, step: impl FnOnce(&mut Running, &mut Context) -> Result<T>) -> Option<T> {
+        let (running, context) = (self.running.as_mut()?, &mut self.context);
+        let result = step(running, context).and_then(|value| running.flush(context).map(|()| value));
+        result.map_err(|error| self.close(error)).ok()
+    }
+
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.context.outputs.pop_front()
+    }
+
+    pub fn receive(&mut self, bytes: &[u8]) {
+        self.step(|running, context| running.receive(context, bytes));
+    }
+
+    /// The connection to a copy has closed. If that copy led, an election need not wait out the whole timeout.
+    pub fn lost(&mut self, copy: u64) {
+        self.step(|running, _| {
+            running.suspect(copy);
+            Ok(())
+        });
+    }
+
+    /// Returns the record's ticket. Once the tenure has ended, that ticket is never durable.
+    pub fn append(&mut self, tenure: u64, record: Vec<u8>) -> u64 {
+        self.step(|running, _| Ok(running.append(tenure, record))).flatten().unwrap_or(u64::MAX)
+    }
+
+    /// See [`vatkeep_store::Append::barrier`].
+    pub fn barrier(&mut self, tenure: u64) -> u64 {
+        self.step(|running, _| Ok(running.barrier(tenure))).flatten().unwrap_or(u64::MAX)
+    }
+
+    /// The tenure's kernel could not read the store.
+    pub fn fail(&mut self, tenure: u64, error: Error) {
+        self.step(|running, _| if running.is_in(tenure) { Err(error) } else { Ok(()) });
+    }
+
+    pub fn has_job(&self, lane: Lane) -> bool {
+        let Some(running) = self.running.as_ref().filter(|_| !self.busy[lane as usize]) else { return false };
+        match lane {
+            Lane::Sync => running.wants_sync(),
+            Lane::Maintain => self.context.tick >= self.retry_tick && running.store().needs_maintenance(),
+        }
+    }
+
+    pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
+        let running = self.running.as_ref().filter(|_| self.has_job(lane))?;
+        self.busy[lane as usize] = true;
+        Some(Job { lane, opening: self.openings, store: running.store().clone(), mark: running.sync_mark() })
+    }
+
+    pub fn finish(&mut self, Done { job, result }: Done) {
+        self.busy[job.lane as usize] = false;
+        if job.opening != self.openings {
+            return;
+        }
+        if job.lane == Lane::Maintain && job.store.is_space_low() && result == Ok(false) {
+            self.retry_tick = self.context.tick + RETRY_TICKS;
+        }
+        self.step(|running, context| {
+            match (job.lane, result?) {
+                (Lane::Sync, _) => running.synced(context, job.mark),
+                (Lane::Maintain, moved) => running.maintained(context, moved),
+            }
+            Ok(())
+        });
+    }
+
+    /// See [`Config::wanted`].
+    pub fn set_wanted(&mut self, wanted: Vec<u64>) {
+        self.context.config.wanted = wanted;
+    }
+
+    /// Asks the given copy, or the one that is least behind, to lead. Returns which was asked.
+    pub fn hand_over(&mut self, to: Option<u64>) -> Result<u64, String> {
+        let asked = self.step(|running, context| Ok(running.hand_over(context, to)));
+        asked.unwrap_or_else(|| Err("this copy's store is not open".into()))
+    }
+
+    /// The operator's override: rejoin on the word of the copies that answer. If this copy's disk is empty or old,
+    /// whatever only the silent copy holds is lost.
+    pub fn join_without_the_others(&mut self) {
+        self.step(|running, context| running.join_without_the_others(context));
+    }
+
+    pub fn status(&self) -> Status {
+        let Context { config, elections_won, checkpoints_received, .. } = &self.context;
+        let mut status =
+            self.running.as_ref().map(|running| running.status(&self.context)).unwrap_or_default();
+        (status.this, status.elections_won) = (config.this, *elections_won);
+        status.checkpoints_received = *checkpoints_received;
+        status.alarm = self.trouble.as_ref().map(Error::to_string).or(status.alarm);
+        status
+    }
+}

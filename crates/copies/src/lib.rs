@@ -1,0 +1,86 @@
+//! Three copies of a kernel's log, on the `raft` crate. This is a layer under the output gate: the copy that leads
+//! runs the kernel, and a ticket is durable once two copies have synced its record.
+//!
+//! [`Core`] is one copy with no threads, clock or sockets. [`Copies`] runs it on threads. Both leave the carrying of
+//! messages to their owner, who may lose, repeat or reorder them, but must let in only this kernel's own copies.
+//!
+//! Raft assumes that a disk never forgets. Two additions drop that assumption for one copy at a time: `link` voids
+//! all that a copy said before it restarted, and `rejoin` keeps it from acting on what it may have forgotten.
+
+mod core;
+mod link;
+mod members;
+mod message;
+mod raft_log;
+mod rejoin;
+mod running;
+mod runtime;
+mod status;
+mod tickets;
+mod transfer;
+
+use vatkeep_store::Store;
+
+pub use crate::{
+    core::{Core, Done, Job, Lane},
+    runtime::{Copies, Sender},
+    status::{CopyStatus, Role, Status},
+};
+
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Config {
+    /// This copy's number, from 1.
+    pub this: u64,
+    /// The copies that there should be. The leader adds and removes copies until that is so, but removes none
+    /// unless at least three are wanted.
+    pub wanted: Vec<u64>,
+    /// This copy may begin from an empty store, if all the others are empty too. Set it on one copy at most.
+    pub may_found: bool,
+    /// This process has had the store open until now, so the store cannot have gone back in time.
+    pub trusted: bool,
+    /// The leader sends a heartbeat every two ticks. A follower stands for election after 12 to 16 without one.
+    pub tick_us: u64,
+    /// About how much one message carries, of log or of checkpoint.
+    pub message_bytes: usize,
+}
+
+impl Config {
+    pub fn new(this: u64, wanted: Vec<u64>) -> Self {
+        Self { this, wanted, may_found: false, trusted: false, tick_us: 50_000, message_bytes: 256 << 10 }
+    }
+}
+
+/// What a [`Core`] asks of its owner, in order. All but `Send` and `Note` mean what [`vatkeep_store::Event`] says.
+pub enum Output {
+    Send {
+        to: u64,
+        bytes: bytes::Bytes,
+    },
+    Lead {
+        tenure: u64,
+        store: Store,
+        copied: bool,
+    },
+    Durable {
+        ticket: u64,
+    },
+    Checkpointed,
+    SpaceLow(bool),
+    Stopped {
+        why: String,
+    },
+    Follow {
+        leader: Option<u64>,
+    },
+    /// For the operator's log.
+    Note(String),
+}
+
+/// The store has been one of several copies, so it may lack what the others committed and must not run alone.
+pub fn is_one_of_several(store: &Store) -> bool {
+    !store.ballot().is_empty()
+}
+
+fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("our types all have a postcard encoding").into()
+}

@@ -1,0 +1,65 @@
+//! One copy's view of another, which tells that copy's present process from its earlier ones.
+//!
+//! A copy that restarts may have forgotten what it acknowledged, so nothing that it said before may count afterwards,
+//! however late it arrives. Its disk cannot be trusted to number its restarts. Instead each message must echo the
+//! receiver's current stamp, and the stamp changes whenever a new session is met. A dead session never learns the
+//! new stamp, so it is never heard again.
+
+use crate::message::{Envelope, Report, Stamp};
+
+/// A copy that has been silent for this long is reported as unreachable.
+const SILENT_TICKS: u64 = 30;
+
+pub(crate) struct Link {
+    pub ours: Stamp,
+    pub theirs: Stamp,
+    pub heard_at_tick: Option<u64>,
+    /// From its present session.
+    pub report: Option<Report>,
+    /// Its log is of another lineage.
+    pub foreign: bool,
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// Drop it, and knock.
+    Stale,
+    /// Forget all that the sender acknowledged before.
+    NewSession,
+    Current,
+}
+
+impl Link {
+    pub fn new(session: u64) -> Self {
+        let ours = Stamp { session, met: 0 };
+        Self { ours, theirs: Stamp::default(), heard_at_tick: None, report: None, foreign: false }
+    }
+
+    pub fn admit(&mut self, envelope: &Envelope, tick: u64) -> Verdict {
+        if envelope.echo != self.ours {
+            return Verdict::Stale;
+        }
+        self.heard_at_tick = Some(tick);
+        if envelope.stamp.session == self.theirs.session {
+            self.theirs.met = self.theirs.met.max(envelope.stamp.met);
+            return Verdict::Current;
+        }
+        self.ours.met += 1;
+        self.theirs = envelope.stamp;
+        self.report = None;
+        Verdict::NewSession
+    }
+
+    pub fn heard_within(&self, ticks: u64, now_tick: u64) -> bool {
+        self.heard_at_tick.is_some_and(|heard| now_tick - heard <= ticks)
+    }
+
+    pub fn is_reachable(&self, now_tick: u64) -> bool {
+        self.heard_within(SILENT_TICKS, now_tick) && !self.foreign
+    }
+
+    /// It would vote, and its store can be relied on.
+    pub fn is_sound(&self, now_tick: u64) -> bool {
+        self.is_reachable(now_tick) && self.report.as_ref().is_some_and(|report| report.joined)
+    }
+}

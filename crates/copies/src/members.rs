@@ -1,0 +1,129 @@
+//! Who the copies are. Each change is one entry of the log that holds the whole new membership.
+//!
+//! A change takes effect once it is known to be committed, and only one is uncommitted at a time. So a copy that
+//! restarts knows that all but the last change in its log are committed, with no commit index on disk. Each change
+//! is followed by a repeat of itself, so that the last one soon changes nothing.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
+use serde::{Deserialize, Serialize};
+use vatkeep_store::{Entry, Error, Kind, Position, Result, Store};
+
+#[derive(Clone, PartialEq, Eq, Default, Serialize, Deserialize)]
+pub(crate) struct Members {
+    pub voters: BTreeSet<u64>,
+    /// They are sent the log, and do not vote.
+    pub learners: BTreeSet<u64>,
+    /// This entry repeats the one before.
+    pub repeat: bool,
+}
+
+impl Members {
+    fn decode(data: &[u8]) -> Result<Self> {
+        postcard::from_bytes(data).map_err(|_| Error::Damaged("its list of copies is malformed".into()))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = u64> {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn conf_state(&self) -> ConfState {
+        ConfState::from((self.voters.iter().copied(), self.learners.iter().copied()))
+    }
+
+    /// The one step, if any, that leads from these members to `next`.
+    pub fn change_to(&self, next: &Self) -> Option<ConfChange> {
+        let step = |change_type, node_id: Option<u64>| {
+            Some(ConfChange { change_type, node_id: node_id?, ..Default::default() })
+        };
+        step(ConfChangeType::AddNode, next.voters.difference(&self.voters).next().copied())
+            .or(step(
+                ConfChangeType::AddLearnerNode,
+                next.learners.difference(&self.learners).next().copied(),
+            ))
+            .or(step(
+                ConfChangeType::RemoveNode,
+                self.all().find(|&copy| !next.all().any(|kept| kept == copy)),
+            ))
+    }
+
+    /// The leader's next step towards `wanted`. A copy votes only once every newcomer is `ready`, so that two voters
+    /// are a brief state. A dead copy is removed first, because a newcomer must hear from every member.
+    pub fn next(
+        &self,
+        leader: u64,
+        wanted: &[u64],
+        reachable: impl Fn(u64) -> bool,
+        ready: impl Fn(u64) -> bool,
+    ) -> Option<Self> {
+        let mut next = Self { repeat: false, ..self.clone() };
+        let unwanted = |&copy: &u64| copy != leader && !wanted.contains(&copy);
+        let complete = wanted.iter().all(|copy| self.voters.contains(copy));
+        let others_answer =
+            || self.voters.iter().all(|&copy| copy == leader || unwanted(&copy) || reachable(copy));
+        let removable = |&copy: &u64| {
+            self.learners.contains(&copy)
+                || (wanted.len() >= 3 && others_answer() && (complete || !reachable(copy)))
+        };
+        if !self.repeat {
+            next.repeat = true;
+        } else if let Some(copy) = self.all().filter(unwanted).find(removable) {
+            next.voters.remove(&copy);
+            next.learners.remove(&copy);
+        } else if let Some(&copy) = wanted.iter().find(|&&copy| !self.all().any(|member| member == copy)) {
+            next.learners.insert(copy);
+        } else if self.learners.iter().all(|&copy| ready(copy)) {
+            next.voters.insert(next.learners.pop_first()?);
+        } else {
+            return None;
+        }
+        Some(next)
+    }
+}
+
+/// The members in force, and the changes to them that the log holds.
+pub(crate) struct History {
+    pub current: Members,
+    pub since: Position,
+    pending: VecDeque<(Position, Members)>,
+}
+
+impl History {
+    pub fn read(store: &Store, founder: Option<u64>) -> Result<Self> {
+        let checkpoint = store.snapshot();
+        let current = match &checkpoint.members()[..] {
+            [] => Members { voters: founder.into_iter().collect(), repeat: true, ..Members::default() },
+            data => Members::decode(data)?,
+        };
+        let mut history = Self { current, since: checkpoint.position(), pending: VecDeque::new() };
+        store.later_members()?.iter().try_for_each(|entry| history.note(entry))?;
+        while history.pending.len() > 1 {
+            history.apply_next(u64::MAX);
+        }
+        Ok(history)
+    }
+
+    /// Call for each entry that is appended.
+    pub fn note(&mut self, entry: &Entry) -> Result<()> {
+        while self.pending.pop_back_if(|(position, _)| position.index >= entry.position.index).is_some() {}
+        if entry.kind == Kind::Members {
+            self.pending.push_back((entry.position, Members::decode(&entry.data)?));
+        }
+        Ok(())
+    }
+
+    /// Puts the next change in force, if it is at or before `committed`. Returns the members that it replaced.
+    pub fn apply_next(&mut self, committed: u64) -> Option<Members> {
+        let (since, next) = self.pending.pop_front_if(|(position, _)| position.index <= committed)?;
+        self.since = since;
+        Some(std::mem::replace(&mut self.current, next))
+    }
+
+    /// Every copy that may be a member, and a position up to which the log bears that out.
+    pub fn possible(&self) -> (Position, BTreeSet<u64>) {
+        let pending = self.pending.iter().flat_map(|(_, members)| members.all());
+        let position = self.pending.back().map_or(self.since, |&(position, _)| position);
+        (position, self.current.all().chain(pending).collect())
+    }
+}

@@ -1,0 +1,152 @@
+//! What copies say to each other. Each message is the postcard encoding of one [`Envelope`].
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+use vatkeep_store::{Entry, Position};
+
+use crate::raft_log::{from_raft, to_raft};
+
+pub(crate) const VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub version: u8,
+    pub from: u64,
+    pub to: u64,
+    /// The sender's stamp for the receiver.
+    pub stamp: Stamp,
+    /// The receiver's stamp for the sender, as far as the sender knows. See `link`.
+    pub echo: Stamp,
+    pub lineage: Option<Lineage>,
+    pub body: Body,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Default, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// Random, and new each time that the copy opens its store.
+    pub session: u64,
+    /// How many sessions of the other copy this one has met.
+    pub met: u64,
+}
+
+/// Where a log began. Indexes and terms can be compared only between logs of one lineage.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    /// The only voter until the log says otherwise.
+    pub founder: u64,
+    pub disk: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Answers a message with a stale echo, and says nothing but its envelope.
+    Knock,
+    /// Sent every few ticks, and at once to a session that has just been met.
+    Report(Report),
+    Raft(RaftMessage),
+    Piece(Piece),
+    /// Every piece before `next` has been taken.
+    PieceTaken {
+        transfer: TransferId,
+        next: u64,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub term: u64,
+    pub last: Position,
+    pub committed: Position,
+    /// Where the sender's log last changes the members, and every copy that may belong at that point.
+    pub members: (Position, BTreeSet<u64>),
+    /// It has finished rejoining.
+    pub joined: bool,
+    /// Its store holds something, and is no backup or copy of the files.
+    pub original: bool,
+    /// A leader keeps its log from here on for a slow copy. Followers do too, in case they lead next.
+    pub keep_from: u64,
+}
+
+/// A term, and a count within it.
+pub(crate) type TransferId = (u64, u64);
+
+/// Part of a checkpoint, for a copy that needs entries which the leader's log no longer has.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub transfer: TransferId,
+    pub number: u64,
+    pub content: Content,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Rows(Bytes),
+    End { position: Position, members: Bytes },
+}
+
+/// The fields of Raft's messages that we use.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: u8,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    reject: bool,
+    reject_hint: u64,
+    context: Bytes,
+    entries: Vec<Entry>,
+}
+
+/// The order is part of the format. Proposals are missing because only a leader's own kernel makes them.
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+impl RaftMessage {
+    pub fn new(message: eraftpb::Message) -> Self {
+        let kind = KINDS.iter().position(|&kind| kind == message.msg_type);
+        Self {
+            kind: kind.expect("we use no feature of Raft that sends another kind") as u8,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            context: message.context,
+            entries: message.entries.iter().map(from_raft).collect(),
+        }
+    }
+
+    pub fn open(self, from: u64, to: u64) -> Option<eraftpb::Message> {
+        Some(eraftpb::Message {
+            msg_type: *KINDS.get(usize::from(self.kind))?,
+            from,
+            to,
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            entries: self.entries.into_iter().map(to_raft).collect(),
+            ..Default::default()
+        })
+    }
+}

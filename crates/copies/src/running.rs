@@ -1,0 +1,362 @@
+//! One copy while its store is open: Raft, and the order between its disk and its messages.
+//!
+//! A term or vote is on disk before any message that follows it. A leader's entries go out while it syncs them. Every
+//! other message waits for the entries before it to be synced, except a heartbeat's answer, which vouches for none,
+//! so that a slow disk causes no election.
+
+mod hearing;
+mod leading;
+mod reporting;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use raft::{
+    RaftState, RawNode, StateRole,
+    eraftpb::{HardState, Message, MessageType},
+};
+use serde::{Deserialize, Serialize};
+use vatkeep_store::{Error, Position, Result, Store};
+
+use crate::{
+    Output,
+    core::Context,
+    encode,
+    link::Link,
+    members::History,
+    message::{Body, Envelope, Lineage, RaftMessage, VERSION},
+    raft_log::{RaftLog, from_raft},
+    rejoin::{Phase, Rejoin},
+    tickets::Tickets,
+    transfer::{Receiving, Sending},
+};
+
+const HEARTBEAT_TICKS: usize = 2;
+/// For this long after a heartbeat a follower ignores candidates, and a leader that hears no one steps down.
+const LEASE_TICKS: usize = 11;
+const ELECTION_TICKS: usize = 12;
+/// The last tick before an election is longer by up to this many.
+const JITTER_TICKS: u64 = 4;
+const REPORT_TICKS: u64 = 10;
+/// Appends in flight to one copy. Past this, later entries share messages.
+const WINDOW_MESSAGES: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Default, Serialize, Deserialize)]
+struct Ballot {
+    lineage: Option<Lineage>,
+    term: u64,
+    vote: u64,
+}
+
+pub(crate) struct Running {
+    node: RawNode<RaftLog>,
+    saved: Ballot,
+    lineage: Option<Lineage>,
+    history: History,
+    session: u64,
+    links: BTreeMap<u64, Link>,
+    rejoin: Rejoin,
+    /// The real store is damaged, and this one is a stand-in.
+    damaged: bool,
+    may_erase: bool,
+    /// Another copy vouches that this store's history is the live one.
+    vouched_for: bool,
+    /// Counts the times that entries were handed to the store.
+    mark: u64,
+    unsynced: VecDeque<Unsynced>,
+    tickets: Option<Tickets>,
+    last_term_led: u64,
+    told_leader: Option<u64>,
+    sending: BTreeMap<u64, Sending>,
+    transfers_begun: u64,
+    receiving: Receiving,
+    keep_from: u64,
+    committed_at_last_tick: u64,
+}
+
+/// One of Raft's batches, which waits for a sync.
+struct Unsynced {
+    mark: u64,
+    ready_number: u64,
+    /// Each is sealed at once, so that it goes to the session that it was meant for.
+    messages: Vec<(u64, Bytes)>,
+}
+
+fn new_node(store: Store, ballot: Ballot, history: &History, context: &Context) -> RawNode<RaftLog> {
+    let committed = history.since.index;
+    let config = raft::Config {
+        id: context.config.this,
+        applied: committed,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: LEASE_TICKS,
+        // A range of one leaves the crate's own randomness nothing to choose. `tick` adds ours.
+        min_election_tick: ELECTION_TICKS,
+        max_election_tick: ELECTION_TICKS + 1,
+        max_size_per_msg: context.config.message_bytes as u64,
+        max_inflight_msgs: WINDOW_MESSAGES,
+        check_quorum: true,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        ..Default::default()
+    };
+    let hard_state =
+        HardState { term: ballot.term, vote: ballot.vote, commit: committed, ..Default::default() };
+    let initial = RaftState::new(hard_state, history.current.conf_state());
+    let log = RaftLog { store, initial, failure: None.into() };
+    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the settings are valid")
+}
+
+impl Running {
+    pub fn new(store: Store, damaged: bool, context: &mut Context) -> Result<Self> {
+        let saved = match &store.ballot()[..] {
+            [] => Ballot::default(),
+            bytes => {
+                postcard::from_bytes(bytes).map_err(|_| Error::Damaged("its ballot is malformed".into()))?
+            }
+        };
+        let lineage = saved.lineage.or((!store.is_empty()).then(|| own_lineage(&store, context)));
+        let history = History::read(&store, lineage.map(|lineage| lineage.founder))?;
+        let ballot = Ballot { term: saved.term.max(store.last().term), ..saved };
+        let mut running = Self {
+            node: new_node(store, ballot, &history, context),
+            saved,
+            lineage,
+            history,
+            session: context.rng.u64(1..),
+            links: BTreeMap::new(),
+            rejoin: Rejoin::new(context.config.trusted && lineage.is_some()),
+            damaged,
+            may_erase: false,
+            vouched_for: false,
+            mark: 0,
+            unsynced: VecDeque::new(),
+            tickets: None,
+            last_term_led: 0,
+            told_leader: None,
+            sending: BTreeMap::new(),
+            transfers_begun: 0,
+            receiving: Receiving::default(),
+            keep_from: u64::MAX,
+            committed_at_last_tick: 0,
+        };
+        if running.has_joined() {
+            running.hurry_election();
+        }
+        Ok(running)
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.node.store().store
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.rejoin.phase == Phase::Joined
+    }
+
+    pub fn may_erase(&self) -> bool {
+        self.may_erase
+    }
+
+    fn leads(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    fn position(&self, index: u64) -> Position {
+        Position { index, term: self.store().term_at(index).unwrap_or(0) }
+    }
+
+    /// Returns how much longer than usual to wait for the next tick.
+    pub fn tick(&mut self, context: &mut Context) -> Result<u64> {
+        if context.tick.is_multiple_of(REPORT_TICKS) || !self.has_joined() || self.links.is_empty() {
+            for copy in self.others(context) {
+                self.report_to(context, copy);
+            }
+        }
+        if self.rejoin.phase == Phase::Listening {
+            self.try_to_finish_listening(context)?;
+            return Ok(0);
+        }
+        // A copy that may not stand still ticks, so that its lease on the old leader runs out.
+        let raft = &mut self.node.raft;
+        let may_stand = self.rejoin.phase == Phase::Joined && self.unsynced.is_empty();
+        if raft.state != StateRole::Leader && !may_stand {
+            raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS - 2);
+        }
+        self.node.tick();
+        let (store, term) = (self.store().clone(), self.node.raft.term);
+        self.receiving.tick(&store, term);
+        if self.leads() {
+            self.tick_as_leader(context);
+        }
+        let stands_next = !self.leads() && self.node.raft.election_elapsed == ELECTION_TICKS - 1;
+        Ok(if stands_next { context.rng.u64(..=JITTER_TICKS * context.config.tick_us) } else { 0 })
+    }
+
+    /// Ends the lease, and stands in two ticks unless a leader is heard. That is safe to do on a guess: no term
+    /// changes unless a second copy has lost the leader too.
+    fn hurry_election(&mut self) {
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::Follower {
+            raft.leader_id = raft::INVALID_ID;
+            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS - 2);
+        }
+    }
+
+    pub fn suspect(&mut self, copy: u64) {
+        if self.node.raft.leader_id == copy {
+            self.hurry_election();
+        }
+    }
+
+    /// Does all that Raft has asked for, and tells the owner what has changed.
+    pub fn flush(&mut self, context: &mut Context) -> Result<()> {
+        if self.rejoin.phase == Phase::Listening {
+            return Ok(());
+        }
+        self.save_ballot()?;
+        while self.node.has_ready() {
+            self.handle_ready(context)?;
+        }
+        if let Some(error) = self.node.store().failure.take() {
+            return Err(error);
+        }
+        if !self.has_joined() && self.rejoin.note_durable(self.position(self.node.raft.raft_log.persisted)) {
+            context.note(format!("rejoined at entry {}", self.store().last().index));
+            if self.node.raft.leader_id == raft::INVALID_ID {
+                self.hurry_election();
+            }
+            self.others(context).into_iter().for_each(|copy| self.report_to(context, copy));
+        }
+        self.follow_role(context);
+        Ok(())
+    }
+
+    fn save_ballot(&mut self) -> Result<()> {
+        let ballot = Ballot { lineage: self.lineage, term: self.node.raft.term, vote: self.node.raft.vote };
+        if ballot != self.saved {
+            self.store().save_ballot(encode(&ballot))?;
+            self.saved = ballot;
+        }
+        Ok(())
+    }
+
+    fn handle_ready(&mut self, context: &mut Context) -> Result<()> {
+        let mut ready = self.node.ready();
+        for entry in ready.entries() {
+            let entry = from_raft(entry);
+            self.history.note(&entry)?;
+            self.store().append(entry);
+        }
+        let has_entries = !ready.entries().is_empty();
+        self.mark += u64::from(has_entries);
+        if let Some(tickets) = &mut self.tickets {
+            for state in ready.read_states() {
+                let (tenure, ticket) = postcard::from_bytes(&state.request_ctx).expect("`barrier` wrote it");
+                tickets.confirm(tenure, ticket);
+            }
+        }
+        let (early, late) = (ready.take_messages(), ready.take_persisted_messages());
+        let committed = ready.committed_entries().last().map(|entry| entry.index);
+        let mut batch = Unsynced { mark: self.mark, ready_number: ready.number(), messages: Vec::new() };
+        self.node.advance_append_async(ready);
+
+        for (message, late) in
+            early.into_iter().map(|it| (it, false)).chain(late.into_iter().map(|it| (it, true)))
+        {
+            let waits = match message.msg_type {
+                MessageType::MsgSnapshot => {
+                    self.begin_transfer(context, message.to)?;
+                    continue;
+                }
+                MessageType::MsgHeartbeatResponse => false,
+                // A learner cannot stand, so after a power cut it must not be the one with the most recent log.
+                MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
+                _ => late,
+            };
+            let (to, bytes) = self.seal_raft(context, message);
+            if waits {
+                batch.messages.push((to, bytes))
+            } else {
+                context.outputs.push_back(Output::Send { to, bytes })
+            }
+        }
+        let is_clean = !has_entries && self.unsynced.is_empty();
+        self.unsynced.push_back(batch);
+        if is_clean {
+            self.synced(context, self.mark);
+        }
+        if let Some(committed) = committed {
+            self.apply(context, committed);
+        }
+        Ok(())
+    }
+
+    /// Entries up to `committed` are durable here and on a majority.
+    fn apply(&mut self, context: &mut Context, committed: u64) {
+        while let Some(before) = self.history.apply_next(committed) {
+            if let Some(change) = before.change_to(&self.history.current) {
+                self.node.apply_conf_change(&change).expect("each change is one step");
+                let now = &self.history.current;
+                context
+                    .note(format!("copies {:?} vote, and {:?} are being filled", now.voters, now.learners));
+            }
+        }
+        self.node.advance_apply_to(committed);
+        self.store().commit(committed);
+        if self.leads() && !self.history.current.repeat {
+            self.change_members(context);
+        }
+    }
+
+    pub fn wants_sync(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    pub fn sync_mark(&self) -> u64 {
+        self.mark
+    }
+
+    pub fn synced(&mut self, context: &mut Context, mark: u64) {
+        let mut ready_number = None;
+        while let Some(batch) = self.unsynced.pop_front_if(|batch| batch.mark <= mark) {
+            ready_number = Some(batch.ready_number);
+            context.outputs.extend(batch.messages.into_iter().map(|(to, bytes)| Output::Send { to, bytes }));
+        }
+        if let Some(number) = ready_number {
+            self.node.on_persist_ready(number);
+        }
+    }
+
+    /// Starts Raft again from the store, with the same term and vote.
+    fn reload(&mut self, context: &mut Context) -> Result<()> {
+        let (store, raft) = (self.store().clone(), &self.node.raft);
+        let ballot = Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote };
+        self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder))?;
+        self.node = new_node(store, ballot, &self.history, context);
+        self.unsynced.clear();
+        Ok(())
+    }
+
+    fn seal_raft(&mut self, context: &Context, message: Message) -> (u64, Bytes) {
+        let to = message.to;
+        (to, encode(&self.envelope(context, to, Body::Raft(RaftMessage::new(message)))))
+    }
+
+    fn envelope(&mut self, context: &Context, to: u64, body: Body) -> Envelope {
+        let link = self.links.entry(to).or_insert_with(|| Link::new(self.session));
+        let (stamp, echo) = (link.ours, link.theirs);
+        Envelope { version: VERSION, from: context.config.this, to, stamp, echo, lineage: self.lineage, body }
+    }
+
+    fn send(&mut self, context: &mut Context, to: u64, body: Body) {
+        let bytes = encode(&self.envelope(context, to, body));
+        context.outputs.push_back(Output::Send { to, bytes });
+    }
+}
+
+/// The same for an old image of the same disk, and different for any other store.
+fn own_lineage(store: &Store, context: &Context) -> Lineage {
+    let identity = store.identity();
+    Lineage { founder: context.config.this, disk: (identity >> 64) as u64 ^ identity as u64 }
+}

@@ -1,0 +1,242 @@
+//! What only a leader does: hold a tenure, fill copies that are far behind, and change the members.
+//!
+//! A tenure lasts while this copy leads in one term and is not handing over. Its kernel starts from the whole log,
+//! committed or not, which is safe because no ticket is durable until an entry of the new term is committed.
+
+use raft::{
+    ProgressState, SnapshotStatus,
+    eraftpb::{ConfChange, ConfChangeType},
+};
+use vatkeep_store::{Error, Result};
+
+use super::{LEASE_TICKS, Running};
+use crate::{
+    Output,
+    core::Context,
+    encode,
+    message::{Body, TransferId},
+    tickets::Tickets,
+    transfer::Sending,
+};
+
+/// The log is kept for a copy that has been silent for up to this long, so that a restart needs no checkpoint.
+const KEEP_LOG_TICKS: u64 = 200;
+
+impl Running {
+    pub fn is_in(&self, tenure: u64) -> bool {
+        self.tickets.as_ref().is_some_and(|tickets| tickets.tenure == tenure)
+    }
+
+    pub fn append(&mut self, tenure: u64, record: Vec<u8>) -> Option<u64> {
+        self.is_in(tenure).then_some(())?;
+        self.node.propose(Vec::new(), record).expect("a copy leads throughout its tenure");
+        Some(self.tickets.as_mut()?.issue(self.node.raft.raft_log.last_index(), false))
+    }
+
+    pub fn barrier(&mut self, tenure: u64) -> Option<u64> {
+        // Raft ignores a request for a round until it has committed in its own term.
+        if !self.is_in(tenure) || !self.node.raft.commit_to_current_term() {
+            return self.append(tenure, Vec::new());
+        }
+        let ticket = self.tickets.as_mut()?.issue(self.node.raft.raft_log.last_index(), true);
+        self.node.read_index(encode(&(tenure, ticket)).into());
+        Some(ticket)
+    }
+
+    /// Begins and ends tenures, and releases tickets.
+    pub(super) fn follow_role(&mut self, context: &mut Context) {
+        let raft = &self.node.raft;
+        let (term, leads) = (raft.term, self.leads());
+        // A founder waits until its records would reach a second disk, unless it was already serving alone.
+        let config = &context.config;
+        let is_founding =
+            self.history.current.voters.len() == 1 && config.wanted.len() > 1 && !config.trusted;
+        let may_begin = self.tickets.is_some() || !is_founding || self.rejoin.overridden;
+        let serves = leads && raft.lead_transferee.is_none() && may_begin;
+        if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
+            let why =
+                if leads && !serves { "this copy is handing over" } else { "this copy no longer leads" };
+            context.outputs.push_back(Output::Stopped { why: why.into() });
+        }
+        let leader = Some(raft.leader_id).filter(|&leader| leader != raft::INVALID_ID && !leads);
+        if std::mem::replace(&mut self.told_leader, leader) != leader {
+            context.outputs.push_back(Output::Follow { leader });
+        }
+        if serves && self.tickets.is_none() {
+            context.tenures += 1;
+            context.elections_won += u64::from(std::mem::replace(&mut self.last_term_led, term) != term);
+            context.note(format!("leading in term {term}"));
+            self.tickets = Some(Tickets::new(context.tenures, term));
+            let (store, tenure) = (self.store().clone(), context.tenures);
+            context.outputs.push_back(Output::Lead {
+                tenure,
+                copied: store.is_copied() && !self.vouched_for,
+                store,
+            });
+        }
+        if let Some(ticket) =
+            self.tickets.as_mut().and_then(|tickets| tickets.release(raft.raft_log.committed))
+        {
+            context.outputs.push_back(Output::Durable { ticket });
+        }
+        if !leads {
+            self.sending.clear();
+        }
+    }
+
+    pub fn maintained(&mut self, context: &mut Context, moved: bool) {
+        let low = self.store().is_space_low();
+        let Some(tickets) = &mut self.tickets else { return };
+        if moved {
+            context.outputs.push_back(Output::Checkpointed);
+        }
+        if std::mem::replace(&mut tickets.space_low, low) != low {
+            context.outputs.push_back(Output::SpaceLow(low));
+        }
+    }
+
+    /// The store has failed.
+    pub fn stop(&mut self, context: &mut Context, error: &Error) {
+        if self.tickets.take().is_some() {
+            context.outputs.push_back(Output::Stopped { why: error.to_string() });
+        }
+        if self.told_leader.take().is_some() {
+            context.outputs.push_back(Output::Follow { leader: None });
+        }
+    }
+
+    pub(super) fn tick_as_leader(&mut self, context: &mut Context) {
+        for copy in self.sending.keys().copied().collect::<Vec<_>>() {
+            let is_needed =
+                self.node.raft.prs().get(copy).is_some_and(|it| it.state == ProgressState::Snapshot);
+            match self.sending.get_mut(&copy).filter(|_| is_needed).and_then(Sending::tick) {
+                Some(again) => {
+                    again.into_iter().for_each(|piece| self.send(context, copy, Body::Piece(piece)))
+                }
+                None => self.end_transfer(copy, SnapshotStatus::Failure),
+            }
+        }
+        self.keep_log(context);
+        self.change_members(context);
+        let config = &context.config;
+        if !config.wanted.contains(&config.this) && config.wanted.len() >= 3 {
+            // If no copy can take over yet, the next tick tries again.
+            let _ = self.hand_over(context, None);
+        }
+        self.committed_at_last_tick = self.node.raft.raft_log.committed;
+    }
+
+    fn keep_log(&mut self, context: &Context) {
+        let needs = self.node.raft.prs().iter().filter_map(|(copy, progress)| {
+            self.links
+                .get(copy)
+                .filter(|link| link.heard_within(KEEP_LOG_TICKS, context.tick) && !link.foreign)?;
+            Some(self.sending.get(copy).map_or(progress.matched, |sending| sending.index) + 1)
+        });
+        self.keep_from = needs.min().unwrap_or(u64::MAX);
+        self.store().keep_log_from(self.keep_from);
+    }
+
+    /// A copy has restarted, and may no longer have what it acknowledged.
+    pub(super) fn forget_progress(&mut self, copy: u64) {
+        self.sending.remove(&copy);
+        let next_index = self.node.raft.raft_log.last_index() + 1;
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(copy) {
+            (progress.matched, progress.pending_snapshot) = (0, 0);
+            progress.become_probe();
+            progress.next_idx = next_index;
+        }
+    }
+
+    pub(super) fn begin_transfer(&mut self, context: &mut Context, copy: u64) -> Result<()> {
+        self.transfers_begun += 1;
+        let id = (self.node.raft.term, self.transfers_begun);
+        let sending = Sending::new(id, self.store().snapshot());
+        let Some(progress) = self.node.raft.mut_prs().get_mut(copy) else { return Ok(()) };
+        progress.become_snapshot(sending.index);
+        context.note(format!("sending copy {copy} a checkpoint of the log up to entry {}", sending.index));
+        self.sending.insert(copy, sending);
+        self.keep_log(context);
+        self.continue_transfer(context, copy, id, 0)
+    }
+
+    pub(super) fn continue_transfer(
+        &mut self,
+        context: &mut Context,
+        copy: u64,
+        id: TransferId,
+        next: u64,
+    ) -> Result<()> {
+        let Some(sending) = self.sending.get_mut(&copy).filter(|sending| sending.id == id) else {
+            return Ok(());
+        };
+        let pieces = sending.advance(next, context.config.message_bytes)?;
+        if sending.is_done() {
+            self.end_transfer(copy, SnapshotStatus::Finish);
+            // Raft goes on with a copy when it next answers a heartbeat.
+            self.node.ping();
+        }
+        pieces.into_iter().for_each(|piece| self.send(context, copy, Body::Piece(piece)));
+        Ok(())
+    }
+
+    fn end_transfer(&mut self, copy: u64, status: SnapshotStatus) {
+        self.sending.remove(&copy);
+        self.node.report_snapshot(copy, status);
+    }
+
+    /// It is sound, and no more than a tick behind.
+    fn keeps_up(&self, context: &Context, copy: u64) -> bool {
+        let progress =
+            self.node.raft.prs().get(copy).filter(|progress| progress.state == ProgressState::Replicate);
+        let link = self.links.get(&copy).filter(|link| link.heard_within(LEASE_TICKS as u64, context.tick));
+        progress.is_some_and(|progress| progress.matched >= self.committed_at_last_tick)
+            && link.is_some_and(|link| link.is_sound(context.tick))
+    }
+
+    pub(super) fn change_members(&mut self, context: &Context) {
+        let (raft, config) = (&self.node.raft, &context.config);
+        if raft.has_pending_conf() || raft.lead_transferee.is_some() || !raft.commit_to_current_term() {
+            return;
+        }
+        let reachable = |copy| self.links.get(&copy).is_some_and(|link| link.is_reachable(context.tick));
+        // A new leader may not have had time to hear from a copy that is alive.
+        let reachable = |copy| reachable(copy) || context.tick < KEEP_LOG_TICKS / 4;
+        let current = &self.history.current;
+        if let Some(next) =
+            current.next(config.this, &config.wanted, reachable, |copy| self.keeps_up(context, copy))
+        {
+            // Raft checks only that there is a change. `apply` works out the real one from the members.
+            let change = ConfChange {
+                change_type: ConfChangeType::AddNode,
+                node_id: config.this,
+                ..Default::default()
+            };
+            self.node.propose_conf_change(encode(&next).into(), change).expect("this copy leads");
+        }
+    }
+
+    pub fn hand_over(&mut self, context: &Context, to: Option<u64>) -> Result<u64, String> {
+        let (this, raft) = (context.config.this, &self.node.raft);
+        if !self.leads() {
+            return Err(self
+                .told_leader
+                .map_or("no copy leads".into(), |leader| format!("copy {leader} leads; ask it")));
+        }
+        if let Some(asked) = raft.lead_transferee.or(to.filter(|&to| to == this)) {
+            return Ok(asked);
+        }
+        let able = |&copy: &u64| {
+            copy != this && context.config.wanted.contains(&copy) && self.keeps_up(context, copy)
+        };
+        let voters =
+            self.history.current.voters.iter().copied().filter(|&copy| to.is_none_or(|to| to == copy));
+        let Some(chosen) = voters.filter(able).max_by_key(|&copy| raft.prs().get(copy).map(|it| it.matched))
+        else {
+            let who = to.map_or("no other copy is".into(), |to| format!("copy {to} is not"));
+            return Err(format!("{who} a voter that answers and has caught up"));
+        };
+        self.node.transfer_leader(chosen);
+        Ok(chosen)
+    }
+}

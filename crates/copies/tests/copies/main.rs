@@ -1,0 +1,5 @@
+mod operating;
+mod random;
+mod rejoining;
+mod threads;
+mod world;

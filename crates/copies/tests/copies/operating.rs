@@ -1,0 +1,140 @@
+use std::sync::Arc;
+
+use vatkeep_store::{Options, Store};
+
+use crate::world::{World, numbered};
+
+#[test]
+fn nothing_is_confirmed_until_two_copies_have_synced_it() {
+    let mut world = World::with_seed(1);
+    let (leader, [one, other]) = (world.leader(), world.followers());
+    world.machine(leader).sync_us = 1 << 40;
+    world.run_ms(50);
+    world.confirm_more();
+    world.machine(one).sync_us = 1 << 40;
+    world.run_ms(50);
+    world.assert_nothing_is_confirmed_for_ms(3000);
+    assert_eq!((world.leader(), world.status(other).leader), (leader, Some(leader)));
+}
+
+/// The time is simulated, so this checks the timeouts' arithmetic and not a machine's speed.
+#[test]
+fn a_silent_leader_is_mostly_replaced_within_a_second_and_one_that_hangs_up_sooner() {
+    let (mut silent, mut hung_up) = (Vec::new(), Vec::new());
+    for seed in 0..200 {
+        let mut world = World::with_seed(seed);
+        let (leader, followers) = (world.leader(), world.followers());
+        world.power_off(leader);
+        world.run_ms(10);
+        if seed % 2 == 0 {
+            followers.into_iter().for_each(|copy| world.core(copy).lost(leader));
+        }
+        if seed % 2 == 0 { &mut hung_up } else { &mut silent }.push(world.confirm_more());
+    }
+    silent.sort();
+    hung_up.sort();
+    println!("failover in ms: silent {silent:?}, hung up {hung_up:?}");
+    assert!(silent[89] < 1000 && silent[99] < 1500 && hung_up[89] < 500);
+}
+
+#[test]
+fn a_slow_disk_a_flapping_follower_and_false_alarms_cause_no_election() {
+    let mut world = World::with_seed(2);
+    let (leader, [flapping, slow], term) = (world.leader(), world.followers(), world.status(1).term);
+    world.machine(slow).sync_us = 1_000_000;
+    for _ in 0..10 {
+        world.isolate(flapping);
+        world.core(flapping).lost(leader);
+        world.run_ms(2000);
+        world.cuts.clear();
+        world.run_ms(1000);
+    }
+    assert_eq!((world.leader(), world.status(leader).term), (leader, term));
+}
+
+#[test]
+fn a_paused_leader_that_wakes_answers_no_read() {
+    let mut world = World::with_seed(3);
+    let old = world.leader();
+    world.writing = false;
+    world.run_ms(100);
+    world.machine(old).paused = true;
+    world.isolate(old);
+    world.writing = true;
+    world.confirm_more();
+    world.writing = false;
+    world.machine(old).paused = false;
+    world.run_until("it stepped down", |world| world.status(old).leader.is_none());
+}
+
+#[test]
+fn reads_add_nothing_to_the_log() {
+    let mut world = World::with_seed(4);
+    world.writing = false;
+    let before = world.status(world.leader()).last_index;
+    world.run_ms(2000);
+    assert_eq!(world.status(world.leader()).last_index, before);
+}
+
+#[test]
+fn a_dead_follower_does_not_pin_the_log() {
+    let mut world = World::with_seed(5);
+    let (leader, [dead, _]) = (world.leader(), world.followers());
+    world.kill(dead);
+    world.run_ms(30_000);
+    let store = Store::open(Arc::new(world.machine(leader).disk.image()), Options::tiny()).unwrap();
+    assert!(world.confirmed.len() > 2000 && store.stats().log_bytes_held < 4096);
+    let rows_bytes = world.confirmed.len() as u64 * 60;
+    assert!(world.machine(leader).disk.used_bytes() < rows_bytes + 80_000);
+}
+
+#[test]
+fn leadership_goes_to_the_copy_that_was_asked_and_never_to_a_dead_one() {
+    let mut world = World::with_seed(6);
+    let (leader, [dead, heir]) = (world.leader(), world.followers());
+    world.kill(dead);
+    world.run_ms(1000);
+    assert!(world.core(leader).hand_over(Some(dead)).unwrap_err().contains("is not a voter that answers"));
+    assert_eq!(world.core(heir).hand_over(None), Err(format!("copy {leader} leads; ask it")));
+    assert_eq!(world.core(leader).hand_over(Some(heir)), Ok(heir));
+    world.confirm_more();
+    assert_eq!(world.leader(), heir);
+}
+
+#[test]
+fn one_copy_becomes_three_while_it_serves() {
+    let mut world = World::empty(7, &[1, 2, 3]);
+    let store = Store::open(Arc::new(world.machine(1).disk.clone()), Options::tiny()).unwrap();
+    for number in 0..500 {
+        store.append_record(numbered(number, number as u64));
+        world.confirmed.push(number as u64);
+        store.commit(store.sync().unwrap());
+        store.maintain().unwrap();
+    }
+    world.start_with(1, |config| config.trusted = true);
+    world.confirm_more();
+    world.heal();
+    world.kill(1);
+    world.confirm_more();
+}
+
+#[test]
+fn a_dead_copy_a_live_one_and_the_leader_are_each_replaced() {
+    let mut world = World::with_seed(8);
+    assert_eq!(world.leader(), 1);
+    world.kill(3);
+    for wanted in [[1, 2, 4], [1, 4, 5], [4, 5, 6]] {
+        world.set_wanted(&wanted);
+        world.heal();
+    }
+    (1..=4).for_each(|copy| world.kill(copy));
+    world.confirm_more();
+}
+
+#[test]
+fn a_short_list_of_copies_removes_none() {
+    let mut world = World::with_seed(9);
+    world.set_wanted(&[1]);
+    world.run_ms(10_000);
+    assert_eq!(world.status(1).copies.iter().filter(|copy| copy.voter).count(), 3);
+}

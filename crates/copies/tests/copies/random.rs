@@ -1,0 +1,95 @@
+//! Set `COPIES_SEEDS=A..B` for a longer run.
+
+use std::collections::BTreeMap;
+
+use vatkeep_store::SimDisk;
+
+use crate::world::World;
+
+/// Any number of copies may crash, stall or be cut off at once, but only one in a round loses what it had synced.
+fn round(world: &mut World, images: &mut BTreeMap<u64, SimDisk>) {
+    let pick = |world: &mut World| match world.leader() {
+        leader if world.rng.bool() && world.wanted.contains(&leader) => leader,
+        _ => world.wanted[world.rng.usize(..3)],
+    };
+    let forgetful = pick(world);
+    for _ in 0..world.rng.usize(1..8) {
+        let (copy, other, number) = (pick(world), pick(world), world.rng.u64(..));
+        let is_up = world.machine(copy).core.is_some();
+        match world.rng.u8(..20) {
+            0 => world.kill(copy),
+            1 => world.power_off(copy),
+            2 => world.wanted.clone().into_iter().for_each(|copy| world.power_off(copy)),
+            3 => world.machine(copy).paused ^= true,
+            4 => world.isolate(copy),
+            5 => world.cuts.push((copy, other)),
+            6 => world.cuts.clear(),
+            7 => world.machine(copy).sync_us = 100_000,
+            8 => world.machine(copy).disk.fail_next_sync(),
+            9 => world.machine(copy).disk.set_full(true),
+            10 => world.machine(copy).disk.crash_after(number % 30),
+            11 => _ = images.insert(copy, world.machine(copy).disk.image()),
+            12 => world.swap_disk(forgetful, SimDisk::new(number)),
+            13..=15 => {
+                let old = images.get(&forgetful).map_or(SimDisk::new(number), SimDisk::image);
+                world.swap_disk(forgetful, old);
+                world.start(forgetful);
+            }
+            16 if is_up => _ = world.core(copy).hand_over(None),
+            17 if is_up => world.core(copy).lost(other),
+            _ => {}
+        }
+        for copy in world.wanted.clone() {
+            if world.machine(copy).core.is_none() && world.rng.bool() {
+                world.start(copy);
+            }
+        }
+        let longest = [10, 100, 1000, 2000][world.rng.usize(..4)];
+        let ms = world.rng.u64(..longest);
+        world.run_ms(ms);
+    }
+    // A crash that was set may not have come yet.
+    world.machines.values().for_each(|machine| machine.disk.crash_after(u64::MAX / 2));
+    world.heal();
+}
+
+/// The old copy may be dead or alive, and the others crash while the members change.
+fn replace_a_copy(world: &mut World) {
+    let mut wanted = world.wanted.clone();
+    let old = wanted.remove(world.rng.usize(..3));
+    wanted.push(world.machines.keys().max().unwrap() + 1);
+    let is_dead = world.rng.bool();
+    if is_dead {
+        world.kill(old);
+    }
+    world.set_wanted(&wanted);
+    world.start(wanted[2]);
+    for _ in 0..world.rng.usize(..4) {
+        let (ms, copy) = (world.rng.u64(..400), wanted[world.rng.usize(..3)]);
+        world.run_ms(ms);
+        // With one copy dead, restarting another would rightly wait for the operator.
+        if !is_dead || copy == wanted[2] {
+            world.power_off(copy);
+            world.start(copy);
+        }
+    }
+    world.heal();
+}
+
+fn run(seed: u64) {
+    let mut world = World::with_seed(seed);
+    world.mishaps_per_mille = [0, 5, 50][world.rng.usize(..3)];
+    let mut images = BTreeMap::new();
+    for _ in 0..5 {
+        if world.rng.u8(..8) == 0 { replace_a_copy(&mut world) } else { round(&mut world, &mut images) }
+    }
+}
+
+#[test]
+fn no_mix_of_faults_loses_a_confirmed_record_or_lets_a_stale_leader_answer() {
+    let range = std::env::var("COPIES_SEEDS").unwrap_or("0..400".into());
+    let (first, end) = range.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+    }
+}

@@ -1,0 +1,164 @@
+use std::sync::Arc;
+
+use vatkeep_copies::Role;
+use vatkeep_store::{Disk, Options, SimDisk, Store};
+
+use crate::world::{World, numbered};
+
+/// The leader, which is off, and one follower confirmed records that the other lacks. Then the first follower's
+/// disk went back to before them. Returns the three in that order.
+fn old_disk_beside_a_lagging_copy(seed: u64) -> (World, [u64; 3]) {
+    let mut world = World::with_seed(seed);
+    let (leader, [forgetful, lagging]) = (world.leader(), world.followers());
+    let old = world.machine(forgetful).disk.image();
+    world.isolate(lagging);
+    world.run_ms(300);
+    world.power_off(leader);
+    world.swap_disk(forgetful, old);
+    world.start(forgetful);
+    world.cuts.clear();
+    (world, [leader, forgetful, lagging])
+}
+
+#[test]
+fn an_old_disk_and_a_lagging_copy_wait_for_the_one_that_is_up_to_date() {
+    let (mut world, [leader, forgetful, _]) = old_disk_beside_a_lagging_copy(1);
+    world.assert_nothing_is_confirmed_for_ms(10_000);
+    assert_eq!((world.leader(), world.status(forgetful).waiting_for), (0, vec![leader]));
+    world.heal();
+}
+
+#[test]
+fn an_old_disk_that_has_heard_of_later_entries_elects_no_copy_that_lacks_them() {
+    let (mut world, [leader, forgetful, _]) = old_disk_beside_a_lagging_copy(2);
+    world.start(leader);
+    world.run_until("it heard from both", |world| world.status(forgetful).waiting_for.is_empty());
+    world.power_off(leader);
+    world.assert_nothing_is_confirmed_for_ms(10_000);
+    assert_eq!((world.leader(), world.status(forgetful).role), (0, Role::Rejoining));
+    world.heal();
+}
+
+#[test]
+fn an_old_disk_does_not_help_a_deposed_leader_to_commit() {
+    let mut world = World::with_seed(3);
+    let (deposed, followers) = (world.leader(), world.followers());
+    let images = followers.map(|copy| world.machine(copy).disk.image());
+    world.machine(deposed).paused = true;
+    world.isolate(deposed);
+    world.confirm_more();
+    let (leader, forgetful) = (world.leader(), usize::from(world.leader() == followers[0]));
+    world.swap_disk(followers[forgetful], images[forgetful].image());
+    world.start(followers[forgetful]);
+    world.cuts.clear();
+    world.isolate(leader);
+    world.machine(deposed).paused = false;
+    world.run_ms(20);
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    world.heal();
+}
+
+#[test]
+fn with_one_machine_dead_a_second_restart_waits_for_the_operator() {
+    let mut world = World::with_seed(4);
+    let [dead, restarted] = world.followers();
+    world.kill(dead);
+    world.run_ms(2000);
+    assert!(world.status(world.leader()).alarm.unwrap().contains("down to 2 of three"));
+    world.power_off(restarted);
+    world.start(restarted);
+    world.run_ms(20);
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    assert!(world.status(restarted).alarm.unwrap().contains(&format!("until copy {dead} answers")));
+    world.core(restarted).join_without_the_others();
+    world.confirm_more();
+}
+
+#[test]
+fn all_three_losing_power_together_recover_unaided() {
+    for seed in 0..50 {
+        let mut world = World::with_seed(seed);
+        (1..=3).for_each(|copy| world.power_off(copy));
+        world.heal();
+    }
+}
+
+#[test]
+fn an_empty_copy_is_sent_a_checkpoint_in_small_pieces_while_traffic_runs() {
+    let mut world = World::with_seed(5);
+    world.run_ms(20_000);
+    let ([wiped, other], term) = (world.followers(), world.status(1).term);
+    world.swap_disk(wiped, SimDisk::new(1));
+    world.heal();
+    assert_eq!((world.status(wiped).checkpoints_received, world.status(1).term), (1, term));
+    assert!(world.confirmed.len() * 40 > 50_000 && world.largest_message < 2000);
+
+    world.kill(other);
+    world.run_ms(200);
+    let leader = world.leader();
+    assert_eq!(world.core(leader).hand_over(None).map(|_| wiped), Ok(wiped));
+    world.run_until("it led", |world| world.leader() == wiped);
+    world.confirm_more();
+}
+
+fn damage(world: &mut World, copy: u64) {
+    world.kill(copy);
+    [20, 4116].into_iter().for_each(|offset| world.machine(copy).disk.flip_bit_at("rows", offset, 0));
+    world.start(copy);
+}
+
+#[test]
+fn a_damaged_copy_is_refilled_by_the_others() {
+    let mut world = World::with_seed(6);
+    let leader = world.leader();
+    damage(&mut world, leader);
+    assert!(world.status(leader).alarm.unwrap().contains("damaged"));
+    world.heal();
+}
+
+#[test]
+fn a_flipped_bit_on_a_running_copy_loses_nothing() {
+    for seed in 0..200 {
+        let mut world = World::with_seed(seed);
+        world.run_ms(1000);
+        let copy = seed % 3 + 1;
+        (0..20).for_each(|_| _ = world.machine(copy).disk.flip_bit());
+        let leader = world.leader();
+        world.core(leader).hand_over(Some(copy)).unwrap();
+        world.run_ms(2000);
+        world.heal();
+    }
+}
+
+#[test]
+fn two_damaged_copies_erase_nothing() {
+    let mut world = World::with_seed(7);
+    (1..=2).for_each(|copy| damage(&mut world, copy));
+    let before = world.machine(1).disk.used_bytes();
+    world.run_ms(10_000);
+    assert_eq!((world.status(1).role, world.machine(1).disk.used_bytes()), (Role::Down, before));
+}
+
+#[test]
+fn a_store_with_another_history_is_neither_used_nor_overwritten() {
+    let mut world = World::with_seed(8);
+    let (disk, [copy, _]) = (SimDisk::new(99), world.followers());
+    let store = Store::open(Arc::new(disk.clone()), Options::tiny()).unwrap();
+    store.append_record(numbered(0, 42));
+    store.sync().unwrap();
+    world.swap_disk(copy, disk.clone());
+    world.start(copy);
+    world.run_ms(5000);
+    world.confirm_more();
+    assert!(world.status(world.leader()).alarm.unwrap().contains("holds a different store"));
+    let store = Store::open(Arc::new(disk.image()) as Arc<dyn Disk>, Options::tiny()).unwrap();
+    assert_eq!((world.status(copy).role, store.last().index), (Role::Rejoining, 1));
+}
+
+#[test]
+fn three_empty_copies_start_nothing_unless_one_is_told_to() {
+    let mut world = World::empty(9, &[1, 2, 3]);
+    (1..=3).for_each(|copy| world.start(copy));
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    assert!(world.status(1).alarm.unwrap().contains("no copy has the kernel's store"));
+}

@@ -1,0 +1,51 @@
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use vatkeep_copies::{Config, Copies};
+use vatkeep_store::{Event, Options, SimDisk};
+
+use crate::world::numbered;
+
+enum Mail {
+    Message(u64, Bytes),
+    Event(u64, Event),
+}
+
+#[test]
+fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
+    let (post, mail) = mpsc::channel();
+    let mut copies = [1, 2, 3].map(|this| {
+        let config = Config { may_found: this == 1, ..Config::new(this, vec![1, 2, 3]) };
+        let (events, messages) = (post.clone(), post.clone());
+        let events = Arc::new(move |event| _ = events.send(Mail::Event(this, event)));
+        let send = Arc::new(move |to, bytes| _ = messages.send(Mail::Message(to, bytes)));
+        Some(Copies::start(Arc::new(SimDisk::new(this)), Options::tiny(), config, events, send))
+    });
+    let (mut stopped, mut last_ticket) = (None, 0);
+    for mail in &mail {
+        match mail {
+            Mail::Message(to, bytes) => copies[to as usize - 1].iter().for_each(|copy| copy.receive(&bytes)),
+            Mail::Event(_, Event::Lead(mut tenure)) if stopped.is_none() => {
+                (0..100).for_each(|number| _ = tenure.log.append(numbered(number, 7)));
+                last_ticket = tenure.log.barrier();
+            }
+            Mail::Event(_, Event::Lead(tenure)) => {
+                let (reader, tail) = tenure.store.recover();
+                let mut rows = 0;
+                let mut count = |_: &[u8], _: &[u8]| {
+                    rows += 1;
+                    true
+                };
+                reader.scan(&[], &mut count).unwrap();
+                return assert_eq!(rows + tail.count(), 100);
+            }
+            Mail::Event(copy, Event::Durable { ticket, .. }) if ticket == last_ticket => stopped = Some(copy),
+            Mail::Event(..) => {}
+        }
+        if let Some(leader) = stopped
+            && copies.iter().flatten().all(|copy| copy.status().alarm.is_none())
+        {
+            copies[leader as usize - 1] = None;
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! Copies on simulated disks and a simulated network, each running a toy kernel that numbers its records.
+//!
+//! Whenever a ticket becomes durable, the world checks that the kernel's history up to it agrees with all that any
+//! leader has confirmed, and includes all that was confirmed before the ticket was issued.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use vatkeep_copies::{Config, Core, Job, Lane, Output, Role, Status};
+use vatkeep_store::{Options, Reader, Result, SimDisk, Store};
+use vatkeep_wire::record::{self, Change};
+
+const STEP_US: u64 = 2000;
+
+pub struct World {
+    pub rng: Rng,
+    pub now_us: u64,
+    pub machines: BTreeMap<u64, Machine>,
+    pub wanted: Vec<u64>,
+    pub confirmed: Vec<u64>,
+    /// One-way: nothing from the first reaches the second.
+    pub cuts: Vec<(u64, u64)>,
+    /// The chance in 1,000 that a message is lost, and that it is repeated much later.
+    pub mishaps_per_mille: u32,
+    pub writing: bool,
+    pub largest_message: usize,
+    in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
+    messages_sent: u64,
+}
+
+pub struct Machine {
+    pub disk: SimDisk,
+    pub core: Option<Core>,
+    pub paused: bool,
+    pub sync_us: u64,
+    inbox: Vec<Bytes>,
+    jobs: [Option<(u64, Job)>; 2],
+    kernel: Option<Kernel>,
+}
+
+struct Kernel {
+    tenure: u64,
+    reader: Reader,
+    history: Vec<u64>,
+    /// A ticket, the history's length at it, and how much had been confirmed by then.
+    waiting: VecDeque<(u64, usize, usize)>,
+}
+
+impl Kernel {
+    fn boot(tenure: u64, store: &Store) -> Result<Self> {
+        let (reader, tail) = store.recover();
+        let mut history = Vec::new();
+        let mut take = |key: &[u8], value: &[u8]| {
+            assert_eq!(key, (history.len() as u64).to_be_bytes(), "the history has a gap");
+            history.push(u64::from_le_bytes(value[..8].try_into().unwrap()));
+            true
+        };
+        reader.scan(&[], &mut take)?;
+        for record in tail {
+            for change in record::changes(&record?) {
+                let Ok(Change::Create { key, value }) = change else {
+                    panic!("a record that no kernel wrote")
+                };
+                take(key, value);
+            }
+        }
+        Ok(Self { tenure, reader, history, waiting: VecDeque::new() })
+    }
+}
+
+pub fn numbered(number: usize, id: u64) -> Vec<u8> {
+    let mut record = record::Writer::with_capacity(64);
+    record.push(Change::Create { key: &(number as u64).to_be_bytes(), value: &id.to_le_bytes().repeat(4) });
+    record.finish(number % 16 == 15)
+}
+
+impl World {
+    pub fn empty(seed: u64, wanted: &[u64]) -> Self {
+        Self {
+            rng: Rng::with_seed(seed),
+            now_us: 0,
+            machines: BTreeMap::new(),
+            wanted: wanted.to_vec(),
+            confirmed: Vec::new(),
+            cuts: Vec::new(),
+            mishaps_per_mille: 0,
+            writing: true,
+            largest_message: 0,
+            in_flight: BTreeMap::new(),
+            messages_sent: 0,
+        }
+    }
+
+    /// Three sound copies that have confirmed something.
+    pub fn with_seed(seed: u64) -> Self {
+        let mut world = Self::empty(seed, &[1, 2, 3]);
+        (1..=3).for_each(|copy| world.start_with(copy, |config| config.may_found = copy == 1));
+        world.heal();
+        world
+    }
+
+    pub fn machine(&mut self, copy: u64) -> &mut Machine {
+        let disk = SimDisk::new(self.rng.u64(..));
+        self.machines.entry(copy).or_insert_with(|| Machine {
+            disk,
+            core: None,
+            paused: false,
+            sync_us: 2000,
+            inbox: Vec::new(),
+            jobs: [None, None],
+            kernel: None,
+        })
+    }
+
+    pub fn core(&mut self, copy: u64) -> &mut Core {
+        self.machine(copy).core.as_mut().unwrap()
+    }
+
+    pub fn status(&self, copy: u64) -> Status {
+        self.machines[&copy].core.as_ref().map(Core::status).unwrap_or_default()
+    }
+
+    pub fn start(&mut self, copy: u64) {
+        self.start_with(copy, |_| {});
+    }
+
+    pub fn start_with(&mut self, copy: u64, change: impl FnOnce(&mut Config)) {
+        let mut config = Config { message_bytes: 1024, ..Config::new(copy, self.wanted.clone()) };
+        change(&mut config);
+        let options = Options { kept_log_bytes: 4096, ..Options::tiny() };
+        let (seed, now_us, machine) = (self.rng.u64(..), self.now_us, self.machine(copy));
+        machine.core = Some(Core::new(Arc::new(machine.disk.clone()), options, config, seed, now_us));
+    }
+
+    pub fn power_off(&mut self, copy: u64) {
+        self.kill(copy);
+        self.machine(copy).disk.power_loss();
+    }
+
+    pub fn kill(&mut self, copy: u64) {
+        let machine = self.machine(copy);
+        (machine.core, machine.kernel, machine.jobs, machine.paused) = (None, None, [None, None], false);
+        machine.disk.crash();
+    }
+
+    pub fn swap_disk(&mut self, copy: u64, disk: SimDisk) {
+        self.kill(copy);
+        self.machine(copy).disk = disk;
+    }
+
+    pub fn isolate(&mut self, copy: u64) {
+        self.cuts.extend(self.machines.keys().flat_map(|&other| [(copy, other), (other, copy)]));
+    }
+
+    pub fn set_wanted(&mut self, wanted: &[u64]) {
+        self.wanted = wanted.to_vec();
+        let cores = self.machines.values_mut().filter_map(|machine| machine.core.as_mut());
+        cores.for_each(|core| core.set_wanted(wanted.to_vec()));
+    }
+
+    /// The copy that runs a kernel in the latest term.
+    pub fn leader(&self) -> u64 {
+        let running = self.machines.iter().filter(|(_, machine)| machine.kernel.is_some());
+        running.map(|(&copy, _)| copy).max_by_key(|&copy| self.status(copy).term).unwrap_or(0)
+    }
+
+    pub fn followers(&self) -> [u64; 2] {
+        let others = self.wanted.iter().copied().filter(|&copy| copy != self.leader());
+        others.collect::<Vec<_>>().try_into().unwrap()
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        (0..ms * 1000 / STEP_US).for_each(|_| self.step());
+    }
+
+    /// Returns how many milliseconds it took.
+    pub fn run_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> u64 {
+        let began = self.now_us;
+        while !done(self) {
+            let statuses = || self.machines.keys().map(|&copy| self.status(copy)).collect::<Vec<_>>();
+            assert!(self.now_us - began < 60_000_000, "never saw that {what}: {:#?}", statuses());
+            self.step();
+        }
+        (self.now_us - began) / 1000
+    }
+
+    /// Waits for a record that no kernel has written yet. Returns how many milliseconds it took.
+    pub fn confirm_more(&mut self) -> u64 {
+        let kernels = self.machines.values().filter_map(|machine| machine.kernel.as_ref());
+        let known = kernels.map(|kernel| kernel.history.len()).fold(self.confirmed.len(), usize::max);
+        self.run_until("more was confirmed", |world| world.confirmed.len() > known)
+    }
+
+    pub fn assert_nothing_is_confirmed_for_ms(&mut self, ms: u64) {
+        let before = self.confirmed.len();
+        self.run_ms(ms);
+        assert_eq!(self.confirmed.len(), before);
+    }
+
+    /// Ends every fault, and waits until exactly the wanted copies are sound voters.
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+        for copy in self.wanted.clone() {
+            let machine = self.machine(copy);
+            (machine.paused, machine.sync_us) = (false, 2000);
+            machine.disk.set_full(false);
+            if machine.core.is_none() {
+                self.start(copy);
+            }
+        }
+        self.run_until("the copies were sound", |world| {
+            let is_sound = |status: Status| {
+                matches!(status.role, Role::Leader | Role::Follower)
+                    && status.copies.iter().all(|copy| copy.voter && copy.sound)
+                    && status.copies.len() == world.wanted.len()
+            };
+            world.wanted.iter().all(|&copy| is_sound(world.status(copy)))
+        });
+        self.confirm_more();
+    }
+
+    fn step(&mut self) {
+        self.now_us += STEP_US;
+        while let Some(due) = self.in_flight.first_entry().filter(|due| due.key().0 <= self.now_us) {
+            let (from, to, bytes) = due.remove();
+            if !self.cuts.contains(&(from, to)) {
+                self.machines.entry(to).and_modify(|machine| machine.inbox.push(bytes));
+            }
+        }
+        for copy in self.machines.keys().copied().collect::<Vec<_>>() {
+            let mut machine = self.machines.remove(&copy).unwrap();
+            if !machine.paused {
+                self.run_machine(copy, &mut machine);
+            }
+            let has_crashed = machine.disk.has_crashed();
+            self.machines.insert(copy, machine);
+            if has_crashed {
+                self.power_off(copy);
+            }
+        }
+    }
+
+    fn run_machine(&mut self, copy: u64, machine: &mut Machine) {
+        let inbox = std::mem::take(&mut machine.inbox);
+        let Some(core) = &mut machine.core else { return };
+        // The kernel goes first, as one that wakes from a pause may, before its copy has heard any news.
+        if let Some(kernel) = machine.kernel.as_mut().filter(|_| self.rng.u8(..4) == 0) {
+            let ticket = if self.writing && self.rng.u8(..3) > 0 {
+                let id = self.rng.u64(..);
+                kernel.history.push(id);
+                core.append(kernel.tenure, numbered(kernel.history.len() - 1, id))
+            } else {
+                core.barrier(kernel.tenure)
+            };
+            kernel.waiting.push_back((ticket, kernel.history.len(), self.confirmed.len()));
+        }
+        inbox.iter().for_each(|bytes| core.receive(bytes));
+        core.tick(self.now_us);
+        for (lane, slot) in [Lane::Sync, Lane::Maintain].into_iter().zip(&mut machine.jobs) {
+            if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us) {
+                core.finish(job.run());
+            }
+            if slot.is_none() {
+                *slot =
+                    core.take_job(lane).map(|job| (self.now_us + self.rng.u64(..=2 * machine.sync_us), job));
+            }
+        }
+        while let Some(output) = core.next_output() {
+            match (output, &mut machine.kernel) {
+                (Output::Send { to, bytes }, _) => self.send(copy, to, bytes),
+                (Output::Lead { tenure, store, .. }, kernel) => {
+                    *kernel = Kernel::boot(tenure, &store).map_err(|error| core.fail(tenure, error)).ok();
+                }
+                (Output::Durable { ticket }, Some(kernel)) => self.check(kernel, ticket),
+                (Output::Checkpointed, Some(kernel)) => _ = kernel.reader.advance(),
+                (Output::Stopped { .. }, kernel) => *kernel = None,
+                _ => {}
+            }
+        }
+    }
+
+    fn check(&mut self, kernel: &mut Kernel, durable: u64) {
+        while let Some((_, length, known)) = kernel.waiting.pop_front_if(|waiting| waiting.0 <= durable) {
+            assert!(length >= known, "a stale or forgetful leader answered from {length} of {known} records");
+            let shared = length.min(self.confirmed.len());
+            assert!(kernel.history[..shared] == self.confirmed[..shared], "two histories were confirmed");
+            self.confirmed.extend(&kernel.history[shared..length]);
+        }
+    }
+
+    fn send(&mut self, from: u64, to: u64, bytes: Bytes) {
+        self.largest_message = self.largest_message.max(bytes.len());
+        let prompt = (self.rng.u32(..1000) >= self.mishaps_per_mille).then_some(STEP_US);
+        let late = (self.rng.u32(..1000) < self.mishaps_per_mille).then(|| self.rng.u64(..3_000_000));
+        for delay_us in prompt.into_iter().chain(late) {
+            self.messages_sent += 1;
+            self.in_flight.insert((self.now_us + delay_us, self.messages_sent), (from, to, bytes.clone()));
+        }
+    }
+}
