@@ -52,10 +52,15 @@ async fn each_mistake_is_named_over_http_and_on_a_stream_and_changes_nothing() {
     for (url, method, args, status, code, hint) in cases {
         let (got, body) = world.post(url, method, args).await;
         let error = &body["error"];
-        assert_eq!((got, &error["code"], &error["effect"]), (status, &json!(code), &json!("did_not_run")), "{body}");
+        assert_eq!(
+            (got, &error["code"], &error["effect"]),
+            (status, &json!(code), &json!("did_not_run")),
+            "{body}"
+        );
         assert!(error["message"].as_str().unwrap().contains(hint), "{body}");
         if let Ok(args) = args.parse::<Json>() {
-            let error = stream.send(&vatkeep_client::Request::call(url, method, args, None)).await.unwrap_err();
+            let error =
+                stream.send(&vatkeep_client::Request::call(url, method, args, None)).await.unwrap_err();
             assert_eq!((error.code.name(), error.effect), (code, Effect::DidNotRun));
         }
     }
@@ -68,7 +73,12 @@ async fn bytes_that_are_not_http_or_not_lines_end_only_their_own_connection() {
     let world = World::new(1).await;
     assert!(world.raw(b"\x16\x03\x01\x02\x00 a TLS hello\r\n\r\n").await.starts_with("HTTP/1.1 400"));
     let upgrade = "GET /v1/stream HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/";
-    assert!(world.raw(format!("{upgrade}1\r\n\r\n\0\0\0\x05junk\n").as_bytes()).await.contains("malformed request"));
+    assert!(
+        world
+            .raw(format!("{upgrade}1\r\n\r\n\0\0\0\x05junk\n").as_bytes())
+            .await
+            .contains("malformed request")
+    );
     let other_version = world.raw(format!("{upgrade}2\r\nConnection: close\r\n\r\n").as_bytes()).await;
     assert!(other_version.contains("vatkeep-stream/1"));
     assert_eq!(world.probes[0].add(1).await, 1);
@@ -92,7 +102,8 @@ async fn a_mebibyte_and_ten_thousand_references_go_to_another_kernel_and_back() 
     let mut random = fastrand::Rng::with_seed(1);
     let bytes = Bytes((0..1 << 20).map(|_| random.u8(..)).collect());
 
-    let (status, echoed) = world.post(far.url, "echo", &json!([{"bytes": bytes, "refs": refs}]).to_string()).await;
+    let (status, echoed) =
+        world.post(far.url, "echo", &json!([{"bytes": bytes, "refs": refs}]).to_string()).await;
     assert_eq!(status, 200, "{echoed}");
     assert!(echoed["result"]["bytes"] == json!(bytes));
     let returned: Vec<Ref> = serde_json::from_value(echoed["result"]["refs"].clone()).unwrap();

@@ -22,7 +22,8 @@ async fn integers_and_text_come_back_from_another_kernel_unchanged() {
     let world = World::new(2).await;
     let far = world.introduce(&world.probes[1], 0).await;
     let text = "\u{feff}{\"$ref\": 0}\r\n\0😀".to_owned();
-    let sample = Sample { unsigned: u128::MAX, signed: i128::MIN, by_number: [(u64::MAX, text.clone())].into(), text };
+    let sample =
+        Sample { unsigned: u128::MAX, signed: i128::MIN, by_number: [(u64::MAX, text.clone())].into(), text };
     assert_eq!(far.call::<Sample>("echo", (&sample,)).await, sample);
 
     let thrown = far.client.call::<()>(far.url, "add_then_throw", &("no",)).await.unwrap_err();
@@ -134,7 +135,8 @@ async fn calls_on_one_stream_run_in_the_order_sent() {
     let world = World::new(2).await;
     let far = world.introduce(&world.probes[1], 0).await;
     let stream = far.client.connection().await.unwrap();
-    let answers: Vec<_> = (0..2000).map(|number| stream.send(&request(&far, "add", (1,), &number.to_string()))).collect();
+    let answers: Vec<_> =
+        (0..2000).map(|number| stream.send(&request(&far, "add", (1,), &number.to_string()))).collect();
     for (count, answer) in (1..).zip(answers) {
         assert_eq!(answer.await.unwrap().decode::<u64>(), Ok(count));
     }

@@ -1,0 +1,83 @@
+"""Real kernels, started and operated with the `vatkeep` program that $VATKEEP names."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from vatkeep import Client, Ref
+
+ROOT = Path(__file__).resolve().parents[3]
+PROGRAM = os.environ.get("VATKEEP", str(ROOT / "target/release/vatkeep"))
+# Only a stuck test waits this long.
+PATIENCE_S = 90
+
+
+def eventually(holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not holds():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+class Cluster(ExitStack):
+    """A slot is one process: each kernel's copies in turn."""
+
+    def __init__(self, directory: Path, kernels: int, copies: int = 1) -> None:
+        super().__init__()
+        self.directory = directory
+        self.copies = copies
+        self.slots = self.serve("up", directory, "--kernels", kernels, "--copies", copies)["kernels"]
+
+    def start(self, *arguments: object) -> "subprocess.Popen[str]":
+        process = subprocess.Popen([PROGRAM, *map(str, arguments)], stdout=subprocess.PIPE, text=True)
+        self.enter_context(process)
+        self.callback(process.terminate)
+        return process
+
+    def serve(self, *arguments: object) -> Any:
+        """Starts a command that keeps running, and returns the JSON that it prints when it is ready."""
+        output = self.start("--json", *arguments).stdout
+        assert output is not None
+        text = ""
+        for line in output:
+            text += line
+            if line.startswith(("{", "}")) and line.endswith("}\n"):
+                return json.loads(text)
+        raise AssertionError(f"{arguments} ended before it was ready")
+
+    def operate(self, slot: int, *arguments: object) -> str:
+        command = [PROGRAM, "--dir", self.slots[slot]["dir"], *map(str, arguments)]
+        return subprocess.check_output(command, text=True, timeout=PATIENCE_S).strip()
+
+    def address(self, slot: int) -> str:
+        return str(self.slots[slot]["clients"])
+
+    def client(self, kernel: int = 0, timeout_s: float = PATIENCE_S) -> Client:
+        slots = range(kernel * self.copies, (kernel + 1) * self.copies)
+        return self.enter_context(Client([self.address(slot) for slot in slots], timeout_s=timeout_s))
+
+    def deploy_probe(self, slot: int = 0) -> Ref:
+        return Ref(self.operate(slot, "vat", "deploy", "probe", ROOT / "crates/vats/wasm/probe.wasm"))
+
+    def introduce(self, home: int, url: Ref, to: int) -> Ref:
+        return Ref(self.operate(to, "ref", "import", self.operate(home, "ref", "share", url.token)))
+
+    def signal(self, slot: int, number: signal.Signals) -> None:
+        os.kill(self.slots[slot]["pid"], number)
+
+    def kill(self, slot: int) -> None:
+        self.signal(slot, signal.SIGKILL)
+        status = [PROGRAM, "--dir", self.slots[slot]["dir"], "status"]
+        eventually(lambda: b"not running" in subprocess.run(status, capture_output=True).stderr)
+
+    def restart(self, slot: int, settings: str = "") -> None:
+        """Starts a slot that was killed, with `settings` added to its kernel.toml."""
+        with Path(self.slots[slot]["dir"], "kernel.toml").open("a") as config:
+            config.write(f"\n{settings}\n")
+        self.slots[slot]["pid"] = self.start("run", self.slots[slot]["dir"]).pid

@@ -1,0 +1,88 @@
+"""The dashboard, in Chromium."""
+
+import shutil
+from collections.abc import Iterator
+from urllib.error import HTTPError
+from urllib.request import urlopen
+
+import pytest
+from cluster import PATIENCE_S, Cluster
+from playwright.sync_api import Page, Route, expect, sync_playwright
+
+from vatkeep import OutcomeUnknown
+
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    chromium = shutil.which("chromium")
+    assert chromium is not None, "these tests need chromium on PATH"
+    expect.set_options(timeout=PATIENCE_S * 1000)
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=chromium).new_page()
+        errors: list[object] = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert errors == []
+
+
+def dashboard(cluster: Cluster) -> str:
+    return str(cluster.serve("dashboard", cluster.directory, "--listen", "127.0.0.1:0")["url"])
+
+
+def test_it_shows_what_is_stuck_and_on_whom_until_that_heals(cluster: Cluster, page: Page) -> None:
+    probe = cluster.introduce(1, cluster.deploy_probe(1), 0)
+    cluster.client().call(probe, "add", 1)
+    page.goto(dashboard(cluster))
+    expect(page.locator("#totals")).to_contain_text("3 of 3")
+
+    cluster.kill(1)
+    with pytest.raises(OutcomeUnknown):
+        cluster.client(timeout_s=0.1).call(probe, "add", 1)
+    expect(page.locator("#kernels tr").nth(1)).to_contain_text("k1down")
+    expect(page.locator("#links tr").nth(1)).to_contain_text("k0k1cut")
+    expect(page.locator("#promises tr").nth(1)).to_contain_text("k1")
+
+    page.locator("#map").get_by_text("k2").click()
+    expect(page.locator("h1")).to_have_text("Vatkeep kernel k2")
+    expect(page.locator("#promises")).to_have_text("No open promises to show.")
+    page.get_by_text("Show the whole network").click()
+
+    cluster.restart(1)
+    expect(page.locator("#legend")).to_have_text("3 running")
+    expect(page.locator("#promises")).to_have_text("No open promises to show.")
+
+
+def test_600_kernels_fit_one_screen_and_text_stays_text(cluster: Cluster, page: Page) -> None:
+    def enlarge(route: Route) -> None:
+        view = route.fetch().json()
+        view["kernels"] = [view["kernels"][0] | {"name": f"k{number}"} for number in range(600)]
+        view["kernels"][417] |= {"name": MARKUP, "state": "fenced", "notes": [MARKUP * 50]}
+        texts = dict.fromkeys(["id", "vat", "peer", "waits_for", "error", "state"], MARKUP)
+        numbers = dict.fromkeys(["kernel", "age_s", "outbox", "outbox_bytes", "awaited", "references"], 417)
+        route.fulfill(json=view | {"promises": [texts | numbers], "links": [texts | numbers]})
+
+    page.route("**/state.json*", enlarge)
+    page.goto(dashboard(cluster))
+    expect(page.locator("#map a")).to_have_count(600)
+    expect(page.locator("#map a").last).to_be_in_viewport()
+    for table in ["#kernels", "#links", "#promises"]:
+        expect(page.locator(f"{table} tr").nth(1)).to_contain_text(MARKUP)
+    expect(page.locator("img")).to_have_count(0)
+    assert page.locator("html").evaluate("html => html.scrollWidth <= html.clientWidth")
+
+    page.get_by_label("Find a kernel").fill("k599")
+    expect(page.locator("#kernel-count")).to_have_text("1 of 1")
+
+
+def test_old_figures_are_marked_when_the_dashboard_stops_answering(cluster: Cluster, page: Page) -> None:
+    page.goto(dashboard(cluster))
+    expect(page.locator("#updated")).to_contain_text("Sampled at")
+    page.route("**/state.json*", lambda route: route.abort())
+    expect(page.locator("#updated")).to_contain_text("not answering")
+
+
+def test_nothing_is_served_without_the_secret_path(cluster: Cluster) -> None:
+    with pytest.raises(HTTPError, match="404"):
+        urlopen(dashboard(cluster).rsplit("/", 2)[0] + "/state.json")

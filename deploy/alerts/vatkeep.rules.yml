@@ -1,0 +1,83 @@
+# Example Prometheus alerts. Scrape /metrics on the client port of every copy, as the job `vatkeep`, and give the
+# copies of one kernel the same `kernel` label. docs/operations.md says what to do about each alert.
+groups:
+  - name: vatkeep
+    rules:
+      - alert: VatkeepKernelNotReady
+        expr: max by (kernel) (vatkeep_ready or 0 * up{job="vatkeep"}) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No copy of {{ $labels.kernel }} can run calls."
+
+      - alert: VatkeepCopyDown
+        expr: up{job="vatkeep"} == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down. Do not restart another copy of {{ $labels.kernel }} until it is back."
+
+      - alert: VatkeepFenced
+        expr: vatkeep_fenced == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The store of {{ $labels.kernel }} has gone back in time, and it runs nothing."
+
+      - alert: VatkeepLinkCut
+        expr: vatkeep_peer_owed == 1 and vatkeep_peer_connected == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.kernel }} has work for {{ $labels.peer }} and cannot reach it."
+
+      - alert: VatkeepOutboxHalfFull
+        # Half of the default limits.
+        expr: vatkeep_outbox_entries > 4e6 or vatkeep_outbox_bytes > 2 * 2^30
+        labels: { severity: critical }
+        annotations:
+          summary: "The outboxes of {{ $labels.kernel }} are half full. When they are full, new calls are refused."
+
+      - alert: VatkeepRefusingClients
+        expr: rate(vatkeep_client_busy_answers_total[5m]) > 0.01 * rate(vatkeep_client_answers_total[5m])
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.kernel }} is refusing over 1% of requests."
+
+      - alert: VatkeepNewDeadLetters
+        expr: delta(vatkeep_rows{kind="dead_letters"}[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Messages from {{ $labels.kernel }} could not be delivered. Settlements may be in doubt."
+
+      - alert: VatkeepTrappedCalls
+        expr: vatkeep_rows{kind="trapped_calls"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A suspended call on {{ $labels.kernel }} has trapped, and waits for an operator."
+
+      - alert: VatkeepTablesDiffered
+        expr: increase(vatkeep_table_differences_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A table of {{ $labels.kernel }} differed from its peer's. Run `vatkeep audit`."
+
+      - alert: VatkeepDiskFailing
+        expr: increase(vatkeep_disk_errors_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or failing."
+
+      - alert: VatkeepSlowSyncs
+        expr: histogram_quantile(0.99, rate(vatkeep_sync_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "One sync in a hundred on {{ $labels.instance }} takes over 50 ms."
+
+      - alert: VatkeepAlarm
+        expr: vatkeep_alarms > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has raised an alarm. `vatkeep check` shows it."
