@@ -90,8 +90,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
         listen: config.client_listen,
         admin_socket: dir.admin_socket(),
         tls: config.client_tls.as_ref().map(|files| tls::for_clients(dir.path(), files)).transpose()?,
-        limits: config.clients,
-    })?;
+        limits: config.clients, })?.with_public_address(config.client_url.as_deref());
 
     let mailbox = shared.mailbox.clone();
     let events = Arc::new(move |event| mailbox.send(Input::Store(event)));

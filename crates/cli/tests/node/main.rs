@@ -1,0 +1,6 @@
+//! The node, as real processes: who gets in, what happens to its files, and how it starts and stops.
+
+mod keys;
+mod starting;
+mod strangers;
+mod support;

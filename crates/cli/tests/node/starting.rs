@@ -1,0 +1,146 @@
+use std::{fs, os::unix::fs::FileExt, process::Command};
+
+use serde_json::json;
+use vatkeep_client::node::NodeCommand;
+use vatkeep_kernel::admin::Mode;
+use vatkeep_local::Group;
+use vatkeep_node::Dir;
+
+use crate::support::{Bank, options, refusal, until};
+
+async fn mode(bank: &Bank, kernel: usize) -> Mode {
+    bank.network.status(kernel).await.unwrap().mode
+}
+
+#[tokio::test]
+async fn a_store_that_is_already_open_is_refused() {
+    let bank = Bank::open().await;
+    assert!(refusal(&bank.dir(0)).contains("already open"));
+    assert!(bank.dir(0).new_incarnation().is_err());
+    bank.pay().await;
+}
+
+#[tokio::test]
+async fn stops_and_kills_under_load_lose_no_payment() {
+    let bank = Bank::open().await;
+    bank.under_load(async {
+        for kernel in [0, 1] {
+            assert!(bank.network.stop(kernel).await.unwrap().success());
+            bank.network.start_all().await.unwrap();
+            bank.some_payments().await;
+            bank.network.kill(kernel);
+            bank.network.start_all().await.unwrap();
+            bank.some_payments().await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_empty_store_runs_only_as_a_new_incarnation_and_only_once() {
+    let bank = Bank::open().await;
+    let incarnation = async || bank.network.status(1).await.unwrap().incarnation;
+    let first = incarnation().await;
+    bank.network.wipe(1).unwrap();
+    assert!(refusal(&bank.dir(1)).contains("is empty, but this kernel has run before"));
+
+    bank.network.new_incarnation(1).unwrap();
+    bank.network.start_all().await.unwrap();
+    let second = incarnation().await;
+    bank.network.kill(1);
+    bank.network.start_all().await.unwrap();
+    assert!(second > first && incarnation().await == second);
+}
+
+#[tokio::test]
+async fn a_backup_taken_under_load_is_fenced_because_its_peer_has_seen_more() {
+    let bank = Bank::open().await;
+    let to = bank.network.root().join("backup");
+    bank.under_load(bank.network.admin(1).node(NodeCommand::Backup { to: to.clone() })).await.unwrap();
+    bank.network.wipe(1).unwrap();
+    vatkeep_node::restore(&bank.dir(1), &to).unwrap();
+    bank.network.start_all().await.unwrap();
+    until(async || mode(&bank, 1).await, |mode| matches!(mode, Mode::Fenced { .. })).await;
+}
+
+#[tokio::test]
+async fn a_store_that_was_moved_by_copying_carries_on_once_its_peer_confirms_it() {
+    let bank = Bank::open().await;
+    bank.pay().await;
+    bank.network.stop_all().await.unwrap();
+    let (store, old) = (bank.dir(1).store_path(), bank.network.root().join("old"));
+    fs::rename(&store, &old).unwrap();
+    assert!(Command::new("cp").arg("-Rp").args([&old, &store]).status().unwrap().success());
+
+    bank.network.start(1).unwrap();
+    bank.network.ready(1).await.unwrap();
+    assert!(matches!(mode(&bank, 1).await, Mode::Unconfirmed { .. }));
+    bank.network.start_all().await.unwrap();
+    bank.pay().await;
+    bank.check_balances().await;
+}
+
+#[tokio::test]
+async fn a_second_process_with_the_same_key_is_fenced_and_the_first_carries_on() {
+    let bank = Bank::open().await;
+    bank.pay().await;
+    bank.network.pause(1);
+    let twin = Dir::new(bank.network.root().join("twin"));
+    let mut config = bank.dir(1).config().unwrap();
+    config.peer_listen = bank.network.spare_address().unwrap();
+    config.client_listen = bank.network.spare_address().unwrap();
+    Dir::init(twin.path(), &config, &bank.dir(1).key().unwrap()).unwrap().cancel_new_incarnation().unwrap();
+    let copy = Command::new("cp").arg("-Rp").arg(bank.dir(1).store_path()).arg(twin.path()).status();
+    assert!(copy.unwrap().success());
+    bank.network.resume(1);
+
+    let group = Group::new().unwrap();
+    bank.under_load(async {
+        let mut run = Command::new(options(1).program.path);
+        let _twin = group.spawn(run.arg("run").arg(twin.path()), &twin.path().join("log")).unwrap();
+        let admin = vatkeep_client::Admin::new(twin.admin_socket());
+        let mode = async || admin.status().await.map(|status| status.mode);
+        until(mode, |mode| matches!(mode, Ok(Mode::Fenced { .. }))).await;
+    })
+    .await;
+    assert_eq!(mode(&bank, 1).await, Mode::Running);
+}
+
+#[tokio::test]
+async fn damage_stops_the_kernel_with_a_message_that_says_what_to_do() {
+    let bank = Bank::open().await;
+    bank.under_load(async {}).await;
+    bank.network.stop(1).await.unwrap();
+    for file in fs::read_dir(bank.dir(1).store_path()).unwrap().map(|entry| entry.unwrap().path()) {
+        if file.file_name().unwrap() != "lock" && file.file_name().unwrap() != "state" {
+            fs::File::options().write(true).open(file).unwrap().write_all_at(&[0x55; 20_000], 1000).unwrap();
+        }
+    }
+    let message = refusal(&bank.dir(1));
+    assert!(message.contains("the store is damaged") && message.contains("restore a backup"), "{message}");
+}
+
+#[tokio::test]
+async fn a_mistake_in_the_config_names_its_line_and_key() {
+    let bank = Bank::open().await;
+    bank.network.stop(0).await.unwrap();
+    let dir = bank.dir(0);
+    let good = fs::read_to_string(dir.config_path()).unwrap();
+    let line = good.lines().count() + 2;
+    for (table, setting, expected) in [
+        ("limits", "crank_fuel = \"lots\"", "key `limits.crank_fuel`"),
+        ("limits", "crank_fule = 5", "key `limits.crank_fule`"),
+        ("links", "silence_ms = 1", "key `links.silence_ms`"),
+    ] {
+        fs::write(dir.config_path(), format!("{good}[{table}]\n{setting}\n")).unwrap();
+        let message = refusal(&dir);
+        assert!(message.contains(&format!("line {line}, {expected}")), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_module_is_refused_and_leaves_no_vat() {
+    let bank = Bank::open().await;
+    assert!(bank.network.deploy(0, "wrong", b"not WebAssembly", json!([])).await.is_err());
+    assert_eq!(bank.network.admin(0).vats().await.unwrap().len(), 2);
+}
