@@ -17,10 +17,15 @@ pub enum NodeCommand {
     Logs { vat: Option<String>, from: u64, limit: u32 },
     /// [`NodeAnswer::Done`], once the backup is synced.
     Backup { to: PathBuf },
-    /// [`NodeAnswer::Done`]: reads the roster and the key again, and closes connections made with withdrawn keys.
+    /// [`NodeAnswer::Done`]: reads the roster, the key and `[copies]` again, and closes connections made with withdrawn keys.
     Reload,
     /// [`NodeAnswer::Done`]: the process then ends, as it does on SIGTERM.
     Stop,
+    /// [`NodeAnswer::HandingOver`]: asks the leader to pass the lead to this copy, or to the one that is least behind.
+    HandOver { to: Option<u64> },
+    /// [`NodeAnswer::Done`]: lets a restarted copy vote before it has heard from every other. If its disk has gone
+    /// back in time, that can lose confirmed work.
+    JoinWithoutTheOthers,
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -30,6 +35,7 @@ pub enum NodeAnswer {
     Info(NodeInfo),
     Links(Vec<LinkInfo>),
     Logs(Vec<LogLine>),
+ HandingOver { to: u64 },
 }
 
 #[derive(Clone, PartialEq, Debug, Default, Serialize, Deserialize)]
@@ -40,6 +46,44 @@ pub struct NodeInfo {
     pub client_address: String,
     /// What an operator should look at now.
     pub alarms: Vec<String>,
+    /// `None` for a kernel with one copy.
+    #[serde(default)]
+    pub copies: Option<CopiesInfo>,
+}
+
+/// A kernel's copies, as one of them sees them.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct CopiesInfo {
+    pub this: u64,
+    pub role: CopyRole,
+    pub leader: Option<u64>,
+    pub term: u64,
+    /// The copies that must answer before this one can rejoin.
+    pub waiting_for: Vec<u64>,
+    /// This one included.
+    pub copies: Vec<CopyInfo>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyRole {
+    Leader,
+    Follower,
+    /// It has not yet heard from every other copy, or has not caught up with them.
+    Rejoining,
+    /// Its store cannot be opened.
+    Down,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct CopyInfo {
+    pub number: u64,
+    pub voter: bool,
+    pub reachable: bool,
+    /// It is reachable, and has finished rejoining.
+    pub sound: bool,
+    /// Committed entries that it has not acknowledged. Only the leader knows.
+    pub behind: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Debug, Default, Serialize, Deserialize)]

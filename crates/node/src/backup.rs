@@ -34,6 +34,6 @@ pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
     Store::restore(disk, Options::default(), BufReader::new(from)).with_context(|| {
         format!("cannot restore {} into {}", backup.display(), dir.store_path().display())
     })?;
-    // A directory that was made for the restore still has the marker of its first run.
+    // Ending the backup's incarnation is a separate decision, made after the restore.
     dir.cancel_new_incarnation()
 }

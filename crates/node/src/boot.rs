@@ -4,9 +4,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use anyhow::{Result, anyhow};
 use vatkeep_engine::{Engine, Options};
-use vatkeep_kernel::{Boot, BootError, Recovery, Start, Storage};
+use vatkeep_kernel::{Boot, BootError, Kernel, Recovery, Start, Storage};
 use vatkeep_sandbox::Sandbox;
 use vatkeep_store::{Reader, Store};
+use vatkeep_wire::{Incarnation, KernelId};
 
 use crate::{random, shared::Shared};
 
@@ -35,30 +36,51 @@ pub(crate) fn unless_unreadable<T>(step: impl FnOnce() -> T) -> Result<T, vatkee
     })
 }
 
+pub(crate) struct Booted {
+    pub engine: Engine,
+    pub reader: Reader,
+    /// To be noted in the directory once the boot's record is durable.
+    pub unnoted: Option<Incarnation>,
+}
+
 /// Call it under [`unless_unreadable`]. An error here is one that only an operator can put right.
-pub(crate) fn boot(shared: &Shared, store: &Store, start: Start) -> Result<(Engine, Reader)> {
-    let config = &shared.config;
+pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: bool) -> Result<Booted> {
+    let (config, dir) = (&shared.config, &shared.dir);
+    let roster = shared.members().others(config.id);
+    let is_pending = dir.pending_incarnation().is_some();
+    let afresh = Start::NewIncarnation { after: dir.last_incarnation() };
+    let start = match (dir.is_marked(), is_copied) {
+        (true, _) => afresh,
+        (false, true) => Start::Copied,
+        (false, false) => Start::Resume,
+    };
+    let recovered = match recover(shared, store, start, &roster) {
+        // Copies lose nothing that was committed, so a leader with no rows belongs to a kernel that has never run.
+        Err(BootError::Empty) if is_pending || has_copies => recover(shared, store, afresh, &roster),
+        recovered => recovered,
+    };
+    let (mut kernel, reader) = recovered.map_err(|error| match error {
+        BootError::Empty => anyhow!(
+            "the store in {} is empty, but this kernel has run before. Bring the store back, restore a backup, or \
+             start a new incarnation, which breaks every reference that peers hold",
+            dir.store_path().display()
+        ),
+        other => anyhow!("cannot use the store in {}: {other}", dir.store_path().display()),
+    })?;
+    let incarnation = kernel.status().incarnation;
+    tracing::info!("running as incarnation {incarnation}");
+    let options = Options { links: config.links, read_barrier: has_copies, ..Options::default() };
+    let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));
+    Ok(Booted { engine, reader, unnoted: is_pending.then_some(incarnation) })
+}
+
+fn recover(shared: &Shared, store: &Store, start: Start, roster: &[KernelId]) -> Result<(Kernel, Reader), BootError> {
     let (reader, tail) = store.recover();
     let sandbox = Sandbox::new(shared.compiler.clone());
-    let boot = Boot { id: config.id, now: shared.now(), entropy: random(), start };
-    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(sandbox), config.limits, boot);
-    let explain = |error| {
-        let store = shared.dir.store_path();
-        match error {
-            BootError::Empty => anyhow!(
-                "the store in {} is empty, but this kernel has run before. Bring the store back, restore a backup, \
-                 or start a new incarnation, which breaks every reference that peers hold",
-                store.display()
-            ),
-            other => anyhow!("cannot use the store in {}: {other}", store.display()),
-        }
-    };
+    let boot = Boot { id: shared.config.id, now: shared.now(), entropy: random(), start };
+    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(sandbox), shared.config.limits, boot);
     for record in tail {
-        recovery.replay(&record.unwrap_or_else(unwind)).map_err(explain)?;
+        recovery.replay(&record.unwrap_or_else(unwind))?;
     }
-    let roster = shared.members().others(config.id);
-    let kernel = recovery.boot(&roster).map_err(explain)?;
-    let options =
-        Options { links: config.links, read_barrier: config.copies.is_some(), ..Options::default() };
-    Ok((Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random())), reader))
+    Ok((recovery.boot(roster)?, reader))
 }

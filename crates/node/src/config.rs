@@ -1,5 +1,5 @@
-//! `kernel.toml`: what one process needs to know about itself. It is read at start-up; the roster and the key are
-//! also read at each reload.
+//! `kernel.toml`: what one process needs to know about itself. It is read at start-up; `[copies]`, the roster and the
+//! key are also read at each reload.
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -157,6 +157,9 @@ impl Config {
 }
 
 impl Copies {
+    pub fn numbers(&self) -> Vec<u64> { self.members.iter().map(|member| member.number).collect() }
+
+
     fn check(&self) -> Result<(), Mistake> {
         for (index, member) in self.members.iter().enumerate() {
             let mistake =

@@ -5,8 +5,7 @@ use std::{
     io::{self, ErrorKind},
     net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
-    time::Duration,
-};
+    time::{Duration, Instant}, };
 
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use tokio::{
@@ -26,6 +25,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
+const MAX_HANDSHAKES: usize = 2048;
+const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -129,7 +130,36 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-pub(crate) async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+/// Passes on each connection that proves a member's key. While `connector` gives none, connections are closed at once.
+pub(crate) async fn accept_forever(
+    listener: TcpListener,
+    connector: impl Fn() -> Option<Connector>,
+    take: impl Fn(Connection),
+) {
+    let mut handshakes = JoinSet::new();
+    let mut logged_at: Option<Instant> = None;
+    loop {
+        tokio::select! {
+            (socket, from) = next_socket(&listener), if handshakes.len() < MAX_HANDSHAKES => {
+                if let Some(connector) = connector() {
+                    handshakes.spawn(async move { (connector.accept(socket).await, from) });
+                }
+            }
+            Some(Ok((accepted, from))) = handshakes.join_next() => match accepted {
+                Ok(connection) => take(connection),
+                // Other errors mean that the dialler went away, perhaps because another copy answered first.
+                Err(error) => {
+                    if error.kind() == ErrorKind::InvalidData && logged_at.is_none_or(|at| at.elapsed() >= REFUSAL_LOG_GAP) {
+                        logged_at = Some(Instant::now());
+                        tracing::warn!("refused a connection from {from}: {}", explain(&error));
+                    }
+                }
+            },
+        }
+    }
+}
+
+async fn next_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,

@@ -8,6 +8,7 @@
 //! store/            the log and checkpoints
 //! cache/            compiled modules; safe to delete
 //! new-incarnation   if present, the next start begins an incarnation and then removes it
+//! first-run         if present, an empty store is expected; the first start removes it
 //! incarnation       the last incarnation run here, so that the next is later even if the clock has gone back
 //! admin.sock        the operator's socket
 //! ```
@@ -36,8 +37,8 @@ impl Dir {
         Self(path.into())
     }
 
-    /// Makes a directory whose first run begins an incarnation. The roster is the caller's to write, at
-    /// [`Dir::roster_path`].
+    /// Makes a directory whose first run begins an incarnation, unless a store has been put there by then. The
+/// roster is the caller's to write, at [`Dir::roster_path`].
     pub fn init(path: impl Into<PathBuf>, config: &Config, key: &Key) -> Result<Self> {
         let dir = Self::new(path);
         config.check()?;
@@ -47,8 +48,8 @@ impl Dir {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(dir.store_path());
         made.with_context(|| format!("cannot make {}", dir.0.display()))?;
         key.save(&dir.key_path())?;
-        dir.new_incarnation()?;
-        config.save(&dir.config_path())?;
+        files::write_file(&dir.first_run_path(), b"", 0o600)?;
+ config.save(&dir.config_path())?;
         Ok(dir)
     }
 
@@ -84,7 +85,9 @@ impl Dir {
         self.0.join("new-incarnation")
     }
 
-    fn incarnation_path(&self) -> PathBuf {
+    fn first_run_path(&self) -> PathBuf { self.0.join("first-run") }
+
+ fn incarnation_path(&self) -> PathBuf {
         self.0.join("incarnation")
     }
 
@@ -144,10 +147,19 @@ impl Dir {
         files::write_file(&self.marker_path(), b"", 0o600)
     }
 
-    /// If the next start must begin an incarnation, the one that it must come after.
+    /// If the next start may begin an incarnation, the one that it must come after.
     pub fn pending_incarnation(&self) -> Option<Incarnation> {
-        let last = || fs::read_to_string(self.incarnation_path()).ok()?.trim().parse().ok();
-        self.marker_path().exists().then(|| Incarnation(last().unwrap_or(0)))
+        (self.is_marked() || self.first_run_path().exists()).then(|| self.last_incarnation())
+    }
+
+    /// An operator has asked for a new incarnation.
+    pub(crate) fn is_marked(&self) -> bool {
+        self.marker_path().exists()
+    }
+
+    pub(crate) fn last_incarnation(&self) -> Incarnation {
+        let last = fs::read_to_string(self.incarnation_path()).ok().and_then(|text| text.trim().parse().ok());
+        Incarnation(last.unwrap_or(0))
     }
 
     /// Call this once the incarnation is durable and before anyone hears of it: with the marker left behind, the next
@@ -157,11 +169,11 @@ impl Dir {
         self.cancel_new_incarnation()
     }
 
-    /// Undoes [`Dir::new_incarnation`]. A directory made for a copy that joins a running kernel needs this.
+    /// From now on an empty store is refused. A directory made for a copy that joins a running kernel needs this.
     pub fn cancel_new_incarnation(&self) -> Result<()> {
-        if self.marker_path().exists() {
-            fs::remove_file(self.marker_path())?;
-            files::sync_parent(&self.marker_path())?;
+        for marker in [self.marker_path(), self.first_run_path()].into_iter().filter(|marker| marker.exists()) {
+            fs::remove_file(&marker)?;
+            files::sync_parent(&marker)?;
         }
         Ok(())
     }

@@ -14,37 +14,38 @@ use tokio::{
     task::yield_now,
     time::{Instant, Sleep, sleep},
 };
-use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand, NodeInfo};
+use vatkeep_copies::Copies;
 use vatkeep_gateway::{Port, Role};
-use vatkeep_kernel::Start;
-use vatkeep_store::{Event, Tenure};
+use vatkeep_kernel::admin::AdminError;
+use vatkeep_store::{Disk, Event, Tenure};
 
 use crate::{
     boot::{boot, unless_unreadable},
     commit::Committer,
     logs::VatLogs,
     mailbox::Input,
-    running::{Running, given_up},
+    keeper::Keeper, queries::View, running::Running,
     shared::{Condition, Shared, lock},
 };
 
 /// How long a stopping kernel waits for its last records, and then for its last replies to be written.
 const STOP_PATIENCE_US: u64 = 2_000_000;
 const LAST_REPLIES: Duration = Duration::from_millis(10);
-const MAX_LOG_LINES: usize = 10_000;
+
 
 pub(crate) struct EventLoop {
     shared: Arc<Shared>,
     port: Port,
     running: Option<Running>,
-    logs: VatLogs,
+/// After `running`, which must be dropped first.
+ keeper: Option<Keeper>, disk: Arc<dyn Disk>, logs: VatLogs,
     inputs: Vec<Input>,
-    stop_by_us: Option<u64>,
-}
+    stop_by_us: Option<u64>, is_handing_over: bool, }
 
 impl EventLoop {
-    pub fn new(shared: Arc<Shared>, port: Port) -> Self {
-        Self { shared, port, running: None, logs: VatLogs::default(), inputs: Vec::new(), stop_by_us: None }
+    pub fn new(shared: Arc<Shared>, port: Port, disk: Arc<dyn Disk>) -> Result<Self> {
+        let keeper = Some(Keeper::start(&shared, disk.clone(), false)?);
+        Ok(Self { shared, port, running: None, keeper, disk, logs: VatLogs::default(), inputs: Vec::new(), stop_by_us: None, is_handing_over: false })
     }
 
     pub async fn run(mut self) -> Result<()> {
@@ -68,7 +69,7 @@ impl EventLoop {
 
     fn has_stopped(&self) -> bool {
         self.stop_by_us.is_some_and(|by_us| {
-            self.running.as_ref().is_none_or(Running::is_settled) || self.shared.now().steady_us >= by_us
+            self.running.as_ref().is_none_or(|running| running.is_settled() && !self.is_handing_over) || self.shared.now().steady_us >= by_us
         })
     }
 
@@ -121,11 +122,14 @@ impl EventLoop {
         while let Some(input) = self.inputs.pop() {
             match (input, &mut self.running) {
                 (Input::Kernel(input), Some(running)) if self.stop_by_us.is_none() => running.take(input),
-                (Input::Reloaded, Some(running)) => running.reload(),
-                (Input::Kernel(_) | Input::Reloaded, _) => {}
-                (Input::Store(event), _) => self.take_event(event)?,
-                (Input::Admin(command, answerer), _) => drop(answerer.send(Ok(self.answer(command)))),
-                (Input::Stop, _) => {
+                (Input::Kernel(_), _) => {}
+(Input::Reloaded, _) => self.reload()?,
+(Input::Store { event, has_copies }, _) => self.take_event(event, has_copies)?,
+                (Input::Admin(command, answerer), _) => {
+ let view = View { shared: &self.shared, running: self.running.as_ref(), copies: self.copies(), logs: &self.logs };
+ drop(answerer.send(view.answer(command).map_err(AdminError)));
+ }
+                (Input::Stop, _) => { self.is_handing_over = self.copies().is_some_and(|copies| copies.hand_over(None).is_ok());
                     self.stop_by_us.get_or_insert(self.shared.now().steady_us + STOP_PATIENCE_US);
                 }
             }
@@ -137,7 +141,8 @@ impl EventLoop {
         self.running.as_mut().map_or(Ok(()), |running| running.turn(self.stop_by_us.is_none()))
     }
 
-    fn take_event(&mut self, event: Event) -> Result<()> {
+    fn take_event(&mut self, event: Event, has_copies: bool) -> Result<()> {
+        if has_copies != self.copies().is_some() { return Ok(()); }
         match (event, &mut self.running) {
             (Event::Durable { ticket, sync_time }, Some(running)) => running.synced(ticket, sync_time)?,
             (Event::Checkpointed, Some(running)) => running.checkpointed(),
@@ -151,8 +156,12 @@ impl EventLoop {
             (Event::Stopped { why, fatal: true }, _) => {
                 bail!("{}: {why}", self.shared.dir.store_path().display())
             }
-            (Event::Stopped { why, fatal: false }, _) => {
-                lock(&self.shared.figures).disk_errors += 1;
+            (Event::Follow { leader }, _) => self.follow(leader)?,
+            (Event::Stopped { why, .. }, _) if has_copies => {
+                tracing::info!("this copy no longer leads: {why}");
+                self.drop_kernel(Role::Unavailable(why));
+            }
+            (Event::Stopped { why, .. }, _) => { lock(&self.shared.figures).disk_errors += 1;
                 self.shared
                     .alarm(Condition::Store, Some(format!("the kernel is waiting for its store: {why}")));
                 self.drop_kernel(Role::Unavailable(why));
@@ -162,12 +171,7 @@ impl EventLoop {
     }
 
     fn lead(&mut self, Tenure { store, copied, mut log }: Tenure) -> Result<()> {
-        let start = match self.shared.dir.pending_incarnation() {
-            Some(after) => Start::NewIncarnation { after },
-            None if copied => Start::Copied,
-            None => Start::Resume,
-        };
-        let (mut engine, reader) = match unless_unreadable(|| boot(&self.shared, &store, start)) {
+        let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, self.copies().is_some())) {
             Ok(booted) => booted?,
             Err(error) => {
                 log.fail(error);
@@ -178,18 +182,41 @@ impl EventLoop {
         figures.boots += 1;
         figures.store = Some(store);
         drop(figures);
-        let incarnation = engine.kernel_mut().status().incarnation;
-        let unnoted = matches!(start, Start::NewIncarnation { .. }).then_some(incarnation);
-        let (shared, port) = (self.shared.clone(), self.port.clone());
-        let running =
-            self.running.insert(Running::new(shared, port, (engine, reader), Committer::new(log), unnoted));
+        let running = Running::new(self.shared.clone(), self.port.clone(), booted, Committer::new(log));
         // The boot's own record comes before any input.
-        running.turn(false)?;
+        self.running.insert(running).turn(false)?;
         self.shared.alarm(Condition::Store, None);
         self.shared.is_serving.store(true, Relaxed);
         self.port.set_role(Role::Serving);
-        tracing::info!("running as incarnation {incarnation}");
         Ok(())
+    }
+
+    fn follow(&mut self, leader: Option<u64>) -> Result<()> {
+        let members = lock(&self.shared.copies).clone().map(|copies| copies.members).unwrap_or_default();
+        let leading = members.into_iter().find(|member| Some(member.number) == leader);
+        self.drop_kernel(Role::Follower { leader: leading.map(|member| member.client_url) });
+        // The leader has settled which incarnation this is. A marker kept until this copy led would end that one.
+        if leader.is_some() { self.shared.dir.cancel_new_incarnation() } else { Ok(()) }
+    }
+
+    fn reload(&mut self) -> Result<()> {
+        if let Some(running) = &mut self.running {
+            running.reload();
+        }
+        let Some(config) = lock(&self.shared.copies).clone() else { return Ok(()) };
+        match &self.keeper {
+            Some(keeper) if keeper.copies().is_some() => keeper.set_members(&config),
+            _ => {
+                self.drop_kernel(Role::Unavailable("the kernel is adding copies".into()));
+                self.keeper = None;
+                self.keeper = Some(Keeper::start(&self.shared, self.disk.clone(), true)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn copies(&self) -> Option<&Copies> {
+        self.keeper.as_ref()?.copies()
     }
 
     fn drop_kernel(&mut self, role: Role) {
@@ -200,35 +227,6 @@ impl EventLoop {
         lock(&self.shared.figures).store = None;
     }
 
-    fn answer(&self, command: NodeCommand) -> NodeAnswer {
-        match command {
-            NodeCommand::Info => NodeAnswer::Info(self.info()),
-            NodeCommand::Links => NodeAnswer::Links(self.links()),
-            NodeCommand::Logs { vat, from, limit } => {
-                NodeAnswer::Logs(self.logs.read(vat.as_deref(), from, MAX_LOG_LINES.min(limit as usize)))
-            }
-            _ => unreachable!("the backend runs other commands off this thread"),
-        }
-    }
-
-    fn info(&self) -> NodeInfo {
-        let config = &self.shared.config;
-        let mut alarms = lock(&self.shared.alarms).list();
-        alarms.extend(self.links().iter().filter(|link| link.given_up).map(|link| given_up(&link.name)));
-        NodeInfo { id: config.id, name: config.name.clone(), client_address: config.client_url(), alarms }
-    }
-
-    fn links(&self) -> Vec<LinkInfo> {
-        let members = self.shared.members();
-        let others = members.roster().members.iter().filter(|member| member.id != self.shared.config.id);
-        let mut links: Vec<LinkInfo> = others
-            .map(|member| LinkInfo { id: member.id, name: member.name.clone(), ..LinkInfo::default() })
-            .collect();
-        if let Some(running) = &self.running {
-            running.describe_links(&mut links);
-        }
-        links
-    }
 }
 
 /// Goes to the back of the runtime's queue. Unlike `yield_now`, this costs no system call.

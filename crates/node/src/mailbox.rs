@@ -17,7 +17,8 @@ use crate::connect::Connection;
 pub(crate) type Answerer = oneshot::Sender<Result<NodeAnswer, AdminError>>;
 
 pub(crate) enum Input {
-    Store(vatkeep_store::Event),
+    /// `has_copies` says which keeper sent it.
+Store { event: vatkeep_store::Event, has_copies: bool },
     Admin(NodeCommand, Answerer),
     /// The roster and key have been read again.
     Reloaded,

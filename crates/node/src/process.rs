@@ -1,5 +1,5 @@
 //! Starting and stopping. A process has four threads: the kernel's (cranks, peers' sockets and the gateway), the side
-//! thread (handshakes and signals), and the store's two. Compiling and backups borrow another while they run.
+//! thread (handshakes and signals), and the store's two. Copies add two more. Compiling and backups borrow another while they run.
 
 use std::{
     sync::{Arc, Mutex},
@@ -10,18 +10,18 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    net::TcpListener,
+    
     runtime::{Builder, Handle, LocalOptions},
     signal::unix::{SignalKind, signal},
-    sync::Semaphore,
+    sync::watch,
 };
 use vatkeep_gateway::Gateway;
 use vatkeep_sandbox::Compiler;
-use vatkeep_store::{Disk, RealDisk, Solo};
+use vatkeep_store::{Disk, RealDisk};
 
 use crate::{
     Dir, backend,
-    connect::{explain, listen},
+    connect::{accept_forever, listen},
     event_loop::EventLoop,
     mailbox::{Input, KernelInput},
     shared::{Shared, read_members},
@@ -29,8 +29,6 @@ use crate::{
 };
 
 const KERNEL_STACK_BYTES: usize = vatkeep_sandbox::MAX_STACK_BYTES + (8 << 20);
-const MAX_HANDSHAKES: usize = 2048;
-const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 
 /// Runs the kernel until SIGTERM or SIGINT. SIGHUP reloads the roster and the key.
 pub fn run(dir: &Dir) -> Result<()> {
@@ -71,7 +69,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
     let config = dir.config()?;
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     let shared = Arc::new(Shared {
-        members: Mutex::new(Arc::new(read_members(dir, &config)?)),
+        members: watch::Sender::new(Arc::new(read_members(dir, &config)?)), copies: Mutex::new(config.copies.clone()),
         compiler: Compiler::new(Some(dir.path().join(&config.code_cache))).map_err(|error| anyhow!(error))?,
         dir: dir.clone(),
         config,
@@ -90,12 +88,11 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
         listen: config.client_listen,
         admin_socket: dir.admin_socket(),
         tls: config.client_tls.as_ref().map(|files| tls::for_clients(dir.path(), files)).transpose()?,
-        limits: config.clients, })?.with_public_address(config.client_url.as_deref());
+        limits: config.clients,
+    })?
+    .with_public_address(config.client_url.as_deref());
 
-    let mailbox = shared.mailbox.clone();
-    let events = Arc::new(move |event| mailbox.send(Input::Store(event)));
-    let store = Solo::start(disk, vatkeep_store::Options::default(), events);
-    let _store = store.with_context(|| dir.store_path().display().to_string())?;
+    let event_loop = EventLoop::new(shared.clone(), gateway.port(), disk)?;
     tracing::info!(
         "kernel {} has peers on {} and clients on {}",
         config.name,
@@ -104,7 +101,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
     );
 
     // As a task, and not the runtime's main future, the loop is woken from this thread without a system call.
-    let event_loop = runtime.spawn_local(EventLoop::new(shared.clone(), gateway.port()).run());
+    let event_loop = runtime.spawn_local(event_loop.run());
     runtime.spawn_local(gateway.serve(Arc::new(backend::Backend(shared.clone()))));
     runtime.block_on(event_loop).unwrap_or_else(|bug| std::panic::resume_unwind(bug.into_panic()))
 }
@@ -127,35 +124,9 @@ fn start_side_tasks(shared: &Arc<Shared>) -> Result<()> {
     }
     let address = shared.config.peer_listen;
     let listener = listen(address).with_context(|| format!("cannot listen for peers on {address}"))?;
-    tokio::spawn(accept_peers(shared.clone(), listener));
+    // A copy that does not lead hangs up, and the dialler takes the answer of the one that does.
+    let (shared, mailbox) = (shared.clone(), shared.mailbox.clone());
+    let connector = move || shared.is_serving().then(|| shared.connector());
+    tokio::spawn(accept_forever(listener, connector, move |connection| mailbox.tell(KernelInput::Accepted(connection))));
     Ok(())
-}
-
-async fn accept_peers(shared: Arc<Shared>, listener: TcpListener) {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-    let logged_at = Arc::new(Mutex::new(None::<Instant>));
-    loop {
-        let place = handshakes.clone().acquire_owned().await.expect("never closed");
-        let (socket, from) = crate::connect::next_socket(&listener).await;
-        // A copy that does not lead hangs up, and the dialler takes the answer of the one that does.
-        if !shared.is_serving() {
-            continue;
-        }
-        let (shared, logged_at) = (shared.clone(), logged_at.clone());
-        tokio::spawn(async move {
-            match shared.connector().accept(socket).await {
-                Ok(connection) => shared.mailbox.tell(KernelInput::Accepted(connection)),
-                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
-                    let mut logged_at = crate::shared::lock(&logged_at);
-                    if logged_at.is_none_or(|at| at.elapsed() >= REFUSAL_LOG_GAP) {
-                        *logged_at = Some(Instant::now());
-                        tracing::warn!("refused a connection from {from}: {}", explain(&error));
-                    }
-                }
-                // The dialler went away, or found another copy first.
-                Err(_) => {}
-            }
-            drop(place);
-        });
-    }
 }

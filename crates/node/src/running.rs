@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use vatkeep_api::node::LinkInfo;
+
 use vatkeep_engine::{Action, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
@@ -15,7 +15,7 @@ use vatkeep_store::Reader;
 use vatkeep_wire::Incarnation;
 
 use crate::{
-    commit::Committer,
+    boot::Booted, commit::Committer,
     logs::VatLogs,
     mailbox::KernelInput,
     shared::{Shared, lock},
@@ -33,7 +33,7 @@ pub(crate) struct Running {
     pub committer: Committer,
     reader: Reader,
     sockets: Sockets,
-    /// The incarnation that this boot began, until the directory has been told.
+    
     unnoted: Option<Incarnation>,
     /// There has been work since the last seal.
     is_unsealed: bool,
@@ -44,9 +44,7 @@ impl Running {
     pub fn new(
         shared: Arc<Shared>,
         port: Port,
-        (engine, reader): (Engine, Reader),
-        committer: Committer,
-        unnoted: Option<Incarnation>,
+        Booted { engine, reader, unnoted }: Booted, committer: Committer,
     ) -> Self {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());
@@ -176,19 +174,6 @@ impl Running {
         }
         lock(&self.shared.figures).links = self.engine.counters();
         has_replied
-    }
-
-    /// Fills in what the engine knows of each member.
-    pub fn describe_links(&self, members: &mut [LinkInfo]) {
-        let links = self.engine.links();
-        for member in members {
-            if let Ok(index) = links.binary_search_by_key(&member.id, |link| link.peer) {
-                let link = &links[index];
-                member.connected = link.connected;
-                member.given_up = link.given_up;
-                member.last_error = link.last_error.clone();
-            }
-        }
     }
 }
 

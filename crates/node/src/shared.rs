@@ -2,21 +2,20 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{
-        Arc, Mutex, MutexGuard,
+    net::TcpListener, sync::{ Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::Result;
-use tokio::runtime::Handle;
+use anyhow::{Context, Result, ensure};
+use tokio::{runtime::Handle, sync::watch};
 use vatkeep_abi::Time;
 use vatkeep_kernel::Now;
 use vatkeep_sandbox::Compiler;
 
 use crate::{
-    Config, Dir, Members, Roster,
+    Config, Copies, Dir, Members, Roster,
     connect::Connector,
     figures::Figures,
     mailbox::{Input, Mailbox},
@@ -38,7 +37,9 @@ pub(crate) struct Shared {
     pub started: Instant,
     /// A kernel is running, so peers are welcome.
     pub is_serving: AtomicBool,
-    pub members: Mutex<Arc<Members>>,
+    pub members: watch::Sender<Arc<Members>>,
+ /// `[copies]`, as last read.
+ pub copies: Mutex<Option<Copies>>,
     pub figures: Mutex<Figures>,
     pub alarms: Mutex<Alarms>,
 }
@@ -107,7 +108,7 @@ impl Shared {
     }
 
     pub fn members(&self) -> Arc<Members> {
-        lock(&self.members).clone()
+        self.members.borrow().clone()
     }
 
     pub fn connector(&self) -> Connector {
@@ -118,21 +119,31 @@ impl Shared {
         lock(&self.alarms).set(condition, text);
     }
 
-    /// Reads the roster and the key again. If either is wrong, the old ones stay in force. This blocks.
+    /// Reads the roster, the key and `[copies]` again. If any is wrong, the old ones stay in force. This blocks.
     pub fn reload(&self) -> Result<()> {
         // Held throughout, so that a slow reload cannot put back what a later one withdrew.
         static RELOADING: Mutex<()> = Mutex::new(());
         let _one_at_a_time = lock(&RELOADING);
-        let members = read_members(&self.dir, &self.config).inspect_err(|error| {
-            self.alarm(
-                Condition::Roster,
-                Some(format!("the old roster and key are still in force: {error:#}")),
-            );
+        let read = || -> Result<_> { Ok((read_members(&self.dir, &self.config)?, self.read_copies()?)) };
+        let (members, copies) = read().inspect_err(|error| {
+            self.alarm(Condition::Roster, Some(format!("the last reload changed nothing: {error:#}")));
         })?;
-        *lock(&self.members) = Arc::new(members);
+        self.members.send_replace(Arc::new(members));
+        *lock(&self.copies) = copies;
         self.check_own_key();
         self.mailbox.send(Input::Reloaded);
         Ok(())
+    }
+
+    fn read_copies(&self) -> Result<Option<Copies>> {
+        let copies = self.dir.config()?.copies;
+        let place = |copies: &Option<Copies>| copies.as_ref().map(|copies| (copies.this, copies.listen));
+        match (place(&lock(&self.copies)), place(&copies)) {
+            // The port is tried now, while a mistake can still be refused.
+            (None, Some((_, listen))) => drop(TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?),
+            (before, after) => ensure!(before == after, "`copies.this` and `copies.listen` cannot change while the kernel runs"),
+        }
+        Ok(copies)
     }
 
     pub fn check_own_key(&self) {

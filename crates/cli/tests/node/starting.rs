@@ -100,7 +100,7 @@ async fn a_second_process_with_the_same_key_is_fenced_and_the_first_carries_on()
         let _twin = group.spawn(run.arg("run").arg(twin.path()), &twin.path().join("log")).unwrap();
         let admin = vatkeep_client::Admin::new(twin.admin_socket());
         let mode = async || admin.status().await.map(|status| status.mode);
-        until(mode, |mode| matches!(mode, Ok(Mode::Fenced { .. }))).await;
+        until(mode, |mode| matches!(mode, Ok(Mode::Fenced { .. }))).await.unwrap();
     })
     .await;
     assert_eq!(mode(&bank, 1).await, Mode::Running);

@@ -1,0 +1,247 @@
+//! Carries messages between a kernel's copies, over TLS with that kernel's own keys. It may lose them; Raft repeats.
+//!
+//! Each copy dials every other and only writes on that connection, so dials never cross. A connection starts with
+//! [`PREFACE`] and the two copies' numbers; then each message is its length and its bytes. Integers are little-endian.
+//! A sender writes to the socket itself, without blocking, so a record crosses no thread on its way out.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    future::poll_fn,
+    io::{self, ErrorKind},
+    pin::Pin,
+    sync::{Arc, Mutex},
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result};
+use tokio::{
+    io::{AsyncBufRead, AsyncReadExt, AsyncWrite},
+    runtime::{Builder, Handle, Runtime},
+    sync::mpsc,
+    task::AbortHandle,
+    time::{sleep, timeout},
+};
+use vatkeep_copies::Copies;
+
+use crate::{
+    CopyMember, PublicKey,
+    connect::{Connection, Connector, Stream, accept_forever, listen},
+    shared::{Shared, lock},
+};
+
+const PREFACE: [u8; 8] = *b"vatkc\n\x01\x00";
+/// Messages are dropped while this much is waiting for one copy.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+const MAX_MESSAGE_BYTES: u64 = 1 << 30;
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+const REDIAL: Duration = Duration::from_millis(50);
+/// A connection whose bytes go unacknowledged for this long is replaced, rather than left to TCP's backoff.
+const STALL_MS: u32 = 2000;
+
+/// The connections to the other copies, by number.
+#[derive(Clone, Default)]
+pub(crate) struct Outlets(Arc<Mutex<BTreeMap<u64, Outlet>>>);
+
+#[derive(Default)]
+struct Outlet {
+    /// `None` once the copy has left the config. It is then served only until its connection ends.
+    address: Option<String>,
+    open: Option<Open>,
+}
+
+struct Open {
+    stream: Box<Stream>,
+    queued: Vec<u8>,
+    written_bytes: usize,
+    /// Of the task that finishes blocked writes.
+    waker: Waker,
+}
+
+impl Open {
+    fn flush(&mut self) -> Poll<io::Result<()>> {
+        let mut context = Context::from_waker(&self.waker);
+        while self.written_bytes < self.queued.len() {
+            let rest = &self.queued[self.written_bytes..];
+            self.written_bytes += ready!(Pin::new(&mut *self.stream).poll_write(&mut context, rest))?;
+            if self.written_bytes >= self.queued.len() / 2 {
+                self.queued.drain(..std::mem::take(&mut self.written_bytes));
+            }
+        }
+        self.queued.shrink_to(KEPT_BUFFER_BYTES);
+        Pin::new(&mut *self.stream).poll_flush(&mut context)
+    }
+
+    /// The other end sends nothing, so anything to read means that it has gone.
+    fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.waker.clone_from(context.waker());
+        match self.flush() {
+            Poll::Ready(Err(_)) => Poll::Ready(()),
+            _ => Pin::new(&mut *self.stream).poll_fill_buf(context).map(drop),
+        }
+    }
+}
+
+impl Outlets {
+    pub fn send(&self, to: u64, message: &[u8]) {
+        let mut outlets = lock(&self.0);
+        let Some(open) = outlets.get_mut(&to).and_then(|outlet| outlet.open.as_mut()) else { return };
+        let is_blocked = !open.queued.is_empty();
+        if open.queued.len() - open.written_bytes < MAX_QUEUED_BYTES {
+            open.queued.extend((message.len() as u64).to_le_bytes());
+            open.queued.extend_from_slice(message);
+        }
+        if !is_blocked && matches!(open.flush(), Poll::Ready(Err(_))) {
+            open.waker.wake_by_ref();
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Ends {
+    shared: Arc<Shared>,
+    copies: Arc<Copies>,
+    outlets: Outlets,
+    this: u64,
+    home: Handle,
+}
+
+/// A thread of its own, because a copy may wait for its disk as it takes a message.
+pub(crate) struct Carrier {
+    ends: Ends,
+    accepting: AbortHandle,
+    runtime: Option<Runtime>,
+}
+
+impl Carrier {
+    pub fn start(shared: Arc<Shared>, config: &crate::Copies, copies: Arc<Copies>, outlets: Outlets) -> Result<Self> {
+        let _side = shared.side.enter();
+        let listener = listen(config.listen).with_context(|| format!("cannot listen for copies on {}", config.listen))?;
+        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("copies").enable_all().build()?;
+        let ends = Ends { shared: shared.clone(), copies, outlets, this: config.this, home: runtime.handle().clone() };
+        let (its_ends, readers) = (ends.clone(), Arc::new(Mutex::new(HashMap::new())));
+        let (sender, mut accepted) = mpsc::unbounded_channel();
+        let (shared_for_accept, home) = (shared.clone(), ends.home.clone());
+        let connector = move || Some(Connector { home: home.clone(), ..shared_for_accept.connector() });
+        let accepting = tokio::spawn(accept_forever(listener, connector, move |connection| drop(sender.send(connection))));
+        runtime.spawn(async move {
+            while let Some(connection) = accepted.recv().await {
+                tokio::spawn(its_ends.clone().listen_to(connection, readers.clone()));
+            }
+        });
+        let carrier = Self { ends, accepting: accepting.abort_handle(), runtime: Some(runtime) };
+        carrier.set_members(&config.members);
+        Ok(carrier)
+    }
+
+    pub fn set_members(&self, members: &[CopyMember]) {
+        let mut outlets = lock(&self.ends.outlets.0);
+        outlets.values_mut().for_each(|outlet| outlet.address = None);
+        for member in members.iter().filter(|member| member.number != self.ends.this) {
+            if !outlets.contains_key(&member.number) {
+                self.ends.home.spawn(self.ends.clone().keep_dialling(member.number));
+            }
+            outlets.entry(member.number).or_default().address = Some(member.address.clone());
+        }
+    }
+}
+
+impl Drop for Carrier {
+    fn drop(&mut self) {
+        self.accepting.abort();
+        lock(&self.ends.outlets.0).clear();
+        self.runtime.take().expect("dropped once").shutdown_background();
+    }
+}
+
+impl Ends {
+    async fn keep_dialling(self, to: u64) {
+        while let Some(address) = self.address_or_forget(to) {
+            let connector = Connector { home: self.home.clone(), ..self.shared.connector() };
+            if let Ok(Ok(connection)) = timeout(DIAL_TIMEOUT, connector.dial(self.shared.config.id, &[address])).await {
+                self.write_to(to, connection).await;
+                self.copies.lost(to);
+            }
+            sleep(REDIAL).await;
+        }
+    }
+
+    fn address_or_forget(&self, to: u64) -> Option<String> {
+        let mut outlets = lock(&self.outlets.0);
+        let address = outlets.get(&to)?.address.clone();
+        if address.is_none() {
+            outlets.remove(&to);
+        }
+        address
+    }
+
+    async fn write_to(&self, to: u64, Connection { key, stream, .. }: Connection) {
+        // Without it a dead connection is still replaced, only later.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), STALL_MS);
+        let queued = [PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat();
+        let set = |open| lock(&self.outlets.0).get_mut(&to).map(|outlet| outlet.open = open);
+        set(Some(Open { stream, queued, written_bytes: 0, waker: Waker::noop().clone() }));
+        let ended = poll_fn(|context| {
+            let mut outlets = lock(&self.outlets.0);
+            let open = outlets.get_mut(&to).and_then(|outlet| outlet.open.as_mut());
+            open.map_or(Poll::Ready(()), |open| open.poll_end(context))
+        });
+        tokio::select! {
+            () = ended => {}
+            () = self.withdrawn(key) => {}
+        }
+        set(None);
+    }
+
+    /// Ends once the roster does not list `key` for this kernel.
+    async fn withdrawn(&self, key: PublicKey) {
+        let mut members = self.shared.members.subscribe();
+        drop(members.wait_for(|members| members.owner(key) != Some(self.shared.config.id)).await);
+    }
+
+    /// A copy's new connection ends the reading of its last one.
+    async fn listen_to(self, connection: Connection, readers: Arc<Mutex<HashMap<u64, AbortHandle>>>) {
+        let Connection { member, key, mut stream } = connection;
+        if member != self.shared.config.id {
+            return;
+        }
+        let Ok(Ok(from)) = timeout(DIAL_TIMEOUT, self.read_preface(&mut stream)).await else { return };
+        let reader = tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = self.withdrawn(key) => {}
+                _ = self.read_messages(&mut stream) => {}
+            }
+            self.copies.lost(from);
+        });
+        if let Some(last) = lock(&readers).insert(from, reader.abort_handle()) {
+            last.abort();
+        }
+    }
+
+    async fn read_preface(&self, stream: &mut Stream) -> io::Result<u64> {
+        let preface = stream.read_u64_le().await?.to_le_bytes();
+        let (from, to) = (stream.read_u64_le().await?, stream.read_u64_le().await?);
+        if preface != PREFACE || to != self.this || from == self.this {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        Ok(from)
+    }
+
+    async fn read_messages(&self, stream: &mut Stream) -> io::Result<()> {
+        let mut message = Vec::new();
+        loop {
+            let length = stream.read_u64_le().await?;
+            if length > MAX_MESSAGE_BYTES {
+                return Err(ErrorKind::InvalidData.into());
+            }
+            message.resize(length as usize, 0);
+            stream.read_exact(&mut message).await?;
+            self.copies.receive(&message);
+            message.clear();
+            message.shrink_to(KEPT_BUFFER_BYTES);
+        }
+    }
+}

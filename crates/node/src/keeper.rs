@@ -1,0 +1,81 @@
+//! Who keeps the log: this process alone, or this process and the other copies. Both send the loop the same events.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
+use vatkeep_copies::{Copies, Role};
+use vatkeep_store::{Disk, Events, Options, Solo};
+
+use crate::{
+    carrier::{Carrier, Outlets},
+    mailbox::Input,
+    shared::{Shared, lock},
+};
+
+/// Dropping it waits for the disk work in progress.
+pub(crate) enum Keeper {
+    Alone { _solo: Solo },
+    WithCopies { carrier: Carrier, copies: Arc<Copies> },
+}
+
+impl Keeper {
+    /// `was_alone` says that this process has had the store open until now, so it cannot have gone back in time.
+    pub fn start(shared: &Arc<Shared>, disk: Arc<dyn Disk>, was_alone: bool) -> Result<Self> {
+        let config = lock(&shared.copies).clone();
+        let (mailbox, has_copies) = (shared.mailbox.clone(), config.is_some());
+        let events: Events = Arc::new(move |event| mailbox.send(Input::Store { event, has_copies }));
+        let Some(config) = config else {
+            let solo = Solo::start(disk, Options::default(), events);
+            return Ok(Self::Alone { _solo: solo.with_context(|| shared.dir.store_path().display().to_string())? });
+        };
+        let numbers = config.numbers();
+        let may_found = numbers.iter().min() == Some(&config.this) && shared.dir.pending_incarnation().is_some();
+        let settings =
+            vatkeep_copies::Config { may_found, trusted: was_alone, ..vatkeep_copies::Config::new(config.this, numbers) };
+        let outlets = Outlets::default();
+        let sender = outlets.clone();
+        let send: vatkeep_copies::Sender = Arc::new(move |to, message| sender.send(to, &message));
+        let copies = Arc::new(Copies::start(disk, Options::default(), settings, events, send));
+        lock(&shared.figures).copies = Arc::downgrade(&copies);
+        Ok(Self::WithCopies { carrier: Carrier::start(shared.clone(), &config, copies.clone(), outlets)?, copies })
+    }
+
+    pub fn copies(&self) -> Option<&Copies> {
+        match self {
+            Self::Alone { .. } => None,
+            Self::WithCopies { copies, .. } => Some(copies),
+        }
+    }
+
+    pub fn set_members(&self, config: &crate::Copies) {
+        if let Self::WithCopies { carrier, copies } = self {
+            carrier.set_members(&config.members);
+            copies.set_wanted(config.numbers());
+        }
+    }
+}
+
+pub(crate) fn describe(status: vatkeep_copies::Status) -> CopiesInfo {
+    let role = match status.role {
+        Role::Leader => CopyRole::Leader,
+        Role::Follower => CopyRole::Follower,
+        Role::Rejoining => CopyRole::Rejoining,
+        Role::Down => CopyRole::Down,
+    };
+    let copy = |copy: vatkeep_copies::CopyStatus| CopyInfo {
+        number: copy.number,
+        voter: copy.voter,
+        reachable: copy.reachable,
+        sound: copy.sound,
+        behind: copy.behind,
+    };
+    CopiesInfo {
+        this: status.this,
+        role,
+        leader: status.leader,
+        term: status.term,
+        waiting_for: status.waiting_for,
+        copies: status.copies.into_iter().map(copy).collect(),
+    }
+}

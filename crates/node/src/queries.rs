@@ -1,0 +1,74 @@
+//! Admin commands that the loop answers on the spot. None of them reads the kernel's state, so none needs the gate.
+
+use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand, NodeInfo};
+use vatkeep_copies::Copies;
+
+use crate::{
+    keeper::describe,
+    logs::VatLogs,
+    running::{Running, given_up},
+    shared::{Shared, lock},
+};
+
+const MAX_LOG_LINES: usize = 10_000;
+
+pub(crate) struct View<'a> {
+    pub shared: &'a Shared,
+    pub running: Option<&'a Running>,
+    pub copies: Option<&'a Copies>,
+    pub logs: &'a VatLogs,
+}
+
+impl View<'_> {
+    pub fn answer(&self, command: NodeCommand) -> Result<NodeAnswer, String> {
+        let copies = || self.copies.ok_or("this kernel has one copy");
+        Ok(match command {
+            NodeCommand::Info => NodeAnswer::Info(self.info()),
+            NodeCommand::Links => NodeAnswer::Links(self.links()),
+            NodeCommand::Logs { vat, from, limit } => {
+                NodeAnswer::Logs(self.logs.read(vat.as_deref(), from, MAX_LOG_LINES.min(limit as usize)))
+            }
+            NodeCommand::HandOver { to } => NodeAnswer::HandingOver { to: copies()?.hand_over(to)? },
+            NodeCommand::JoinWithoutTheOthers => {
+                copies()?.join_without_the_others();
+                tracing::warn!("an operator let this copy rejoin without hearing from all the others");
+                NodeAnswer::Done
+            }
+            NodeCommand::Backup { .. } | NodeCommand::Reload | NodeCommand::Stop => {
+                unreachable!("the backend runs these itself")
+            }
+        })
+    }
+
+    fn info(&self) -> NodeInfo {
+        let config = &self.shared.config;
+        let copies = self.copies.map(Copies::status);
+        let mut alarms = lock(&self.shared.alarms).list();
+        alarms.extend(copies.as_ref().and_then(|status| status.alarm.clone()));
+        alarms.extend(self.links().iter().filter(|link| link.given_up).map(|link| given_up(&link.name)));
+        NodeInfo {
+            id: config.id,
+            name: config.name.clone(),
+            client_address: config.client_url(),
+            alarms,
+            copies: copies.map(describe),
+        }
+    }
+
+    fn links(&self) -> Vec<LinkInfo> {
+        let known = self.running.map(|running| running.engine.links()).unwrap_or_default();
+        let members = self.shared.members();
+        let others = members.roster().members.iter().filter(|member| member.id != self.shared.config.id);
+        let describe = |member: &crate::Member| {
+            let link = known.binary_search_by_key(&member.id, |link| link.peer).ok().map(|index| &known[index]);
+            LinkInfo {
+                id: member.id,
+                name: member.name.clone(),
+                connected: link.is_some_and(|link| link.connected),
+                given_up: link.is_some_and(|link| link.given_up),
+                last_error: link.and_then(|link| link.last_error.clone()),
+            }
+        };
+        others.map(describe).collect()
+    }
+}
