@@ -35,7 +35,7 @@ pub enum NodeAnswer {
     Info(NodeInfo),
     Links(Vec<LinkInfo>),
     Logs(Vec<LogLine>),
- HandingOver { to: u64 },
+    HandingOver { to: u64 },
 }
 
 #[derive(Clone, PartialEq, Debug, Default, Serialize, Deserialize)]

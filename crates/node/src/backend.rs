@@ -24,7 +24,7 @@ impl vatkeep_gateway::Backend for Backend {
     fn admin(&self, command: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>> {
         let (answerer, answer) = oneshot::channel();
         match command {
-            NodeCommand::Reload => self.run_aside(answerer, reload),
+            NodeCommand::Reload => self.run_aside(answerer, Shared::reload),
             NodeCommand::Backup { to } => self.run_aside(answerer, move |shared| {
                 let store =
                     lock(&shared.figures).store.clone().context("this copy is not running the kernel")?;
@@ -58,14 +58,4 @@ impl Backend {
             drop(answerer.send(done.map_err(|error| AdminError(format!("{error:#}")))));
         });
     }
-}
-
-pub(crate) fn reload(shared: &Shared) -> Result<()> {
-    shared.reload()?;
-    let members = shared.members();
-    let what =
-        format!("reloaded a roster of {}, with key {}", members.roster().members.len(), members.our_key());
-    tracing::info!("{what}");
-    shared.mailbox.tell(KernelInput::Acted(what));
-    Ok(())
 }

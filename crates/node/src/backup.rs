@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tempfile::NamedTempFile;
 use vatkeep_store::{Options, RealDisk, Store};
 
-use crate::{Dir, files};
+use crate::{Dir, boot, files};
 
 pub(crate) fn write(store: &Store, to: &Path) -> Result<()> {
     ensure!(!to.exists(), "{} already exists", to.display());
@@ -28,10 +28,15 @@ pub(crate) fn write(store: &Store, to: &Path) -> Result<()> {
 /// Fills a stopped kernel's empty store from a backup. At its next start the kernel answers no one until its peers
 /// have confirmed that nothing happened after the backup, unless [`Dir::new_incarnation`] is called first.
 pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
-    let _stopped = dir.lock()?;
+    let (config, _stopped) = (dir.config()?, dir.lock()?);
     let from = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
-    Store::restore(disk, Options::default(), BufReader::new(from)).with_context(|| {
+    let restore = || -> Result<()> {
+        Store::restore(disk.clone(), Options::default(), BufReader::new(from))?;
+        let usable = boot::check(&config, &Store::open(disk.clone(), Options::default())?);
+        usable.or_else(|error| Store::erase(&*disk).map_err(Into::into).and(Err(error)))
+    };
+    restore().with_context(|| {
         format!("cannot restore {} into {}", backup.display(), dir.store_path().display())
     })?;
     // Ending the backup's incarnation is a separate decision, made after the restore.

@@ -4,12 +4,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use anyhow::{Result, anyhow};
 use vatkeep_engine::{Engine, Options};
-use vatkeep_kernel::{Boot, BootError, Kernel, Recovery, Start, Storage};
-use vatkeep_sandbox::Sandbox;
+use vatkeep_kernel::{Boot, BootError, Kernel, Now, Recovery, Start, Storage};
+use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_store::{Reader, Store};
 use vatkeep_wire::{Incarnation, KernelId};
 
-use crate::{random, shared::Shared};
+use crate::{Config, random, shared::Shared};
 
 /// The checkpoint as the kernel reads it. A read that fails unwinds to [`unless_unreadable`].
 struct Rows(Reader);
@@ -54,9 +54,10 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
         (false, true) => Start::Copied,
         (false, false) => Start::Resume,
     };
-    let recovered = match recover(shared, store, start, &roster) {
+    let start_as = |start| recover(config, &shared.compiler, shared.now(), store, start, &roster);
+    let recovered = match start_as(start) {
         // Copies lose nothing that was committed, so a leader with no rows belongs to a kernel that has never run.
-        Err(BootError::Empty) if is_pending || has_copies => recover(shared, store, afresh, &roster),
+        Err(BootError::Empty) if is_pending || has_copies => start_as(afresh),
         recovered => recovered,
     };
     let (mut kernel, reader) = recovered.map_err(|error| match error {
@@ -74,11 +75,25 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
     Ok(Booted { engine, reader, unnoted: is_pending.then_some(incarnation) })
 }
 
-fn recover(shared: &Shared, store: &Store, start: Start, roster: &[KernelId]) -> Result<(Kernel, Reader), BootError> {
+/// Whether a kernel with this config could boot from the store. Nothing is written.
+pub(crate) fn check(config: &Config, store: &Store) -> Result<()> {
+    let compiler = Compiler::new(None).map_err(|error| anyhow!(error))?;
+    unless_unreadable(|| recover(config, &compiler, Now::default(), store, Start::Copied, &[]))??;
+    Ok(())
+}
+
+fn recover(
+    config: &Config,
+    compiler: &Compiler,
+    now: Now,
+    store: &Store,
+    start: Start,
+    roster: &[KernelId],
+) -> Result<(Kernel, Reader), BootError> {
     let (reader, tail) = store.recover();
-    let sandbox = Sandbox::new(shared.compiler.clone());
-    let boot = Boot { id: shared.config.id, now: shared.now(), entropy: random(), start };
-    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(sandbox), shared.config.limits, boot);
+    let sandbox = Sandbox::new(compiler.clone());
+    let boot = Boot { id: config.id, now, entropy: random(), start };
+    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(sandbox), config.limits, boot);
     for record in tail {
         recovery.replay(&record.unwrap_or_else(unwind))?;
     }

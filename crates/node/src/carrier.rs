@@ -115,16 +115,31 @@ pub(crate) struct Carrier {
 }
 
 impl Carrier {
-    pub fn start(shared: Arc<Shared>, config: &crate::Copies, copies: Arc<Copies>, outlets: Outlets) -> Result<Self> {
+    pub fn start(
+        shared: Arc<Shared>,
+        config: &crate::Copies,
+        copies: Arc<Copies>,
+        outlets: Outlets,
+    ) -> Result<Self> {
         let _side = shared.side.enter();
-        let listener = listen(config.listen).with_context(|| format!("cannot listen for copies on {}", config.listen))?;
-        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("copies").enable_all().build()?;
-        let ends = Ends { shared: shared.clone(), copies, outlets, this: config.this, home: runtime.handle().clone() };
+        let listener = listen(config.listen)
+            .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name("copies").enable_all().build()?;
+        let ends = Ends {
+            shared: shared.clone(),
+            copies,
+            outlets,
+            this: config.this,
+            home: runtime.handle().clone(),
+        };
         let (its_ends, readers) = (ends.clone(), Arc::new(Mutex::new(HashMap::new())));
         let (sender, mut accepted) = mpsc::unbounded_channel();
         let (shared_for_accept, home) = (shared.clone(), ends.home.clone());
         let connector = move || Some(Connector { home: home.clone(), ..shared_for_accept.connector() });
-        let accepting = tokio::spawn(accept_forever(listener, connector, move |connection| drop(sender.send(connection))));
+        let accepting = tokio::spawn(accept_forever(listener, connector, move |connection| {
+            drop(sender.send(connection))
+        }));
         runtime.spawn(async move {
             while let Some(connection) = accepted.recv().await {
                 tokio::spawn(its_ends.clone().listen_to(connection, readers.clone()));
@@ -159,7 +174,9 @@ impl Ends {
     async fn keep_dialling(self, to: u64) {
         while let Some(address) = self.address_or_forget(to) {
             let connector = Connector { home: self.home.clone(), ..self.shared.connector() };
-            if let Ok(Ok(connection)) = timeout(DIAL_TIMEOUT, connector.dial(self.shared.config.id, &[address])).await {
+            if let Ok(Ok(connection)) =
+                timeout(DIAL_TIMEOUT, connector.dial(self.shared.config.id, &[address])).await
+            {
                 self.write_to(to, connection).await;
                 self.copies.lost(to);
             }

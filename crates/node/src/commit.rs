@@ -19,11 +19,19 @@ pub(crate) struct Committer {
     /// The log's ticket and the engine's number for each record that is not yet durable.
     unsynced: VecDeque<(u64, u64)>,
     durable_ticket: u64,
-    sealed_at_us: u64, recent_sync_time: Duration, }
+    sealed_at_us: u64,
+    recent_sync_time: Duration,
+}
 
 impl Committer {
     pub fn new(log: Box<dyn Append>) -> Self {
-        Self { log, unsynced: VecDeque::new(), durable_ticket: 0, sealed_at_us: 0, recent_sync_time: Duration::ZERO }
+        Self {
+            log,
+            unsynced: VecDeque::new(),
+            durable_ticket: 0,
+            sealed_at_us: 0,
+            recent_sync_time: Duration::ZERO,
+        }
     }
 
     /// If not, a sync is in progress, and its end is the time to ask again.
@@ -35,13 +43,18 @@ impl Committer {
     pub fn append(&mut self, record: Record, now_us: u64, is_idle: bool) {
         self.sealed_at_us = now_us;
         let is_cheap = record.bytes.len() <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
-        let ticket = if record.bytes.is_empty() { self.log.barrier() }
-        else if is_idle && is_cheap && self.unsynced.is_empty() { self.log.append_here(record.bytes) }
-        else { self.log.append(record.bytes) };
+        let ticket = if record.bytes.is_empty() {
+            self.log.barrier()
+        } else if is_idle && is_cheap && self.unsynced.is_empty() {
+            self.log.append_here(record.bytes)
+        } else {
+            self.log.append(record.bytes)
+        };
         self.unsynced.push_back((ticket, record.number));
     }
 
-    pub fn synced(&mut self, ticket: u64, time: Duration) { self.recent_sync_time = (self.recent_sync_time * 7 + time) / 8;
+    pub fn synced(&mut self, ticket: u64, time: Duration) {
+        self.recent_sync_time = (self.recent_sync_time * 7 + time) / 8;
         self.durable_ticket = ticket;
     }
 

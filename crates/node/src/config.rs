@@ -157,8 +157,9 @@ impl Config {
 }
 
 impl Copies {
-    pub fn numbers(&self) -> Vec<u64> { self.members.iter().map(|member| member.number).collect() }
-
+    pub fn numbers(&self) -> Vec<u64> {
+        self.members.iter().map(|member| member.number).collect()
+    }
 
     fn check(&self) -> Result<(), Mistake> {
         for (index, member) in self.members.iter().enumerate() {

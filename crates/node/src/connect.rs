@@ -5,7 +5,8 @@ use std::{
     io::{self, ErrorKind},
     net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
-    time::{Duration, Instant}, };
+    time::{Duration, Instant},
+};
 
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use tokio::{

@@ -38,7 +38,7 @@ impl Dir {
     }
 
     /// Makes a directory whose first run begins an incarnation, unless a store has been put there by then. The
-/// roster is the caller's to write, at [`Dir::roster_path`].
+    /// roster is the caller's to write, at [`Dir::roster_path`].
     pub fn init(path: impl Into<PathBuf>, config: &Config, key: &Key) -> Result<Self> {
         let dir = Self::new(path);
         config.check()?;
@@ -49,7 +49,7 @@ impl Dir {
         made.with_context(|| format!("cannot make {}", dir.0.display()))?;
         key.save(&dir.key_path())?;
         files::write_file(&dir.first_run_path(), b"", 0o600)?;
- config.save(&dir.config_path())?;
+        config.save(&dir.config_path())?;
         Ok(dir)
     }
 
@@ -85,9 +85,11 @@ impl Dir {
         self.0.join("new-incarnation")
     }
 
-    fn first_run_path(&self) -> PathBuf { self.0.join("first-run") }
+    fn first_run_path(&self) -> PathBuf {
+        self.0.join("first-run")
+    }
 
- fn incarnation_path(&self) -> PathBuf {
+    fn incarnation_path(&self) -> PathBuf {
         self.0.join("incarnation")
     }
 
@@ -171,7 +173,8 @@ impl Dir {
 
     /// From now on an empty store is refused. A directory made for a copy that joins a running kernel needs this.
     pub fn cancel_new_incarnation(&self) -> Result<()> {
-        for marker in [self.marker_path(), self.first_run_path()].into_iter().filter(|marker| marker.exists()) {
+        for marker in [self.marker_path(), self.first_run_path()].into_iter().filter(|marker| marker.exists())
+        {
             fs::remove_file(&marker)?;
             files::sync_parent(&marker)?;
         }

@@ -22,9 +22,11 @@ use vatkeep_store::{Disk, Event, Tenure};
 use crate::{
     boot::{boot, unless_unreadable},
     commit::Committer,
+    keeper::Keeper,
     logs::VatLogs,
     mailbox::Input,
-    keeper::Keeper, queries::View, running::Running,
+    queries::View,
+    running::Running,
     shared::{Condition, Shared, lock},
 };
 
@@ -32,20 +34,33 @@ use crate::{
 const STOP_PATIENCE_US: u64 = 2_000_000;
 const LAST_REPLIES: Duration = Duration::from_millis(10);
 
-
 pub(crate) struct EventLoop {
     shared: Arc<Shared>,
     port: Port,
     running: Option<Running>,
-/// After `running`, which must be dropped first.
- keeper: Option<Keeper>, disk: Arc<dyn Disk>, logs: VatLogs,
+    /// After `running`, which must be dropped first.
+    keeper: Option<Keeper>,
+    disk: Arc<dyn Disk>,
+    logs: VatLogs,
     inputs: Vec<Input>,
-    stop_by_us: Option<u64>, is_handing_over: bool, }
+    stop_by_us: Option<u64>,
+    is_handing_over: bool,
+}
 
 impl EventLoop {
     pub fn new(shared: Arc<Shared>, port: Port, disk: Arc<dyn Disk>) -> Result<Self> {
         let keeper = Some(Keeper::start(&shared, disk.clone(), false)?);
-        Ok(Self { shared, port, running: None, keeper, disk, logs: VatLogs::default(), inputs: Vec::new(), stop_by_us: None, is_handing_over: false })
+        Ok(Self {
+            shared,
+            port,
+            running: None,
+            keeper,
+            disk,
+            logs: VatLogs::default(),
+            inputs: Vec::new(),
+            stop_by_us: None,
+            is_handing_over: false,
+        })
     }
 
     pub async fn run(mut self) -> Result<()> {
@@ -69,7 +84,8 @@ impl EventLoop {
 
     fn has_stopped(&self) -> bool {
         self.stop_by_us.is_some_and(|by_us| {
-            self.running.as_ref().is_none_or(|running| running.is_settled() && !self.is_handing_over) || self.shared.now().steady_us >= by_us
+            self.running.as_ref().is_none_or(|running| running.is_settled() && !self.is_handing_over)
+                || self.shared.now().steady_us >= by_us
         })
     }
 
@@ -123,13 +139,19 @@ impl EventLoop {
             match (input, &mut self.running) {
                 (Input::Kernel(input), Some(running)) if self.stop_by_us.is_none() => running.take(input),
                 (Input::Kernel(_), _) => {}
-(Input::Reloaded, _) => self.reload()?,
-(Input::Store { event, has_copies }, _) => self.take_event(event, has_copies)?,
+                (Input::Reloaded, _) => self.reload()?,
+                (Input::Store { event, has_copies }, _) => self.take_event(event, has_copies)?,
                 (Input::Admin(command, answerer), _) => {
- let view = View { shared: &self.shared, running: self.running.as_ref(), copies: self.copies(), logs: &self.logs };
- drop(answerer.send(view.answer(command).map_err(AdminError)));
- }
-                (Input::Stop, _) => { self.is_handing_over = self.copies().is_some_and(|copies| copies.hand_over(None).is_ok());
+                    let view = View {
+                        shared: &self.shared,
+                        running: self.running.as_ref(),
+                        copies: self.copies(),
+                        logs: &self.logs,
+                    };
+                    drop(answerer.send(view.answer(command).map_err(AdminError)));
+                }
+                (Input::Stop, _) => {
+                    self.is_handing_over = self.copies().is_some_and(|copies| copies.hand_over(None).is_ok());
                     self.stop_by_us.get_or_insert(self.shared.now().steady_us + STOP_PATIENCE_US);
                 }
             }
@@ -142,7 +164,9 @@ impl EventLoop {
     }
 
     fn take_event(&mut self, event: Event, has_copies: bool) -> Result<()> {
-        if has_copies != self.copies().is_some() { return Ok(()); }
+        if has_copies != self.copies().is_some() {
+            return Ok(());
+        }
         match (event, &mut self.running) {
             (Event::Durable { ticket, sync_time }, Some(running)) => running.synced(ticket, sync_time)?,
             (Event::Checkpointed, Some(running)) => running.checkpointed(),
@@ -161,7 +185,8 @@ impl EventLoop {
                 tracing::info!("this copy no longer leads: {why}");
                 self.drop_kernel(Role::Unavailable(why));
             }
-            (Event::Stopped { why, .. }, _) => { lock(&self.shared.figures).disk_errors += 1;
+            (Event::Stopped { why, .. }, _) => {
+                lock(&self.shared.figures).disk_errors += 1;
                 self.shared
                     .alarm(Condition::Store, Some(format!("the kernel is waiting for its store: {why}")));
                 self.drop_kernel(Role::Unavailable(why));
@@ -226,7 +251,6 @@ impl EventLoop {
         self.shared.alarm(Condition::Space, None);
         lock(&self.shared.figures).store = None;
     }
-
 }
 
 /// Goes to the back of the runtime's queue. Unlike `yield_now`, this costs no system call.

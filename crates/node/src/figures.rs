@@ -18,7 +18,8 @@ pub(crate) struct Figures {
     pub disk_errors: u64,
     /// Of the running kernel.
     pub links: Counters,
-    pub store: Option<Store>, pub copies: Weak<Copies>,
+    pub store: Option<Store>,
+    pub copies: Weak<Copies>,
 }
 
 impl Figures {
@@ -59,7 +60,11 @@ impl Figures {
         }
         let copies = self.copies.upgrade().map(|copies| copies.status().copies);
         let sound = copies.as_ref().map_or(1, |copies| copies.iter().filter(|copy| copy.sound).count());
-        to.gauge("copies", "Copies that this kernel has or should have.", copies.map_or(1, |copies| copies.len()));
+        to.gauge(
+            "copies",
+            "Copies that this kernel has or should have.",
+            copies.map_or(1, |copies| copies.len()),
+        );
         to.gauge("copies_healthy", "Copies that are reachable and have caught up.", sound);
         to.gauge("log_bytes", "Entries that are still in the log.", store.log_bytes_held);
         to.gauge("store_bytes", "The space that the log and the checkpoint take up.", store.disk_bytes);

@@ -27,18 +27,27 @@ impl Keeper {
         let events: Events = Arc::new(move |event| mailbox.send(Input::Store { event, has_copies }));
         let Some(config) = config else {
             let solo = Solo::start(disk, Options::default(), events);
-            return Ok(Self::Alone { _solo: solo.with_context(|| shared.dir.store_path().display().to_string())? });
+            return Ok(Self::Alone {
+                _solo: solo.with_context(|| shared.dir.store_path().display().to_string())?,
+            });
         };
         let numbers = config.numbers();
-        let may_found = numbers.iter().min() == Some(&config.this) && shared.dir.pending_incarnation().is_some();
-        let settings =
-            vatkeep_copies::Config { may_found, trusted: was_alone, ..vatkeep_copies::Config::new(config.this, numbers) };
+        let may_found =
+            numbers.iter().min() == Some(&config.this) && shared.dir.pending_incarnation().is_some();
+        let settings = vatkeep_copies::Config {
+            may_found,
+            trusted: was_alone,
+            ..vatkeep_copies::Config::new(config.this, numbers)
+        };
         let outlets = Outlets::default();
         let sender = outlets.clone();
         let send: vatkeep_copies::Sender = Arc::new(move |to, message| sender.send(to, &message));
         let copies = Arc::new(Copies::start(disk, Options::default(), settings, events, send));
         lock(&shared.figures).copies = Arc::downgrade(&copies);
-        Ok(Self::WithCopies { carrier: Carrier::start(shared.clone(), &config, copies.clone(), outlets)?, copies })
+        Ok(Self::WithCopies {
+            carrier: Carrier::start(shared.clone(), &config, copies.clone(), outlets)?,
+            copies,
+        })
     }
 
     pub fn copies(&self) -> Option<&Copies> {

@@ -18,7 +18,10 @@ pub(crate) type Answerer = oneshot::Sender<Result<NodeAnswer, AdminError>>;
 
 pub(crate) enum Input {
     /// `has_copies` says which keeper sent it.
-Store { event: vatkeep_store::Event, has_copies: bool },
+    Store {
+        event: vatkeep_store::Event,
+        has_copies: bool,
+    },
     Admin(NodeCommand, Answerer),
     /// The roster and key have been read again.
     Reloaded,

@@ -10,7 +10,6 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    
     runtime::{Builder, Handle, LocalOptions},
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -69,7 +68,8 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
     let config = dir.config()?;
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     let shared = Arc::new(Shared {
-        members: watch::Sender::new(Arc::new(read_members(dir, &config)?)), copies: Mutex::new(config.copies.clone()),
+        members: watch::Sender::new(Arc::new(read_members(dir, &config)?)),
+        copies: Mutex::new(config.copies.clone()),
         compiler: Compiler::new(Some(dir.path().join(&config.code_cache))).map_err(|error| anyhow!(error))?,
         dir: dir.clone(),
         config,
@@ -115,7 +115,7 @@ fn start_side_tasks(shared: &Arc<Shared>) -> Result<()> {
                 if kind == SignalKind::hangup() {
                     let shared = shared.clone();
                     // A failure has raised an alarm.
-                    tokio::task::spawn_blocking(move || drop(backend::reload(&shared)));
+                    tokio::task::spawn_blocking(move || drop(shared.reload()));
                 } else {
                     shared.mailbox.send(Input::Stop);
                 }
@@ -127,6 +127,8 @@ fn start_side_tasks(shared: &Arc<Shared>) -> Result<()> {
     // A copy that does not lead hangs up, and the dialler takes the answer of the one that does.
     let (shared, mailbox) = (shared.clone(), shared.mailbox.clone());
     let connector = move || shared.is_serving().then(|| shared.connector());
-    tokio::spawn(accept_forever(listener, connector, move |connection| mailbox.tell(KernelInput::Accepted(connection))));
+    tokio::spawn(accept_forever(listener, connector, move |connection| {
+        mailbox.tell(KernelInput::Accepted(connection))
+    }));
     Ok(())
 }

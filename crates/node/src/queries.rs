@@ -60,7 +60,8 @@ impl View<'_> {
         let members = self.shared.members();
         let others = members.roster().members.iter().filter(|member| member.id != self.shared.config.id);
         let describe = |member: &crate::Member| {
-            let link = known.binary_search_by_key(&member.id, |link| link.peer).ok().map(|index| &known[index]);
+            let link =
+                known.binary_search_by_key(&member.id, |link| link.peer).ok().map(|index| &known[index]);
             LinkInfo {
                 id: member.id,
                 name: member.name.clone(),

@@ -15,7 +15,8 @@ use vatkeep_store::Reader;
 use vatkeep_wire::Incarnation;
 
 use crate::{
-    boot::Booted, commit::Committer,
+    boot::Booted,
+    commit::Committer,
     logs::VatLogs,
     mailbox::KernelInput,
     shared::{Shared, lock},
@@ -33,7 +34,7 @@ pub(crate) struct Running {
     pub committer: Committer,
     reader: Reader,
     sockets: Sockets,
-    
+
     unnoted: Option<Incarnation>,
     /// There has been work since the last seal.
     is_unsealed: bool,
@@ -44,7 +45,8 @@ impl Running {
     pub fn new(
         shared: Arc<Shared>,
         port: Port,
-        Booted { engine, reader, unnoted }: Booted, committer: Committer,
+        Booted { engine, reader, unnoted }: Booted,
+        committer: Committer,
     ) -> Self {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());

@@ -2,7 +2,9 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    net::TcpListener, sync::{ Arc, Mutex, MutexGuard,
+    net::TcpListener,
+    sync::{
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant, SystemTime},
@@ -18,7 +20,7 @@ use crate::{
     Config, Copies, Dir, Members, Roster,
     connect::Connector,
     figures::Figures,
-    mailbox::{Input, Mailbox},
+    mailbox::{Input, KernelInput, Mailbox},
 };
 
 /// How long something that happened once stays among the alarms, and how many such there may be.
@@ -38,8 +40,8 @@ pub(crate) struct Shared {
     /// A kernel is running, so peers are welcome.
     pub is_serving: AtomicBool,
     pub members: watch::Sender<Arc<Members>>,
- /// `[copies]`, as last read.
- pub copies: Mutex<Option<Copies>>,
+    /// `[copies]`, as last read.
+    pub copies: Mutex<Option<Copies>>,
     pub figures: Mutex<Figures>,
     pub alarms: Mutex<Alarms>,
 }
@@ -128,10 +130,17 @@ impl Shared {
         let (members, copies) = read().inspect_err(|error| {
             self.alarm(Condition::Roster, Some(format!("the last reload changed nothing: {error:#}")));
         })?;
+        let mut changes = members.changes_since(&self.members());
         self.members.send_replace(Arc::new(members));
-        *lock(&self.copies) = copies;
+        if std::mem::replace(&mut *lock(&self.copies), copies.clone()) != copies {
+            changes.extend(copies.map(|copies| format!("set the copies to {:?}", copies.numbers())));
+        }
         self.check_own_key();
         self.mailbox.send(Input::Reloaded);
+        for change in changes {
+            tracing::info!("{change}");
+            self.mailbox.tell(KernelInput::Acted(change));
+        }
         Ok(())
     }
 
@@ -140,8 +149,13 @@ impl Shared {
         let place = |copies: &Option<Copies>| copies.as_ref().map(|copies| (copies.this, copies.listen));
         match (place(&lock(&self.copies)), place(&copies)) {
             // The port is tried now, while a mistake can still be refused.
-            (None, Some((_, listen))) => drop(TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?),
-            (before, after) => ensure!(before == after, "`copies.this` and `copies.listen` cannot change while the kernel runs"),
+            (None, Some((_, listen))) => {
+                drop(TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?)
+            }
+            (before, after) => ensure!(
+                before == after,
+                "`copies.this` and `copies.listen` cannot change while the kernel runs"
+            ),
         }
         Ok(copies)
     }

@@ -79,6 +79,24 @@ impl Members {
         self.roster.members.iter().map(|member| member.id).filter(|&id| id != us).collect()
     }
 
+    /// In words, for the record of admin actions.
+    pub(crate) fn changes_since(&self, before: &Self) -> Vec<String> {
+        let mut changes = Vec::new();
+        for member in &self.roster.members {
+            let verb = match before.roster.member(member.id) {
+                Some(was) if was == member => continue,
+                Some(_) => "changed",
+                None => "added",
+            };
+            let (name, keys, addresses) = (self.describe(member.id), &member.keys, &member.addresses);
+            changes.push(format!("{verb} member {name}: keys {keys:?}, addresses {addresses:?}"));
+        }
+        let gone = before.roster.members.iter().filter(|member| self.roster.member(member.id).is_none());
+        changes.extend(gone.map(|member| format!("removed member {}", before.describe(member.id))));
+        changes.extend((self.our_key != before.our_key).then(|| format!("switched to key {}", self.our_key)));
+        changes
+    }
+
     /// A member as messages name it.
     pub(crate) fn describe(&self, id: KernelId) -> String {
         self.roster.member(id).map_or_else(|| id.to_string(), |member| format!("{} ({id})", member.name))
