@@ -197,3 +197,7 @@ impl World {
         self.restore(kernel, &Backup::default());
     }
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/writing-vats.md")]
+struct WritingVats;

@@ -98,12 +98,8 @@ fn trapping(crank: impl FnOnce() -> End) -> End {
         panic::set_hook(Box::new(move |panic| {
             TRAP.with_borrow_mut(|trap| {
                 if let (Some(text), Some(at)) = (trap, panic.location()) {
-                    *text = format!(
-                        "{} at {}:{}",
-                        panic.payload_as_str().unwrap_or("panic"),
-                        at.file(),
-                        at.line()
-                    );
+                    let message = panic.payload_as_str().unwrap_or("no message");
+                    *text = format!("panicked at {}:{}: {message}", at.file(), at.line());
                 }
             });
             previous(panic);

@@ -110,7 +110,8 @@ fn a_panic_names_its_line_and_leaves_nothing() {
     let (_, [shelf]) = shelves(&world);
     let error = shelf.put("a", 0, 13).wait().unwrap_err();
     assert_eq!((error.code(), error.effect()), (Some(Code::Trapped), Some(Effect::DidNotRun)));
-    assert!(error.message().starts_with("unlucky at crates/testkit/tests/sdk/objects.rs:"), "{error}");
+    assert!(error.message().starts_with("panicked at crates/testkit/tests/sdk/objects.rs:"), "{error}");
+    assert!(error.message().ends_with(": unlucky"), "{error}");
     assert_eq!(shelf.list(None).wait().unwrap(), []);
 }
 
