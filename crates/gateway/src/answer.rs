@@ -5,25 +5,44 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use vatkeep_api::{Error, transcode};
-use vatkeep_kernel::Reply;
+use vatkeep_api::{Error, MAX_REQUEST_BYTES, transcode};
+use vatkeep_kernel::{Reply, Request};
 
-use crate::port::{Charge, Shared};
+use crate::port::{Charge, Shared, no_room_for_result};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Asked {
+    Change,
+    KeyLookUp,
+    PromiseLookUp,
+}
+
+impl Asked {
+    pub fn by(request: &Request) -> Self {
+        match request {
+            Request::Outcome { .. } => Self::KeyLookUp,
+            Request::Promise { .. } => Self::PromiseLookUp,
+            _ => Self::Change,
+        }
+    }
+}
 
 pub(crate) struct Outcome {
     pub reply: Result<Reply, Box<Error>>,
-    pub look_up: bool,
+    pub asked: Asked,
     pub charge: Option<Charge>,
 }
 
 impl Outcome {
+    /// An answer that the gateway gives itself.
     pub fn of(reply: Result<Reply, Error>, look_up: bool) -> Self {
-        Self { reply: reply.map_err(Box::new), look_up, charge: None }
+        let asked = if look_up { Asked::KeyLookUp } else { Asked::Change };
+        Self { reply: reply.map_err(Box::new), asked, charge: None }
     }
 
     /// Appends the object and a line break. Returns its HTTP status, and the charge to hold until it is sent.
     pub fn write(
-        self,
+        mut self,
         shared: &Shared,
         id: Option<u64>,
         url_prefix: &str,
@@ -35,14 +54,23 @@ impl Outcome {
             out.extend_from_slice(itoa::Buffer::new().format(id).as_bytes());
             out.push(b',');
         }
+        // JSON can be twelve times the size of its CBOR, so room is checked again here.
+        if self.charge.is_some()
+            && shared.reply_bytes.used() / 2 > shared.limits.reply_bytes.max(MAX_REQUEST_BYTES)
+        {
+            (self.reply, self.charge) = (Err(no_room_for_result()), None);
+        }
         let start = out.len();
-        let status = write_reply(self.reply, self.look_up, url_prefix, out).unwrap_or_else(|error| {
+        let status = write_reply(self.reply, self.asked, url_prefix, out).unwrap_or_else(|error| {
             out.truncate(start);
             out.extend_from_slice(b"\"error\":");
             serde_json::to_writer(&mut *out, &error).expect("an error serialises");
             error.http_status()
         });
         out.extend_from_slice(b"}\n");
+        if let Some(charge) = &mut self.charge {
+            charge.add(out.len() - start);
+        }
         shared.answered.fetch_add(1, Relaxed);
         if status == 429 {
             shared.refused_busy.fetch_add(1, Relaxed);
@@ -53,18 +81,20 @@ impl Outcome {
 
 fn write_reply(
     reply: Result<Reply, Box<Error>>,
-    look_up: bool,
+    asked: Asked,
     url_prefix: &str,
     out: &mut Vec<u8>,
 ) -> Result<u16, Error> {
-    let unanswered = |error: Error| if look_up { error.in_doubt() } else { error };
+    let unanswered = |error: Error| if asked == Asked::Change { error } else { error.in_doubt() };
     match reply.map_err(|error| unanswered(*error))? {
         Reply::Outcome(Ok(value)) => {
             out.extend_from_slice(b"\"result\":");
             transcode::write_json(&value.body, &value.refs, url_prefix, out).map(|()| 200)
         }
-        // Backpressure passes for a new call, but a promise that it rejected stays rejected.
-        Reply::Outcome(Err(rejection)) if look_up => Err(Error { retry: false, ..rejection.into() }),
+        // Backpressure leaves a key free to be used again, but a promise that it rejected stays rejected.
+        Reply::Outcome(Err(rejection)) if asked == Asked::PromiseLookUp => {
+            Err(Error { retry: false, ..rejection.into() })
+        }
         Reply::Outcome(Err(rejection)) => Err(rejection.into()),
         Reply::Pending => {
             out.extend_from_slice(b"\"pending\":true");

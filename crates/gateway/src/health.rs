@@ -73,7 +73,9 @@ pub(crate) async fn scrape(context: &Context) -> String {
     if let Ok(Answer::Status(status)) = status {
         kernel_metrics(&mut metrics, &status);
     }
-    if let Ok(Answer::Promises(page)) = promises {
+    if let Ok(Answer::Promises(page)) = promises
+        && (!page.rows.is_empty() || page.next.is_none())
+    {
         let age = page.rows.first().map_or(0, |promise| promise.age_s);
         metrics.gauge("oldest_promise_age_seconds", "The age of the oldest unsettled promise.", age);
     }

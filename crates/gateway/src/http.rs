@@ -22,7 +22,7 @@ use vatkeep_wire::Token;
 use crate::{
     answer::Outcome,
     health,
-    patience::PATIENCE,
+    patience::{LINGER, PATIENCE},
     port::Charge,
     requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
     session::{Context, Session},
@@ -30,9 +30,6 @@ use crate::{
 };
 
 pub(crate) type Response = hyper::Response<Full<Bytes>>;
-
-/// How long the rest of a refused body is read and discarded, so that the client gets to read the refusal.
-const LINGER: Duration = Duration::from_secs(2);
 
 pub(crate) struct Http {
     pub context: Context,
@@ -154,6 +151,7 @@ impl Http {
         mut body: Incoming,
     ) -> Result<(Vec<u8>, Option<OwnedSemaphorePermit>), Error> {
         let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        // Reading this body, even to discard it, would invite the client to send it.
         if announced > MAX_REQUEST_BYTES && head.headers.contains_key(header::EXPECT) {
             return Err(too_large());
         }
@@ -162,6 +160,9 @@ impl Http {
         }
         let (mut bytes, mut room) = (Vec::new(), None);
         let read = async {
+            if announced > MAX_REQUEST_BYTES {
+                return Err(too_large());
+            }
             while let Some(frame) = body.frame().await {
                 let frame = frame.map_err(|error| bad(format!("the body could not be read: {error}")))?;
                 let Some(data) = frame.data_ref() else { continue };

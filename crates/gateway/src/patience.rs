@@ -15,6 +15,9 @@ use tokio::{
 
 /// How long a client may take over one step: a handshake, a request's head or body, or making room for a write.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+/// How long input is read and discarded after a last refusal. Closing with bytes unread would reset the connection,
+/// and the client might never see why.
+pub(crate) const LINGER: Duration = Duration::from_secs(2);
 
 pub(crate) struct Patient {
     socket: TcpStream,

@@ -23,6 +23,10 @@ use crate::{Limits, Role};
 /// A reply this small is bounded by its request's place among the open ones, and is never turned away.
 const SMALL_REPLY_BYTES: usize = 512;
 
+pub(crate) fn no_room_for_result() -> Box<Error> {
+    Error::interrupted("too many results are waiting to be read; ask again by key").into()
+}
+
 /// How much of something is in use.
 #[derive(Default)]
 pub(crate) struct Meter(Arc<AtomicUsize>);
@@ -139,8 +143,7 @@ impl Port {
             } else if shared.reply_bytes.used() < shared.limits.reply_bytes {
                 waiter.deliver(id, Ok(reply), Some(shared.reply_bytes.charge(bytes)));
             } else {
-                let error = Error::interrupted("too many results are waiting to be read; ask again by key");
-                waiter.deliver(id, Err(error.into()), None);
+                waiter.deliver(id, Err(no_room_for_result()), None);
             }
         }
     }

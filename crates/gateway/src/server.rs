@@ -9,7 +9,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     task::JoinSet,
     time::{sleep, timeout},
@@ -21,12 +21,15 @@ use crate::{
     Backend, Port, Role,
     admin::AdminSocket,
     http::Http,
-    patience::{PATIENCE, Patient},
+    patience::{LINGER, PATIENCE, Patient},
+    port::{Charge, Meter},
     session::Context,
 };
 
 /// The most bytes in a request's head, and in one read of its body.
 const HTTP_BUFFER_BYTES: usize = 32 << 10;
+/// How many connections past the limit are told why at once. The rest are just closed.
+const MAX_TURNING_AWAY: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -132,11 +135,21 @@ impl Gateway {
         let listener = TcpListener::from_std(self.listener).expect("the runtime has I/O enabled");
         let admin = self.admin.listen();
         let mut connections = JoinSet::new();
+        let turning_away = Meter::default();
         loop {
             let accepted = tokio::select! {
                 accepted = listener.accept() => accepted.map(|(socket, _)| {
-                    if let Some(http) = admit(&context, self.tls.is_some(), &self.public_address, &socket) {
+                    if context.shared.connections.used() < context.shared.limits.connections {
+                        let http = Http {
+                            context: context.clone(),
+                            scheme: if self.tls.is_some() { "https" } else { "http" },
+                            public_address: self.public_address.clone(),
+                            own_host: socket.local_addr().unwrap_or(self.address).to_string(),
+                            _place: context.shared.connections.charge(1),
+                        };
                         connections.spawn(serve_client(http, socket, self.tls.clone()));
+                    } else if self.tls.is_none() && turning_away.used() < MAX_TURNING_AWAY {
+                        connections.spawn(turn_away(socket, turning_away.charge(1)));
                     }
                 }),
                 accepted = admin.accept(&context) => accepted.map(|task| drop(connections.spawn(task))),
@@ -174,31 +187,17 @@ fn listen_on(address: SocketAddr) -> io::Result<(std::net::TcpListener, SocketAd
     Ok((listener, address))
 }
 
-fn admit(
-    context: &Context,
-    tls: bool,
-    public_address: &Option<Arc<str>>,
-    socket: &TcpStream,
-) -> Option<Http> {
-    let shared = &context.shared;
-    if shared.connections.used() >= shared.limits.connections {
-        if !tls {
-            let error = Error::refused(Code::Busy, "too many connections are open; try again later");
-            let body = serde_json::json!({ "error": error }).to_string();
-            let head =
-                "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nconnection: close";
-            let response = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-            drop(socket2::SockRef::from(socket).send(response.as_bytes()));
-        }
-        return None;
-    }
-    Some(Http {
-        context: context.clone(),
-        scheme: if tls { "https" } else { "http" },
-        public_address: public_address.clone(),
-        own_host: socket.local_addr().ok()?.to_string(),
-        _place: shared.connections.charge(1),
-    })
+async fn turn_away(mut socket: TcpStream, _place: Charge) {
+    let error = Error::refused(Code::Busy, "too many connections are open; try again later");
+    let body = serde_json::json!({ "error": error }).to_string();
+    let head = "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nconnection: close";
+    let response = format!("{head}\r\nretry-after: 1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let refuse = async {
+        socket.write_all(response.as_bytes()).await?;
+        socket.shutdown().await?;
+        tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+    };
+    drop(timeout(LINGER, refuse).await);
 }
 
 async fn serve_client(http: Http, socket: TcpStream, tls: Option<TlsAcceptor>) {

@@ -11,7 +11,7 @@ use vatkeep_kernel::{
 
 use crate::{
     Backend, Batch, Input,
-    answer::Outcome,
+    answer::{Asked, Outcome},
     port::{Charge, Mailbox, Shared},
 };
 
@@ -40,7 +40,7 @@ impl Context {
 
 struct Open {
     id: RequestId,
-    look_up: bool,
+    asked: Asked,
     _place: Charge,
 }
 
@@ -67,8 +67,8 @@ impl Session {
     pub fn stage(&mut self, tag: u64, request: Request) -> Result<(), Error> {
         let shared = &self.context.shared;
         let id = shared.open(&self.mailbox, tag)?;
-        let look_up = matches!(request, Request::Outcome { .. } | Request::Promise { .. });
-        self.open.insert(tag, Open { id, look_up, _place: shared.open_requests.charge(1) });
+        self.open
+            .insert(tag, Open { id, asked: Asked::by(&request), _place: shared.open_requests.charge(1) });
         let argument_bytes = match &request {
             Request::Call { args, .. } => args.body.capacity() + size_of_val(&args.refs[..]),
             _ => 0,
@@ -99,8 +99,7 @@ impl Session {
             let delivery = self.mailbox.deliveries.lock().pop_front()?;
             // The tag may have been cancelled, and even used again, since the reply was delivered.
             if let Some(open) = self.open.get(&delivery.tag).filter(|open| open.id == delivery.id) {
-                let outcome =
-                    Outcome { reply: delivery.reply, look_up: open.look_up, charge: delivery.charge };
+                let outcome = Outcome { reply: delivery.reply, asked: open.asked, charge: delivery.charge };
                 self.open.remove(&delivery.tag);
                 return Some((delivery.tag, outcome));
             }

@@ -4,7 +4,7 @@
 //! A client that does not read its answers is not read from, so a stream holds at most one long request, and one
 //! long answer past [`FULL_OUTPUT_BYTES`].
 
-use std::{io, time::Duration};
+use std::io;
 
 use serde::Deserialize;
 use tokio::{
@@ -20,7 +20,7 @@ use vatkeep_kernel::{Reply, Request};
 
 use crate::{
     answer::Outcome,
-    patience::PATIENCE,
+    patience::{LINGER, PATIENCE},
     port::Charge,
     requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
     session::{Context, Session},
@@ -28,8 +28,6 @@ use crate::{
 
 const READ_BYTES: usize = 32 << 10;
 const FULL_OUTPUT_BYTES: usize = 64 << 10;
-/// How long a closing stream's last answers are given to arrive.
-const LINGER: Duration = Duration::from_secs(2);
 
 pub(crate) async fn serve(
     context: &Context,

@@ -129,8 +129,8 @@ class Client:
             if status == 202:
                 if not wait:
                     return PENDING
-                # The call is saved, so from here on it is only looked up.
-                verb, body, doubted = "GET", None, True
+                # Repeating the call, rather than looking it up, also covers backpressure met on its way.
+                doubted = True
                 if time.monotonic() >= deadline:
                     raise _unanswered("TimedOut", f"no outcome within {self.timeout_s} s", key, doubted)
                 continue

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tokio::net::TcpStream;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_api::MAX_REQUEST_BYTES;
 use vatkeep_gateway::{BindError, Config, Gateway, Input, Role};
@@ -92,6 +92,7 @@ async fn backpressure_is_429_only_for_a_call_that_did_not_run() {
     for (line, effect, expected) in [
         ("POST URL/m", Effect::DidNotRun, "429 OutboxFull did_not_run"),
         ("POST URL/m", Effect::Ran, "422 OutboxFull ran"),
+        ("GET URL?key=k", Effect::DidNotRun, "429 OutboxFull did_not_run"),
         ("GET URL", Effect::DidNotRun, "422 OutboxFull did_not_run"),
     ] {
         let response = stage.http(line, "", b"");
@@ -132,6 +133,17 @@ async fn a_connection_past_the_limit_is_told_why() {
     let stage = Stage::with(|config| config.limits.connections = 1);
     let _first = TcpStream::connect(stage.address).await.unwrap();
     assert_eq!(stage.http("POST URL/m", "", b"[]").await.unwrap().failure(), "429 Busy did_not_run");
+}
+
+#[tokio::test]
+async fn a_client_that_stalls_at_any_step_gives_up_its_place() {
+    let call = format!("POST {}/m HTTP/1.1\r\nContent-Length:", TARGET.url(""));
+    for sent in ["", "POST /v1/re", "GET /health/live HTTP/1.1\r\n\r\n", &format!("{call} 9\r\n\r\n[")] {
+        let stage = Stage::with(|config| config.limits.connections = 1);
+        let mut stalled = TcpStream::connect(stage.address).await.unwrap();
+        stalled.write_all(sent.as_bytes()).await.unwrap();
+        stage.wait_for_a_free_place().await;
+    }
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! A gateway whose kernel is the test.
 
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -103,6 +103,21 @@ impl Stage {
         let (id, Request::Call { args, key, .. }) = self.request().await else { panic!("expected a call") };
         self.port.reply([(id, Reply::Outcome(Ok(args)))]);
         key
+    }
+
+    /// Asserts that the port is full, and that it has room again within five virtual minutes.
+    pub async fn wait_for_a_free_place(&self) {
+        let probe = async || self.http("GET /health/live", "", b"").await.unwrap().status;
+        assert_eq!(probe().await, 429);
+        for _ in 0..30 {
+            tokio::time::pause();
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            tokio::time::resume();
+            if probe().await == 200 {
+                return;
+            }
+        }
+        panic!("the place was never freed");
     }
 
     pub fn is_untouched(&self) -> bool {

@@ -6,7 +6,7 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
 };
-use vatkeep_api::MAX_REQUEST_BYTES;
+use vatkeep_api::{MAX_REQUEST_BYTES, transcode::arguments};
 use vatkeep_client::{Bytes, Client, Code, Effect, Json, Options, Request, Trust};
 use vatkeep_gateway::Input;
 use vatkeep_kernel::{Reply, Request as KernelRequest};
@@ -139,6 +139,23 @@ async fn results_past_the_memory_limit_are_dropped_as_in_doubt() {
     let third = connection.send(&request);
     stage.echo().await;
     third.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_that_reads_no_answers_is_closed() {
+    let mut stage = Stage::with(|config| config.limits.connections = 1);
+    let mut raw = Raw::open(&stage).await;
+    let result = arguments(&format!("[\"{}\"]", "x".repeat(1 << 20))).unwrap();
+    raw.send(
+        &(0..50)
+            .map(|id| format!("{{\"id\":{id},\"op\":\"outcome\",\"ref\":\"TOKEN\"}}\n"))
+            .collect::<String>(),
+    )
+    .await;
+    for _ in 0..50 {
+        stage.answer(Reply::Outcome(Ok(result.clone()))).await;
+    }
+    stage.wait_for_a_free_place().await;
 }
 
 #[tokio::test]
