@@ -4,118 +4,97 @@
 //! the log; and release that batch's outputs when the record, and every one before it, is durable. Whatever
 //! [`Kernel::greet`] returns waits for the next seal in the same way, and whatever [`Kernel::outgoing`] returns
 //! waits for the last one.
-#![allow(unused_variables)]
+//!
+//! Inside, everything happens in steps: one crank, one entry from a peer, one request, one slice of a job. Each
+//! ends in [`Kernel::finish_step`], which carries out its consequences and collects what it let go. Between
+//! steps, the tables are whole.
 
 pub mod admin;
 mod api;
+mod boot;
+pub mod census;
+mod clients;
+mod commit;
+mod crank;
+mod cycles;
+mod holds;
+mod jobs;
+mod objects;
+mod operate;
+mod peers;
+mod promises;
+mod route;
+mod schedule;
+mod secrets;
+mod state;
+mod suspend;
+mod timers;
+mod vats;
+
+use std::collections::VecDeque;
 
 pub use api::*;
-use vatkeep_abi::Vm;
-use vatkeep_wire::{Ack, Batch, Hello, KernelId};
+pub use boot::Recovery;
+use vatkeep_abi::Time;
 
-/// A kernel that is reading its log.
-pub struct Recovery(());
+use crate::state::{Identity, Meta, Slot, Tables};
 
-impl Recovery {
-    /// `storage` must stay at one checkpoint until [`Recovery::boot`] returns.
-    pub fn new(storage: Box<dyn Storage>, vm: Box<dyn Vm>, limits: Limits, boot: Boot) -> Self {
-        unimplemented!()
+/// Not `Send`: make it on the thread that runs it.
+pub struct Kernel {
+    limits: Limits,
+    identity: Identity,
+    meta: Meta,
+    db: Tables,
+    log: commit::Log,
+    secrets: secrets::Secrets,
+    clock: timers::Clock,
+    scheduler: schedule::Scheduler,
+    vats: vats::Vats,
+    runner: crank::Runner,
+    peers: peers::Peers,
+    clients: clients::Clients,
+    cycles: cycles::Cycles,
+    audits: operate::Audits,
+    /// What this step must still do to promises. A queue, since chains of them can be any length.
+    consequences: VecDeque<promises::Consequence>,
+    /// What this step made or let go of.
+    released: Vec<Slot>,
+    outputs: Vec<Output>,
+    counters: admin::Counters,
+}
+
+impl Kernel {
+    fn next_id(&mut self) -> u64 {
+        self.meta.last_id += 1;
+        self.meta.last_id
     }
-    /// Applies the next record after the checkpoint.
-    pub fn replay(&mut self, record: &[u8]) -> Result<(), BootError> {
-        unimplemented!()
+
+    fn wall(&self) -> Time {
+        self.clock.now.wall
     }
-    /// `roster` is every other member. Seal before anything else: each boot starts a branch of history.
-    pub fn boot(self, roster: &[KernelId]) -> Result<Kernel, BootError> {
-        unimplemented!()
+
+    fn is_running(&self) -> bool {
+        self.identity.mode == admin::Mode::Running
+    }
+
+    fn alarm(&mut self, text: String) {
+        self.outputs.push(Output::Alarm(text));
+    }
+
+    /// Ends a step. Collecting can abandon a promise, and settling one can free more.
+    fn finish_step(&mut self) {
+        let mut allowance = 4 * self.limits.slice_rows;
+        while !self.consequences.is_empty() || !self.released.is_empty() {
+            self.carry_out_consequences();
+            self.collect_released(&mut allowance);
+        }
     }
 }
 
-/// Not `Send`: make it on the thread that runs it.
-pub struct Kernel(());
+/// A hash map that is only ever looked up in, never iterated, so that runs repeat exactly.
+type Lookup<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
-impl Kernel {
-    /// Sets the time for the inputs and work that follow.
-    pub fn set_time(&mut self, now: Now) {
-        unimplemented!()
-    }
-    pub fn set_roster(&mut self, roster: &[KernelId]) {
-        unimplemented!()
-    }
-    /// Every request gets exactly one [`Output::Reply`], unless it is cancelled or the kernel is dropped.
-    pub fn request(&mut self, id: RequestId, request: Request) {
-        unimplemented!()
-    }
-    /// The client has gone. Its call carries on.
-    pub fn cancel_request(&mut self, id: RequestId) {
-        unimplemented!()
-    }
-    /// Our half of a handshake. Changes nothing.
-    pub fn greet(&mut self, peer: KernelId) -> Hello {
-        unimplemented!()
-    }
-    /// Completes a handshake, in place of any earlier connection. `ours` is what `greet` gave for this connection.
-    pub fn connect(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<(), LinkError> {
-        unimplemented!()
-    }
-    /// Forgets what was received but not yet taken; the peer sends it again.
-    pub fn disconnect(&mut self, peer: KernelId) {
-        unimplemented!()
-    }
-    /// Holds a batch in memory until `work` takes its entries. The link bounds how much is held.
-    pub fn receive(&mut self, peer: KernelId, batch: Batch) -> Result<(), LinkError> {
-        unimplemented!()
-    }
-    pub fn acknowledge(&mut self, peer: KernelId, ack: Ack) -> Result<(), LinkError> {
-        unimplemented!()
-    }
-    /// How many entries the peer says that it has not yet sent, for [`admin::Status::drain_s`].
-    pub fn hear_backlog(&mut self, peer: KernelId, entries: u64) {
-        unimplemented!()
-    }
-    /// How many entries this connection has not yet been given.
-    pub fn backlog(&self, peer: KernelId) -> u64 {
-        unimplemented!()
-    }
-    /// Bytes received from the peer and not yet taken.
-    pub fn inbox_bytes(&self, peer: KernelId) -> usize {
-        unimplemented!()
-    }
-    /// The next entries for this connection: about `room_bytes`, or one larger entry. Call it straight after `seal`.
-    pub fn outgoing(&mut self, peer: KernelId, room_bytes: usize) -> Option<Batch> {
-        unimplemented!()
-    }
-    pub fn want(&self, peer: KernelId) -> Want {
-        unimplemented!()
-    }
-    /// Runs cranks and jobs for about `budget_us` of estimated work. Returns whether more is ready.
-    pub fn work(&mut self, budget_us: u64) -> bool {
-        unimplemented!()
-    }
-    /// Ends the batch. Changes that nothing waits for, such as a trimmed outbox, may be left for a later record.
-    pub fn seal(&mut self) -> Sealed {
-        unimplemented!()
-    }
-    /// The storage has moved to a later checkpoint, so cached rows can be let go.
-    pub fn checkpointed(&mut self) {
-        unimplemented!()
-    }
-    /// Checkpoints are too far behind. `work` does nothing and calls are refused until the next one.
-    pub fn is_stalled(&self) -> bool {
-        unimplemented!()
-    }
-    /// The `steady_us` at which to call `work` and `seal` even with no input.
-    pub fn wake_at(&self) -> Option<u64> {
-        unimplemented!()
-    }
-    pub fn status(&mut self) -> admin::Status {
-        unimplemented!()
-    }
-    pub fn peers(&mut self) -> Vec<admin::PeerInfo> {
-        unimplemented!()
-    }
-    /// Adds something that the node did, such as a backup, to the record of admin actions.
-    pub fn record_action(&mut self, what: String) {
-        unimplemented!()
-    }
+/// `text`, cut to the most that is kept.
+fn clipped(text: &str) -> &str {
+    &text[..text.floor_char_boundary(vatkeep_abi::MAX_TEXT_BYTES)]
 }

@@ -1,0 +1,160 @@
+//! Starting a kernel from a checkpoint and the log after it.
+//!
+//! Booting reads only vats, pairs and the log's tail, so its time does not grow with what is stored.
+
+use std::{cell::Cell, rc::Rc};
+
+use foldhash::fast::FixedState;
+use vatkeep_abi::{Code, Vm};
+use vatkeep_wire::{
+    Incarnation, KernelId,
+    record::{self, Change},
+};
+
+use crate::{
+    Boot, BootError, Kernel, Limits, Start, Storage,
+    admin::Mode,
+    commit::Log,
+    secrets::Secrets,
+    state::{Backing, Branch, FORMAT, Identity, META_KEY, Meta, PromiseId, Tables, Work},
+    timers::Clock,
+};
+
+/// A kernel that is reading its log.
+pub struct Recovery {
+    db: Tables,
+    log: Log,
+    vm: Box<dyn Vm>,
+    limits: Limits,
+    boot: Boot,
+    secrets: Secrets,
+    meta: Result<Meta, BootError>,
+}
+
+/// The checkpoint's meta row; the default one if there is no checkpoint.
+pub(crate) fn stored_meta(storage: &mut dyn Storage) -> Result<Meta, BootError> {
+    let mut meta = Ok(Meta { format: FORMAT, ..Meta::default() });
+    storage.get(META_KEY, &mut |bytes| meta = decode_meta(bytes));
+    meta
+}
+
+fn decode_meta(bytes: &[u8]) -> Result<Meta, BootError> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((FORMAT, _)) => postcard::from_bytes(bytes).map_err(|_| BootError::Malformed),
+        Ok((other, _)) => Err(BootError::Format(other)),
+        Err(_) => Err(BootError::Malformed),
+    }
+}
+
+impl Recovery {
+    /// `storage` must stay at one checkpoint until [`Recovery::boot`] returns.
+    pub fn new(mut storage: Box<dyn Storage>, vm: Box<dyn Vm>, limits: Limits, boot: Boot) -> Self {
+        let meta = stored_meta(&mut *storage);
+        let checkpointed = meta.as_ref().map_or(0, |meta| meta.epoch);
+        let mut secrets = Secrets::new(&boot.entropy);
+        let backing = Rc::new(Backing {
+            storage: storage.into(),
+            hasher: FixedState::with_seed(secrets.random()),
+            epoch: Cell::new(checkpointed + 1),
+            checkpointed: Cell::new(checkpointed),
+            changed: Cell::default(),
+            loaded_bytes: Cell::default(),
+            pinned_bytes: Cell::default(),
+            key_buffer: Default::default(),
+        });
+        Self { db: Tables::new(&backing), log: Log::new(backing), vm, limits, boot, secrets, meta }
+    }
+
+    /// Applies the next record after the checkpoint.
+    pub fn replay(&mut self, record: &[u8]) -> Result<(), BootError> {
+        let meta = self.meta.as_mut().map_err(|error| error.clone())?;
+        let mut tables = self.db.all();
+        for change in record::changes(record) {
+            match change.map_err(|_| BootError::Malformed)? {
+                Change::Put { key: META_KEY, value } => *meta = decode_meta(value)?,
+                change @ (Change::Put { key, .. } | Change::Create { key, .. } | Change::Delete { key }) => {
+                    let table = key.first().and_then(|tag| tables.get_mut(usize::from(*tag).checked_sub(1)?));
+                    table.and_then(|table| table.replay(change)).ok_or(BootError::Malformed)?;
+                }
+            }
+        }
+        self.log.note_record(record.len(), record::is_cut(record));
+        Ok(())
+    }
+
+    /// `roster` is every other member. Seal before anything else: each boot starts a branch of history.
+    pub fn boot(self, roster: &[KernelId]) -> Result<Kernel, BootError> {
+        let Self { mut db, log, vm, limits, boot, mut secrets, meta } = self;
+        let mut meta = meta?;
+        meta.rows.resize(Tables::COUNT, 0);
+        for (table, rows) in db.all().into_iter().zip(&meta.rows) {
+            *table.rows_mut() = *rows;
+        }
+        let identity = match (db.identity.get(&0), boot.start) {
+            (Some(identity), _) if identity.id != boot.id => return Err(BootError::WrongKernel(identity.id)),
+            (Some(identity), _) => identity.clone(),
+            (None, Start::NewIncarnation { .. }) => {
+                Identity { id: boot.id, incarnation: Incarnation(0), secret: secrets.random_bytes(), mode: Mode::Running }
+            }
+            (None, _) => return Err(BootError::Empty),
+        };
+        db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));
+        let branch = Branch { id: secrets.random(), start: meta.position };
+        secrets.branches.push(branch);
+        db.branches.create(secrets.branch(), branch);
+
+        let mut kernel = Kernel {
+            clock: Clock::new(boot.now, meta.uptime_ms),
+            runner: crate::crank::Runner::new(vm, &mut db),
+            limits,
+            identity,
+            meta,
+            db,
+            log,
+            secrets,
+            scheduler: Default::default(),
+            vats: Default::default(),
+            peers: Default::default(),
+            clients: Default::default(),
+            cycles: Default::default(),
+            audits: Default::default(),
+            consequences: Default::default(),
+            released: Default::default(),
+            outputs: Default::default(),
+            counters: Default::default(),
+        };
+        kernel.load_vats();
+        kernel.load_peers(roster);
+        kernel.start(boot.start);
+        Ok(kernel)
+    }
+}
+
+impl Kernel {
+    fn start(&mut self, start: Start) {
+        match start {
+            Start::Resume => {}
+            Start::Copied if matches!(self.identity.mode, Mode::Fenced { .. }) => {}
+            Start::Copied => self.await_confirmation(),
+            Start::NewIncarnation { after } => {
+                let earlier = self.identity.incarnation.max(after).0.max(self.wall().0);
+                self.identity.incarnation = Incarnation(earlier.saturating_add(1));
+                self.set_mode(Mode::Running);
+                self.end_every_pair(Code::PeerRestarted { state_lost: true });
+                self.record_action(format!("begin incarnation {}", self.identity.incarnation));
+            }
+        }
+        if let Mode::Fenced { by } = self.identity.mode {
+            self.fence(by);
+        }
+        if !self.db.volatile.is_empty() {
+            let first_of_this_boot = PromiseId(self.next_id());
+            self.add_job(Work::Restarted(first_of_this_boot));
+        }
+    }
+
+    pub(crate) fn set_mode(&mut self, mode: Mode) {
+        self.identity.mode = mode;
+        self.db.identity.put(0, self.identity.clone());
+    }
+}

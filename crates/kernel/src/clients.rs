@@ -1,0 +1,299 @@
+//! Clients' requests: capability URLs, idempotency keys and outcomes.
+//!
+//! A request waits in memory for its turn, and nothing of it is stored until then. A key is recorded in the same
+//! step that admits its call, so a call runs at most once for each key, and a refusal leaves no record.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use smallvec::SmallVec;
+use vatkeep_abi::{Effect, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
+use vatkeep_wire::Token;
+
+use crate::{
+    ClientOutcome, ClientValue, Kernel, Lookup, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
+    admin::Mode,
+    holds::By,
+    route::{Way, undeliverable},
+    schedule::Source,
+    state::{Call, Decider, Load, Message, Outcome, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail, Timer, Url},
+};
+
+/// The most bytes of arguments that may wait for their turn.
+const QUEUE_BYTES: usize = 64 << 20;
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    queue: VecDeque<(RequestId, Request)>,
+    queued_bytes: usize,
+    /// Each request that is owed a reply, and the promise that it waits for, if it has got that far.
+    open: BTreeMap<RequestId, Option<PromiseId>>,
+    waiting: Lookup<PromiseId, SmallVec<[RequestId; 1]>>,
+}
+
+/// What to do about a request that is not refused.
+enum Verdict {
+    Reply(Reply),
+    Wait(PromiseId),
+    Run(PromiseId, Way, Call),
+}
+
+fn size_bytes(request: &Request) -> usize {
+    if let Request::Call { args, .. } = request { args.body.len() + 16 * args.refs.len() } else { 0 }
+}
+
+fn outcome_key(target: Token, key: &str) -> Result<OutcomeKey, Refusal> {
+    if key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES {
+        return Err(Refusal::Invalid(format!("an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")));
+    }
+    Ok((target, Tail::from_slice(key.as_bytes())))
+}
+
+pub(crate) fn check_size(value: &ClientValue) -> Result<(), Refusal> {
+    if value.body.len() > MAX_BODY_BYTES || value.refs.len() > MAX_REFS {
+        return Err(Refusal::Invalid(format!("arguments may have at most {MAX_BODY_BYTES} bytes and {MAX_REFS} references")));
+    }
+    Ok(())
+}
+
+impl Kernel {
+    /// Every request gets exactly one [`Output::Reply`], unless it is cancelled or the kernel is dropped.
+    pub fn request(&mut self, id: RequestId, request: Request) {
+        if let Request::Admin(command) = request {
+            return self.command(id, *command);
+        }
+        self.clients.open.insert(id, None);
+        if let Some(refusal) = self.unavailable().or_else(|| self.overload(&request)) {
+            return self.reply(id, Reply::Refused(refusal));
+        }
+        self.clients.queued_bytes += size_bytes(&request);
+        self.clients.queue.push_back((id, request));
+        self.scheduler.wake(Source::Clients);
+    }
+
+    /// The client has gone. Its call carries on.
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.audits.cancel(id);
+        if let Some(promise) = self.clients.open.remove(&id).flatten()
+            && let Some(waiting) = self.clients.waiting.get_mut(&promise)
+        {
+            waiting.retain(|other| *other != id);
+            if waiting.is_empty() {
+                self.clients.waiting.remove(&promise);
+            }
+        }
+    }
+
+    pub(crate) fn unavailable(&self) -> Option<Refusal> {
+        Some(Refusal::Unavailable(match &self.identity.mode {
+            Mode::Running => return None,
+            Mode::Fenced { by } => format!("this kernel is fenced: peer {by} has seen history that its store lacks"),
+            Mode::Unconfirmed { waiting_for } => {
+                format!("this kernel's store is a copy, and {} peers have yet to confirm it", waiting_for.len())
+            }
+        }))
+    }
+
+    fn overload(&mut self, request: &Request) -> Option<Refusal> {
+        let Clients { queue, queued_bytes, open, .. } = &self.clients;
+        if open.len().max(queue.len()) > self.limits.open_requests {
+            return Some(Refusal::Busy("too many requests are open".to_owned()));
+        }
+        let Request::Call { target, key, .. } = request else { return None };
+        let full = queue.len() as u64 >= self.limits.client_queue_entries || *queued_bytes > QUEUE_BYTES;
+        // A repeat of a known call is not new work, and must not be told that nothing ran.
+        let key = key.as_deref().filter(|_| full).and_then(|key| outcome_key(*target, key).ok());
+        let known = key.is_some_and(|key| self.db.outcomes.get(&key).is_some());
+        (full && !known).then(|| Refusal::Busy("too many calls are waiting for their turn".to_owned()))
+    }
+
+    fn reply(&mut self, id: RequestId, reply: Reply) {
+        if self.clients.open.remove(&id).is_some() {
+            self.counters.requests_refused += u64::from(matches!(reply, Reply::Refused(_)));
+            self.outputs.push(Output::Reply(id, reply));
+        }
+    }
+
+    /// The kernel has been fenced. Calls that it had admitted may have run, which the refusal says.
+    pub(crate) fn refuse_open_requests(&mut self) {
+        let Clients { open, .. } = std::mem::take(&mut self.clients);
+        let refusal = self.unavailable().expect("the kernel is not running");
+        self.outputs.extend(open.into_iter().map(|(id, promise)| {
+            let doubt = || Refusal::Unavailable(format!("{refusal}; the call had been admitted and is in doubt"));
+            Output::Reply(id, Reply::Refused(promise.map_or_else(|| refusal.clone(), |_| doubt())))
+        }));
+    }
+
+    pub(crate) fn take_request(&mut self) -> bool {
+        let Some((id, request)) = self.clients.queue.pop_front() else { return false };
+        self.clients.queued_bytes -= size_bytes(&request);
+        self.scheduler.spent_ns += 1000;
+        self.vats.last_queued = None;
+        match self.judge(request) {
+            Err(refusal) => self.reply(id, Reply::Refused(refusal)),
+            Ok(Verdict::Reply(reply)) => self.reply(id, reply),
+            Ok(Verdict::Wait(promise)) => self.wait_for(id, promise),
+            Ok(Verdict::Run(promise, way, call)) => {
+                self.wait_for(id, promise);
+                self.admit(way, call);
+                self.pay_for_queued();
+            }
+        }
+        true
+    }
+
+    fn wait_for(&mut self, id: RequestId, promise: PromiseId) {
+        if let Some(awaited) = self.clients.open.get_mut(&id) {
+            *awaited = Some(promise);
+            self.clients.waiting.entry(promise).or_default().push(id);
+        }
+    }
+
+    fn judge(&mut self, request: Request) -> Result<Verdict, Refusal> {
+        let pending = |promise, wait| if wait { Verdict::Wait(promise) } else { Verdict::Reply(Reply::Pending) };
+        match request {
+            Request::Call { target, method, args, key } => self.judge_call(target, method, args, key.as_deref()),
+            Request::Outcome { target, key, wait } => {
+                let Some(recorded) = self.recorded(&outcome_key(target, &key)?)? else {
+                    self.url(target)?;
+                    return Err(Refusal::UnknownKey);
+                };
+                Ok(recorded.outcome.map_or_else(|promise| pending(promise, wait), |outcome| Verdict::Reply(Reply::Outcome(outcome))))
+            }
+            Request::Promise { promise, wait } => {
+                let Slot::Promise(promise) = self.url(promise)? else {
+                    return Err(Refusal::Invalid("the URL is that of an object, not a promise".to_owned()));
+                };
+                let outcome = self.outcome(promise).cloned();
+                Ok(outcome.map_or(pending(promise, wait), |outcome| Verdict::Reply(Reply::Outcome(self.for_clients(&outcome)))))
+            }
+            Request::Pin(token) => self.pin(token).map(|_| Verdict::Reply(Reply::Done)),
+            Request::Revoke(token) => match self.revoke_url(token) {
+                Ok(()) | Err(Refusal::UrlRevoked) => Ok(Verdict::Reply(Reply::Done)),
+                Err(refusal) => Err(refusal),
+            },
+            Request::Admin(_) => unreachable!("commands are not queued"),
+        }
+    }
+
+    /// An outcome outlasts its URL's lease, but not its revocation.
+    fn recorded(&mut self, key: &OutcomeKey) -> Result<Option<Recorded>, Refusal> {
+        match self.url(key.0) {
+            Err(Refusal::UrlRevoked) => Err(Refusal::UrlRevoked),
+            _ => Ok(self.db.outcomes.get(key).cloned()),
+        }
+    }
+
+    fn judge_call(&mut self, target: Token, method: String, args: ClientValue, key: Option<&str>) -> Result<Verdict, Refusal> {
+        check_size(&args)?;
+        if method.is_empty() || method.len() > MAX_METHOD_BYTES {
+            return Err(Refusal::Invalid(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes")));
+        }
+        let key = key.map(|key| outcome_key(target, key)).transpose()?.map(|key| (key, self.call_hash(&method, &args)));
+        if let Some((key, hash)) = &key
+            && let Some(recorded) = self.recorded(key)?
+        {
+            return match recorded.outcome {
+                _ if recorded.call != *hash => Err(Refusal::KeyReused),
+                Ok(outcome) => Ok(Verdict::Reply(Reply::Outcome(outcome))),
+                Err(promise) => Ok(Verdict::Wait(promise)),
+            };
+        }
+        let target = self.url(target)?;
+        let (way, args) = (self.way(target), self.from_client(args)?);
+        let load = Load { entries: 1, bytes: args.size_bytes() };
+        let refusal = match way {
+            Way::Peer(pair, ..) if !self.outbox_has_room(pair, load, load) => Some(vatkeep_abi::Code::OutboxFull),
+            _ => self.refuses_outsider(way, load.bytes),
+        };
+        if let Some(code) = refusal {
+            return Err(Refusal::Busy(undeliverable(code).message));
+        }
+        let result = self.new_promise(Decider::Queued, key.as_ref().map(|(key, _)| Report::Client(key.clone())));
+        if let Some((key, call)) = key {
+            self.db.outcomes.create(key, Recorded { call, outcome: Err(result) });
+        }
+        Ok(Verdict::Run(result, way, Call { method, args, reply: ReplyTo::Promise(result) }))
+    }
+
+    /// A promise has settled: records its outcome under `key`, and answers whoever waits.
+    pub(crate) fn answer_clients(&mut self, promise: PromiseId, key: Option<OutcomeKey>, outcome: &Outcome) {
+        let mut waiting = if self.clients.waiting.is_empty() { None } else { self.clients.waiting.remove(&promise) };
+        if waiting.is_none() && key.is_none() {
+            return;
+        }
+        let reply = match (outcome, key) {
+            (Err(error), Some(key)) if error.code.is_backpressure() && error.effect == Effect::DidNotRun => {
+                self.db.outcomes.remove(&key);
+                Reply::Refused(Refusal::Busy(error.message.clone()))
+            }
+            (_, key) => {
+                let outcome = self.for_clients(outcome);
+                if let Some(key) = key {
+                    self.db.outcomes.get_mut(&key).expect("an open call's key is recorded").outcome = Ok(outcome.clone());
+                    self.expire_after(self.limits.outcome_retention_ms, Timer::Outcome(key));
+                }
+                Reply::Outcome(outcome)
+            }
+        };
+        let Some(last) = waiting.as_mut().and_then(SmallVec::pop) else { return };
+        waiting.into_iter().flatten().for_each(|id| self.reply(id, reply.clone()));
+        self.reply(last, reply);
+    }
+
+    pub(crate) fn from_client(&mut self, value: ClientValue) -> Result<Message, Refusal> {
+        self.scheduler.spend_rows(value.refs.len());
+        let slots = value.refs.iter().map(|token| self.url(*token)).collect::<Result<_, _>>()?;
+        Ok(Message { body: value.body, slots })
+    }
+
+    fn for_clients(&mut self, outcome: &Outcome) -> ClientOutcome {
+        let value = outcome.as_ref().map_err(Clone::clone)?;
+        self.scheduler.spend_rows(2 * value.slots.len());
+        Ok(ClientValue { body: value.body.clone(), refs: value.slots.iter().map(|slot| self.new_url(*slot, false)).collect() })
+    }
+
+    pub(crate) fn url(&mut self, token: Token) -> Result<Slot, Refusal> {
+        self.db.urls.get(&token).ok_or(Refusal::UnknownUrl)?.target.ok_or(Refusal::UrlRevoked)
+    }
+
+    pub(crate) fn new_url(&mut self, target: Slot, pinned: bool) -> Token {
+        let token = Token(self.secrets.random_bytes());
+        let lease = (!pinned).then(|| self.expire_after(self.limits.lease_ms, Timer::Lease(token)));
+        self.db.urls.create(token, Url { target: Some(target), lease });
+        self.hold(target, By::Root);
+        token
+    }
+
+    pub(crate) fn pin(&mut self, token: Token) -> Result<Slot, Refusal> {
+        let target = self.url(token)?;
+        if let Some(lease) = self.db.urls.get_mut(&token).and_then(|url| url.lease.take()) {
+            self.db.expiries.remove(&lease);
+        }
+        Ok(target)
+    }
+
+    /// The token is remembered as revoked for as long as outcomes under it may be kept.
+    pub(crate) fn revoke_url(&mut self, token: Token) -> Result<(), Refusal> {
+        let target = self.pin(token)?;
+        let remembered_ms = self.limits.lease_ms.max(self.limits.outcome_retention_ms);
+        let lease = self.expire_after(remembered_ms, Timer::Lease(token));
+        self.db.urls.put(token, Url { target: None, lease: Some(lease) });
+        self.release_url(token, target);
+        Ok(())
+    }
+
+    pub(crate) fn end_lease(&mut self, token: Token) {
+        if let Some(target) = self.db.urls.remove(&token).and_then(|url| url.target) {
+            self.release_url(token, target);
+        }
+    }
+
+    fn release_url(&mut self, token: Token, target: Slot) {
+        self.release(target, By::Root);
+        if let Slot::Object(id) = target
+            && self.db.introductions.get(&id) == Some(&token)
+        {
+            self.db.introductions.remove(&id);
+        }
+    }
+}

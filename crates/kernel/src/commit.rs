@@ -1,0 +1,161 @@
+//! Sealing a batch into one record, choosing cuts, and letting go of rows once checkpoints cover them.
+//!
+//! Memory and the log's tail are both bounded by volume: an epoch is cut at `checkpoint_bytes`, and the kernel
+//! stalls while several wait for a checkpoint.
+
+use std::{collections::VecDeque, rc::Rc};
+
+use vatkeep_wire::record::{self, Change};
+
+use crate::{
+    Kernel, Sealed,
+    boot::stored_meta,
+    state::{Backing, META_KEY, SHARDS, Tables},
+};
+
+/// How many epochs' volume may wait for a checkpoint.
+const STALL_EPOCHS: usize = 5;
+/// A kernel that has been quiet this long cuts early, to give back memory and log space.
+const IDLE_CUT_US: u64 = 3_000_000;
+/// An epoch smaller than this share of the usual one is not worth an idle cut.
+const IDLE_CUT_SHARE: usize = 32;
+
+pub(crate) struct Log {
+    backing: Rc<Backing>,
+    /// Bytes logged in this epoch.
+    logged_bytes: usize,
+    /// Each epoch that no checkpoint covers yet, and its volume.
+    uncovered: VecDeque<(u32, usize)>,
+    last_record_us: u64,
+    last_record_bytes: usize,
+    last_cut_was_idle: bool,
+    /// The next shard to sweep, counting through all tables.
+    sweep: Option<usize>,
+    scratch: Vec<u8>,
+}
+
+impl Log {
+    pub fn new(backing: Rc<Backing>) -> Self {
+        Self {
+            backing,
+            logged_bytes: 0,
+            uncovered: VecDeque::new(),
+            last_record_us: 0,
+            last_record_bytes: 0,
+            last_cut_was_idle: false,
+            sweep: None,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// Logged bytes count for half: most are of rows that have died again, and cost only replay time.
+    fn volume(&self) -> usize {
+        (self.logged_bytes / 2).max(self.backing.pinned_bytes.get())
+    }
+
+    pub fn note_record(&mut self, bytes: usize, cut: bool) {
+        self.logged_bytes += bytes;
+        self.last_record_bytes = bytes;
+        if cut {
+            self.uncovered.push_back((self.backing.epoch.get(), self.volume()));
+            self.backing.epoch.update(|epoch| epoch + 1);
+            self.backing.pinned_bytes.set(0);
+            self.logged_bytes = 0;
+        }
+    }
+
+    /// Makes sure that the next seal writes a record.
+    pub fn note_change(&self) {
+        self.backing.changed.set(true);
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.backing.changed.get()
+    }
+}
+
+impl Kernel {
+    /// Ends the batch. Changes that nothing waits for, such as a trimmed outbox, may be left for a later record.
+    pub fn seal(&mut self) -> Sealed {
+        let idle_cut = self.idle_cut_at().is_some_and(|due| due <= self.clock.now.steady_us);
+        if self.log.has_changes() || idle_cut || self.trim_is_due() {
+            self.trim_outboxes();
+        }
+        let record = (self.log.has_changes() || idle_cut).then(|| {
+            self.save_vats();
+            self.save_pairs();
+            self.write_record(idle_cut)
+        });
+        let peers = self.announce_to_peers();
+        Sealed { record, outputs: std::mem::take(&mut self.outputs), peers }
+    }
+
+    fn write_record(&mut self, idle_cut: bool) -> Vec<u8> {
+        let log = &mut self.log;
+        let mut writer = record::Writer::with_capacity(log.last_record_bytes.min(1 << 20) + 512);
+        let mut tables = self.db.all();
+        self.meta.position += 1;
+        self.meta.epoch = log.backing.epoch.get();
+        self.meta.uptime_ms = self.clock.uptime_ms();
+        self.meta.rows.iter_mut().zip(&mut tables).for_each(|(rows, table)| *rows = *table.rows_mut());
+        // First, so that replay meets an unknown format before any row in that format.
+        log.scratch.clear();
+        record::append(&mut log.scratch, &self.meta);
+        writer.push(Change::Put { key: META_KEY, value: &log.scratch });
+        for table in tables {
+            table.log(&mut writer, &mut log.scratch);
+        }
+        log.scratch.clear();
+        log.scratch.shrink_to(1 << 16);
+        log.backing.changed.set(false);
+
+        let bytes = writer.size_bytes();
+        let cut = idle_cut || log.volume().max((log.logged_bytes + bytes) / 2) >= self.limits.checkpoint_bytes;
+        log.note_record(bytes, cut);
+        log.last_record_us = self.clock.now.steady_us;
+        log.last_cut_was_idle = idle_cut;
+        self.counters.records += 1;
+        self.counters.record_bytes += bytes as u64;
+        writer.finish(cut)
+    }
+
+    pub(crate) fn idle_cut_at(&self) -> Option<u64> {
+        let worthwhile = self.log.volume() > self.limits.checkpoint_bytes / IDLE_CUT_SHARE;
+        worthwhile.then_some(self.log.last_record_us + IDLE_CUT_US)
+    }
+
+    /// The storage has moved to a later checkpoint, so cached rows can be let go.
+    pub fn checkpointed(&mut self) {
+        let backing = &self.log.backing;
+        let epoch = stored_meta(&mut **backing.storage.borrow_mut()).expect("we wrote this row").epoch;
+        if epoch > backing.checkpointed.get() {
+            backing.checkpointed.set(epoch);
+            self.log.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
+            self.log.sweep.get_or_insert(0);
+        }
+    }
+
+    /// Checkpoints are too far behind. `work` does nothing, and requests wait or are refused, until the next one.
+    pub fn is_stalled(&self) -> bool {
+        let waiting: usize = self.log.uncovered.iter().map(|(_, volume)| volume).sum();
+        waiting >= STALL_EPOCHS * self.limits.checkpoint_bytes
+    }
+
+    pub(crate) fn sweep_is_due(&self) -> bool {
+        self.log.sweep.is_some() || self.log.backing.loaded_bytes.get() > 2 * self.limits.checkpoint_bytes
+    }
+
+    /// Sweeps about `rows` cached rows. It keeps pace with the work that fills the cache, so it is not scheduled.
+    pub(crate) fn sweep_cache(&mut self, rows: usize) {
+        let mut next = self.log.sweep.unwrap_or(0);
+        if next == 0 {
+            self.log.backing.loaded_bytes.set(0);
+        }
+        let (mut tables, mut looked) = (self.db.all(), 0);
+        while looked < rows && next < Tables::COUNT * SHARDS {
+            looked += tables[next / SHARDS].sweep(next % SHARDS, self.log.last_cut_was_idle);
+            next += 1;
+        }
+        self.log.sweep = (next < Tables::COUNT * SHARDS).then_some(next);
+    }
+}

@@ -1,0 +1,162 @@
+//! Committing a crank's draft to the tables. The draft has been checked, so nothing here can fail.
+
+use vatkeep_abi::Code;
+
+use super::draft::{Act, Change, Draft, Ending, Queue};
+use crate::{
+    Kernel,
+    holds::By,
+    objects::key_slot,
+    state::{CodeNo, Decider, Kind, Local, MapKey, Message, ObjectId, ReplyTo, Slot, Stage, Suspended},
+};
+
+/// A queue longer than this, that is being served, makes vats that add to it rest.
+const CROWDED_OUTBOX_ENTRIES: u64 = 65_536;
+const CROWDED_VAT_ENTRIES: u64 = 1024;
+/// The rest for each entry added to a crowded outbox: several times what it takes to drain one.
+const REST_PER_ENTRY_US: u64 = 20;
+
+impl Kernel {
+    pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, ending: Ending, reply: ReplyTo) {
+        // Even a crank that changed nothing has used up IDs and random numbers.
+        self.log.note_change();
+        self.account_for_sends(draft);
+        let root = if let Ending::Started(root) = ending { Some(root) } else { None };
+        self.create_rows(draft, root);
+        let revoked = self.write_records(draft);
+        while let Some((key, value)) = draft.maps.pop_first() {
+            self.write_map_entry(key, value, draft.first_new_id);
+        }
+        for act in draft.acts.drain(..) {
+            self.act(act);
+        }
+        for id in revoked {
+            self.break_object(id, Code::Revoked);
+        }
+        match (ending, reply) {
+            (Ending::Return(value), ReplyTo::Promise(result)) => self.fulfil(result, value),
+            (Ending::Return(_), _) => {}
+            (Ending::Started(root), _) => {
+                self.hold(root, By::Root);
+                self.vat_mut(draft.vat).row.root = root;
+            }
+            (Ending::Wait { state, promises, until, deadline, label }, _) => {
+                let stage = Stage::Waiting;
+                let call = Suspended { vat: draft.vat, code, label, reply, state, promises, until, deadline, stage };
+                self.suspend(call, draft.first_new_id);
+            }
+        }
+    }
+
+    /// Records overdrafts, and slows a vat that floods a queue which others share.
+    fn account_for_sends(&mut self, draft: &Draft) {
+        for &(queue, load) in &draft.queued {
+            let rest_each_us = match queue {
+                Queue::Outbox(pair) => {
+                    if !self.outbox_has_room(pair, load, draft.queued_in_outboxes) {
+                        self.overdraw(pair, draft.vat, load);
+                    }
+                    let pair = &self.peers[pair];
+                    let crowded = pair.link.is_some() && pair.outbox().entries > CROWDED_OUTBOX_ENTRIES;
+                    if crowded { REST_PER_ENTRY_US } else { 0 }
+                }
+                Queue::Vat(vat) if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES => {
+                    (2 * self.vats[vat].average_ns / 1000).min(REST_PER_ENTRY_US)
+                }
+                Queue::Vat(_) => 0,
+            };
+            if rest_each_us > 0 {
+                self.impose_rest(draft.vat, rest_each_us * load.entries);
+            }
+        }
+    }
+
+    /// Makes a row for each new object and promise, so that what follows can hold them.
+    fn create_rows(&mut self, draft: &Draft, root: Option<ObjectId>) {
+        let vat = draft.vat;
+        for (slot, change) in &draft.handles {
+            match (*slot, change) {
+                (Slot::Object(id), &Change::Created { class, .. }) => {
+                    let state = Message::default();
+                    let local = Local { vat, class, root: root == Some(id), has_maps: false, maps_hold: false, state };
+                    self.create_object(id, Kind::Local(local));
+                }
+                (Slot::Object(id), &Change::Resolver(promise)) => self.create_object(id, Kind::Resolver { vat, promise }),
+                (Slot::Promise(id), &Change::Opened { deadline }) => self.open_promise(id, vat, deadline),
+                (Slot::Promise(id), Change::Result { .. }) => self.create_promise(id, Decider::Queued, None),
+                (Slot::Promise(id), Change::Refused(error)) => {
+                    self.create_promise(id, Decider::Queued, None);
+                    self.reject(id, (**error).clone());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn local_mut(&mut self, id: ObjectId) -> &mut Local {
+        let Kind::Local(local) = &mut self.object_mut(id).kind else { unreachable!("the host checked it") };
+        local
+    }
+
+    /// Returns the objects that the crank revoked.
+    fn write_records(&mut self, draft: &mut Draft) -> Vec<ObjectId> {
+        let mut revoked = Vec::new();
+        for (slot, change) in &mut draft.handles {
+            let Slot::Object(id) = *slot else { continue };
+            match std::mem::replace(change, Change::None) {
+                Change::Created { revoked: true, .. } | Change::Revoked => revoked.push(id),
+                Change::Created { state, .. } | Change::Written { state, .. } => {
+                    let local = self.local_mut(id);
+                    let by = By::object(local.root);
+                    let changed_slots = (local.state.slots != state.slots).then(|| state.slots.clone());
+                    let old = std::mem::replace(&mut local.state, state);
+                    if let Some(slots) = changed_slots {
+                        self.hold_all(&slots, by);
+                        self.release_all(&old.slots, by);
+                    }
+                }
+                _ => {}
+            }
+        }
+        revoked
+    }
+
+    fn write_map_entry(&mut self, key: MapKey, value: Option<Message>, first_new_id: u64) {
+        let (owner, key_slot) = (key.0, key_slot(&key));
+        let Kind::Local(local) = &self.object(owner).kind else { unreachable!("the host checked it") };
+        let (by, flags) = (By::object(local.root), (local.has_maps, local.maps_hold));
+        let old = if let Some(value) = value {
+            let needed = (true, flags.1 || key_slot.is_some() || !value.slots.is_empty());
+            if flags != needed {
+                let local = self.local_mut(owner);
+                (local.has_maps, local.maps_hold) = needed;
+            }
+            self.hold_all(&value.slots, by);
+            self.hold_all(key_slot.as_slice(), by);
+            if owner.0 >= first_new_id {
+                return self.db.maps.create(key, value);
+            }
+            self.db.maps.put(key, value)
+        } else {
+            self.db.maps.remove(&key)
+        };
+        if let Some(old) = old {
+            self.release_all(&old.slots, by);
+            self.release_all(key_slot.as_slice(), by);
+        }
+    }
+
+    fn act(&mut self, act: Act) {
+        match act {
+            Act::Send { target, mut call, report } => {
+                if report.is_some() {
+                    call.reply = ReplyTo::Promise(self.new_promise(Decider::Queued, report));
+                }
+                self.route(target, call);
+            }
+            Act::Resolve(promise, Ok(value)) => self.fulfil(promise, value),
+            Act::Resolve(promise, Err(error)) => self.reject(promise, error),
+            Act::Watch { target, watcher } => self.watch(target, watcher),
+        }
+    }
+}

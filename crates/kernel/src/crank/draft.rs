@@ -1,0 +1,211 @@
+//! What a running crank has been given and has done so far.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+use vatkeep_abi::{
+    Code, End, Fault, Handle, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES, MAX_STATE_REFS, Rejection,
+    Time, Until, Value,
+};
+
+use super::Cause;
+use crate::{
+    Kernel, Lookup,
+    state::{Call, Load, MapKey, Message, ObjectId, Outcome, PairId, PromiseId, Report, Slot, VatId},
+};
+
+/// Up to this many handles are searched in place; more get an index.
+const SEARCHED_HANDLES: usize = 16;
+
+/// Where a send adds to a bounded queue.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Queue {
+    Vat(VatId),
+    Outbox(PairId),
+}
+
+/// What the crank has done to the reference behind a handle.
+pub(super) enum Change {
+    None,
+    Created { class: u32, state: Message, revoked: bool },
+    Written { class: u32, state: Message },
+    Revoked,
+    /// A new resolver.
+    Resolver(PromiseId),
+    /// A new promise that is left open.
+    Opened { deadline: Option<Time> },
+    /// The result of a new call. Calls to it go to the same outbox, if there is one.
+    Result { outbox: Option<PairId> },
+    Refused(Box<Rejection>),
+}
+
+/// What takes effect in the order that the crank did it.
+pub(super) enum Act {
+    /// A one-way send to a promise has a `report`, and a result that its vat never sees.
+    Send { target: Slot, call: Call, report: Option<Report> },
+    Resolve(PromiseId, Outcome),
+    Watch { target: ObjectId, watcher: ObjectId },
+}
+
+/// How a crank that commits ends.
+pub(super) enum Ending {
+    Return(Message),
+    /// The root of a new vat.
+    Started(ObjectId),
+    Wait { state: Message, promises: SmallVec<[PromiseId; 2]>, until: Until, deadline: Option<Time>, label: String },
+}
+
+#[derive(Default)]
+pub(super) struct Draft {
+    pub vat: VatId,
+    pub finishing: bool,
+    pub first_new_id: u64,
+    pub handles: Vec<(Slot, Change)>,
+    index: Lookup<Slot, Handle>,
+    pub maps: BTreeMap<MapKey, Option<Message>>,
+    pub acts: Vec<Act>,
+    pub resolved: Lookup<PromiseId, ()>,
+    /// What the crank has added to each queue, in the order first used, and where each is in that list.
+    pub queued: Vec<(Queue, Load)>,
+    pub queue_index: Lookup<Queue, usize>,
+    pub queued_in_outboxes: Load,
+    /// The last backpressure that it met.
+    pub refusal: Option<Code>,
+    pub bytes: usize,
+    pub operations: u64,
+    pub log_lines: u32,
+    /// Backs the values that the host lends to the vat.
+    pub lent_refs: Vec<Handle>,
+    pub lent_key: crate::state::Tail,
+}
+
+impl Draft {
+    pub fn begin(&mut self, vat: VatId, finishing: bool, first_new_id: u64) {
+        (self.vat, self.finishing, self.first_new_id) = (vat, finishing, first_new_id);
+        (self.refusal, self.bytes, self.operations, self.log_lines) = (None, 0, 0, 0);
+        self.queued_in_outboxes = Load::default();
+    }
+
+    pub fn clear(&mut self) {
+        // One large crank must not leave every later one with large tables to clear.
+        if self.handles.len() > 1024 || self.acts.len() > 1024 {
+            *self = Self::default();
+        }
+        self.handles.clear();
+        self.index.clear();
+        self.maps.clear();
+        self.acts.clear();
+        self.resolved.clear();
+        self.queued.clear();
+        self.queue_index.clear();
+    }
+
+    pub fn cost_ns(&self) -> u64 {
+        self.operations * 200 + self.handles.len() as u64 * 50 + self.bytes as u64 / 2
+    }
+
+    pub fn find(&self, slot: Slot) -> Option<Handle> {
+        if self.handles.len() > SEARCHED_HANDLES {
+            return self.index.get(&slot).copied();
+        }
+        self.handles.iter().position(|(known, _)| *known == slot).map(|place| Handle(place as u32))
+    }
+
+    pub fn handle(&mut self, slot: Slot) -> Handle {
+        self.find(slot).unwrap_or_else(|| self.add(slot, Change::None))
+    }
+
+    pub fn add(&mut self, slot: Slot, change: Change) -> Handle {
+        self.handles.push((slot, change));
+        if self.handles.len() > SEARCHED_HANDLES {
+            let unindexed = self.handles.iter().enumerate().skip(self.index.len());
+            self.index.extend(unindexed.map(|(place, (slot, _))| (*slot, Handle(place as u32))));
+        }
+        Handle(self.handles.len() as u32 - 1)
+    }
+
+    pub fn entry(&mut self, handle: Handle) -> Result<&mut (Slot, Change), Fault> {
+        let unknown = || Fault(format!("handle {} was not given to this crank", handle.0));
+        self.handles.get_mut(handle.0 as usize).ok_or_else(unknown)
+    }
+
+    pub fn slot(&mut self, handle: Handle) -> Result<Slot, Fault> {
+        Ok(self.entry(handle)?.0)
+    }
+
+    pub fn object(&mut self, handle: Handle) -> Result<ObjectId, Fault> {
+        match self.slot(handle)? {
+            Slot::Object(id) => Ok(id),
+            Slot::Promise(_) => Err(Fault("a promise was given where an object is needed".to_owned())),
+        }
+    }
+
+    pub fn promise(&mut self, handle: Handle) -> Result<PromiseId, Fault> {
+        match self.slot(handle)? {
+            Slot::Promise(id) => Ok(id),
+            Slot::Object(_) => Err(Fault("an object was given where a promise is needed".to_owned())),
+        }
+    }
+
+    pub fn message(&mut self, value: Value<'_>) -> Result<Message, Fault> {
+        self.message_within(value, MAX_BODY_BYTES, MAX_REFS)
+    }
+
+    fn message_within(&mut self, value: Value<'_>, max_bytes: usize, max_refs: usize) -> Result<Message, Fault> {
+        let (bytes, refs) = (value.body.len(), value.refs.len());
+        if bytes > max_bytes || refs > max_refs {
+            return Err(Fault(format!(
+                "a value has {bytes} bytes and {refs} references; the limits are {max_bytes} and {max_refs}"
+            )));
+        }
+        let slots = value.refs.iter().map(|handle| self.slot(*handle)).collect::<Result<_, _>>()?;
+        Ok(Message { body: value.body.to_vec(), slots })
+    }
+
+    /// Puts the handles of `slots` in `lent_refs`.
+    pub fn lend(&mut self, slots: &[Slot]) {
+        self.lent_refs.clear();
+        for slot in slots {
+            let handle = self.handle(*slot);
+            self.lent_refs.push(handle);
+        }
+    }
+
+    /// Checks how the crank ended. An error is the end to roll it back with.
+    pub fn conclude(&mut self, kernel: &Kernel, cause: Cause<'_>, end: End) -> Result<Ending, End> {
+        let trap = |fault: Fault| End::Trap(fault.0);
+        if self.bytes > kernel.limits.crank_bytes {
+            return Err(trap(too_many_bytes(kernel.limits.crank_bytes)));
+        }
+        match (end, cause) {
+            (End::Return(value), Cause::Start { .. }) => self.root(value.as_value()).map(Ending::Started).map_err(trap),
+            (End::Return(value), _) => self.message(value.as_value()).map(Ending::Return).map_err(trap),
+            (End::Wait { .. }, Cause::Start { .. } | Cause::Upgrade { .. }) => {
+                Err(End::Trap("the first crank of a vat's code cannot wait".to_owned()))
+            }
+            (End::Wait { state, promises, until, deadline, mut label }, _) => {
+                let state = self.message_within(state.as_value(), MAX_STATE_BYTES, MAX_STATE_REFS).map_err(trap)?;
+                let promises = promises.into_iter().map(|handle| self.promise(handle));
+                let mut promises = promises.collect::<Result<SmallVec<_>, _>>().map_err(trap)?;
+                promises.sort_unstable();
+                promises.dedup();
+                label.truncate(label.floor_char_boundary(MAX_METHOD_BYTES));
+                Ok(Ending::Wait { state, promises, until, deadline, label })
+            }
+            (end, _) => Err(end),
+        }
+    }
+
+    fn root(&mut self, value: Value<'_>) -> Result<ObjectId, Fault> {
+        if let Some(Slot::Object(id)) = self.message(value)?.as_reference()
+            && matches!(self.entry(value.refs[0])?.1, Change::Created { revoked: false, .. })
+        {
+            return Ok(id);
+        }
+        Err(Fault("a vat's first crank must return the root object that it created".to_owned()))
+    }
+}
+
+pub(super) fn too_many_bytes(limit: usize) -> Fault {
+    Fault(format!("the crank read, wrote and sent over {limit} bytes"))
+}

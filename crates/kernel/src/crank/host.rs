@@ -1,0 +1,345 @@
+//! The kernel as a running crank sees it: the tables, under the crank's own draft.
+//!
+//! A vat names things only by handles, and a handle exists only if the kernel gave it in this crank. That is the
+//! whole of a vat's authority.
+
+use std::ops::Bound;
+
+use vatkeep_abi::{
+    Code, Effect, Fault, Handle, Host, Key, Level, MAX_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId,
+    Rejection, Settled, Time, Value,
+};
+
+use super::draft::{Act, Change, Draft, Queue, too_many_bytes};
+use crate::{
+    Kernel, clipped,
+    objects::key_slot,
+    route::{Way, undeliverable},
+    state::{Call, Kind, Load, MapKey, Message, ObjectId, Outcome, PromiseId, ReplyTo, Report, Slot, Tail},
+};
+
+/// What any host call counts for against the crank's bytes, which so bound its number of calls too.
+const CALL_BYTES: usize = 96;
+const MAX_LOG_LINES: u32 = 100;
+/// Vats may fill only this share of another vat's queue, which keeps the rest for peers and clients.
+const VAT_QUEUE_SHARE: u64 = 2;
+
+pub(super) struct Crank<'a> {
+    pub kernel: &'a mut Kernel,
+    pub draft: &'a mut Draft,
+}
+
+fn fault<T>(text: impl Into<String>) -> Result<T, Fault> {
+    Err(Fault(text.into()))
+}
+
+impl Crank<'_> {
+    fn charge(&mut self, bytes: usize) -> Result<(), Fault> {
+        self.draft.operations += 1;
+        self.draft.bytes += CALL_BYTES + bytes;
+        let limit = self.kernel.limits.crank_bytes;
+        if self.draft.bytes > limit { Err(too_many_bytes(limit)) } else { Ok(()) }
+    }
+
+    fn take(&mut self, value: Value<'_>) -> Result<Message, Fault> {
+        let message = self.draft.message(value)?;
+        self.charge(message.size_bytes() as usize)?;
+        Ok(message)
+    }
+
+    /// The ID and class of a live object of this vat.
+    fn own(&mut self, handle: Handle) -> Result<(ObjectId, u32), Fault> {
+        match self.class_of(handle)? {
+            Some(class) => Ok((self.draft.object(handle)?, class)),
+            None => fault("the object is not this vat's, or was revoked"),
+        }
+    }
+
+    fn map_key(&mut self, map: MapId, key: Key<'_>) -> Result<MapKey, Fault> {
+        if key.bytes.len() > MAX_KEY_BYTES {
+            return fault(format!("a map key has {} bytes; the limit is {MAX_KEY_BYTES}", key.bytes.len()));
+        }
+        self.charge(key.bytes.len())?;
+        let object = key.object.map(|handle| self.draft.object(handle)).transpose()?;
+        Ok((self.own(map.owner)?.0, map.number, object.unwrap_or_default(), Tail::from_slice(key.bytes)))
+    }
+
+    fn map_value(&mut self, key: &MapKey) -> Option<Value<'_>> {
+        if let Some(written) = self.draft.maps.get(key) {
+            let slots = written.as_ref()?.slots.clone();
+            self.draft.lend(&slots);
+            let body = &self.draft.maps[key].as_ref()?.body;
+            self.draft.bytes += body.len();
+            return Some(Value { body, refs: &self.draft.lent_refs });
+        }
+        let stored = if key.0.0 < self.draft.first_new_id { self.kernel.db.maps.get(key)? } else { return None };
+        Some(lend(self.draft, stored))
+    }
+
+    /// The first key at or after `from` in the same map.
+    fn next_key(&mut self, from: &MapKey, inclusive: bool) -> Option<MapKey> {
+        let in_map = |key: &MapKey| (key.0, key.1) == (from.0, from.1);
+        let start = if inclusive { Bound::Included(from) } else { Bound::Excluded(from) };
+        let mut skipped = 0;
+        let drafted = self.draft.maps.range((start, Bound::Unbounded)).take_while(|(key, _)| in_map(key));
+        let drafted = drafted.inspect(|_| skipped += 1).find(|(_, value)| value.is_some()).map(|(key, _)| key);
+        let mut next = drafted.cloned();
+        self.kernel.db.maps.scan(from, |key, _| {
+            if !in_map(key) || drafted.is_some_and(|drafted| drafted <= key) {
+                return false;
+            }
+            let hidden = (!inclusive && key == from) || self.draft.maps.contains_key(key);
+            if !hidden {
+                next = Some(key.clone());
+            }
+            skipped += 1;
+            hidden
+        });
+        self.draft.bytes += 8 * skipped;
+        next
+    }
+
+    /// Makes room for a send, or says why there is none. Returns the queue that it will join.
+    fn reserve(&mut self, target: Handle, bytes: u64) -> Result<Result<Option<Queue>, Code>, Fault> {
+        let queue = match self.draft.entry(target)? {
+            (_, Change::Created { .. }) => Some(Queue::Vat(self.draft.vat)),
+            (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
+            (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
+            (slot, _) => match self.kernel.way(*slot) {
+                Way::Vat(vat, _) => Some(Queue::Vat(vat)),
+                Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
+                Way::Behind(_) | Way::Broken(_) => None,
+            },
+        };
+        let Some(queue) = queue else { return Ok(Ok(None)) };
+        let draft = &mut *self.draft;
+        let place = *draft.queue_index.entry(queue).or_insert(draft.queued.len());
+        if place == draft.queued.len() {
+            draft.queued.push((queue, Load::default()));
+        }
+        let one = Load { entries: 1, bytes };
+        let load = draft.queued[place].1 + one;
+        let refusal = match queue {
+            Queue::Vat(vat) if draft.finishing => {
+                (!self.kernel.vat_has_overdraft(vat, load)).then_some(Code::QueueFull)
+            }
+            Queue::Vat(vat) => (!self.kernel.vat_has_room(vat, load, VAT_QUEUE_SHARE)).then_some(Code::QueueFull),
+            Queue::Outbox(pair) => {
+                let fits = self.kernel.outbox_has_room(pair, load, draft.queued_in_outboxes + one)
+                    || draft.finishing && self.kernel.overdraft_has_room(pair, draft.vat, load);
+                (!fits).then_some(Code::OutboxFull)
+            }
+        };
+        if let Some(code) = refusal {
+            self.kernel.counters.sends_refused += 1;
+            draft.refusal = refusal;
+            return Ok(Err(code));
+        }
+        draft.queued[place].1 = load;
+        if matches!(queue, Queue::Outbox(_)) {
+            draft.queued_in_outboxes = draft.queued_in_outboxes + one;
+        }
+        Ok(Ok(Some(queue)))
+    }
+
+    fn new_call(&mut self, method: &str, args: Value<'_>) -> Result<Call, Fault> {
+        if method.is_empty() || method.len() > MAX_METHOD_BYTES {
+            return fault(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes"));
+        }
+        Ok(Call { method: method.to_owned(), args: self.take(args)?, reply: ReplyTo::Nobody })
+    }
+
+    fn resolve(&mut self, resolver: Handle, outcome: Outcome) -> Result<bool, Fault> {
+        let id = self.draft.object(resolver)?;
+        let (promise, open) = match self.draft.entry(resolver)?.1 {
+            Change::Resolver(promise) => (promise, true),
+            Change::None => match self.kernel.object(id).kind {
+                Kind::Resolver { vat, promise } if vat == self.draft.vat => (promise, self.kernel.is_open(promise)),
+                _ => return fault("the reference is not one of this vat's resolvers"),
+            },
+            _ => return fault("the reference is not a resolver"),
+        };
+        let in_time = open && self.draft.resolved.insert(promise, ()).is_none();
+        if in_time {
+            self.draft.acts.push(Act::Resolve(promise, outcome));
+        }
+        Ok(in_time)
+    }
+}
+
+fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
+    draft.lend(&message.slots);
+    draft.bytes += message.size_bytes() as usize;
+    Value { body: &message.body, refs: &draft.lent_refs }
+}
+
+impl Host for Crank<'_> {
+    fn now(&mut self) -> Time {
+        self.kernel.wall()
+    }
+
+    fn random(&mut self) -> u64 {
+        self.kernel.secrets.random()
+    }
+
+    fn log(&mut self, level: Level, text: &str) {
+        if self.draft.log_lines < MAX_LOG_LINES {
+            self.draft.log_lines += 1;
+            self.draft.operations += 5;
+            self.kernel.log_line(self.draft.vat, level, text);
+        }
+    }
+
+    fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault> {
+        let state = self.take(state)?;
+        let id = ObjectId(self.kernel.next_id());
+        Ok(self.draft.add(id.into(), Change::Created { class, state, revoked: false }))
+    }
+
+    fn class_of(&mut self, handle: Handle) -> Result<Option<u32>, Fault> {
+        let vat = self.draft.vat;
+        Ok(match self.draft.entry(handle)? {
+            (_, Change::Created { class, revoked: false, .. } | Change::Written { class, .. }) => Some(*class),
+            (Slot::Object(id), Change::None) => match &self.kernel.object(*id).kind {
+                Kind::Local(local) if local.vat == vat => Some(local.class),
+                _ => None,
+            },
+            _ => None,
+        })
+    }
+
+    fn is_promise(&mut self, handle: Handle) -> Result<bool, Fault> {
+        Ok(matches!(self.draft.slot(handle)?, Slot::Promise(_)))
+    }
+
+    fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
+        self.charge(0)?;
+        let (id, _) = self.own(object)?;
+        if let Change::Created { state, .. } | Change::Written { state, .. } = &self.draft.entry(object)?.1 {
+            let slots = state.slots.clone();
+            self.draft.lend(&slots);
+        }
+        if let Change::None = self.draft.entry(object)?.1 {
+            let Kind::Local(local) = &self.kernel.object(id).kind else { unreachable!("it is this vat's") };
+            return Ok(lend(self.draft, &local.state));
+        }
+        let (Change::Created { state, .. } | Change::Written { state, .. }) = &self.draft.handles[object.0 as usize].1 else {
+            unreachable!("it is this vat's")
+        };
+        self.draft.bytes += state.size_bytes() as usize;
+        Ok(Value { body: &state.body, refs: &self.draft.lent_refs })
+    }
+
+    fn write(&mut self, object: Handle, state: Value<'_>) -> Result<(), Fault> {
+        let (_, class) = self.own(object)?;
+        let state = self.take(state)?;
+        match &mut self.draft.entry(object)?.1 {
+            Change::Created { state: drafted, .. } => *drafted = state,
+            change => *change = Change::Written { class, state },
+        }
+        Ok(())
+    }
+
+    fn revoke(&mut self, object: Handle) -> Result<(), Fault> {
+        self.charge(0)?;
+        if self.own(object)?.0 == self.kernel.vats[self.draft.vat].row.root {
+            return fault("a vat cannot revoke its root");
+        }
+        match &mut self.draft.entry(object)?.1 {
+            Change::Created { revoked, .. } => *revoked = true,
+            change => *change = Change::Revoked,
+        }
+        Ok(())
+    }
+
+    fn watch(&mut self, target: Handle, watcher: Handle) -> Result<(), Fault> {
+        self.charge(0)?;
+        let act = Act::Watch { target: self.draft.object(target)?, watcher: self.own(watcher)?.0 };
+        self.draft.acts.push(act);
+        Ok(())
+    }
+
+    fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
+        let key = self.map_key(map, key)?;
+        Ok(self.map_value(&key))
+    }
+
+    fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {
+        let key = self.map_key(map, key)?;
+        let value = value.map(|value| self.take(value)).transpose()?;
+        self.draft.maps.insert(key, value);
+        Ok(())
+    }
+
+    fn map_next(&mut self, map: MapId, from: Key<'_>, inclusive: bool) -> Result<Option<MapEntry<'_>>, Fault> {
+        let from = self.map_key(map, from)?;
+        self.draft.operations += 4;
+        let Some(key) = self.next_key(&from, inclusive) else { return Ok(None) };
+        let object = key_slot(&key).map(|slot| self.draft.handle(slot));
+        self.map_value(&key);
+        self.draft.lent_key.clone_from(&key.3);
+        let message = self.draft.maps.get(&key).map_or_else(|| self.kernel.db.maps.get(&key), Option::as_ref);
+        let value = Value { body: &message.expect("it was just found").body, refs: &self.draft.lent_refs };
+        Ok(Some(MapEntry { key: Key { object, bytes: &self.draft.lent_key }, value }))
+    }
+
+    fn call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Handle, Fault> {
+        let call = self.new_call(method, args)?;
+        let room = self.reserve(target, call.args.size_bytes())?;
+        let result = PromiseId(self.kernel.next_id());
+        let change = match room {
+            Ok(queue) => {
+                let (target, call) = (self.draft.slot(target)?, Call { reply: ReplyTo::Promise(result), ..call });
+                self.draft.acts.push(Act::Send { target, call, report: None });
+                Change::Result { outbox: if let Some(Queue::Outbox(pair)) = queue { Some(pair) } else { None } }
+            }
+            Err(code) => Change::Refused(Box::new(undeliverable(code))),
+        };
+        Ok(self.draft.add(result.into(), change))
+    }
+
+    fn notify(&mut self, target: Handle, method: &str, args: Value<'_>, label: u64) -> Result<Option<Code>, Fault> {
+        let call = self.new_call(method, args)?;
+        if let Err(code) = self.reserve(target, call.args.size_bytes())? {
+            return Ok(Some(code));
+        }
+        let (target, vat) = (self.draft.slot(target)?, self.draft.vat);
+        let report = matches!(target, Slot::Promise(_)).then(|| Report::Sender { vat, label, method: method.to_owned() });
+        let call = Call { reply: ReplyTo::OneWay { pair: None, vat: vat.0, label }, ..call };
+        self.draft.acts.push(Act::Send { target, call, report });
+        Ok(None)
+    }
+
+    fn open(&mut self, deadline: Option<Time>) -> Result<(Handle, Handle), Fault> {
+        self.charge(CALL_BYTES)?;
+        let (promise, resolver) = (PromiseId(self.kernel.next_id()), ObjectId(self.kernel.next_id()));
+        Ok((self.draft.add(promise.into(), Change::Opened { deadline }), self.draft.add(resolver.into(), Change::Resolver(promise))))
+    }
+
+    fn fulfil(&mut self, resolver: Handle, value: Value<'_>) -> Result<bool, Fault> {
+        let value = self.take(value)?;
+        self.resolve(resolver, Ok(value))
+    }
+
+    fn reject(&mut self, resolver: Handle, message: &str, data: &[u8]) -> Result<bool, Fault> {
+        if data.len() > MAX_TEXT_BYTES {
+            return fault(format!("an error's data is over {MAX_TEXT_BYTES} bytes"));
+        }
+        self.charge(message.len() + data.len())?;
+        let error = Rejection { data: data.to_vec(), ..Rejection::new(Code::Threw, Effect::Ran, clipped(message)) };
+        self.resolve(resolver, Err(error))
+    }
+
+    fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
+        self.charge(0)?;
+        let id = self.draft.promise(promise)?;
+        if id.0 >= self.draft.first_new_id {
+            let change = &self.draft.entry(promise)?.1;
+            return Ok(if let Change::Refused(error) = change { Some(Settled::Rejected(error)) } else { None });
+        }
+        Ok(self.kernel.outcome(id).map(|outcome| match &**outcome {
+            Ok(value) => Settled::Fulfilled(lend(self.draft, value)),
+            Err(error) => Settled::Rejected(error),
+        }))
+    }
+}

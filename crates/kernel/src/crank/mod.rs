@@ -1,0 +1,220 @@
+//! Running one crank.
+//!
+//! A crank only reads the kernel's tables. What it does gathers in a [`Draft`], which is applied if the crank
+//! commits and thrown away if not. So there is nothing to undo, and no other input can be undone with it.
+
+mod apply;
+mod draft;
+mod host;
+
+use vatkeep_abi::{Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Rejection, Value, Vm};
+
+use self::{draft::Draft, host::Crank};
+use crate::{
+    Kernel, Output, clipped,
+    objects::broken,
+    state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Tables, Task, VatId},
+};
+
+/// The fixed cost of a crank, and how much fuel burns in a nanosecond.
+const CRANK_NS: u64 = 1000;
+const FUEL_PER_NS: u64 = 4;
+/// A vat that runs out of fuel rests for this many times what that cost, so a loop takes a small share of the time.
+const REST_FACTOR: u64 = 20;
+
+pub(crate) struct Runner {
+    /// Both are taken out while a crank runs.
+    vm: Option<Box<dyn Vm>>,
+    draft: Option<Box<Draft>>,
+    /// Each module's hash, and whether the VM has it yet.
+    pub codes: Vec<(CodeId, bool)>,
+}
+
+impl Runner {
+    pub fn new(vm: Box<dyn Vm>, db: &mut Tables) -> Self {
+        let mut codes = Vec::new();
+        db.codes.slice(&CodeNo(0), usize::MAX, |_, code| codes.push((*code, false)));
+        Self { vm: Some(vm), draft: Some(Box::default()), codes }
+    }
+
+    pub fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
+        self.vm.as_mut().expect("no crank is running").load(code, module)
+    }
+}
+
+/// Why a vat is being run, in the kernel's terms.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause<'a> {
+    Start { args: &'a Message },
+    Call { target: ObjectId, method: &'a str, args: &'a Message },
+    Resume { state: &'a Message, timed_out: bool },
+    SendFailed { label: u64, method: &'a str, error: &'a Rejection },
+    Broken { watcher: ObjectId, target: ObjectId, error: &'a Rejection },
+    Upgrade { args: &'a Message },
+    Cancel { state: &'a Message },
+}
+
+impl<'a> Cause<'a> {
+    fn message(self) -> Option<&'a Message> {
+        match self {
+            Self::Start { args } | Self::Call { args, .. } | Self::Upgrade { args } => Some(args),
+            Self::Resume { state, .. } | Self::Cancel { state } => Some(state),
+            Self::SendFailed { .. } | Self::Broken { .. } => None,
+        }
+    }
+
+    /// Whether the crank finishes something already begun, so that its sends have room beyond the limits.
+    fn is_finishing(self) -> bool {
+        !matches!(self, Self::Start { .. } | Self::Call { .. } | Self::Upgrade { .. })
+    }
+}
+
+impl Kernel {
+    pub(crate) fn run_task(&mut self, vat: VatId, task: Task) {
+        let (code, terminated) = (self.vats[vat].row.code, self.vats[vat].row.terminated);
+        match task {
+            Task::Call { target, call } => {
+                self.cycles.touch(target.into());
+                let error = match (self.breakage(target), call.reply) {
+                    (Some(code), _) => broken(code),
+                    (None, ReplyTo::Promise(flush)) if call.method.is_empty() => return self.fulfil(flush, Message::null()),
+                    (None, _) => {
+                        let cause = Cause::Call { target, method: &call.method, args: &call.args };
+                        let Err(error) = self.crank(vat, code, cause, call.reply) else { return };
+                        error
+                    }
+                };
+                self.fail(call.reply, &call.method, error);
+            }
+            Task::Resume(id) if terminated => self.end_terminated_call(id),
+            Task::Resume(id) => self.resume(id),
+            _ if terminated => {}
+            // No one is left to tell if these fail; the vat's log has the error.
+            Task::SendFailed { label, method, error } => {
+                let _ = self.crank(vat, code, Cause::SendFailed { label, method: &method, error: &error }, ReplyTo::Nobody);
+            }
+            Task::Broken { watcher, target, code: why } => {
+                if self.breakage(watcher).is_none() {
+                    let _ = self.crank(vat, code, Cause::Broken { watcher, target, error: &broken(why) }, ReplyTo::Nobody);
+                }
+            }
+        }
+    }
+
+    fn resume(&mut self, id: CallId) {
+        let Some(call) = self.take_suspended(id) else { return };
+        let (Stage::Woken { timed_out } | Stage::Trapped { timed_out, .. }) = call.stage else {
+            unreachable!("only a call that has woken is resumed")
+        };
+        let Err(error) = self.crank(call.vat, call.code, Cause::Resume { state: &call.state, timed_out }, call.reply) else {
+            return;
+        };
+        let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory).then(|| error.message.clone());
+        self.fail(call.reply, &call.label, Rejection { effect: Effect::Ran, ..error });
+        if let Some(trap) = trap {
+            self.park(id, call, timed_out, trap);
+        }
+    }
+
+    /// Runs one crank and, if it commits, applies it and answers `reply`. Otherwise nothing has changed.
+    pub(crate) fn crank(&mut self, vat: VatId, code: CodeNo, cause: Cause<'_>, reply: ReplyTo) -> Result<(), Rejection> {
+        let mut draft = self.runner.draft.take().expect("cranks do not nest");
+        draft.begin(vat, cause.is_finishing(), self.meta.last_id + 1);
+        let (end, fuel) = match self.loaded_code(code) {
+            Ok(code) => self.deliver(&mut draft, code, cause),
+            Err(error) => (End::Trap(error), 0),
+        };
+        let cost_ns = CRANK_NS + fuel / FUEL_PER_NS + draft.cost_ns();
+        self.scheduler.spent_ns += cost_ns;
+        self.counters.cranks += 1;
+        let state = &mut self.vats[vat];
+        state.cranks += 1;
+        state.average_ns = (3 * state.average_ns + cost_ns) / 4;
+        if matches!(end, End::OutOfFuel | End::OutOfMemory) {
+            self.impose_rest(vat, REST_FACTOR * cost_ns / 1000);
+        }
+
+        let result = match draft.conclude(self, cause, end) {
+            Ok(ending) => {
+                self.apply(&mut draft, code, ending, reply);
+                Ok(())
+            }
+            Err(end) => Err(self.roll_back(vat, end, draft.refusal)),
+        };
+        draft.clear();
+        self.runner.draft = Some(draft);
+        result
+    }
+
+    fn loaded_code(&mut self, code: CodeNo) -> Result<CodeId, String> {
+        let (id, loaded) = self.runner.codes[code.0 as usize];
+        if !loaded {
+            self.runner.load(id, self.db.modules.get(&code).expect("modules are never deleted"))?;
+            self.runner.codes[code.0 as usize].1 = true;
+        }
+        Ok(id)
+    }
+
+    fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>) -> (End, u64) {
+        let mut handles = |message: &Message| -> smallvec::SmallVec<[Handle; 8]> {
+            message.slots.iter().map(|slot| draft.handle(*slot)).collect()
+        };
+        let (mut class, mut record) = (0, Message::default());
+        if let Cause::Call { target: object, .. } | Cause::Broken { watcher: object, .. } = cause {
+            let Kind::Local(local) = &self.object(object).kind else { unreachable!("the caller checked it") };
+            (class, record) = (local.class, local.state.clone());
+        }
+        let (record_refs, refs) = (handles(&record), cause.message().map(handles).unwrap_or_default());
+        let value = Value { body: cause.message().map_or(&[], |message| &message.body), refs: &refs };
+        let root = self.vats[draft.vat].row.root;
+        let mut handle = |id: ObjectId| draft.handle(id.into());
+        let delivery = match cause {
+            Cause::Start { .. } => Delivery::Start { args: value },
+            Cause::Call { target, method, .. } => {
+                let state = Value { body: &record.body, refs: &record_refs };
+                Delivery::Call { target: handle(target), class, state, method, args: value }
+            }
+            Cause::Resume { timed_out, .. } => Delivery::Resume { state: value, timed_out },
+            Cause::SendFailed { label, method, error } => Delivery::SendFailed { root: handle(root), label, method, error },
+            Cause::Broken { watcher, target, error } => {
+                Delivery::Broken { watcher: handle(watcher), class, target: handle(target), error }
+            }
+            Cause::Upgrade { .. } => Delivery::Upgrade { root: handle(root), args: value },
+            Cause::Cancel { .. } => Delivery::Cancel { root: handle(root), state: value },
+        };
+        let bytes = record.size_bytes() + cause.message().map_or(0, Message::size_bytes);
+        draft.bytes = bytes as usize;
+        let fuel = self.limits.crank_fuel.saturating_add(bytes.saturating_mul(self.limits.fuel_per_byte));
+        let mut vm = self.runner.vm.take().expect("cranks do not nest");
+        let ran = vm.run(code, fuel, delivery, &mut Crank { kernel: self, draft });
+        self.runner.vm = Some(vm);
+        ran
+    }
+
+    /// The error for a crank that did not commit.
+    fn roll_back(&mut self, vat: VatId, end: End, refusal: Option<Code>) -> Rejection {
+        self.counters.cranks_rolled_back += 1;
+        self.vats[vat].rolled_back += 1;
+        let (code, message, data) = match end {
+            End::Throw { data, .. } if data.len() > MAX_TEXT_BYTES => {
+                (Code::Trapped, format!("an error's data is over {MAX_TEXT_BYTES} bytes"), Vec::new())
+            }
+            End::Throw { message, data } => (refusal.unwrap_or(Code::Threw), message, data),
+            End::NoSuchMethod(message) => (Code::NoSuchMethod, message, Vec::new()),
+            End::BadArguments(message) => (Code::BadArguments, message, Vec::new()),
+            End::Trap(message) => (Code::Trapped, message, Vec::new()),
+            End::OutOfFuel => (Code::OutOfFuel, "the crank ran out of fuel".to_owned(), Vec::new()),
+            End::OutOfMemory => (Code::OutOfMemory, "the crank ran out of memory".to_owned(), Vec::new()),
+            End::Return(_) | End::Wait { .. } => unreachable!("these commit"),
+        };
+        let message = clipped(&message).to_owned();
+        if matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory) {
+            self.log_line(vat, Level::Error, &message);
+        }
+        Rejection { code, effect: Effect::DidNotRun, message, data }
+    }
+
+    fn log_line(&mut self, vat: VatId, level: Level, text: &str) {
+        self.outputs.push(Output::Log { vat: self.vats[vat].row.name.clone(), level, text: clipped(text).to_owned() });
+    }
+}

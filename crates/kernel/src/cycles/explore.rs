@@ -1,0 +1,289 @@
+//! Describing our part of a trace's graph, in slices, and later saying what has changed since.
+//!
+//! A node is watched from when an edge to it is first described, not from when it is itself. Otherwise that edge
+//! could vanish unseen, and be counted in place of a live hold.
+
+use std::{collections::BTreeSet, hash::Hasher};
+
+use siphasher::sip::SipHasher24;
+use vatkeep_abi::Until;
+use vatkeep_wire::{
+    Entry, Export,
+    trace::{Fact, Party, Seed, Trace},
+};
+
+use super::Quarry;
+use crate::{
+    Kernel, Lookup,
+    objects::{first_map_key, key_slot},
+    state::{Decider, Kind, MapKey, ObjectId, PairId, PromiseId, PromiseState, Slot, Stage},
+};
+
+/// The most nodes that one trace may explore in one kernel, and that all traces together may.
+pub(super) const MAX_NODES: usize = 1 << 18;
+const MAX_NODES_IN_ALL: usize = 1 << 19;
+const SESSION_US: u64 = 30_000_000;
+/// How many facts one slice holds for each row of a job's slice.
+const FACTS_PER_ROW: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    touched: bool,
+    anchored: bool,
+}
+
+pub(super) struct Session {
+    /// `None` for our own trace.
+    tracer: Option<PairId>,
+    id: u64,
+    quarry: Quarry,
+    limit: usize,
+    pub expires_us: u64,
+    seen: Lookup<Slot, Seen>,
+    touched: Vec<Slot>,
+    /// Nodes yet to be described. Last in, first out, so a limit cuts off few whole cycles.
+    frontier: Vec<Slot>,
+    /// Where to go on in the maps of the node being described.
+    maps_from: Option<MapKey>,
+    holders: BTreeSet<PairId>,
+}
+
+impl Session {
+    #[inline]
+    pub fn touch(&mut self, slot: Slot) {
+        if self.seen.get_mut(&slot).is_some_and(|seen| !std::mem::replace(&mut seen.touched, true)) {
+            self.touched.push(slot);
+        }
+    }
+
+    fn reach(&mut self, slot: Slot, facts: &mut Vec<Fact>) {
+        if self.seen.contains_key(&slot) {
+            return;
+        }
+        if self.seen.len() < self.limit {
+            self.seen.insert(slot, Seen::default());
+            self.frontier.push(slot);
+        } else if std::mem::take(&mut self.limit) > 0 {
+            facts.push(Fact::Truncated);
+        }
+    }
+
+    fn edge(&mut self, from: Slot, to: Slot, facts: &mut Vec<Fact>) {
+        facts.push(Fact::Edge { from: from.number(), to: to.number() });
+        self.reach(to, facts);
+    }
+
+    fn anchor(&mut self, slot: Slot, facts: &mut Vec<Fact>) {
+        self.seen.entry(slot).or_default().anchored = true;
+        facts.push(Fact::Anchored { node: slot.number() });
+    }
+}
+
+/// Shows that a seed came from a holder of the name, without being the name.
+fn proof(name: Export, trace: u64) -> u64 {
+    let mut hasher = SipHasher24::new_with_key(&name.tag.0);
+    hasher.write(&trace.to_le_bytes());
+    hasher.finish()
+}
+
+impl Kernel {
+    pub(super) fn own_party(&self) -> Party {
+        Party { id: self.identity.id, incarnation: self.identity.incarnation }
+    }
+
+    /// Begins our part of a trace, in place of the same tracer's last one.
+    pub(super) fn begin_session(&mut self, tracer: Option<PairId>, id: u64, quarry: Quarry, limit: usize, starts: &[Slot]) {
+        self.cycles.sessions.retain(|session| session.tracer != tracer);
+        let mut session = Session {
+            tracer,
+            id,
+            quarry,
+            limit: limit.min(MAX_NODES),
+            expires_us: self.clock.now.steady_us + SESSION_US,
+            seen: Lookup::default(),
+            touched: Vec::new(),
+            frontier: Vec::new(),
+            maps_from: None,
+            holders: BTreeSet::new(),
+        };
+        starts.iter().for_each(|slot| session.reach(*slot, &mut Vec::new()));
+        self.cycles.sessions.push(session);
+    }
+
+    fn take_session(&mut self, tracer: Option<PairId>, id: u64) -> Option<Session> {
+        let place = self.cycles.sessions.iter().position(|session| (session.tracer, session.id) == (tracer, id))?;
+        Some(self.cycles.sessions.remove(place))
+    }
+
+    pub(crate) fn take_trace(&mut self, pair: PairId, message: Trace) {
+        let answer = match message {
+            Trace::Explore { id, first, limit, seeds } => {
+                if first {
+                    let quarry = if matches!(seeds.first(), Some(Seed::Promise { .. })) { Quarry::Deadlock } else { Quarry::Garbage };
+                    self.begin_session(Some(pair), id, quarry, limit as usize, &[]);
+                }
+                self.explore(Some(pair), id, &seeds)
+            }
+            Trace::Confirm { id } => self.confirm(Some(pair), id),
+            answer => return self.hear_answer(self.peers[pair].party(), answer),
+        };
+        self.send(pair, &Entry::Trace(answer));
+    }
+
+    /// Describes one more slice.
+    pub(super) fn explore(&mut self, tracer: Option<PairId>, id: u64, seeds: &[Seed]) -> Trace {
+        let others: usize = self.cycles.sessions.iter().map(|session| session.seen.len()).sum();
+        let room = others < MAX_NODES_IN_ALL && seeds.len() <= super::tracer::MAX_SEEDS;
+        let Some(mut session) = self.take_session(tracer, id).filter(|_| room) else { return Trace::Lost { id } };
+        let (mut facts, limit) = (Vec::new(), FACTS_PER_ROW * self.limits.slice_rows);
+        for seed in seeds {
+            if let Some(slot) = self.sow(*seed, &session) {
+                facts.push(Fact::Is { seed: *seed, node: slot.number() });
+                session.reach(slot, &mut facts);
+            }
+        }
+        let end = facts.len() + limit;
+        while facts.len() < end {
+            if let Some(from) = session.maps_from.take() {
+                self.describe_maps(&mut session, from, &mut facts);
+                break;
+            }
+            match (session.frontier.pop(), session.quarry) {
+                (Some(slot), Quarry::Garbage) => self.describe_holder_node(&mut session, slot, &mut facts),
+                (Some(Slot::Promise(id)), Quarry::Deadlock) => self.describe_wait(&mut session, id, &mut facts),
+                _ => break,
+            }
+        }
+        self.scheduler.spend_rows(facts.len());
+        let more = session.maps_from.is_some() || !session.frontier.is_empty();
+        session.expires_us = self.clock.now.steady_us + SESSION_US;
+        self.cycles.sessions.push(session);
+        Trace::Found { id, facts, more }
+    }
+
+    fn sow(&mut self, seed: Seed, session: &Session) -> Option<Slot> {
+        match (seed, session.quarry) {
+            (Seed::Object { number, proof: shown }, Quarry::Garbage) => {
+                let id = ObjectId(number);
+                let born = self.db.objects.get(&id).filter(|object| object.exports > 0)?.born;
+                (proof(self.export_name(id, born), session.id) == shown).then_some(id.into())
+            }
+            (Seed::Promise { asker, question }, Quarry::Deadlock) => {
+                Some((*self.db.answers.get(&(self.peers.find(asker)?, question))?).into())
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether a root holds it, or it is a promise that stays until it settles.
+    pub(super) fn is_anchored(&mut self, slot: Slot) -> bool {
+        match slot {
+            Slot::Object(id) => self.db.objects.get(&id).is_some_and(|object| object.holds.rooted > 0),
+            Slot::Promise(id) => (self.db.promises.get(&id))
+                .is_some_and(|promise| promise.holds.rooted > 0 || matches!(promise.state, PromiseState::Pending(_))),
+        }
+    }
+
+    fn describe_holder_node(&mut self, session: &mut Session, slot: Slot, facts: &mut Vec<Fact>) {
+        if self.is_anchored(slot) {
+            return session.anchor(slot, facts);
+        }
+        let node = slot.number();
+        let id = match slot {
+            Slot::Object(id) if self.db.objects.get(&id).is_some() => id,
+            Slot::Object(_) => return,
+            Slot::Promise(id) => {
+                if let Some(promise) = self.db.promises.get(&id) {
+                    facts.push(Fact::Held { node, holds: promise.holds.all.into() });
+                    promise.slots().iter().for_each(|held| session.edge(slot, *held, facts));
+                }
+                return;
+            }
+        };
+        let mut holds = u64::from(self.object(id).holds.all);
+        for (pair, row) in self.exports_of(id) {
+            holds -= 1;
+            session.holders.insert(pair);
+            facts.push(Fact::Exported { node, holder: self.peers[pair].party(), mention: row.mention });
+        }
+        facts.push(Fact::Held { node, holds });
+        match &self.db.objects.get(&id).expect("it was just read").kind {
+            Kind::Local(local) => {
+                local.state.slots.iter().for_each(|held| session.edge(slot, *held, facts));
+                session.maps_from = local.maps_hold.then(|| first_map_key(id));
+            }
+            Kind::Import(import) if import.listed && !self.peers[import.pair].has_ended() => {
+                let seed = Seed::Object { number: import.export.number, proof: proof(import.export, session.id) };
+                let pair = import.pair;
+                facts.push(self.remote(node, pair, seed));
+            }
+            _ => {}
+        }
+        // Small maps are the usual case, and do not end the slice.
+        if let Some(from) = session.maps_from.take() {
+            self.describe_maps(session, from, facts);
+        }
+    }
+
+    fn describe_maps(&mut self, session: &mut Session, from: MapKey, facts: &mut Vec<Fact>) {
+        let (owner, mut left, first_fact) = (from.0, self.limits.slice_rows, facts.len());
+        self.db.maps.scan(&from, |key, value| {
+            if key.0 != owner {
+                return false;
+            }
+            if left == 0 || facts.len() - first_fact > vatkeep_abi::MAX_REFS {
+                session.maps_from = Some(key.clone());
+                return false;
+            }
+            left -= 1;
+            value.slots.iter().copied().chain(key_slot(key)).for_each(|held| session.edge(owner.into(), held, facts));
+            true
+        });
+        self.scheduler.spend_rows(self.limits.slice_rows - left);
+    }
+
+    fn remote(&self, node: u64, pair: PairId, seed: Seed) -> Fact {
+        let pair = &self.peers[pair];
+        Fact::Remote { node, home: pair.party(), seed, sent: pair.row.sent, received: pair.row.received }
+    }
+
+    fn describe_wait(&mut self, session: &mut Session, id: PromiseId, facts: &mut Vec<Fact>) {
+        let (slot, node) = (Slot::Promise(id), id.0);
+        let (awaited, any) = match self.decider(id).cloned() {
+            Some(Decider::Behind(other) | Decider::Follows(other)) => (vec![other], false),
+            Some(Decider::Peer { pair, question, .. }) if !self.peers[pair].has_ended() => {
+                facts.push(Fact::Waits { node, any: true });
+                return facts.push(self.remote(node, pair, Seed::Promise { asker: self.own_party(), question }));
+            }
+            Some(Decider::Suspended(call)) => match self.db.suspended.get(&call) {
+                // A join that a rejection would end can wake as long as any of its promises can settle.
+                Some(call) if call.stage == Stage::Waiting && call.deadline.is_none() && !self.vats[call.vat].row.terminated => {
+                    let (promises, until) = (call.promises.clone(), call.until);
+                    // A promise that has settled but not yet told this call may be about to wake it.
+                    let about_to_wake = promises.iter().any(|id| {
+                        self.outcome(*id).is_some_and(|outcome| until == Until::First || until == Until::AllOrRejection && outcome.is_err())
+                    });
+                    let pending = promises.into_iter().filter(|id| !about_to_wake && self.pending(*id).is_some());
+                    (pending.collect(), until != Until::All)
+                }
+                _ => (Vec::new(), true),
+            },
+            _ => (Vec::new(), true),
+        };
+        if awaited.is_empty() {
+            return session.anchor(slot, facts);
+        }
+        facts.push(Fact::Waits { node, any });
+        awaited.into_iter().for_each(|other| session.edge(slot, other.into(), facts));
+    }
+
+    /// The second pass. It ends our part of the trace.
+    pub(super) fn confirm(&mut self, tracer: Option<PairId>, id: u64) -> Trace {
+        let Some(session) = self.take_session(tracer, id) else { return Trace::Lost { id } };
+        self.scheduler.spend_rows(session.touched.len());
+        let changed = session.touched.into_iter().filter(|slot| !(session.seen[slot].anchored && self.is_anchored(*slot)));
+        let changed = changed.map(Slot::number).collect();
+        let received = session.holders.iter().map(|pair| (self.peers[*pair].party(), self.peers[*pair].row.received));
+        Trace::Confirmed { id, changed, received: received.collect() }
+    }
+}

@@ -1,0 +1,142 @@
+//! Counting holds, and collecting what has none.
+//!
+//! Every stored reference is one hold. A value in transit within a step holds nothing: whatever a step makes or
+//! lets go of is only looked at when the step ends, so it may be picked up again before that.
+
+use crate::{
+    Kernel,
+    state::{Holds, Kind, Object, ObjectId, Promise, PromiseId, PromiseState, Slot},
+};
+
+/// What kind of thing holds a reference.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(crate) enum By {
+    /// Something that is never garbage: a vat's root, a URL, a waiting call, a handoff, a peer's question.
+    Root,
+    /// An object, a settled promise or an export, any of which may be on a garbage cycle.
+    Node,
+}
+
+impl By {
+    pub fn object(is_root: bool) -> Self {
+        if is_root { Self::Root } else { Self::Node }
+    }
+}
+
+impl Object {
+    /// Whether it may hold anything, here or at its home.
+    fn has_edges(&self) -> bool {
+        match &self.kind {
+            Kind::Local(local) => local.maps_hold || !local.state.slots.is_empty(),
+            Kind::Import(import) => import.gone.is_none(),
+            Kind::Resolver { .. } | Kind::Broken(_) => false,
+        }
+    }
+}
+
+impl Promise {
+    /// What a settled promise holds.
+    pub(crate) fn slots(&self) -> &[Slot] {
+        match &self.state {
+            PromiseState::Settled(outcome) => outcome.as_ref().as_ref().map_or(&[], |value| &value.slots),
+            PromiseState::Pending(_) => &[],
+        }
+    }
+}
+
+impl Kernel {
+    pub(crate) fn holds_mut(&mut self, slot: Slot) -> Option<&mut Holds> {
+        match slot {
+            Slot::Object(id) => self.db.objects.get_mut(&id).map(|object| &mut object.holds),
+            Slot::Promise(id) => self.db.promises.get_mut(&id).map(|promise| &mut promise.holds),
+        }
+    }
+
+    pub(crate) fn hold(&mut self, slot: impl Into<Slot>, by: By) {
+        let slot = slot.into();
+        self.cycles.touch(slot);
+        let holds = self.holds_mut(slot).expect("only what exists is held");
+        holds.all += 1;
+        holds.rooted += u32::from(by == By::Root);
+    }
+
+    pub(crate) fn release(&mut self, slot: impl Into<Slot>, by: By) {
+        let slot = slot.into();
+        self.cycles.touch(slot);
+        let holds = self.holds_mut(slot).expect("what is held exists");
+        holds.all -= 1;
+        holds.rooted -= u32::from(by == By::Root);
+        if holds.rooted == 0 {
+            self.released.push(slot);
+        }
+    }
+
+    pub(crate) fn hold_all(&mut self, slots: &[Slot], by: By) {
+        slots.iter().for_each(|slot| self.hold(*slot, by));
+    }
+
+    pub(crate) fn release_all(&mut self, slots: &[Slot], by: By) {
+        slots.iter().for_each(|slot| self.release(*slot, by));
+    }
+
+    /// Looks at what was released. Past the step's allowance the rest is stored, to be looked at in later slices.
+    pub(crate) fn collect_released(&mut self, allowance: &mut usize) {
+        while let Some(slot) = self.released.pop() {
+            if *allowance == 0 {
+                self.db.released.put(slot, ());
+            } else {
+                *allowance -= 1;
+                self.examine(slot);
+            }
+            self.scheduler.spent_ns += 100;
+        }
+    }
+
+    pub(crate) fn collect_stored(&mut self) -> bool {
+        let slots = self.db.released.keys(&Slot::FIRST, self.limits.slice_rows, |_| true);
+        self.scheduler.spend_rows(slots.len());
+        for slot in &slots {
+            self.db.released.remove(slot);
+        }
+        self.released.extend(slots.iter().rev());
+        !slots.is_empty()
+    }
+
+    fn examine(&mut self, slot: Slot) {
+        let found = match slot {
+            Slot::Object(id) => self.db.objects.get(&id).map(|object| (object.holds, object.has_edges())),
+            Slot::Promise(id) => (self.db.promises.get(&id))
+                .filter(|promise| matches!(promise.state, PromiseState::Settled(_)))
+                .map(|promise| (promise.holds, !promise.slots().is_empty())),
+        };
+        let Some((holds, has_edges)) = found else { return };
+        if holds.all > 0 {
+            if holds.rooted == 0 && has_edges && !holds.suspect {
+                self.suspect(slot);
+            }
+            return;
+        }
+        self.cycles.touch(slot);
+        if holds.suspect {
+            self.db.suspects.remove(&slot);
+        }
+        match slot {
+            Slot::Object(id) => self.collect_object(id),
+            Slot::Promise(id) => self.collect_promise(id),
+        }
+    }
+
+    fn collect_promise(&mut self, id: PromiseId) {
+        let promise = self.db.promises.remove(&id).expect("it was just examined");
+        self.release_all(promise.slots(), By::Node);
+    }
+
+    fn collect_object(&mut self, id: ObjectId) {
+        let object = self.db.objects.remove(&id).expect("it was just examined");
+        self.counters.objects_collected += 1;
+        if object.watched {
+            self.end_watches(id, None, usize::MAX);
+        }
+        self.dismantle(id, object.kind);
+    }
+}

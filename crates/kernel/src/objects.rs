@@ -1,0 +1,157 @@
+//! Making, breaking and dismantling objects.
+//!
+//! An object that breaks keeps its ID and its name for as long as anything holds it.
+
+use vatkeep_abi::{Code, Effect, Rejection};
+
+use crate::{
+    Kernel,
+    holds::By,
+    state::{Decider, Holds, Kind, MapKey, Object, ObjectId, Slot, Standing, Tail, Task, Work},
+};
+
+/// The error for a call to a reference that broke with `code`.
+pub(crate) fn broken(code: Code) -> Rejection {
+    let text = match code {
+        Code::Revoked => "the object was revoked",
+        Code::VatTerminated => "the object's vat was terminated",
+        Code::PeerRestarted { .. } => "the incarnation that this belonged to has ended",
+        Code::PeerRetired => "the peer that this belonged to was retired",
+        _ => "the reference names no object",
+    };
+    Rejection::new(code, Effect::DidNotRun, text)
+}
+
+/// The least key of an owner's maps.
+pub(crate) fn first_map_key(owner: ObjectId) -> MapKey {
+    (owner, 0, ObjectId(0), Tail::new())
+}
+
+/// The object in a map key, if it has one.
+pub(crate) fn key_slot(key: &MapKey) -> Option<Slot> {
+    (key.2 != ObjectId(0)).then_some(Slot::Object(key.2))
+}
+
+impl Kernel {
+    pub(crate) fn object(&mut self, id: ObjectId) -> &Object {
+        self.db.objects.get(&id).expect("what is held exists")
+    }
+
+    pub(crate) fn object_mut(&mut self, id: ObjectId) -> &mut Object {
+        self.db.objects.get_mut(&id).expect("what is held exists")
+    }
+
+    /// It is collected at the end of the step unless something holds it by then.
+    pub(crate) fn create_object(&mut self, id: ObjectId, kind: Kind) {
+        let born = self.secrets.branch();
+        self.db.objects.create(id, Object { holds: Holds::default(), exports: 0, born, watched: false, kind });
+        self.released.push(id.into());
+    }
+
+    pub(crate) fn new_object(&mut self, kind: Kind) -> ObjectId {
+        let id = ObjectId(self.next_id());
+        self.create_object(id, kind);
+        id
+    }
+
+    /// Why the object takes no calls, if it is broken.
+    pub(crate) fn breakage(&mut self, id: ObjectId) -> Option<Code> {
+        match &self.db.objects.get(&id).expect("what is held exists").kind {
+            Kind::Local(local) => self.vats[local.vat].row.terminated.then_some(Code::VatTerminated),
+            Kind::Import(import) => import.gone.or(match self.peers[import.pair].row.standing {
+                Standing::Ended(code) => Some(code),
+                _ => None,
+            }),
+            Kind::Resolver { .. } => None,
+            Kind::Broken(code) => Some(*code),
+        }
+    }
+
+    /// Empties one of our own objects, and tells those who hold or watch it.
+    pub(crate) fn break_object(&mut self, id: ObjectId, code: Code) {
+        self.empty_object(id, code);
+        self.announce_gone(id, code);
+        self.fire_watches(id, code);
+    }
+
+    pub(crate) fn empty_object(&mut self, id: ObjectId, code: Code) {
+        self.cycles.touch(id.into());
+        let kind = std::mem::replace(&mut self.object_mut(id).kind, Kind::Broken(code));
+        self.dismantle(id, kind);
+    }
+
+    /// Lets go of everything that an object held.
+    pub(crate) fn dismantle(&mut self, id: ObjectId, kind: Kind) {
+        match kind {
+            Kind::Local(local) => {
+                self.release_all(&local.state.slots, By::object(local.root));
+                if local.has_maps && self.clear_maps(id, local.root, 8) {
+                    self.add_job(Work::Maps { owner: id, rooted: local.root });
+                }
+            }
+            Kind::Import(import) => self.drop_import(id, import),
+            Kind::Resolver { vat, promise } => {
+                if matches!(self.decider(promise), Some(Decider::Open { .. })) {
+                    let (code, text) = match self.vats[vat].row.terminated {
+                        true => (Code::VatTerminated, "the vat that left the promise open was terminated"),
+                        false => (Code::Abandoned, "the promise's resolver was dropped"),
+                    };
+                    self.reject(promise, Rejection::new(code, Effect::Ran, text));
+                }
+            }
+            Kind::Broken(_) => {}
+        }
+    }
+
+    /// Deletes up to `limit` of an owner's map entries. Returns whether there may be more.
+    pub(crate) fn clear_maps(&mut self, owner: ObjectId, rooted: bool, limit: usize) -> bool {
+        let keys = self.db.maps.keys(&first_map_key(owner), limit, |key| key.0 == owner);
+        self.scheduler.spend_rows(keys.len() + 1);
+        for key in &keys {
+            let value = self.db.maps.remove(key).expect("it was just listed");
+            self.release_all(&value.slots, By::object(rooted));
+            self.release_all(key_slot(key).as_slice(), By::object(rooted));
+        }
+        keys.len() == limit
+    }
+
+    pub(crate) fn watch(&mut self, target: ObjectId, watcher: ObjectId) {
+        if let Some(code) = self.breakage(target) {
+            self.tell_watcher(watcher, target, code);
+        } else if self.db.watches.put((target, watcher), ()).is_none() {
+            self.object_mut(target).watched = true;
+            self.hold(watcher, By::Root);
+        }
+    }
+
+    pub(crate) fn fire_watches(&mut self, target: ObjectId, code: Code) {
+        if self.object(target).watched {
+            self.object_mut(target).watched = false;
+            if self.end_watches(target, Some(code), self.limits.slice_rows) {
+                self.hold(target, By::Root);
+                self.add_job(Work::Watchers(target, code));
+            }
+        }
+    }
+
+    /// Ends up to `limit` watches on `target`, telling the watchers if it broke. Returns whether there may be more.
+    pub(crate) fn end_watches(&mut self, target: ObjectId, code: Option<Code>, limit: usize) -> bool {
+        let keys = self.db.watches.keys(&(target, ObjectId(0)), limit, |key| key.0 == target);
+        self.scheduler.spend_rows(keys.len());
+        for key @ (_, watcher) in &keys {
+            self.db.watches.remove(key);
+            if let Some(code) = code {
+                self.tell_watcher(*watcher, target, code);
+            }
+            self.release(*watcher, By::Root);
+        }
+        keys.len() == limit
+    }
+
+    fn tell_watcher(&mut self, watcher: ObjectId, target: ObjectId, code: Code) {
+        if let Kind::Local(local) = &self.object(watcher).kind {
+            let vat = local.vat;
+            self.enqueue(vat, Task::Broken { watcher, target, code });
+        }
+    }
+}

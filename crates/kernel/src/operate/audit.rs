@@ -1,0 +1,236 @@
+//! Long questions: audits, recounts, and why an object is alive. They run beside the traffic and end in one answer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use vatkeep_wire::KernelId;
+
+use super::{
+    refuse,
+    status::DrainRate,
+    walk::{Holder, Sight},
+};
+use crate::{
+    Kernel, RequestId,
+    admin::{AdminError, Answer, AuditReport, JobInfo},
+    peers::Tally,
+    schedule::Source,
+    state::{Kind, ObjectId, Slot},
+};
+
+/// A recount first sums holds into this many buckets, and counts exactly only in those that do not balance.
+const BUCKETS: u64 = 1 << 16;
+/// How many steps back from an object, and how many holders, `why` looks at.
+const MAX_WHY_DEPTH: usize = 64;
+const MAX_WHY_HOLDERS: usize = 100_000;
+
+struct Audit {
+    /// `None` once the operator has gone.
+    request: Option<RequestId>,
+    /// Comparisons and recounts that have yet to finish.
+    parts: usize,
+    peers: u64,
+    rows_recounted: u64,
+    tally: Tally,
+}
+
+/// What a walk is for, and what it has gathered.
+enum Purpose {
+    Balance { audit: u64, sums: Vec<u64>, rows: u64 },
+    /// For each slot in those buckets: its stored count, if it exists, and the holds found.
+    Count { audit: u64, buckets: BTreeSet<u64>, counts: BTreeMap<Slot, (Option<u32>, u32)> },
+    Why(Why),
+}
+
+/// A search backwards from an object, one step with each walk.
+struct Why {
+    request: RequestId,
+    /// Each slot found, and the one that it holds on the way to the object.
+    leads_to: BTreeMap<Slot, Option<Slot>>,
+    frontier: BTreeSet<Slot>,
+    next: BTreeSet<Slot>,
+    depth: usize,
+    root: Option<(Holder, Slot)>,
+    export: Option<(Holder, Slot)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Audits {
+    open: BTreeMap<u64, Audit>,
+    /// The first is under way if `walking`.
+    walks: VecDeque<Purpose>,
+    walking: bool,
+    pub(super) drain_rate: DrainRate,
+}
+
+impl Audits {
+    pub fn cancel(&mut self, request: RequestId) {
+        self.open.values_mut().for_each(|audit| drop(audit.request.take_if(|open| *open == request)));
+    }
+}
+
+impl Purpose {
+    fn see(&mut self, sight: Sight) {
+        // An odd multiplier, so that errors in two slots of one bucket do not cancel.
+        let weight = |slot: Slot| (2 * slot.number() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (Sight::Row(slot, _) | Sight::Hold(_, slot)) = sight;
+        let bucket = slot.number() % BUCKETS;
+        match (self, sight) {
+            (Self::Balance { sums, rows, .. }, Sight::Row(_, holds)) => {
+                *rows += 1;
+                sums[bucket as usize] = sums[bucket as usize].wrapping_sub(weight(slot).wrapping_mul(holds.into()));
+            }
+            (Self::Balance { sums, .. }, Sight::Hold(..)) => sums[bucket as usize] = sums[bucket as usize].wrapping_add(weight(slot)),
+            (Self::Count { buckets, .. }, _) if !buckets.contains(&bucket) => {}
+            (Self::Count { counts, .. }, Sight::Row(_, holds)) => counts.entry(slot).or_default().0 = Some(holds),
+            (Self::Count { counts, .. }, Sight::Hold(..)) => counts.entry(slot).or_default().1 += 1,
+            (Self::Why(why), Sight::Hold(holder, _)) if why.frontier.contains(&slot) => match holder {
+                Holder::Node(node) if why.leads_to.len() < MAX_WHY_HOLDERS && !why.leads_to.contains_key(&node) => {
+                    why.leads_to.insert(node, Some(slot));
+                    why.next.insert(node);
+                }
+                Holder::Node(_) => {}
+                Holder::Export(_) => drop(why.export.get_or_insert((holder, slot))),
+                _ => drop(why.root.get_or_insert((holder, slot))),
+            },
+            (Self::Why(_), _) => {}
+        }
+    }
+}
+
+impl Kernel {
+    pub(super) fn begin_audit(&mut self, request: RequestId, peer: Option<KernelId>, recount: bool) -> Result<(), AdminError> {
+        let pairs: Vec<_> = match peer.map(|peer| (peer, self.peers.live(peer))) {
+            Some((_, Some(pair))) => vec![pair],
+            Some((peer, None)) => return refuse(format!("this kernel has no tables with {peer}")),
+            None => self.peers.by_id.values().filter_map(|peer| peer.live).collect(),
+        };
+        let id = self.next_id();
+        // One part more than there are, so that an audit of nothing ends the same way as any other.
+        let parts = 2 * pairs.len() + usize::from(recount) + 1;
+        let audit = Audit { request: Some(request), parts, peers: pairs.len() as u64, rows_recounted: 0, tally: Tally::default() };
+        self.audits.open.insert(id, audit);
+        pairs.into_iter().for_each(|pair| self.audit_pair(pair, id));
+        if recount {
+            self.add_walk(Purpose::Balance { audit: id, sums: vec![0; BUCKETS as usize], rows: 0 });
+        }
+        self.finish_audit_part(id, Tally::default());
+        Ok(())
+    }
+
+    pub(crate) fn finish_audit_part(&mut self, id: u64, tally: Tally) {
+        let Some(audit) = self.audits.open.get_mut(&id) else { return };
+        audit.tally.add(tally);
+        audit.parts -= 1;
+        if audit.parts == 0
+            && let Some(Audit { request: Some(request), peers, rows_recounted, tally, .. }) = self.audits.open.remove(&id)
+        {
+            let Tally { compared: entries_compared, difference_count, differences } = tally;
+            self.answer(request, Ok(Answer::Audit(AuditReport { peers, entries_compared, rows_recounted, difference_count, differences })));
+        }
+    }
+
+    pub(crate) fn describe_audit(&self) -> Option<JobInfo> {
+        let audit = self.audits.open.values().next()?;
+        let comparing: u64 = self.peers.pairs.iter().map(|pair| pair.checks.compared()).sum();
+        let recounting = if let Some(Purpose::Balance { rows, .. }) = self.audits.walks.front() { *rows } else { 0 };
+        let rows_done = audit.tally.compared.saturating_add(audit.rows_recounted + comparing + recounting);
+        Some(JobInfo { what: format!("auditing: {} parts to go", audit.parts), rows_done })
+    }
+
+    pub(super) fn begin_why(&mut self, request: RequestId, object: u64) -> Result<(), AdminError> {
+        if self.db.objects.get(&ObjectId(object)).is_none() {
+            return refuse(format!("no object has ID {object}"));
+        }
+        let slot = Slot::Object(ObjectId(object));
+        let (leads_to, frontier, next) = ([(slot, None)].into(), [slot].into(), BTreeSet::new());
+        self.add_walk(Purpose::Why(Why { request, leads_to, frontier, next, depth: 0, root: None, export: None }));
+        Ok(())
+    }
+
+    fn add_walk(&mut self, purpose: Purpose) {
+        self.audits.walks.push_back(purpose);
+        self.scheduler.wake(Source::Recount);
+    }
+
+    pub(crate) fn advance_recount(&mut self) -> bool {
+        let Some(mut purpose) = self.audits.walks.pop_front() else { return false };
+        if !self.audits.walking {
+            self.begin_walk(&mut |sight| purpose.see(sight));
+        }
+        self.audits.walking = self.continue_walk(&mut |sight| purpose.see(sight));
+        if self.audits.walking {
+            self.audits.walks.push_front(purpose);
+        } else {
+            self.finish_walk(purpose);
+        }
+        true
+    }
+
+    fn finish_walk(&mut self, purpose: Purpose) {
+        match purpose {
+            Purpose::Balance { audit, sums, rows } => {
+                if let Some(audit) = self.audits.open.get_mut(&audit) {
+                    audit.rows_recounted = rows;
+                }
+                let buckets: BTreeSet<u64> = (0..).zip(sums).filter(|(_, sum)| *sum != 0).map(|(bucket, _)| bucket).take(1000).collect();
+                if buckets.is_empty() {
+                    self.finish_audit_part(audit, Tally::default());
+                } else {
+                    self.add_walk(Purpose::Count { audit, buckets, counts: BTreeMap::new() });
+                }
+            }
+            Purpose::Count { audit, counts, .. } => {
+                let mut tally = Tally::default();
+                for (slot, (stored, found)) in counts.into_iter().filter(|(_, (stored, found))| *stored != Some(*found)) {
+                    let stored = stored.map_or("does not exist".to_owned(), |holds| format!("counts {holds} holds"));
+                    tally.note(format!("{} {stored}, but {found} were found; nothing was changed", self.describe_slot(slot)));
+                }
+                self.finish_audit_part(audit, tally);
+            }
+            Purpose::Why(why) if why.root.is_none() && !why.next.is_empty() && why.depth < MAX_WHY_DEPTH => {
+                self.add_walk(Purpose::Why(Why { frontier: why.next, next: BTreeSet::new(), depth: why.depth + 1, ..why }));
+            }
+            Purpose::Why(why) => {
+                let mut path = vec![match (why.root.or(why.export), why.next.is_empty()) {
+                    (Some((holder, _)), _) => self.describe_holder(holder),
+                    (None, true) => "nothing: it is garbage that has yet to be collected".to_owned(),
+                    (None, false) => format!("something over {MAX_WHY_DEPTH} references away"),
+                }];
+                let first = why.root.or(why.export).map(|(_, slot)| slot);
+                let slots: Vec<_> = std::iter::successors(first, |slot| why.leads_to[slot]).collect();
+                path.extend(slots.into_iter().map(|slot| self.describe_slot(slot)));
+                self.answer(why.request, Ok(Answer::Path(path)));
+            }
+        }
+    }
+
+    fn describe_holder(&mut self, holder: Holder) -> String {
+        match holder {
+            Holder::Node(slot) => self.describe_slot(slot),
+            Holder::Export(pair) => format!("an export to peer {}; ask that kernel about its import", self.peers[pair].row.peer),
+            Holder::Vat(vat) => format!("vat {}", self.vats[vat].row.name),
+            Holder::Queue(vat) => format!("a call in the queue of vat {}", self.vats[vat].row.name),
+            Holder::Behind(promise) => format!("a call that waits for promise {}", promise.0),
+            Holder::Call(id) => format!("suspended call {}", id.0),
+            Holder::Watch(target) => format!("a watch on object {}", target.0),
+            Holder::Peer(pair, what) => format!("{what} peer {}", self.peers[pair].row.peer),
+            Holder::Url => "a client's URL".to_owned(),
+            Holder::Job => "a background job".to_owned(),
+        }
+    }
+
+    fn describe_slot(&mut self, slot: Slot) -> String {
+        let Slot::Object(id) = slot else { return format!("promise {}", slot.number()) };
+        let what = match self.db.objects.get(&id).map(|object| &object.kind) {
+            Some(Kind::Local(local)) if local.root => format!("the root of vat {}", self.vats[local.vat].row.name),
+            Some(Kind::Local(local)) => format!("in vat {}", self.vats[local.vat].row.name),
+            Some(Kind::Import(import)) => {
+                format!("an import of object {} of peer {}", import.export.number, self.peers[import.pair].row.peer)
+            }
+            Some(Kind::Resolver { promise, .. }) => format!("the resolver of promise {}", promise.0),
+            Some(Kind::Broken(code)) => format!("broken: {}", code.name()),
+            None => "gone".to_owned(),
+        };
+        format!("object {} ({what})", id.0)
+    }
+}

@@ -1,0 +1,93 @@
+//! Deploying and upgrading vats. Either is one crank on the new code, and changes nothing unless that commits.
+
+use vatkeep_abi::CodeId;
+use vatkeep_wire::Token;
+
+use super::{Answered, refuse};
+use crate::{
+    ClientValue, Kernel,
+    admin::{AdminError, Answer},
+    clients::check_size,
+    crank::Cause,
+    state::{CodeNo, Message, ObjectId, ReplyTo, VatId, VatRow},
+    vats::Vat,
+};
+
+const MAX_MODULE_BYTES: usize = 8 << 20;
+const MAX_NAME_BYTES: usize = 64;
+
+fn code_id(module: &[u8]) -> CodeId {
+    CodeId(*blake3::hash(module).as_bytes())
+}
+
+impl Kernel {
+    pub(super) fn deploy(&mut self, name: String, module: Vec<u8>, args: ClientValue) -> Result<Token, AdminError> {
+        let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+        if name.is_empty() || name.len() > MAX_NAME_BYTES || !name.chars().all(allowed) {
+            return refuse(format!("a vat's name has 1 to {MAX_NAME_BYTES} letters, digits, dashes, underscores or dots"));
+        }
+        if let Some(&vat) = self.vats.by_name.get(&name) {
+            return match self.code_of(vat) == code_id(&module) {
+                true => Ok(self.root_url(vat)),
+                false => refuse(format!("vat {name:?} exists with other code; upgrade it, or choose another name")),
+            };
+        }
+        let vat = VatId(self.vats.all.len() as u32);
+        let (code, root, url) = (CodeNo(0), ObjectId(0), Token::default());
+        let row = VatRow { name: name.clone(), code, root, url, terminated: false, first_task: 0, next_task: 0, queued_bytes: 0 };
+        self.vats.all.push(Vat::new(row));
+        if let Err(error) = self.install(vat, module, args, |args| Cause::Start { args }) {
+            self.vats.all.pop();
+            return Err(error);
+        }
+        self.record_action(format!("deploy vat {name} with code {}", hex::encode(self.code_of(vat).0)));
+        self.vats.by_name.insert(name, vat);
+        Ok(self.root_url(vat))
+    }
+
+    pub(super) fn upgrade(&mut self, name: &str, module: Vec<u8>, args: ClientValue) -> Answered {
+        let vat = self.vat_named(name)?;
+        if self.code_of(vat) != code_id(&module) {
+            self.install(vat, module, args, |args| Cause::Upgrade { args })?;
+            self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
+        }
+        Ok(Answer::Done)
+    }
+
+    pub(super) fn code_of(&self, vat: VatId) -> CodeId {
+        self.runner.codes[self.vats[vat].row.code.0 as usize].0
+    }
+
+    /// Runs the first crank of `module`, and makes it the vat's code if that commits.
+    fn install(&mut self, vat: VatId, module: Vec<u8>, args: ClientValue, cause: fn(&Message) -> Cause<'_>) -> Result<(), AdminError> {
+        if module.len() > MAX_MODULE_BYTES {
+            return refuse(format!("the module has {} bytes; the limit is {MAX_MODULE_BYTES}", module.len()));
+        }
+        check_size(&args)?;
+        let (args, id) = (self.from_client(args)?, code_id(&module));
+        let known = self.runner.codes.iter().position(|(known, _)| *known == id);
+        let code = CodeNo(known.unwrap_or(self.runner.codes.len()) as u32);
+        if known.is_none() {
+            self.runner.load(id, &module).map_err(|error| AdminError(format!("the module is not a vat: {error}")))?;
+            self.runner.codes.push((id, true));
+        }
+        if let Err(error) = self.crank(vat, code, cause(&args), ReplyTo::Nobody) {
+            self.runner.codes.truncate(self.runner.codes.len() - usize::from(known.is_none()));
+            return refuse(format!("the code's first crank failed, so nothing changed: {error}"));
+        }
+        if known.is_none() {
+            self.db.codes.create(code, id);
+            self.db.modules.create(code, module.into());
+        }
+        self.vat_mut(vat).row.code = code;
+        Ok(())
+    }
+
+    pub(super) fn root_url(&mut self, vat: VatId) -> Token {
+        let VatRow { url, root, .. } = self.vats[vat].row;
+        if self.url(url).is_err() {
+            self.vat_mut(vat).row.url = self.new_url(root.into(), true);
+        }
+        self.vats[vat].row.url
+    }
+}

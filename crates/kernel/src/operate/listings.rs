@@ -1,0 +1,203 @@
+//! Paged listings. Each page reads a bounded number of rows, so none stalls cranks.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use vatkeep_wire::{Entry, KernelId, record};
+
+use super::refuse;
+use crate::{
+    Kernel,
+    admin::{Action, AdminError, Break, CallInfo, DeadLetter, OutboxEntry, Page, Paging, PromiseInfo},
+    state::{BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, Stage, VatId},
+};
+
+const MAX_PAGE_ROWS: usize = 1000;
+/// How many rows a filtered listing may pass over for each page.
+const MAX_READ_ROWS: usize = 4000;
+const MAX_PAGE_BYTES: usize = 4 << 20;
+
+/// A page being filled.
+struct Filling<T> {
+    page: Page<T>,
+    limit: usize,
+    read: usize,
+    bytes: usize,
+}
+
+impl<T> Filling<T> {
+    fn new(paging: Paging) -> Self {
+        let limit = (paging.limit as usize).clamp(1, MAX_PAGE_ROWS);
+        Self { page: Page { rows: Vec::new(), next: None }, limit, read: 0, bytes: 0 }
+    }
+
+    /// Adds the row at `position`, if it has one to show. Returns false once the page is full.
+    fn offer(&mut self, position: u64, row: impl FnOnce() -> Option<T>) -> bool {
+        if self.page.rows.len() == self.limit || self.read == MAX_READ_ROWS || self.bytes > MAX_PAGE_BYTES {
+            self.page.next = Some(position);
+            return false;
+        }
+        self.read += 1;
+        self.page.rows.extend(row());
+        true
+    }
+}
+
+fn describe_entry(number: u64, bytes: &[u8]) -> (OutboxEntry, Option<&[u8]>) {
+    let entry = Entry::decode(bytes).expect("we encoded it");
+    let (method, body) = match &entry {
+        Entry::Call { method, args, .. } => (Some(*method), Some(args.body)),
+        Entry::Failed { method, .. } => (Some(*method), None),
+        Entry::Resolve { outcome: Ok(value), .. } => (None, Some(value.body)),
+        _ => (None, None),
+    };
+    (OutboxEntry { number, kind: entry.kind().to_owned(), method: method.map(str::to_owned), bytes: bytes.len() as u64 }, body)
+}
+
+impl Kernel {
+    pub(super) fn list_calls(&mut self, vat: Option<VatId>, stuck: bool, paging: Paging) -> Page<CallInfo> {
+        let mut filling = Filling::new(paging);
+        self.db.suspended.scan(&CallId(paging.from), |id, call| {
+            filling.offer(id.0, || {
+                let row = &self.vats[call.vat].row;
+                let trapped = if let Stage::Trapped { error, .. } = &call.stage { Some(error.to_string()) } else { None };
+                let old_code = call.code != row.code;
+                (vat.is_none_or(|vat| vat == call.vat) && (!stuck || old_code || trapped.is_some())).then(|| CallInfo {
+                    id: id.0,
+                    vat: row.name.clone(),
+                    label: call.label.clone(),
+                    old_code,
+                    waits_on: call.promises.iter().take(100).map(|promise| promise.0).collect(),
+                    deadline: call.deadline,
+                    trapped,
+                })
+            })
+        });
+        filling.page
+    }
+
+    pub(super) fn list_outbox(&mut self, peer: KernelId, paging: Paging) -> Result<Page<OutboxEntry>, AdminError> {
+        let Some(known) = self.peers.by_id.get(&peer) else { return refuse(format!("this kernel has never met {peer}")) };
+        let mut filling = Filling::new(paging);
+        let Some(pair) = known.pairs().next() else { return Ok(filling.page) };
+        let from = paging.from.max(self.peers[pair].row.acknowledged + 1);
+        let start = (pair, self.chunk_holding(pair, from));
+        self.db.outbox.scan(&start, |(owner, first), chunk| {
+            let mut rest = &chunk.entries[..];
+            *owner == pair
+                && (*first..).take(chunk.count as usize).all(|number| {
+                    let bytes = record::take_sized(&mut rest).expect("a chunk holds whole entries");
+                    filling.bytes += bytes.len() / 4;
+                    number < from || filling.offer(number, || Some(describe_entry(number, bytes).0))
+                })
+        });
+        Ok(filling.page)
+    }
+
+    pub(super) fn list_promises(&mut self, paging: Paging) -> Page<PromiseInfo> {
+        let mut filling = Filling::new(paging);
+        self.db.promises.scan(&PromiseId(paging.from), |id, promise| {
+            filling.offer(id.0, || matches!(promise.state, PromiseState::Pending(_)).then_some(*id))
+        });
+        let Page { rows, next } = filling.page;
+        Page { rows: rows.into_iter().filter_map(|id| Some(self.describe_promise(id)?.0)).collect(), next }
+    }
+
+    pub(super) fn promise_chain(&mut self, id: u64) -> Result<Page<PromiseInfo>, AdminError> {
+        let (mut rows, mut queue, mut seen) = (Vec::new(), VecDeque::from([PromiseId(id)]), BTreeSet::from([PromiseId(id)]));
+        while let Some(next) = queue.pop_front().filter(|_| rows.len() < MAX_PAGE_ROWS) {
+            if let Some((info, awaited)) = self.describe_promise(next) {
+                rows.push(info);
+                queue.extend(awaited.into_iter().filter(|id| seen.insert(*id)));
+            }
+        }
+        if rows.is_empty() { refuse(format!("no unsettled promise has ID {id}")) } else { Ok(Page { rows, next: None }) }
+    }
+
+    /// A pending promise, and the local promises that it waits on.
+    fn describe_promise(&mut self, id: PromiseId) -> Option<(PromiseInfo, Vec<PromiseId>)> {
+        let pending = self.pending(id)?.clone();
+        let age_s = (self.clock.uptime_ms() / 1000).saturating_sub(pending.since_s.into());
+        let mut info = PromiseInfo { id: id.0, age_s, waits_for: String::new(), vat: None, peer: None, deadline: None };
+        let mut awaited = Vec::new();
+        info.waits_for = match pending.decider {
+            Decider::Queued => "its call's turn in a vat's queue".to_owned(),
+            Decider::Behind(target) => {
+                awaited.push(target);
+                format!("promise {}, which its call was sent to", target.0)
+            }
+            Decider::Follows(leader) => {
+                awaited.push(leader);
+                format!("promise {}, which it was resolved to", leader.0)
+            }
+            Decider::Suspended(call_id) => {
+                let call = self.db.suspended.get(&call_id)?;
+                (info.vat, info.deadline) = (Some(self.vats[call.vat].row.name.clone()), call.deadline);
+                let label = call.label.clone();
+                awaited.extend(call.promises.iter().take(MAX_PAGE_ROWS));
+                awaited.retain(|id| self.pending(*id).is_some());
+                let first = awaited.first().map_or("its deadline or its turn".to_owned(), |id| format!("promise {}", id.0));
+                let more = if awaited.len() > 1 { format!(" and {} more", awaited.len() - 1) } else { String::new() };
+                format!("call {} ({label}), which waits for {first}{more}", call_id.0)
+            }
+            Decider::Open { vat, expiry } => {
+                info.vat = Some(self.vats[vat].row.name.clone());
+                info.deadline = Some(match expiry {
+                    Expiry::Stated(deadline) => deadline,
+                    Expiry::Default { uptime_ms, .. } => {
+                        vatkeep_abi::Time(self.wall().0.saturating_add(uptime_ms.saturating_sub(self.clock.uptime_ms())))
+                    }
+                });
+                "its vat, which left it open".to_owned()
+            }
+            Decider::Peer { pair, entry, .. } => {
+                let pair = &self.peers[pair];
+                info.peer = Some(pair.row.peer);
+                let link = if pair.link.is_some() { "connected" } else { "not connected" };
+                match entry {
+                    0 => format!("the peer that passed it ({link})"),
+                    _ if entry > pair.row.acknowledged => format!("the peer ({link}); its call is entry {entry} in the outbox"),
+                    _ => format!("the peer ({link}), which has taken its call"),
+                }
+            }
+            Decider::Embargo(_) => "earlier calls to it to drain from their old path".to_owned(),
+        };
+        Some((info, awaited))
+    }
+
+    pub(super) fn list_dead_letters(&mut self, export: bool, paging: Paging) -> Page<DeadLetter> {
+        let mut filling = Filling::new(paging);
+        self.db.dead_letters.scan(&paging.from, |id, letter| {
+            let (row, (entry, body)) = (&self.peers[letter.pair].row, describe_entry(letter.number, &letter.entry));
+            let going = filling.offer(*id, || {
+                let (error, body) = (row.loss(letter.number), body.filter(|_| export).map(hex::encode));
+                Some(DeadLetter { id: *id, at: letter.at, peer: row.peer, incarnation: row.incarnation, entry, error, body })
+            });
+            filling.bytes += letter.entry.len();
+            going
+        });
+        filling.page
+    }
+
+    pub(super) fn list_breaks_page(&mut self, paging: Paging) -> Page<Break> {
+        let mut filling = Filling::new(paging);
+        self.db.breaks.scan(&paging.from, |last, breaks| {
+            let row = &self.peers[breaks.pair].row;
+            let kind = match breaks.kind {
+                BreakKind::Import => "import",
+                BreakKind::Export => "export",
+                BreakKind::Promise => "promise",
+            };
+            let numbered = (last + 1 - breaks.locals.len() as u64..).zip(&breaks.locals);
+            numbered.filter(|(id, _)| *id >= paging.from).all(|(id, &local)| {
+                filling.offer(id, || Some(Break { id, at: breaks.at, peer: row.peer, incarnation: row.incarnation, kind: kind.to_owned(), local }))
+            })
+        });
+        filling.page
+    }
+
+    pub(super) fn list_actions(&mut self, paging: Paging) -> Page<Action> {
+        let mut filling = Filling::new(paging);
+        self.db.actions.scan(&paging.from, |id, action| filling.offer(*id, || Some(action.clone())));
+        filling.page
+    }
+}

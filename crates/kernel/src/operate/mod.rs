@@ -1,0 +1,163 @@
+//! Operators' commands. Each is a step like any other input, and those that change something are recorded.
+
+mod audit;
+mod deploy;
+mod listings;
+mod status;
+mod walk;
+
+pub(crate) use audit::Audits;
+use vatkeep_abi::Effect;
+use vatkeep_wire::{Name, Token};
+
+use crate::{
+    Kernel, Output, Refusal, Reply, RequestId,
+    admin::{Action, AdminError, Answer, Command},
+    crank::Cause,
+    state::{CallId, Kind, Slot, Stage, VatId},
+};
+
+type Answered = Result<Answer, AdminError>;
+
+fn refuse<T>(text: impl Into<String>) -> Result<T, AdminError> {
+    Err(AdminError(text.into()))
+}
+
+impl From<Refusal> for AdminError {
+    fn from(refusal: Refusal) -> Self {
+        Self(refusal.to_string())
+    }
+}
+
+impl Kernel {
+    pub(crate) fn command(&mut self, id: RequestId, command: Command) {
+        let answered = self.obey(id, command).transpose();
+        self.finish_step();
+        if let Some(answered) = answered {
+            self.answer(id, answered);
+        }
+    }
+
+    fn answer(&mut self, id: RequestId, answered: Answered) {
+        self.outputs.push(Output::Reply(id, Reply::Admin(Box::new(answered))));
+    }
+
+    /// Adds something that the node did, such as a backup, to the record of admin actions.
+    pub fn record_action(&mut self, what: String) {
+        let id = self.next_id();
+        self.db.actions.create(id, Action { id, at: self.wall(), what });
+    }
+
+    /// `None` means that the answer comes later.
+    fn obey(&mut self, id: RequestId, command: Command) -> Result<Option<Answer>, AdminError> {
+        let answer = match command {
+            Command::Status => Answer::Status(Box::new(self.status())),
+            Command::Vats => Answer::Vats(self.list_vats()),
+            Command::Peers => Answer::Peers(self.peers()),
+            Command::Calls { vat, stuck, paging } => {
+                let vat = vat.map(|name| self.vat_named(&name)).transpose()?;
+                Answer::Calls(self.list_calls(vat, stuck, paging))
+            }
+            Command::Outbox { peer, paging } => Answer::Outbox(self.list_outbox(peer, paging)?),
+            Command::Promises { paging } => Answer::Promises(self.list_promises(paging)),
+            Command::Promise { id } => Answer::Promises(self.promise_chain(id)?),
+            Command::DeadLetters { export, paging } => Answer::DeadLetters(self.list_dead_letters(export, paging)),
+            Command::Breaks { paging } => Answer::Breaks(self.list_breaks_page(paging)),
+            Command::Actions { paging } => Answer::Actions(self.list_actions(paging)),
+            // A copied store may be waiting for a peer that will never return.
+            Command::RetirePeer { peer } if peer != self.identity.id => {
+                self.retire(peer);
+                self.record_action(format!("retire peer {peer}"));
+                Answer::Done
+            }
+            Command::RetirePeer { .. } => return refuse("a kernel cannot retire itself"),
+            _ if !self.is_running() => return Err(self.unavailable().expect("it is not running").into()),
+            Command::Audit { peer, recount } => return self.begin_audit(id, peer, recount).map(|()| None),
+            Command::Why { object } => return self.begin_why(id, object).map(|()| None),
+            Command::Deploy { vat, module, args } => Answer::Url(self.deploy(vat, module, args)?),
+            Command::Upgrade { vat, module, args } => self.upgrade(&vat, module, args)?,
+            Command::Terminate { vat } => {
+                self.terminate(self.vat_named(&vat)?);
+                self.record_action(format!("terminate vat {vat}"));
+                Answer::Done
+            }
+            Command::Root { vat } => Answer::Url(self.root_url(self.vat_named(&vat)?)),
+            Command::RetryCall { id } => self.retry_call(CallId(id))?,
+            Command::CancelCall { id } => self.cancel_call(CallId(id))?,
+            Command::Share { url } => Answer::Name(self.share(url)?),
+            Command::Import { name } => Answer::Url(self.introduce(name)?),
+        };
+        Ok(Some(answer))
+    }
+
+    fn vat_named(&self, name: &str) -> Result<VatId, AdminError> {
+        self.vats.by_name.get(name).copied().ok_or_else(|| AdminError(format!("no vat is named {name:?}")))
+    }
+
+    fn retry_call(&mut self, id: CallId) -> Answered {
+        let Some(call) = self.db.suspended.get(&id).filter(|call| matches!(call.stage, Stage::Trapped { .. })) else {
+            return refuse(format!("no trapped call has ID {}", id.0));
+        };
+        let vat = call.vat;
+        self.record_action(format!("retry call {}", id.0));
+        self.run_task(vat, crate::state::Task::Resume(id));
+        match self.db.suspended.get(&id).map(|call| &call.stage) {
+            Some(Stage::Trapped { error, .. }) => refuse(format!("the call trapped again: {error}")),
+            _ => Ok(Answer::Done),
+        }
+    }
+
+    fn cancel_call(&mut self, id: CallId) -> Answered {
+        let Some(call) = self.db.suspended.get(&id).filter(|call| !self.vats[call.vat].row.terminated).cloned() else {
+            return refuse(format!("no suspended call has ID {}", id.0));
+        };
+        let code = self.vats[call.vat].row.code;
+        match self.crank(call.vat, code, Cause::Cancel { state: &call.state }, call.reply) {
+            Ok(()) => {}
+            // The handler's own error is a choice of outcome. Any other failure leaves the call as it was.
+            Err(error) if error.code == vatkeep_abi::Code::Threw => {
+                self.fail(call.reply, &call.label, vatkeep_abi::Rejection { effect: Effect::Ran, ..error });
+            }
+            Err(error) => return refuse(format!("the cancel handler failed, and the call still waits: {error}")),
+        }
+        self.take_suspended(id);
+        self.record_action(format!("cancel call {}", id.0));
+        Ok(Answer::Done)
+    }
+
+    fn share(&mut self, url: Token) -> Result<Name, AdminError> {
+        let Slot::Object(id) = self.url(url)? else { return refuse("only an object can be shared, and this is a promise") };
+        if let Some(code) = self.breakage(id) {
+            return refuse(crate::objects::broken(code).message);
+        }
+        self.pin(url)?;
+        let object = self.object(id);
+        let (home, incarnation, export) = match (&object.kind, object.born) {
+            (&Kind::Import(import), _) => {
+                let row = &self.peers[import.pair].row;
+                (row.peer, row.incarnation, import.export)
+            }
+            (_, born) => (self.identity.id, self.identity.incarnation, self.export_name(id, born)),
+        };
+        self.record_action(format!("share object {}", id.0));
+        Ok(Name { home, incarnation, number: export.number, tag: export.tag })
+    }
+
+    fn introduce(&mut self, name: Name) -> Result<Token, AdminError> {
+        let id = self.take_handoff(name, None);
+        match self.breakage(id) {
+            Some(vatkeep_abi::Code::NoSuchObject) => {
+                return refuse(format!("kernel {} is not on the roster, or has no such object", name.home));
+            }
+            Some(code) => return refuse(crate::objects::broken(code).message),
+            None => {}
+        }
+        if let Some(token) = self.db.introductions.get(&id) {
+            return Ok(*token);
+        }
+        let token = self.new_url(id.into(), true);
+        self.db.introductions.create(id, token);
+        self.record_action(format!("import object {} of kernel {} as object {}", name.number, name.home, id.0));
+        Ok(token)
+    }
+}

@@ -1,0 +1,113 @@
+//! Summaries of the kernel, its peers and its vats. None of them reads more than memory.
+
+use vatkeep_wire::KernelId;
+
+use crate::{
+    Kernel,
+    admin::{PeerInfo, RowCounts, Status, VatInfo},
+    peers::{Pair, Peer},
+};
+
+/// The drain rate is measured over at least this long.
+const RATE_WINDOW_US: u64 = 500_000;
+
+/// How fast streams have been moving, from the readings that status requests take.
+#[derive(Default)]
+pub(crate) struct DrainRate {
+    at_us: u64,
+    drained: u64,
+    per_s: f64,
+}
+
+impl Kernel {
+    pub fn status(&mut self) -> Status {
+        let db = &self.db;
+        let rows = RowCounts {
+            objects: db.objects.len(),
+            promises: db.promises.len(),
+            open_promises: self.meta.open_promises,
+            suspended_calls: db.suspended.len(),
+            trapped_calls: self.meta.trapped_calls,
+            imports: db.imports.len(),
+            exports: db.exports.len(),
+            in_flight: db.answers.len() + db.passed.len() + db.pins.len() + db.claims.len(),
+            map_entries: db.maps.len(),
+            timers: db.deadlines.len() + db.expiries.len(),
+            urls: db.urls.len(),
+            outcomes: db.outcomes.len(),
+            dead_letters: db.dead_letters.len(),
+            suspects: db.suspects.len(),
+        };
+        let connected = || self.peers.pairs.iter().filter(|pair| pair.link.is_some());
+        let inbound_entries: u64 = connected().map(Pair::inbound_entries).sum();
+        let backlog = inbound_entries + connected().map(|pair| pair.outbox().entries).sum::<u64>();
+        let per_s = self.drain_rate();
+        Status {
+            id: self.identity.id,
+            incarnation: self.identity.incarnation,
+            mode: self.identity.mode.clone(),
+            vats: self.vats.by_name.len() as u64,
+            rows,
+            queued: self.vats.all.iter().map(|vat| vat.queue().entries).sum(),
+            outbox_entries: self.peers.outbox.entries,
+            outbox_bytes: self.peers.outbox.bytes,
+            inbound_entries,
+            drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),
+            jobs: self.describe_jobs(),
+            counters: self.counters,
+        }
+    }
+
+    /// Entries acknowledged or taken each second. It is sampled as outboxes are trimmed, too.
+    pub(crate) fn drain_rate(&mut self) -> f64 {
+        let (rate, at_us, drained) = (&mut self.audits.drain_rate, self.clock.now.steady_us, self.peers.drained);
+        if at_us >= rate.at_us + RATE_WINDOW_US {
+            *rate = DrainRate { at_us, drained, per_s: (drained - rate.drained) as f64 * 1e6 / (at_us - rate.at_us) as f64 };
+        }
+        rate.per_s
+    }
+
+    pub fn peers(&mut self) -> Vec<PeerInfo> {
+        self.peers.by_id.iter().map(|(id, peer)| self.describe_peer(*id, peer)).collect()
+    }
+
+    fn describe_peer(&self, id: KernelId, peer: &Peer) -> PeerInfo {
+        let sum = |figure: fn(&Pair) -> u64| peer.pairs().map(|pair| figure(&self.peers[pair])).sum();
+        let live = peer.live.map(|pair| &self.peers[pair]);
+        let of_live = |figure: fn(&Pair) -> u64| live.map_or(0, figure);
+        PeerInfo {
+            id,
+            incarnation: peer.row.latest,
+            connected: live.is_some_and(|pair| pair.link.is_some()),
+            retired: peer.row.retired,
+            want: self.want(id),
+            sent: of_live(|pair| pair.row.sent),
+            acknowledged: of_live(|pair| pair.row.acknowledged),
+            received: of_live(|pair| pair.row.received),
+            outbox_entries: sum(|pair| pair.outbox().entries),
+            outbox_bytes: sum(|pair| pair.outbox().bytes),
+            imports: sum(|pair| pair.row.imports.rows),
+            exports: sum(|pair| pair.row.exports.rows),
+            import_digest: format!("{:016x}", of_live(|pair| pair.row.imports.sum)),
+            export_digest: format!("{:016x}", of_live(|pair| pair.row.exports.sum)),
+            awaited: sum(|pair| pair.row.awaited),
+            reconciled: live.is_some_and(|pair| pair.checks.reconciled),
+        }
+    }
+
+    pub(super) fn list_vats(&self) -> Vec<VatInfo> {
+        let describe = |(name, id): (&String, &crate::state::VatId)| {
+            let vat = &self.vats[*id];
+            VatInfo {
+                name: name.clone(),
+                code: hex::encode(self.code_of(*id).0),
+                root: vat.row.root.0,
+                queued: vat.queue().entries,
+                cranks: vat.cranks,
+                rolled_back: vat.rolled_back,
+                slow: vat.is_slow(),
+            }
+        };
+        self.vats.by_name.iter().map(describe).collect()
+    }
+}

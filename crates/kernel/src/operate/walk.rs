@@ -1,0 +1,100 @@
+//! A walk over every hold in the kernel as of one moment, taken in slices while traffic runs.
+
+use vatkeep_wire::{Question, Token};
+
+use crate::{
+    Kernel,
+    objects::{first_map_key, key_slot},
+    state::{CallId, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, Slot, VatId, Work},
+};
+
+/// What a hold belongs to.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(super) enum Holder {
+    Node(Slot),
+    Export(PairId),
+    Vat(VatId),
+    Queue(VatId),
+    Behind(PromiseId),
+    Call(CallId),
+    Watch(ObjectId),
+    Peer(PairId, &'static str),
+    Url,
+    Job,
+}
+
+pub(super) enum Sight {
+    /// It exists, and counts this many holds.
+    Row(Slot, u32),
+    Hold(Holder, Slot),
+}
+
+impl Kernel {
+    /// Fixes the moment, and shows the holds that are only in memory.
+    pub(super) fn begin_walk(&mut self, see: &mut dyn FnMut(Sight)) {
+        self.save_vats();
+        for id in self.vats.by_name.values() {
+            see(Sight::Hold(Holder::Vat(*id), self.vats[*id].row.root.into()));
+        }
+        let (db, pair) = (&mut self.db, PairId(0));
+        db.objects.freeze(ObjectId(0));
+        db.maps.freeze(first_map_key(ObjectId(0)));
+        db.promises.freeze(PromiseId(0));
+        db.tasks.freeze((VatId(0), 0));
+        db.behind.freeze((PromiseId(0), 0));
+        db.suspended.freeze(CallId(0));
+        db.watches.freeze((ObjectId(0), ObjectId(0)));
+        db.exports.freeze((pair, ObjectId(0)));
+        db.answers.freeze((pair, Question::Result(0)));
+        db.passed.freeze((pair, 0));
+        db.pins.freeze((pair, 0));
+        db.urls.freeze(Token::default());
+        db.jobs.freeze(0);
+    }
+
+    /// Shows one more slice. Returns false once the walk has shown everything.
+    pub(super) fn continue_walk(&mut self, see: &mut dyn FnMut(Sight)) -> bool {
+        let (db, limit) = (&mut self.db, 4 * self.limits.slice_rows);
+        self.scheduler.spend_rows(limit / 2);
+        // The tables that change fastest go first, as each change to an unread row is saved.
+        let mut hold = |holder: Holder, slots: &[Slot]| slots.iter().for_each(|slot| see(Sight::Hold(holder, *slot)));
+        let more = db.answers.read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "an answer owed to"), &[(*id).into()]))
+            || db.passed.read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "a promise passed by"), &[(*id).into()]))
+            || db.pins.read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "a handoff to"), &[(*id).into()]))
+            || db.tasks.read_frozen(limit, |(vat, _), task| task.each_slot(|slot| hold(Holder::Queue(*vat), &[slot])))
+            || db.behind.read_frozen(limit, |(promise, _), call| hold(Holder::Behind(*promise), &call.args.slots))
+            || db.jobs.read_frozen(limit, |_, job| match job.work {
+                Work::Listeners(promise) => hold(Holder::Job, &[promise.into()]),
+                Work::Watchers(target, _) => hold(Holder::Job, &[target.into()]),
+                _ => {}
+            })
+            || db.suspended.read_frozen(limit, |id, call| {
+                hold(Holder::Call(*id), &call.state.slots);
+                call.promises.iter().for_each(|promise| hold(Holder::Call(*id), &[(*promise).into()]));
+            })
+            || db.watches.read_frozen(limit, |(target, watcher), ()| hold(Holder::Watch(*target), &[(*watcher).into()]))
+            || db.urls.read_frozen(limit, |_, url| hold(Holder::Url, url.target.as_slice()))
+            || db.exports.read_frozen(limit, |(pair, id), _| hold(Holder::Export(*pair), &[(*id).into()]))
+            || db.maps.read_frozen(limit, |key, value| {
+                hold(Holder::Node(key.0.into()), &value.slots);
+                hold(Holder::Node(key.0.into()), key_slot(key).as_slice());
+            });
+        let mut row = |slot: Slot, holds: u32, held: &[Slot]| {
+            see(Sight::Row(slot, holds));
+            held.iter().for_each(|held| see(Sight::Hold(Holder::Node(slot), *held)));
+        };
+        more || db.promises.read_frozen(limit, |id, promise| {
+            let awaited = match &promise.state {
+                PromiseState::Pending(pending) => match pending.decider {
+                    Decider::Follows(leader) => Some(leader.into()),
+                    Decider::Embargo(object) => Some(object.into()),
+                    _ => None,
+                },
+                PromiseState::Settled(_) => None,
+            };
+            row((*id).into(), promise.holds.all, if awaited.is_some() { awaited.as_slice() } else { promise.slots() });
+        }) || db.objects.read_frozen(limit, |id, object| {
+            row((*id).into(), object.holds.all, if let Kind::Local(local) = &object.kind { &local.state.slots } else { &[] });
+        })
+    }
+}

@@ -1,0 +1,192 @@
+//! The end of a pair: one of its incarnations has ended, or the peer was retired.
+//!
+//! Ending takes one step, after which every reference through the pair is broken. A job then sweeps what is left:
+//! it tells each sender what became of its message, keeps those messages as dead letters, and lists what broke.
+
+use std::collections::BTreeMap;
+
+use vatkeep_abi::{Code, Effect, Rejection};
+use vatkeep_wire::{self as wire, Entry, Export, KernelId, Question, Tag, record};
+
+use crate::{
+    Kernel, LinkError,
+    objects::broken,
+    state::{
+        BreakKind, Breaks, Decider, EndStep, Kind, Letter, ObjectId, PairId, PairRow, Pending, PromiseId, PromiseState,
+        ReplyTo, Standing, Work,
+    },
+};
+
+impl PairRow {
+    /// The error for our entry `number`, or with zero for a promise that the peer passed, once the pair has ended.
+    pub(crate) fn loss(&self, number: u64) -> Rejection {
+        let Standing::Ended(code) = self.standing else { unreachable!("only an ended pair loses anything") };
+        let effect = if number > self.left { Effect::DidNotRun } else { Effect::InDoubt };
+        let cause = broken(code).message;
+        Rejection::new(code, effect, format!("{cause} (peer {}, incarnation {})", self.peer, self.incarnation))
+    }
+}
+
+impl Kernel {
+    pub(super) fn end_pair(&mut self, id: PairId, code: Code) {
+        let peer = self.peers[id].row.peer;
+        if self.peers.live(peer) == Some(id) {
+            self.disconnect(peer);
+        }
+        self.trim(id);
+        self.pair_mut(id).row.standing = Standing::Ended(code);
+        self.close_chunk(id);
+        self.peers.outbox = self.peers.outbox - self.peers[id].outbox();
+        let peer = self.peers.by_id.entry(peer).or_default();
+        peer.live.take_if(|live| *live == id);
+        peer.rumoured.retain(|other| *other != id);
+        self.counters.incarnations_ended += 1;
+        self.abandon_checks(id);
+        self.add_job(Work::EndPair { pair: id, step: EndStep::Promises, from: 0 });
+    }
+
+    /// Our own incarnation has ended. The store may be old, so any of its entries may have left.
+    pub(crate) fn end_every_pair(&mut self, code: Code) {
+        for id in self.peers.by_id.values().flat_map(super::Peer::pairs).collect::<Vec<_>>() {
+            self.pair_mut(id).row.left = u64::MAX;
+            self.end_pair(id, code);
+        }
+    }
+
+    pub(crate) fn retire(&mut self, peer: KernelId) {
+        self.close_link(peer, LinkError::Stranger);
+        self.change_peer(peer, |row| row.retired = true);
+        for id in self.peers.by_id[&peer].pairs().collect::<Vec<_>>() {
+            // A store that is not known to be current may have sent more than it remembers.
+            if !self.is_running() {
+                self.pair_mut(id).row.left = u64::MAX;
+            }
+            self.end_pair(id, Code::PeerRetired);
+        }
+        self.note_confirmation(peer);
+    }
+
+    /// Sweeps one slice. Returns what is left to do.
+    pub(crate) fn sweep_ended(&mut self, pair: PairId, step: EndStep, from: u64) -> Option<Work> {
+        let limit = self.limits.slice_rows;
+        let again = |count: usize| (count == limit).then_some(0);
+        let (resume, next_step) = match step {
+            EndStep::Promises => (self.reject_lost_promises(pair, from), EndStep::Outbox),
+            EndStep::Outbox => (self.keep_dead_letters(pair), EndStep::Watches),
+            EndStep::Watches => (self.fire_lost_watches(pair, from), EndStep::Claims),
+            EndStep::Claims => {
+                let keys = self.db.claims.keys(&(pair, 0), limit, |key| key.0 == pair);
+                keys.iter().for_each(|(_, number)| self.end_claim(pair, *number, true));
+                (again(keys.len()), EndStep::Passed)
+            }
+            EndStep::Passed => {
+                let keys = self.db.passed.keys(&(pair, 0), limit, |key| key.0 == pair);
+                keys.iter().for_each(|(_, number)| self.forget_passed(pair, *number));
+                (again(keys.len()), EndStep::Answers)
+            }
+            EndStep::Answers => {
+                let keys = self.db.answers.keys(&(pair, Question::Result(0)), limit, |key| key.0 == pair);
+                keys.iter().for_each(|(_, question)| self.forget_answer(pair, *question));
+                (again(keys.len()), EndStep::Pins)
+            }
+            EndStep::Pins => {
+                let keys = self.db.pins.keys(&(pair, 0), limit, |key| key.0 == pair);
+                keys.iter().for_each(|(_, pin)| self.unpin(pair, *pin));
+                (again(keys.len()), EndStep::Exports)
+            }
+            EndStep::Exports => (self.sweep_exports(pair, from), EndStep::Imports),
+            EndStep::Imports => return self.sweep_imports(pair, from).map(|from| Work::EndPair { pair, step, from }),
+        };
+        Some(Work::EndPair { pair, step: if resume.is_some() { step } else { next_step }, from: resume.unwrap_or(0) })
+    }
+
+    fn list_breaks(&mut self, pair: PairId, kind: BreakKind, locals: Vec<u64>) {
+        self.scheduler.spend_rows(2 * locals.len());
+        if !locals.is_empty() {
+            // Each gets an ID of its own, ending with the row's.
+            self.meta.last_id += locals.len() as u64;
+            self.db.breaks.create(self.meta.last_id, Breaks { at: self.wall(), pair, kind, locals });
+        }
+    }
+
+    /// Promises have no index by decider, so each slice serves every pair that has ended.
+    fn reject_lost_promises(&mut self, pair: PairId, from: u64) -> Option<u64> {
+        if self.peers[pair].row.awaited == 0 {
+            return None;
+        }
+        let mut lost = BTreeMap::<PairId, Vec<(PromiseId, u64)>>::new();
+        let next = self.db.promises.slice(&PromiseId(from), self.limits.slice_rows, |id, promise| {
+            if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, entry, .. }, .. }) = promise.state
+                && self.peers[pair].has_ended()
+            {
+                lost.entry(pair).or_default().push((*id, entry));
+            }
+        });
+        for (pair, promises) in lost {
+            self.list_breaks(pair, BreakKind::Promise, promises.iter().map(|(id, _)| id.0).collect());
+            for (id, entry) in promises {
+                self.reject(id, self.peers[pair].row.loss(entry));
+            }
+        }
+        next.map(|next| next.0)
+    }
+
+    /// Empties the first chunk of the outbox.
+    fn keep_dead_letters(&mut self, pair: PairId) -> Option<u64> {
+        let first = self.peers[pair].row.first_chunk;
+        let chunk = self.db.outbox.remove(&(pair, first))?;
+        self.scheduler.spend_rows(chunk.count as usize);
+        let (mut rest, acknowledged) = (&chunk.entries[..], self.peers[pair].row.acknowledged);
+        let end = first + u64::from(chunk.count);
+        for number in first..end {
+            let bytes = record::take_sized(&mut rest).expect("a chunk holds whole entries");
+            match Entry::decode(bytes).expect("we encoded it") {
+                _ if number <= acknowledged => continue,
+                Entry::Call { method: "", .. } => continue,
+                Entry::Call { method, reply: wire::ReplyTo::OneWay { vat, label }, .. } => {
+                    self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, self.peers[pair].row.loss(number));
+                }
+                Entry::Call { .. } | Entry::Resolve { .. } | Entry::Failed { .. } | Entry::Drop { .. } => {}
+                _ => continue,
+            }
+            let id = self.next_id();
+            self.db.dead_letters.create(id, Letter { at: self.wall(), pair, number, entry: bytes.to_vec() });
+        }
+        let row = &mut self.pair_mut(pair).row;
+        row.first_chunk = end;
+        row.acknowledged = acknowledged.max(end - 1);
+        row.outbox_bytes -= chunk.entries.len() as u64;
+        Some(0)
+    }
+
+    fn fire_lost_watches(&mut self, pair: PairId, from: u64) -> Option<u64> {
+        let mut targets = Vec::new();
+        let start = (ObjectId(from), ObjectId(0));
+        let more = self.db.watches.slice(&start, self.limits.slice_rows, |(target, _), ()| targets.push(*target)).is_some();
+        targets.dedup();
+        for target in &targets {
+            if matches!(self.object(*target).kind, Kind::Import(import) if import.pair == pair)
+                && let Some(code) = self.breakage(*target)
+            {
+                self.fire_watches(*target, code);
+            }
+        }
+        targets.last().filter(|_| more).map(|last| last.0 + 1)
+    }
+
+    fn sweep_exports(&mut self, pair: PairId, from: u64) -> Option<u64> {
+        let names = self.read_exports(pair, from, u64::MAX, self.limits.slice_rows);
+        names.iter().for_each(|name| self.remove_export(pair, *name));
+        self.list_breaks(pair, BreakKind::Export, names.iter().map(|name| name.number).collect());
+        names.last().map(|last| last.number)
+    }
+
+    /// The objects stay, broken, for as long as vats hold them.
+    fn sweep_imports(&mut self, pair: PairId, from: u64) -> Option<u64> {
+        let start = (pair, Export { number: from, tag: Tag::default() });
+        let keys = self.db.imports.keys(&start, self.limits.slice_rows, |key| key.0 == pair);
+        let locals = keys.iter().filter_map(|(_, export)| self.unlist_import(pair, *export)).map(|id| id.0).collect();
+        self.list_breaks(pair, BreakKind::Import, locals);
+        keys.last().map(|(_, last)| last.number)
+    }
+}

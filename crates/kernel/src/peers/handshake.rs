@@ -1,0 +1,217 @@
+//! Handshakes: meeting incarnations, resuming streams, and noticing stores that went back in time.
+//!
+//! A handshake is checked in full before it changes anything, except that true evidence of our own rollback fences
+//! us at once. Only our own mark is such evidence, so no peer can fence us by lying.
+
+use vatkeep_abi::Code;
+use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, trace::Party};
+
+use super::Link;
+use crate::{
+    Kernel, LinkError, Output,
+    admin::Mode,
+    secrets::MarkCheck,
+    state::{PairId, Standing},
+};
+
+const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
+
+impl Kernel {
+    /// Our half of a handshake. Changes nothing.
+    pub fn greet(&mut self, peer: KernelId) -> Hello {
+        let row = self.peers.live(peer).map(|pair| &self.peers[pair].row);
+        Hello {
+            incarnation: self.identity.incarnation,
+            knows: row.map_or(self.latest_incarnation(peer), |row| row.incarnation),
+            received: row.map_or(0, |row| row.received),
+            acknowledged: row.map_or(0, |row| row.acknowledged),
+            mark: row.and_then(|row| row.mark),
+            probe: !self.is_running(),
+        }
+    }
+
+    fn latest_incarnation(&self, peer: KernelId) -> Incarnation {
+        self.peers.by_id.get(&peer).map(|peer| peer.row.latest).unwrap_or_default()
+    }
+
+    /// Completes a handshake, in place of any earlier connection. `ours` is what `greet` gave for this connection.
+    pub fn connect(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<(), LinkError> {
+        let their_received = self.check_hello(peer, ours, theirs)?;
+        if ours.probe {
+            self.note_confirmation(peer);
+        }
+        if ours.probe || theirs.probe {
+            return Err(LinkError::Probe);
+        }
+        self.disconnect(peer);
+        let id = match self.peers.find(Party { id: peer, incarnation: theirs.incarnation }) {
+            Some(id) if self.peers[id].row.standing == Standing::Live => id,
+            rumoured => self.meet_incarnation(peer, theirs.incarnation, rumoured),
+        };
+        // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
+        let next_chunk = self.chunk_holding(id, their_received + 1);
+        let pair = self.pair_mut(id);
+        pair.row.open = true;
+        pair.link = Some(Link {
+            next: their_received + 1,
+            next_chunk,
+            sealed: None,
+            inbox: Default::default(),
+            inbox_bytes: 0,
+            expected: pair.row.received + 1,
+            acknowledged: None,
+            backlog: 0,
+        });
+        self.reconcile_on_connect(id);
+        Ok(())
+    }
+
+    /// Returns how much of our stream the peer has.
+    fn check_hello(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<u64, LinkError> {
+        let violation = |text: &str| Err(LinkError::Violation(text.to_owned()));
+        if matches!(self.identity.mode, Mode::Fenced { .. }) {
+            return Err(LinkError::Fenced);
+        }
+        if !self.peers.is_member(peer) {
+            return Err(LinkError::Stranger);
+        }
+        if theirs.incarnation == Incarnation(0) {
+            return violation("its hello names no incarnation");
+        }
+        if theirs.knows > self.identity.incarnation {
+            return Err(LinkError::Superseded(theirs.knows));
+        }
+        let knows_us = theirs.knows == self.identity.incarnation;
+        match theirs.mark.filter(|_| knows_us).map(|mark| self.check_mark(mark)) {
+            Some(MarkCheck::Forged) => return violation("it handed back a mark that we never made"),
+            Some(MarkCheck::OutsideHistory) => {
+                self.set_mode(Mode::Fenced { by: peer });
+                self.fence(peer);
+                return Err(LinkError::Fenced);
+            }
+            Some(MarkCheck::InHistory) | None => {}
+        }
+        let known = self.latest_incarnation(peer);
+        if theirs.incarnation < known {
+            return Err(LinkError::EndedIncarnation { theirs: theirs.incarnation, known });
+        }
+        // The peer checks the mark that we greeted it with, so that must still be the newest.
+        if ours != self.greet(peer) {
+            return Err(LinkError::Stale);
+        }
+        let (received, acknowledged) = if knows_us { (theirs.received, theirs.acknowledged) } else { (0, 0) };
+        let row = self.peers.find(Party { id: peer, incarnation: theirs.incarnation }).map(|pair| &self.peers[pair].row);
+        let row = row.filter(|row| row.standing == Standing::Live);
+        if received > row.map_or(0, |row| row.sent) || acknowledged > row.map_or(0, |row| row.received) {
+            return violation("its stream positions are ahead of ours");
+        }
+        let trimmed = row.map_or(0, |row| row.acknowledged);
+        if received < trimmed && !(ours.probe || theirs.probe) {
+            return Err(LinkError::PeerRolledBack);
+        }
+        Ok(received)
+    }
+
+    /// The peer has shown an incarnation with which we have no live pair.
+    fn meet_incarnation(&mut self, peer: KernelId, incarnation: Incarnation, rumoured: Option<PairId>) -> PairId {
+        if let Some(ended) = self.peers.live(peer) {
+            let old = self.peers[ended].row.incarnation;
+            self.alarm(format!("incarnation {old} of peer {peer} has ended; it is now {incarnation}"));
+            self.end_pair(ended, STATE_LOST);
+        }
+        let id = rumoured.unwrap_or_else(|| self.new_pair(peer, incarnation, Standing::Live));
+        self.pair_mut(id).row.standing = Standing::Live;
+        self.change_peer(peer, |row| row.latest = incarnation);
+        let entry = self.peers.by_id.entry(peer).or_default();
+        entry.live = Some(id);
+        entry.rumoured.retain(|other| *other != id);
+        for other in entry.rumoured.clone() {
+            if self.peers[other].row.incarnation < incarnation {
+                self.end_pair(other, STATE_LOST);
+            } else {
+                self.challenge(other, id);
+            }
+        }
+        id
+    }
+
+    /// The pair for an incarnation that a third party has named, or why references to it are broken.
+    pub(crate) fn pair_with(&mut self, party: Party) -> Result<PairId, Code> {
+        if let Some(pair) = self.peers.find(party) {
+            return Ok(pair);
+        }
+        if self.peers.by_id.get(&party.id).is_some_and(|peer| peer.row.retired) {
+            return Err(Code::PeerRetired);
+        }
+        if !self.peers.is_member(party.id) {
+            return Err(Code::NoSuchObject);
+        }
+        if party.incarnation < self.latest_incarnation(party.id) {
+            return Err(STATE_LOST);
+        }
+        let id = self.new_pair(party.id, party.incarnation, Standing::Rumoured { ping: None });
+        self.peers.by_id.entry(party.id).or_default().rumoured.push(id);
+        if let Some(live) = self.peers.live(party.id) {
+            self.challenge(id, live);
+        }
+        Ok(id)
+    }
+
+    /// Tests a rumour of a later incarnation without disturbing the link: the live one cannot answer if it is true.
+    fn challenge(&mut self, rumoured: PairId, live: PairId) {
+        let ping = self.send(live, &Entry::Ping);
+        self.pair_mut(rumoured).row.standing = Standing::Rumoured { ping: Some(ping) };
+    }
+
+    pub(super) fn refute_rumours(&mut self, live: PairId) {
+        let row = &self.peers[live].row;
+        let acknowledged = row.acknowledged;
+        for id in self.peers.by_id[&row.peer].rumoured.clone() {
+            if matches!(self.peers[id].row.standing, Standing::Rumoured { ping: Some(ping) } if ping <= acknowledged) {
+                self.end_pair(id, Code::NoSuchObject);
+            }
+        }
+    }
+
+    /// Forgets what was received but not yet taken; the peer sends it again.
+    pub fn disconnect(&mut self, peer: KernelId) {
+        let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else { return };
+        let pair = self.pair_mut(id);
+        let link = pair.link.take().expect("it is connected");
+        pair.row.left = pair.row.left.max(link.next - 1);
+        pair.row.open = false;
+    }
+
+    pub(crate) fn close_link(&mut self, peer: KernelId, error: LinkError) {
+        if self.peers.link(peer).is_some() {
+            self.disconnect(peer);
+            self.outputs.push(Output::Close(peer, error));
+        }
+    }
+
+    /// Cuts a fenced kernel off from everyone.
+    pub(crate) fn fence(&mut self, by: KernelId) {
+        self.alarm(format!(
+            "fenced: peer {by} has seen history that this store lacks; bring the newer store or start a new incarnation"
+        ));
+        for peer in self.peers.by_id.keys().copied().collect::<Vec<_>>() {
+            self.close_link(peer, LinkError::Fenced);
+            self.peers.announced.push(peer);
+        }
+        self.refuse_open_requests();
+    }
+
+    pub(crate) fn await_confirmation(&mut self) {
+        let known = self.peers.by_id.iter().filter(|(_, peer)| peer.pairs().next().is_some());
+        let waiting_for: Vec<_> = known.map(|(id, _)| *id).collect();
+        self.set_mode(if waiting_for.is_empty() { Mode::Running } else { Mode::Unconfirmed { waiting_for } });
+    }
+
+    pub(super) fn note_confirmation(&mut self, peer: KernelId) {
+        if let Mode::Unconfirmed { mut waiting_for } = self.identity.mode.clone() {
+            waiting_for.retain(|other| *other != peer);
+            self.set_mode(if waiting_for.is_empty() { Mode::Running } else { Mode::Unconfirmed { waiting_for } });
+            self.peers.announced.extend(self.peers.by_id.keys());
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! Taking a peer's entries, one a step and in order.
+//!
+//! An entry is checked in full before it changes anything. A good one is always consumed, however full any queue
+//! is, or two kernels could wait on each other for ever. Taking it commits even if the crank that it causes does not.
+
+use std::rc::Rc;
+
+use bytes::Buf;
+use vatkeep_abi::{Code, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_TEXT_BYTES, Rejection};
+use vatkeep_wire::{self as wire, Batch, Entry, KernelId, Payload, Question, Reference, Target, record};
+
+use crate::{
+    Kernel, LinkError,
+    holds::By,
+    route::Way,
+    schedule::Source,
+    state::{Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, PromiseId, ReplyTo, Slot, VatId},
+};
+
+/// The account for calls that a peer pipelined here and that move on to another kernel.
+const FORWARDED: VatId = VatId(u32::MAX);
+
+fn require(holds: bool, complaint: &'static str) -> Result<(), &'static str> {
+    if holds { Ok(()) } else { Err(complaint) }
+}
+
+fn check_payload(payload: &Payload<'_>) -> Result<(), &'static str> {
+    require(payload.body.len() <= MAX_BODY_BYTES && payload.refs.len() <= MAX_REFS, "a value is over the size limit")
+}
+
+fn check_rejection(error: &Rejection) -> Result<(), &'static str> {
+    require(error.message.len() <= MAX_TEXT_BYTES && error.data.len() <= MAX_TEXT_BYTES, "an error is over the size limit")
+}
+
+impl Kernel {
+    /// Holds a batch in memory until `work` takes its entries. The link bounds how much is held.
+    pub fn receive(&mut self, peer: KernelId, batch: Batch) -> Result<(), LinkError> {
+        let Some(id) = self.peers.live(peer) else { return Ok(()) };
+        let Some(link) = &mut self.peers[id].link else { return Ok(()) };
+        if batch.first != link.expected {
+            return Err(LinkError::Violation(format!("it sent entry {} in place of {}", batch.first, link.expected)));
+        }
+        let mut rest = &batch.entries[..];
+        if batch.count == 0 || !(0..batch.count).all(|_| record::take_sized(&mut rest).is_ok()) || !rest.is_empty() {
+            return Err(LinkError::Violation("a batch does not hold the entries that it counts".to_owned()));
+        }
+        link.expected += u64::from(batch.count);
+        link.inbox_bytes += batch.entries.len();
+        link.inbox.push_back(batch);
+        self.scheduler.wake(Source::Peer(id));
+        Ok(())
+    }
+
+    /// How many entries the peer says that it has not yet sent, for [`crate::admin::Status::drain_s`].
+    pub fn hear_backlog(&mut self, peer: KernelId, entries: u64) {
+        if let Some(link) = self.peers.live(peer).and_then(|id| self.peers[id].link.as_mut()) {
+            link.backlog = entries.min(u64::from(u32::MAX));
+        }
+    }
+
+    /// Bytes received from the peer and not yet taken.
+    pub fn inbox_bytes(&self, peer: KernelId) -> usize {
+        self.peers.link(peer).map_or(0, |link| link.inbox_bytes)
+    }
+
+    pub(crate) fn take_entry(&mut self, id: PairId) -> bool {
+        let Some(link) = &mut self.peers[id].link else { return false };
+        let Some(mut batch) = link.inbox.pop_front() else { return false };
+        let mut rest = &batch.entries[..];
+        let bytes = record::take_sized(&mut rest).expect("the batch's framing was checked");
+        let length = batch.entries.len() - rest.len();
+        link.inbox_bytes -= length;
+
+        let entry = Entry::decode(bytes).ok_or("an entry is malformed");
+        match entry.and_then(|entry| self.check_entry(id, &entry).map(|()| entry)) {
+            Ok(entry) => {
+                let pair = self.pair_mut(id);
+                pair.row.received += 1;
+                pair.save_mark(batch.mark);
+                self.counters.entries_received += 1;
+                self.peers.drained += 1;
+                self.scheduler.spent_ns += length as u64 / 4;
+                self.vats.last_queued = None;
+                self.apply_entry(id, entry);
+                self.pay_for_queued();
+            }
+            Err(complaint) => self.close_link(self.peers[id].row.peer, LinkError::Violation(complaint.to_owned())),
+        }
+        batch.entries.advance(length);
+        if let Some(link) = self.peers[id].link.as_mut().filter(|_| !batch.entries.is_empty()) {
+            link.inbox.push_front(batch);
+        }
+        true
+    }
+
+    fn check_entry(&mut self, pair: PairId, entry: &Entry<'_>) -> Result<(), &'static str> {
+        match entry {
+            Entry::Call { target, method, args, reply } => {
+                check_payload(args)?;
+                require(method.len() <= MAX_METHOD_BYTES, "a method name is over the size limit")?;
+                match *reply {
+                    wire::ReplyTo::Result(number) => {
+                        let question = Question::Result(number);
+                        require(*target != Target::Promise(question), "a call is sent to its own result")?;
+                        require(self.db.answers.get(&(pair, question)).is_none(), "a result's number is in use")
+                    }
+                    wire::ReplyTo::OneWay { .. } => {
+                        require(matches!(target, Target::Object(_)) && !method.is_empty(), "a one-way call needs an object and a method")
+                    }
+                }
+            }
+            Entry::Resolve { question, outcome, keep } => {
+                require(self.asked(pair, *question).is_some(), "it resolved a promise that it does not decide")?;
+                require(!keep || matches!(question, Question::Passed(_)), "only a passed promise can be kept")?;
+                let value = match outcome {
+                    Ok(value) => value,
+                    Err(error) => return check_rejection(error),
+                };
+                check_payload(value)?;
+                let to_promise = value.is_reference() && matches!(value.refs[0], Reference::Promise(_));
+                require(!to_promise, "it resolved a promise to a promise")
+            }
+            Entry::Finish(question) => {
+                let answer = self.db.answers.get(&(pair, *question)).copied();
+                require(answer.is_some_and(|id| self.pending(id).is_none()), "it finished with a promise that has not resolved")
+            }
+            Entry::Forget(number) => {
+                let known = self.db.passed.get(&(pair, *number)).is_some();
+                require(known && self.asked(pair, Question::Passed(*number)).is_none(), "it forgot an unresolved promise")
+            }
+            Entry::Failed { vat, method, error, .. } => {
+                require((*vat as usize) < self.vats.all.len() && method.len() <= MAX_METHOD_BYTES, "it failed a call that we never made")?;
+                check_rejection(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The pending promise that the pair owes us as `question`.
+    fn asked(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
+        let id = match question {
+            Question::Result(number) => PromiseId(number),
+            Question::Passed(number) => *self.db.passed.get(&(pair, number))?,
+        };
+        matches!(*self.decider(id)?, Decider::Peer { pair: owner, question: owed, .. } if (owner, owed) == (pair, question))
+            .then_some(id)
+    }
+
+    fn apply_entry(&mut self, pair: PairId, entry: Entry<'_>) {
+        match entry {
+            Entry::Call { target, method, args, reply } => self.take_call(pair, target, method, &args, reply),
+            Entry::Resolve { question, outcome, keep } => self.take_resolution(pair, question, outcome, keep),
+            Entry::Finish(question) => self.forget_answer(pair, question),
+            Entry::Forget(number) => self.forget_passed(pair, number),
+            Entry::Failed { vat, label, method, error } => self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error),
+            Entry::Drop { object, seen } => self.take_drop(pair, object, seen),
+            Entry::Claim(object) => self.take_claim(pair, object, self.peers[pair].row.received),
+            Entry::Claimed { claim, found } => self.end_claim(pair, claim, found),
+            Entry::Release { pin } => self.unpin(pair, pin),
+            Entry::Gone { object, code } => {
+                if let Some(id) = self.find_import(pair, object) {
+                    self.break_import(id, code);
+                }
+            }
+            Entry::Ping => {}
+            Entry::Reconcile(message) => self.take_reconcile(pair, message),
+            Entry::Trace(message) => self.take_trace(pair, message),
+        }
+    }
+
+    fn take_call(&mut self, pair: PairId, target: Target, method: &str, args: &Payload<'_>, reply: wire::ReplyTo) {
+        let target: Result<Slot, Code> = match target {
+            Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
+            Target::Promise(question) => self.db.answers.get(&(pair, question)).map(|id| (*id).into()).ok_or(Code::BadTarget),
+        };
+        let reply = match reply {
+            wire::ReplyTo::Result(number) => {
+                let result = self.new_promise(Decider::Queued, None);
+                self.listen(result, Listener::Result(pair, number));
+                self.db.answers.create((pair, Question::Result(number)), result);
+                self.hold(result, By::Root);
+                ReplyTo::Promise(result)
+            }
+            wire::ReplyTo::OneWay { vat, label } => ReplyTo::OneWay { pair: Some(pair), vat, label },
+        };
+        let call = Call { method: method.to_owned(), args: self.message(pair, args), reply };
+        let mut way = target.map_or_else(Way::Broken, |target| self.way(target));
+        let load = Load { entries: 1, bytes: call.args.size_bytes() };
+        if let Way::Peer(onward, ..) = way
+            && !self.outbox_has_room(onward, load, load)
+        {
+            // A flush has room whatever happens, since its answer must come after the calls ahead of it.
+            if method.is_empty() || self.overdraft_has_room(onward, FORWARDED, load) {
+                self.overdraw(onward, FORWARDED, load);
+            } else {
+                way = Way::Broken(Code::OutboxFull);
+            }
+        }
+        self.admit(way, call);
+    }
+
+    fn take_resolution(&mut self, pair: PairId, question: Question, outcome: Result<Payload<'_>, Rejection>, keep: bool) {
+        let id = self.asked(pair, question).expect("the entry was checked");
+        let outcome = outcome.map(|payload| self.message(pair, &payload));
+        let object = outcome.as_ref().ok().and_then(Message::as_reference);
+        let pipelined = matches!(self.decider(id), Some(Decider::Peer { pipelined: true, .. }));
+        match object {
+            Some(Slot::Object(object)) if pipelined && !self.keeps_order(pair, object) => self.embargo(id, object),
+            _ => self.settle(id, Rc::new(outcome)),
+        }
+        if object.is_some() {
+            self.send(pair, &Entry::Finish(question));
+        }
+        if let (Question::Passed(number), false) = (question, keep) {
+            self.forget_passed(pair, number);
+        }
+    }
+
+    /// Whether direct calls to `object` stay behind those already sent along the pair's stream.
+    fn keeps_order(&mut self, pair: PairId, object: ObjectId) -> bool {
+        self.breakage(object).is_some() || matches!(self.object(object).kind, Kind::Import(import) if import.pair == pair)
+    }
+
+    /// Holds the promise back until a flush has followed the earlier calls along the old path.
+    fn embargo(&mut self, id: PromiseId, object: ObjectId) {
+        let flush = self.new_promise(Decider::Queued, None);
+        self.listen(flush, Listener::Embargo(id));
+        self.route(id.into(), Call { method: String::new(), args: Message::null(), reply: ReplyTo::Promise(flush) });
+        self.hold(object, By::Root);
+        self.set_decider(id, Decider::Embargo(object));
+        self.counters.embargoes += 1;
+    }
+
+    fn message(&mut self, pair: PairId, payload: &Payload<'_>) -> Message {
+        self.scheduler.spend_rows(payload.refs.len());
+        let slots = payload.refs.iter().map(|reference| match *reference {
+            Reference::Mine(export) => self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into(),
+            Reference::Yours(name) => {
+                let id = self.own_or_broken(name);
+                self.cycles.touch(id.into());
+                id.into()
+            }
+            Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
+            Reference::Promise(number) => self.passed_promise(pair, number).into(),
+            Reference::Broken(code) => Slot::Object(self.new_object(Kind::Broken(code))),
+        });
+        Message { slots: slots.collect(), body: payload.body.to_vec() }
+    }
+
+    fn passed_promise(&mut self, pair: PairId, number: u64) -> PromiseId {
+        if let Some(id) = self.db.passed.get(&(pair, number)) {
+            return *id;
+        }
+        let id = self.new_promise(Decider::Peer { pair, question: Question::Passed(number), entry: 0, pipelined: false }, None);
+        self.pair_mut(pair).row.awaited += 1;
+        self.db.passed.create((pair, number), id);
+        self.hold(id, By::Root);
+        id
+    }
+
+    pub(super) fn forget_answer(&mut self, pair: PairId, question: Question) {
+        if let Some(id) = self.db.answers.remove(&(pair, question)) {
+            self.unlisten(id, Listener::peer(pair, question));
+            self.release(id, By::Root);
+        }
+    }
+
+    pub(super) fn forget_passed(&mut self, pair: PairId, number: u64) {
+        if let Some(id) = self.db.passed.remove(&(pair, number)) {
+            self.release(id, By::Root);
+        }
+    }
+
+    pub(super) fn unpin(&mut self, pair: PairId, pin: u64) {
+        if let Some(id) = self.db.pins.remove(&(pair, pin)) {
+            self.release(id, By::Root);
+        }
+    }
+}

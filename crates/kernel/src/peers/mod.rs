@@ -1,0 +1,270 @@
+//! Peers, and the pairs of incarnations that streams and peer tables belong to.
+//!
+//! A peer has at most one live pair, and only its own handshake makes one. A pair that has ended never carries
+//! anything again, so nothing meant for one incarnation can reach another.
+
+mod ending;
+mod handshake;
+mod inbound;
+mod outbound;
+mod outbox;
+mod reconcile;
+mod repair;
+mod tables;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::{Index, IndexMut},
+};
+
+pub(crate) use reconcile::{Asker, Tally};
+use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, trace::Party};
+
+use crate::{
+    Kernel, Output, Want,
+    admin::Mode,
+    state::{Load, PairId, PairRow, PeerRow, Standing},
+};
+
+/// What lasts only as long as one connection.
+pub(crate) struct Link {
+    /// The next entry to hand out, and the key of the chunk that holds it.
+    next: u64,
+    next_chunk: u64,
+    /// The last entry that a sealed record covers. None until the connection itself has been sealed.
+    sealed: Option<u64>,
+    inbox: VecDeque<Batch>,
+    inbox_bytes: usize,
+    /// The number that the next batch must start with.
+    expected: u64,
+    /// What we last acknowledged on this connection.
+    acknowledged: Option<u64>,
+    /// Entries that the peer says it has yet to send.
+    backlog: u64,
+}
+
+pub(crate) struct Pair {
+    pub row: PairRow,
+    pub link: Option<Link>,
+    changed: bool,
+    /// The newest entries, not yet made into a chunk.
+    tail: Vec<u8>,
+    tail_count: u32,
+    /// An acknowledgement that has not been applied to the outbox yet.
+    heard: Option<Ack>,
+    pub checks: reconcile::Checks,
+}
+
+impl Pair {
+    fn new(row: PairRow) -> Self {
+        Self { row, link: None, changed: false, tail: Vec::new(), tail_count: 0, heard: None, checks: Default::default() }
+    }
+
+    pub fn outbox(&self) -> Load {
+        Load { entries: self.row.sent - self.row.acknowledged, bytes: self.row.outbox_bytes }
+    }
+
+    pub fn party(&self) -> Party {
+        Party { id: self.row.peer, incarnation: self.row.incarnation }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.row.standing, Standing::Ended(_))
+    }
+
+    /// Entries that the peer has for us and we have not taken.
+    pub fn inbound_entries(&self) -> u64 {
+        self.link.as_ref().map_or(0, |link| link.backlog.saturating_add(link.expected - 1 - self.row.received))
+    }
+
+    fn save_mark(&mut self, mark: Mark) {
+        if self.row.mark.is_none_or(|saved| saved.position <= mark.position) {
+            self.row.mark = Some(mark);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    pub row: PeerRow,
+    pub live: Option<PairId>,
+    pub rumoured: Vec<PairId>,
+}
+
+impl Peer {
+    pub fn pairs(&self) -> impl Iterator<Item = PairId> {
+        self.live.iter().chain(&self.rumoured).copied()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    pub pairs: Vec<Pair>,
+    pub by_id: BTreeMap<KernelId, Peer>,
+    roster: BTreeSet<KernelId>,
+    changed: Vec<PairId>,
+    /// Peers to list in the next sealed batch.
+    announced: Vec<KernelId>,
+    /// All outboxes of pairs that have not ended.
+    pub outbox: Load,
+    to_trim: Vec<PairId>,
+    /// When the outboxes are trimmed even if there is nothing else to log.
+    pub trim_at: Option<u64>,
+    /// Entries trimmed or taken since boot.
+    pub drained: u64,
+    /// The pair that the last search for an object's exports found one in.
+    last_exporter: PairId,
+    scratch: Vec<u8>,
+}
+
+impl Index<PairId> for Peers {
+    type Output = Pair;
+    fn index(&self, id: PairId) -> &Pair {
+        &self.pairs[id.0 as usize]
+    }
+}
+
+impl IndexMut<PairId> for Peers {
+    fn index_mut(&mut self, id: PairId) -> &mut Pair {
+        &mut self.pairs[id.0 as usize]
+    }
+}
+
+impl Peers {
+    pub fn live(&self, peer: KernelId) -> Option<PairId> {
+        self.by_id.get(&peer)?.live
+    }
+
+    /// The pair with that incarnation, unless it has ended.
+    pub fn find(&self, party: Party) -> Option<PairId> {
+        self.by_id.get(&party.id)?.pairs().find(|pair| self[*pair].row.incarnation == party.incarnation)
+    }
+
+    fn link(&self, peer: KernelId) -> Option<&Link> {
+        self[self.live(peer)?].link.as_ref()
+    }
+
+    fn is_member(&self, peer: KernelId) -> bool {
+        self.roster.contains(&peer) && !self.by_id.get(&peer).is_some_and(|peer| peer.row.retired)
+    }
+}
+
+impl Kernel {
+    pub(crate) fn load_peers(&mut self, roster: &[KernelId]) {
+        let peers = &mut self.peers;
+        self.db.peers.slice(&KernelId::default(), usize::MAX, |id, row| peers.by_id.entry(*id).or_default().row = *row);
+        self.db.pairs.slice(&PairId(0), usize::MAX, |id, row| {
+            let mut pair = Pair::new(row.clone());
+            if std::mem::take(&mut pair.row.open) {
+                pair.row.left = pair.row.sent;
+            }
+            let peer = peers.by_id.entry(row.peer).or_default();
+            match row.standing {
+                Standing::Live => peer.live = Some(*id),
+                Standing::Rumoured { .. } => peer.rumoured.push(*id),
+                Standing::Ended(_) => {}
+            }
+            if !pair.has_ended() {
+                peers.outbox = peers.outbox + pair.outbox();
+            }
+            peers.pairs.push(pair);
+        });
+        self.set_roster(roster);
+    }
+
+    /// A peer that leaves the roster keeps its outbox and tables, until it returns or is retired.
+    pub fn set_roster(&mut self, roster: &[KernelId]) {
+        self.peers.roster = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
+        self.peers.announced.extend(self.peers.by_id.keys());
+    }
+
+    /// A pair whose row is about to change.
+    pub(crate) fn pair_mut(&mut self, id: PairId) -> &mut Pair {
+        if !std::mem::replace(&mut self.peers[id].changed, true) {
+            self.peers.changed.push(id);
+            self.log.note_change();
+        }
+        &mut self.peers[id]
+    }
+
+    fn new_pair(&mut self, peer: KernelId, incarnation: Incarnation, standing: Standing) -> PairId {
+        let id = PairId(self.peers.pairs.len() as u32);
+        self.peers.pairs.push(Pair::new(PairRow {
+            peer,
+            incarnation,
+            standing,
+            sent: 0,
+            acknowledged: 0,
+            first_chunk: 1,
+            outbox_bytes: 0,
+            left: 0,
+            open: false,
+            received: 0,
+            mark: None,
+            highest_import: 0,
+            imports: Default::default(),
+            exports: Default::default(),
+            awaited: 0,
+            claims: 0,
+            overdrafts: Vec::new(),
+        }));
+        self.pair_mut(id);
+        id
+    }
+
+    fn change_peer(&mut self, id: KernelId, change: impl FnOnce(&mut PeerRow)) {
+        let row = &mut self.peers.by_id.entry(id).or_default().row;
+        change(row);
+        self.db.peers.put(id, *row);
+    }
+
+    pub(crate) fn save_pairs(&mut self) {
+        for id in std::mem::take(&mut self.peers.changed) {
+            self.close_chunk(id);
+            let pair = &mut self.peers[id];
+            pair.changed = false;
+            if let Some(link) = &mut pair.link {
+                link.sealed = Some(pair.row.sent);
+            }
+            let peer = pair.row.peer;
+            self.db.pairs.put(id, pair.row.clone());
+            self.peers.announced.push(peer);
+        }
+    }
+
+    /// Acknowledges what the sealed batch took, and returns the peers that it concerned.
+    pub(crate) fn announce_to_peers(&mut self) -> Vec<KernelId> {
+        let mut peers = std::mem::take(&mut self.peers.announced);
+        peers.sort_unstable();
+        peers.dedup();
+        for peer in &peers {
+            let Some(pair) = self.peers.live(*peer).map(|pair| &mut self.peers[pair]) else { continue };
+            let received = pair.row.received;
+            if pair.link.as_mut().is_some_and(|link| link.acknowledged.replace(received) != Some(received)) {
+                self.outputs.push(Output::Ack(*peer, Ack { received, mark: self.mark() }));
+            }
+        }
+        peers
+    }
+
+    pub fn want(&self, peer: KernelId) -> Want {
+        match &self.identity.mode {
+            _ if !self.peers.is_member(peer) => return Want::Nothing,
+            Mode::Unconfirmed { waiting_for } if waiting_for.contains(&peer) => return Want::Owed,
+            Mode::Unconfirmed { .. } | Mode::Fenced { .. } => return Want::Nothing,
+            Mode::Running => {}
+        }
+        let want = |id: PairId| {
+            let Pair { row, checks, .. } = &self.peers[id];
+            let unanswered = row.awaited > 0 || row.claims > 0 || checks.is_waiting();
+            if row.sent > row.acknowledged || unanswered || row.standing != Standing::Live {
+                Want::Owed
+            } else if row.imports.rows > 0 || row.exports.rows > 0 {
+                Want::Table
+            } else {
+                Want::Nothing
+            }
+        };
+        self.peers.by_id.get(&peer).and_then(|peer| peer.pairs().map(want).max()).unwrap_or(Want::Nothing)
+    }
+}

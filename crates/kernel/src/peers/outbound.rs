@@ -1,0 +1,138 @@
+//! Turning calls and resolutions into entries: local references become names, pins and promise numbers.
+
+use smallvec::SmallVec;
+use vatkeep_abi::Code;
+use vatkeep_wire::{self as wire, Entry, Export, Name, Payload, Question, Reference, Target};
+
+use crate::{
+    Kernel, Lookup,
+    holds::By,
+    state::{Call, Decider, Kind, Listener, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot},
+};
+
+/// What must follow an entry because of the references in it.
+#[derive(Default)]
+struct Sequel {
+    /// The number that each promise was passed under.
+    passed: Lookup<PromiseId, u64>,
+    /// Those of them that had settled already.
+    settled: Vec<(u64, PromiseId)>,
+    gone: Vec<(Export, Code)>,
+}
+
+impl Kernel {
+    pub(crate) fn send_call(&mut self, pair: PairId, target: Target, stands_for: Slot, call: &Call) {
+        self.cycles.touch(stands_for);
+        if let Slot::Promise(id) = stands_for
+            && let Some(Decider::Peer { pipelined, .. }) = self.pending_mut(id).map(|pending| &mut pending.decider)
+        {
+            *pipelined = true;
+        }
+        let reply = match call.reply {
+            ReplyTo::Promise(result) => {
+                let entry = self.peers[pair].row.sent + 1;
+                self.set_decider(result, Decider::Peer { pair, question: Question::Result(result.0), entry, pipelined: false });
+                self.pair_mut(pair).row.awaited += 1;
+                wire::ReplyTo::Result(result.0)
+            }
+            ReplyTo::OneWay { pair: None, vat, label } => wire::ReplyTo::OneWay { vat, label },
+            ReplyTo::OneWay { .. } | ReplyTo::Nobody => unreachable!("only calls with a result are forwarded"),
+        };
+        let mut sequel = Sequel::default();
+        let args = self.payload(pair, &call.args, &mut sequel);
+        self.send(pair, &Entry::Call { target, method: &call.method, args, reply });
+        self.counters.calls_sent += 1;
+        self.send_sequel(pair, sequel);
+    }
+
+    pub(crate) fn send_resolution(&mut self, pair: PairId, question: Question, id: PromiseId, outcome: &Outcome) {
+        if !self.peers[pair].has_ended() {
+            let mut sequel = Sequel::default();
+            self.resolve_question(pair, question, id, outcome, false, &mut sequel);
+            self.send_sequel(pair, sequel);
+        }
+    }
+
+    fn resolve_question(
+        &mut self,
+        pair: PairId,
+        question: Question,
+        id: PromiseId,
+        outcome: &Outcome,
+        keep: bool,
+        sequel: &mut Sequel,
+    ) {
+        let takes_calls = outcome.as_ref().is_ok_and(|value| value.as_reference().is_some());
+        if !takes_calls && self.db.answers.remove(&(pair, question)).is_some() {
+            self.release(id, By::Root);
+        }
+        let outcome = outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone);
+        self.send(pair, &Entry::Resolve { question, outcome, keep });
+        self.counters.resolutions_sent += 1;
+    }
+
+    fn send_sequel(&mut self, pair: PairId, mut sequel: Sequel) {
+        let mut next = 0;
+        while let Some(&(number, id)) = sequel.settled.get(next) {
+            let outcome = self.outcome(id).expect("it had settled").clone();
+            self.resolve_question(pair, Question::Passed(number), id, &outcome, true, &mut sequel);
+            next += 1;
+        }
+        for (number, _) in sequel.settled {
+            self.send(pair, &Entry::Forget(number));
+        }
+        for (object, code) in sequel.gone {
+            self.send(pair, &Entry::Gone { object, code });
+        }
+    }
+
+    /// The payload must go into the pair's very next entry.
+    fn payload<'a>(&mut self, pair: PairId, message: &'a Message, sequel: &mut Sequel) -> Payload<'a> {
+        self.scheduler.spend_rows(message.slots.len());
+        let refs = message.slots.iter().map(|slot| match *slot {
+            Slot::Object(id) => self.pass_object(pair, id, sequel),
+            Slot::Promise(id) => Reference::Promise(self.pass_promise(pair, id, sequel)),
+        });
+        Payload { body: &message.body, refs: refs.collect::<SmallVec<_>>() }
+    }
+
+    fn pass_object(&mut self, pair: PairId, id: ObjectId, sequel: &mut Sequel) -> Reference {
+        let breakage = self.breakage(id);
+        let Kind::Import(import) = self.object(id).kind else {
+            let name = self.mention(pair, id);
+            sequel.gone.extend(breakage.map(|code| (name, code)));
+            return Reference::Mine(name);
+        };
+        self.cycles.touch(id.into());
+        let home = &self.peers[import.pair];
+        if let Some(code) = breakage.filter(|_| home.has_ended() || !import.listed) {
+            return Reference::Broken(code);
+        }
+        if import.pair == pair {
+            return Reference::Yours(import.export);
+        }
+        let Export { number, tag } = import.export;
+        let name = Name { home: home.row.peer, incarnation: home.row.incarnation, number, tag };
+        let pin = self.next_id();
+        self.db.pins.create((pair, pin), id);
+        self.hold(id, By::Root);
+        self.counters.handoffs += 1;
+        Reference::Third { name, pin }
+    }
+
+    fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> u64 {
+        if let Some(number) = sequel.passed.get(&id) {
+            return *number;
+        }
+        let number = self.next_id();
+        sequel.passed.insert(id, number);
+        self.db.answers.create((pair, Question::Passed(number)), id);
+        self.hold(id, By::Root);
+        if self.pending(id).is_some() {
+            self.listen(id, Listener::Passed(pair, number));
+        } else {
+            sequel.settled.push((number, id));
+        }
+        number
+    }
+}

@@ -1,0 +1,191 @@
+//! The outbox: one numbered stream for each pair, stored in chunks of encoded entries.
+//!
+//! An entry is numbered and stored in the commit that causes it. Nothing but the peer's acknowledgement, or the end
+//! of the pair, removes one. Limits refuse new sends before they are made, and never apply here.
+
+use bytes::Bytes;
+use vatkeep_wire::{Ack, Batch, Entry, KernelId, record};
+
+use crate::{
+    Kernel, LinkError,
+    state::{Chunk, Load, PairId, VatId},
+};
+
+const CHUNK_BYTES: usize = 32 << 10;
+/// How long a trim waits for a record to ride in. Nothing depends on it, so it is not worth a sync of its own.
+const TRIM_DELAY_US: u64 = 20_000;
+/// Bytes allowed for each entry of a short outbox.
+const SHORT_ENTRY_BYTES: u64 = 512;
+
+/// What is left of a chunk after its first `count` entries.
+pub(crate) fn skip_entries(mut entries: &[u8], count: u64) -> &[u8] {
+    for _ in 0..count {
+        record::take_sized(&mut entries).expect("a chunk holds whole entries");
+    }
+    entries
+}
+
+impl Kernel {
+    /// Adds an entry to the pair's stream and returns its number. Does nothing if the pair has ended.
+    pub(crate) fn send(&mut self, id: PairId, entry: &Entry<'_>) -> u64 {
+        if self.peers[id].has_ended() {
+            return 0;
+        }
+        let mut scratch = std::mem::take(&mut self.peers.scratch);
+        scratch.clear();
+        record::append(&mut scratch, entry);
+        assert!(scratch.len() + 2 * CHUNK_BYTES <= Batch::MAX_BYTES, "limits on values keep entries short");
+        let pair = self.pair_mut(id);
+        let before = pair.tail.len();
+        record::put_sized(&mut pair.tail, &scratch);
+        let bytes = (pair.tail.len() - before) as u64;
+        pair.tail_count += 1;
+        pair.row.sent += 1;
+        pair.row.outbox_bytes += bytes;
+        let number = pair.row.sent;
+        if pair.tail.len() >= CHUNK_BYTES {
+            self.close_chunk(id);
+        }
+        self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
+        self.scheduler.spent_ns += 100 + bytes / 4;
+        if scratch.len() <= CHUNK_BYTES {
+            self.peers.scratch = scratch;
+        }
+        number
+    }
+
+    pub(super) fn close_chunk(&mut self, id: PairId) {
+        let pair = &mut self.peers[id];
+        let count = std::mem::take(&mut pair.tail_count);
+        if count > 0 {
+            let chunk = Chunk { count, entries: Bytes::copy_from_slice(&pair.tail) };
+            pair.tail.clear();
+            pair.tail.shrink_to(4096);
+            self.db.outbox.create((id, pair.row.sent + 1 - u64::from(count)), chunk);
+        }
+    }
+
+    /// Whether new work may add `load` to this outbox, and so `total` to all of them.
+    pub(crate) fn outbox_has_room(&self, id: PairId, load: Load, total: Load) -> bool {
+        let (limits, outbox) = (&self.limits, self.peers[id].outbox() + load);
+        let short = outbox.fits(limits.short_outbox_entries, limits.short_outbox_entries * SHORT_ENTRY_BYTES);
+        outbox.entries == 1
+            || outbox.fits(limits.peer_outbox_entries, limits.peer_outbox_bytes)
+                && (short || (self.peers.outbox + total).fits(limits.kernel_outbox_entries, limits.kernel_outbox_bytes))
+    }
+
+    pub(crate) fn overdraft_has_room(&self, id: PairId, vat: VatId, load: Load) -> bool {
+        let drawn = self.peers[id].row.overdrafts.iter().find(|(other, _)| *other == vat).map(|(_, drawn)| *drawn);
+        (drawn.unwrap_or_default() + load).fits(self.limits.vat_overdraft_entries, self.limits.vat_overdraft_bytes)
+    }
+
+    pub(crate) fn overdraw(&mut self, id: PairId, vat: VatId, load: Load) {
+        let overdrafts = &mut self.pair_mut(id).row.overdrafts;
+        match overdrafts.iter_mut().find(|(other, _)| *other == vat) {
+            Some((_, drawn)) => *drawn = *drawn + load,
+            None => overdrafts.push((vat, load)),
+        }
+    }
+
+    /// The key of the chunk that holds entry `number`, or that will.
+    pub(crate) fn chunk_holding(&mut self, id: PairId, number: u64) -> u64 {
+        self.close_chunk(id);
+        let row = &self.peers[id].row;
+        if number > row.sent {
+            return row.sent + 1;
+        }
+        // No chunk has more entries than bytes, so the one that we want starts no further back than this.
+        let mut key = row.first_chunk;
+        self.db.outbox.scan(&(id, number.saturating_sub(CHUNK_BYTES as u64).max(key)), |found, _| {
+            let starts_in_time = *found <= (id, number);
+            if starts_in_time {
+                key = found.1;
+            }
+            starts_in_time
+        });
+        key
+    }
+
+    /// How many entries this connection has not yet been given.
+    pub fn backlog(&self, peer: KernelId) -> u64 {
+        self.peers.link(peer).map_or(0, |link| link.sealed.map_or(0, |sealed| sealed + 1 - link.next))
+    }
+
+    /// The next entries for this connection: about `room_bytes`, or one larger chunk. Call it straight after `seal`.
+    pub fn outgoing(&mut self, peer: KernelId, room_bytes: usize) -> Option<Batch> {
+        let id = self.peers.live(peer)?;
+        let link = self.peers[id].link.as_mut()?;
+        let (first, sealed) = (link.next, link.sealed?);
+        let (mut parts, mut bytes) = (smallvec::SmallVec::<[Bytes; 1]>::new(), 0);
+        while link.next <= sealed {
+            let chunk = self.db.outbox.get(&(id, link.next_chunk)).expect("unacknowledged entries are stored");
+            let entries = chunk.entries.slice_ref(skip_entries(&chunk.entries, link.next - link.next_chunk));
+            bytes += entries.len();
+            if !parts.is_empty() && bytes > room_bytes.min(Batch::MAX_BYTES) {
+                break;
+            }
+            parts.push(entries);
+            link.next_chunk += u64::from(chunk.count);
+            link.next = link.next_chunk;
+        }
+        let count = (link.next - first) as u32;
+        let entries = if parts.len() > 1 { parts.concat().into() } else { parts.pop()? };
+        Some(Batch { first, count, mark: self.mark(), entries })
+    }
+
+    pub fn acknowledge(&mut self, peer: KernelId, ack: Ack) -> Result<(), LinkError> {
+        let Some(id) = self.peers.live(peer) else { return Ok(()) };
+        let pair = &mut self.peers[id];
+        let Some(link) = &pair.link else { return Ok(()) };
+        if ack.received >= link.next {
+            return Err(LinkError::Violation(format!("it acknowledged entry {}, which was not sent", ack.received)));
+        }
+        if ack.received > pair.heard.map_or(pair.row.acknowledged, |heard| heard.received) {
+            if pair.heard.replace(ack).is_none() {
+                self.peers.to_trim.push(id);
+            }
+            self.peers.trim_at.get_or_insert(self.clock.now.steady_us + TRIM_DELAY_US);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn trim_is_due(&self) -> bool {
+        self.peers.trim_at.is_some_and(|due| due <= self.clock.now.steady_us)
+    }
+
+    pub(crate) fn trim_outboxes(&mut self) {
+        self.peers.trim_at = None;
+        self.drain_rate();
+        while let Some(id) = self.peers.to_trim.pop() {
+            self.trim(id);
+            if !self.peers[id].has_ended() {
+                self.refute_rumours(id);
+            }
+        }
+    }
+
+    pub(super) fn trim(&mut self, id: PairId) {
+        let Some(ack) = self.peers[id].heard.take() else { return };
+        self.pair_mut(id).save_mark(ack.mark);
+        let pair = &mut self.peers[id];
+        let before = pair.outbox();
+        pair.row.acknowledged = ack.received;
+        while pair.row.first_chunk <= ack.received {
+            let key = (id, pair.row.first_chunk);
+            let chunk = self.db.outbox.get(&key).expect("unacknowledged entries are stored");
+            if key.1 + u64::from(chunk.count) > ack.received + 1 {
+                break;
+            }
+            pair.row.first_chunk += u64::from(chunk.count);
+            pair.row.outbox_bytes -= chunk.entries.len() as u64;
+            self.db.outbox.remove(&key);
+        }
+        let trimmed = before - pair.outbox();
+        self.peers.outbox = self.peers.outbox - trimmed;
+        self.peers.drained += trimmed.entries;
+        let one = Load { entries: 1, bytes: 0 };
+        if !self.peers[id].row.overdrafts.is_empty() && self.outbox_has_room(id, one, one) {
+            self.peers[id].row.overdrafts.clear();
+        }
+    }
+}

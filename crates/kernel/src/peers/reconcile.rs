@@ -1,0 +1,333 @@
+//! Comparing our exports with a peer's imports, beside the traffic.
+//!
+//! Each connection begins with a comparison of the running digests. A mismatch, or an audit, leads to a pass that
+//! rereads both tables range by range and lists only the ranges that differ. From a marker until its echo, we save
+//! each export row before mentioning it again, and apply claims and drops to the saved version too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatkeep_wire::{
+    Entry, Export, Tag,
+    reconcile::{Digest, Reconcile, Scope},
+};
+
+use crate::{
+    Kernel,
+    state::{ExportRow, ObjectId, PairId},
+};
+
+/// Past this many saved rows, a marker that is stuck behind a backlog is replaced with a new one.
+const MAX_SAVED_ROWS: usize = 500_000;
+const MAX_LISTED_DIFFERENCES: usize = 1000;
+/// How many slices' worth of rows one range holds.
+const RANGE_SLICES: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(crate) enum Asker {
+    /// One of our own audits.
+    Audit(u64),
+    /// The peer's audit.
+    Peer(u64),
+}
+
+#[derive(Clone, Default, Debug)]
+pub(crate) struct Tally {
+    pub compared: u64,
+    pub difference_count: u64,
+    pub differences: Vec<String>,
+}
+
+impl Tally {
+    pub fn note(&mut self, difference: String) {
+        self.add(Self { compared: 0, difference_count: 1, differences: vec![difference] });
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.compared = self.compared.saturating_add(other.compared);
+        self.difference_count = self.difference_count.saturating_add(other.difference_count);
+        let room = MAX_LISTED_DIFFERENCES - self.differences.len();
+        self.differences.extend(other.differences.into_iter().take(room));
+    }
+}
+
+/// A table's digest, summed afresh during a pass. It replaces the running one, which damage may have put out.
+#[derive(Default)]
+pub(crate) struct FreshDigest {
+    /// Rows with numbers below this have been summed; `None` outside a pass.
+    below: Option<u64>,
+    digest: Digest,
+}
+
+impl FreshDigest {
+    pub fn change(&mut self, name: Export, present: bool) {
+        if self.below.is_some_and(|below| name.number < below) {
+            self.digest.change(name, present);
+        }
+    }
+
+    /// Takes the rows of `from..=upto`. Returns the whole digest if that ends the table.
+    fn read(&mut self, from: u64, upto: u64, rows: &[Export]) -> Option<Digest> {
+        if from == 0 {
+            *self = Self { below: Some(0), digest: Digest::default() };
+        }
+        let below = self.below.take().filter(|below| from <= *below)?;
+        rows.iter().filter(|row| row.number >= below).for_each(|row| self.digest.change(*row, true));
+        self.below = upto.checked_add(1).map(|next| next.max(below));
+        self.below.is_none().then_some(self.digest)
+    }
+}
+
+/// A comparison whose marker is out.
+struct Check {
+    marker: u64,
+    scope: Scope,
+    /// Export rows as they would be had we mentioned nothing since the marker. `None` once there are too many.
+    saved: Option<BTreeMap<ObjectId, Option<ExportRow>>>,
+    /// Claims refused since the marker. The peer still lists these, as our answer is behind the marker.
+    refused: BTreeSet<Export>,
+    tally: Tally,
+    askers: Vec<Asker>,
+}
+
+#[derive(Default)]
+pub(crate) struct Checks {
+    check: Option<Check>,
+    /// Those who asked while a comparison was under way.
+    next_askers: Vec<Asker>,
+    /// Our audits that wait for the peer's report.
+    pub awaited_reports: Vec<u64>,
+    pub reconciled: bool,
+    pub fresh_exports: FreshDigest,
+    pub fresh_imports: FreshDigest,
+    /// The entry and object numbers of our last drop.
+    pub last_drop: (u64, u64),
+}
+
+impl Checks {
+    pub fn is_waiting(&self) -> bool {
+        self.check.is_some() || !self.awaited_reports.is_empty()
+    }
+
+    pub fn compared(&self) -> u64 {
+        self.check.as_ref().map_or(0, |check| check.tally.compared)
+    }
+
+    fn saved_row(&mut self, name: Export) -> Option<&mut Option<ExportRow>> {
+        self.check.as_mut()?.saved.as_mut()?.get_mut(&ObjectId(name.number))
+    }
+
+    pub fn before_mention(&mut self, id: ObjectId, row: Option<ExportRow>) {
+        if let Some(check) = &mut self.check {
+            check.saved.take_if(|saved| saved.len() >= MAX_SAVED_ROWS);
+            if let Some(saved) = &mut check.saved {
+                saved.entry(id).or_insert(row);
+            }
+        }
+    }
+
+    pub fn on_claim(&mut self, name: Export, born: Option<u32>) {
+        match (born, &mut self.check) {
+            (None, Some(check)) => drop(check.refused.insert(name)),
+            (Some(born), _) => drop(self.saved_row(name).map(|row| row.get_or_insert(ExportRow { mention: 0, born }))),
+            (None, None) => {}
+        }
+    }
+
+    /// `exported` means that the name is that of a row in the live table.
+    pub fn on_drop(&mut self, name: Export, seen: u64, exported: bool) {
+        if let Some(check) = &mut self.check {
+            check.refused.remove(&name);
+        }
+        if exported && let Some(row) = self.saved_row(name) {
+            row.take_if(|row| seen >= row.mention);
+        }
+    }
+}
+
+fn digest_of<'a>(rows: impl IntoIterator<Item = &'a Export>) -> Digest {
+    let mut digest = Digest::default();
+    rows.into_iter().for_each(|row| digest.change(*row, true));
+    digest
+}
+
+const WHOLE_TABLE: Scope = Scope::Range { from: 0, upto: u64::MAX, list: false };
+
+impl Kernel {
+    pub(super) fn reconcile_on_connect(&mut self, pair: PairId) {
+        let checks = &mut self.peers[pair].checks;
+        checks.reconciled = false;
+        // The peer may have restarted, and forgotten that it was asked.
+        for id in checks.awaited_reports.clone() {
+            self.send(pair, &Entry::Reconcile(Reconcile::Audit { id }));
+        }
+        if self.peers[pair].checks.check.is_none() {
+            self.send_marker(pair, Scope::Total, Tally::default(), Vec::new());
+        }
+    }
+
+    /// Compares both directions of the pair row by row, for one of our audits.
+    pub(crate) fn audit_pair(&mut self, pair: PairId, id: u64) {
+        self.peers[pair].checks.awaited_reports.push(id);
+        self.send(pair, &Entry::Reconcile(Reconcile::Audit { id }));
+        self.ask_for_pass(pair, Asker::Audit(id));
+    }
+
+    fn ask_for_pass(&mut self, pair: PairId, asker: Asker) {
+        let checks = &mut self.peers[pair].checks;
+        match &checks.check {
+            None => self.send_marker(pair, WHOLE_TABLE, Tally::default(), vec![asker]),
+            Some(check) if check.askers.contains(&asker) || checks.next_askers.contains(&asker) => {}
+            Some(_) => checks.next_askers.push(asker),
+        }
+    }
+
+    fn send_marker(&mut self, pair: PairId, scope: Scope, tally: Tally, askers: Vec<Asker>) {
+        let marker = self.next_id();
+        self.send(pair, &Entry::Reconcile(Reconcile::Marker { id: marker, scope }));
+        let (saved, refused) = (Some(BTreeMap::new()), BTreeSet::new());
+        self.peers[pair].checks.check = Some(Check { marker, scope, saved, refused, tally, askers });
+    }
+
+    /// The pair has ended, so there is nothing left to compare.
+    pub(super) fn abandon_checks(&mut self, pair: PairId) {
+        let checks = std::mem::take(&mut self.peers[pair].checks);
+        let askers = checks.check.into_iter().flat_map(|check| check.askers).chain(checks.next_askers);
+        for asker in askers.chain(checks.awaited_reports.into_iter().map(Asker::Audit)) {
+            if let Asker::Audit(id) = asker {
+                self.finish_audit_part(id, Tally::default());
+            }
+        }
+    }
+
+    pub(super) fn take_reconcile(&mut self, pair: PairId, message: Reconcile) {
+        match message {
+            Reconcile::Marker { id, scope } => self.echo(pair, id, scope),
+            Reconcile::Echo { id, upto, digest, rows } => {
+                if let Some(check) = self.peers[pair].checks.check.take_if(|check| check.marker == id) {
+                    self.compare(pair, check, upto, digest, rows);
+                }
+            }
+            Reconcile::Missing(names) => self.look_for_missing(pair, &names),
+            Reconcile::Unknown(names) => self.disown_unknown(pair, &names),
+            Reconcile::Audit { id } => self.ask_for_pass(pair, Asker::Peer(id)),
+            Reconcile::Report { id, compared, difference_count, differences } => {
+                let awaited = &mut self.peers[pair].checks.awaited_reports;
+                if let Some(place) = awaited.iter().position(|awaited| *awaited == id) {
+                    awaited.remove(place);
+                    let peer = self.peers[pair].row.peer;
+                    let differences = differences.iter().map(|text| format!("peer {peer} reports: {}", crate::clipped(text)));
+                    self.finish_audit_part(id, Tally { compared, difference_count, differences: differences.collect() });
+                }
+            }
+        }
+    }
+
+    /// The importer's side: our table as it is now.
+    fn echo(&mut self, pair: PairId, id: u64, scope: Scope) {
+        let Scope::Range { from, mut upto, list } = scope else {
+            let digest = self.peers[pair].row.imports;
+            self.send(pair, &Entry::Reconcile(Reconcile::Echo { id, upto: u64::MAX, digest, rows: Vec::new() }));
+            return;
+        };
+        let (mut rows, limit) = (Vec::<Export>::new(), RANGE_SLICES * self.limits.slice_rows);
+        self.db.imports.scan(&(pair, Export { number: from, tag: Tag::default() }), |(owner, name), _| {
+            if *owner != pair || name.number > upto {
+                return false;
+            }
+            // Forged names may share a number, and a range ends between numbers unless there are absurdly many.
+            match rows.last() {
+                Some(last) if rows.len() >= limit && (last.number < name.number || rows.len() >= 65_536) => {
+                    upto = last.number;
+                    false
+                }
+                _ => {
+                    rows.push(*name);
+                    true
+                }
+            }
+        });
+        self.scheduler.spend_rows(rows.len() / 2);
+        if let Some(digest) = self.peers[pair].checks.fresh_imports.read(from, upto, &rows) {
+            self.pair_mut(pair).row.imports = digest;
+        }
+        let digest = digest_of(&rows);
+        self.send(pair, &Entry::Reconcile(Reconcile::Echo { id, upto, digest, rows: if list { rows } else { Vec::new() } }));
+    }
+
+    /// The names of up to `limit` of the pair's exports with numbers in `from..=upto`.
+    pub(crate) fn read_exports(&mut self, pair: PairId, from: u64, upto: u64, limit: usize) -> Vec<Export> {
+        let mut rows = Vec::new();
+        self.db.exports.scan(&(pair, ObjectId(from)), |(owner, id), row| {
+            *owner == pair && id.0 <= upto && {
+                rows.push((*id, row.born));
+                rows.len() < limit
+            }
+        });
+        self.scheduler.spend_rows(rows.len() / 2);
+        rows.into_iter().map(|(id, born)| self.export_name(id, born)).collect()
+    }
+
+    fn compare(&mut self, pair: PairId, check: Check, covered: u64, theirs: Digest, their_rows: Vec<Export>) {
+        let Check { scope, saved, refused, mut tally, askers, .. } = check;
+        let Some(saved) = saved else { return self.send_marker(pair, scope, tally, askers) };
+        let Scope::Range { from, upto, list } = scope else {
+            let mut ours = self.peers[pair].row.exports;
+            for (id, row) in saved {
+                if let Some(born) = self.db.exports.get(&(pair, id)).map(|live| live.born) {
+                    ours.change(self.export_name(id, born), false);
+                }
+                row.into_iter().for_each(|row| ours.change(self.export_name(id, row.born), true));
+            }
+            refused.iter().for_each(|name| ours.change(*name, true));
+            return match ours == theirs {
+                true => self.finish_check(pair, tally, askers),
+                false => self.send_marker(pair, WHOLE_TABLE, tally, askers),
+            };
+        };
+
+        let (upto, limit) = (covered.clamp(from, upto), 4 * RANGE_SLICES * self.limits.slice_rows);
+        let mut ours = self.read_exports(pair, from, upto, limit);
+        if let Some(last) = ours.last().filter(|last| ours.len() == limit && last.number < upto) {
+            return self.send_marker(pair, Scope::Range { from, upto: last.number, list }, tally, askers);
+        }
+        if let Some(digest) = self.peers[pair].checks.fresh_exports.read(from, upto, &ours) {
+            self.pair_mut(pair).row.exports = digest;
+        }
+        ours.retain(|name| !saved.contains_key(&ObjectId(name.number)));
+        let saved = saved.range(ObjectId(from)..=ObjectId(upto));
+        ours.extend(saved.filter_map(|(id, row)| Some(self.export_name(*id, row.as_ref()?.born))));
+        ours.extend(refused.iter().filter(|name| (from..=upto).contains(&name.number)));
+        if digest_of(&ours) != theirs {
+            if !list {
+                return self.send_marker(pair, Scope::Range { from, upto, list: true }, tally, askers);
+            }
+            self.repair(pair, &ours.iter().copied().collect(), &their_rows.into_iter().collect(), &mut tally);
+        }
+        tally.compared += ours.len() as u64;
+        match upto.checked_add(1) {
+            Some(from) => self.send_marker(pair, Scope::Range { from, upto: u64::MAX, list: false }, tally, askers),
+            None => self.finish_check(pair, tally, askers),
+        }
+    }
+
+    fn finish_check(&mut self, pair: PairId, tally: Tally, askers: Vec<Asker>) {
+        self.counters.tables_confirmed += 1;
+        self.peers[pair].checks.reconciled = true;
+        if let Some(first) = tally.differences.first() {
+            self.alarm(format!("the peer tables differed in {} entries; the first: {first}", tally.difference_count));
+        }
+        for asker in askers {
+            let Tally { compared, difference_count, differences } = tally.clone();
+            match asker {
+                Asker::Audit(id) => self.finish_audit_part(id, tally.clone()),
+                Asker::Peer(id) => {
+                    self.send(pair, &Entry::Reconcile(Reconcile::Report { id, compared, difference_count, differences }));
+                }
+            }
+        }
+        let next = std::mem::take(&mut self.peers[pair].checks.next_askers);
+        if !next.is_empty() {
+            self.send_marker(pair, WHOLE_TABLE, Tally::default(), next);
+        }
+    }
+}

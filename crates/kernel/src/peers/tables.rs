@@ -1,0 +1,232 @@
+//! The import and export tables, and handoff.
+//!
+//! 1. An import is keyed by its whole name, never by its route.
+//! 2. Only the home's sending of a reference sets its export's last mention.
+//! 3. A drop deletes the export exactly when its position is at or after that mention.
+//! 4. Deleting an import, stamping its drop and numbering that in the outbox are one step.
+//! 5. Each handoff pins the giver's import until the taker releases it.
+//! 6. The taker claims a new import in the step that receives it. If it has the row already, it releases at once.
+//! 7. A claim makes a missing export with no mention, and leaves an existing one alone.
+//! 8. Once the home has answered the claim, the taker releases the pin, even if it has dropped the object since.
+
+use smallvec::SmallVec;
+use vatkeep_abi::Code;
+use vatkeep_wire::{Entry, Export, Name, trace::Party};
+
+use crate::{
+    Kernel,
+    holds::By,
+    state::{Claim, ExportRow, Import, Kind, ObjectId, PairId},
+};
+
+impl Kernel {
+    /// Our own object with that name, and the branch that made it.
+    pub(crate) fn own_object(&mut self, name: Export) -> Option<(ObjectId, u32)> {
+        let id = ObjectId(name.number);
+        let born = self.db.objects.get(&id).filter(|object| !matches!(object.kind, Kind::Import(_)))?.born;
+        (self.export_name(id, born) == name).then_some((id, born))
+    }
+
+    /// Our own object with that name, or else a broken one.
+    pub(super) fn own_or_broken(&mut self, name: Export) -> ObjectId {
+        self.own_object(name).map_or_else(|| self.new_object(Kind::Broken(Code::NoSuchObject)), |(id, _)| id)
+    }
+
+    /// Notes that the pair's next entry mentions our object, and returns its name.
+    pub(super) fn mention(&mut self, pair: PairId, id: ObjectId) -> Export {
+        let object = self.object(id);
+        let (born, exported) = (object.born, object.exports > 0);
+        let row = ExportRow { mention: self.peers[pair].row.sent + 1, born };
+        let name = self.export_name(id, born);
+        let old = exported.then(|| self.db.exports.get_mut(&(pair, id))).flatten().map(|old| std::mem::replace(old, row));
+        self.peers[pair].checks.before_mention(id, old);
+        self.cycles.touch(id.into());
+        if old.is_none() {
+            self.add_export(pair, name, row);
+        }
+        name
+    }
+
+    pub(crate) fn add_export(&mut self, pair: PairId, name: Export, row: ExportRow) {
+        let id = ObjectId(name.number);
+        self.list_export(pair, name, row);
+        self.object_mut(id).exports += 1;
+        self.hold(id, By::Node);
+    }
+
+    pub(super) fn list_export(&mut self, pair: PairId, name: Export, row: ExportRow) {
+        self.db.exports.create((pair, ObjectId(name.number)), row);
+        self.count_export(pair, name, true);
+    }
+
+    pub(crate) fn count_export(&mut self, pair: PairId, name: Export, present: bool) {
+        let pair = self.pair_mut(pair);
+        pair.row.exports.change(name, present);
+        pair.checks.fresh_exports.change(name, present);
+    }
+
+    pub(super) fn remove_export(&mut self, pair: PairId, name: Export) {
+        let id = ObjectId(name.number);
+        self.db.exports.remove(&(pair, id));
+        self.count_export(pair, name, false);
+        self.object_mut(id).exports -= 1;
+        self.release(id, By::Node);
+    }
+
+    /// Each pair that the object is exported to.
+    pub(crate) fn exports_of(&mut self, id: ObjectId) -> SmallVec<[(PairId, ExportRow); 2]> {
+        let (expected, pairs) = (self.object(id).exports as usize, self.peers.pairs.len() as u32);
+        let mut found = SmallVec::new();
+        for pair in (self.peers.last_exporter.0..pairs).chain(0..self.peers.last_exporter.0).map(PairId) {
+            if found.len() == expected {
+                break;
+            }
+            if self.peers[pair].row.exports.rows > 0 {
+                self.scheduler.spent_ns += 200;
+                found.extend(self.db.exports.get(&(pair, id)).map(|row| (pair, *row)));
+                self.peers.last_exporter = pair;
+            }
+        }
+        found
+    }
+
+    pub(crate) fn announce_gone(&mut self, id: ObjectId, code: Code) {
+        for (pair, row) in self.exports_of(id) {
+            self.send(pair, &Entry::Gone { object: self.export_name(id, row.born), code });
+        }
+    }
+
+    pub(super) fn take_drop(&mut self, pair: PairId, name: Export, seen: u64) {
+        let id = ObjectId(name.number);
+        let row = self.db.exports.get(&(pair, id)).copied().filter(|row| self.export_name(id, row.born) == name);
+        self.peers[pair].checks.on_drop(name, seen, row.is_some());
+        match row {
+            Some(row) if seen >= row.mention => self.remove_export(pair, name),
+            Some(_) => self.counters.stale_drops += 1,
+            None => {}
+        }
+    }
+
+    pub(super) fn take_claim(&mut self, pair: PairId, name: Export, claim: u64) {
+        let found = self.own_object(name);
+        self.peers[pair].checks.on_claim(name, found.map(|(_, born)| born));
+        self.send(pair, &Entry::Claimed { claim, found: found.is_some() });
+        let Some((id, born)) = found else { return self.counters.claims_refused += 1 };
+        self.cycles.touch(id.into());
+        if self.db.exports.get(&(pair, id)).is_none() {
+            self.counters.claims_making_exports += 1;
+            self.add_export(pair, name, ExportRow { mention: 0, born });
+        }
+        if let Some(code) = self.breakage(id) {
+            self.send(pair, &Entry::Gone { object: name, code });
+        }
+    }
+
+    pub(super) fn find_import(&mut self, pair: PairId, export: Export) -> Option<ObjectId> {
+        let possible = export.number <= self.peers[pair].row.highest_import;
+        let id = *possible.then(|| self.db.imports.get(&(pair, export)))??;
+        self.cycles.touch(id.into());
+        Some(id)
+    }
+
+    pub(crate) fn add_import(&mut self, pair: PairId, export: Export) -> ObjectId {
+        let id = self.new_object(Kind::Import(Import { pair, export, gone: None, listed: true }));
+        self.list_import(pair, export, id);
+        id
+    }
+
+    pub(super) fn list_import(&mut self, pair: PairId, export: Export, id: ObjectId) {
+        self.db.imports.create((pair, export), id);
+        let pair = self.pair_mut(pair);
+        pair.row.highest_import = pair.row.highest_import.max(export.number);
+        pair.row.imports.change(export, true);
+        pair.checks.fresh_imports.change(export, true);
+    }
+
+    pub(crate) fn unlist_import(&mut self, pair: PairId, export: Export) -> Option<ObjectId> {
+        let id = self.db.imports.remove(&(pair, export))?;
+        let pair = self.pair_mut(pair);
+        pair.row.imports.change(export, false);
+        pair.checks.fresh_imports.change(export, false);
+        Some(id)
+    }
+
+    /// Nothing holds the import any more.
+    pub(crate) fn drop_import(&mut self, id: ObjectId, Import { pair, export, listed, .. }: Import) {
+        // Another object has the row only if the table was damaged; then the drop is that one's to send.
+        if listed && self.db.imports.get(&(pair, export)).is_none_or(|listed| *listed == id) {
+            self.unlist_import(pair, export);
+            self.counters.drops_sent += 1;
+            let number = self.send(pair, &Entry::Drop { object: export, seen: self.peers[pair].row.received });
+            self.peers[pair].checks.last_drop = (number, export.number);
+        }
+    }
+
+    /// The local ID of an object named by someone other than its home, who holds it for us under `giver`'s pin.
+    pub(crate) fn take_handoff(&mut self, name: Name, giver: Option<(PairId, u64)>) -> ObjectId {
+        let export = Export { number: name.number, tag: name.tag };
+        let home = if name.home != self.identity.id {
+            self.pair_with(Party { id: name.home, incarnation: name.incarnation }).map(Some)
+        } else if name.incarnation < self.identity.incarnation {
+            Err(Code::PeerRestarted { state_lost: true })
+        } else {
+            (name.incarnation == self.identity.incarnation).then_some(None).ok_or(Code::NoSuchObject)
+        };
+        let id = match home {
+            Ok(Some(pair)) => match self.find_import(pair, export) {
+                Some(id) => id,
+                None => return self.claim(pair, export, giver),
+            },
+            Ok(None) => self.own_or_broken(export),
+            Err(code) => self.new_object(Kind::Broken(code)),
+        };
+        self.release_pin(giver);
+        id
+    }
+
+    fn claim(&mut self, pair: PairId, export: Export, giver: Option<(PairId, u64)>) -> ObjectId {
+        let (last_drop, dropped) = self.peers[pair].checks.last_drop;
+        if dropped == export.number && last_drop > self.peers[pair].row.acknowledged {
+            self.counters.claims_crossing_drops += 1;
+        }
+        let import = self.add_import(pair, export);
+        let number = self.send(pair, &Entry::Claim(export));
+        self.db.claims.create((pair, number), Claim { import, giver });
+        self.pair_mut(pair).row.claims += 1;
+        import
+    }
+
+    /// Ends a claim that was answered, or whose pair has ended.
+    pub(super) fn end_claim(&mut self, pair: PairId, number: u64, found: bool) {
+        let Some(claim) = self.db.claims.remove(&(pair, number)) else { return };
+        self.pair_mut(pair).row.claims -= 1;
+        self.release_pin(claim.giver);
+        if !found {
+            self.disown_import(claim.import);
+        }
+    }
+
+    fn release_pin(&mut self, giver: Option<(PairId, u64)>) {
+        if let Some((pair, pin)) = giver {
+            self.send(pair, &Entry::Release { pin });
+        }
+    }
+
+    /// The import's home does not know it. It keeps its local ID, broken, and leaves the table.
+    pub(super) fn disown_import(&mut self, id: ObjectId) {
+        if let Some(Kind::Import(import)) = self.db.objects.get_mut(&id).map(|object| &mut object.kind)
+            && std::mem::take(&mut import.listed)
+        {
+            let (pair, export) = (import.pair, import.export);
+            self.unlist_import(pair, export);
+            self.break_import(id, Code::NoSuchObject);
+        }
+    }
+
+    pub(super) fn break_import(&mut self, id: ObjectId, code: Code) {
+        if let Kind::Import(import) = &mut self.object_mut(id).kind {
+            import.gone.get_or_insert(code);
+            self.fire_watches(id, code);
+        }
+    }
+}

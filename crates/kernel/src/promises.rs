@@ -1,0 +1,290 @@
+//! Promises: who decides each, who listens, and what settling sets off.
+//!
+//! A promise settles once. The calls queued on it move on, in order, before anyone hears of its outcome, so no
+//! later call can overtake them.
+
+use std::rc::Rc;
+
+use vatkeep_abi::{Code, Effect, REF_BODY, Rejection, Time};
+use vatkeep_wire::Question;
+
+use crate::{
+    Kernel,
+    holds::By,
+    state::{
+        Decider, Expiry, Holds, Listener, Message, Outcome, Pending, Promise, PromiseId, PromiseState, Report, Slot,
+        Task, Timer, VatId, Work,
+    },
+};
+
+pub(crate) enum Consequence {
+    Settle(PromiseId, Rc<Outcome>),
+    /// The promise has a new decider, so the calls queued on it can move on.
+    Forward(PromiseId),
+}
+
+/// What a promise that follows another gets. Its own call did run, whatever became of the other's.
+fn followed(outcome: &Rc<Outcome>) -> Rc<Outcome> {
+    match &**outcome {
+        Err(error) if error.effect == Effect::DidNotRun => Rc::new(Err(Rejection { effect: Effect::Ran, ..error.clone() })),
+        _ => outcome.clone(),
+    }
+}
+
+impl Kernel {
+    pub(crate) fn create_promise(&mut self, id: PromiseId, decider: Decider, report: Option<Report>) {
+        let pending = Pending {
+            decider,
+            since_s: (self.clock.uptime_ms() / 1000) as u32,
+            listener: None,
+            more_listeners: 0,
+            queued_calls: 0,
+            queued_bytes: 0,
+            waiter: false,
+            report: report.map(Box::new),
+        };
+        self.db.promises.create(id, Promise { holds: Holds::default(), state: PromiseState::Pending(pending) });
+        self.meta.open_promises += 1;
+    }
+
+    pub(crate) fn new_promise(&mut self, decider: Decider, report: Option<Report>) -> PromiseId {
+        let id = PromiseId(self.next_id());
+        self.create_promise(id, decider, report);
+        id
+    }
+
+    /// Makes a promise that a program leaves open.
+    pub(crate) fn open_promise(&mut self, id: PromiseId, vat: VatId, deadline: Option<Time>) {
+        let expiry = if let Some(deadline) = deadline {
+            self.set_deadline(deadline, id.0, Timer::Overdue(id));
+            Expiry::Stated(deadline)
+        } else {
+            let uptime_ms = self.clock.uptime_ms().saturating_add(self.limits.open_promise_ms);
+            self.set_expiry((uptime_ms, id.0), Timer::Overdue(id));
+            self.db.volatile.create(id, ());
+            Expiry::Default { uptime_ms, branch: self.secrets.branch() }
+        };
+        self.create_promise(id, Decider::Open { vat, expiry }, None);
+    }
+
+    /// Whether its resolver can still resolve it. It is too late as soon as its rejection is due.
+    pub(crate) fn is_open(&mut self, id: PromiseId) -> bool {
+        match self.decider(id) {
+            Some(&Decider::Open { expiry: Expiry::Stated(deadline), .. }) => self.wall() < deadline,
+            Some(&Decider::Open { expiry: Expiry::Default { uptime_ms, branch }, .. }) => {
+                self.clock.uptime_ms() < uptime_ms && branch == self.secrets.branch()
+            }
+            _ => false,
+        }
+    }
+
+    pub(crate) fn pending(&mut self, id: PromiseId) -> Option<&Pending> {
+        match &self.db.promises.get(&id)?.state {
+            PromiseState::Pending(pending) => Some(pending),
+            PromiseState::Settled(_) => None,
+        }
+    }
+
+    pub(crate) fn pending_mut(&mut self, id: PromiseId) -> Option<&mut Pending> {
+        match &mut self.db.promises.get_mut(&id)?.state {
+            PromiseState::Pending(pending) => Some(pending),
+            PromiseState::Settled(_) => None,
+        }
+    }
+
+    pub(crate) fn decider(&mut self, id: PromiseId) -> Option<&Decider> {
+        self.pending(id).map(|pending| &pending.decider)
+    }
+
+    pub(crate) fn outcome(&mut self, id: PromiseId) -> Option<&Rc<Outcome>> {
+        match &self.db.promises.get(&id)?.state {
+            PromiseState::Settled(outcome) => Some(outcome),
+            PromiseState::Pending(_) => None,
+        }
+    }
+
+    /// Does nothing if the promise has settled: one that waits on itself is rejected while its call lives on.
+    pub(crate) fn set_decider(&mut self, id: PromiseId, decider: Decider) {
+        let Some(pending) = self.pending_mut(id) else { return };
+        let forwards = pending.queued_calls > 0 && matches!(decider, Decider::Peer { .. } | Decider::Follows(_));
+        let old = std::mem::replace(&mut pending.decider, decider);
+        if forwards {
+            self.consequences.push_back(Consequence::Forward(id));
+        }
+        self.cycles.touch(id.into());
+        self.dismiss(id, old);
+    }
+
+    /// Undoes whatever was kept for a promise's former decider.
+    fn dismiss(&mut self, id: PromiseId, decider: Decider) {
+        match decider {
+            Decider::Open { expiry: Expiry::Stated(deadline), .. } => drop(self.db.deadlines.remove(&(deadline.0, id.0))),
+            Decider::Open { expiry: Expiry::Default { uptime_ms, .. }, .. } => {
+                self.db.expiries.remove(&(uptime_ms, id.0));
+                self.db.volatile.remove(&id);
+            }
+            Decider::Peer { pair, .. } => self.pair_mut(pair).row.awaited -= 1,
+            Decider::Follows(leader) => {
+                self.unlisten(leader, Listener::Follower(id));
+                self.release(leader, By::Root);
+            }
+            Decider::Embargo(object) => self.release(object, By::Root),
+            Decider::Queued | Decider::Behind(_) | Decider::Suspended(_) => {}
+        }
+    }
+
+    /// The promise must be pending.
+    pub(crate) fn listen(&mut self, id: PromiseId, listener: Listener) {
+        let pending = self.pending_mut(id).expect("only pending promises have listeners");
+        if pending.listener.is_none() {
+            pending.listener = Some(listener);
+        } else {
+            pending.more_listeners += 1;
+            self.db.listeners.create((id, listener), ());
+        }
+    }
+
+    pub(crate) fn unlisten(&mut self, id: PromiseId, listener: Listener) {
+        let Some(first) = self.pending(id).map(|pending| pending.listener) else { return };
+        if first == Some(listener) {
+            self.pending_mut(id).expect("it is pending").listener = None;
+        } else if self.db.listeners.remove(&(id, listener)).is_some() {
+            self.pending_mut(id).expect("it is pending").more_listeners -= 1;
+        }
+    }
+
+    /// Fulfils the promise, or makes it follow `value` if that is just another promise.
+    pub(crate) fn fulfil(&mut self, id: PromiseId, value: Message) {
+        match value.as_reference() {
+            Some(Slot::Promise(leader)) => self.follow(id, leader),
+            _ => self.settle(id, Rc::new(Ok(value))),
+        }
+    }
+
+    pub(crate) fn reject(&mut self, id: PromiseId, error: Rejection) {
+        self.settle(id, Rc::new(Err(error)));
+    }
+
+    /// Like [`Self::reject`], for callers that may themselves be running because a promise settled.
+    pub(crate) fn reject_later(&mut self, id: PromiseId, error: Rejection) {
+        self.consequences.push_back(Consequence::Settle(id, Rc::new(Err(error))));
+    }
+
+    fn follow(&mut self, id: PromiseId, leader: PromiseId) {
+        if self.pending(id).is_none() {
+            return;
+        }
+        let end = self.last_leader(leader);
+        if let Some(outcome) = self.outcome(end) {
+            let outcome = followed(outcome);
+            return self.settle(id, outcome);
+        }
+        if end == id {
+            self.counters.promise_cycles += 1;
+            return self.reject(id, Rejection::new(Code::Cycle, Effect::Ran, "the promise was resolved to itself"));
+        }
+        self.hold(end, By::Root);
+        self.listen(end, Listener::Follower(id));
+        self.set_decider(id, Decider::Follows(end));
+        self.suspect_waiter(id);
+    }
+
+    /// The end of the chain of promises that `id` follows.
+    pub(crate) fn last_leader(&mut self, mut id: PromiseId) -> PromiseId {
+        while let Some(&Decider::Follows(leader)) = self.decider(id) {
+            self.scheduler.spent_ns += 50;
+            id = leader;
+        }
+        id
+    }
+
+    pub(crate) fn settle(&mut self, id: PromiseId, outcome: Rc<Outcome>) {
+        if self.pending(id).is_none() {
+            return;
+        }
+        let state = &mut self.db.promises.get_mut(&id).expect("it is pending").state;
+        let PromiseState::Pending(pending) = std::mem::replace(state, PromiseState::Settled(outcome.clone())) else {
+            unreachable!("it was pending")
+        };
+        self.meta.open_promises -= 1;
+        self.scheduler.spent_ns += 300;
+        self.cycles.touch(id.into());
+        if let Ok(value) = &*outcome {
+            self.hold_all(&value.slots, By::Node);
+        }
+        self.released.push(id.into());
+        self.dismiss(id, pending.decider);
+        if pending.waiter {
+            self.db.waiters.remove(&id.into());
+        }
+        self.forward_queue(id, pending.queued_calls);
+
+        if let Some(listener) = pending.listener {
+            self.notify(id, listener, &outcome);
+        }
+        if pending.more_listeners > 0 && self.notify_more(id) {
+            self.hold(id, By::Root);
+            self.add_job(Work::Listeners(id));
+        }
+        match (pending.report.map(|report| *report), &*outcome) {
+            (Some(Report::Client(key)), _) => return self.answer_clients(id, Some(key), &outcome),
+            (Some(Report::Sender { vat, label, method }), Err(error)) => {
+                self.enqueue(vat, Task::SendFailed { label, method, error: error.clone() });
+            }
+            _ => {}
+        }
+        self.answer_clients(id, None, &outcome);
+    }
+
+    /// Tells a slice of a settled promise's stored listeners. Returns whether there may be more.
+    pub(crate) fn notify_more(&mut self, id: PromiseId) -> bool {
+        let outcome = self.outcome(id).expect("it has settled").clone();
+        let keys = self.db.listeners.keys(&(id, Listener::FIRST), self.limits.slice_rows, |key| key.0 == id);
+        self.scheduler.spend_rows(keys.len());
+        for key in &keys {
+            self.db.listeners.remove(key);
+            self.notify(id, key.1, &outcome);
+        }
+        keys.len() == self.limits.slice_rows
+    }
+
+    fn notify(&mut self, id: PromiseId, listener: Listener, outcome: &Rc<Outcome>) {
+        match listener {
+            Listener::Call(call) => self.poke_call(call, outcome.is_err()),
+            Listener::Follower(follower) => self.consequences.push_back(Consequence::Settle(follower, followed(outcome))),
+            Listener::Embargo(held_back) => {
+                if let Some(&Decider::Embargo(object)) = self.decider(held_back) {
+                    let value = Message { body: REF_BODY.to_vec(), slots: [object.into()].into() };
+                    self.consequences.push_back(Consequence::Settle(held_back, Rc::new(Ok(value))));
+                }
+            }
+            Listener::Result(pair, number) => self.send_resolution(pair, Question::Result(number), id, outcome),
+            Listener::Passed(pair, number) => self.send_resolution(pair, Question::Passed(number), id, outcome),
+        }
+    }
+
+    pub(crate) fn carry_out_consequences(&mut self) {
+        while let Some(consequence) = self.consequences.pop_front() {
+            match consequence {
+                Consequence::Settle(id, outcome) => self.settle(id, outcome),
+                Consequence::Forward(id) => {
+                    if let Some(pending) = self.pending_mut(id) {
+                        pending.queued_bytes = 0;
+                        let queued = std::mem::take(&mut pending.queued_calls);
+                        self.forward_queue(id, queued);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Rejects a slice of the promises that earlier boots left open. Returns whether there may be more.
+    pub(crate) fn reject_restarted(&mut self, before: PromiseId) -> bool {
+        let ids = self.db.volatile.keys(&PromiseId(0), self.limits.slice_rows, |id| *id < before);
+        for id in &ids {
+            let text = "the kernel that held the promise open restarted";
+            self.reject(*id, Rejection::new(Code::PeerRestarted { state_lost: false }, Effect::Ran, text));
+        }
+        ids.len() == self.limits.slice_rows
+    }
+}

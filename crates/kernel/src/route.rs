@@ -1,0 +1,142 @@
+//! Where a call goes: to a vat's queue, a peer's outbox, or the queue of a promise that this kernel decides.
+//!
+//! Routing never refuses for a full outbox or vat queue. Whoever brings in new work asks [`Kernel::way`] and checks
+//! for room first; calls that are only moving on always have room.
+
+use vatkeep_abi::{Code, Effect, Rejection};
+use vatkeep_wire::{Entry, Target};
+
+use crate::{
+    Kernel,
+    holds::By,
+    objects::broken,
+    state::{Call, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task, VatId},
+};
+
+/// The most bytes of calls that may wait for one promise. They all move in the step that settles it.
+const PROMISE_QUEUE_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(crate) enum Way {
+    Vat(VatId, ObjectId),
+    /// The slot is the import or promise that stands for the target here.
+    Peer(PairId, Target, Slot),
+    Behind(PromiseId),
+    Broken(Code),
+}
+
+pub(crate) fn undeliverable(code: Code) -> Rejection {
+    let text = match code {
+        Code::BadTarget => "the call's target was rejected, or is not an object",
+        Code::QueueFull => "too many calls are waiting for the target",
+        Code::OutboxFull => "the outbox to the target's kernel is full",
+        _ => return broken(code),
+    };
+    Rejection::new(code, Effect::DidNotRun, text)
+}
+
+impl Kernel {
+    pub(crate) fn way(&mut self, mut target: Slot) -> Way {
+        let object = loop {
+            let id = match target {
+                Slot::Object(id) => break id,
+                Slot::Promise(id) => id,
+            };
+            target = match &self.db.promises.get(&id).expect("what is held exists").state {
+                PromiseState::Settled(outcome) => match outcome.as_ref().as_ref().map(|value| value.as_reference()) {
+                    Ok(Some(slot)) => slot,
+                    _ => return Way::Broken(Code::BadTarget),
+                },
+                // Calls that have yet to be forwarded go first.
+                PromiseState::Pending(pending) if pending.queued_calls > 0 => return Way::Behind(id),
+                PromiseState::Pending(pending) => match pending.decider {
+                    Decider::Follows(leader) => leader.into(),
+                    Decider::Peer { pair, question, .. } => {
+                        return self.way_to_peer(pair, Target::Promise(question), target);
+                    }
+                    _ => return Way::Behind(id),
+                },
+            };
+        };
+        match &self.db.objects.get(&object).expect("what is held exists").kind {
+            Kind::Local(local) if self.vats[local.vat].row.terminated => Way::Broken(Code::VatTerminated),
+            Kind::Local(local) => Way::Vat(local.vat, object),
+            &Kind::Import(import) => match import.gone {
+                Some(code) => Way::Broken(code),
+                None => self.way_to_peer(import.pair, Target::Object(import.export), target),
+            },
+            Kind::Resolver { .. } => Way::Broken(Code::BadTarget),
+            Kind::Broken(code) => Way::Broken(*code),
+        }
+    }
+
+    fn way_to_peer(&self, pair: PairId, target: Target, slot: Slot) -> Way {
+        match self.peers[pair].row.standing {
+            Standing::Ended(code) => Way::Broken(code),
+            _ => Way::Peer(pair, target, slot),
+        }
+    }
+
+    pub(crate) fn route(&mut self, target: Slot, call: Call) {
+        let way = self.way(target);
+        self.send_along(way, call);
+    }
+
+    pub(crate) fn send_along(&mut self, way: Way, call: Call) {
+        match way {
+            Way::Vat(vat, target) => self.enqueue(vat, Task::Call { target, call }),
+            Way::Peer(pair, target, slot) => self.send_call(pair, target, slot, &call),
+            Way::Behind(promise) => self.queue_behind(promise, call),
+            Way::Broken(code) => self.fail(call.reply, &call.method, undeliverable(code)),
+        }
+    }
+
+    fn queue_behind(&mut self, id: PromiseId, call: Call) {
+        let limit = self.limits.promise_queue_entries;
+        let pending = self.pending_mut(id).expect("calls only wait for pending promises");
+        let bytes = u64::from(pending.queued_bytes) + call.args.size_bytes();
+        // A flush must not be refused: its answer would end an embargo while earlier calls still wait here.
+        if (pending.queued_calls >= limit || bytes > PROMISE_QUEUE_BYTES) && !call.method.is_empty() {
+            return self.fail(call.reply, &call.method, undeliverable(Code::QueueFull));
+        }
+        let place = pending.queued_calls;
+        pending.queued_calls += 1;
+        pending.queued_bytes = bytes as u32;
+        if let ReplyTo::Promise(result) = call.reply {
+            self.set_decider(result, Decider::Behind(id));
+            self.suspect_waiter(result);
+        }
+        self.hold_all(&call.args.slots, By::Root);
+        self.db.behind.create((id, place), call);
+    }
+
+    /// Sends on the first `count` calls that waited for the promise, which no longer counts them as queued.
+    pub(crate) fn forward_queue(&mut self, id: PromiseId, count: u32) {
+        self.scheduler.spend_rows(count as usize);
+        for place in 0..count {
+            let call = self.db.behind.remove(&(id, place)).expect("a promise's queue has no gaps");
+            self.release_all(&call.args.slots, By::Root);
+            if let ReplyTo::Promise(result) = call.reply {
+                if self.pending(result).is_none() {
+                    continue; // It waited on itself, and has been reported as not run.
+                }
+                self.set_decider(result, Decider::Queued);
+            }
+            self.route(id.into(), call);
+        }
+    }
+
+    /// Tells whoever made a call that it failed.
+    pub(crate) fn fail(&mut self, reply: ReplyTo, method: &str, error: Rejection) {
+        match reply {
+            ReplyTo::Promise(result) => self.reject_later(result, error),
+            ReplyTo::OneWay { pair: None, vat, label } => {
+                self.enqueue(VatId(vat), Task::SendFailed { label, method: method.to_owned(), error });
+            }
+            ReplyTo::OneWay { pair: Some(pair), vat, label } => {
+                self.send(pair, &Entry::Failed { vat, label, method, error });
+            }
+            ReplyTo::Nobody => {}
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What only this kernel can compute: tags, marks and tokens.
+
+use std::hash::Hasher;
+
+use siphasher::sip128::{Hasher128, SipHasher24};
+use vatkeep_wire::{Export, Mark, Tag};
+
+use crate::{
+    ClientValue, Kernel,
+    state::{Branch, ObjectId},
+};
+
+pub(crate) struct Secrets {
+    /// Keyed by this boot's entropy, so that no two branches of history draw the same numbers.
+    random: SipHasher24,
+    drawn: u64,
+    /// Every boot so far. The last is this one.
+    pub branches: Vec<Branch>,
+}
+
+impl Secrets {
+    pub fn new(entropy: &[u8; 32]) -> Self {
+        let key = blake3::derive_key("vatkeep random numbers", entropy);
+        let random = SipHasher24::new_with_key(key.first_chunk().expect("32 bytes hold 16"));
+        Self { random, drawn: 0, branches: Vec::new() }
+    }
+
+    pub fn random_bytes(&mut self) -> [u8; 16] {
+        self.drawn += 1;
+        self.random.hash(&self.drawn.to_le_bytes()).as_bytes()
+    }
+
+    pub fn random(&mut self) -> u64 {
+        u128::from_le_bytes(self.random_bytes()) as u64
+    }
+
+    /// The index of this boot's branch.
+    pub fn branch(&self) -> u32 {
+        self.branches.len() as u32 - 1
+    }
+}
+
+/// What a mark that a peer handed back says about our store.
+pub(crate) enum MarkCheck {
+    InHistory,
+    Forged,
+    OutsideHistory,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Tag,
+    Mark,
+    Call,
+}
+
+impl Kernel {
+    fn signer(&self, purpose: Purpose) -> SipHasher24 {
+        let mut hasher = SipHasher24::new_with_key(&self.identity.secret);
+        hasher.write_u8(purpose as u8);
+        hasher
+    }
+
+    fn sign(&self, purpose: Purpose, branch: u64, number: u64) -> Tag {
+        let mut hasher = self.signer(purpose);
+        for part in [self.identity.incarnation.0, branch, number] {
+            hasher.write_u64(part.to_le());
+        }
+        Tag(hasher.finish128().as_bytes())
+    }
+
+    /// The name of our object that branch `born` made.
+    pub(crate) fn export_name(&self, id: ObjectId, born: u32) -> Export {
+        Export { number: id.0, tag: self.sign(Purpose::Tag, self.secrets.branches[born as usize].id, id.0) }
+    }
+
+    /// The mark of the last sealed record.
+    pub(crate) fn mark(&self) -> Mark {
+        let (branch, position) = (self.secrets.branches[self.secrets.branch() as usize].id, self.meta.position);
+        Mark { branch, position, proof: self.sign(Purpose::Mark, branch, position) }
+    }
+
+    pub(crate) fn check_mark(&self, mark: Mark) -> MarkCheck {
+        if mark.proof != self.sign(Purpose::Mark, mark.branch, mark.position) {
+            return MarkCheck::Forged;
+        }
+        let branches = &self.secrets.branches;
+        let end = |index: usize| branches.get(index + 1).map_or(self.meta.position, |next| next.start);
+        match branches.iter().rposition(|branch| branch.id == mark.branch) {
+            Some(index) if mark.position <= end(index) => MarkCheck::InHistory,
+            _ => MarkCheck::OutsideHistory,
+        }
+    }
+
+    /// Tells a repeat of a client's call from another call under the same key.
+    pub(crate) fn call_hash(&self, method: &str, args: &ClientValue) -> Tag {
+        let mut hasher = self.signer(Purpose::Call);
+        for part in [method.as_bytes(), &args.body] {
+            hasher.write_u64((part.len() as u64).to_le());
+            hasher.write(part);
+        }
+        args.refs.iter().for_each(|token| hasher.write(&token.0));
+        Tag(hasher.finish128().as_bytes())
+    }
+}

@@ -1,0 +1,89 @@
+//! Row keys. A key's bytes sort exactly as the key does.
+
+use std::hash::Hash;
+
+use smallvec::SmallVec;
+use vatkeep_wire::{Export, KernelId, Question, Tag, Token};
+
+pub(crate) trait Key: Clone + Ord + Hash + 'static {
+    fn write(&self, out: &mut Vec<u8>);
+    fn read(bytes: &mut &[u8]) -> Option<Self>;
+}
+
+/// Bytes of any length. They can only end a key.
+pub(crate) type Tail = SmallVec<[u8; 24]>;
+
+impl Key for Tail {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self::from_slice(std::mem::take(bytes)))
+    }
+}
+
+impl<const N: usize> Key for [u8; N] {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let (head, rest) = bytes.split_first_chunk()?;
+        *bytes = rest;
+        Some(*head)
+    }
+}
+
+/// Makes a type a key by way of another key that sorts the same.
+macro_rules! key_via {
+    ($type:ty, $into:expr, $from:expr) => {
+        impl $crate::state::Key for $type {
+            #[inline]
+            fn write(&self, out: &mut Vec<u8>) {
+                $crate::state::Key::write(&($into)(*self), out)
+            }
+
+            #[inline]
+            fn read(bytes: &mut &[u8]) -> Option<Self> {
+                $crate::state::Key::read(bytes).map($from)
+            }
+        }
+    };
+}
+pub(crate) use key_via;
+
+key_via!(u8, u8::to_be_bytes, u8::from_be_bytes);
+key_via!(u32, u32::to_be_bytes, u32::from_be_bytes);
+key_via!(u64, u64::to_be_bytes, u64::from_be_bytes);
+key_via!(KernelId, |id: KernelId| id.0, KernelId);
+key_via!(Token, |token: Token| token.0, Token);
+key_via!(Export, |export: Export| (export.number, export.tag.0), |(number, tag)| Export { number, tag: Tag(tag) });
+key_via!(
+    Question,
+    |question| match question {
+        Question::Result(number) => (0u8, number),
+        Question::Passed(number) => (1, number),
+    },
+    |(kind, number): (u8, u64)| if kind == 0 { Question::Result(number) } else { Question::Passed(number) }
+);
+
+macro_rules! tuple_key {
+    ($($part:ident $index:tt),+) => {
+        impl<$($part: Key),+> Key for ($($part,)+) {
+            #[inline]
+            fn write(&self, out: &mut Vec<u8>) {
+                $(self.$index.write(out);)+
+            }
+
+            #[inline]
+            fn read(bytes: &mut &[u8]) -> Option<Self> {
+                Some(($($part::read(bytes)?,)+))
+            }
+        }
+    };
+}
+
+tuple_key!(A 0, B 1);
+tuple_key!(A 0, B 1, C 2);
+tuple_key!(A 0, B 1, C 2, D 3);

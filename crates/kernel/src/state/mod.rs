@@ -1,0 +1,109 @@
+//! Everything that a kernel stores, and where.
+//!
+//! A row's key is its table's tag, then the key's parts, big-endian. Its value is postcard. Tag 0 is [`Meta`].
+
+mod ids;
+mod key;
+mod rows;
+mod scan;
+mod table;
+
+use std::rc::Rc;
+
+pub(crate) use ids::*;
+pub(crate) use key::{Key, Tail, key_via};
+pub(crate) use rows::*;
+pub(crate) use table::{AnyTable, Backing, Row, SHARDS, Table};
+use vatkeep_abi::CodeId;
+use vatkeep_wire::{Export, KernelId, Question, Token};
+
+use crate::admin::Action;
+
+/// The version of this layout and of the types in [`rows`].
+pub(crate) const FORMAT: u32 = 1;
+pub(crate) const META_KEY: &[u8] = &[0];
+
+/// An owner, the number of one of its maps, the key's object or zero, and the key's bytes.
+pub(crate) type MapKey = (ObjectId, u32, ObjectId, Tail);
+/// When it is due, in milliseconds, and a number to tell timers apart.
+pub(crate) type TimerKey = (u64, u64);
+/// A URL and an idempotency key.
+pub(crate) type OutcomeKey = (Token, Tail);
+
+macro_rules! tables {
+    ($($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty, ordered $ordered:literal;)+) => {
+        pub(crate) struct Tables {
+            $($(#[$doc])* pub $name: Table<$key, $value>,)+
+        }
+
+        impl Tables {
+            pub const COUNT: usize = [$($tag),+].len();
+
+            pub fn new(backing: &Rc<Backing>) -> Self {
+                Self { $($name: Table::new($tag, $ordered, backing),)+ }
+            }
+
+            /// In the order of their tags, from 1.
+            pub fn all(&mut self) -> [&mut dyn AnyTable; Self::COUNT] {
+                [$(&mut self.$name),+]
+            }
+        }
+    };
+}
+
+tables! {
+    /// One row, at 0.
+    1 identity: u8 => Identity, ordered false;
+    2 branches: u32 => Branch, ordered false;
+    3 codes: CodeNo => CodeId, ordered false;
+    4 modules: CodeNo => serde_bytes::ByteBuf, ordered false;
+    5 vats: VatId => VatRow, ordered false;
+    /// Deliveries that were still waiting for their vat when a batch was sealed.
+    6 tasks: (VatId, u64) => Task, ordered false;
+    7 objects: ObjectId => Object, ordered false;
+    8 maps: MapKey => Message, ordered true;
+    9 promises: PromiseId => Promise, ordered false;
+    /// A promise's listeners after its first.
+    10 listeners: (PromiseId, Listener) => (), ordered true;
+    /// Calls waiting for a promise.
+    11 behind: (PromiseId, u32) => Call, ordered false;
+    12 suspended: CallId => Suspended, ordered false;
+    /// Promises left open with no stated deadline, which a restart rejects.
+    13 volatile: PromiseId => (), ordered false;
+    /// Deadlines that programs stated, by the wall clock.
+    14 deadlines: TimerKey => Timer, ordered true;
+    /// The kernel's own timers, by its uptime.
+    15 expiries: TimerKey => Timer, ordered true;
+    /// A target and its watcher.
+    16 watches: (ObjectId, ObjectId) => (), ordered true;
+    17 peers: KernelId => PeerRow, ordered false;
+    18 pairs: PairId => PairRow, ordered false;
+    /// Keyed by the number of each chunk's first entry.
+    19 outbox: (PairId, u64) => Chunk, ordered false;
+    20 exports: (PairId, ObjectId) => ExportRow, ordered false;
+    21 imports: (PairId, Export) => ObjectId, ordered false;
+    /// Promises that we owe a peer, or that it may still send calls to.
+    22 answers: (PairId, Question) => PromiseId, ordered false;
+    /// Promises that a peer passed to us.
+    23 passed: (PairId, u64) => PromiseId, ordered false;
+    /// Imports that we hold for the taker of a handoff.
+    24 pins: (PairId, u64) => ObjectId, ordered false;
+    /// Our unanswered claims, by their numbers in the stream to the home.
+    25 claims: (PairId, u64) => Claim, ordered false;
+    26 urls: Token => Url, ordered false;
+    27 outcomes: OutcomeKey => Recorded, ordered false;
+    /// The URLs of objects that operators imported by name.
+    28 introductions: ObjectId => Token, ordered false;
+    /// What lost a hold and has not been looked at yet.
+    29 released: Slot => (), ordered false;
+    30 jobs: u64 => Job, ordered true;
+    /// What may be on a garbage cycle, and the uptime in milliseconds since when.
+    31 suspects: Slot => u64, ordered false;
+    /// Promises that may wait on themselves, likewise.
+    32 waiters: Slot => u64, ordered false;
+    /// Imports that a home says we should have rows for.
+    33 missing: (PairId, Export) => Missing, ordered false;
+    34 dead_letters: u64 => Letter, ordered false;
+    35 breaks: u64 => Breaks, ordered false;
+    36 actions: u64 => Action, ordered false;
+}

@@ -1,0 +1,120 @@
+//! Reading a table in key order: the checkpoint's rows merged with those that only memory has.
+//!
+//! Scans do not fill the cache, so a long one costs no memory.
+
+use std::{collections::BTreeMap, hash::BuildHasher};
+
+use super::{
+    Key,
+    table::{Frozen, Row, Table, decode, shard_of, write_key},
+};
+
+impl<K: Key, V: Row> Table<K, V> {
+    /// Shows `visit` each row from `from` on, until it returns false.
+    pub fn scan(&mut self, from: &K, mut visit: impl FnMut(&K, &V) -> bool) {
+        if self.is_empty() {
+            return;
+        }
+        self.build_index();
+        let (gap_start, start) = match self.gap.take() {
+            Some((gap_start, gap_end)) if gap_start <= *from && *from <= gap_end => (gap_start, gap_end),
+            _ => (from.clone(), from.clone()),
+        };
+        let mut first = None;
+        self.merge(&start, |key, value| {
+            first.get_or_insert_with(|| key.clone());
+            visit(key, value)
+        });
+        self.gap = Some((gap_start, first.unwrap_or(start)));
+    }
+
+    /// Up to `limit` keys from `from` on, for as long as `within` holds.
+    pub fn keys(&mut self, from: &K, limit: usize, within: impl Fn(&K) -> bool) -> Vec<K> {
+        let mut keys = Vec::new();
+        self.scan(from, |key, _| {
+            within(key) && {
+                keys.push(key.clone());
+                keys.len() < limit
+            }
+        });
+        keys
+    }
+
+    /// Shows `visit` up to `limit` rows from `from` on. Returns the next key, if there is one.
+    pub fn slice(&mut self, from: &K, limit: usize, mut visit: impl FnMut(&K, &V)) -> Option<K> {
+        let (mut left, mut next) = (limit, None);
+        self.scan(from, |key, value| {
+            if left == 0 {
+                next = Some(key.clone());
+                return false;
+            }
+            left -= 1;
+            visit(key, value);
+            true
+        });
+        next
+    }
+
+    /// Begins to keep the table as it is now for [`Self::read_frozen`]. `first` is the least possible key.
+    pub fn freeze(&mut self, first: K) {
+        self.frozen = Some(Frozen { cursor: first, saved: BTreeMap::new() });
+    }
+
+    /// Shows `visit` about `limit` more of the rows that the table had when it was frozen, in any order. Returns
+    /// false, and thaws it, once there are no more.
+    pub fn read_frozen(&mut self, limit: usize, mut visit: impl FnMut(&K, &V)) -> bool {
+        let Some(Frozen { cursor, mut saved }) = self.frozen.take() else { return false };
+        let next = self.slice(&cursor, limit, |key, value| {
+            if !saved.contains_key(key) {
+                visit(key, value);
+            }
+        });
+        let later = next.as_ref().map(|next| saved.split_off(next)).unwrap_or_default();
+        saved.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))).for_each(|(key, value)| visit(key, value));
+        self.frozen = next.map(|cursor| Frozen { cursor, saved: later });
+        self.frozen.is_some()
+    }
+
+    fn build_index(&mut self) {
+        self.scanned = true;
+        if self.index.is_some() {
+            return;
+        }
+        let checkpointed = self.backing.checkpointed.get();
+        let keys = self.shards.iter_mut().flatten().filter_map(|row| {
+            row.indexed = row.value.is_some() && (row.changed || row.written > checkpointed);
+            row.indexed.then(|| row.key.clone())
+        });
+        self.index = Some(keys.collect());
+    }
+
+    fn merge(&self, start: &K, mut visit: impl FnMut(&K, &V) -> bool) {
+        let cached = |key: &K| {
+            let hash = self.backing.hasher.hash_one(key);
+            self.shards[shard_of(hash)].find(hash, |row| row.key == *key).map(|row| row.value.as_ref())
+        };
+        let indexed = |key: &K| cached(key).flatten().expect("indexed rows are live and in memory");
+        let mut recent = self.index.as_ref().expect("the index was built").range(start..).peekable();
+        let mut going = true;
+        let mut start_bytes = self.backing.key_buffer.borrow_mut();
+        write_key(&mut start_bytes, self.tag, start);
+        self.backing.storage.borrow_mut().scan(&start_bytes, &mut |key, value| {
+            let Some((_, mut key)) = key.split_first().filter(|(tag, _)| **tag == self.tag) else { return false };
+            let key = K::read(&mut key).expect("a key that passed its checksum decodes");
+            while going && let Some(earlier) = recent.next_if(|recent| **recent < key) {
+                going = visit(earlier, indexed(earlier));
+            }
+            recent.next_if(|recent| **recent == key);
+            going = going
+                && match cached(&key) {
+                    Some(Some(value)) => visit(&key, value),
+                    Some(None) => true,
+                    None => visit(&key, &decode(value)),
+                };
+            going
+        });
+        while going && let Some(key) = recent.next() {
+            going = visit(key, indexed(key));
+        }
+    }
+}

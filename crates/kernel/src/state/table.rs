@@ -1,0 +1,370 @@
+//! A table: typed rows in memory over the checkpoint's bytes.
+//!
+//! An epoch is the stretch of log up to and including a cut. A row written in an epoch stays in memory until a
+//! checkpoint covers that epoch, so whatever is not in memory is the same in every checkpoint that the storage may
+//! show. A row that is born and dies in one batch is never logged; in one epoch, it leaves no tombstone.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+    rc::Rc,
+};
+
+use foldhash::fast::FixedState;
+use hashbrown::{HashTable, hash_table::Entry};
+use serde::{Serialize, de::DeserializeOwned};
+use vatkeep_wire::record::{self, Change};
+
+use super::Key;
+use crate::Storage;
+
+/// Tables are split so that growing or sweeping one is never a long pause.
+pub(crate) const SHARDS: usize = 32;
+/// Roughly what a row costs in memory beyond its encoding.
+const ROW_OVERHEAD_BYTES: usize = 128;
+
+pub(crate) trait Row: Clone + Serialize + DeserializeOwned + 'static {}
+impl<T: Clone + Serialize + DeserializeOwned + 'static> Row for T {}
+
+/// What all of a kernel's tables share.
+pub(crate) struct Backing {
+    pub storage: RefCell<Box<dyn Storage>>,
+    pub hasher: FixedState,
+    /// The epoch being written, from 1.
+    pub epoch: Cell<u32>,
+    /// The last epoch that the storage is known to cover.
+    pub checkpointed: Cell<u32>,
+    /// Some table has changes that are not logged yet.
+    pub changed: Cell<bool>,
+    /// Memory read from the storage since the last sweep began.
+    pub loaded_bytes: Cell<usize>,
+    /// Memory that this epoch's writes keep from being let go.
+    pub pinned_bytes: Cell<usize>,
+    pub key_buffer: RefCell<Vec<u8>>,
+}
+
+pub(super) struct Cached<K, V> {
+    pub key: K,
+    /// `None` is a row known to be absent.
+    pub value: Option<V>,
+    /// The epoch of its last write.
+    pub written: u32,
+    /// The epoch in which it was created, if no checkpoint can have an earlier row with its key.
+    pub born: u32,
+    /// What it has added to this epoch's pinned bytes.
+    pub weight: u32,
+    pub changed: bool,
+    /// No record has it yet.
+    pub unlogged: bool,
+    pub used: bool,
+    pub indexed: bool,
+}
+
+impl<K, V> Cached<K, V> {
+    fn new(key: K, value: Option<V>) -> Self {
+        Self { key, value, written: 0, born: 0, weight: 0, changed: false, unlogged: false, used: false, indexed: false }
+    }
+}
+
+/// The table as it was at one moment, for a reader that goes through it in slices.
+pub(super) struct Frozen<K, V> {
+    /// Rows before this have been read.
+    pub cursor: K,
+    /// The old values of unread rows that have changed since.
+    pub saved: BTreeMap<K, Option<V>>,
+}
+
+pub(crate) struct Table<K, V> {
+    pub(super) tag: u8,
+    pub(super) backing: Rc<Backing>,
+    pub(super) shards: Box<[HashTable<Cached<K, V>>; SHARDS]>,
+    changed: Vec<K>,
+    pub(super) rows: u64,
+    /// When this equals `rows`, a key that is not in memory is absent.
+    cached_rows: u64,
+    /// Every live row that the storage may lack. Built on the first scan and, unless `ordered`, dropped when idle.
+    pub(super) index: Option<BTreeSet<K>>,
+    ordered: bool,
+    pub(super) scanned: bool,
+    /// A range with no live row, so that a table used as a queue does not rescan its tombstones.
+    pub(super) gap: Option<(K, K)>,
+    pub(super) frozen: Option<Frozen<K, V>>,
+}
+
+pub(super) fn decode<V: Row>(bytes: &[u8]) -> V {
+    postcard::from_bytes(bytes).expect("a row that passed its checksum decodes")
+}
+
+#[inline]
+pub(super) fn shard_of(hash: u64) -> usize {
+    (hash >> 40) as usize % SHARDS
+}
+
+impl<K: Key, V: Row> Table<K, V> {
+    pub fn new(tag: u8, ordered: bool, backing: &Rc<Backing>) -> Self {
+        Self {
+            tag,
+            backing: backing.clone(),
+            shards: Box::new(std::array::from_fn(|_| HashTable::new())),
+            changed: Vec::new(),
+            rows: 0,
+            cached_rows: 0,
+            index: ordered.then(BTreeSet::new),
+            ordered,
+            scanned: false,
+            gap: None,
+            frozen: None,
+        }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.rows
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    #[inline]
+    pub fn get(&mut self, key: &K) -> Option<&V> {
+        self.find(key, false, |_| false)?.value.as_ref()
+    }
+
+    /// The row will be logged whether or not the caller changes it.
+    #[inline]
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.find(key, false, |row| row.value.is_some())?.value.as_mut()
+    }
+
+    /// Adds a row that the caller knows to be absent, without reading the storage.
+    #[inline]
+    pub fn create(&mut self, key: K, value: V) {
+        let row = self.find(&key, true, |_| true).expect("an absent row is made");
+        assert!(row.value.replace(value).is_none(), "a created row was absent");
+        self.note_birth(&key);
+    }
+
+    /// Returns the row that it replaces.
+    pub fn put(&mut self, key: K, value: V) -> Option<V> {
+        if let Some(old) = self.get_mut(&key) {
+            return Some(std::mem::replace(old, value));
+        }
+        self.create(key, value);
+        None
+    }
+
+    #[inline]
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let row = self.find(key, false, |row| row.value.is_some())?;
+        let value = row.value.take()?;
+        let (unlogged, indexed) = (row.unlogged, std::mem::take(&mut row.indexed));
+        if indexed && let Some(index) = &mut self.index {
+            index.remove(key);
+        }
+        if unlogged {
+            self.forget(key);
+        }
+        self.rows -= 1;
+        self.cached_rows -= 1;
+        Some(value)
+    }
+
+    #[inline]
+    fn note_birth(&mut self, key: &K) {
+        self.rows += 1;
+        self.cached_rows += 1;
+        if let Some((from, upto)) = &mut self.gap
+            && key >= from
+            && key < upto
+        {
+            upto.clone_from(key);
+        }
+    }
+
+    fn forget(&mut self, key: &K) {
+        let hash = self.backing.hasher.hash_one(key);
+        if let Ok(entry) = self.shards[shard_of(hash)].find_entry(hash, |row| row.key == *key) {
+            entry.remove();
+        }
+    }
+
+    /// Brings a row into memory and, if `will_write` says so, notes that it is about to change.
+    #[inline]
+    fn find(
+        &mut self,
+        key: &K,
+        absent: bool,
+        will_write: impl FnOnce(&Cached<K, V>) -> bool,
+    ) -> Option<&mut Cached<K, V>> {
+        let backing = &*self.backing;
+        let hash = backing.hasher.hash_one(key);
+        let shard = &mut self.shards[shard_of(hash)];
+        let row = match shard.entry(hash, |row| row.key == *key, |row| backing.hasher.hash_one(&row.key)) {
+            Entry::Occupied(entry) => {
+                let row = entry.into_mut();
+                row.used = true;
+                row
+            }
+            Entry::Vacant(entry) if absent => entry.insert(Cached::new(key.clone(), None)).into_mut(),
+            Entry::Vacant(_) if self.cached_rows == self.rows => return None,
+            Entry::Vacant(entry) => {
+                let value = load(backing, self.tag, key)?;
+                self.cached_rows += 1;
+                entry.insert(Cached::new(key.clone(), Some(value))).into_mut()
+            }
+        };
+        if !will_write(row) {
+            return Some(row);
+        }
+        if let Some(frozen) = &mut self.frozen
+            && *key >= frozen.cursor
+        {
+            frozen.saved.entry(key.clone()).or_insert_with(|| row.value.clone());
+        }
+        if !row.changed {
+            if row.value.is_none() && row.written <= backing.checkpointed.get() {
+                row.born = backing.epoch.get();
+                row.unlogged = true;
+            }
+            row.changed = true;
+            self.changed.push(key.clone());
+            backing.changed.set(true);
+        }
+        if !row.indexed && let Some(index) = &mut self.index {
+            index.insert(key.clone());
+            row.indexed = true;
+        }
+        Some(row)
+    }
+}
+
+#[inline(never)]
+fn load<K: Key, V: Row>(backing: &Backing, tag: u8, key: &K) -> Option<V> {
+    let mut buffer = backing.key_buffer.borrow_mut();
+    write_key(&mut buffer, tag, key);
+    let mut value = None;
+    backing.storage.borrow_mut().get(&buffer, &mut |bytes| {
+        backing.loaded_bytes.update(|loaded| loaded + bytes.len() + ROW_OVERHEAD_BYTES);
+        value = Some(decode(bytes));
+    });
+    value
+}
+
+#[inline]
+pub(super) fn write_key<K: Key>(buffer: &mut Vec<u8>, tag: u8, key: &K) {
+    buffer.clear();
+    buffer.push(tag);
+    key.write(buffer);
+}
+
+/// What the commit path needs of every table, whatever its types.
+pub(crate) trait AnyTable {
+    fn rows_mut(&mut self) -> &mut u64;
+    /// Logs the rows changed since the last call.
+    fn log(&mut self, record: &mut record::Writer, scratch: &mut Vec<u8>);
+    /// Applies a logged change, whose key starts with this table's tag. Returns `None` if it is malformed.
+    fn replay(&mut self, change: Change<'_>) -> Option<()>;
+    /// Lets go of one shard's checkpointed rows: those not used since its last sweep, or with `all`, every one.
+    /// Returns how many rows it looked at.
+    fn sweep(&mut self, shard: usize, all: bool) -> usize;
+}
+
+impl<K: Key, V: Row> AnyTable for Table<K, V> {
+    fn rows_mut(&mut self) -> &mut u64 {
+        &mut self.rows
+    }
+
+    fn log(&mut self, record: &mut record::Writer, scratch: &mut Vec<u8>) {
+        if self.changed.is_empty() {
+            return;
+        }
+        let backing = &*self.backing;
+        let epoch = backing.epoch.get();
+        let mut key_bytes = backing.key_buffer.borrow_mut();
+        let mut pinned = backing.pinned_bytes.get();
+        for key in self.changed.drain(..) {
+            let hash = backing.hasher.hash_one(&key);
+            let Ok(mut entry) = self.shards[shard_of(hash)].find_entry(hash, |row| row.key == key) else { continue };
+            let row = entry.get_mut();
+            if !std::mem::take(&mut row.changed) {
+                continue;
+            }
+            write_key(&mut key_bytes, self.tag, &key);
+            let key = &key_bytes[..];
+            scratch.clear();
+            if let Some(value) = &row.value {
+                record::append(scratch, value);
+                let value = &scratch[..];
+                record.push(if row.unlogged { Change::Create { key, value } } else { Change::Put { key, value } });
+            } else {
+                record.push(Change::Delete { key });
+            }
+            if row.written == epoch {
+                pinned = pinned.saturating_sub(row.weight as usize);
+            }
+            if row.value.is_none() && row.born == epoch {
+                entry.remove();
+                continue;
+            }
+            row.unlogged = false;
+            row.written = epoch;
+            row.weight = (scratch.len() + ROW_OVERHEAD_BYTES) as u32;
+            pinned += row.weight as usize;
+        }
+        self.changed.shrink_to(4096);
+        backing.pinned_bytes.set(pinned);
+    }
+
+    fn replay(&mut self, change: Change<'_>) -> Option<()> {
+        let (key, value) = match change {
+            Change::Put { key, value } | Change::Create { key, value } => (key, Some(postcard::from_bytes(value).ok()?)),
+            Change::Delete { key } => (key, None),
+        };
+        let key = K::read(&mut key.get(1..)?)?;
+        let (epoch, hasher) = (self.backing.epoch.get(), &self.backing.hasher);
+        let hash = hasher.hash_one(&key);
+        let entry = self.shards[shard_of(hash)].entry(hash, |row| row.key == key, |row| hasher.hash_one(&row.key));
+        let mut entry = entry.or_insert_with(|| {
+            let born = if matches!(change, Change::Create { .. }) { epoch } else { 0 };
+            Cached { born, ..Cached::new(key.clone(), None) }
+        });
+        let row = entry.get_mut();
+        self.cached_rows = self.cached_rows + u64::from(value.is_some()) - u64::from(row.value.is_some());
+        row.value = value;
+        row.written = epoch;
+        if let Some(index) = &mut self.index {
+            row.indexed = row.value.is_some();
+            if row.indexed { index.insert(key) } else { index.remove(&key) };
+        }
+        if row.value.is_none() && row.born == epoch {
+            entry.remove();
+        }
+        Some(())
+    }
+
+    fn sweep(&mut self, shard: usize, all: bool) -> usize {
+        if shard == 0 && !self.ordered && !std::mem::take(&mut self.scanned) {
+            self.index = None;
+        }
+        let (checkpointed, hasher) = (self.backing.checkpointed.get(), &self.backing.hasher);
+        let shard = &mut self.shards[shard];
+        let looked = shard.len();
+        shard.retain(|row| {
+            if row.changed || row.written > checkpointed {
+                return true;
+            }
+            if std::mem::take(&mut row.indexed) && let Some(index) = &mut self.index {
+                index.remove(&row.key);
+            }
+            let keep = std::mem::take(&mut row.used) && !all && row.value.is_some();
+            self.cached_rows -= u64::from(!keep && row.value.is_some());
+            keep
+        });
+        let needed = if all { shard.len() } else { looked };
+        if shard.capacity() > 4 * needed {
+            shard.shrink_to(needed, |row| hasher.hash_one(&row.key));
+        }
+        looked
+    }
+}

@@ -1,0 +1,278 @@
+//! Vats and their queues.
+//!
+//! A vat runs its tasks in the order queued. A task that is queued and run within one batch is never stored.
+//!
+//! A peer or client normally runs the vat that it calls, in its own turn, so its own buffers take the strain. A vat
+//! that is slow or resting is left to its own turns instead, behind a bounded queue, so that it cannot hold up the
+//! other traffic on a link.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::{Index, IndexMut},
+};
+
+use vatkeep_abi::{Code, Effect, Rejection};
+
+use crate::{
+    Kernel,
+    holds::By,
+    route::{Way, undeliverable},
+    schedule::Source,
+    state::{Call, CallId, Kind, Load, Local, ObjectId, Task, VatId, VatRow, Work},
+};
+
+/// A vat whose cranks cost more than this on average is slow.
+const SLOW_NS: u64 = 2_000_000;
+/// A vat may owe this much rest before it has to take it.
+const REST_GRACE_US: u64 = 10_000;
+
+pub(crate) struct Vat {
+    pub row: VatRow,
+    /// The tasks after the stored ones.
+    unstored: VecDeque<Task>,
+    changed: bool,
+    pub average_ns: u64,
+    /// The `steady_us` at which it has served the rest that it owes.
+    rested_at: u64,
+    pub cranks: u64,
+    pub rolled_back: u64,
+}
+
+impl Vat {
+    pub fn new(row: VatRow) -> Self {
+        Self { row, unstored: VecDeque::new(), changed: false, average_ns: 0, rested_at: 0, cranks: 0, rolled_back: 0 }
+    }
+
+    pub fn queue(&self) -> Load {
+        Load { entries: self.row.next_task - self.row.first_task + self.unstored.len() as u64, bytes: self.row.queued_bytes }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.average_ns > SLOW_NS
+    }
+
+    fn is_resting(&self, now_us: u64) -> bool {
+        self.rested_at > now_us + REST_GRACE_US && !self.row.terminated
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Vats {
+    pub all: Vec<Vat>,
+    /// Those that have not been terminated.
+    pub by_name: BTreeMap<String, VatId>,
+    changed: Vec<VatId>,
+    resting: BTreeSet<(u64, VatId)>,
+    /// The vat that was last given a task.
+    pub last_queued: Option<VatId>,
+}
+
+impl Vats {
+    pub fn next_rested_us(&self) -> Option<u64> {
+        self.resting.first().map(|(at, _)| *at)
+    }
+}
+
+impl Index<VatId> for Vats {
+    type Output = Vat;
+    fn index(&self, id: VatId) -> &Vat {
+        &self.all[id.0 as usize]
+    }
+}
+
+impl IndexMut<VatId> for Vats {
+    fn index_mut(&mut self, id: VatId) -> &mut Vat {
+        &mut self.all[id.0 as usize]
+    }
+}
+
+impl Task {
+    fn size_bytes(&self) -> u64 {
+        if let Self::Call { call, .. } = self { call.args.size_bytes() } else { 0 }
+    }
+
+    /// Shows `visit` everything that the task holds.
+    pub(crate) fn each_slot(&self, mut visit: impl FnMut(crate::state::Slot)) {
+        match self {
+            Self::Call { target, call } => {
+                visit((*target).into());
+                call.args.slots.iter().copied().for_each(visit);
+            }
+            Self::Broken { watcher, target, .. } => [watcher, target].into_iter().for_each(|id| visit((*id).into())),
+            Self::Resume(_) | Self::SendFailed { .. } => {}
+        }
+    }
+}
+
+impl Kernel {
+    pub(crate) fn load_vats(&mut self) {
+        self.db.vats.slice(&VatId(0), usize::MAX, |id, row| {
+            if !row.terminated {
+                self.vats.by_name.insert(row.name.clone(), *id);
+            }
+            if row.first_task < row.next_task {
+                self.scheduler.wake(Source::Vat(*id));
+            }
+            self.vats.all.push(Vat::new(row.clone()));
+        });
+    }
+
+    /// A vat whose row is about to change.
+    pub(crate) fn vat_mut(&mut self, id: VatId) -> &mut Vat {
+        if !std::mem::replace(&mut self.vats[id].changed, true) {
+            self.vats.changed.push(id);
+        }
+        self.log.note_change();
+        &mut self.vats[id]
+    }
+
+    pub(crate) fn save_vats(&mut self) {
+        for id in self.vats.changed.drain(..) {
+            let vat = &mut self.vats.all[id.0 as usize];
+            vat.changed = false;
+            for task in vat.unstored.drain(..) {
+                self.db.tasks.create((id, vat.row.next_task), task);
+                vat.row.next_task += 1;
+            }
+            vat.unstored.shrink_to(64);
+            if self.db.vats.get(&id) != Some(&vat.row) {
+                self.db.vats.put(id, vat.row.clone());
+            }
+        }
+    }
+
+    pub(crate) fn enqueue(&mut self, id: VatId, task: Task) {
+        task.each_slot(|slot| self.hold(slot, By::Root));
+        let vat = self.vat_mut(id);
+        vat.row.queued_bytes += task.size_bytes();
+        vat.unstored.push_back(task);
+        self.vats.last_queued = Some(id);
+        self.scheduler.wake(Source::Vat(id));
+    }
+
+    /// Returns false if the vat has no task, or is resting.
+    pub(crate) fn run_next_task(&mut self, id: VatId) -> bool {
+        let vat = &self.vats[id];
+        if vat.queue().entries == 0 {
+            return false;
+        }
+        if vat.is_resting(self.clock.now.steady_us) {
+            self.vats.resting.insert((vat.rested_at - REST_GRACE_US, id));
+            return false;
+        }
+        let vat = self.vat_mut(id);
+        let task = if vat.row.first_task < vat.row.next_task {
+            vat.row.first_task += 1;
+            let key = (id, vat.row.first_task - 1);
+            self.db.tasks.remove(&key)
+        } else {
+            vat.unstored.pop_front()
+        };
+        let task = task.expect("a vat's queue has no gaps");
+        self.vats[id].row.queued_bytes -= task.size_bytes();
+        task.each_slot(|slot| self.release(slot, By::Root));
+        self.run_task(id, task);
+        true
+    }
+
+    /// Whether a peer or client should run this vat in its own turn.
+    pub(crate) fn is_brisk(&self, id: VatId) -> bool {
+        !self.vats[id].is_slow() && !self.vats[id].is_resting(self.clock.now.steady_us)
+    }
+
+    /// Whether a call from a peer or client would be refused.
+    pub(crate) fn refuses_outsider(&self, way: Way, call_bytes: u64) -> Option<Code> {
+        let load = Load { entries: 1, bytes: call_bytes };
+        match way {
+            Way::Vat(id, _) if !self.is_brisk(id) && !self.vat_has_room(id, load, 1) => Some(Code::QueueFull),
+            _ => None,
+        }
+    }
+
+    /// Whether `load` fits within `1 / share` of the vat's queue. A call always fits an empty one.
+    pub(crate) fn vat_has_room(&self, id: VatId, load: Load, share: u64) -> bool {
+        let total = self.vats[id].queue() + load;
+        total.entries == 1 || total.fits(self.limits.vat_queue_entries / share, self.limits.vat_queue_bytes / share)
+    }
+
+    /// Whether `load` fits in the room beyond the vat's limit that is kept for finishing calls already begun.
+    pub(crate) fn vat_has_overdraft(&self, id: VatId, load: Load) -> bool {
+        let limits = &self.limits;
+        let entries = limits.vat_queue_entries.saturating_add(limits.vat_overdraft_entries);
+        (self.vats[id].queue() + load).fits(entries, limits.vat_queue_bytes.saturating_add(limits.vat_overdraft_bytes))
+    }
+
+    /// Takes in a call from a peer or client, and runs it at once if nothing is ahead of it.
+    pub(crate) fn admit(&mut self, way: Way, call: Call) {
+        match way {
+            Way::Vat(id, target) if self.vats[id].queue().entries == 0 && self.is_brisk(id) => {
+                self.run_task(id, Task::Call { target, call });
+            }
+            // A flush is never refused, since its answer must come after the calls ahead of it.
+            _ => match self.refuses_outsider(way, call.args.size_bytes()).filter(|_| !call.method.is_empty()) {
+                Some(code) => self.fail(call.reply, &call.method, undeliverable(code)),
+                None => self.send_along(way, call),
+            },
+        }
+    }
+
+    /// Ends the step of a peer or client. If that gave a vat a task, the same source pays for running one.
+    pub(crate) fn pay_for_queued(&mut self) {
+        self.finish_step();
+        if let Some(id) = self.vats.last_queued.take()
+            && self.is_brisk(id)
+        {
+            self.run_next_task(id);
+        }
+    }
+
+    /// Makes a vat that burns fuel or floods a queue sit out some time.
+    pub(crate) fn impose_rest(&mut self, id: VatId, rest_us: u64) {
+        let vat = &mut self.vats[id];
+        vat.rested_at = vat.rested_at.max(self.clock.now.steady_us) + rest_us;
+    }
+
+    pub(crate) fn wake_rested_vats(&mut self) {
+        while let Some(&(at, id)) = self.vats.resting.first()
+            && at <= self.clock.now.steady_us
+        {
+            self.vats.resting.pop_first();
+            self.scheduler.wake(Source::Vat(id));
+        }
+    }
+
+    /// From now on the vat's objects are broken and its tasks are rejected. A job clears the rest away.
+    pub(crate) fn terminate(&mut self, id: VatId) {
+        let row = &mut self.vat_mut(id).row;
+        row.terminated = true;
+        let (name, root) = (row.name.clone(), row.root);
+        self.vats.by_name.remove(&name);
+        self.release(root, By::Root);
+        self.scheduler.wake(Source::Vat(id));
+        self.add_job(Work::Terminate { vat: id, objects: false, from: 0 });
+    }
+
+    /// Clears one slice of a terminated vat's suspended calls, and then of its objects.
+    pub(crate) fn sweep_terminated(&mut self, vat: VatId, objects: bool, from: u64) -> Option<Work> {
+        let (mut found, limit) = (Vec::new(), self.limits.slice_rows);
+        if objects {
+            let next = self.db.objects.slice(&ObjectId(from), limit, |id, object| {
+                if matches!(object.kind, Kind::Local(Local { vat: owner, .. }) | Kind::Resolver { vat: owner, .. } if owner == vat) {
+                    found.push(id.0);
+                }
+            });
+            found.into_iter().for_each(|id| self.break_object(ObjectId(id), Code::VatTerminated));
+            return next.map(|next| Work::Terminate { vat, objects, from: next.0 });
+        }
+        let next = self.db.suspended.slice(&CallId(from), limit, |id, call| found.extend((call.vat == vat).then_some(id.0)));
+        found.into_iter().for_each(|id| self.end_terminated_call(CallId(id)));
+        Some(Work::Terminate { vat, objects: next.is_none(), from: next.map_or(0, |next| next.0) })
+    }
+
+    pub(crate) fn end_terminated_call(&mut self, id: CallId) {
+        if let Some(call) = self.take_suspended(id) {
+            let error = Rejection::new(Code::VatTerminated, Effect::Ran, "the vat was terminated during the call");
+            self.fail(call.reply, &call.label, error);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The entries of a stream. Each is taken exactly once and in order, so none needs a rule for repeats.
+//!
+//! Everything is named from the sender's side.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use vatkeep_abi::{Code, REF_BODY, Rejection};
+
+use crate::{Name, Tag, reconcile::Reconcile, trace::Trace};
+
+/// An object of one of the pair's two incarnations. The tag always travels with the number, so a forged name can
+/// never be taken for the real one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
+pub struct Export {
+    pub number: u64,
+    pub tag: Tag,
+}
+
+/// A promise that one side of the pair, the decider, owes to the other, the asker.
+///
+/// The asker may send calls to it until it has taken the [`Entry::Resolve`]. If that is an object, the decider
+/// keeps the ID until [`Entry::Finish`]. Otherwise it forgets the ID at once, and rejects calls to it as
+/// [`Code::BadTarget`], which they would be anyway.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// The result of a call. The asker chose the number.
+    Result(u64),
+    /// A promise passed in a value. The decider chose the number, afresh for each message.
+    Passed(u64),
+}
+
+/// A reference in a value.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Reference {
+    /// The sender's object. This is a mention: it outdates any [`Entry::Drop`] that crosses it.
+    Mine(Export),
+    /// The receiver's object.
+    Yours(Export),
+    /// A third kernel's object. The sender holds it until the receiver sends [`Entry::Release`] with this pin.
+    Third { name: Name, pin: u64 },
+    /// A promise whose outcome the sender will relay as [`Question::Passed`].
+    Promise(u64),
+    /// A reference that no longer names anything.
+    Broken(Code),
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Payload<'a> {
+    #[serde(borrow, with = "serde_bytes")]
+    pub body: &'a [u8],
+    pub refs: SmallVec<[Reference; 1]>,
+}
+
+impl Payload<'_> {
+    /// Whether the value is just one reference.
+    pub fn is_reference(&self) -> bool {
+        self.refs.len() == 1 && self.body == REF_BODY
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Target {
+    Object(Export),
+    Promise(Question),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum ReplyTo {
+    /// Answer with [`Entry::Resolve`] of this [`Question::Result`].
+    Result(u64),
+    /// Answer only a failure, with [`Entry::Failed`]. The target must be an object.
+    OneWay { vat: u32, label: u64 },
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Entry<'a> {
+    /// An empty `method` is a flush: the target's kernel answers it in its turn without running the vat, which
+    /// shows the asker that its earlier calls along the same path have arrived.
+    Call {
+        target: Target,
+        method: &'a str,
+        #[serde(borrow)]
+        args: Payload<'a>,
+        reply: ReplyTo,
+    },
+    /// From the decider. The value is never just a promise. With `keep`, later entries may mention the passed
+    /// promise again until [`Entry::Forget`], which lets settled promises that hold each other be sent finitely.
+    Resolve {
+        question: Question,
+        #[serde(borrow)]
+        outcome: Result<Payload<'a>, Rejection>,
+        keep: bool,
+    },
+    /// From the asker, which will send no more calls to a promise that resolved to an object.
+    Finish(Question),
+    /// From the decider, which will not mention this passed promise again.
+    Forget(u64),
+    /// A one-way call failed.
+    Failed { vat: u32, label: u64, method: &'a str, error: Rejection },
+    /// From an importer that no longer holds the object, having taken the home's entries up to `seen`. The home
+    /// ignores it if it has mentioned the object since.
+    Drop { object: Export, seen: u64 },
+    /// From a kernel that was handed the object, to its home, ahead of any use.
+    Claim(Export),
+    /// The answer to the claim that was entry number `claim`. A claim is not a mention.
+    Claimed { claim: u64, found: bool },
+    /// From the taker of a [`Reference::Third`], once it needs the giver's hold no longer.
+    Release { pin: u64 },
+    /// From the home: the object will take no more calls. It keeps its name and its place in both tables.
+    Gone { object: Export, code: Code },
+    /// Does nothing. Its acknowledgement shows that the receiver's incarnation was still alive.
+    Ping,
+    Reconcile(Reconcile),
+    Trace(Trace),
+}
+
+impl<'a> Entry<'a> {
+    /// Decodes the bytes of exactly one entry.
+    #[inline]
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        postcard::take_from_bytes(bytes).ok().and_then(|(entry, rest)| rest.is_empty().then_some(entry))
+    }
+
+    /// The word that operators see.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Call { reply: ReplyTo::Result(_), .. } => "call",
+            Self::Call { reply: ReplyTo::OneWay { .. }, .. } => "one-way",
+            Self::Resolve { .. } => "resolution",
+            Self::Finish(_) => "finish",
+            Self::Forget(_) => "forget",
+            Self::Failed { .. } => "failure",
+            Self::Drop { .. } => "drop",
+            Self::Claim(_) => "claim",
+            Self::Claimed { .. } => "claimed",
+            Self::Release { .. } => "release",
+            Self::Gone { .. } => "gone",
+            Self::Ping => "ping",
+            Self::Reconcile(_) => "reconcile",
+            Self::Trace(_) => "trace",
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Tracing cycles across kernels.
+//!
+//! One kernel, the tracer, asks each kernel on the path directly for its part of a graph, judges the whole, and
+//! acts only on what it owns itself. Nothing is taken at second hand, so a liar can speak only for its own holds.
+//! A graph has numbers and edges, but no tag, class, method or body.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, KernelId, Question};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
+pub struct Party {
+    pub id: KernelId,
+    pub incarnation: Incarnation,
+}
+
+/// Where to start exploring.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
+pub enum Seed {
+    /// One of the receiver's objects. `proof` is a one-way hash of its tag and the trace's ID, from an importer.
+    Object { number: u64, proof: u64 },
+    /// The promise that the receiver owes to `asker`.
+    Promise { asker: Party, question: Question },
+}
+
+/// One fact about the sender's part of a graph. Nodes are numbered by the sender.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Fact {
+    /// The seed is this node.
+    Is { seed: Seed, node: u64 },
+    /// An object or settled promise with this many holds, not counting exports.
+    Held { node: u64, holds: u64 },
+    /// Held by a root, or a promise that can settle by itself. Not explored further.
+    Anchored { node: u64 },
+    /// A promise that can settle once all of its edges' ends have, or with `any`, once one has.
+    Waits { node: u64, any: bool },
+    Edge { from: u64, to: u64 },
+    /// The node is exported to `holder`, and was last mentioned in entry `mention`.
+    Exported { node: u64, holder: Party, mention: u64 },
+    /// The node stands for `seed` at `home`. The sender had sent and taken entries up to these numbers.
+    Remote { node: u64, home: Party, seed: Seed, sent: u64, received: u64 },
+    /// The exploration reached its limit, so some edges end in nodes that are not described.
+    Truncated,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Trace {
+    /// The first pass. `first` begins a trace and ends the tracer's previous one. Each gets one `Found` or `Lost`.
+    Explore { id: u64, first: bool, limit: u32, seeds: Vec<Seed> },
+    /// With `more`, the tracer asks again.
+    Found { id: u64, facts: Vec<Fact>, more: bool },
+    /// The second pass, once the first has finished everywhere. It ends the trace.
+    Confirm { id: u64 },
+    /// `changed` nodes were changed or used since they were described, and are not anchored now. `received` is how
+    /// far the sender has taken the streams of the kernels that hold its nodes.
+    Confirmed { id: u64, changed: Vec<u64>, received: Vec<(Party, u64)> },
+    /// The sender has forgotten the trace, or has no room for it.
+    Lost { id: u64 },
+}
