@@ -93,9 +93,12 @@ impl Recovery {
         let identity = match (db.identity.get(&0), boot.start) {
             (Some(identity), _) if identity.id != boot.id => return Err(BootError::WrongKernel(identity.id)),
             (Some(identity), _) => identity.clone(),
-            (None, Start::NewIncarnation { .. }) => {
-                Identity { id: boot.id, incarnation: Incarnation(0), secret: secrets.random_bytes(), mode: Mode::Running }
-            }
+            (None, Start::NewIncarnation { .. }) => Identity {
+                id: boot.id,
+                incarnation: Incarnation(0),
+                secret: secrets.random_bytes(),
+                mode: Mode::Running,
+            },
             (None, _) => return Err(BootError::Empty),
         };
         db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));

@@ -36,7 +36,11 @@ impl Kernel {
         let mut all = Vec::new();
         self.db.objects.slice(&ObjectId(0), usize::MAX, |&ObjectId(id), object| {
             all.push(match &object.kind {
-                Kind::Local(local) => Counted::Local { id, vat: self.vats[local.vat].row.name.clone(), body: local.state.body.clone() },
+                Kind::Local(local) => Counted::Local {
+                    id,
+                    vat: self.vats[local.vat].row.name.clone(),
+                    body: local.state.body.clone(),
+                },
                 Kind::Import(import) => {
                     let pair = &self.peers[import.pair];
                     let broken = import.gone.is_some() || pair.has_ended();
@@ -71,11 +75,15 @@ impl Kernel {
                 self.add_export(pair, self.export_name(id, born), ExportRow { mention: 0, born });
             }
             Plant::MissingImport => {
-                let keys = self.db.imports.keys(&(pair, Export { number: 0, tag: Tag::default() }), 50_000, |key| key.0 == pair);
+                let keys =
+                    self.db.imports.keys(&(pair, Export { number: 0, tag: Tag::default() }), 50_000, |key| {
+                        key.0 == pair
+                    });
                 self.unlist_import(pair, keys.get(choice % keys.len().max(1))?.1);
             }
             Plant::ExtraImport => {
-                let export = Export { number: 1 + choice as u64 % 1000, tag: Tag(self.secrets.random_bytes()) };
+                let export =
+                    Export { number: 1 + choice as u64 % 1000, tag: Tag(self.secrets.random_bytes()) };
                 let id = self.add_import(pair, export);
                 // Held for a while, as it would be by a vat, or it would just be dropped.
                 self.new_url(id.into(), false);

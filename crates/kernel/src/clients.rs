@@ -10,12 +10,16 @@ use vatkeep_abi::{Effect, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::Token;
 
 use crate::{
-    ClientOutcome, ClientValue, Kernel, Lookup, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
+    ClientOutcome, ClientValue, Kernel, Lookup, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request,
+    RequestId,
     admin::Mode,
     holds::By,
     route::{Way, undeliverable},
     schedule::Source,
-    state::{Call, Decider, Load, Message, Outcome, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail, Timer, Url},
+    state::{
+        Call, Decider, Load, Message, Outcome, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail,
+        Timer, Url,
+    },
 };
 
 /// The most bytes of arguments that may wait for their turn.
@@ -43,14 +47,18 @@ fn size_bytes(request: &Request) -> usize {
 
 fn outcome_key(target: Token, key: &str) -> Result<OutcomeKey, Refusal> {
     if key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES {
-        return Err(Refusal::Invalid(format!("an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")));
+        return Err(Refusal::Invalid(format!(
+            "an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"
+        )));
     }
     Ok((target, Tail::from_slice(key.as_bytes())))
 }
 
 pub(crate) fn check_size(value: &ClientValue) -> Result<(), Refusal> {
     if value.body.len() > MAX_BODY_BYTES || value.refs.len() > MAX_REFS {
-        return Err(Refusal::Invalid(format!("arguments may have at most {MAX_BODY_BYTES} bytes and {MAX_REFS} references")));
+        return Err(Refusal::Invalid(format!(
+            "arguments may have at most {MAX_BODY_BYTES} bytes and {MAX_REFS} references"
+        )));
     }
     Ok(())
 }
@@ -86,9 +94,14 @@ impl Kernel {
     pub(crate) fn unavailable(&self) -> Option<Refusal> {
         Some(Refusal::Unavailable(match &self.identity.mode {
             Mode::Running => return None,
-            Mode::Fenced { by } => format!("this kernel is fenced: peer {by} has seen history that its store lacks"),
+            Mode::Fenced { by } => {
+                format!("this kernel is fenced: peer {by} has seen history that its store lacks")
+            }
             Mode::Unconfirmed { waiting_for } => {
-                format!("this kernel's store is a copy, and {} peers have yet to confirm it", waiting_for.len())
+                format!(
+                    "this kernel's store is a copy, and {} peers have yet to confirm it",
+                    waiting_for.len()
+                )
             }
         }))
     }
@@ -118,7 +131,8 @@ impl Kernel {
         let Clients { open, .. } = std::mem::take(&mut self.clients);
         let refusal = self.unavailable().expect("the kernel is not running");
         self.outputs.extend(open.into_iter().map(|(id, promise)| {
-            let doubt = || Refusal::Unavailable(format!("{refusal}; the call had been admitted and is in doubt"));
+            let doubt =
+                || Refusal::Unavailable(format!("{refusal}; the call had been admitted and is in doubt"));
             Output::Reply(id, Reply::Refused(promise.map_or_else(|| refusal.clone(), |_| doubt())))
         }));
     }
@@ -149,22 +163,30 @@ impl Kernel {
     }
 
     fn judge(&mut self, request: Request) -> Result<Verdict, Refusal> {
-        let pending = |promise, wait| if wait { Verdict::Wait(promise) } else { Verdict::Reply(Reply::Pending) };
+        let pending =
+            |promise, wait| if wait { Verdict::Wait(promise) } else { Verdict::Reply(Reply::Pending) };
         match request {
-            Request::Call { target, method, args, key } => self.judge_call(target, method, args, key.as_deref()),
+            Request::Call { target, method, args, key } => {
+                self.judge_call(target, method, args, key.as_deref())
+            }
             Request::Outcome { target, key, wait } => {
                 let Some(recorded) = self.recorded(&outcome_key(target, &key)?)? else {
                     self.url(target)?;
                     return Err(Refusal::UnknownKey);
                 };
-                Ok(recorded.outcome.map_or_else(|promise| pending(promise, wait), |outcome| Verdict::Reply(Reply::Outcome(outcome))))
+                Ok(recorded.outcome.map_or_else(
+                    |promise| pending(promise, wait),
+                    |outcome| Verdict::Reply(Reply::Outcome(outcome)),
+                ))
             }
             Request::Promise { promise, wait } => {
                 let Slot::Promise(promise) = self.url(promise)? else {
                     return Err(Refusal::Invalid("the URL is that of an object, not a promise".to_owned()));
                 };
                 let outcome = self.outcome(promise).cloned();
-                Ok(outcome.map_or(pending(promise, wait), |outcome| Verdict::Reply(Reply::Outcome(self.for_clients(&outcome)))))
+                Ok(outcome.map_or(pending(promise, wait), |outcome| {
+                    Verdict::Reply(Reply::Outcome(self.for_clients(&outcome)))
+                }))
             }
             Request::Pin(token) => self.pin(token).map(|_| Verdict::Reply(Reply::Done)),
             Request::Revoke(token) => match self.revoke_url(token) {
@@ -183,12 +205,21 @@ impl Kernel {
         }
     }
 
-    fn judge_call(&mut self, target: Token, method: String, args: ClientValue, key: Option<&str>) -> Result<Verdict, Refusal> {
+    fn judge_call(
+        &mut self,
+        target: Token,
+        method: String,
+        args: ClientValue,
+        key: Option<&str>,
+    ) -> Result<Verdict, Refusal> {
         check_size(&args)?;
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
             return Err(Refusal::Invalid(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes")));
         }
-        let key = key.map(|key| outcome_key(target, key)).transpose()?.map(|key| (key, self.call_hash(&method, &args)));
+        let key = key
+            .map(|key| outcome_key(target, key))
+            .transpose()?
+            .map(|key| (key, self.call_hash(&method, &args)));
         if let Some((key, hash)) = &key
             && let Some(recorded) = self.recorded(key)?
         {
@@ -199,16 +230,19 @@ impl Kernel {
             };
         }
         let target = self.url(target)?;
-        let (way, args) = (self.way(target), self.from_client(args)?);
+        let (way, args) = (self.way(target), self.client_message(args)?);
         let load = Load { entries: 1, bytes: args.size_bytes() };
         let refusal = match way {
-            Way::Peer(pair, ..) if !self.outbox_has_room(pair, load, load) => Some(vatkeep_abi::Code::OutboxFull),
+            Way::Peer(pair, ..) if !self.outbox_has_room(pair, load, load) => {
+                Some(vatkeep_abi::Code::OutboxFull)
+            }
             _ => self.refuses_outsider(way, load.bytes),
         };
         if let Some(code) = refusal {
             return Err(Refusal::Busy(undeliverable(code).message));
         }
-        let result = self.new_promise(Decider::Queued, key.as_ref().map(|(key, _)| Report::Client(key.clone())));
+        let result =
+            self.new_promise(Decider::Queued, key.as_ref().map(|(key, _)| Report::Client(key.clone())));
         if let Some((key, call)) = key {
             self.db.outcomes.create(key, Recorded { call, outcome: Err(result) });
         }
@@ -217,7 +251,8 @@ impl Kernel {
 
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.
     pub(crate) fn answer_clients(&mut self, promise: PromiseId, key: Option<OutcomeKey>, outcome: &Outcome) {
-        let mut waiting = if self.clients.waiting.is_empty() { None } else { self.clients.waiting.remove(&promise) };
+        let mut waiting =
+            if self.clients.waiting.is_empty() { None } else { self.clients.waiting.remove(&promise) };
         if waiting.is_none() && key.is_none() {
             return;
         }
@@ -229,7 +264,8 @@ impl Kernel {
             (_, key) => {
                 let outcome = self.for_clients(outcome);
                 if let Some(key) = key {
-                    self.db.outcomes.get_mut(&key).expect("an open call's key is recorded").outcome = Ok(outcome.clone());
+                    self.db.outcomes.get_mut(&key).expect("an open call's key is recorded").outcome =
+                        Ok(outcome.clone());
                     self.expire_after(self.limits.outcome_retention_ms, Timer::Outcome(key));
                 }
                 Reply::Outcome(outcome)
@@ -240,7 +276,7 @@ impl Kernel {
         self.reply(last, reply);
     }
 
-    pub(crate) fn from_client(&mut self, value: ClientValue) -> Result<Message, Refusal> {
+    pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {
         self.scheduler.spend_rows(value.refs.len());
         let slots = value.refs.iter().map(|token| self.url(*token)).collect::<Result<_, _>>()?;
         Ok(Message { body: value.body, slots })
@@ -249,7 +285,10 @@ impl Kernel {
     fn for_clients(&mut self, outcome: &Outcome) -> ClientOutcome {
         let value = outcome.as_ref().map_err(Clone::clone)?;
         self.scheduler.spend_rows(2 * value.slots.len());
-        Ok(ClientValue { body: value.body.clone(), refs: value.slots.iter().map(|slot| self.new_url(*slot, false)).collect() })
+        Ok(ClientValue {
+            body: value.body.clone(),
+            refs: value.slots.iter().map(|slot| self.new_url(*slot, false)).collect(),
+        })
     }
 
     pub(crate) fn url(&mut self, token: Token) -> Result<Slot, Refusal> {

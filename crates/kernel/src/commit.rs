@@ -110,7 +110,8 @@ impl Kernel {
         log.backing.changed.set(false);
 
         let bytes = writer.size_bytes();
-        let cut = idle_cut || log.volume().max((log.logged_bytes + bytes) / 2) >= self.limits.checkpoint_bytes;
+        let cut =
+            idle_cut || log.volume().max((log.logged_bytes + bytes) / 2) >= self.limits.checkpoint_bytes;
         log.note_record(bytes, cut);
         log.last_record_us = self.clock.now.steady_us;
         log.last_cut_was_idle = idle_cut;
@@ -151,7 +152,7 @@ impl Kernel {
         if next == 0 {
             self.log.backing.loaded_bytes.set(0);
         }
-        let (mut tables, mut looked) = (self.db.all(), 0);
+        let (tables, mut looked) = (self.db.all(), 0);
         while looked < rows && next < Tables::COUNT * SHARDS {
             looked += tables[next / SHARDS].sweep(next % SHARDS, self.log.last_cut_was_idle);
             next += 1;

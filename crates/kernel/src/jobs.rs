@@ -66,7 +66,10 @@ impl Kernel {
             jobs.push(JobInfo { what, rows_done: job.rows_done });
         });
         if !self.db.released.is_empty() {
-            jobs.push(JobInfo { what: format!("collecting {} released objects", self.db.released.len()), rows_done: 0 });
+            jobs.push(JobInfo {
+                what: format!("collecting {} released objects", self.db.released.len()),
+                rows_done: 0,
+            });
         }
         jobs.extend(self.describe_audit());
         jobs

@@ -44,7 +44,9 @@ impl Kernel {
     /// It is collected at the end of the step unless something holds it by then.
     pub(crate) fn create_object(&mut self, id: ObjectId, kind: Kind) {
         let born = self.secrets.branch();
-        self.db.objects.create(id, Object { holds: Holds::default(), exports: 0, born, watched: false, kind });
+        self.db
+            .objects
+            .create(id, Object { holds: Holds::default(), exports: 0, born, watched: false, kind });
         self.released.push(id.into());
     }
 

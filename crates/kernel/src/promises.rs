@@ -12,8 +12,8 @@ use crate::{
     Kernel,
     holds::By,
     state::{
-        Decider, Expiry, Holds, Listener, Message, Outcome, Pending, Promise, PromiseId, PromiseState, Report, Slot,
-        Task, Timer, VatId, Work,
+        Decider, Expiry, Holds, Listener, Message, Outcome, Pending, Promise, PromiseId, PromiseState,
+        Report, Slot, Task, Timer, VatId, Work,
     },
 };
 
@@ -26,7 +26,9 @@ pub(crate) enum Consequence {
 /// What a promise that follows another gets. Its own call did run, whatever became of the other's.
 fn followed(outcome: &Rc<Outcome>) -> Rc<Outcome> {
     match &**outcome {
-        Err(error) if error.effect == Effect::DidNotRun => Rc::new(Err(Rejection { effect: Effect::Ran, ..error.clone() })),
+        Err(error) if error.effect == Effect::DidNotRun => {
+            Rc::new(Err(Rejection { effect: Effect::Ran, ..error.clone() }))
+        }
         _ => outcome.clone(),
     }
 }
@@ -43,7 +45,9 @@ impl Kernel {
             waiter: false,
             report: report.map(Box::new),
         };
-        self.db.promises.create(id, Promise { holds: Holds::default(), state: PromiseState::Pending(pending) });
+        self.db
+            .promises
+            .create(id, Promise { holds: Holds::default(), state: PromiseState::Pending(pending) });
         self.meta.open_promises += 1;
     }
 
@@ -106,7 +110,8 @@ impl Kernel {
     /// Does nothing if the promise has settled: one that waits on itself is rejected while its call lives on.
     pub(crate) fn set_decider(&mut self, id: PromiseId, decider: Decider) {
         let Some(pending) = self.pending_mut(id) else { return };
-        let forwards = pending.queued_calls > 0 && matches!(decider, Decider::Peer { .. } | Decider::Follows(_));
+        let forwards =
+            pending.queued_calls > 0 && matches!(decider, Decider::Peer { .. } | Decider::Follows(_));
         let old = std::mem::replace(&mut pending.decider, decider);
         if forwards {
             self.consequences.push_back(Consequence::Forward(id));
@@ -118,7 +123,9 @@ impl Kernel {
     /// Undoes whatever was kept for a promise's former decider.
     fn dismiss(&mut self, id: PromiseId, decider: Decider) {
         match decider {
-            Decider::Open { expiry: Expiry::Stated(deadline), .. } => drop(self.db.deadlines.remove(&(deadline.0, id.0))),
+            Decider::Open { expiry: Expiry::Stated(deadline), .. } => {
+                drop(self.db.deadlines.remove(&(deadline.0, id.0)))
+            }
             Decider::Open { expiry: Expiry::Default { uptime_ms, .. }, .. } => {
                 self.db.expiries.remove(&(uptime_ms, id.0));
                 self.db.volatile.remove(&id);
@@ -181,7 +188,8 @@ impl Kernel {
         }
         if end == id {
             self.counters.promise_cycles += 1;
-            return self.reject(id, Rejection::new(Code::Cycle, Effect::Ran, "the promise was resolved to itself"));
+            return self
+                .reject(id, Rejection::new(Code::Cycle, Effect::Ran, "the promise was resolved to itself"));
         }
         self.hold(end, By::Root);
         self.listen(end, Listener::Follower(id));
@@ -203,7 +211,8 @@ impl Kernel {
             return;
         }
         let state = &mut self.db.promises.get_mut(&id).expect("it is pending").state;
-        let PromiseState::Pending(pending) = std::mem::replace(state, PromiseState::Settled(outcome.clone())) else {
+        let PromiseState::Pending(pending) = std::mem::replace(state, PromiseState::Settled(outcome.clone()))
+        else {
             unreachable!("it was pending")
         };
         self.meta.open_promises -= 1;
@@ -251,15 +260,21 @@ impl Kernel {
     fn notify(&mut self, id: PromiseId, listener: Listener, outcome: &Rc<Outcome>) {
         match listener {
             Listener::Call(call) => self.poke_call(call, outcome.is_err()),
-            Listener::Follower(follower) => self.consequences.push_back(Consequence::Settle(follower, followed(outcome))),
+            Listener::Follower(follower) => {
+                self.consequences.push_back(Consequence::Settle(follower, followed(outcome)))
+            }
             Listener::Embargo(held_back) => {
                 if let Some(&Decider::Embargo(object)) = self.decider(held_back) {
                     let value = Message { body: REF_BODY.to_vec(), slots: [object.into()].into() };
                     self.consequences.push_back(Consequence::Settle(held_back, Rc::new(Ok(value))));
                 }
             }
-            Listener::Result(pair, number) => self.send_resolution(pair, Question::Result(number), id, outcome),
-            Listener::Passed(pair, number) => self.send_resolution(pair, Question::Passed(number), id, outcome),
+            Listener::Result(pair, number) => {
+                self.send_resolution(pair, Question::Result(number), id, outcome)
+            }
+            Listener::Passed(pair, number) => {
+                self.send_resolution(pair, Question::Passed(number), id, outcome)
+            }
         }
     }
 

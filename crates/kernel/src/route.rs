@@ -10,7 +10,9 @@ use crate::{
     Kernel,
     holds::By,
     objects::broken,
-    state::{Call, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task, VatId},
+    state::{
+        Call, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task, VatId,
+    },
 };
 
 /// The most bytes of calls that may wait for one promise. They all move in the step that settles it.
@@ -43,10 +45,12 @@ impl Kernel {
                 Slot::Promise(id) => id,
             };
             target = match &self.db.promises.get(&id).expect("what is held exists").state {
-                PromiseState::Settled(outcome) => match outcome.as_ref().as_ref().map(|value| value.as_reference()) {
-                    Ok(Some(slot)) => slot,
-                    _ => return Way::Broken(Code::BadTarget),
-                },
+                PromiseState::Settled(outcome) => {
+                    match outcome.as_ref().as_ref().map(|value| value.as_reference()) {
+                        Ok(Some(slot)) => slot,
+                        _ => return Way::Broken(Code::BadTarget),
+                    }
+                }
                 // Calls that have yet to be forwarded go first.
                 PromiseState::Pending(pending) if pending.queued_calls > 0 => return Way::Behind(id),
                 PromiseState::Pending(pending) => match pending.decider {

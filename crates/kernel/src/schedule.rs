@@ -129,8 +129,10 @@ impl Kernel {
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
         let upkeep = [self.sweep_is_due().then_some(now), self.idle_cut_at(), self.peers.trim_at];
-        let ready = !self.scheduler.ready.is_empty() || !self.db.jobs.is_empty() || !self.db.released.is_empty();
-        let work = [ready.then_some(now), self.next_timer_us(), self.next_trace_us(), self.vats.next_rested_us()];
+        let ready =
+            !self.scheduler.ready.is_empty() || !self.db.jobs.is_empty() || !self.db.released.is_empty();
+        let work =
+            [ready.then_some(now), self.next_timer_us(), self.next_trace_us(), self.vats.next_rested_us()];
         let can_work = self.is_running() && !self.is_stalled();
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()
     }

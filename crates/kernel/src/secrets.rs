@@ -76,7 +76,8 @@ impl Kernel {
 
     /// The mark of the last sealed record.
     pub(crate) fn mark(&self) -> Mark {
-        let (branch, position) = (self.secrets.branches[self.secrets.branch() as usize].id, self.meta.position);
+        let (branch, position) =
+            (self.secrets.branches[self.secrets.branch() as usize].id, self.meta.position);
         Mark { branch, position, proof: self.sign(Purpose::Mark, branch, position) }
     }
 

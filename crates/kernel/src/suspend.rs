@@ -61,9 +61,11 @@ impl Kernel {
     pub(crate) fn poke_call(&mut self, id: CallId, rejected: bool) {
         let Some(call) = self.db.suspended.get(&id) else { return };
         let promises = &mut self.db.promises;
-        let mut is_settled = |id| promises.get(id).is_some_and(|promise| matches!(promise.state, PromiseState::Settled(_)));
+        let mut is_settled =
+            |id| promises.get(id).is_some_and(|promise| matches!(promise.state, PromiseState::Settled(_)));
         // Promises mostly settle in order or in reverse, so one of the ends is usually the one still pending.
-        let mut all_settled = || call.promises.first().into_iter().chain(call.promises.iter().rev()).all(&mut is_settled);
+        let mut all_settled =
+            || call.promises.first().into_iter().chain(call.promises.iter().rev()).all(&mut is_settled);
         let ready = match call.until {
             Until::First => true,
             Until::AllOrRejection => rejected || all_settled(),

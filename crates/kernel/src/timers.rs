@@ -25,7 +25,13 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn new(now: Now, uptime_ms: u64) -> Self {
-        Self { now, boot_steady_us: now.steady_us, boot_uptime_ms: uptime_ms, deadline_floor: 0, expiry_floor: 0 }
+        Self {
+            now,
+            boot_steady_us: now.steady_us,
+            boot_uptime_ms: uptime_ms,
+            deadline_floor: 0,
+            expiry_floor: 0,
+        }
     }
 
     pub fn uptime_ms(&self) -> u64 {
@@ -69,9 +75,15 @@ impl Kernel {
 
     pub(crate) fn next_timer_us(&self) -> Option<u64> {
         let Clock { now, deadline_floor, expiry_floor, .. } = self.clock;
-        let deadline = (!self.db.deadlines.is_empty()).then(|| deadline_floor.saturating_sub(now.wall.0).min(WALL_CHECK_MS));
-        let expiry = (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(self.clock.uptime_ms()));
-        deadline.into_iter().chain(expiry).min().map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)))
+        let deadline = (!self.db.deadlines.is_empty())
+            .then(|| deadline_floor.saturating_sub(now.wall.0).min(WALL_CHECK_MS));
+        let expiry =
+            (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(self.clock.uptime_ms()));
+        deadline
+            .into_iter()
+            .chain(expiry)
+            .min()
+            .map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)))
     }
 
     pub(crate) fn fire_timers(&mut self) -> bool {

@@ -40,11 +40,22 @@ pub(crate) struct Vat {
 
 impl Vat {
     pub fn new(row: VatRow) -> Self {
-        Self { row, unstored: VecDeque::new(), changed: false, average_ns: 0, rested_at: 0, cranks: 0, rolled_back: 0 }
+        Self {
+            row,
+            unstored: VecDeque::new(),
+            changed: false,
+            average_ns: 0,
+            rested_at: 0,
+            cranks: 0,
+            rolled_back: 0,
+        }
     }
 
     pub fn queue(&self) -> Load {
-        Load { entries: self.row.next_task - self.row.first_task + self.unstored.len() as u64, bytes: self.row.queued_bytes }
+        Load {
+            entries: self.row.next_task - self.row.first_task + self.unstored.len() as u64,
+            bytes: self.row.queued_bytes,
+        }
     }
 
     pub fn is_slow(&self) -> bool {
@@ -98,7 +109,9 @@ impl Task {
                 visit((*target).into());
                 call.args.slots.iter().copied().for_each(visit);
             }
-            Self::Broken { watcher, target, .. } => [watcher, target].into_iter().for_each(|id| visit((*id).into())),
+            Self::Broken { watcher, target, .. } => {
+                [watcher, target].into_iter().for_each(|id| visit((*id).into()))
+            }
             Self::Resume(_) | Self::SendFailed { .. } => {}
         }
     }
@@ -192,14 +205,16 @@ impl Kernel {
     /// Whether `load` fits within `1 / share` of the vat's queue. A call always fits an empty one.
     pub(crate) fn vat_has_room(&self, id: VatId, load: Load, share: u64) -> bool {
         let total = self.vats[id].queue() + load;
-        total.entries == 1 || total.fits(self.limits.vat_queue_entries / share, self.limits.vat_queue_bytes / share)
+        total.entries == 1
+            || total.fits(self.limits.vat_queue_entries / share, self.limits.vat_queue_bytes / share)
     }
 
     /// Whether `load` fits in the room beyond the vat's limit that is kept for finishing calls already begun.
     pub(crate) fn vat_has_overdraft(&self, id: VatId, load: Load) -> bool {
         let limits = &self.limits;
         let entries = limits.vat_queue_entries.saturating_add(limits.vat_overdraft_entries);
-        (self.vats[id].queue() + load).fits(entries, limits.vat_queue_bytes.saturating_add(limits.vat_overdraft_bytes))
+        (self.vats[id].queue() + load)
+            .fits(entries, limits.vat_queue_bytes.saturating_add(limits.vat_overdraft_bytes))
     }
 
     /// Takes in a call from a peer or client, and runs it at once if nothing is ahead of it.
@@ -209,7 +224,8 @@ impl Kernel {
                 self.run_task(id, Task::Call { target, call });
             }
             // A flush is never refused, since its answer must come after the calls ahead of it.
-            _ => match self.refuses_outsider(way, call.args.size_bytes()).filter(|_| !call.method.is_empty()) {
+            _ => match self.refuses_outsider(way, call.args.size_bytes()).filter(|_| !call.method.is_empty())
+            {
                 Some(code) => self.fail(call.reply, &call.method, undeliverable(code)),
                 None => self.send_along(way, call),
             },
@@ -264,14 +280,18 @@ impl Kernel {
             found.into_iter().for_each(|id| self.break_object(ObjectId(id), Code::VatTerminated));
             return next.map(|next| Work::Terminate { vat, objects, from: next.0 });
         }
-        let next = self.db.suspended.slice(&CallId(from), limit, |id, call| found.extend((call.vat == vat).then_some(id.0)));
+        let next = self
+            .db
+            .suspended
+            .slice(&CallId(from), limit, |id, call| found.extend((call.vat == vat).then_some(id.0)));
         found.into_iter().for_each(|id| self.end_terminated_call(CallId(id)));
         Some(Work::Terminate { vat, objects: next.is_none(), from: next.map_or(0, |next| next.0) })
     }
 
     pub(crate) fn end_terminated_call(&mut self, id: CallId) {
         if let Some(call) = self.take_suspended(id) {
-            let error = Rejection::new(Code::VatTerminated, Effect::Ran, "the vat was terminated during the call");
+            let error =
+                Rejection::new(Code::VatTerminated, Effect::Ran, "the vat was terminated during the call");
             self.fail(call.reply, &call.label, error);
         }
     }

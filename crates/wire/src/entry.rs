@@ -96,18 +96,34 @@ pub enum Entry<'a> {
     /// From the decider, which will not mention this passed promise again.
     Forget(u64),
     /// A one-way call failed.
-    Failed { vat: u32, label: u64, method: &'a str, error: Rejection },
+    Failed {
+        vat: u32,
+        label: u64,
+        method: &'a str,
+        error: Rejection,
+    },
     /// From an importer that no longer holds the object, having taken the home's entries up to `seen`. The home
     /// ignores it if it has mentioned the object since.
-    Drop { object: Export, seen: u64 },
+    Drop {
+        object: Export,
+        seen: u64,
+    },
     /// From a kernel that was handed the object, to its home, ahead of any use.
     Claim(Export),
     /// The answer to the claim that was entry number `claim`. A claim is not a mention.
-    Claimed { claim: u64, found: bool },
+    Claimed {
+        claim: u64,
+        found: bool,
+    },
     /// From the taker of a [`Reference::Third`], once it needs the giver's hold no longer.
-    Release { pin: u64 },
+    Release {
+        pin: u64,
+    },
     /// From the home: the object will take no more calls. It keeps its name and its place in both tables.
-    Gone { object: Export, code: Code },
+    Gone {
+        object: Export,
+        code: Code,
+    },
     /// Does nothing. Its acknowledgement shows that the receiver's incarnation was still alive.
     Ping,
     Reconcile(Reconcile),

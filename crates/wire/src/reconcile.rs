@@ -36,14 +36,29 @@ pub enum Scope {
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub enum Reconcile {
     /// From the home. An echo to a marker that it has forgotten is ignored.
-    Marker { id: u64, scope: Scope },
-    Echo { id: u64, upto: u64, digest: Digest, rows: Vec<Export> },
+    Marker {
+        id: u64,
+        scope: Scope,
+    },
+    Echo {
+        id: u64,
+        upto: u64,
+        digest: Digest,
+        rows: Vec<Export>,
+    },
     /// From the home: it exports these, and the importer has no row. This is a mention. The importer restores the
     /// row of any that it still holds, and drops the rest.
     Missing(Vec<Export>),
     /// From the home: the importer has rows for these, and they name nothing. The importer breaks them.
     Unknown(Vec<Export>),
     /// Asks the receiver to compare all its exports to the sender, row by row, and report.
-    Audit { id: u64 },
-    Report { id: u64, compared: u64, difference_count: u64, differences: Vec<String> },
+    Audit {
+        id: u64,
+    },
+    Report {
+        id: u64,
+        compared: u64,
+        difference_count: u64,
+        differences: Vec<String>,
+    },
 }

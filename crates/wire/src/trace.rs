@@ -27,18 +27,42 @@ pub enum Seed {
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub enum Fact {
     /// The seed is this node.
-    Is { seed: Seed, node: u64 },
+    Is {
+        seed: Seed,
+        node: u64,
+    },
     /// An object or settled promise with this many holds, not counting exports.
-    Held { node: u64, holds: u64 },
+    Held {
+        node: u64,
+        holds: u64,
+    },
     /// Held by a root, or a promise that can settle by itself. Not explored further.
-    Anchored { node: u64 },
+    Anchored {
+        node: u64,
+    },
     /// A promise that can settle once all of its edges' ends have, or with `any`, once one has.
-    Waits { node: u64, any: bool },
-    Edge { from: u64, to: u64 },
+    Waits {
+        node: u64,
+        any: bool,
+    },
+    Edge {
+        from: u64,
+        to: u64,
+    },
     /// The node is exported to `holder`, and was last mentioned in entry `mention`.
-    Exported { node: u64, holder: Party, mention: u64 },
+    Exported {
+        node: u64,
+        holder: Party,
+        mention: u64,
+    },
     /// The node stands for `seed` at `home`. The sender had sent and taken entries up to these numbers.
-    Remote { node: u64, home: Party, seed: Seed, sent: u64, received: u64 },
+    Remote {
+        node: u64,
+        home: Party,
+        seed: Seed,
+        sent: u64,
+        received: u64,
+    },
     /// The exploration reached its limit, so some edges end in nodes that are not described.
     Truncated,
 }

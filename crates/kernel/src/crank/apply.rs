@@ -42,7 +42,8 @@ impl Kernel {
             }
             (Ending::Wait { state, promises, until, deadline, label }, _) => {
                 let stage = Stage::Waiting;
-                let call = Suspended { vat: draft.vat, code, label, reply, state, promises, until, deadline, stage };
+                let call =
+                    Suspended { vat: draft.vat, code, label, reply, state, promises, until, deadline, stage };
                 self.suspend(call, draft.first_new_id);
             }
         }
@@ -60,7 +61,9 @@ impl Kernel {
                     let crowded = pair.link.is_some() && pair.outbox().entries > CROWDED_OUTBOX_ENTRIES;
                     if crowded { REST_PER_ENTRY_US } else { 0 }
                 }
-                Queue::Vat(vat) if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES => {
+                Queue::Vat(vat)
+                    if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES =>
+                {
                     (2 * self.vats[vat].average_ns / 1000).min(REST_PER_ENTRY_US)
                 }
                 Queue::Vat(_) => 0,
@@ -78,10 +81,19 @@ impl Kernel {
             match (*slot, change) {
                 (Slot::Object(id), &Change::Created { class, .. }) => {
                     let state = Message::default();
-                    let local = Local { vat, class, root: root == Some(id), has_maps: false, maps_hold: false, state };
+                    let local = Local {
+                        vat,
+                        class,
+                        root: root == Some(id),
+                        has_maps: false,
+                        maps_hold: false,
+                        state,
+                    };
                     self.create_object(id, Kind::Local(local));
                 }
-                (Slot::Object(id), &Change::Resolver(promise)) => self.create_object(id, Kind::Resolver { vat, promise }),
+                (Slot::Object(id), &Change::Resolver(promise)) => {
+                    self.create_object(id, Kind::Resolver { vat, promise })
+                }
                 (Slot::Promise(id), &Change::Opened { deadline }) => self.open_promise(id, vat, deadline),
                 (Slot::Promise(id), Change::Result { .. }) => self.create_promise(id, Decider::Queued, None),
                 (Slot::Promise(id), Change::Refused(error)) => {

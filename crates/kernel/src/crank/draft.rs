@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 use vatkeep_abi::{
-    Code, End, Fault, Handle, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES, MAX_STATE_REFS, Rejection,
-    Time, Until, Value,
+    Code, End, Fault, Handle, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES, MAX_STATE_REFS,
+    Rejection, Time, Until, Value,
 };
 
 use super::Cause;
@@ -27,24 +27,42 @@ pub(super) enum Queue {
 /// What the crank has done to the reference behind a handle.
 pub(super) enum Change {
     None,
-    Created { class: u32, state: Message, revoked: bool },
-    Written { class: u32, state: Message },
+    Created {
+        class: u32,
+        state: Message,
+        revoked: bool,
+    },
+    Written {
+        class: u32,
+        state: Message,
+    },
     Revoked,
     /// A new resolver.
     Resolver(PromiseId),
     /// A new promise that is left open.
-    Opened { deadline: Option<Time> },
+    Opened {
+        deadline: Option<Time>,
+    },
     /// The result of a new call. Calls to it go to the same outbox, if there is one.
-    Result { outbox: Option<PairId> },
+    Result {
+        outbox: Option<PairId>,
+    },
     Refused(Box<Rejection>),
 }
 
 /// What takes effect in the order that the crank did it.
 pub(super) enum Act {
     /// A one-way send to a promise has a `report`, and a result that its vat never sees.
-    Send { target: Slot, call: Call, report: Option<Report> },
+    Send {
+        target: Slot,
+        call: Call,
+        report: Option<Report>,
+    },
     Resolve(PromiseId, Outcome),
-    Watch { target: ObjectId, watcher: ObjectId },
+    Watch {
+        target: ObjectId,
+        watcher: ObjectId,
+    },
 }
 
 /// How a crank that commits ends.
@@ -52,7 +70,13 @@ pub(super) enum Ending {
     Return(Message),
     /// The root of a new vat.
     Started(ObjectId),
-    Wait { state: Message, promises: SmallVec<[PromiseId; 2]>, until: Until, deadline: Option<Time>, label: String },
+    Wait {
+        state: Message,
+        promises: SmallVec<[PromiseId; 2]>,
+        until: Until,
+        deadline: Option<Time>,
+        label: String,
+    },
 }
 
 #[derive(Default)]
@@ -151,7 +175,12 @@ impl Draft {
         self.message_within(value, MAX_BODY_BYTES, MAX_REFS)
     }
 
-    fn message_within(&mut self, value: Value<'_>, max_bytes: usize, max_refs: usize) -> Result<Message, Fault> {
+    fn message_within(
+        &mut self,
+        value: Value<'_>,
+        max_bytes: usize,
+        max_refs: usize,
+    ) -> Result<Message, Fault> {
         let (bytes, refs) = (value.body.len(), value.refs.len());
         if bytes > max_bytes || refs > max_refs {
             return Err(Fault(format!(
@@ -178,13 +207,16 @@ impl Draft {
             return Err(trap(too_many_bytes(kernel.limits.crank_bytes)));
         }
         match (end, cause) {
-            (End::Return(value), Cause::Start { .. }) => self.root(value.as_value()).map(Ending::Started).map_err(trap),
+            (End::Return(value), Cause::Start { .. }) => {
+                self.root(value.as_value()).map(Ending::Started).map_err(trap)
+            }
             (End::Return(value), _) => self.message(value.as_value()).map(Ending::Return).map_err(trap),
             (End::Wait { .. }, Cause::Start { .. } | Cause::Upgrade { .. }) => {
                 Err(End::Trap("the first crank of a vat's code cannot wait".to_owned()))
             }
             (End::Wait { state, promises, until, deadline, mut label }, _) => {
-                let state = self.message_within(state.as_value(), MAX_STATE_BYTES, MAX_STATE_REFS).map_err(trap)?;
+                let state =
+                    self.message_within(state.as_value(), MAX_STATE_BYTES, MAX_STATE_REFS).map_err(trap)?;
                 let promises = promises.into_iter().map(|handle| self.promise(handle));
                 let mut promises = promises.collect::<Result<SmallVec<_>, _>>().map_err(trap)?;
                 promises.sort_unstable();

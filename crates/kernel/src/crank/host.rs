@@ -6,8 +6,8 @@
 use std::ops::Bound;
 
 use vatkeep_abi::{
-    Code, Effect, Fault, Handle, Host, Key, Level, MAX_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId,
-    Rejection, Settled, Time, Value,
+    Code, Effect, Fault, Handle, Host, Key, Level, MAX_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry,
+    MapId, Rejection, Settled, Time, Value,
 };
 
 use super::draft::{Act, Change, Draft, Queue, too_many_bytes};
@@ -72,7 +72,8 @@ impl Crank<'_> {
             self.draft.bytes += body.len();
             return Some(Value { body, refs: &self.draft.lent_refs });
         }
-        let stored = if key.0.0 < self.draft.first_new_id { self.kernel.db.maps.get(key)? } else { return None };
+        let stored =
+            if key.0.0 < self.draft.first_new_id { self.kernel.db.maps.get(key)? } else { return None };
         Some(lend(self.draft, stored))
     }
 
@@ -82,7 +83,8 @@ impl Crank<'_> {
         let start = if inclusive { Bound::Included(from) } else { Bound::Excluded(from) };
         let mut skipped = 0;
         let drafted = self.draft.maps.range((start, Bound::Unbounded)).take_while(|(key, _)| in_map(key));
-        let drafted = drafted.inspect(|_| skipped += 1).find(|(_, value)| value.is_some()).map(|(key, _)| key);
+        let drafted =
+            drafted.inspect(|_| skipped += 1).find(|(_, value)| value.is_some()).map(|(key, _)| key);
         let mut next = drafted.cloned();
         self.kernel.db.maps.scan(from, |key, _| {
             if !in_map(key) || drafted.is_some_and(|drafted| drafted <= key) {
@@ -123,7 +125,9 @@ impl Crank<'_> {
             Queue::Vat(vat) if draft.finishing => {
                 (!self.kernel.vat_has_overdraft(vat, load)).then_some(Code::QueueFull)
             }
-            Queue::Vat(vat) => (!self.kernel.vat_has_room(vat, load, VAT_QUEUE_SHARE)).then_some(Code::QueueFull),
+            Queue::Vat(vat) => {
+                (!self.kernel.vat_has_room(vat, load, VAT_QUEUE_SHARE)).then_some(Code::QueueFull)
+            }
             Queue::Outbox(pair) => {
                 let fits = self.kernel.outbox_has_room(pair, load, draft.queued_in_outboxes + one)
                     || draft.finishing && self.kernel.overdraft_has_room(pair, draft.vat, load);
@@ -154,7 +158,9 @@ impl Crank<'_> {
         let (promise, open) = match self.draft.entry(resolver)?.1 {
             Change::Resolver(promise) => (promise, true),
             Change::None => match self.kernel.object(id).kind {
-                Kind::Resolver { vat, promise } if vat == self.draft.vat => (promise, self.kernel.is_open(promise)),
+                Kind::Resolver { vat, promise } if vat == self.draft.vat => {
+                    (promise, self.kernel.is_open(promise))
+                }
                 _ => return fault("the reference is not one of this vat's resolvers"),
             },
             _ => return fault("the reference is not a resolver"),
@@ -199,7 +205,9 @@ impl Host for Crank<'_> {
     fn class_of(&mut self, handle: Handle) -> Result<Option<u32>, Fault> {
         let vat = self.draft.vat;
         Ok(match self.draft.entry(handle)? {
-            (_, Change::Created { class, revoked: false, .. } | Change::Written { class, .. }) => Some(*class),
+            (_, Change::Created { class, revoked: false, .. } | Change::Written { class, .. }) => {
+                Some(*class)
+            }
             (Slot::Object(id), Change::None) => match &self.kernel.object(*id).kind {
                 Kind::Local(local) if local.vat == vat => Some(local.class),
                 _ => None,
@@ -223,7 +231,9 @@ impl Host for Crank<'_> {
             let Kind::Local(local) = &self.kernel.object(id).kind else { unreachable!("it is this vat's") };
             return Ok(lend(self.draft, &local.state));
         }
-        let (Change::Created { state, .. } | Change::Written { state, .. }) = &self.draft.handles[object.0 as usize].1 else {
+        let (Change::Created { state, .. } | Change::Written { state, .. }) =
+            &self.draft.handles[object.0 as usize].1
+        else {
             unreachable!("it is this vat's")
         };
         self.draft.bytes += state.size_bytes() as usize;
@@ -271,7 +281,12 @@ impl Host for Crank<'_> {
         Ok(())
     }
 
-    fn map_next(&mut self, map: MapId, from: Key<'_>, inclusive: bool) -> Result<Option<MapEntry<'_>>, Fault> {
+    fn map_next(
+        &mut self,
+        map: MapId,
+        from: Key<'_>,
+        inclusive: bool,
+    ) -> Result<Option<MapEntry<'_>>, Fault> {
         let from = self.map_key(map, from)?;
         self.draft.operations += 4;
         let Some(key) = self.next_key(&from, inclusive) else { return Ok(None) };
@@ -289,22 +304,35 @@ impl Host for Crank<'_> {
         let result = PromiseId(self.kernel.next_id());
         let change = match room {
             Ok(queue) => {
-                let (target, call) = (self.draft.slot(target)?, Call { reply: ReplyTo::Promise(result), ..call });
+                let (target, call) =
+                    (self.draft.slot(target)?, Call { reply: ReplyTo::Promise(result), ..call });
                 self.draft.acts.push(Act::Send { target, call, report: None });
-                Change::Result { outbox: if let Some(Queue::Outbox(pair)) = queue { Some(pair) } else { None } }
+                Change::Result {
+                    outbox: if let Some(Queue::Outbox(pair)) = queue { Some(pair) } else { None },
+                }
             }
             Err(code) => Change::Refused(Box::new(undeliverable(code))),
         };
         Ok(self.draft.add(result.into(), change))
     }
 
-    fn notify(&mut self, target: Handle, method: &str, args: Value<'_>, label: u64) -> Result<Option<Code>, Fault> {
+    fn notify(
+        &mut self,
+        target: Handle,
+        method: &str,
+        args: Value<'_>,
+        label: u64,
+    ) -> Result<Option<Code>, Fault> {
         let call = self.new_call(method, args)?;
         if let Err(code) = self.reserve(target, call.args.size_bytes())? {
             return Ok(Some(code));
         }
         let (target, vat) = (self.draft.slot(target)?, self.draft.vat);
-        let report = matches!(target, Slot::Promise(_)).then(|| Report::Sender { vat, label, method: method.to_owned() });
+        let report = matches!(target, Slot::Promise(_)).then(|| Report::Sender {
+            vat,
+            label,
+            method: method.to_owned(),
+        });
         let call = Call { reply: ReplyTo::OneWay { pair: None, vat: vat.0, label }, ..call };
         self.draft.acts.push(Act::Send { target, call, report });
         Ok(None)
@@ -313,7 +341,10 @@ impl Host for Crank<'_> {
     fn open(&mut self, deadline: Option<Time>) -> Result<(Handle, Handle), Fault> {
         self.charge(CALL_BYTES)?;
         let (promise, resolver) = (PromiseId(self.kernel.next_id()), ObjectId(self.kernel.next_id()));
-        Ok((self.draft.add(promise.into(), Change::Opened { deadline }), self.draft.add(resolver.into(), Change::Resolver(promise))))
+        Ok((
+            self.draft.add(promise.into(), Change::Opened { deadline }),
+            self.draft.add(resolver.into(), Change::Resolver(promise)),
+        ))
     }
 
     fn fulfil(&mut self, resolver: Handle, value: Value<'_>) -> Result<bool, Fault> {
@@ -326,7 +357,8 @@ impl Host for Crank<'_> {
             return fault(format!("an error's data is over {MAX_TEXT_BYTES} bytes"));
         }
         self.charge(message.len() + data.len())?;
-        let error = Rejection { data: data.to_vec(), ..Rejection::new(Code::Threw, Effect::Ran, clipped(message)) };
+        let error =
+            Rejection { data: data.to_vec(), ..Rejection::new(Code::Threw, Effect::Ran, clipped(message)) };
         self.resolve(resolver, Err(error))
     }
 
@@ -335,7 +367,11 @@ impl Host for Crank<'_> {
         let id = self.draft.promise(promise)?;
         if id.0 >= self.draft.first_new_id {
             let change = &self.draft.entry(promise)?.1;
-            return Ok(if let Change::Refused(error) = change { Some(Settled::Rejected(error)) } else { None });
+            return Ok(if let Change::Refused(error) = change {
+                Some(Settled::Rejected(error))
+            } else {
+                None
+            });
         }
         Ok(self.kernel.outcome(id).map(|outcome| match &**outcome {
             Ok(value) => Settled::Fulfilled(lend(self.draft, value)),

@@ -18,7 +18,7 @@ use crate::{
 
 /// The fixed cost of a crank, and how much fuel burns in a nanosecond.
 const CRANK_NS: u64 = 1000;
-const FUEL_PER_NS: u64 = 4;
+const FUEL_PER_NS: u64 = 8;
 /// A vat that runs out of fuel rests for this many times what that cost, so a loop takes a small share of the time.
 const REST_FACTOR: u64 = 20;
 
@@ -77,7 +77,9 @@ impl Kernel {
                 self.cycles.touch(target.into());
                 let error = match (self.breakage(target), call.reply) {
                     (Some(code), _) => broken(code),
-                    (None, ReplyTo::Promise(flush)) if call.method.is_empty() => return self.fulfil(flush, Message::null()),
+                    (None, ReplyTo::Promise(flush)) if call.method.is_empty() => {
+                        return self.fulfil(flush, Message::null());
+                    }
                     (None, _) => {
                         let cause = Cause::Call { target, method: &call.method, args: &call.args };
                         let Err(error) = self.crank(vat, code, cause, call.reply) else { return };
@@ -91,11 +93,21 @@ impl Kernel {
             _ if terminated => {}
             // No one is left to tell if these fail; the vat's log has the error.
             Task::SendFailed { label, method, error } => {
-                let _ = self.crank(vat, code, Cause::SendFailed { label, method: &method, error: &error }, ReplyTo::Nobody);
+                let _ = self.crank(
+                    vat,
+                    code,
+                    Cause::SendFailed { label, method: &method, error: &error },
+                    ReplyTo::Nobody,
+                );
             }
             Task::Broken { watcher, target, code: why } => {
                 if self.breakage(watcher).is_none() {
-                    let _ = self.crank(vat, code, Cause::Broken { watcher, target, error: &broken(why) }, ReplyTo::Nobody);
+                    let _ = self.crank(
+                        vat,
+                        code,
+                        Cause::Broken { watcher, target, error: &broken(why) },
+                        ReplyTo::Nobody,
+                    );
                 }
             }
         }
@@ -106,10 +118,13 @@ impl Kernel {
         let (Stage::Woken { timed_out } | Stage::Trapped { timed_out, .. }) = call.stage else {
             unreachable!("only a call that has woken is resumed")
         };
-        let Err(error) = self.crank(call.vat, call.code, Cause::Resume { state: &call.state, timed_out }, call.reply) else {
+        let Err(error) =
+            self.crank(call.vat, call.code, Cause::Resume { state: &call.state, timed_out }, call.reply)
+        else {
             return;
         };
-        let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory).then(|| error.message.clone());
+        let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
+            .then(|| error.message.clone());
         self.fail(call.reply, &call.label, Rejection { effect: Effect::Ran, ..error });
         if let Some(trap) = trap {
             self.park(id, call, timed_out, trap);
@@ -117,7 +132,13 @@ impl Kernel {
     }
 
     /// Runs one crank and, if it commits, applies it and answers `reply`. Otherwise nothing has changed.
-    pub(crate) fn crank(&mut self, vat: VatId, code: CodeNo, cause: Cause<'_>, reply: ReplyTo) -> Result<(), Rejection> {
+    pub(crate) fn crank(
+        &mut self,
+        vat: VatId,
+        code: CodeNo,
+        cause: Cause<'_>,
+        reply: ReplyTo,
+    ) -> Result<(), Rejection> {
         let mut draft = self.runner.draft.take().expect("cranks do not nest");
         draft.begin(vat, cause.is_finishing(), self.meta.last_id + 1);
         let (end, fuel) = match self.loaded_code(code) {
@@ -175,7 +196,9 @@ impl Kernel {
                 Delivery::Call { target: handle(target), class, state, method, args: value }
             }
             Cause::Resume { timed_out, .. } => Delivery::Resume { state: value, timed_out },
-            Cause::SendFailed { label, method, error } => Delivery::SendFailed { root: handle(root), label, method, error },
+            Cause::SendFailed { label, method, error } => {
+                Delivery::SendFailed { root: handle(root), label, method, error }
+            }
             Cause::Broken { watcher, target, error } => {
                 Delivery::Broken { watcher: handle(watcher), class, target: handle(target), error }
             }
@@ -215,6 +238,10 @@ impl Kernel {
     }
 
     fn log_line(&mut self, vat: VatId, level: Level, text: &str) {
-        self.outputs.push(Output::Log { vat: self.vats[vat].row.name.clone(), level, text: clipped(text).to_owned() });
+        self.outputs.push(Output::Log {
+            vat: self.vats[vat].row.name.clone(),
+            level,
+            text: clipped(text).to_owned(),
+        });
     }
 }

@@ -92,7 +92,14 @@ impl Kernel {
     }
 
     /// Begins our part of a trace, in place of the same tracer's last one.
-    pub(super) fn begin_session(&mut self, tracer: Option<PairId>, id: u64, quarry: Quarry, limit: usize, starts: &[Slot]) {
+    pub(super) fn begin_session(
+        &mut self,
+        tracer: Option<PairId>,
+        id: u64,
+        quarry: Quarry,
+        limit: usize,
+        starts: &[Slot],
+    ) {
         self.cycles.sessions.retain(|session| session.tracer != tracer);
         let mut session = Session {
             tracer,
@@ -111,7 +118,8 @@ impl Kernel {
     }
 
     fn take_session(&mut self, tracer: Option<PairId>, id: u64) -> Option<Session> {
-        let place = self.cycles.sessions.iter().position(|session| (session.tracer, session.id) == (tracer, id))?;
+        let place =
+            self.cycles.sessions.iter().position(|session| (session.tracer, session.id) == (tracer, id))?;
         Some(self.cycles.sessions.remove(place))
     }
 
@@ -119,7 +127,11 @@ impl Kernel {
         let answer = match message {
             Trace::Explore { id, first, limit, seeds } => {
                 if first {
-                    let quarry = if matches!(seeds.first(), Some(Seed::Promise { .. })) { Quarry::Deadlock } else { Quarry::Garbage };
+                    let quarry = if matches!(seeds.first(), Some(Seed::Promise { .. })) {
+                        Quarry::Deadlock
+                    } else {
+                        Quarry::Garbage
+                    };
                     self.begin_session(Some(pair), id, quarry, limit as usize, &[]);
                 }
                 self.explore(Some(pair), id, &seeds)
@@ -134,7 +146,9 @@ impl Kernel {
     pub(super) fn explore(&mut self, tracer: Option<PairId>, id: u64, seeds: &[Seed]) -> Trace {
         let others: usize = self.cycles.sessions.iter().map(|session| session.seen.len()).sum();
         let room = others < MAX_NODES_IN_ALL && seeds.len() <= super::tracer::MAX_SEEDS;
-        let Some(mut session) = self.take_session(tracer, id).filter(|_| room) else { return Trace::Lost { id } };
+        let Some(mut session) = self.take_session(tracer, id).filter(|_| room) else {
+            return Trace::Lost { id };
+        };
         let (mut facts, limit) = (Vec::new(), FACTS_PER_ROW * self.limits.slice_rows);
         for seed in seeds {
             if let Some(slot) = self.sow(*seed, &session) {
@@ -150,7 +164,9 @@ impl Kernel {
             }
             match (session.frontier.pop(), session.quarry) {
                 (Some(slot), Quarry::Garbage) => self.describe_holder_node(&mut session, slot, &mut facts),
-                (Some(Slot::Promise(id)), Quarry::Deadlock) => self.describe_wait(&mut session, id, &mut facts),
+                (Some(Slot::Promise(id)), Quarry::Deadlock) => {
+                    self.describe_wait(&mut session, id, &mut facts)
+                }
                 _ => break,
             }
         }
@@ -179,8 +195,9 @@ impl Kernel {
     pub(super) fn is_anchored(&mut self, slot: Slot) -> bool {
         match slot {
             Slot::Object(id) => self.db.objects.get(&id).is_some_and(|object| object.holds.rooted > 0),
-            Slot::Promise(id) => (self.db.promises.get(&id))
-                .is_some_and(|promise| promise.holds.rooted > 0 || matches!(promise.state, PromiseState::Pending(_))),
+            Slot::Promise(id) => (self.db.promises.get(&id)).is_some_and(|promise| {
+                promise.holds.rooted > 0 || matches!(promise.state, PromiseState::Pending(_))
+            }),
         }
     }
 
@@ -213,7 +230,8 @@ impl Kernel {
                 session.maps_from = local.maps_hold.then(|| first_map_key(id));
             }
             Kind::Import(import) if import.listed && !self.peers[import.pair].has_ended() => {
-                let seed = Seed::Object { number: import.export.number, proof: proof(import.export, session.id) };
+                let seed =
+                    Seed::Object { number: import.export.number, proof: proof(import.export, session.id) };
                 let pair = import.pair;
                 facts.push(self.remote(node, pair, seed));
             }
@@ -236,7 +254,12 @@ impl Kernel {
                 return false;
             }
             left -= 1;
-            value.slots.iter().copied().chain(key_slot(key)).for_each(|held| session.edge(owner.into(), held, facts));
+            value
+                .slots
+                .iter()
+                .copied()
+                .chain(key_slot(key))
+                .for_each(|held| session.edge(owner.into(), held, facts));
             true
         });
         self.scheduler.spend_rows(self.limits.slice_rows - left);
@@ -253,17 +276,28 @@ impl Kernel {
             Some(Decider::Behind(other) | Decider::Follows(other)) => (vec![other], false),
             Some(Decider::Peer { pair, question, .. }) if !self.peers[pair].has_ended() => {
                 facts.push(Fact::Waits { node, any: true });
-                return facts.push(self.remote(node, pair, Seed::Promise { asker: self.own_party(), question }));
+                return facts.push(self.remote(
+                    node,
+                    pair,
+                    Seed::Promise { asker: self.own_party(), question },
+                ));
             }
             Some(Decider::Suspended(call)) => match self.db.suspended.get(&call) {
                 // A join that a rejection would end can wake as long as any of its promises can settle.
-                Some(call) if call.stage == Stage::Waiting && call.deadline.is_none() && !self.vats[call.vat].row.terminated => {
+                Some(call)
+                    if call.stage == Stage::Waiting
+                        && call.deadline.is_none()
+                        && !self.vats[call.vat].row.terminated =>
+                {
                     let (promises, until) = (call.promises.clone(), call.until);
                     // A promise that has settled but not yet told this call may be about to wake it.
                     let about_to_wake = promises.iter().any(|id| {
-                        self.outcome(*id).is_some_and(|outcome| until == Until::First || until == Until::AllOrRejection && outcome.is_err())
+                        self.outcome(*id).is_some_and(|outcome| {
+                            until == Until::First || until == Until::AllOrRejection && outcome.is_err()
+                        })
                     });
-                    let pending = promises.into_iter().filter(|id| !about_to_wake && self.pending(*id).is_some());
+                    let pending =
+                        promises.into_iter().filter(|id| !about_to_wake && self.pending(*id).is_some());
                     (pending.collect(), until != Until::All)
                 }
                 _ => (Vec::new(), true),
@@ -281,9 +315,13 @@ impl Kernel {
     pub(super) fn confirm(&mut self, tracer: Option<PairId>, id: u64) -> Trace {
         let Some(session) = self.take_session(tracer, id) else { return Trace::Lost { id } };
         self.scheduler.spend_rows(session.touched.len());
-        let changed = session.touched.into_iter().filter(|slot| !(session.seen[slot].anchored && self.is_anchored(*slot)));
+        let changed = session
+            .touched
+            .into_iter()
+            .filter(|slot| !(session.seen[slot].anchored && self.is_anchored(*slot)));
         let changed = changed.map(Slot::number).collect();
-        let received = session.holders.iter().map(|pair| (self.peers[*pair].party(), self.peers[*pair].row.received));
+        let received =
+            session.holders.iter().map(|pair| (self.peers[*pair].party(), self.peers[*pair].row.received));
         Trace::Confirmed { id, changed, received: received.collect() }
     }
 }

@@ -24,7 +24,9 @@ enum Shape {
     Undescribed,
     Anchored,
     Held(u64),
-    Waits { any: bool },
+    Waits {
+        any: bool,
+    },
 }
 
 struct Node {
@@ -58,7 +60,15 @@ pub(super) struct Graph {
 
 impl Graph {
     fn node(&mut self, party: Party, number: u64) -> NodeIndex {
-        let new = || self.graph.add_node(Node { party, number, shape: Shape::default(), local_holds: 0, changed: false });
+        let new = || {
+            self.graph.add_node(Node {
+                party,
+                number,
+                shape: Shape::default(),
+                local_holds: 0,
+                changed: false,
+            })
+        };
         *self.indices.entry((party, number)).or_insert_with(new)
     }
 
@@ -112,9 +122,12 @@ impl Graph {
 
     /// Adds the edges between kernels. Returns each remote's far end, where its home named one.
     fn join(&mut self) -> Vec<Option<NodeIndex>> {
-        let ends: Vec<_> = self.remotes.iter().map(|remote| self.seeds.get(&(remote.home, remote.seed)).copied()).collect();
+        let ends: Vec<_> =
+            self.remotes.iter().map(|remote| self.seeds.get(&(remote.home, remote.seed)).copied()).collect();
         for (remote, end) in self.remotes.iter().zip(&ends) {
-            end.iter().for_each(|end| drop(self.graph.add_edge(remote.node, *end, ())));
+            if let Some(end) = end {
+                self.graph.add_edge(remote.node, *end, ());
+            }
         }
         ends
     }
@@ -142,8 +155,10 @@ impl Graph {
                 None => {}
             }
         }
-        let held_from_outside = |node: &Node| !matches!(node.shape, Shape::Held(holds) if holds == node.local_holds);
-        let mut alive: Vec<_> = self.graph.node_indices().filter(|node| held_from_outside(&self.graph[*node])).collect();
+        let held_from_outside =
+            |node: &Node| !matches!(node.shape, Shape::Held(holds) if holds == node.local_holds);
+        let mut alive: Vec<_> =
+            self.graph.node_indices().filter(|node| held_from_outside(&self.graph[*node])).collect();
         for &(node, holder, mention) in &self.exports {
             let Some(remote) = importers.get(&(node, holder)) else {
                 alive.push(node);
@@ -157,7 +172,8 @@ impl Graph {
         }
         let alive = self.spread(&alive, Direction::Outgoing);
         // What a doubtful node leads to may be alive. What leads to one may be on a cycle that we have not seen whole.
-        let (maybe_alive, maybe_on_cycle) = (self.spread(&doubts, Direction::Outgoing), self.spread(&doubts, Direction::Incoming));
+        let (maybe_alive, maybe_on_cycle) =
+            (self.spread(&doubts, Direction::Outgoing), self.spread(&doubts, Direction::Incoming));
         let fate = |index: usize| match (alive[index], maybe_alive[index], maybe_on_cycle[index]) {
             (true, _, false) => Fate::Alive,
             (false, false, _) => Fate::Garbage,
@@ -186,16 +202,22 @@ impl Graph {
             }
         };
         let mut needed: Vec<usize> = self.graph.node_indices().map(needs).collect();
-        let mut settling: Vec<_> = self.graph.node_indices().filter(|node| needed[node.index()] == 0).collect();
+        let mut settling: Vec<_> =
+            self.graph.node_indices().filter(|node| needed[node.index()] == 0).collect();
         while let Some(node) = settling.pop() {
-            for waiter in self.graph.neighbors_directed(node, Direction::Incoming).filter(|waiter| together(node, *waiter)) {
+            for waiter in self
+                .graph
+                .neighbors_directed(node, Direction::Incoming)
+                .filter(|waiter| together(node, *waiter))
+            {
                 if needed[waiter.index()] == 1 {
                     settling.push(waiter);
                 }
                 needed[waiter.index()] = needed[waiter.index()].saturating_sub(1);
             }
         }
-        let stuck = self.graph.node_indices().filter(|node| needed[node.index()] > 0).map(|node| &self.graph[node]);
+        let stuck =
+            self.graph.node_indices().filter(|node| needed[node.index()] > 0).map(|node| &self.graph[node]);
         stuck.filter(|node| node.party == us).map(|node| node.number).collect()
     }
 }

@@ -99,7 +99,10 @@ impl Kernel {
             Some(trace) => Some(trace.due_us()),
             None => {
                 let garbage = (!self.db.suspects.is_empty()).then_some(cycles.garbage.due_us);
-                garbage.into_iter().chain((!self.db.waiters.is_empty()).then_some(cycles.deadlocks.due_us)).min()
+                garbage
+                    .into_iter()
+                    .chain((!self.db.waiters.is_empty()).then_some(cycles.deadlocks.due_us))
+                    .min()
             }
         };
         own.into_iter().chain(cycles.sessions.iter().map(|session| session.expires_us)).min()
@@ -117,7 +120,9 @@ impl Kernel {
         }
         let mut due = [Quarry::Deadlock, Quarry::Garbage];
         due.sort_by_key(|quarry| self.cycles.round(*quarry).due_us);
-        let due = due.into_iter().find(|quarry| self.cycles.round(*quarry).due_us <= now && !self.suspects_of(*quarry).is_empty());
+        let due = due
+            .into_iter()
+            .find(|quarry| self.cycles.round(*quarry).due_us <= now && !self.suspects_of(*quarry).is_empty());
         due.map(|quarry| self.begin_trace(quarry)).is_some()
     }
 
@@ -134,7 +139,9 @@ impl Kernel {
         use crate::state::{Kind, PromiseState};
         let code = vatkeep_abi::Code::NoSuchObject;
         match slot {
-            Slot::Object(id) => matches!(self.db.objects.get(&id)?.kind, Kind::Local(_)).then(|| self.empty_object(id, code)),
+            Slot::Object(id) => {
+                matches!(self.db.objects.get(&id)?.kind, Kind::Local(_)).then(|| self.empty_object(id, code))
+            }
             Slot::Promise(id) => {
                 let promise = self.db.promises.get_mut(&id)?;
                 let slots = promise.slots().to_vec();

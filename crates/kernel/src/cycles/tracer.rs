@@ -38,7 +38,9 @@ enum Part {
     New,
     /// Has more to describe.
     More,
-    Asked { until_us: u64 },
+    Asked {
+        until_us: u64,
+    },
     Described,
     Confirmed,
     Silent,
@@ -148,9 +150,13 @@ impl Kernel {
             self.finish_trace();
         } else {
             let described = trace.members.values_mut().filter(|member| member.part == Part::Described);
-            let asked = described.filter_map(|member| member.pair.inspect(|_| member.part = Part::Asked { until_us: now + ANSWER_US }));
+            let asked = described.filter_map(|member| {
+                member.pair.inspect(|_| member.part = Part::Asked { until_us: now + ANSWER_US })
+            });
             let (pairs, id): (Vec<_>, _) = (asked.collect(), trace.id);
-            pairs.into_iter().for_each(|pair| drop(self.send(pair, &Entry::Trace(Trace::Confirm { id }))));
+            for pair in pairs {
+                self.send(pair, &Entry::Trace(Trace::Confirm { id }));
+            }
         }
         true
     }
@@ -180,11 +186,19 @@ impl Kernel {
     }
 
     pub(super) fn hear_answer(&mut self, from: Party, answer: Trace) {
-        let (Trace::Found { id, .. } | Trace::Confirmed { id, .. } | Trace::Lost { id }) = answer else { return };
-        let asked = |trace: &mut Tracer| trace.members.get(&from).is_some_and(|member| matches!(member.part, Part::Asked { .. }));
-        let Some(mut trace) = self.cycles.trace.take_if(|trace| trace.id == id && asked(trace)) else { return };
+        let (Trace::Found { id, .. } | Trace::Confirmed { id, .. } | Trace::Lost { id }) = answer else {
+            return;
+        };
+        let asked = |trace: &mut Tracer| {
+            trace.members.get(&from).is_some_and(|member| matches!(member.part, Part::Asked { .. }))
+        };
+        let Some(mut trace) = self.cycles.trace.take_if(|trace| trace.id == id && asked(trace)) else {
+            return;
+        };
         let part = match answer {
-            Trace::Found { facts, more, .. } if !trace.confirming && trace.facts + facts.len() < MAX_FACTS => {
+            Trace::Found { facts, more, .. }
+                if !trace.confirming && trace.facts + facts.len() < MAX_FACTS =>
+            {
                 trace.facts += facts.len() + self.limits.slice_rows;
                 self.scheduler.spend_rows(facts.len() / 2);
                 facts.into_iter().for_each(|fact| self.learn(&mut trace, from, fact));
@@ -223,7 +237,8 @@ impl Kernel {
             Quarry::Garbage => self.condemn(&trace, &graph.judge_garbage(us)),
             Quarry::Deadlock => self.break_deadlocks(&trace, &graph.deadlocked(us)),
         };
-        let rest_us = trace.facts as u64 * ROW_NS * if fruitful { FRUITFUL_REST } else { FRUITLESS_REST } / 1000;
+        let rest_us =
+            trace.facts as u64 * ROW_NS * if fruitful { FRUITFUL_REST } else { FRUITLESS_REST } / 1000;
         let round = self.cycles.round(trace.quarry);
         round.due_us = round.due_us.max(self.clock.now.steady_us + rest_us);
     }
@@ -241,7 +256,11 @@ impl Kernel {
         self.cycles.alone = undecided.filter(|_| trace.truncated && trace.limit < MAX_NODES);
         for (&number, _) in fates.iter().filter(|(_, fate)| **fate == Fate::Garbage) {
             let is_promise = self.db.promises.get(&PromiseId(number)).is_some();
-            self.cycles.condemned.push(if is_promise { PromiseId(number).into() } else { crate::state::ObjectId(number).into() });
+            self.cycles.condemned.push(if is_promise {
+                PromiseId(number).into()
+            } else {
+                crate::state::ObjectId(number).into()
+            });
         }
         !self.cycles.condemned.is_empty()
     }
@@ -249,7 +268,9 @@ impl Kernel {
     /// Only a promise's decider settles it, and every cycle has a suspect that some kernel decides.
     fn break_deadlocks(&mut self, trace: &Tracer, stuck: &BTreeSet<u64>) -> bool {
         let before = self.counters.promise_cycles;
-        for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())).filter(|id| stuck.contains(&id.0)) {
+        for id in
+            trace.suspects.iter().map(|slot| PromiseId(slot.number())).filter(|id| stuck.contains(&id.0))
+        {
             let effect = match self.decider(id) {
                 Some(Decider::Behind(_)) => Effect::DidNotRun,
                 Some(Decider::Suspended(_) | Decider::Follows(_)) => Effect::Ran,

@@ -35,9 +35,17 @@ struct Audit {
 
 /// What a walk is for, and what it has gathered.
 enum Purpose {
-    Balance { audit: u64, sums: Vec<u64>, rows: u64 },
+    Balance {
+        audit: u64,
+        sums: Vec<u64>,
+        rows: u64,
+    },
     /// For each slot in those buckets: its stored count, if it exists, and the holds found.
-    Count { audit: u64, buckets: BTreeSet<u64>, counts: BTreeMap<Slot, (Option<u32>, u32)> },
+    Count {
+        audit: u64,
+        buckets: BTreeSet<u64>,
+        counts: BTreeMap<Slot, (Option<u32>, u32)>,
+    },
     Why(Why),
 }
 
@@ -64,7 +72,9 @@ pub(crate) struct Audits {
 
 impl Audits {
     pub fn cancel(&mut self, request: RequestId) {
-        self.open.values_mut().for_each(|audit| drop(audit.request.take_if(|open| *open == request)));
+        for audit in self.open.values_mut() {
+            audit.request.take_if(|open| *open == request);
+        }
     }
 }
 
@@ -77,14 +87,21 @@ impl Purpose {
         match (self, sight) {
             (Self::Balance { sums, rows, .. }, Sight::Row(_, holds)) => {
                 *rows += 1;
-                sums[bucket as usize] = sums[bucket as usize].wrapping_sub(weight(slot).wrapping_mul(holds.into()));
+                sums[bucket as usize] =
+                    sums[bucket as usize].wrapping_sub(weight(slot).wrapping_mul(holds.into()));
             }
-            (Self::Balance { sums, .. }, Sight::Hold(..)) => sums[bucket as usize] = sums[bucket as usize].wrapping_add(weight(slot)),
+            (Self::Balance { sums, .. }, Sight::Hold(..)) => {
+                sums[bucket as usize] = sums[bucket as usize].wrapping_add(weight(slot))
+            }
             (Self::Count { buckets, .. }, _) if !buckets.contains(&bucket) => {}
-            (Self::Count { counts, .. }, Sight::Row(_, holds)) => counts.entry(slot).or_default().0 = Some(holds),
+            (Self::Count { counts, .. }, Sight::Row(_, holds)) => {
+                counts.entry(slot).or_default().0 = Some(holds)
+            }
             (Self::Count { counts, .. }, Sight::Hold(..)) => counts.entry(slot).or_default().1 += 1,
             (Self::Why(why), Sight::Hold(holder, _)) if why.frontier.contains(&slot) => match holder {
-                Holder::Node(node) if why.leads_to.len() < MAX_WHY_HOLDERS && !why.leads_to.contains_key(&node) => {
+                Holder::Node(node)
+                    if why.leads_to.len() < MAX_WHY_HOLDERS && !why.leads_to.contains_key(&node) =>
+                {
                     why.leads_to.insert(node, Some(slot));
                     why.next.insert(node);
                 }
@@ -98,7 +115,12 @@ impl Purpose {
 }
 
 impl Kernel {
-    pub(super) fn begin_audit(&mut self, request: RequestId, peer: Option<KernelId>, recount: bool) -> Result<(), AdminError> {
+    pub(super) fn begin_audit(
+        &mut self,
+        request: RequestId,
+        peer: Option<KernelId>,
+        recount: bool,
+    ) -> Result<(), AdminError> {
         let pairs: Vec<_> = match peer.map(|peer| (peer, self.peers.live(peer))) {
             Some((_, Some(pair))) => vec![pair],
             Some((peer, None)) => return refuse(format!("this kernel has no tables with {peer}")),
@@ -107,7 +129,13 @@ impl Kernel {
         let id = self.next_id();
         // One part more than there are, so that an audit of nothing ends the same way as any other.
         let parts = 2 * pairs.len() + usize::from(recount) + 1;
-        let audit = Audit { request: Some(request), parts, peers: pairs.len() as u64, rows_recounted: 0, tally: Tally::default() };
+        let audit = Audit {
+            request: Some(request),
+            parts,
+            peers: pairs.len() as u64,
+            rows_recounted: 0,
+            tally: Tally::default(),
+        };
         self.audits.open.insert(id, audit);
         pairs.into_iter().for_each(|pair| self.audit_pair(pair, id));
         if recount {
@@ -122,17 +150,28 @@ impl Kernel {
         audit.tally.add(tally);
         audit.parts -= 1;
         if audit.parts == 0
-            && let Some(Audit { request: Some(request), peers, rows_recounted, tally, .. }) = self.audits.open.remove(&id)
+            && let Some(Audit { request: Some(request), peers, rows_recounted, tally, .. }) =
+                self.audits.open.remove(&id)
         {
             let Tally { compared: entries_compared, difference_count, differences } = tally;
-            self.answer(request, Ok(Answer::Audit(AuditReport { peers, entries_compared, rows_recounted, difference_count, differences })));
+            self.answer(
+                request,
+                Ok(Answer::Audit(AuditReport {
+                    peers,
+                    entries_compared,
+                    rows_recounted,
+                    difference_count,
+                    differences,
+                })),
+            );
         }
     }
 
     pub(crate) fn describe_audit(&self) -> Option<JobInfo> {
         let audit = self.audits.open.values().next()?;
         let comparing: u64 = self.peers.pairs.iter().map(|pair| pair.checks.compared()).sum();
-        let recounting = if let Some(Purpose::Balance { rows, .. }) = self.audits.walks.front() { *rows } else { 0 };
+        let recounting =
+            if let Some(Purpose::Balance { rows, .. }) = self.audits.walks.front() { *rows } else { 0 };
         let rows_done = audit.tally.compared.saturating_add(audit.rows_recounted + comparing + recounting);
         Some(JobInfo { what: format!("auditing: {} parts to go", audit.parts), rows_done })
     }
@@ -143,7 +182,15 @@ impl Kernel {
         }
         let slot = Slot::Object(ObjectId(object));
         let (leads_to, frontier, next) = ([(slot, None)].into(), [slot].into(), BTreeSet::new());
-        self.add_walk(Purpose::Why(Why { request, leads_to, frontier, next, depth: 0, root: None, export: None }));
+        self.add_walk(Purpose::Why(Why {
+            request,
+            leads_to,
+            frontier,
+            next,
+            depth: 0,
+            root: None,
+            export: None,
+        }));
         Ok(())
     }
 
@@ -172,7 +219,12 @@ impl Kernel {
                 if let Some(audit) = self.audits.open.get_mut(&audit) {
                     audit.rows_recounted = rows;
                 }
-                let buckets: BTreeSet<u64> = (0..).zip(sums).filter(|(_, sum)| *sum != 0).map(|(bucket, _)| bucket).take(1000).collect();
+                let buckets: BTreeSet<u64> = (0..)
+                    .zip(sums)
+                    .filter(|(_, sum)| *sum != 0)
+                    .map(|(bucket, _)| bucket)
+                    .take(1000)
+                    .collect();
                 if buckets.is_empty() {
                     self.finish_audit_part(audit, Tally::default());
                 } else {
@@ -181,14 +233,25 @@ impl Kernel {
             }
             Purpose::Count { audit, counts, .. } => {
                 let mut tally = Tally::default();
-                for (slot, (stored, found)) in counts.into_iter().filter(|(_, (stored, found))| *stored != Some(*found)) {
-                    let stored = stored.map_or("does not exist".to_owned(), |holds| format!("counts {holds} holds"));
-                    tally.note(format!("{} {stored}, but {found} were found; nothing was changed", self.describe_slot(slot)));
+                for (slot, (stored, found)) in
+                    counts.into_iter().filter(|(_, (stored, found))| *stored != Some(*found))
+                {
+                    let stored =
+                        stored.map_or("does not exist".to_owned(), |holds| format!("counts {holds} holds"));
+                    tally.note(format!(
+                        "{} {stored}, but {found} were found; nothing was changed",
+                        self.describe_slot(slot)
+                    ));
                 }
                 self.finish_audit_part(audit, tally);
             }
             Purpose::Why(why) if why.root.is_none() && !why.next.is_empty() && why.depth < MAX_WHY_DEPTH => {
-                self.add_walk(Purpose::Why(Why { frontier: why.next, next: BTreeSet::new(), depth: why.depth + 1, ..why }));
+                self.add_walk(Purpose::Why(Why {
+                    frontier: why.next,
+                    next: BTreeSet::new(),
+                    depth: why.depth + 1,
+                    ..why
+                }));
             }
             Purpose::Why(why) => {
                 let mut path = vec![match (why.root.or(why.export), why.next.is_empty()) {
@@ -207,7 +270,9 @@ impl Kernel {
     fn describe_holder(&mut self, holder: Holder) -> String {
         match holder {
             Holder::Node(slot) => self.describe_slot(slot),
-            Holder::Export(pair) => format!("an export to peer {}; ask that kernel about its import", self.peers[pair].row.peer),
+            Holder::Export(pair) => {
+                format!("an export to peer {}; ask that kernel about its import", self.peers[pair].row.peer)
+            }
             Holder::Vat(vat) => format!("vat {}", self.vats[vat].row.name),
             Holder::Queue(vat) => format!("a call in the queue of vat {}", self.vats[vat].row.name),
             Holder::Behind(promise) => format!("a call that waits for promise {}", promise.0),
@@ -222,10 +287,15 @@ impl Kernel {
     fn describe_slot(&mut self, slot: Slot) -> String {
         let Slot::Object(id) = slot else { return format!("promise {}", slot.number()) };
         let what = match self.db.objects.get(&id).map(|object| &object.kind) {
-            Some(Kind::Local(local)) if local.root => format!("the root of vat {}", self.vats[local.vat].row.name),
+            Some(Kind::Local(local)) if local.root => {
+                format!("the root of vat {}", self.vats[local.vat].row.name)
+            }
             Some(Kind::Local(local)) => format!("in vat {}", self.vats[local.vat].row.name),
             Some(Kind::Import(import)) => {
-                format!("an import of object {} of peer {}", import.export.number, self.peers[import.pair].row.peer)
+                format!(
+                    "an import of object {} of peer {}",
+                    import.export.number, self.peers[import.pair].row.peer
+                )
             }
             Some(Kind::Resolver { promise, .. }) => format!("the resolver of promise {}", promise.0),
             Some(Kind::Broken(code)) => format!("broken: {}", code.name()),

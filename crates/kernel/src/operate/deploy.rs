@@ -21,20 +21,38 @@ fn code_id(module: &[u8]) -> CodeId {
 }
 
 impl Kernel {
-    pub(super) fn deploy(&mut self, name: String, module: Vec<u8>, args: ClientValue) -> Result<Token, AdminError> {
+    pub(super) fn deploy(
+        &mut self,
+        name: String,
+        module: Vec<u8>,
+        args: ClientValue,
+    ) -> Result<Token, AdminError> {
         let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         if name.is_empty() || name.len() > MAX_NAME_BYTES || !name.chars().all(allowed) {
-            return refuse(format!("a vat's name has 1 to {MAX_NAME_BYTES} letters, digits, dashes, underscores or dots"));
+            return refuse(format!(
+                "a vat's name has 1 to {MAX_NAME_BYTES} letters, digits, dashes, underscores or dots"
+            ));
         }
         if let Some(&vat) = self.vats.by_name.get(&name) {
             return match self.code_of(vat) == code_id(&module) {
                 true => Ok(self.root_url(vat)),
-                false => refuse(format!("vat {name:?} exists with other code; upgrade it, or choose another name")),
+                false => {
+                    refuse(format!("vat {name:?} exists with other code; upgrade it, or choose another name"))
+                }
             };
         }
         let vat = VatId(self.vats.all.len() as u32);
         let (code, root, url) = (CodeNo(0), ObjectId(0), Token::default());
-        let row = VatRow { name: name.clone(), code, root, url, terminated: false, first_task: 0, next_task: 0, queued_bytes: 0 };
+        let row = VatRow {
+            name: name.clone(),
+            code,
+            root,
+            url,
+            terminated: false,
+            first_task: 0,
+            next_task: 0,
+            queued_bytes: 0,
+        };
         self.vats.all.push(Vat::new(row));
         if let Err(error) = self.install(vat, module, args, |args| Cause::Start { args }) {
             self.vats.all.pop();
@@ -59,16 +77,24 @@ impl Kernel {
     }
 
     /// Runs the first crank of `module`, and makes it the vat's code if that commits.
-    fn install(&mut self, vat: VatId, module: Vec<u8>, args: ClientValue, cause: fn(&Message) -> Cause<'_>) -> Result<(), AdminError> {
+    fn install(
+        &mut self,
+        vat: VatId,
+        module: Vec<u8>,
+        args: ClientValue,
+        cause: fn(&Message) -> Cause<'_>,
+    ) -> Result<(), AdminError> {
         if module.len() > MAX_MODULE_BYTES {
             return refuse(format!("the module has {} bytes; the limit is {MAX_MODULE_BYTES}", module.len()));
         }
         check_size(&args)?;
-        let (args, id) = (self.from_client(args)?, code_id(&module));
+        let (args, id) = (self.client_message(args)?, code_id(&module));
         let known = self.runner.codes.iter().position(|(known, _)| *known == id);
         let code = CodeNo(known.unwrap_or(self.runner.codes.len()) as u32);
         if known.is_none() {
-            self.runner.load(id, &module).map_err(|error| AdminError(format!("the module is not a vat: {error}")))?;
+            self.runner
+                .load(id, &module)
+                .map_err(|error| AdminError(format!("the module is not a vat: {error}")))?;
             self.runner.codes.push((id, true));
         }
         if let Err(error) = self.crank(vat, code, cause(&args), ReplyTo::Nobody) {

@@ -50,7 +50,15 @@ fn describe_entry(number: u64, bytes: &[u8]) -> (OutboxEntry, Option<&[u8]>) {
         Entry::Resolve { outcome: Ok(value), .. } => (None, Some(value.body)),
         _ => (None, None),
     };
-    (OutboxEntry { number, kind: entry.kind().to_owned(), method: method.map(str::to_owned), bytes: bytes.len() as u64 }, body)
+    (
+        OutboxEntry {
+            number,
+            kind: entry.kind().to_owned(),
+            method: method.map(str::to_owned),
+            bytes: bytes.len() as u64,
+        },
+        body,
+    )
 }
 
 impl Kernel {
@@ -59,24 +67,36 @@ impl Kernel {
         self.db.suspended.scan(&CallId(paging.from), |id, call| {
             filling.offer(id.0, || {
                 let row = &self.vats[call.vat].row;
-                let trapped = if let Stage::Trapped { error, .. } = &call.stage { Some(error.to_string()) } else { None };
+                let trapped = if let Stage::Trapped { error, .. } = &call.stage {
+                    Some(error.to_string())
+                } else {
+                    None
+                };
                 let old_code = call.code != row.code;
-                (vat.is_none_or(|vat| vat == call.vat) && (!stuck || old_code || trapped.is_some())).then(|| CallInfo {
-                    id: id.0,
-                    vat: row.name.clone(),
-                    label: call.label.clone(),
-                    old_code,
-                    waits_on: call.promises.iter().take(100).map(|promise| promise.0).collect(),
-                    deadline: call.deadline,
-                    trapped,
-                })
+                (vat.is_none_or(|vat| vat == call.vat) && (!stuck || old_code || trapped.is_some())).then(
+                    || CallInfo {
+                        id: id.0,
+                        vat: row.name.clone(),
+                        label: call.label.clone(),
+                        old_code,
+                        waits_on: call.promises.iter().take(100).map(|promise| promise.0).collect(),
+                        deadline: call.deadline,
+                        trapped,
+                    },
+                )
             })
         });
         filling.page
     }
 
-    pub(super) fn list_outbox(&mut self, peer: KernelId, paging: Paging) -> Result<Page<OutboxEntry>, AdminError> {
-        let Some(known) = self.peers.by_id.get(&peer) else { return refuse(format!("this kernel has never met {peer}")) };
+    pub(super) fn list_outbox(
+        &mut self,
+        peer: KernelId,
+        paging: Paging,
+    ) -> Result<Page<OutboxEntry>, AdminError> {
+        let Some(known) = self.peers.by_id.get(&peer) else {
+            return refuse(format!("this kernel has never met {peer}"));
+        };
         let mut filling = Filling::new(paging);
         let Some(pair) = known.pairs().next() else { return Ok(filling.page) };
         let from = paging.from.max(self.peers[pair].row.acknowledged + 1);
@@ -103,21 +123,27 @@ impl Kernel {
     }
 
     pub(super) fn promise_chain(&mut self, id: u64) -> Result<Page<PromiseInfo>, AdminError> {
-        let (mut rows, mut queue, mut seen) = (Vec::new(), VecDeque::from([PromiseId(id)]), BTreeSet::from([PromiseId(id)]));
+        let (mut rows, mut queue, mut seen) =
+            (Vec::new(), VecDeque::from([PromiseId(id)]), BTreeSet::from([PromiseId(id)]));
         while let Some(next) = queue.pop_front().filter(|_| rows.len() < MAX_PAGE_ROWS) {
             if let Some((info, awaited)) = self.describe_promise(next) {
                 rows.push(info);
                 queue.extend(awaited.into_iter().filter(|id| seen.insert(*id)));
             }
         }
-        if rows.is_empty() { refuse(format!("no unsettled promise has ID {id}")) } else { Ok(Page { rows, next: None }) }
+        if rows.is_empty() {
+            refuse(format!("no unsettled promise has ID {id}"))
+        } else {
+            Ok(Page { rows, next: None })
+        }
     }
 
     /// A pending promise, and the local promises that it waits on.
     fn describe_promise(&mut self, id: PromiseId) -> Option<(PromiseInfo, Vec<PromiseId>)> {
         let pending = self.pending(id)?.clone();
         let age_s = (self.clock.uptime_ms() / 1000).saturating_sub(pending.since_s.into());
-        let mut info = PromiseInfo { id: id.0, age_s, waits_for: String::new(), vat: None, peer: None, deadline: None };
+        let mut info =
+            PromiseInfo { id: id.0, age_s, waits_for: String::new(), vat: None, peer: None, deadline: None };
         let mut awaited = Vec::new();
         info.waits_for = match pending.decider {
             Decider::Queued => "its call's turn in a vat's queue".to_owned(),
@@ -135,17 +161,23 @@ impl Kernel {
                 let label = call.label.clone();
                 awaited.extend(call.promises.iter().take(MAX_PAGE_ROWS));
                 awaited.retain(|id| self.pending(*id).is_some());
-                let first = awaited.first().map_or("its deadline or its turn".to_owned(), |id| format!("promise {}", id.0));
-                let more = if awaited.len() > 1 { format!(" and {} more", awaited.len() - 1) } else { String::new() };
+                let first = awaited
+                    .first()
+                    .map_or("its deadline or its turn".to_owned(), |id| format!("promise {}", id.0));
+                let more = if awaited.len() > 1 {
+                    format!(" and {} more", awaited.len() - 1)
+                } else {
+                    String::new()
+                };
                 format!("call {} ({label}), which waits for {first}{more}", call_id.0)
             }
             Decider::Open { vat, expiry } => {
                 info.vat = Some(self.vats[vat].row.name.clone());
                 info.deadline = Some(match expiry {
                     Expiry::Stated(deadline) => deadline,
-                    Expiry::Default { uptime_ms, .. } => {
-                        vatkeep_abi::Time(self.wall().0.saturating_add(uptime_ms.saturating_sub(self.clock.uptime_ms())))
-                    }
+                    Expiry::Default { uptime_ms, .. } => vatkeep_abi::Time(
+                        self.wall().0.saturating_add(uptime_ms.saturating_sub(self.clock.uptime_ms())),
+                    ),
                 });
                 "its vat, which left it open".to_owned()
             }
@@ -155,7 +187,9 @@ impl Kernel {
                 let link = if pair.link.is_some() { "connected" } else { "not connected" };
                 match entry {
                     0 => format!("the peer that passed it ({link})"),
-                    _ if entry > pair.row.acknowledged => format!("the peer ({link}); its call is entry {entry} in the outbox"),
+                    _ if entry > pair.row.acknowledged => {
+                        format!("the peer ({link}); its call is entry {entry} in the outbox")
+                    }
                     _ => format!("the peer ({link}), which has taken its call"),
                 }
             }
@@ -167,10 +201,19 @@ impl Kernel {
     pub(super) fn list_dead_letters(&mut self, export: bool, paging: Paging) -> Page<DeadLetter> {
         let mut filling = Filling::new(paging);
         self.db.dead_letters.scan(&paging.from, |id, letter| {
-            let (row, (entry, body)) = (&self.peers[letter.pair].row, describe_entry(letter.number, &letter.entry));
+            let (row, (entry, body)) =
+                (&self.peers[letter.pair].row, describe_entry(letter.number, &letter.entry));
             let going = filling.offer(*id, || {
                 let (error, body) = (row.loss(letter.number), body.filter(|_| export).map(hex::encode));
-                Some(DeadLetter { id: *id, at: letter.at, peer: row.peer, incarnation: row.incarnation, entry, error, body })
+                Some(DeadLetter {
+                    id: *id,
+                    at: letter.at,
+                    peer: row.peer,
+                    incarnation: row.incarnation,
+                    entry,
+                    error,
+                    body,
+                })
             });
             filling.bytes += letter.entry.len();
             going
@@ -189,7 +232,16 @@ impl Kernel {
             };
             let numbered = (last + 1 - breaks.locals.len() as u64..).zip(&breaks.locals);
             numbered.filter(|(id, _)| *id >= paging.from).all(|(id, &local)| {
-                filling.offer(id, || Some(Break { id, at: breaks.at, peer: row.peer, incarnation: row.incarnation, kind: kind.to_owned(), local }))
+                filling.offer(id, || {
+                    Some(Break {
+                        id,
+                        at: breaks.at,
+                        peer: row.peer,
+                        incarnation: row.incarnation,
+                        kind: kind.to_owned(),
+                        local,
+                    })
+                })
             })
         });
         filling.page

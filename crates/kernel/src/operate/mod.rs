@@ -61,7 +61,9 @@ impl Kernel {
             Command::Outbox { peer, paging } => Answer::Outbox(self.list_outbox(peer, paging)?),
             Command::Promises { paging } => Answer::Promises(self.list_promises(paging)),
             Command::Promise { id } => Answer::Promises(self.promise_chain(id)?),
-            Command::DeadLetters { export, paging } => Answer::DeadLetters(self.list_dead_letters(export, paging)),
+            Command::DeadLetters { export, paging } => {
+                Answer::DeadLetters(self.list_dead_letters(export, paging))
+            }
             Command::Breaks { paging } => Answer::Breaks(self.list_breaks_page(paging)),
             Command::Actions { paging } => Answer::Actions(self.list_actions(paging)),
             // A copied store may be waiting for a peer that will never return.
@@ -95,7 +97,9 @@ impl Kernel {
     }
 
     fn retry_call(&mut self, id: CallId) -> Answered {
-        let Some(call) = self.db.suspended.get(&id).filter(|call| matches!(call.stage, Stage::Trapped { .. })) else {
+        let Some(call) =
+            self.db.suspended.get(&id).filter(|call| matches!(call.stage, Stage::Trapped { .. }))
+        else {
             return refuse(format!("no trapped call has ID {}", id.0));
         };
         let vat = call.vat;
@@ -108,7 +112,9 @@ impl Kernel {
     }
 
     fn cancel_call(&mut self, id: CallId) -> Answered {
-        let Some(call) = self.db.suspended.get(&id).filter(|call| !self.vats[call.vat].row.terminated).cloned() else {
+        let Some(call) =
+            self.db.suspended.get(&id).filter(|call| !self.vats[call.vat].row.terminated).cloned()
+        else {
             return refuse(format!("no suspended call has ID {}", id.0));
         };
         let code = self.vats[call.vat].row.code;
@@ -118,7 +124,9 @@ impl Kernel {
             Err(error) if error.code == vatkeep_abi::Code::Threw => {
                 self.fail(call.reply, &call.label, vatkeep_abi::Rejection { effect: Effect::Ran, ..error });
             }
-            Err(error) => return refuse(format!("the cancel handler failed, and the call still waits: {error}")),
+            Err(error) => {
+                return refuse(format!("the cancel handler failed, and the call still waits: {error}"));
+            }
         }
         self.take_suspended(id);
         self.record_action(format!("cancel call {}", id.0));
@@ -126,7 +134,9 @@ impl Kernel {
     }
 
     fn share(&mut self, url: Token) -> Result<Name, AdminError> {
-        let Slot::Object(id) = self.url(url)? else { return refuse("only an object can be shared, and this is a promise") };
+        let Slot::Object(id) = self.url(url)? else {
+            return refuse("only an object can be shared, and this is a promise");
+        };
         if let Some(code) = self.breakage(id) {
             return refuse(crate::objects::broken(code).message);
         }
@@ -157,7 +167,10 @@ impl Kernel {
         }
         let token = self.new_url(id.into(), true);
         self.db.introductions.create(id, token);
-        self.record_action(format!("import object {} of kernel {} as object {}", name.number, name.home, id.0));
+        self.record_action(format!(
+            "import object {} of kernel {} as object {}",
+            name.number, name.home, id.0
+        ));
         Ok(token)
     }
 }

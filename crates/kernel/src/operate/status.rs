@@ -60,9 +60,14 @@ impl Kernel {
 
     /// Entries acknowledged or taken each second. It is sampled as outboxes are trimmed, too.
     pub(crate) fn drain_rate(&mut self) -> f64 {
-        let (rate, at_us, drained) = (&mut self.audits.drain_rate, self.clock.now.steady_us, self.peers.drained);
+        let (rate, at_us, drained) =
+            (&mut self.audits.drain_rate, self.clock.now.steady_us, self.peers.drained);
         if at_us >= rate.at_us + RATE_WINDOW_US {
-            *rate = DrainRate { at_us, drained, per_s: (drained - rate.drained) as f64 * 1e6 / (at_us - rate.at_us) as f64 };
+            *rate = DrainRate {
+                at_us,
+                drained,
+                per_s: (drained - rate.drained) as f64 * 1e6 / (at_us - rate.at_us) as f64,
+            };
         }
         rate.per_s
     }

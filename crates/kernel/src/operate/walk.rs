@@ -57,12 +57,21 @@ impl Kernel {
         let (db, limit) = (&mut self.db, 4 * self.limits.slice_rows);
         self.scheduler.spend_rows(limit / 2);
         // The tables that change fastest go first, as each change to an unread row is saved.
-        let mut hold = |holder: Holder, slots: &[Slot]| slots.iter().for_each(|slot| see(Sight::Hold(holder, *slot)));
-        let more = db.answers.read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "an answer owed to"), &[(*id).into()]))
-            || db.passed.read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "a promise passed by"), &[(*id).into()]))
-            || db.pins.read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "a handoff to"), &[(*id).into()]))
-            || db.tasks.read_frozen(limit, |(vat, _), task| task.each_slot(|slot| hold(Holder::Queue(*vat), &[slot])))
-            || db.behind.read_frozen(limit, |(promise, _), call| hold(Holder::Behind(*promise), &call.args.slots))
+        let mut hold =
+            |holder: Holder, slots: &[Slot]| slots.iter().for_each(|slot| see(Sight::Hold(holder, *slot)));
+        let more = db.answers.read_frozen(limit, |(pair, _), id| {
+            hold(Holder::Peer(*pair, "an answer owed to"), &[(*id).into()])
+        }) || db.passed.read_frozen(limit, |(pair, _), id| {
+            hold(Holder::Peer(*pair, "a promise passed by"), &[(*id).into()])
+        }) || db
+            .pins
+            .read_frozen(limit, |(pair, _), id| hold(Holder::Peer(*pair, "a handoff to"), &[(*id).into()]))
+            || db.tasks.read_frozen(limit, |(vat, _), task| {
+                task.each_slot(|slot| hold(Holder::Queue(*vat), &[slot]))
+            })
+            || db
+                .behind
+                .read_frozen(limit, |(promise, _), call| hold(Holder::Behind(*promise), &call.args.slots))
             || db.jobs.read_frozen(limit, |_, job| match job.work {
                 Work::Listeners(promise) => hold(Holder::Job, &[promise.into()]),
                 Work::Watchers(target, _) => hold(Holder::Job, &[target.into()]),
@@ -72,7 +81,9 @@ impl Kernel {
                 hold(Holder::Call(*id), &call.state.slots);
                 call.promises.iter().for_each(|promise| hold(Holder::Call(*id), &[(*promise).into()]));
             })
-            || db.watches.read_frozen(limit, |(target, watcher), ()| hold(Holder::Watch(*target), &[(*watcher).into()]))
+            || db.watches.read_frozen(limit, |(target, watcher), ()| {
+                hold(Holder::Watch(*target), &[(*watcher).into()])
+            })
             || db.urls.read_frozen(limit, |_, url| hold(Holder::Url, url.target.as_slice()))
             || db.exports.read_frozen(limit, |(pair, id), _| hold(Holder::Export(*pair), &[(*id).into()]))
             || db.maps.read_frozen(limit, |key, value| {
@@ -92,9 +103,17 @@ impl Kernel {
                 },
                 PromiseState::Settled(_) => None,
             };
-            row((*id).into(), promise.holds.all, if awaited.is_some() { awaited.as_slice() } else { promise.slots() });
+            row(
+                (*id).into(),
+                promise.holds.all,
+                if awaited.is_some() { awaited.as_slice() } else { promise.slots() },
+            );
         }) || db.objects.read_frozen(limit, |id, object| {
-            row((*id).into(), object.holds.all, if let Kind::Local(local) = &object.kind { &local.state.slots } else { &[] });
+            row(
+                (*id).into(),
+                object.holds.all,
+                if let Kind::Local(local) = &object.kind { &local.state.slots } else { &[] },
+            );
         })
     }
 }

@@ -12,8 +12,8 @@ use crate::{
     Kernel, LinkError,
     objects::broken,
     state::{
-        BreakKind, Breaks, Decider, EndStep, Kind, Letter, ObjectId, PairId, PairRow, Pending, PromiseId, PromiseState,
-        ReplyTo, Standing, Work,
+        BreakKind, Breaks, Decider, EndStep, Kind, Letter, ObjectId, PairId, PairRow, Pending, PromiseId,
+        PromiseState, ReplyTo, Standing, Work,
     },
 };
 
@@ -23,7 +23,11 @@ impl PairRow {
         let Standing::Ended(code) = self.standing else { unreachable!("only an ended pair loses anything") };
         let effect = if number > self.left { Effect::DidNotRun } else { Effect::InDoubt };
         let cause = broken(code).message;
-        Rejection::new(code, effect, format!("{cause} (peer {}, incarnation {})", self.peer, self.incarnation))
+        Rejection::new(
+            code,
+            effect,
+            format!("{cause} (peer {}, incarnation {})", self.peer, self.incarnation),
+        )
     }
 }
 
@@ -95,9 +99,15 @@ impl Kernel {
                 (again(keys.len()), EndStep::Exports)
             }
             EndStep::Exports => (self.sweep_exports(pair, from), EndStep::Imports),
-            EndStep::Imports => return self.sweep_imports(pair, from).map(|from| Work::EndPair { pair, step, from }),
+            EndStep::Imports => {
+                return self.sweep_imports(pair, from).map(|from| Work::EndPair { pair, step, from });
+            }
         };
-        Some(Work::EndPair { pair, step: if resume.is_some() { step } else { next_step }, from: resume.unwrap_or(0) })
+        Some(Work::EndPair {
+            pair,
+            step: if resume.is_some() { step } else { next_step },
+            from: resume.unwrap_or(0),
+        })
     }
 
     fn list_breaks(&mut self, pair: PairId, kind: BreakKind, locals: Vec<u64>) {
@@ -116,7 +126,8 @@ impl Kernel {
         }
         let mut lost = BTreeMap::<PairId, Vec<(PromiseId, u64)>>::new();
         let next = self.db.promises.slice(&PromiseId(from), self.limits.slice_rows, |id, promise| {
-            if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, entry, .. }, .. }) = promise.state
+            if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, entry, .. }, .. }) =
+                promise.state
                 && self.peers[pair].has_ended()
             {
                 lost.entry(pair).or_default().push((*id, entry));
@@ -144,7 +155,11 @@ impl Kernel {
                 _ if number <= acknowledged => continue,
                 Entry::Call { method: "", .. } => continue,
                 Entry::Call { method, reply: wire::ReplyTo::OneWay { vat, label }, .. } => {
-                    self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, self.peers[pair].row.loss(number));
+                    self.fail(
+                        ReplyTo::OneWay { pair: None, vat, label },
+                        method,
+                        self.peers[pair].row.loss(number),
+                    );
                 }
                 Entry::Call { .. } | Entry::Resolve { .. } | Entry::Failed { .. } | Entry::Drop { .. } => {}
                 _ => continue,
@@ -162,7 +177,11 @@ impl Kernel {
     fn fire_lost_watches(&mut self, pair: PairId, from: u64) -> Option<u64> {
         let mut targets = Vec::new();
         let start = (ObjectId(from), ObjectId(0));
-        let more = self.db.watches.slice(&start, self.limits.slice_rows, |(target, _), ()| targets.push(*target)).is_some();
+        let more = self
+            .db
+            .watches
+            .slice(&start, self.limits.slice_rows, |(target, _), ()| targets.push(*target))
+            .is_some();
         targets.dedup();
         for target in &targets {
             if matches!(self.object(*target).kind, Kind::Import(import) if import.pair == pair)
@@ -185,7 +204,8 @@ impl Kernel {
     fn sweep_imports(&mut self, pair: PairId, from: u64) -> Option<u64> {
         let start = (pair, Export { number: from, tag: Tag::default() });
         let keys = self.db.imports.keys(&start, self.limits.slice_rows, |key| key.0 == pair);
-        let locals = keys.iter().filter_map(|(_, export)| self.unlist_import(pair, *export)).map(|id| id.0).collect();
+        let locals =
+            keys.iter().filter_map(|(_, export)| self.unlist_import(pair, *export)).map(|id| id.0).collect();
         self.list_breaks(pair, BreakKind::Import, locals);
         keys.last().map(|(_, last)| last.number)
     }

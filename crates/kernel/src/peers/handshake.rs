@@ -100,7 +100,10 @@ impl Kernel {
             return Err(LinkError::Stale);
         }
         let (received, acknowledged) = if knows_us { (theirs.received, theirs.acknowledged) } else { (0, 0) };
-        let row = self.peers.find(Party { id: peer, incarnation: theirs.incarnation }).map(|pair| &self.peers[pair].row);
+        let row = self
+            .peers
+            .find(Party { id: peer, incarnation: theirs.incarnation })
+            .map(|pair| &self.peers[pair].row);
         let row = row.filter(|row| row.standing == Standing::Live);
         if received > row.map_or(0, |row| row.sent) || acknowledged > row.map_or(0, |row| row.received) {
             return violation("its stream positions are ahead of ours");
@@ -113,7 +116,12 @@ impl Kernel {
     }
 
     /// The peer has shown an incarnation with which we have no live pair.
-    fn meet_incarnation(&mut self, peer: KernelId, incarnation: Incarnation, rumoured: Option<PairId>) -> PairId {
+    fn meet_incarnation(
+        &mut self,
+        peer: KernelId,
+        incarnation: Incarnation,
+        rumoured: Option<PairId>,
+    ) -> PairId {
         if let Some(ended) = self.peers.live(peer) {
             let old = self.peers[ended].row.incarnation;
             self.alarm(format!("incarnation {old} of peer {peer} has ended; it is now {incarnation}"));
@@ -167,7 +175,8 @@ impl Kernel {
         let row = &self.peers[live].row;
         let acknowledged = row.acknowledged;
         for id in self.peers.by_id[&row.peer].rumoured.clone() {
-            if matches!(self.peers[id].row.standing, Standing::Rumoured { ping: Some(ping) } if ping <= acknowledged) {
+            if matches!(self.peers[id].row.standing, Standing::Rumoured { ping: Some(ping) } if ping <= acknowledged)
+            {
                 self.end_pair(id, Code::NoSuchObject);
             }
         }
@@ -210,7 +219,11 @@ impl Kernel {
     pub(super) fn note_confirmation(&mut self, peer: KernelId) {
         if let Mode::Unconfirmed { mut waiting_for } = self.identity.mode.clone() {
             waiting_for.retain(|other| *other != peer);
-            self.set_mode(if waiting_for.is_empty() { Mode::Running } else { Mode::Unconfirmed { waiting_for } });
+            self.set_mode(if waiting_for.is_empty() {
+                Mode::Running
+            } else {
+                Mode::Unconfirmed { waiting_for }
+            });
             self.peers.announced.extend(self.peers.by_id.keys());
         }
     }

@@ -14,7 +14,9 @@ use crate::{
     holds::By,
     route::Way,
     schedule::Source,
-    state::{Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, PromiseId, ReplyTo, Slot, VatId},
+    state::{
+        Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, PromiseId, ReplyTo, Slot, VatId,
+    },
 };
 
 /// The account for calls that a peer pipelined here and that move on to another kernel.
@@ -25,11 +27,17 @@ fn require(holds: bool, complaint: &'static str) -> Result<(), &'static str> {
 }
 
 fn check_payload(payload: &Payload<'_>) -> Result<(), &'static str> {
-    require(payload.body.len() <= MAX_BODY_BYTES && payload.refs.len() <= MAX_REFS, "a value is over the size limit")
+    require(
+        payload.body.len() <= MAX_BODY_BYTES && payload.refs.len() <= MAX_REFS,
+        "a value is over the size limit",
+    )
 }
 
 fn check_rejection(error: &Rejection) -> Result<(), &'static str> {
-    require(error.message.len() <= MAX_TEXT_BYTES && error.data.len() <= MAX_TEXT_BYTES, "an error is over the size limit")
+    require(
+        error.message.len() <= MAX_TEXT_BYTES && error.data.len() <= MAX_TEXT_BYTES,
+        "an error is over the size limit",
+    )
 }
 
 impl Kernel {
@@ -38,10 +46,16 @@ impl Kernel {
         let Some(id) = self.peers.live(peer) else { return Ok(()) };
         let Some(link) = &mut self.peers[id].link else { return Ok(()) };
         if batch.first != link.expected {
-            return Err(LinkError::Violation(format!("it sent entry {} in place of {}", batch.first, link.expected)));
+            return Err(LinkError::Violation(format!(
+                "it sent entry {} in place of {}",
+                batch.first, link.expected
+            )));
         }
         let mut rest = &batch.entries[..];
-        if batch.count == 0 || !(0..batch.count).all(|_| record::take_sized(&mut rest).is_ok()) || !rest.is_empty() {
+        if batch.count == 0
+            || !(0..batch.count).all(|_| record::take_sized(&mut rest).is_ok())
+            || !rest.is_empty()
+        {
             return Err(LinkError::Violation("a batch does not hold the entries that it counts".to_owned()));
         }
         link.expected += u64::from(batch.count);
@@ -84,7 +98,9 @@ impl Kernel {
                 self.apply_entry(id, entry);
                 self.pay_for_queued();
             }
-            Err(complaint) => self.close_link(self.peers[id].row.peer, LinkError::Violation(complaint.to_owned())),
+            Err(complaint) => {
+                self.close_link(self.peers[id].row.peer, LinkError::Violation(complaint.to_owned()))
+            }
         }
         batch.entries.advance(length);
         if let Some(link) = self.peers[id].link.as_mut().filter(|_| !batch.entries.is_empty()) {
@@ -102,16 +118,26 @@ impl Kernel {
                     wire::ReplyTo::Result(number) => {
                         let question = Question::Result(number);
                         require(*target != Target::Promise(question), "a call is sent to its own result")?;
-                        require(self.db.answers.get(&(pair, question)).is_none(), "a result's number is in use")
+                        require(
+                            self.db.answers.get(&(pair, question)).is_none(),
+                            "a result's number is in use",
+                        )
                     }
-                    wire::ReplyTo::OneWay { .. } => {
-                        require(matches!(target, Target::Object(_)) && !method.is_empty(), "a one-way call needs an object and a method")
-                    }
+                    wire::ReplyTo::OneWay { .. } => require(
+                        matches!(target, Target::Object(_)) && !method.is_empty(),
+                        "a one-way call needs an object and a method",
+                    ),
                 }
             }
             Entry::Resolve { question, outcome, keep } => {
-                require(self.asked(pair, *question).is_some(), "it resolved a promise that it does not decide")?;
-                require(!keep || matches!(question, Question::Passed(_)), "only a passed promise can be kept")?;
+                require(
+                    self.asked(pair, *question).is_some(),
+                    "it resolved a promise that it does not decide",
+                )?;
+                require(
+                    !keep || matches!(question, Question::Passed(_)),
+                    "only a passed promise can be kept",
+                )?;
                 let value = match outcome {
                     Ok(value) => value,
                     Err(error) => return check_rejection(error),
@@ -122,14 +148,23 @@ impl Kernel {
             }
             Entry::Finish(question) => {
                 let answer = self.db.answers.get(&(pair, *question)).copied();
-                require(answer.is_some_and(|id| self.pending(id).is_none()), "it finished with a promise that has not resolved")
+                require(
+                    answer.is_some_and(|id| self.pending(id).is_none()),
+                    "it finished with a promise that has not resolved",
+                )
             }
             Entry::Forget(number) => {
                 let known = self.db.passed.get(&(pair, *number)).is_some();
-                require(known && self.asked(pair, Question::Passed(*number)).is_none(), "it forgot an unresolved promise")
+                require(
+                    known && self.asked(pair, Question::Passed(*number)).is_none(),
+                    "it forgot an unresolved promise",
+                )
             }
             Entry::Failed { vat, method, error, .. } => {
-                require((*vat as usize) < self.vats.all.len() && method.len() <= MAX_METHOD_BYTES, "it failed a call that we never made")?;
+                require(
+                    (*vat as usize) < self.vats.all.len() && method.len() <= MAX_METHOD_BYTES,
+                    "it failed a call that we never made",
+                )?;
                 check_rejection(error)
             }
             _ => Ok(()),
@@ -152,7 +187,9 @@ impl Kernel {
             Entry::Resolve { question, outcome, keep } => self.take_resolution(pair, question, outcome, keep),
             Entry::Finish(question) => self.forget_answer(pair, question),
             Entry::Forget(number) => self.forget_passed(pair, number),
-            Entry::Failed { vat, label, method, error } => self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error),
+            Entry::Failed { vat, label, method, error } => {
+                self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error)
+            }
             Entry::Drop { object, seen } => self.take_drop(pair, object, seen),
             Entry::Claim(object) => self.take_claim(pair, object, self.peers[pair].row.received),
             Entry::Claimed { claim, found } => self.end_claim(pair, claim, found),
@@ -168,10 +205,19 @@ impl Kernel {
         }
     }
 
-    fn take_call(&mut self, pair: PairId, target: Target, method: &str, args: &Payload<'_>, reply: wire::ReplyTo) {
+    fn take_call(
+        &mut self,
+        pair: PairId,
+        target: Target,
+        method: &str,
+        args: &Payload<'_>,
+        reply: wire::ReplyTo,
+    ) {
         let target: Result<Slot, Code> = match target {
             Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
-            Target::Promise(question) => self.db.answers.get(&(pair, question)).map(|id| (*id).into()).ok_or(Code::BadTarget),
+            Target::Promise(question) => {
+                self.db.answers.get(&(pair, question)).map(|id| (*id).into()).ok_or(Code::BadTarget)
+            }
         };
         let reply = match reply {
             wire::ReplyTo::Result(number) => {
@@ -199,13 +245,21 @@ impl Kernel {
         self.admit(way, call);
     }
 
-    fn take_resolution(&mut self, pair: PairId, question: Question, outcome: Result<Payload<'_>, Rejection>, keep: bool) {
+    fn take_resolution(
+        &mut self,
+        pair: PairId,
+        question: Question,
+        outcome: Result<Payload<'_>, Rejection>,
+        keep: bool,
+    ) {
         let id = self.asked(pair, question).expect("the entry was checked");
         let outcome = outcome.map(|payload| self.message(pair, &payload));
         let object = outcome.as_ref().ok().and_then(Message::as_reference);
         let pipelined = matches!(self.decider(id), Some(Decider::Peer { pipelined: true, .. }));
         match object {
-            Some(Slot::Object(object)) if pipelined && !self.keeps_order(pair, object) => self.embargo(id, object),
+            Some(Slot::Object(object)) if pipelined && !self.keeps_order(pair, object) => {
+                self.embargo(id, object)
+            }
             _ => self.settle(id, Rc::new(outcome)),
         }
         if object.is_some() {
@@ -218,14 +272,18 @@ impl Kernel {
 
     /// Whether direct calls to `object` stay behind those already sent along the pair's stream.
     fn keeps_order(&mut self, pair: PairId, object: ObjectId) -> bool {
-        self.breakage(object).is_some() || matches!(self.object(object).kind, Kind::Import(import) if import.pair == pair)
+        self.breakage(object).is_some()
+            || matches!(self.object(object).kind, Kind::Import(import) if import.pair == pair)
     }
 
     /// Holds the promise back until a flush has followed the earlier calls along the old path.
     fn embargo(&mut self, id: PromiseId, object: ObjectId) {
         let flush = self.new_promise(Decider::Queued, None);
         self.listen(flush, Listener::Embargo(id));
-        self.route(id.into(), Call { method: String::new(), args: Message::null(), reply: ReplyTo::Promise(flush) });
+        self.route(
+            id.into(),
+            Call { method: String::new(), args: Message::null(), reply: ReplyTo::Promise(flush) },
+        );
         self.hold(object, By::Root);
         self.set_decider(id, Decider::Embargo(object));
         self.counters.embargoes += 1;
@@ -234,7 +292,9 @@ impl Kernel {
     fn message(&mut self, pair: PairId, payload: &Payload<'_>) -> Message {
         self.scheduler.spend_rows(payload.refs.len());
         let slots = payload.refs.iter().map(|reference| match *reference {
-            Reference::Mine(export) => self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into(),
+            Reference::Mine(export) => {
+                self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into()
+            }
             Reference::Yours(name) => {
                 let id = self.own_or_broken(name);
                 self.cycles.touch(id.into());
@@ -251,7 +311,10 @@ impl Kernel {
         if let Some(id) = self.db.passed.get(&(pair, number)) {
             return *id;
         }
-        let id = self.new_promise(Decider::Peer { pair, question: Question::Passed(number), entry: 0, pipelined: false }, None);
+        let id = self.new_promise(
+            Decider::Peer { pair, question: Question::Passed(number), entry: 0, pipelined: false },
+            None,
+        );
         self.pair_mut(pair).row.awaited += 1;
         self.db.passed.create((pair, number), id);
         self.hold(id, By::Root);

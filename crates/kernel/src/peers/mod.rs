@@ -17,7 +17,7 @@ use std::{
     ops::{Index, IndexMut},
 };
 
-pub(crate) use reconcile::{Asker, Tally};
+pub(crate) use reconcile::Tally;
 use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, trace::Party};
 
 use crate::{
@@ -57,7 +57,15 @@ pub(crate) struct Pair {
 
 impl Pair {
     fn new(row: PairRow) -> Self {
-        Self { row, link: None, changed: false, tail: Vec::new(), tail_count: 0, heard: None, checks: Default::default() }
+        Self {
+            row,
+            link: None,
+            changed: false,
+            tail: Vec::new(),
+            tail_count: 0,
+            heard: None,
+            checks: Default::default(),
+        }
     }
 
     pub fn outbox(&self) -> Load {
@@ -74,7 +82,9 @@ impl Pair {
 
     /// Entries that the peer has for us and we have not taken.
     pub fn inbound_entries(&self) -> u64 {
-        self.link.as_ref().map_or(0, |link| link.backlog.saturating_add(link.expected - 1 - self.row.received))
+        self.link
+            .as_ref()
+            .map_or(0, |link| link.backlog.saturating_add(link.expected - 1 - self.row.received))
     }
 
     fn save_mark(&mut self, mark: Mark) {
@@ -152,7 +162,9 @@ impl Peers {
 impl Kernel {
     pub(crate) fn load_peers(&mut self, roster: &[KernelId]) {
         let peers = &mut self.peers;
-        self.db.peers.slice(&KernelId::default(), usize::MAX, |id, row| peers.by_id.entry(*id).or_default().row = *row);
+        self.db.peers.slice(&KernelId::default(), usize::MAX, |id, row| {
+            peers.by_id.entry(*id).or_default().row = *row
+        });
         self.db.pairs.slice(&PairId(0), usize::MAX, |id, row| {
             let mut pair = Pair::new(row.clone());
             if std::mem::take(&mut pair.row.open) {

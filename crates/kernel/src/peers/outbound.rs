@@ -24,19 +24,25 @@ impl Kernel {
     pub(crate) fn send_call(&mut self, pair: PairId, target: Target, stands_for: Slot, call: &Call) {
         self.cycles.touch(stands_for);
         if let Slot::Promise(id) = stands_for
-            && let Some(Decider::Peer { pipelined, .. }) = self.pending_mut(id).map(|pending| &mut pending.decider)
+            && let Some(Decider::Peer { pipelined, .. }) =
+                self.pending_mut(id).map(|pending| &mut pending.decider)
         {
             *pipelined = true;
         }
         let reply = match call.reply {
             ReplyTo::Promise(result) => {
                 let entry = self.peers[pair].row.sent + 1;
-                self.set_decider(result, Decider::Peer { pair, question: Question::Result(result.0), entry, pipelined: false });
+                self.set_decider(
+                    result,
+                    Decider::Peer { pair, question: Question::Result(result.0), entry, pipelined: false },
+                );
                 self.pair_mut(pair).row.awaited += 1;
                 wire::ReplyTo::Result(result.0)
             }
             ReplyTo::OneWay { pair: None, vat, label } => wire::ReplyTo::OneWay { vat, label },
-            ReplyTo::OneWay { .. } | ReplyTo::Nobody => unreachable!("only calls with a result are forwarded"),
+            ReplyTo::OneWay { .. } | ReplyTo::Nobody => {
+                unreachable!("only calls with a result are forwarded")
+            }
         };
         let mut sequel = Sequel::default();
         let args = self.payload(pair, &call.args, &mut sequel);
@@ -45,7 +51,13 @@ impl Kernel {
         self.send_sequel(pair, sequel);
     }
 
-    pub(crate) fn send_resolution(&mut self, pair: PairId, question: Question, id: PromiseId, outcome: &Outcome) {
+    pub(crate) fn send_resolution(
+        &mut self,
+        pair: PairId,
+        question: Question,
+        id: PromiseId,
+        outcome: &Outcome,
+    ) {
         if !self.peers[pair].has_ended() {
             let mut sequel = Sequel::default();
             self.resolve_question(pair, question, id, outcome, false, &mut sequel);

@@ -71,12 +71,16 @@ impl Kernel {
         let short = outbox.fits(limits.short_outbox_entries, limits.short_outbox_entries * SHORT_ENTRY_BYTES);
         outbox.entries == 1
             || outbox.fits(limits.peer_outbox_entries, limits.peer_outbox_bytes)
-                && (short || (self.peers.outbox + total).fits(limits.kernel_outbox_entries, limits.kernel_outbox_bytes))
+                && (short
+                    || (self.peers.outbox + total)
+                        .fits(limits.kernel_outbox_entries, limits.kernel_outbox_bytes))
     }
 
     pub(crate) fn overdraft_has_room(&self, id: PairId, vat: VatId, load: Load) -> bool {
-        let drawn = self.peers[id].row.overdrafts.iter().find(|(other, _)| *other == vat).map(|(_, drawn)| *drawn);
-        (drawn.unwrap_or_default() + load).fits(self.limits.vat_overdraft_entries, self.limits.vat_overdraft_bytes)
+        let drawn =
+            self.peers[id].row.overdrafts.iter().find(|(other, _)| *other == vat).map(|(_, drawn)| *drawn);
+        (drawn.unwrap_or_default() + load)
+            .fits(self.limits.vat_overdraft_entries, self.limits.vat_overdraft_bytes)
     }
 
     pub(crate) fn overdraw(&mut self, id: PairId, vat: VatId, load: Load) {
@@ -118,7 +122,8 @@ impl Kernel {
         let (first, sealed) = (link.next, link.sealed?);
         let (mut parts, mut bytes) = (smallvec::SmallVec::<[Bytes; 1]>::new(), 0);
         while link.next <= sealed {
-            let chunk = self.db.outbox.get(&(id, link.next_chunk)).expect("unacknowledged entries are stored");
+            let chunk =
+                self.db.outbox.get(&(id, link.next_chunk)).expect("unacknowledged entries are stored");
             let entries = chunk.entries.slice_ref(skip_entries(&chunk.entries, link.next - link.next_chunk));
             bytes += entries.len();
             if !parts.is_empty() && bytes > room_bytes.min(Batch::MAX_BYTES) {
@@ -138,7 +143,10 @@ impl Kernel {
         let pair = &mut self.peers[id];
         let Some(link) = &pair.link else { return Ok(()) };
         if ack.received >= link.next {
-            return Err(LinkError::Violation(format!("it acknowledged entry {}, which was not sent", ack.received)));
+            return Err(LinkError::Violation(format!(
+                "it acknowledged entry {}, which was not sent",
+                ack.received
+            )));
         }
         if ack.received > pair.heard.map_or(pair.row.acknowledged, |heard| heard.received) {
             if pair.heard.replace(ack).is_none() {

@@ -128,7 +128,9 @@ impl Checks {
     pub fn on_claim(&mut self, name: Export, born: Option<u32>) {
         match (born, &mut self.check) {
             (None, Some(check)) => drop(check.refused.insert(name)),
-            (Some(born), _) => drop(self.saved_row(name).map(|row| row.get_or_insert(ExportRow { mention: 0, born }))),
+            (Some(born), _) => {
+                drop(self.saved_row(name).map(|row| row.get_or_insert(ExportRow { mention: 0, born })))
+            }
             (None, None) => {}
         }
     }
@@ -215,8 +217,13 @@ impl Kernel {
                 if let Some(place) = awaited.iter().position(|awaited| *awaited == id) {
                     awaited.remove(place);
                     let peer = self.peers[pair].row.peer;
-                    let differences = differences.iter().map(|text| format!("peer {peer} reports: {}", crate::clipped(text)));
-                    self.finish_audit_part(id, Tally { compared, difference_count, differences: differences.collect() });
+                    let differences = differences
+                        .iter()
+                        .map(|text| format!("peer {peer} reports: {}", crate::clipped(text)));
+                    self.finish_audit_part(
+                        id,
+                        Tally { compared, difference_count, differences: differences.collect() },
+                    );
                 }
             }
         }
@@ -226,7 +233,10 @@ impl Kernel {
     fn echo(&mut self, pair: PairId, id: u64, scope: Scope) {
         let Scope::Range { from, mut upto, list } = scope else {
             let digest = self.peers[pair].row.imports;
-            self.send(pair, &Entry::Reconcile(Reconcile::Echo { id, upto: u64::MAX, digest, rows: Vec::new() }));
+            self.send(
+                pair,
+                &Entry::Reconcile(Reconcile::Echo { id, upto: u64::MAX, digest, rows: Vec::new() }),
+            );
             return;
         };
         let (mut rows, limit) = (Vec::<Export>::new(), RANGE_SLICES * self.limits.slice_rows);
@@ -251,7 +261,15 @@ impl Kernel {
             self.pair_mut(pair).row.imports = digest;
         }
         let digest = digest_of(&rows);
-        self.send(pair, &Entry::Reconcile(Reconcile::Echo { id, upto, digest, rows: if list { rows } else { Vec::new() } }));
+        self.send(
+            pair,
+            &Entry::Reconcile(Reconcile::Echo {
+                id,
+                upto,
+                digest,
+                rows: if list { rows } else { Vec::new() },
+            }),
+        );
     }
 
     /// The names of up to `limit` of the pair's exports with numbers in `from..=upto`.
@@ -305,7 +323,9 @@ impl Kernel {
         }
         tally.compared += ours.len() as u64;
         match upto.checked_add(1) {
-            Some(from) => self.send_marker(pair, Scope::Range { from, upto: u64::MAX, list: false }, tally, askers),
+            Some(from) => {
+                self.send_marker(pair, Scope::Range { from, upto: u64::MAX, list: false }, tally, askers)
+            }
             None => self.finish_check(pair, tally, askers),
         }
     }
@@ -314,14 +334,20 @@ impl Kernel {
         self.counters.tables_confirmed += 1;
         self.peers[pair].checks.reconciled = true;
         if let Some(first) = tally.differences.first() {
-            self.alarm(format!("the peer tables differed in {} entries; the first: {first}", tally.difference_count));
+            self.alarm(format!(
+                "the peer tables differed in {} entries; the first: {first}",
+                tally.difference_count
+            ));
         }
         for asker in askers {
             let Tally { compared, difference_count, differences } = tally.clone();
             match asker {
                 Asker::Audit(id) => self.finish_audit_part(id, tally.clone()),
                 Asker::Peer(id) => {
-                    self.send(pair, &Entry::Reconcile(Reconcile::Report { id, compared, difference_count, differences }));
+                    self.send(
+                        pair,
+                        &Entry::Reconcile(Reconcile::Report { id, compared, difference_count, differences }),
+                    );
                 }
             }
         }

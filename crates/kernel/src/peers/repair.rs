@@ -15,7 +15,13 @@ use crate::{
 
 impl Kernel {
     /// The home's side. Both sets are as of the same marker.
-    pub(super) fn repair(&mut self, pair: PairId, ours: &BTreeSet<Export>, theirs: &BTreeSet<Export>, tally: &mut Tally) {
+    pub(super) fn repair(
+        &mut self,
+        pair: PairId,
+        ours: &BTreeSet<Export>,
+        theirs: &BTreeSet<Export>,
+        tally: &mut Tally,
+    ) {
         let (home, peer) = (self.identity.id, self.peers[pair].row.peer);
         let mut unknown = Vec::new();
         for name in theirs.difference(ours).take(65_536) {
@@ -29,12 +35,18 @@ impl Kernel {
                     "it names nothing, so the import was broken"
                 }
             };
-            tally.note(format!("{peer} imports object {} of {home}, which does not export it; {done}", name.number));
+            tally.note(format!(
+                "{peer} imports object {} of {home}, which does not export it; {done}",
+                name.number
+            ));
         }
         let mut missing = Vec::new();
         for name in ours.difference(theirs) {
             let done = "the importer was asked to restore or drop it";
-            tally.note(format!("{home} exports object {} to {peer}, which does not import it; {done}", name.number));
+            tally.note(format!(
+                "{home} exports object {} to {peer}, which does not import it; {done}",
+                name.number
+            ));
             if let Some((id, _)) = self.own_object(*name) {
                 missing.push(self.mention(pair, id));
             }

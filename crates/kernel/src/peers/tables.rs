@@ -38,7 +38,10 @@ impl Kernel {
         let (born, exported) = (object.born, object.exports > 0);
         let row = ExportRow { mention: self.peers[pair].row.sent + 1, born };
         let name = self.export_name(id, born);
-        let old = exported.then(|| self.db.exports.get_mut(&(pair, id))).flatten().map(|old| std::mem::replace(old, row));
+        let old = exported
+            .then(|| self.db.exports.get_mut(&(pair, id)))
+            .flatten()
+            .map(|old| std::mem::replace(old, row));
         self.peers[pair].checks.before_mention(id, old);
         self.cycles.touch(id.into());
         if old.is_none() {
@@ -98,7 +101,8 @@ impl Kernel {
 
     pub(super) fn take_drop(&mut self, pair: PairId, name: Export, seen: u64) {
         let id = ObjectId(name.number);
-        let row = self.db.exports.get(&(pair, id)).copied().filter(|row| self.export_name(id, row.born) == name);
+        let row =
+            self.db.exports.get(&(pair, id)).copied().filter(|row| self.export_name(id, row.born) == name);
         self.peers[pair].checks.on_drop(name, seen, row.is_some());
         match row {
             Some(row) if seen >= row.mention => self.remove_export(pair, name),
@@ -157,7 +161,8 @@ impl Kernel {
         if listed && self.db.imports.get(&(pair, export)).is_none_or(|listed| *listed == id) {
             self.unlist_import(pair, export);
             self.counters.drops_sent += 1;
-            let number = self.send(pair, &Entry::Drop { object: export, seen: self.peers[pair].row.received });
+            let number =
+                self.send(pair, &Entry::Drop { object: export, seen: self.peers[pair].row.received });
             self.peers[pair].checks.last_drop = (number, export.number);
         }
     }

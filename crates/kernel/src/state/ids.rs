@@ -57,6 +57,10 @@ impl From<PromiseId> for Slot {
     }
 }
 
-key_via!(Slot, |slot: Slot| (u8::from(matches!(slot, Slot::Promise(_))), slot.number()), |(kind, number): (u8, u64)| {
-    if kind == 0 { Slot::Object(ObjectId(number)) } else { Slot::Promise(PromiseId(number)) }
-});
+key_via!(
+    Slot,
+    |slot: Slot| (u8::from(matches!(slot, Slot::Promise(_))), slot.number()),
+    |(kind, number): (u8, u64)| {
+        if kind == 0 { Slot::Object(ObjectId(number)) } else { Slot::Promise(PromiseId(number)) }
+    }
+);

@@ -58,7 +58,10 @@ key_via!(u32, u32::to_be_bytes, u32::from_be_bytes);
 key_via!(u64, u64::to_be_bytes, u64::from_be_bytes);
 key_via!(KernelId, |id: KernelId| id.0, KernelId);
 key_via!(Token, |token: Token| token.0, Token);
-key_via!(Export, |export: Export| (export.number, export.tag.0), |(number, tag)| Export { number, tag: Tag(tag) });
+key_via!(Export, |export: Export| (export.number, export.tag.0), |(number, tag)| Export {
+    number,
+    tag: Tag(tag)
+});
 key_via!(
     Question,
     |question| match question {

@@ -13,7 +13,7 @@ use std::rc::Rc;
 pub(crate) use ids::*;
 pub(crate) use key::{Key, Tail, key_via};
 pub(crate) use rows::*;
-pub(crate) use table::{AnyTable, Backing, Row, SHARDS, Table};
+pub(crate) use table::{AnyTable, Backing, SHARDS, Table};
 use vatkeep_abi::CodeId;
 use vatkeep_wire::{Export, KernelId, Question, Token};
 

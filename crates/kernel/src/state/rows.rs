@@ -155,10 +155,18 @@ pub(crate) enum Decider {
     /// Its call waits for that promise.
     Behind(PromiseId),
     Suspended(CallId),
-    Open { vat: VatId, expiry: Expiry },
+    Open {
+        vat: VatId,
+        expiry: Expiry,
+    },
     /// `entry` is the number of its call in our stream, or zero for a passed promise. `pipelined` means that calls
     /// have been sent to it.
-    Peer { pair: PairId, question: Question, entry: u64, pipelined: bool },
+    Peer {
+        pair: PairId,
+        question: Question,
+        entry: u64,
+        pipelined: bool,
+    },
     Follows(PromiseId),
     /// It has resolved to this object, which it holds, and waits for earlier calls to drain from the old path.
     Embargo(ObjectId),
@@ -168,7 +176,10 @@ pub(crate) enum Decider {
 pub(crate) enum Expiry {
     Stated(Time),
     /// It also ends with the branch that opened it.
-    Default { uptime_ms: u64, branch: u32 },
+    Default {
+        uptime_ms: u64,
+        branch: u32,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
@@ -215,14 +226,22 @@ key_via!(
 pub(crate) enum Report {
     Client(OutcomeKey),
     /// A one-way send to a promise has a result like any call, so that it can be forwarded like one.
-    Sender { vat: VatId, label: u64, method: String },
+    Sender {
+        vat: VatId,
+        label: u64,
+        method: String,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub(crate) enum ReplyTo {
     Promise(PromiseId),
     /// A vat of this kernel, or with `pair`, of that peer.
-    OneWay { pair: Option<PairId>, vat: u32, label: u64 },
+    OneWay {
+        pair: Option<PairId>,
+        vat: u32,
+        label: u64,
+    },
     /// Its result has been rejected already.
     Nobody,
 }
@@ -293,7 +312,9 @@ pub(crate) struct PeerRow {
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub(crate) enum Standing {
     /// Only a third party has named this incarnation. It never existed if the live one acknowledges entry `ping`.
-    Rumoured { ping: Option<u64> },
+    Rumoured {
+        ping: Option<u64>,
+    },
     Live,
     Ended(Code),
 }
@@ -397,17 +418,31 @@ pub(crate) struct Job {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     /// Delete a dead object's maps.
-    Maps { owner: ObjectId, rooted: bool },
+    Maps {
+        owner: ObjectId,
+        rooted: bool,
+    },
     /// Tell a settled promise's listeners. The job holds the promise.
     Listeners(PromiseId),
     /// Tell a broken object's watchers. The job holds the object.
     Watchers(ObjectId, Code),
     /// Reject the promises without a stated deadline that earlier boots left open, all of which are before this.
     Restarted(PromiseId),
-    Terminate { vat: VatId, objects: bool, from: u64 },
-    EndPair { pair: PairId, step: EndStep, from: u64 },
+    Terminate {
+        vat: VatId,
+        objects: bool,
+        from: u64,
+    },
+    EndPair {
+        pair: PairId,
+        step: EndStep,
+        from: u64,
+    },
     /// Look for the objects of missing imports that were reported before `began`.
-    Reindex { began: u64, from: Option<ObjectId> },
+    Reindex {
+        began: u64,
+        from: Option<ObjectId>,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -70,7 +70,10 @@ impl<K: Key, V: Row> Table<K, V> {
             }
         });
         let later = next.as_ref().map(|next| saved.split_off(next)).unwrap_or_default();
-        saved.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))).for_each(|(key, value)| visit(key, value));
+        saved
+            .iter()
+            .filter_map(|(key, value)| Some((key, value.as_ref()?)))
+            .for_each(|(key, value)| visit(key, value));
         self.frozen = next.map(|cursor| Frozen { cursor, saved: later });
         self.frozen.is_some()
     }
@@ -99,7 +102,9 @@ impl<K: Key, V: Row> Table<K, V> {
         let mut start_bytes = self.backing.key_buffer.borrow_mut();
         write_key(&mut start_bytes, self.tag, start);
         self.backing.storage.borrow_mut().scan(&start_bytes, &mut |key, value| {
-            let Some((_, mut key)) = key.split_first().filter(|(tag, _)| **tag == self.tag) else { return false };
+            let Some((_, mut key)) = key.split_first().filter(|(tag, _)| **tag == self.tag) else {
+                return false;
+            };
             let key = K::read(&mut key).expect("a key that passed its checksum decodes");
             while going && let Some(earlier) = recent.next_if(|recent| **recent < key) {
                 going = visit(earlier, indexed(earlier));

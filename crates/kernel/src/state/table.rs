@@ -63,7 +63,17 @@ pub(super) struct Cached<K, V> {
 
 impl<K, V> Cached<K, V> {
     fn new(key: K, value: Option<V>) -> Self {
-        Self { key, value, written: 0, born: 0, weight: 0, changed: false, unlogged: false, used: false, indexed: false }
+        Self {
+            key,
+            value,
+            written: 0,
+            born: 0,
+            weight: 0,
+            changed: false,
+            unlogged: false,
+            used: false,
+            indexed: false,
+        }
     }
 }
 
@@ -231,7 +241,9 @@ impl<K: Key, V: Row> Table<K, V> {
             self.changed.push(key.clone());
             backing.changed.set(true);
         }
-        if !row.indexed && let Some(index) = &mut self.index {
+        if !row.indexed
+            && let Some(index) = &mut self.index
+        {
             index.insert(key.clone());
             row.indexed = true;
         }
@@ -285,7 +297,9 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         let mut pinned = backing.pinned_bytes.get();
         for key in self.changed.drain(..) {
             let hash = backing.hasher.hash_one(&key);
-            let Ok(mut entry) = self.shards[shard_of(hash)].find_entry(hash, |row| row.key == key) else { continue };
+            let Ok(mut entry) = self.shards[shard_of(hash)].find_entry(hash, |row| row.key == key) else {
+                continue;
+            };
             let row = entry.get_mut();
             if !std::mem::take(&mut row.changed) {
                 continue;
@@ -296,7 +310,11 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             if let Some(value) = &row.value {
                 record::append(scratch, value);
                 let value = &scratch[..];
-                record.push(if row.unlogged { Change::Create { key, value } } else { Change::Put { key, value } });
+                record.push(if row.unlogged {
+                    Change::Create { key, value }
+                } else {
+                    Change::Put { key, value }
+                });
             } else {
                 record.push(Change::Delete { key });
             }
@@ -318,13 +336,16 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
 
     fn replay(&mut self, change: Change<'_>) -> Option<()> {
         let (key, value) = match change {
-            Change::Put { key, value } | Change::Create { key, value } => (key, Some(postcard::from_bytes(value).ok()?)),
+            Change::Put { key, value } | Change::Create { key, value } => {
+                (key, Some(postcard::from_bytes(value).ok()?))
+            }
             Change::Delete { key } => (key, None),
         };
         let key = K::read(&mut key.get(1..)?)?;
         let (epoch, hasher) = (self.backing.epoch.get(), &self.backing.hasher);
         let hash = hasher.hash_one(&key);
-        let entry = self.shards[shard_of(hash)].entry(hash, |row| row.key == key, |row| hasher.hash_one(&row.key));
+        let entry =
+            self.shards[shard_of(hash)].entry(hash, |row| row.key == key, |row| hasher.hash_one(&row.key));
         let mut entry = entry.or_insert_with(|| {
             let born = if matches!(change, Change::Create { .. }) { epoch } else { 0 };
             Cached { born, ..Cached::new(key.clone(), None) }
@@ -335,7 +356,11 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         row.written = epoch;
         if let Some(index) = &mut self.index {
             row.indexed = row.value.is_some();
-            if row.indexed { index.insert(key) } else { index.remove(&key) };
+            if row.indexed {
+                index.insert(key)
+            } else {
+                index.remove(&key)
+            };
         }
         if row.value.is_none() && row.born == epoch {
             entry.remove();
@@ -354,7 +379,9 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             if row.changed || row.written > checkpointed {
                 return true;
             }
-            if std::mem::take(&mut row.indexed) && let Some(index) = &mut self.index {
+            if std::mem::take(&mut row.indexed)
+                && let Some(index) = &mut self.index
+            {
                 index.remove(&row.key);
             }
             let keep = std::mem::take(&mut row.used) && !all && row.value.is_some();
