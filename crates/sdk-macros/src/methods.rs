@@ -73,10 +73,14 @@ impl<'a> Method<'a> {
             .filter_map(|input| if let FnArg::Typed(typed) = input { Some(typed) } else { None })
             .peekable();
         let takes_this =
-            typed.next_if(|first| matches!(&*first.pat, Pat::Ident(name) if name.ident == "this")).is_some();
+            typed.next_if(|first| matches!(&*first.pat, Pat::Ident(name) if name.ident == "this" || name.ident == "_this")).is_some();
         let public = matches!(item.vis, Visibility::Public(_));
         let kind = match (signature.receiver(), signature.asyncness) {
             (None, Some(_)) if takes_this => Kind::Async,
+            (None, asyncness) if public && (takes_this || asyncness.is_some()) => {
+                let advice = "a plain method starts with `&self` or `&mut self`, and an `async` one with `this: Ref<Self>`";
+                return Err(Error::new_spanned(signature, advice));
+            }
             (Some(receiver), Some(_)) if public => {
                 let advice =
                     "no borrow can cross an await: take `this: Ref<Self>`, and use `read` and `update`";

@@ -59,8 +59,7 @@ impl Worker {
         Ok((dice, began, seen))
     }
 
-    pub async fn ask(this: Ref<Self>, other: Ref<Self>, seconds: u64) -> Result<u64> {
-        let _ = this;
+    pub async fn ask(_this: Ref<Self>, other: Ref<Self>, seconds: u64) -> Result<u64> {
         other.slow(seconds).await
     }
 
@@ -81,8 +80,7 @@ impl Worker {
         format!("{seen} at {}", ended.0 / 1000 % 100)
     }
 
-    pub async fn fan_out(this: Ref<Self>, other: Ref<Self>, width: u64) -> Result<u64> {
-        let _ = this;
+    pub async fn fan_out(_this: Ref<Self>, other: Ref<Self>, width: u64) -> Result<u64> {
         let calls: Vec<_> = (0..width).map(|_| other.child().child().add(1)).collect();
         Ok(try_join_all(&calls).await.map_err(|(_, error)| error)?.iter().sum())
     }
