@@ -13,3 +13,5 @@ pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
 pub const BENCH: &[u8] = include_bytes!("../wasm/bench.wasm");
 /// The vat that the clients' tests call.
 pub const PROBE: &[u8] = include_bytes!("../wasm/probe.wasm");
+/// The vat of `vatkeep-lab drill`.
+pub const DRILL: &[u8] = include_bytes!("../wasm/drill.wasm");

@@ -1,0 +1,197 @@
+//! Which operations a fault touches, and which a lost disk excuses.
+
+use std::collections::BTreeMap;
+
+use super::{Track, home_machine};
+use crate::{
+    history::Event,
+    plan::{Micros, Operation, micros},
+    workload::{FaultKind, Workload},
+};
+
+const SECOND: Micros = 1_000_000;
+const NEVER: Micros = Micros::MAX / 2;
+
+pub struct Window {
+    pub from: Micros,
+    pub until: Micros,
+    kernel: usize,
+    /// For a fault on only some of the kernel's links.
+    peers: Option<Vec<usize>>,
+    restarts: bool,
+}
+
+impl Window {
+    fn is_on_path(&self, op: &Operation) -> bool {
+        let Some(peers) = &self.peers else { return op.kernels().any(|kernel| kernel == self.kernel) };
+        op.links()
+            .any(|(a, b)| a == self.kernel && peers.contains(&b) || b == self.kernel && peers.contains(&a))
+    }
+}
+
+struct Loss {
+    /// A second before the backup or the wipe.
+    touches_from: Micros,
+    /// What had ended by then is still on its disk.
+    intact_until: Micros,
+    /// What began after this used its last incarnation alone.
+    whole_from: Micros,
+}
+
+pub struct Faults {
+    windows: Vec<Window>,
+    lost: BTreeMap<usize, Loss>,
+    recovery: Micros,
+    state_loss: bool,
+}
+
+impl Faults {
+    pub fn new(
+        workload: &Workload,
+        events: &[Event],
+        vanished: &[usize],
+        machines: usize,
+        tracks: &[Track],
+    ) -> Self {
+        let recovery = micros(workload.pass.recovery_s.unwrap_or(0.0));
+        let state_loss = workload.pass.state_loss;
+        let mut faults = Self { windows: Vec::new(), lost: BTreeMap::new(), recovery, state_loss };
+        for event in events {
+            match event {
+                Event::Fault { t, hit } if hit.kind != FaultKind::Backup => {
+                    let Some(fault) = workload.faults.get(hit.fault).map(|fault| fault.get_ref()) else {
+                        continue;
+                    };
+                    let planned_end = t + micros(fault.for_s.unwrap_or(0.0));
+                    let healed = events.iter().filter_map(|event| match event {
+                        Event::Heal { t, hit: healed } if healed == hit => Some(*t),
+                        _ => None,
+                    });
+                    let (until, kernel) = (healed.max().unwrap_or(planned_end), hit.kernel);
+                    let peers = fault.peers.as_ref().map(|peers| workload.members(peers));
+                    // A kernel whose write fails starts again from its disk.
+                    let restarts = hit.kind.restarts() || hit.kind == FaultKind::FullDisk;
+                    faults.windows.push(Window { from: *t, until, kernel, peers, restarts });
+                    if workload.loses_state(fault) {
+                        faults.lose(kernel, *t, hit.kind, events);
+                    }
+                }
+                Event::Resumed { t, since, kernels } => faults.outage(kernels.iter().copied(), *since, *t),
+                _ => {}
+            }
+        }
+        for machine in vanished {
+            let its_own = |track: &&Track| home_machine(track.op.origin, machines) == *machine;
+            let last_sign = tracks.iter().filter(its_own).filter_map(|track| track.sent).max();
+            let has_copy = |kernel: &usize| {
+                (0..workload.copies).any(|copy| (kernel * workload.copies + copy) % machines == *machine)
+            };
+            let kernels = (0..workload.kernels).filter(has_copy);
+            if workload.copies == 1 {
+                let loss =
+                    || Loss { touches_from: last_sign.unwrap_or(0), intact_until: -NEVER, whole_from: NEVER };
+                faults.lost.extend(kernels.map(|kernel| (kernel, loss())));
+            } else if let Some(t) = last_sign {
+                faults.outage(kernels, t, t);
+            } else {
+                // With no history, no one knows when it went. Its kernels may have failed over at any time, but
+                // that touches nothing: their operations are still held to the bystanders' limits.
+                let unknown =
+                    |kernel| Window { from: NEVER, until: -NEVER, kernel, peers: None, restarts: true };
+                faults.windows.extend(kernels.map(unknown));
+            }
+        }
+        faults
+    }
+
+    fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros) {
+        self.windows.extend(kernels.map(|kernel| Window {
+            from,
+            until,
+            kernel,
+            peers: None,
+            restarts: true,
+        }));
+    }
+
+    fn lose(&mut self, kernel: usize, at: Micros, kind: FaultKind, events: &[Event]) {
+        let backups = events.iter().filter_map(|event| match event {
+            Event::Fault { t, hit } if hit.kind == FaultKind::Backup && hit.kernel == kernel && *t <= at => {
+                Some(*t)
+            }
+            _ => None,
+        });
+        let backup = backups.max().filter(|_| kind == FaultKind::RestoreOldDisk).map(|t| t - SECOND);
+        let relinks = events.iter().filter_map(|event| match event {
+            Event::Relinked { t, kernel: relinked } if *relinked == kernel && *t > at => Some(*t),
+            _ => None,
+        });
+        let loss = self.lost.entry(kernel).or_insert(Loss {
+            touches_from: NEVER,
+            intact_until: NEVER,
+            whole_from: 0,
+        });
+        loss.touches_from = loss.touches_from.min(backup.unwrap_or(at - SECOND));
+        loss.intact_until = loss.intact_until.min(backup.unwrap_or(-NEVER));
+        loss.whole_from = loss.whole_from.max(relinks.max().filter(|_| backup.is_none()).unwrap_or(NEVER));
+    }
+
+    /// Whether `kernel` lost state, in a workload that allows that.
+    pub fn may_differ(&self, kernel: usize) -> bool {
+        self.state_loss && self.lost.contains_key(&kernel)
+    }
+
+    pub fn any_may_differ(&self) -> bool {
+        self.state_loss && !self.lost.is_empty()
+    }
+
+    /// Whether `kernel` may have lost its part of this operation, in a workload that allows that.
+    pub fn excuses(&self, track: &Track, kernel: usize) -> bool {
+        let loss = self.lost.get(&kernel).filter(|_| self.state_loss);
+        loss.is_some_and(|loss| {
+            track.ended().unwrap_or(NEVER) > loss.intact_until && track.op.at <= loss.whole_from
+        })
+    }
+
+    pub fn excuses_any(&self, track: &Track) -> bool {
+        track.op.kernels().any(|kernel| self.excuses(track, kernel))
+    }
+
+    pub fn needs_lost_kernel(&self, track: &Track) -> bool {
+        let reaches = |loss: &Loss| track.ended().unwrap_or(NEVER) >= loss.touches_from;
+        track.op.kernels().any(|kernel| self.lost.get(&kernel).is_some_and(reaches))
+    }
+
+    pub fn restarted_during(&self, track: &Track, kernel: usize) -> bool {
+        let during = |window: &Window| {
+            let overlaps =
+                window.from <= track.ended().unwrap_or(NEVER) && track.op.at <= window.until + SECOND;
+            overlaps || window.from == NEVER
+        };
+        self.windows.iter().any(|window| window.kernel == kernel && window.restarts && during(window))
+    }
+
+    /// Whether a fault may have made one of the kernel's three copies take over from another.
+    pub fn disturbed_during(&self, track: &Track, kernel: usize) -> bool {
+        let ended = track.ended().unwrap_or(NEVER);
+        let during =
+            |window: &Window| window.from <= ended && track.op.at <= window.until + self.recovery + SECOND;
+        self.windows.iter().any(|window| window.kernel == kernel && during(window))
+    }
+
+    pub fn on_path<'a>(&'a self, op: &'a Operation) -> impl Iterator<Item = &'a Window> {
+        self.windows.iter().filter(|window| window.is_on_path(op))
+    }
+
+    pub fn touches(&self, track: &Track, wait_start: Micros) -> bool {
+        let op = &track.op;
+        let starts_near =
+            |window: &Window| (window.from - SECOND..=window.until + self.recovery).contains(&wait_start);
+        let spans =
+            |window: &Window| op.release.is_some_and(|end| op.at <= window.until && window.from <= end);
+        self.on_path(op).any(|window| starts_near(window) || spans(window))
+            || op
+                .kernels()
+                .any(|kernel| self.lost.get(&kernel).is_some_and(|loss| wait_start >= loss.touches_from))
+    }
+}

@@ -1,0 +1,257 @@
+//! Waits and the other figures, and the limits that they must meet.
+
+use foldhash::HashMap;
+
+use super::{
+    Report, Run, Track,
+    outcomes::{OVERDUE, is_backpressure},
+    report::{Figure, Limit},
+};
+use crate::{
+    history::{Answer, Event, Phase},
+    plan::{Micros, Operation, micros, seconds},
+    workload::{Kind, Words},
+};
+
+/// The sync time that latency limits assume, and how many syncs each excess millisecond is counted for.
+const ASSUMED_SYNC_MS: f64 = 2.0;
+const SYNCS_IN_A_WAIT: f64 = 8.0;
+const MAX_GENERATOR_LATE_MS: f64 = 5.0;
+
+/// Sorted when a percentile is asked for.
+#[derive(Default, Clone)]
+struct Samples(Vec<f64>);
+
+impl Samples {
+    /// The nearest rank.
+    fn percentile(&mut self, percent: f64) -> Option<f64> {
+        self.0.sort_unstable_by(f64::total_cmp);
+        let rank = (self.0.len() as f64 * percent / 100.0).ceil() as usize;
+        self.0.get(rank.saturating_sub(1)).copied()
+    }
+}
+
+fn raise(figure: &mut Option<f64>, value: f64) {
+    *figure = Some(figure.map_or(value, |old| old.max(value)));
+}
+
+fn percent(part: u64, whole: u64) -> Option<f64> {
+    (whole > 0).then(|| 100.0 * part as f64 / whole as f64)
+}
+
+/// The calls and resolutions between kernels that one operation takes when it ends as it should.
+fn messages(op: &Operation) -> (u64, u64) {
+    let (legs, count) = (op.legs.len() as u64, u64::from(op.count.unwrap_or(0)));
+    match op.kind {
+        Kind::Swap | Kind::MultiParty => (3 * legs, 2 * legs),
+        Kind::Pipelined => (6 + count, 4 + count),
+        Kind::LongHold => (7, 5),
+        Kind::Handoff => (10, 8),
+        Kind::Refund | Kind::Churn => (3, 3),
+        Kind::Throw => (4, 4),
+        Kind::OpenPromise => (1, 1),
+        Kind::Notice => (1, 0),
+    }
+}
+
+fn is_refused(track: &Track) -> bool {
+    match track.answer() {
+        Some(Answer::Refunded(text)) => !track.op.kind.calls_for_refund() && is_backpressure(text),
+        Some(Answer::Rejected { code, message, .. }) => {
+            is_backpressure(code.name()) || is_backpressure(message)
+        }
+        Some(_) => false,
+        None => track.gave_up.is_some(),
+    }
+}
+
+fn ended_well(track: &Track) -> bool {
+    match track.answer() {
+        Some(Answer::Committed | Answer::Value(_)) => true,
+        Some(Answer::Refunded(_)) => track.op.kind.calls_for_refund(),
+        Some(Answer::Rejected { .. }) => track.op.kind == Kind::OpenPromise && !is_refused(track),
+        _ => false,
+    }
+}
+
+/// A hold's wait runs from its release, which for an open promise is at the latest when it falls overdue.
+fn wait_start(op: &Operation) -> Micros {
+    let release = op.release.unwrap_or(op.at);
+    if op.kind == Kind::OpenPromise { release.min(op.at + OVERDUE) } else { release }
+}
+
+pub fn report(run: &Run, violations: Vec<String>) -> Report {
+    let workload = &run.workload;
+    let mut report =
+        Report { name: workload.name.clone(), seed: workload.seed, violations, ..Report::default() };
+    (report.copies, report.machines_lost) = (workload.copies, run.vanished.clone());
+    let streams = waits(run, &mut report);
+    let rss_by_kernel = resources(run, &mut report);
+    limits(run, &mut report, streams, &rss_by_kernel);
+    report.pass = report.violations.is_empty() && report.missed_limits.is_empty();
+    report
+}
+
+/// Returns each stream's bystanders.
+fn waits(run: &Run, report: &mut Report) -> Vec<Samples> {
+    let workload = &run.workload;
+    let mut heard = HashMap::default();
+    for event in &run.others {
+        if let Event::Heard { t, ids, .. } = event {
+            for id in ids {
+                heard.entry(*id).or_insert(*t);
+            }
+        }
+    }
+    let mut streams = vec![Samples::default(); workload.streams.len()];
+    let (mut touched, mut lateness) = (Samples::default(), Samples::default());
+    let (mut sends, mut resolutions, mut refused, mut refusable) = (0, 0, 0, 0);
+    let (mut max_wait_s, mut recovery_s) = (None, None);
+    for track in run.tracks.iter().filter(|track| track.sent.is_some()) {
+        let op = &track.op;
+        report.operations += 1;
+        let ended = match op.kind {
+            Kind::Notice if ended_well(track) => heard.get(&op.id).copied(),
+            _ => track.ended(),
+        };
+        report.in_doubt += u64::from(matches!(track.answer(), Some(Answer::InDoubt { .. })));
+        if ended_well(track) && ended.is_some_and(|ended| ended <= micros(workload.time.load_s)) {
+            sends += messages(op).0;
+            resolutions += messages(op).1;
+        }
+        // Whoever was to see a notice arrive may have gone with its machine.
+        let unseen =
+            op.kind == Kind::Notice && ended.is_none() && ended_well(track) && !run.vanished.is_empty();
+        if track.client_down || unseen {
+            report.unmeasured += 1;
+            continue;
+        }
+        lateness.0.extend(track.sent.map(|sent| seconds(sent - op.at) * 1e3));
+        if !workload.streams[op.stream].get_ref().judged {
+            continue;
+        }
+        let start = wait_start(op);
+        let since = |from: Micros| ended.map_or(f64::INFINITY, |ended| seconds((ended - from).max(0)));
+        let wait_s = if ended_well(track) { since(start) } else { f64::INFINITY };
+        raise(&mut max_wait_s, wait_s);
+        let needs_lost_kernel = run.faults.needs_lost_kernel(track);
+        if !needs_lost_kernel {
+            refusable += 1;
+            refused += u64::from(is_refused(track));
+        }
+        if !run.faults.touches(track, start) {
+            streams[op.stream].0.push(wait_s * 1e3);
+            continue;
+        }
+        touched.0.push(wait_s * 1e3);
+        if !needs_lost_kernel {
+            let met = run.faults.on_path(op).filter(|window| ended.is_none_or(|ended| window.from <= ended));
+            raise(&mut recovery_s, since(met.map(|window| window.until).fold(start, Micros::max)));
+        }
+    }
+    let mut bystanders = Samples(streams.iter().flat_map(|stream| stream.0.iter().copied()).collect());
+    report.sends_per_s = Figure(Some(sends as f64 / workload.time.load_s));
+    report.resolutions_per_s = Figure(Some(resolutions as f64 / workload.time.load_s));
+    report.bystander_p50_ms = Figure(bystanders.percentile(50.0));
+    report.bystander_p99_ms = Figure(bystanders.percentile(99.0));
+    report.bystander_p999_ms = Figure(bystanders.percentile(99.9));
+    report.touched_p50_ms = Figure(touched.percentile(50.0));
+    report.touched_p99_ms = Figure(touched.percentile(99.0));
+    report.touched_pct =
+        Figure(percent(touched.0.len() as u64, (touched.0.len() + bystanders.0.len()) as u64));
+    report.refused_pct = Figure(percent(refused, refusable));
+    report.generator_late_p99_ms = Figure(lateness.percentile(99.0));
+    (report.max_wait_s, report.recovery_s) = (Figure(max_wait_s), Figure(recovery_s));
+    streams
+}
+
+/// Returns each kernel's peak memory.
+fn resources(run: &Run, report: &mut Report) -> Vec<Option<f64>> {
+    let mut rss = vec![None; run.workload.kernels];
+    let (mut wire_bytes, mut twin_bytes) = (None, None);
+    for event in &run.others {
+        match event {
+            Event::Probe { sync_p99_ms } => raise(&mut report.sync_p99_ms.0, *sync_p99_ms),
+            Event::Restart { took_s, .. } => raise(&mut report.restart_s.0, *took_s),
+            Event::FailedWrites { count, .. } => *report.failed_writes.get_or_insert(0) += count,
+            Event::Usage { kernel, max_rss_mib, cpu_s } => {
+                rss.get_mut(*kernel).into_iter().for_each(|peak| raise(peak, *max_rss_mib));
+                raise(&mut report.max_rss_mib.0, *max_rss_mib);
+                *report.kernel_cpu_s.0.get_or_insert(0.0) += cpu_s;
+            }
+            Event::Wire { bytes, twin } => {
+                *(if *twin { &mut twin_bytes } else { &mut wire_bytes }).get_or_insert(0) += bytes
+            }
+            Event::Phase { phase, took_s, finished } => {
+                let figure = match phase {
+                    Phase::Setup => &mut report.setup_s,
+                    Phase::Drain => &mut report.drain_s,
+                    Phase::Audit => &mut report.audit_s,
+                };
+                raise(&mut figure.0, if *finished { *took_s } else { f64::INFINITY });
+            }
+            _ => {}
+        }
+    }
+    report.wire_bytes = wire_bytes;
+    report.wire_ratio = Figure(wire_bytes.zip(twin_bytes).map(|(run, twin)| run as f64 / twin.max(1) as f64));
+    rss
+}
+
+fn limits(run: &Run, report: &mut Report, streams: Vec<Samples>, rss: &[Option<f64>]) {
+    let (workload, pass, time) = (&run.workload, &run.workload.pass, run.workload.time);
+    let slow_disk_ms = SYNCS_IN_A_WAIT * (report.sync_p99_ms.0.unwrap_or(0.0) - ASSUMED_SYNC_MS).max(0.0);
+    let mut limits = Vec::new();
+    let mut limit = |name: &str, figure: Figure, stated: Option<f64>, allowance: f64| {
+        limits.extend(stated.map(|stated| Limit {
+            name: name.into(),
+            figure,
+            stated,
+            allowed: stated + allowance,
+        }));
+    };
+    limit("bystander_p99_ms", report.bystander_p99_ms, pass.bystander_p99_ms, slow_disk_ms);
+    if streams.len() > 1 {
+        for (stream, mut waits) in workload.streams.iter().zip(streams).filter(|(it, _)| it.get_ref().judged)
+        {
+            let name = format!("bystander_p99_ms of {}", stream.get_ref().name);
+            limit(&name, Figure(waits.percentile(99.0)), pass.bystander_p99_ms, slow_disk_ms);
+        }
+    }
+    limit("bystander_p999_ms", report.bystander_p999_ms, pass.bystander_p999_ms, slow_disk_ms);
+    limit("recovery_s", report.recovery_s, pass.recovery_s, 0.0);
+    limit("max_wait_s", report.max_wait_s, pass.max_wait_s, 0.0);
+    limit("restart_s", report.restart_s, pass.restart_s, 0.0);
+    limit("max_refused_pct", report.refused_pct, pass.max_refused_pct, 0.0);
+    let peak = |wanted: &dyn Fn(usize) -> bool| {
+        Figure(
+            (0..workload.kernels)
+                .filter(|kernel| wanted(*kernel))
+                .filter_map(|kernel| rss[kernel])
+                .reduce(f64::max),
+        )
+    };
+    let is_in =
+        |group: &str, kernel| (workload.groups[group][0]..=workload.groups[group][1]).contains(&kernel);
+    let overridden = |kernel| pass.max_rss_mib_by_group.keys().any(|group| is_in(group, kernel));
+    limit("max_rss_mib", peak(&|kernel| !overridden(kernel)), pass.max_rss_mib, 0.0);
+    for (group, stated) in &pass.max_rss_mib_by_group {
+        limit(&format!("max_rss_mib of {group}"), peak(&|kernel| is_in(group, kernel)), Some(*stated), 0.0);
+    }
+    limit("max_wire_ratio", report.wire_ratio, pass.max_wire_ratio, 0.0);
+    limit("setup_s", report.setup_s, Some(time.setup_s), 0.0);
+    limit("drain_s", report.drain_s, Some(time.drain_s), 0.0);
+    limit("audit_s", report.audit_s, Some(time.audit_s), 0.0);
+    limit("generator_late_p99_ms", report.generator_late_p99_ms, Some(MAX_GENERATOR_LATE_MS), 0.0);
+
+    report.void = report.generator_late_p99_ms.0.is_some_and(|late| late > MAX_GENERATOR_LATE_MS);
+    report.missed_limits = limits.iter().filter(|limit| limit.is_missed()).map(Limit::to_string).collect();
+    let unmeasured = limits.iter().filter(|limit| limit.figure.0.is_none());
+    report.not_checked = unmeasured.map(|limit| format!("{}: nothing was measured", limit.name)).collect();
+    match &pass.also {
+        Some(Words::One(words)) => report.not_checked.push(words.clone()),
+        Some(Words::Many(words)) => report.not_checked.extend(words.iter().cloned()),
+        None => {}
+    }
+    report.limits = limits;
+}

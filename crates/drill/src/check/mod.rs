@@ -1,0 +1,222 @@
+//! Judges a run from its history alone.
+//!
+//! Outcomes, money and messages are judged from what clients sent and got back, set against the vats' own records.
+//! Tables can be seen only in the kernels' listings, so each is set against its peer's and against the numbers that
+//! the workload and the vats imply. A record that is missing is a violation, never a pass.
+
+mod books;
+mod faults;
+mod measure;
+mod messages;
+mod outcomes;
+mod report;
+mod tables;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use foldhash::HashMap;
+pub use outcomes::is_backpressure;
+pub use report::Report;
+
+use crate::{
+    history::{Answer, EscrowRecord, Event, LedgerRecord, Start, Tables},
+    plan::{Micros, Operation, Plan},
+    workload::Workload,
+};
+
+/// All that a client learned of one operation.
+struct Track {
+    op: Operation,
+    /// When it was first sent; `None` if its machine's history lacks that.
+    sent: Option<Micros>,
+    /// Its client was down for part of its wait, which therefore says nothing of the kernels.
+    client_down: bool,
+    /// When a kernel first showed that it knew the ID.
+    accepted: Option<Micros>,
+    outcome: Option<(Micros, Answer)>,
+    gave_up: Option<Micros>,
+}
+
+impl Track {
+    fn new(op: Operation, sent: Option<Micros>) -> Self {
+        Self { op, sent, client_down: sent.is_none(), accepted: None, outcome: None, gave_up: None }
+    }
+
+    fn answer(&self) -> Option<&Answer> {
+        self.outcome.as_ref().map(|(_, answer)| answer)
+    }
+
+    fn ended(&self) -> Option<Micros> {
+        self.outcome.as_ref().map(|(t, _)| *t).or(self.gave_up)
+    }
+}
+
+/// Broken invariants: how often each kind was seen, with its first example.
+#[derive(Default)]
+struct Findings(BTreeMap<(u8, &'static str), (u64, String)>);
+
+impl Findings {
+    /// Invariant 0 stands for the run itself.
+    fn add(&mut self, invariant: u8, kind: &'static str, example: impl FnOnce() -> String) {
+        self.0.entry((invariant, kind)).or_insert_with(|| (0, example())).0 += 1;
+    }
+
+    fn require(&mut self, holds: bool, invariant: u8, kind: &'static str, example: impl FnOnce() -> String) {
+        if !holds {
+            self.add(invariant, kind, example);
+        }
+    }
+
+    fn into_lines(self) -> Vec<String> {
+        let line = |((invariant, kind), (count, example))| match invariant {
+            0 => format!("run: {kind} ({count}): {example}"),
+            _ => format!("invariant {invariant}: {kind} ({count}): {example}"),
+        };
+        self.0.into_iter().map(line).collect()
+    }
+}
+
+/// Gathers the events of every machine of one run.
+#[derive(Default)]
+pub struct Checker {
+    starts: Vec<Start>,
+    tracks: HashMap<u64, Track>,
+    /// Answers that go against earlier ones. Whether that is excused is known only at the end.
+    contradictions: Vec<(u64, &'static str, String)>,
+    escrows: BTreeMap<(usize, usize), EscrowRecord>,
+    ledgers: BTreeMap<(usize, usize), LedgerRecord>,
+    tables: BTreeMap<usize, Tables>,
+    finished_machines: BTreeSet<usize>,
+    /// The events that are few.
+    others: Vec<Event>,
+    findings: Findings,
+}
+
+impl Extend<Event> for Checker {
+    fn extend<I: IntoIterator<Item = Event>>(&mut self, events: I) {
+        for event in events {
+            match event {
+                Event::Start(start) => self.starts.push(start),
+                Event::Request { t, op, late } => {
+                    self.tracks.entry(op.id).or_insert_with(|| Track::new(op, Some(t))).client_down |= late;
+                }
+                Event::Retry { .. } | Event::Ask { .. } => {}
+                Event::Reply { t, id, sent, answer } => self.hear(t, id, sent, answer),
+                Event::GaveUp { t, id } => {
+                    self.tracks.get_mut(&id).into_iter().for_each(|it| it.gave_up = Some(t))
+                }
+                Event::Escrow(record) => drop(self.escrows.insert((record.kernel, record.escrow), *record)),
+                Event::Ledger(record) => drop(self.ledgers.insert((record.kernel, record.ledger), *record)),
+                Event::Tables(tables) => drop(self.tables.insert(tables.kernel, *tables)),
+                Event::End { machine } => drop(self.finished_machines.insert(machine)),
+                Event::Trouble { what, .. } => self.findings.add(0, "something failed", || what),
+                other => self.others.push(other),
+            }
+        }
+    }
+}
+
+/// A whole history, ready to be judged.
+struct Run {
+    workload: Workload,
+    /// By ID.
+    tracks: Vec<Track>,
+    escrows: BTreeMap<(usize, usize), EscrowRecord>,
+    ledgers: BTreeMap<(usize, usize), LedgerRecord>,
+    tables: BTreeMap<usize, Tables>,
+    others: Vec<Event>,
+    faults: faults::Faults,
+    /// Machines whose history has no end.
+    vanished: Vec<usize>,
+}
+
+impl Run {
+    fn place(&self, id: u64) -> Option<usize> {
+        self.tracks.binary_search_by_key(&id, |track| track.op.id).ok()
+    }
+
+    fn track(&self, id: u64) -> Option<&Track> {
+        self.place(id).map(|place| &self.tracks[place])
+    }
+}
+
+/// The machine that runs a kernel's clients. With one copy, it runs the kernel too.
+pub fn home_machine(kernel: usize, machines: usize) -> usize {
+    kernel % machines
+}
+
+impl Checker {
+    fn hear(&mut self, t: Micros, id: u64, sent: Micros, answer: Answer) {
+        let Some(track) = self.tracks.get_mut(&id) else {
+            return self
+                .findings
+                .add(0, "the history has a reply with no request", || format!("operation {id}"));
+        };
+        let kind = match (&track.outcome, &answer) {
+            (Some((_, first)), _) if answer.is_outcome() && *first != answer => Some("an outcome changed"),
+            (Some((known, _)), Answer::Pending) if *known < sent => Some("an outcome became open again"),
+            (_, Answer::Unknown) if track.accepted.is_some_and(|known| known < sent) => {
+                Some("an accepted ID was forgotten")
+            }
+            _ => None,
+        };
+        if let Some(kind) = kind {
+            self.contradictions.push((
+                id,
+                kind,
+                format!("operation {id}: {:?}, then {answer:?}", track.answer()),
+            ));
+        }
+        if answer.is_outcome() || answer == Answer::Pending {
+            track.accepted.get_or_insert(t);
+        }
+        // A call that was waiting for its vat can still be refused, and a refusal is not recorded.
+        if matches!(answer, Answer::Refused(_)) && track.outcome.is_none() {
+            track.accepted = None;
+        }
+        if answer.is_outcome() {
+            track.outcome.get_or_insert((t, answer));
+        }
+    }
+
+    pub fn judge(mut self) -> Result<Report> {
+        let start = self.starts.first().context("there is no history to check")?;
+        let same_run = |other: &Start| Start { machine: start.machine, ..other.clone() } == *start;
+        ensure!(self.starts.iter().all(same_run), "the histories are of different runs; check each alone");
+        ensure!(start.machines > 0, "the history names no machine");
+        let workload = Workload::parse(&start.workload, Some(start.seed), Some(start.copies))?;
+        let vanished: Vec<usize> =
+            (0..start.machines).filter(|it| !self.finished_machines.contains(it)).collect();
+        let mut findings = self.findings;
+        findings.require(vanished.len() < start.machines, 0, "it never finished", || {
+            "no history has an end".into()
+        });
+
+        // The plan says what a vanished machine's clients may have sent, and that no request was left out.
+        let mut tracks = Vec::with_capacity(self.tracks.len());
+        for op in Plan::new(&workload) {
+            let gone = vanished.contains(&home_machine(op.origin, start.machines));
+            let track = self.tracks.remove(&op.id).filter(|track| track.op == op);
+            findings.require(gone || track.is_some(), 0, "a planned operation was never sent", || {
+                format!("{op:?}")
+            });
+            let mut track = track.unwrap_or_else(|| Track::new(op, None));
+            track.client_down |= gone && track.ended().is_none();
+            tracks.push(track);
+        }
+        let faults = faults::Faults::new(&workload, &self.others, &vanished, start.machines, &tracks);
+        let (escrows, ledgers, tables, others) = (self.escrows, self.ledgers, self.tables, self.others);
+        let run = Run { workload, tracks, escrows, ledgers, tables, others, faults, vanished };
+
+        for (id, kind, example) in self.contradictions {
+            let excused = run.track(id).is_some_and(|track| run.faults.excuses(track, track.op.origin));
+            findings.require(excused, 1, kind, || example);
+        }
+        outcomes::check(&run, &mut findings);
+        books::check(&run, &mut findings);
+        messages::check(&run, &mut findings);
+        tables::check(&run, &mut findings);
+        Ok(measure::report(&run, findings.into_lines()))
+    }
+}

@@ -1,0 +1,90 @@
+//! After the drain: both sides of each pair agree, and hold no more than the programs still need.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Findings, Run};
+use crate::history::{Event, PeerTable, Tables};
+
+pub fn check(run: &Run, findings: &mut Findings) {
+    let workload = &run.workload;
+    // By importer and exporter: the references that programs say they hold from before load.
+    let mut standing = BTreeMap::<(usize, usize), u64>::new();
+    for record in run.escrows.values() {
+        for held in &record.standing {
+            *standing.entry((record.kernel, held.peer)).or_default() += held.held;
+            let excused = run.faults.may_differ(record.kernel) || run.faults.may_differ(held.peer);
+            let example = || format!("kernel {} holds {held:?}", record.kernel);
+            findings.require(held.error.is_none() || excused, 4, "a standing reference broke", example);
+        }
+    }
+    // By ledger kernel and escrow kernel: each ledger keeps a reference to each escrow that has reserved in it.
+    let mut escrows_known = BTreeMap::<(usize, usize), BTreeSet<usize>>::new();
+    for op in run.tracks.iter().map(|track| &track.op).filter(|op| op.kind.is_settlement()) {
+        for leg in &op.legs {
+            escrows_known.entry((leg.kernel, op.origin)).or_default().insert(op.escrow);
+        }
+    }
+    for kernel in 0..workload.kernels {
+        let Some(tables) = run.tables.get(&kernel) else {
+            let vanished = !run.vanished.is_empty() && run.faults.may_differ(kernel);
+            findings.require(vanished, 0, "tables could not be read", || format!("kernel {kernel}"));
+            continue;
+        };
+        let peers: BTreeSet<usize> = tables
+            .peers
+            .iter()
+            .map(|table| table.peer)
+            .chain(workload.peers[kernel].keys().copied())
+            .collect();
+        for peer in peers {
+            let ours = side(tables, peer);
+            let Some(theirs) = run.tables.get(&peer).map(|tables| side(tables, kernel)) else { continue };
+            let example = || format!("kernel {kernel} has {ours:?}, and kernel {peer} has {theirs:?}");
+            let same_digest = ours.imports == 0 || ours.import_digest == theirs.export_digest;
+            findings.require(
+                ours.imports == theirs.exports && same_digest,
+                5,
+                "imports and exports differ",
+                example,
+            );
+            findings.require(ours.outbox == 0, 5, "an outbox is not empty", example);
+            if !run.faults.may_differ(kernel) && !run.faults.may_differ(peer) {
+                // A linked peer's clients hold each ledger and its program.
+                let by_clients =
+                    u64::from(workload.peers[kernel].contains_key(&peer)) * 2 * workload.ledgers() as u64;
+                let least = by_clients + standing.get(&(kernel, peer)).unwrap_or(&0);
+                let most =
+                    least + escrows_known.get(&(kernel, peer)).map_or(0, |escrows| escrows.len() as u64);
+                let example =
+                    || format!("kernel {kernel} imports {} from {peer}, not {least} to {most}", ours.imports);
+                findings.require(ours.imports >= least, 5, "an import in use is missing", example);
+                findings.require(ours.imports <= most, 5, "an import is garbage, or has two IDs", example);
+            }
+        }
+        for difference in &tables.differences {
+            findings.add(5, "an audit found a difference", || format!("kernel {kernel}: {difference}"));
+        }
+        let (rows, example) = (tables.rows, || format!("kernel {kernel} has {:?}", tables.rows));
+        let open = rows.open_promises + rows.suspended_calls + rows.trapped_calls + rows.in_flight;
+        let waits_on_no_one = tables.peers.iter().all(|table| run.tables.contains_key(&table.peer));
+        findings.require(open == 0 || !waits_on_no_one, 5, "calls or promises remain open", example);
+        if !run.faults.any_may_differ() {
+            findings.require(rows.dead_letters == 0, 4, "messages were given up with no disk lost", example);
+            let baseline = run.others.iter().find_map(|event| match event {
+                Event::Baseline { kernel: counted, objects } if *counted == kernel => Some(*objects),
+                _ => None,
+            });
+            let lent: u64 =
+                workload.peers[kernel].keys().filter_map(|peer| standing.get(&(*peer, kernel))).sum();
+            let needed = baseline.map(|objects| objects + rows.imports + lent);
+            let example = || format!("{}, and needs {needed:?} objects", example());
+            let is_tidy = needed.is_none_or(|needed| rows.objects <= needed) && rows.promises == 0;
+            findings.require(is_tidy, 5, "garbage remains", example);
+        }
+    }
+}
+
+fn side(tables: &Tables, peer: usize) -> PeerTable {
+    let found = tables.peers.iter().find(|table| table.peer == peer);
+    found.cloned().unwrap_or(PeerTable { peer, ..PeerTable::default() })
+}

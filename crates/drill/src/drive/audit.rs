@@ -1,0 +1,301 @@
+//! Waits for the network to go quiet, and then copies the vats' records and the kernels' listings into the history.
+//! A kernel is read by the machine on which it leads.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
+use vatkeep_client::{Client, Error, Json, Ref, Request};
+use vatkeep_kernel::admin::Status;
+
+use super::{load::Load, setup::Program, site::Site};
+use crate::{
+    history::{Decision, Entry, EscrowRecord, Event, LedgerRecord, PeerTable, Standing, Tables},
+    plan::micros,
+};
+
+/// A kernel is quiet once it has nothing to do and no count has changed for this long.
+const STILL: Duration = Duration::from_millis(150);
+
+fn hosted(site: &Site) -> impl Iterator<Item = usize> {
+    (0..site.workload.kernels).filter(|kernel| site.hosts(*kernel))
+}
+
+/// The status of each kernel that leads here, or `None` if a kernel whose only copies are here does not answer.
+async fn statuses(site: &Site) -> Option<Vec<Status>> {
+    let ask = |kernel| async move {
+        let status =
+            async { site.network.admin(site.network.leader(kernel).await?).status().await.ok() }.await;
+        let may_lead_elsewhere = site.machines_of(kernel).any(|machine| machine != site.machine.place);
+        (status.is_some() || may_lead_elsewhere).then_some(status)
+    };
+    let answers: Option<Vec<_>> = join_all(hosted(site).map(ask)).await.into_iter().collect();
+    Some(answers?.into_iter().flatten().collect())
+}
+
+fn has_delivered(status: &Status) -> bool {
+    status.outbox_entries + status.queued == 0
+}
+
+fn is_idle(status: &Status) -> bool {
+    has_delivered(status) && status.rows.in_flight + status.rows.promises + status.rows.suspended_calls == 0
+}
+
+async fn until_still(site: &Site, quiet: fn(&Status) -> bool) {
+    let mut last = None;
+    loop {
+        let all_quiet = statuses(site).await.filter(|statuses| statuses.iter().all(quiet));
+        let rows =
+            all_quiet.map(|statuses| statuses.into_iter().map(|status| status.rows).collect::<Vec<_>>());
+        if rows.is_some() && rows == last {
+            return;
+        }
+        last = rows;
+        sleep(STILL).await;
+    }
+}
+
+pub async fn drain(site: &Site, mut faults: JoinSet<()>, mut load: Load) {
+    let (workload, time) = (&site.workload, site.workload.time);
+    while faults.join_next().await.is_some() {}
+    load.ended().await;
+    until_still(site, has_delivered).await;
+    // A machine that has not come by shortly before the drain must end is taken to be gone.
+    let due = micros(time.load_s + 0.75 * time.drain_s);
+    site.board.meet("delivered", Instant::now() + site.clock.time_until(due)).await;
+    let close = |kernel: usize, ledger: usize| async move {
+        let station = site.directory(kernel).ledgers[ledger].helper;
+        while !call::<bool>(&site.kernels[kernel].client, station, "close", &()).await? {}
+        anyhow::Ok(())
+    };
+    let stations =
+        hosted(site).flat_map(|kernel| (0..workload.ledgers()).map(move |ledger| close(kernel, ledger)));
+    if let Err(error) = try_join_all(stations).await {
+        site.trouble(error.context("a station could not be closed"));
+    }
+    site.board.meet("closed", Instant::now() + Duration::from_secs_f64(time.drain_s)).await;
+    load.heard_all().await;
+    until_still(site, is_idle).await;
+}
+
+/// Returns whether it finished in time. Tables are listed even if the kernels never went quiet.
+pub async fn run(site: &Arc<Site>, patience: Duration) -> bool {
+    let (deadline, last_call) = (Instant::now() + patience, Instant::now() + patience.mul_f64(0.7));
+    site.board.meet("drained", last_call).await;
+    let read = for_each_led(site, deadline, |site, kernel| async move { records(&site, kernel).await }).await;
+    site.board.meet("read", last_call).await;
+    let mut quiet = timeout_at(last_call, until_still(site, is_idle)).await.is_ok();
+    site.board.meet("quiet", deadline).await;
+    let deadline = deadline.max(Instant::now() + patience.mul_f64(0.3));
+    // An audit puts its own entries in outboxes, so every listing comes before any audit.
+    let listings = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let list = |site: Arc<Site>, kernel| {
+        let listings = listings.clone();
+        async move { list_tables(&site, kernel).await.map(|tables| listings.lock().push(tables)) }
+    };
+    quiet &= for_each_led(site, deadline, list).await;
+    site.board.meet("listed", deadline).await;
+    let audit = |site: Arc<Site>, kernel| {
+        let listings = listings.clone();
+        async move {
+            let report = site.network.operator(kernel).await?.audit(None, true).await?;
+            let mut listings = listings.lock();
+            listings
+                .iter_mut()
+                .filter(|it| it.kernel == kernel)
+                .for_each(|it| it.differences = report.differences.clone());
+            Ok(())
+        }
+    };
+    let audited = for_each_led(site, deadline, audit).await;
+    std::mem::take(&mut *listings.lock())
+        .into_iter()
+        .for_each(|tables| site.record(Event::Tables(Box::new(tables))));
+    read && quiet && audited
+}
+
+async fn for_each_led<F>(site: &Arc<Site>, deadline: Instant, act: impl Fn(Arc<Site>, usize) -> F) -> bool
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let mut tasks = JoinSet::new();
+    for kernel in hosted(site) {
+        let (site, act) = (site.clone(), act(site.clone(), kernel));
+        tasks.spawn(async move {
+            let only_here = site.machines_of(kernel).all(|machine| machine == site.machine.place);
+            if !only_here && site.network.leader(kernel).await.is_none() {
+                return true;
+            }
+            let result = timeout_at(deadline, act).await.context("time ran out").and_then(|result| result);
+            result
+                .map_err(|error| site.trouble(error.context(format!("cannot audit kernel {kernel}"))))
+                .is_ok()
+        });
+    }
+    tasks.join_all().await.into_iter().all(|done| done)
+}
+
+/// A call that may be repeated freely. It has no key, so the kernel does not keep its answer.
+async fn call<R: DeserializeOwned>(
+    client: &Client,
+    target: Ref,
+    method: &str,
+    args: &impl Serialize,
+) -> Result<R> {
+    let args = Json::of(args)?;
+    let request =
+        Request::call(target, method, if args.as_str() == "null" { "[]".parse()? } else { args }, None);
+    loop {
+        match client.attempt(&request).await.and_then(|reply| reply.decode()) {
+            Err(Error { retry: true, .. }) => sleep(STILL).await,
+            result => return result.with_context(|| format!("`{method}` failed")),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Page<Row> {
+    rows: Vec<Row>,
+    next: serde_json::Value,
+}
+
+/// Every row of one of the example's listings.
+async fn listing<Row: DeserializeOwned>(
+    client: &Client,
+    target: Ref,
+    method: &str,
+    mut after: serde_json::Value,
+) -> Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    loop {
+        let page: Page<Row> = call(client, target, method, &(&after,)).await?;
+        rows.extend(page.rows);
+        if page.next.is_null() || page.next == after {
+            return Ok(rows);
+        }
+        after = page.next;
+    }
+}
+
+/// Every row of one of the drill vat's lists, which are read by place.
+async fn list<Row: DeserializeOwned>(client: &Client, target: Ref, method: &str) -> Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    loop {
+        let page: Vec<Row> = call(client, target, method, &(rows.len(),)).await?;
+        if page.is_empty() {
+            return Ok(rows);
+        }
+        rows.extend(page);
+    }
+}
+
+async fn entries(client: &Client, target: Ref, method: &str, after: serde_json::Value) -> Result<Vec<Entry>> {
+    #[derive(Deserialize)]
+    struct Row {
+        id: String,
+        leg: usize,
+        account: u64,
+        amount: i64,
+    }
+    let rows: Vec<Row> = listing(client, target, method, after).await?;
+    rows.into_iter().map(|row| Ok(Entry(row.id.parse()?, row.leg, row.account, row.amount))).collect()
+}
+
+async fn records(site: &Site, kernel: usize) -> Result<()> {
+    let directory = site.directory(kernel);
+    let escrows =
+        directory.escrows.iter().enumerate().map(|(place, program)| escrow(site, kernel, place, *program));
+    let ledgers =
+        directory.ledgers.iter().enumerate().map(|(place, program)| ledger(site, kernel, place, *program));
+    tokio::try_join!(try_join_all(escrows), try_join_all(ledgers)).map(drop)
+}
+
+async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Settled {
+        id: String,
+        outcome: Decision,
+    }
+    #[derive(Deserialize)]
+    struct Batch {
+        batch: u64,
+        #[serde(flatten)]
+        standing: Standing,
+    }
+    let client = &site.kernels[kernel].client;
+    let mut record = EscrowRecord {
+        kernel,
+        escrow,
+        in_doubt: entries(client, program.example, "in_doubt", ().into()).await?,
+        failed_sends: list(client, program.root, "failed_sends").await?,
+        notices: call(client, program.helper, "leaks", &()).await?,
+        ..EscrowRecord::default()
+    };
+    for Settled { id, outcome } in listing(client, program.example, "settlements", ().into()).await? {
+        let ids = match outcome {
+            Decision::Committed => &mut record.committed,
+            Decision::Refunded => &mut record.refunded,
+            Decision::Pending => &mut record.pending,
+        };
+        ids.push(id.parse()?);
+    }
+    let mut after = None;
+    loop {
+        let batches: Vec<Batch> = call(client, program.helper, "verify", &(after,)).await?;
+        let Some(last) = batches.last() else { break };
+        after = Some((last.standing.peer, last.batch));
+        record.standing.extend(batches.into_iter().map(|batch| batch.standing));
+    }
+    site.record(Event::Escrow(Box::new(record)));
+    Ok(())
+}
+
+async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Balance {
+        balance: i64,
+        held: i64,
+        incoming: i64,
+    }
+    #[derive(Deserialize)]
+    struct Summary {
+        receipts: u64,
+    }
+    let (client, book) = (&site.kernels[kernel].client, program.example);
+    let balances: Vec<Balance> = listing(client, book, "balances", ().into()).await?;
+    site.record(Event::Ledger(Box::new(LedgerRecord {
+        kernel,
+        ledger,
+        balances: balances.iter().map(|row| row.balance).collect(),
+        held: balances.iter().map(|row| row.held.unsigned_abs() + row.incoming.unsigned_abs()).sum(),
+        entries: entries(client, book, "statement", site.workload.accounts_per_ledger.into()).await?,
+        receipts: call::<Summary>(client, book, "summary", &()).await?.receipts,
+        holds: entries(client, book, "holds", ().into()).await?,
+        in_doubt: entries(client, book, "in_doubt", ().into()).await?,
+        notices: list(client, program.helper, "notices").await?,
+    })));
+    Ok(())
+}
+
+async fn list_tables(site: &Site, kernel: usize) -> Result<Tables> {
+    let admin = site.network.operator(kernel).await?;
+    let mut tables = Tables { kernel, rows: admin.status().await?.rows, ..Tables::default() };
+    for info in admin.peers().await? {
+        let peer = (0..site.workload.kernels).find(|peer| site.network.id(*peer) == info.id);
+        tables.peers.push(PeerTable {
+            peer: peer.with_context(|| format!("it has a peer, {}, that is not in the network", info.id))?,
+            imports: info.imports,
+            exports: info.exports,
+            import_digest: info.import_digest,
+            export_digest: info.export_digest,
+            outbox: info.outbox_entries,
+        });
+    }
+    tables.peers.retain(|table| table.imports + table.exports + table.outbox > 0);
+    Ok(tables)
+}

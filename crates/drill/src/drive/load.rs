@@ -1,0 +1,199 @@
+//! The open-loop generator, and the other clients that run during load. An arrival waits for nothing but its time.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+};
+use vatkeep_api::{Error, Json, Ref};
+use vatkeep_client::Request;
+
+use super::{client, site::Site};
+use crate::{
+    history::{Event, Notice},
+    plan::{Micros, Plan, micros},
+    workload::Kind,
+};
+
+/// How many operations that fell due while this machine was down are submitted at once.
+const LATE_AT_ONCE: usize = 1024;
+const RETRY: Duration = Duration::from_millis(20);
+
+/// What this machine's history says from before it was started again.
+#[derive(Default)]
+pub struct Earlier {
+    pub run: Option<u64>,
+    pub last_sign: Option<Micros>,
+    ended: HashSet<u64>,
+}
+
+impl Extend<Event> for Earlier {
+    fn extend<I: IntoIterator<Item = Event>>(&mut self, events: I) {
+        for event in events {
+            match event {
+                Event::Start(start) => self.run = Some(start.run),
+                Event::Request { t, .. } => self.last_sign = self.last_sign.max(Some(t)),
+                Event::Reply { id, answer, .. } if answer.is_outcome() => drop(self.ended.insert(id)),
+                Event::GaveUp { id, .. } => drop(self.ended.insert(id)),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Each task of the load holds a clone, and [`Load::ended`] returns when the last is dropped.
+type Running = mpsc::Sender<()>;
+/// The kernel, URL and ID of each operation that has an outcome.
+type Finished = Arc<Mutex<Vec<(usize, Ref, u64)>>>;
+
+pub struct Load {
+    running: mpsc::Receiver<()>,
+    followers: JoinSet<()>,
+}
+
+impl Load {
+    pub async fn ended(&mut self) {
+        self.running.recv().await;
+    }
+
+    /// Followers end once their stations are closed.
+    pub async fn heard_all(mut self) {
+        while self.followers.join_next().await.is_some() {}
+    }
+}
+
+pub fn start(site: &Arc<Site>, earlier: Earlier) -> Load {
+    let (running, receiver) = mpsc::channel(1);
+    let (workload, finished) = (&site.workload, Finished::default());
+    let mut followers = JoinSet::new();
+    let noticed =
+        workload.streams.iter().map(|stream| stream.get_ref()).filter(|stream| stream.uses(Kind::Notice));
+    let targets: HashSet<usize> = noticed.flat_map(|stream| workload.members(&stream.targets)).collect();
+    for kernel in targets.into_iter().filter(|kernel| site.is_home(*kernel)) {
+        for ledger in 0..workload.ledgers() {
+            followers.spawn(follow(site.clone(), kernel, ledger));
+        }
+    }
+    for event in workload
+        .events
+        .iter()
+        .map(|event| event.get_ref())
+        .filter(|event| event.at_s + 1.0 > site.clock.now_s())
+    {
+        for kernel in workload.members(&event.target).into_iter().filter(|kernel| site.is_home(*kernel)) {
+            for escrow in 0..workload.escrows() {
+                tokio::spawn(let_go(
+                    site.clone(),
+                    kernel,
+                    escrow,
+                    event.at_s,
+                    event.share_pct,
+                    running.clone(),
+                ));
+            }
+        }
+    }
+    tokio::spawn(ask_for_old(site.clone(), finished.clone(), running.clone()));
+    let (site, runtime) = (Arc::downgrade(site), Handle::current());
+    std::thread::spawn(move || generate(&site, &runtime, &earlier, &finished, &running));
+    Load { running: receiver, followers }
+}
+
+/// On a thread of its own, since the runtime's timers count whole milliseconds. It stops if the site has gone.
+fn generate(
+    weak: &Weak<Site>,
+    runtime: &Handle,
+    earlier: &Earlier,
+    finished: &Finished,
+    running: &Running,
+) -> Option<()> {
+    let (workload, began) = weak.upgrade().map(|site| (site.workload.clone(), site.clock.now()))?;
+    let was_down = began > micros(1.0);
+    let late_slots = Arc::new(Semaphore::new(LATE_AT_ONCE));
+    for op in Plan::new(&workload).filter(|op| !earlier.ended.contains(&op.id)) {
+        let Some(wait) =
+            weak.upgrade().map(|site| site.is_home(op.origin).then(|| site.clock.time_until(op.at)))?
+        else {
+            continue;
+        };
+        if !wait.is_zero() {
+            std::thread::sleep(wait);
+        }
+        // Catching up with the plan takes a moment too.
+        let late = (was_down && op.at < began + micros(1.0)).then(|| late_slots.clone());
+        let (site, finished, running) = (weak.upgrade()?, finished.clone(), running.clone());
+        runtime.spawn(async move {
+            let _slot = match &late {
+                Some(slots) => slots.acquire().await.ok(),
+                None => None,
+            };
+            let (origin, id) = (op.origin, op.id);
+            client::submit(&site, op, late.is_some(), |target| finished.lock().push((origin, target, id)))
+                .await;
+            drop(running);
+        });
+    }
+    Some(())
+}
+
+async fn ask_for_old(site: Arc<Site>, finished: Finished, running: Running) {
+    let rate = site.workload.client.old_status_per_s / site.machine.count as f64;
+    let mut rng = fastrand::Rng::with_seed(!site.workload.seed ^ site.machine.place as u64);
+    let mut at_s = site.clock.now_s();
+    loop {
+        at_s -= (1.0 - rng.f64()).ln() / rate;
+        if rate == 0.0 || at_s >= site.workload.time.load_s {
+            return;
+        }
+        site.clock.until_s(at_s).await;
+        let chosen = rng.choice(finished.lock().iter()).copied();
+        if let Some((kernel, target, id)) = chosen {
+            let (site, running) = (site.clone(), running.clone());
+            tokio::spawn(async move { (client::ask(&site, kernel, target, id).await, running) });
+        }
+    }
+}
+
+/// Watches a ledger program's notices, so that the history says when each became durable there.
+async fn follow(site: Arc<Site>, kernel: usize, ledger: usize) {
+    let (mut first, mut followed) = (0, None);
+    loop {
+        let station = site.directory(kernel).ledgers[ledger].helper;
+        if followed.replace(station) != Some(station) {
+            first = 0;
+        }
+        let request = Request::call(station, "follow", Json::of(&(first,)).expect("a number is JSON"), None);
+        let reply = site.kernels[kernel].client.attempt(&request).await;
+        match reply.and_then(|reply| reply.decode::<Option<Vec<Notice>>>()) {
+            Ok(None) => return,
+            Ok(Some(notices)) => {
+                let ids: Vec<u64> = notices.iter().map(|notice| notice.0).collect();
+                site.record(Event::Heard { t: site.clock.now(), kernel, ledger, first, ids });
+                first += notices.len();
+            }
+            Err(_) => tokio::time::sleep(RETRY).await,
+        }
+    }
+}
+
+async fn let_go(site: Arc<Site>, kernel: usize, escrow: usize, at_s: f64, share_pct: f64, _running: Running) {
+    site.clock.until_s(at_s).await;
+    let origin = site.directory(kernel).escrows[escrow].helper;
+    let mut after: Option<(u64, u64)> = None;
+    loop {
+        match site.kernels[kernel].client.call(origin, "let_go", &(after, share_pct)).await {
+            Ok(Some(last)) => after = Some(last),
+            Ok(None) | Err(Error { code: vatkeep_api::Code::UnknownUrl, .. }) => return,
+            Err(error) => {
+                return site.trouble(format_args!("kernel {kernel} could not drop references: {error}"));
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Runs one machine's share of a workload: setup, load with its faults, drain and audit.
+//!
+//! One box is the case of one machine. The driver only acts and records; it judges nothing. A phase that overruns
+//! its time is given as long again, so that a slow run is still judged, and is then abandoned.
+
+mod audit;
+mod board;
+mod client;
+mod clock;
+mod faults;
+mod load;
+mod machines;
+mod probe;
+mod setup;
+mod site;
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail, ensure};
+pub use machines::Machines;
+use site::Site;
+use vatkeep_local::Program;
+
+use crate::{
+    history::{self, Event, Phase, Recording, Start},
+    workload::Workload,
+};
+
+/// The least extra time that a phase gets before it is abandoned.
+const LEAST_GRACE_S: f64 = 20.0;
+
+pub struct Options {
+    pub program: Program,
+    pub keep: Option<PathBuf>,
+    pub machines: Machines,
+}
+
+pub struct Discard;
+
+impl Extend<Event> for Discard {
+    fn extend<I: IntoIterator<Item = Event>>(&mut self, _: I) {}
+}
+
+struct WireBytes(Option<u64>);
+
+impl Extend<Event> for WireBytes {
+    fn extend<I: IntoIterator<Item = Event>>(&mut self, events: I) {
+        for event in events {
+            if let Event::Wire { bytes, .. } = event {
+                self.0 = Some(bytes);
+            }
+        }
+    }
+}
+
+/// Gives every event to `sink`, and writes it to the history if that is to be kept.
+pub fn run<T: Extend<Event> + Send + 'static>(workload: &Workload, options: &Options, sink: T) -> Result<T> {
+    let machine = options.machines.this(workload)?;
+    let mut earlier = load::Earlier::default();
+    let mut file = None;
+    if let Some(keep) = &options.keep {
+        std::fs::create_dir_all(keep)?;
+        let part = |part| keep.join(history::file_name(machine.place, part));
+        let parts = (0..).take_while(|number| part(*number).exists()).count();
+        ensure!(parts == 0 || machine.spread.is_some(), "{} already holds a run", keep.display());
+        (0..parts).try_for_each(|number| history::read(&part(number), &mut earlier))?;
+        ensure!(earlier.run.is_none_or(|run| run == machine.run), "{} holds another run", keep.display());
+        file = Some(part(parts));
+    }
+    let recording = Recording::start(file.as_deref(), sink)?;
+    recording.recorder().record(Event::Start(Start {
+        version: history::VERSION,
+        workload: workload.text.clone(),
+        seed: workload.seed,
+        copies: workload.copies,
+        machine: machine.place,
+        machines: machine.count,
+        run: machine.run,
+    }));
+    let threads = std::thread::available_parallelism()?.get().div_ceil(6);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(async {
+        let began = Instant::now();
+        let site = Site::build(workload, options, machine, recording.recorder(), threads).await?;
+        tokio::select! {
+            result = phases(&site, began, earlier) => result,
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+        }
+    });
+    // This drops the tasks that still hold the site, and with it the kernels.
+    drop(runtime);
+    let sink = recording.finish();
+    result.and(sink)
+}
+
+/// What kernels send to their peers in the same run without faults.
+pub fn twin_wire_bytes(workload: &Workload, options: &Options) -> Result<u64> {
+    eprintln!("Running again without faults, for max_wire_ratio.");
+    let options = Options { program: options.program.clone(), keep: None, machines: Machines::default() };
+    run(&workload.without_faults(), &options, WireBytes(None))?
+        .0
+        .ok_or(anyhow::anyhow!("the twin run never drained"))
+}
+
+/// Adds an event to a finished run on one box.
+pub fn append<T: Extend<Event> + Send + 'static>(options: &Options, sink: T, event: Event) -> Result<T> {
+    let file = options.keep.as_ref().map(|keep| keep.join(history::file_name(0, 0)));
+    let recording = Recording::start(file.as_deref(), sink)?;
+    recording.recorder().record(event);
+    recording.finish()
+}
+
+fn patience(limit_s: f64) -> Duration {
+    Duration::from_secs_f64(limit_s + limit_s.max(LEAST_GRACE_S))
+}
+
+async fn phases(site: &Arc<Site>, began: Instant, earlier: load::Earlier) -> Result<()> {
+    let time = site.workload.time;
+    let resumed = site.clock.has_begun();
+    tokio::spawn(faults::watch_processes(site.clone()));
+    let ready = tokio::time::timeout(patience(time.setup_s), setup::run(site)).await;
+    ready.unwrap_or_else(|_| bail!("setup took over {:?}", patience(time.setup_s)))?;
+    if resumed {
+        let kernels = site.network.slots().iter().map(|slot| slot.kernel).collect();
+        let t = site.clock.now();
+        site.record(Event::Resumed { t, since: earlier.last_sign.unwrap_or(t), kernels });
+    } else {
+        end_phase(site, Phase::Setup, began.elapsed().as_secs_f64(), true);
+    }
+
+    site.clock.begin();
+    if !resumed {
+        site.clock.until_s(0.0).await;
+    }
+    let before = site.usage();
+    let (faults, load) = (faults::start(site), load::start(site, earlier));
+    site.clock.until_s(time.load_s).await;
+    let drained = tokio::time::timeout(patience(time.drain_s), audit::drain(site, faults, load)).await;
+    end_phase(site, Phase::Drain, site.clock.now_s() - time.load_s, drained.is_ok());
+    site.record_usage(&before);
+
+    let began = Instant::now();
+    let audited = audit::run(site, patience(time.audit_s)).await;
+    end_phase(site, Phase::Audit, began.elapsed().as_secs_f64(), audited);
+    site.record(Event::End { machine: site.machine.place });
+    site.board.leave(patience(time.audit_s)).await;
+    Ok(())
+}
+
+fn end_phase(site: &Site, phase: Phase, took_s: f64, finished: bool) {
+    eprintln!("{phase:?} {} after {took_s:.1} s.", if finished { "ended" } else { "was abandoned" });
+    site.record(Event::Phase { phase, took_s, finished });
+}

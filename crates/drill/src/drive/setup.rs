@@ -1,0 +1,224 @@
+//! Deploys the programs, opens the accounts and makes the standing references.
+//!
+//! A kernel is set up by the machine on which it leads, since only that one has its operator's socket. Every step
+//! may be repeated. A wiped kernel is set up again as its next generation.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
+use tokio::{task::JoinSet, time::sleep};
+use vatkeep_client::{Admin, Client, Error, Ref};
+use vatkeep_wire::Name;
+
+use super::site::Site;
+use crate::history::Event;
+
+const ACCOUNTS_AT_ONCE: u64 = 1000;
+const REFS_IN_A_BATCH: u64 = 500;
+const CALLS_AT_ONCE: usize = 4;
+const RETRY: Duration = Duration::from_millis(50);
+
+/// A program's root, its origin or station, and its escrow or ledger.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Program {
+    pub root: Ref,
+    pub helper: Ref,
+    pub example: Ref,
+}
+
+/// Each station of a kernel, with its ledger.
+type Roster = Vec<(Ref, Ref)>;
+
+/// The URLs that one kernel's clients use.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Directory {
+    generation: u32,
+    pub escrows: Vec<Program>,
+    pub ledgers: Vec<Program>,
+    pub peers: BTreeMap<usize, Roster>,
+}
+
+pub async fn run(site: &Arc<Site>) -> Result<()> {
+    site.slots.iter().for_each(|(slot, faults)| site.network.set_args(*slot, faults.lock().args()));
+    site.network.start_all().await?;
+    let mut kernels = JoinSet::new();
+    for kernel in (0..site.workload.kernels).filter(|kernel| site.hosts(*kernel) || site.is_home(*kernel)) {
+        let site = site.clone();
+        kernels.spawn(async move {
+            set_up(&site, kernel).await.with_context(|| format!("cannot set up kernel {kernel}"))
+        });
+    }
+    while let Some(result) = kernels.join_next().await {
+        result??;
+    }
+    site.board.save()
+}
+
+fn directory_key(kernel: usize) -> String {
+    format!("directory {kernel}")
+}
+
+fn generation(site: &Site, kernel: usize) -> u32 {
+    site.kernels[kernel].generation.load(Relaxed)
+}
+
+fn install(site: &Site, kernel: usize, directory: Directory) {
+    site.board.post(&directory_key(kernel), &directory);
+    *site.kernels[kernel].directory.write() = Some(Arc::new(directory));
+}
+
+async fn set_up(site: &Site, kernel: usize) -> Result<()> {
+    let key = directory_key(kernel);
+    let directory = match site.board.get::<Directory>(&key) {
+        Some(saved) => saved,
+        None => tokio::select! {
+            elsewhere = site.board.read(site.machines_of(kernel), &key) => elsewhere?,
+            // A machine that joins late finds three-copy kernels already set up.
+            here = build(site, kernel), if site.hosts(kernel) && !(site.clock.has_begun() && site.workload.copies > 1) => here?,
+        },
+    };
+    site.kernels[kernel].generation.fetch_max(directory.generation, Relaxed);
+    install(site, kernel, directory);
+    Ok(())
+}
+
+/// Waits until the kernel leads here, and tries again if it stops doing so.
+async fn as_operator<T, F>(site: &Site, kernel: usize, act: impl Fn(Admin) -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    loop {
+        if let Some(slot) = site.network.leader(kernel).await {
+            match act(site.network.admin(slot)).await {
+                Err(error) if error.downcast_ref::<Error>().is_some_and(is_passing) => {}
+                result => return result,
+            }
+        }
+        sleep(RETRY).await;
+    }
+}
+
+/// Whether the error comes from a fault, after which the step can be repeated.
+fn is_passing(error: &Error) -> bool {
+    error.retry
+        || error.code == vatkeep_client::Code::UnknownUrl
+        || error.to_string().contains("PeerRestarted")
+        || crate::check::is_backpressure(&error.to_string())
+}
+
+async fn build(site: &Site, kernel: usize) -> Result<Directory> {
+    as_operator(site, kernel, |admin| async move {
+        let mut directory = provision(site, kernel, &admin).await?;
+        let links =
+            site.workload.peers[kernel].keys().map(|peer| link(site, kernel, *peer, &admin, &directory));
+        let rosters = try_join_all(links).await?;
+        directory.peers = site.workload.peers[kernel].keys().copied().zip(rosters).collect();
+        Ok(directory)
+    })
+    .await
+}
+
+async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Directory> {
+    let (workload, client, generation) =
+        (&site.workload, &site.kernels[kernel].client, generation(site, kernel));
+    let deploy = |role: &'static str, count| {
+        let one = move |place: usize| async move {
+            let root =
+                admin.deploy(&format!("{role}-{place}"), vatkeep_vats::DRILL, &(role, kernel, place)).await?;
+            let (helper, example) = client.call(root, "parts", &()).await?;
+            if role == "ledger" {
+                open_accounts(site, client, example, place).await?;
+            }
+            Ok::<_, Error>(Program { root, helper, example })
+        };
+        stream::iter(0..count).map(one).buffered(CALLS_AT_ONCE).try_collect::<Vec<_>>()
+    };
+    let (escrows, ledgers) =
+        tokio::try_join!(deploy("escrow", workload.escrows()), deploy("ledger", workload.ledgers()))?;
+    let roster: Roster = ledgers.iter().map(|program| (program.helper, program.example)).collect();
+    client.call::<()>(ledgers[0].helper, "set_roster", &(roster,)).await?;
+    site.record(Event::Baseline { kernel, objects: admin.status().await?.rows.objects });
+    site.board.post(&format!("name {kernel} {generation}"), &admin.share(ledgers[0].helper).await?);
+    Ok(Directory { generation, escrows, ledgers, peers: BTreeMap::new() })
+}
+
+async fn open_accounts(site: &Site, client: &Client, ledger: Ref, place: usize) -> Result<(), Error> {
+    let (accounts, balance) = (site.workload.accounts_per_ledger, site.workload.opening_balance);
+    if place == 0 && site.workload.has_hot_account() {
+        client.call::<u64>(ledger, "open_accounts", &(0, 1, balance, true)).await?;
+    }
+    for first in (0..accounts).step_by(ACCOUNTS_AT_ONCE as usize) {
+        client
+            .call::<u64>(ledger, "open_accounts", &(first, ACCOUNTS_AT_ONCE.min(accounts - first), balance))
+            .await?;
+    }
+    Ok(())
+}
+
+/// Imports the peer's stations and ledgers, and then as many plain objects as make up its half of the pair's share.
+async fn link(
+    site: &Site,
+    kernel: usize,
+    peer: usize,
+    admin: &Admin,
+    directory: &Directory,
+) -> Result<Roster> {
+    let client = &site.kernels[kernel].client;
+    let name: Name =
+        site.board.read(site.machines_of(peer), &format!("name {peer} {}", generation(site, peer))).await?;
+    let roster: Roster = client.call(admin.import(name).await?, "roster", &()).await?;
+    let plain = site.workload.peers[kernel][&peer].refs_each_way.saturating_sub(2 * roster.len() as u64);
+    let stock = |batch: u64| {
+        let origin = directory.escrows[(peer + batch as usize) % directory.escrows.len()].helper;
+        let (station, _) = roster[(kernel + batch as usize) % roster.len()];
+        let count = REFS_IN_A_BATCH.min(plain - batch * REFS_IN_A_BATCH);
+        async move { client.call::<()>(origin, "stock", &((peer, batch), station, count)).await }
+    };
+    stream::iter(0..plain.div_ceil(REFS_IN_A_BATCH))
+        .map(stock)
+        .buffer_unordered(CALLS_AT_ONCE)
+        .try_collect::<()>()
+        .await?;
+    Ok(roster)
+}
+
+/// After `wiped` has been started empty: sets it up again if it runs here, and links this machine's kernels to it.
+pub async fn again(site: &Site, wiped: usize) -> Result<()> {
+    site.kernels[wiped].generation.fetch_add(1, Relaxed);
+    let itself = async {
+        if site.is_home(wiped) {
+            install(site, wiped, build(site, wiped).await?);
+        }
+        Ok(())
+    };
+    let relink = |kernel: usize| {
+        as_operator(site, kernel, move |admin| async move {
+            let directory = site.directory(kernel);
+            if directory.generation != generation(site, kernel) {
+                return Err(Error::refused(
+                    vatkeep_client::Code::Unavailable,
+                    "it is being set up again too",
+                )
+                .into());
+            }
+            let roster = link(site, kernel, wiped, &admin, &directory).await?;
+            // Another peer may have been linked meanwhile.
+            let mut shared = site.kernels[kernel].directory.write();
+            if let Some(now) = shared.as_mut().filter(|now| now.generation == directory.generation) {
+                Arc::make_mut(now).peers.insert(wiped, roster);
+                site.board.post(&directory_key(kernel), &**now);
+            }
+            Ok(())
+        })
+    };
+    let peers = site.workload.peers[wiped].keys().copied().filter(|peer| site.is_home(*peer));
+    tokio::try_join!(itself, try_join_all(peers.map(relink)))?;
+    site.record(Event::Relinked { t: site.clock.now(), kernel: wiped });
+    site.board.save()
+}

@@ -1,0 +1,255 @@
+//! One machine's kernels, proxy and clients.
+//!
+//! Every connection that a kernel here dials to a peer goes through this machine's proxy, which has one listener
+//! for each copy in the network and knows the dialler by its source address.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicU32},
+    time::Duration,
+};
+
+use anyhow::Result;
+use parking_lot::{Mutex, RwLock};
+use vatkeep_client::{Address, Client};
+use vatkeep_kernel::Limits;
+use vatkeep_local::{Network, Slot};
+use vatkeep_proxy::{End, Proxy, Shape, source_ip};
+
+use super::{
+    Options, board::Board, clock::Clock, faults::SlotFaults, machines::Machine, probe, setup::Directory,
+};
+use crate::{
+    check::home_machine,
+    history::{Event, Recorder},
+    workload::Workload,
+};
+
+const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+/// The end that stands for clients' doors, which no fault touches.
+const DOOR: End = End(u32::MAX - 1);
+
+pub struct Site {
+    pub workload: Workload,
+    pub machine: Machine,
+    pub network: Network,
+    pub proxy: Proxy,
+    pub board: Board,
+    pub clock: Clock,
+    pub slots: BTreeMap<Slot, Mutex<SlotFaults>>,
+    pub kernels: Vec<Kernel>,
+    recorder: Recorder,
+    /// Where logs go, if not beside the stores.
+    log_dir: Option<PathBuf>,
+}
+
+/// A kernel anywhere in the network, as this machine knows it.
+pub struct Kernel {
+    /// It connects on first use, and has no time limit.
+    pub client: Client,
+    /// How often the kernel has been wiped.
+    pub generation: AtomicU32,
+    /// For a kernel whose clients run here, once it is set up.
+    pub directory: RwLock<Option<Arc<Directory>>>,
+}
+
+pub struct Usage {
+    cpu: Vec<Duration>,
+    wire_bytes: u64,
+}
+
+impl Site {
+    pub async fn build(
+        workload: &Workload,
+        options: &Options,
+        machine: Machine,
+        recorder: Recorder,
+        threads: usize,
+    ) -> Result<Arc<Self>> {
+        let mut local = vatkeep_local::Options::new(options.program.clone(), workload.kernels);
+        let data = options.machines.data.as_ref().map(|data| data.join(format!("run-{}", machine.run)));
+        local.dir = data.clone().or(options.keep.as_ref().map(|keep| keep.join("kernels")));
+        (local.copies, local.spread) = (workload.copies, machine.spread.clone());
+        if let Some(entries) = workload.outbox_limit {
+            let kernel_outbox_entries = local.limits.kernel_outbox_entries.max(entries);
+            local.limits = Limits { peer_outbox_entries: entries, kernel_outbox_entries, ..local.limits };
+        }
+        let network = Network::create(local)?;
+        let clock = Clock::new(machine.start_unix_s);
+        if !clock.has_begun() && !network.slots().is_empty() {
+            let writers = network.slots().len().min(workload.kernels);
+            recorder.record(Event::Probe { sync_p99_ms: probe::sync_p99_ms(network.root(), writers)? });
+        }
+        let neighbours = neighbours(workload, &machine);
+        let mut site = Self {
+            board: Board::open(&machine, network.root().join("board.json"), neighbours).await?,
+            slots: network
+                .slots()
+                .into_iter()
+                .map(|slot| (slot, Mutex::new(SlotFaults::new(workload, slot))))
+                .collect(),
+            proxy: Proxy::start(threads)?,
+            workload: workload.clone(),
+            kernels: Vec::new(),
+            log_dir: options.keep.clone().filter(|_| data.is_some()),
+            machine,
+            network,
+            clock,
+            recorder,
+        };
+        let options = vatkeep_client::Options { timeout: None, trust: None };
+        let kernel = |kernel| Kernel {
+            client: Client::with_options(&site.client_addresses(kernel), options.clone()),
+            generation: AtomicU32::new(0),
+            directory: RwLock::new(None),
+        };
+        site.kernels = (0..workload.kernels).map(kernel).collect();
+        site.wire()?;
+        site.shape();
+        Ok(Arc::new(site))
+    }
+
+    pub fn record(&self, event: Event) {
+        self.recorder.record(event);
+    }
+
+    pub fn trouble(&self, what: impl std::fmt::Display) {
+        eprintln!("Trouble: {what:#}");
+        self.record(Event::Trouble { t: self.clock.now(), what: format!("{what:#}") });
+    }
+
+    pub fn copies_of(&self, kernel: usize) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.workload.copies).map(move |copy| Slot { kernel, copy })
+    }
+
+    pub fn machines_of(&self, kernel: usize) -> impl Iterator<Item = usize> {
+        self.copies_of(kernel).map(|slot| self.machine.of_slot(slot))
+    }
+
+    /// Whether a copy of the kernel runs here.
+    pub fn hosts(&self, kernel: usize) -> bool {
+        self.machines_of(kernel).any(|machine| machine == self.machine.place)
+    }
+
+    /// Whether the kernel's clients run here.
+    pub fn is_home(&self, kernel: usize) -> bool {
+        home_machine(kernel, self.machine.count) == self.machine.place
+    }
+
+    pub fn directory(&self, kernel: usize) -> Arc<Directory> {
+        self.kernels[kernel].directory.read().clone().expect("setup has ended")
+    }
+
+    pub fn end(&self, slot: Slot) -> End {
+        End((slot.kernel * self.workload.copies + slot.copy) as u32)
+    }
+
+    pub fn client_address(&self, slot: Slot) -> Address {
+        self.machine.client_door(slot).unwrap_or(self.network.addresses(slot).client).into()
+    }
+
+    pub fn client_addresses(&self, kernel: usize) -> Vec<Address> {
+        self.copies_of(kernel).map(|slot| self.client_address(slot)).collect()
+    }
+
+    fn wire(&self) -> Result<()> {
+        let (network, proxy) = (&self.network, &self.proxy);
+        for slot in (0..self.workload.kernels).flat_map(|kernel| self.copies_of(kernel)) {
+            network
+                .advertise(slot, proxy.route(ANY_PORT, network.addresses(slot).peer, None, self.end(slot))?);
+        }
+        for (&slot, faults) in &self.slots {
+            // A kernel's copies talk directly, unless a fault may come between them. On several machines they cannot,
+            // since they dial from loopback addresses.
+            if self.machine.spread.is_some() || faults.lock().may_be_cut {
+                for other in self.copies_of(slot.kernel).filter(|other| *other != slot) {
+                    let via =
+                        proxy.route(ANY_PORT, network.addresses(other).copies, None, self.end(other))?;
+                    network.route(slot, other, via);
+                }
+            }
+            if let Some(door) = self.machine.client_door(slot) {
+                proxy.route(
+                    self.machine.listen_on(door),
+                    network.addresses(slot).client,
+                    Some(DOOR),
+                    DOOR,
+                )?;
+            }
+            network.configure(slot, |config| {
+                config.dial_from = Some(source_ip(self.end(slot)));
+                config.peer_listen = self.machine.listen_on(config.peer_listen);
+                if let Some(copies) = &mut config.copies {
+                    copies.listen = self.machine.listen_on(copies.listen);
+                    for (member, copy) in copies.members.iter_mut().zip(self.copies_of(slot.kernel)) {
+                        member.client_url = self.client_address(copy).to_string();
+                    }
+                }
+            })?;
+            if let Some(dir) = self.log_dir.as_ref().filter(|_| !network.log(slot).is_symlink()) {
+                let name = network.dir(slot).with_extension("log");
+                let kept =
+                    std::path::absolute(dir)?.join(name.file_name().expect("a slot's directory has a name"));
+                std::os::unix::fs::symlink(kept, network.log(slot))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn shape(&self) {
+        let half = |rtt_ms: f64, jitter_ms: f64| {
+            Shape::half_of(Duration::from_secs_f64(rtt_ms / 1e3), Duration::from_secs_f64(jitter_ms / 1e3))
+        };
+        let slowest = self.workload.links.iter().map(|link| link.get_ref().rtt_ms).fold(0.0, f64::max);
+        self.proxy.shape_all(half(slowest, 0.0));
+        let mut shapes = vec![(DOOR, DOOR, Shape::default())];
+        for &slot in self.slots.keys() {
+            let peers = self.workload.peers[slot.kernel]
+                .iter()
+                .map(|(peer, pair)| (*peer, half(pair.rtt_ms, pair.jitter_ms)));
+            for (peer, shape) in peers.chain([(slot.kernel, Shape::default())]) {
+                for other in self.copies_of(peer).map(|other| self.end(other)) {
+                    shapes.extend([(self.end(slot), other, shape), (other, self.end(slot), shape)]);
+                }
+            }
+        }
+        self.proxy.shape(shapes);
+    }
+
+    pub fn usage(&self) -> Usage {
+        let kernel = |end: End| end.0 as usize / self.workload.copies;
+        Usage {
+            cpu: self.slots.keys().map(|slot| self.network.usage(*slot).cpu).collect(),
+            wire_bytes: self.proxy.bytes_where(|from, to| kernel(from) != kernel(to)),
+        }
+    }
+
+    pub fn record_usage(&self, before: &Usage) {
+        for (slot, cpu_before) in self.slots.keys().zip(&before.cpu) {
+            let usage = self.network.usage(*slot);
+            self.record(Event::Usage {
+                kernel: slot.kernel,
+                max_rss_mib: usage.peak_rss_bytes as f64 / f64::from(1 << 20),
+                cpu_s: usage.cpu.saturating_sub(*cpu_before).as_secs_f64(),
+            });
+        }
+        self.record(Event::Wire { bytes: self.usage().wire_bytes - before.wire_bytes, twin: false });
+    }
+}
+
+/// The other machines that have a copy, or the clients, of a kernel that this one has or is linked to.
+fn neighbours(workload: &Workload, machine: &Machine) -> Vec<usize> {
+    let places = |kernel| {
+        let copies = (0..workload.copies).map(move |copy| machine.of_slot(Slot { kernel, copy }));
+        copies.chain([home_machine(kernel, machine.count)])
+    };
+    let ours = (0..workload.kernels).filter(|kernel| places(*kernel).any(|place| place == machine.place));
+    let near = ours.flat_map(|kernel| workload.peers[kernel].keys().copied().chain([kernel]));
+    near.flat_map(places)
+        .filter(|place| *place != machine.place)
+        .collect::<BTreeSet<_>>()
+        .into_iter()
+        .collect()
+}

@@ -1,0 +1,122 @@
+//! Drills: a workload file run against real kernels through the public client interface, and judged from outside.
+//!
+//! [`workload`] reads the file and [`plan`] draws its operations. The driver runs them, with the file's faults, and
+//! writes a [`history`]. The [`Checker`] sees nothing else.
+
+mod check;
+mod drive;
+pub mod history;
+pub mod plan;
+pub mod workload;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result, ensure};
+pub use check::{Checker, Report};
+pub use drive::Machines;
+use history::Event;
+use vatkeep_local::Program;
+use workload::Workload;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The workload.
+    file: PathBuf,
+    /// In place of the file's seed.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// 1 or 3, in place of the file's.
+    #[arg(long)]
+    copies: Option<usize>,
+    /// Save the history, the logs and the stores here.
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// End with the report as one line of JSON.
+    #[arg(long)]
+    json: bool,
+    /// Leave `max_wire_ratio` unchecked, and so skip the second run that it needs, the one without faults.
+    #[arg(long)]
+    no_twin: bool,
+    #[command(flatten)]
+    machines: Machines,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct CheckArgs {
+    /// Directories that `drill --keep` wrote: one, or one for each machine of a run.
+    #[arg(required = true)]
+    dirs: Vec<PathBuf>,
+    /// End with the report as one line of JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Kernels are started as `kernel` subcommands of the running program.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let read = || Workload::parse(&std::fs::read_to_string(&args.file)?, args.seed, args.copies);
+    let workload = read().with_context(|| format!("cannot use {}", args.file.display()))?;
+    let options =
+        drive::Options { program: Program::this("kernel")?, keep: args.keep, machines: args.machines };
+    if options.machines.are_several() {
+        drive::run(&workload, &options, drive::Discard)?;
+        eprintln!("This machine has finished. Gather every machine's history for `vatkeep-lab check`.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    let mut checker = drive::run(&workload, &options, Checker::default())?;
+    if workload.pass.max_wire_ratio.is_some() && !args.no_twin {
+        let twin = Event::Wire { bytes: drive::twin_wire_bytes(&workload, &options)?, twin: true };
+        checker = drive::append(&options, checker, twin)?;
+    }
+    announce(&checker.judge()?, args.json)
+}
+
+/// Directories may hold different runs; each run gets its own report.
+pub fn check(args: CheckArgs) -> Result<ExitCode> {
+    let mut runs = Runs::default();
+    for dir in &args.dirs {
+        for file in history::files_in(dir)? {
+            history::read(&file, &mut runs)?;
+        }
+    }
+    ensure!(
+        !runs.checkers.is_empty(),
+        "no history was found; give the directories that `drill --keep` wrote"
+    );
+    let mut code = ExitCode::SUCCESS;
+    for (_, checker) in runs.checkers {
+        if announce(&checker.judge()?, args.json)? != ExitCode::SUCCESS {
+            code = ExitCode::FAILURE;
+        }
+    }
+    Ok(code)
+}
+
+/// Sends each history to the checker of the run that its first event names.
+#[derive(Default)]
+struct Runs {
+    checkers: Vec<(u64, Checker)>,
+    current: usize,
+}
+
+impl Extend<Event> for Runs {
+    fn extend<I: IntoIterator<Item = Event>>(&mut self, events: I) {
+        for event in events {
+            if let Event::Start(start) = &event {
+                self.current =
+                    self.checkers.iter().position(|(run, _)| *run == start.run).unwrap_or_else(|| {
+                        self.checkers.push((start.run, Checker::default()));
+                        self.checkers.len() - 1
+                    });
+            }
+            self.checkers[self.current].1.extend([event]);
+        }
+    }
+}
+
+fn announce(report: &Report, json: bool) -> Result<ExitCode> {
+    println!("{report}");
+    if json {
+        println!("{}", serde_json::to_string(report)?);
+    }
+    Ok(if report.pass { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,116 @@
+//! Workload files: load and faults, as seen from outside. A [`Workload`] that exists has been validated, so the
+//! rest of the crate indexes with its kernel numbers and draws from its ranges without checking.
+
+mod fields;
+mod validate;
+
+use std::{collections::BTreeMap, ops::Deref};
+
+use anyhow::{Result, anyhow};
+pub use fields::*;
+
+/// What the proxy adds to one pair, and how many references each side of it exports before load.
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub struct Pair {
+    pub rtt_ms: f64,
+    pub jitter_ms: f64,
+    pub refs_each_way: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    file: File,
+    pub text: String,
+    /// For each kernel, its linked peers.
+    pub peers: Vec<BTreeMap<usize, Pair>>,
+}
+
+impl Deref for Workload {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.file
+    }
+}
+
+impl Workload {
+    /// `seed` and `copies` override the file's.
+    pub fn parse(text: &str, seed: Option<u64>, copies: Option<usize>) -> Result<Self> {
+        let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+        let mut file: File =
+            toml::from_str(text).map_err(|error| anyhow!("{}", error.to_string().trim_end()))?;
+        file.seed = seed.unwrap_or(file.seed);
+        file.copies = copies.unwrap_or(file.copies);
+        let mut workload = Self { file, text: text.into(), peers: Vec::new() };
+        validate::network(&workload)?;
+        workload.peers = workload.pairs();
+        validate::load(&workload)?;
+        Ok(workload)
+    }
+
+    pub fn ledgers(&self) -> usize {
+        self.programs_per_kernel / 2
+    }
+
+    pub fn escrows(&self) -> usize {
+        self.programs_per_kernel - self.ledgers()
+    }
+
+    /// In the order that the file gives.
+    pub fn members(&self, kernels: &Kernels) -> Vec<usize> {
+        match kernels {
+            Kernels::Group(name) => (self.groups[name][0]..=self.groups[name][1]).collect(),
+            Kernels::List(list) => list.clone(),
+        }
+    }
+
+    /// The kernels that `origin` may use for a stream's legs, lowest first.
+    pub fn candidates(&self, origin: usize, targets: &[usize]) -> Vec<usize> {
+        self.peers[origin].keys().copied().filter(|peer| targets.contains(peer)).collect()
+    }
+
+    pub fn uses(&self, kind: Kind) -> bool {
+        self.streams.iter().any(|stream| stream.get_ref().uses(kind))
+    }
+
+    pub fn has_hot_account(&self) -> bool {
+        self.streams.iter().any(|stream| stream.get_ref().hot_account_pct > 0.0)
+    }
+
+    /// Whether this fault destroys state for good, and not just one copy of it.
+    pub fn loses_state(&self, fault: &Fault) -> bool {
+        fault.kind.replaces_disk() && (self.copies == 1 || fault.copy == Which::All)
+    }
+
+    /// The same load on a healthy network.
+    pub fn without_faults(&self) -> Self {
+        let mut healthy = self.clone();
+        healthy.file.faults.clear();
+        healthy
+    }
+
+    /// Where two `[[link]]` tables name one pair, the later one counts.
+    fn pairs(&self) -> Vec<BTreeMap<usize, Pair>> {
+        let mut peers = vec![BTreeMap::new(); self.kernels];
+        for link in self.links.iter().map(|link| link.get_ref()) {
+            let pair = Pair {
+                rtt_ms: link.rtt_ms,
+                jitter_ms: link.jitter_ms,
+                refs_each_way: link.standing_refs.div_ceil(2),
+            };
+            let side_b = self.members(&link.b);
+            let degree = link.degree.unwrap_or(side_b.len()).min(side_b.len());
+            for (place, a) in self.members(&link.a).into_iter().enumerate() {
+                for b in (place..place + degree).map(|place| side_b[place % side_b.len()]).filter(|b| *b != a)
+                {
+                    peers[a].insert(b, pair);
+                    peers[b].insert(a, pair);
+                }
+            }
+        }
+        peers
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,52 @@
+//! `vatkeep-lab`: everything that tests or measures Vatkeep, and that the shipped program leaves out.
+
+mod proxy;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// The same as `vatkeep`'s, so that the lab's kernels measure what is shipped.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Tests and measures Vatkeep.
+#[derive(Parser)]
+#[command(name = "vatkeep-lab", version)]
+enum Command {
+    /// Run a workload file against real kernels, and check what happened.
+    Drill(vatkeep_drill::Args),
+    /// Judge saved histories of drills again.
+    Check(vatkeep_drill::CheckArgs),
+    /// Run the deterministic simulator.
+    Sim(vatkeep_sim::Args),
+    /// Run a benchmark on real kernels.
+    Bench(vatkeep_bench::Args),
+    /// Forward one TCP port, with delays, cuts, resets and split frames.
+    Proxy(proxy::Args),
+    /// Run a kernel as `vatkeep run` does, on a disk that can be made to fail. Drills start these.
+    Kernel(vatkeep_faulty::Args),
+}
+
+fn main() -> ExitCode {
+    let done = |()| ExitCode::SUCCESS;
+    let result = match Command::parse() {
+        Command::Drill(args) => vatkeep_drill::run(args),
+        Command::Check(args) => vatkeep_drill::check(args),
+        Command::Sim(args) => vatkeep_sim::run(args).map(done),
+        Command::Bench(args) => vatkeep_bench::run(args),
+        Command::Proxy(args) => proxy::run(args).map(done),
+        Command::Kernel(args) => {
+            tracing_subscriber::fmt()
+                .with_writer(std::io::stderr)
+                .with_target(false)
+                .log_internal_errors(false)
+                .init();
+            vatkeep_faulty::run(args).map(done)
+        }
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,264 @@
+//! The checker must notice each way in which a real, sound history is made wrong.
+
+use std::sync::LazyLock;
+
+use tempfile::TempDir;
+use vatkeep_drill::{
+    Checker, Report,
+    history::{self, Answer, Entry, EscrowRecord, Event, Hit, LedgerRecord, Notice, Tables},
+    plan::Operation,
+    workload::{FaultKind, Kind},
+};
+
+use crate::{assert_sound, drill_in, fault, workload};
+
+/// Its one fault does nothing, and is there for tests to turn into others.
+static SOUND: LazyLock<Vec<Event>> = LazyLock::new(|| {
+    let (dir, mut events) = (TempDir::new().unwrap(), Vec::new());
+    let limits = "pass = { bystander_p99_ms = 60000, recovery_s = 0.5, max_refused_pct = 0 }";
+    assert_sound(&drill_in(
+        dir.path(),
+        &workload(limits, &fault(2.0, "slow_disk", 3, "sync_ms = 0, for_s = 0.1")),
+    ));
+    history::read(&history::files_in(dir.path()).unwrap()[0], &mut events).unwrap();
+    events
+});
+
+struct Doctor(Vec<Event>);
+
+impl Doctor {
+    fn first(&self, kind: Kind) -> Operation {
+        let wanted = |event: &Event| match event {
+            Event::Request { op, .. } if op.kind == kind => Some(op.clone()),
+            _ => None,
+        };
+        self.0.iter().find_map(wanted).unwrap()
+    }
+
+    /// The record of the ledger that has one of the operation's legs.
+    fn ledger(&mut self, op: &Operation, leg: usize) -> &mut LedgerRecord {
+        let leg = op.legs[leg];
+        let records =
+            self.0.iter_mut().filter_map(|event| if let Event::Ledger(it) = event { Some(it) } else { None });
+        records.into_iter().find(|it| (it.kernel, it.ledger) == (leg.kernel, leg.ledger)).unwrap()
+    }
+
+    fn escrow(&mut self, op: &Operation) -> &mut EscrowRecord {
+        let records =
+            self.0.iter_mut().filter_map(|event| if let Event::Escrow(it) = event { Some(it) } else { None });
+        records.into_iter().find(|it| (it.kernel, it.escrow) == (op.origin, op.escrow)).unwrap()
+    }
+
+    fn tables(&mut self, kernel: usize) -> &mut Tables {
+        let records =
+            self.0.iter_mut().filter_map(|event| if let Event::Tables(it) = event { Some(it) } else { None });
+        records.into_iter().find(|it| it.kernel == kernel).unwrap()
+    }
+
+    /// Enters a leg in its ledger `times` times in all, and keeps the balance in step.
+    fn apply(&mut self, op: &Operation, leg: usize, times: usize) {
+        let (entry, ledger) = (entry(op, leg), self.ledger(op, leg));
+        let before = ledger.entries.iter().filter(|other| **other == entry).count();
+        ledger.entries.retain(|other| *other != entry);
+        ledger.entries.extend(vec![entry; times]);
+        ledger.balances[entry.2 as usize] += (times as i64 - before as i64) * entry.3;
+    }
+
+    fn answer(&mut self, op: &Operation, new: Answer) {
+        for event in &mut self.0 {
+            if let Event::Reply { id, answer, .. } = event
+                && *id == op.id
+            {
+                *answer = new.clone();
+            }
+        }
+    }
+
+    fn answer_later(&mut self, op: &Operation, answer: Answer) {
+        self.0.push(Event::Reply { t: 900_000_001, id: op.id, sent: 900_000_000, answer });
+    }
+
+    /// Makes every answer to the operations that `wanted` picks come this much later.
+    fn delay(&mut self, by: i64, wanted: impl Fn(&Operation) -> bool) {
+        let requests = self
+            .0
+            .iter()
+            .filter_map(|event| if let Event::Request { op, .. } = event { Some(op) } else { None });
+        let ids: Vec<u64> = requests.filter(|op| wanted(op)).map(|op| op.id).collect();
+        for event in &mut self.0 {
+            if let Event::Reply { t, id, .. } = event
+                && ids.contains(id)
+            {
+                *t += by;
+            }
+        }
+    }
+}
+
+fn entry(op: &Operation, leg: usize) -> Entry {
+    Entry(op.id, leg, op.legs[leg].account, op.legs[leg].amount)
+}
+
+/// `edit` is also given the first operation of `kind`.
+fn judge(kind: Kind, edit: impl FnOnce(&mut Doctor, &Operation)) -> Report {
+    let mut doctor = Doctor(SOUND.clone());
+    let op = doctor.first(kind);
+    edit(&mut doctor, &op);
+    let mut checker = Checker::default();
+    checker.extend(doctor.0);
+    checker.judge().unwrap()
+}
+
+#[track_caller]
+fn catches(violation: &str, kind: Kind, edit: impl FnOnce(&mut Doctor, &Operation)) {
+    let report = judge(kind, edit);
+    assert!(report.violations.iter().any(|found| found.contains(violation)), "{:#?}", report.violations);
+    assert!(!report.pass);
+}
+
+#[test]
+fn an_outcome_that_changes_or_goes_missing_is_caught() {
+    let refunded = || Answer::Refunded("timed out".into());
+    catches("1: an outcome changed", Kind::Swap, |it, op| it.answer_later(op, refunded()));
+    catches("1: an outcome became open", Kind::Swap, |it, op| it.answer_later(op, Answer::Pending));
+    catches("1: an accepted ID was forgotten", Kind::Swap, |it, op| it.answer_later(op, Answer::Unknown));
+    catches("1: an operation never got an outcome", Kind::Swap, |it, op| it.answer(op, Answer::Pending));
+    catches("1: the escrow's record differs", Kind::Swap, |it, op| it.answer(op, refunded()));
+    catches("1: the escrow's record differs", Kind::Swap, |it, op| {
+        it.escrow(op).committed.retain(|id| *id != op.id)
+    });
+    catches("1: a settlement committed though", Kind::Refund, |it, op| it.answer(op, Answer::Committed));
+}
+
+#[test]
+fn money_that_moves_wrongly_is_caught() {
+    catches("1: a committed settlement is half applied", Kind::MultiParty, |it, op| it.apply(op, 1, 0));
+    catches("3: a leg was applied twice", Kind::Swap, |it, op| (0..2).for_each(|leg| it.apply(op, leg, 2)));
+    catches("1: a settlement that did not commit moved", Kind::Refund, |it, op| it.apply(op, 0, 1));
+    catches("2: money was not conserved", Kind::Swap, |it, op| it.ledger(op, 0).balances[0] += 1);
+    catches("2: balances differ from the statement", Kind::Swap, |it, op| {
+        it.ledger(op, 0).balances[0] += 1;
+        it.ledger(op, 1).balances[0] -= 1;
+    });
+    catches("2: a ledger has an entry that no one asked for", Kind::Swap, |it, op| {
+        it.ledger(op, 0).entries[0].3 += 1
+    });
+    catches("2: a hold remains", Kind::LongHold, |it, op| it.ledger(op, 0).holds.push(entry(op, 0)));
+    catches("2: money is frozen with no hold", Kind::Swap, |it, op| it.ledger(op, 0).held = 5);
+}
+
+#[test]
+fn a_message_that_is_lost_doubled_or_out_of_order_is_caught() {
+    catches("3: a receipt was lost", Kind::Swap, |it, op| it.ledger(op, 0).receipts -= 1);
+    catches("3: a receipt came twice", Kind::Swap, |it, op| it.ledger(op, 0).receipts += 1);
+    catches("3: a saved message was lost", Kind::Notice, |it, op| {
+        it.ledger(op, 0).notices.retain(|it| it.0 != op.id)
+    });
+    catches("3: a message came twice", Kind::Notice, |it, op| {
+        it.ledger(op, 0).notices.extend_from_within(..1)
+    });
+    catches("3: messages came out of order", Kind::Notice, |it, op| it.ledger(op, 0).notices.reverse());
+    catches("3: a refused operation ran", Kind::Swap, |it, op| {
+        it.answer(op, Answer::Refused(vatkeep_api::Code::Busy));
+        it.0.push(Event::GaveUp { t: 0, id: op.id });
+    });
+}
+
+#[test]
+fn a_rejection_with_no_cause_is_caught() {
+    let (code, effect) = (vatkeep_api::Code::PeerRestarted, vatkeep_api::Effect::Ran);
+    let restarted = || Answer::Rejected { code, effect, state_lost: false, message: String::new() };
+    catches("4: a promise was rejected for a restart that never was", Kind::OpenPromise, |it, op| {
+        it.answer(op, restarted())
+    });
+    catches("4: an operation failed with no disk lost", Kind::Churn, |it, op| it.answer(op, restarted()));
+    catches("4: a standing reference broke", Kind::Swap, |it, op| {
+        it.escrow(op).standing[0].error = Some("gone".into())
+    });
+}
+
+#[test]
+fn tables_that_disagree_or_hold_garbage_are_caught() {
+    catches("5: a reference came back as another", Kind::Churn, |it, op| it.answer(op, Answer::Value(1)));
+    catches("5: imports and exports differ", Kind::Swap, |it, _| it.tables(0).peers[0].exports += 1);
+    catches("5: imports and exports differ", Kind::Swap, |it, _| {
+        it.tables(0).peers[0].export_digest.push('0')
+    });
+    catches("5: an import is garbage", Kind::Swap, |it, _| {
+        it.tables(0).peers.iter_mut().for_each(|table| table.imports += 1);
+        (1..4).for_each(|peer| {
+            it.tables(peer).peers.iter_mut().filter(|it| it.peer == 0).for_each(|it| it.exports += 1)
+        });
+    });
+    catches("5: an outbox is not empty", Kind::Swap, |it, _| it.tables(1).peers[0].outbox = 1);
+    catches("5: garbage remains", Kind::Swap, |it, _| it.tables(2).rows.objects += 1);
+    catches("5: calls or promises remain", Kind::Swap, |it, _| it.tables(2).rows.suspended_calls = 1);
+}
+
+#[test]
+fn a_trace_of_a_thrown_or_undone_crank_is_caught() {
+    catches("6: a crank that threw changed a balance", Kind::Throw, |it, op| it.apply(op, 1, 1));
+    catches("6: a crank that threw left a hold", Kind::Throw, |it, op| {
+        it.ledger(op, 1).holds.push(entry(op, 1))
+    });
+    catches("6: a crank that threw sent", Kind::Throw, |it, op| {
+        it.escrow(op).notices.push(Notice(op.id, 0, 0, 0))
+    });
+    catches("6: a client saw what was later undone", Kind::Notice, |it, op| it.ledger(op, 0).notices.clear());
+}
+
+#[test]
+fn a_history_with_parts_left_out_does_not_pass() {
+    let without = |unwanted: fn(&Event) -> bool| {
+        move |it: &mut Doctor, _: &Operation| it.0.retain(|event| !unwanted(event))
+    };
+    catches(
+        "records could not be read",
+        Kind::Swap,
+        without(|event| matches!(event, Event::Ledger(it) if it.kernel == 1)),
+    );
+    catches("tables could not be read", Kind::Swap, without(|event| matches!(event, Event::Tables(_))));
+    catches("never finished", Kind::Swap, without(|event| matches!(event, Event::End { .. })));
+    catches(
+        "never sent",
+        Kind::Swap,
+        without(|event| matches!(event, Event::Request { op, .. } if op.id == 7)),
+    );
+}
+
+#[test]
+fn a_slow_answer_counts_against_bystanders_unless_a_fault_touched_it() {
+    let is_missed =
+        |report: &Report, limit: &str| report.missed_limits.iter().any(|it| it.starts_with(limit));
+    let near_fault = |op: &Operation| op.kind == Kind::Swap && (1_900_000..2_500_000).contains(&op.at);
+    let uses_it = |op: &Operation| op.kernels().any(|kernel| kernel == 3);
+    let at_planned_times = |it: &mut Doctor| {
+        it.0.retain(|event| !matches!(event, Event::Fault { .. } | Event::Heal { .. }));
+        it.0.push(Event::Fault {
+            t: 2_000_000,
+            hit: Hit { fault: 0, kind: FaultKind::SlowDisk, kernel: 3, copies: vec![0] },
+        });
+    };
+    let touched = judge(Kind::Swap, |it, _| {
+        at_planned_times(it);
+        it.delay(100_000_000, |op| near_fault(op) && uses_it(op));
+    });
+    assert!(is_missed(&touched, "recovery_s") && !is_missed(&touched, "bystander"), "{touched}");
+    let elsewhere = judge(Kind::Swap, |it, _| it.delay(100_000_000, |op| !uses_it(op)));
+    assert!(is_missed(&elsewhere, "bystander_p99_ms"), "{elsewhere}");
+}
+
+#[test]
+fn a_refund_that_was_not_called_for_is_an_infinite_wait_and_a_late_generator_voids_the_run() {
+    let refunded = judge(Kind::Swap, |it, op| it.answer(op, Answer::Refunded("leg 0: QueueFull".into())));
+    assert_eq!(refunded.max_wait_s.0, Some(f64::INFINITY));
+    assert!(refunded.missed_limits.iter().any(|it| it.starts_with("max_refused_pct")));
+    let late = judge(Kind::Swap, |it, _| {
+        it.0.iter_mut().for_each(|event| {
+            if let Event::Request { t, .. } = event {
+                *t += 6000
+            }
+        });
+    });
+    assert!(late.void && !late.pass);
+}

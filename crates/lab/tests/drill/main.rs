@@ -1,0 +1,153 @@
+//! Small drills on real processes. They judge invariants only: limits on time belong to the full workloads.
+
+mod doctored;
+mod machines;
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Output},
+    sync::Mutex,
+};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const EVERY_OPERATION: &str = "swap = 20, open_promise = 5, multi_party = 10, pipelined = 10, long_hold = 5, \
+                               refund = 5, throw = 5, churn = 10, handoff = 10, notice = 20";
+
+/// Four kernels and three seconds of every operation. `top` adds top-level fields, and `rest` adds tables.
+fn workload(top: &str, rest: &str) -> String {
+    format!(
+        r#"name = "small"
+        kernels = 4
+        programs_per_kernel = 4
+        accounts_per_ledger = 10
+        opening_balance = 1000000
+        {top}
+        time = {{ setup_s = 60, load_s = 3, drain_s = 40, audit_s = 30 }}
+        groups = {{ all = [0, 3] }}
+        link = [{{ a = "all", b = "all", standing_refs = 100, rtt_ms = 1, jitter_ms = 1 }}]
+        client = {{ retry_after_ms = 300, max_retries = 2, duplicate_pct = 10, old_status_per_s = 50 }}
+
+        [[stream]]
+        name = "mixed"
+        origin = "all"
+        targets = "all"
+        rate = [[0, 200], [3, 200]]
+        mix = {{ {EVERY_OPERATION} }}
+        legs = [2, 3]
+        depth = [1, 3]
+        churn_refs = [2, 6]
+        hold_s = [0.1, 0.5]
+        deadline_s = 30
+        {rest}"#
+    )
+}
+
+fn fault(at_s: f64, kind: &str, target: usize, rest: &str) -> String {
+    format!(
+        "\n[[fault]]\nat_s = {at_s}\nkind = \"{kind}\"\ntarget = [{target}]\n{}\n",
+        rest.replace(", ", "\n")
+    )
+}
+
+fn lab() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_vatkeep-lab"))
+}
+
+fn report(output: &Output) -> Value {
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    let report: Value = serde_json::from_str(stdout.lines().last().unwrap_or_default())
+        .unwrap_or_else(|_| panic!("no report:\n{stdout}{}", String::from_utf8_lossy(&output.stderr)));
+    assert_eq!(output.status.success(), report["pass"] == true);
+    report
+}
+
+fn assert_sound(report: &Value) {
+    assert_eq!(report["violations"], Value::Array(Vec::new()), "{report:#}");
+    assert!(report["operations"].as_u64() > Some(400));
+}
+
+/// Drills take turns, so that two cores are enough.
+static TURN: Mutex<()> = Mutex::new(());
+
+fn drill_in(dir: &Path, workload: &str) -> Value {
+    let _turn = TURN.lock().unwrap_or_else(|failed| failed.into_inner());
+    let file = dir.join("workload.toml");
+    fs::write(&file, workload).unwrap();
+    report(&lab().arg("drill").arg(file).arg("--json").arg("--keep").arg(dir).output().unwrap())
+}
+
+fn sound_drill(workload: &str) -> Value {
+    let dir = TempDir::new().unwrap();
+    let report = drill_in(dir.path(), workload);
+    assert_sound(&report);
+    assert_eq!(self::report(&lab().args(["check", "--json"]).arg(dir.path()).output().unwrap()), report);
+    report
+}
+
+#[test]
+fn crashes_pauses_cuts_and_bad_disks_break_no_invariant() {
+    let faults = [
+        fault(0.0, "slow_disk", 1, "sync_ms = 10, for_s = 2"),
+        fault(0.3, "crash", 0, "for_s = 0.3"),
+        fault(0.5, "cut", 1, "peers = [2], for_s = 1"),
+        fault(1.0, "power_loss", 1, "for_s = 0.2"),
+        fault(1.2, "pause", 2, "for_s = 0.5"),
+        fault(1.5, "one_way_cut", 3, "for_s = 0.5"),
+        fault(2.0, "flap", 0, "down_ms = 50, up_ms = 100, for_s = 0.8"),
+        fault(2.0, "full_disk", 2, "for_s = 0.8"),
+        "[[event]]\nkind = \"drop_standing\"\nat_s = 1\ntarget = \"all\"\nshare_pct = 50".into(),
+    ];
+    let report = sound_drill(&workload("", &faults.concat()));
+    assert!(
+        report["restart_s"].is_f64() && report["failed_writes"].is_u64() && report["touched_p99_ms"].is_f64()
+    );
+}
+
+#[test]
+fn full_outboxes_refuse_new_work_and_lose_nothing() {
+    let report = sound_drill(&workload("outbox_limit = 10", &fault(0.2, "cut", 0, "for_s = 2.5")));
+    assert!(report["refused_pct"].as_f64() > Some(0.0));
+}
+
+#[test]
+fn what_wiped_and_restored_disks_leave_open_is_listed_as_in_doubt() {
+    let faults = [
+        fault(0.7, "wipe_disk", 0, "for_s = 0.2"),
+        fault(1.5, "backup", 1, ""),
+        fault(2.3, "restore_old_disk", 1, "for_s = 0.2"),
+    ];
+    sound_drill(&workload("pass = { state_loss = true }", &faults.concat()));
+}
+
+#[test]
+fn a_wiped_disk_breaks_invariants_unless_the_workload_allows_for_it() {
+    let report =
+        drill_in(TempDir::new().unwrap().path(), &workload("", &fault(2.0, "wipe_disk", 0, "for_s = 0.2")));
+    assert!(report["violations"].to_string().contains("half applied"), "{report:#}");
+}
+
+#[test]
+fn three_copies_lose_nothing_with_a_disk_or_a_leader() {
+    let faults = [
+        fault(0.2, "backup", 1, "copy = \"all\""),
+        fault(0.5, "wipe_disk", 0, "for_s = 0.5"),
+        fault(1.0, "restore_old_disk", 1, "for_s = 0.2"),
+        fault(1.0, "cut", 2, "for_s = 1.5"),
+        fault(1.5, "power_loss", 3, "copy = \"all\", for_s = 0.2"),
+    ];
+    assert_eq!(sound_drill(&workload("copies = 3", &faults.concat()))["in_doubt"], 0);
+}
+
+#[test]
+fn a_mistake_in_the_file_is_named_and_starts_nothing() {
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join("workload.toml");
+    fs::write(&file, workload("kernals = 5", "")).unwrap();
+    let output = lab().arg("drill").arg(file).arg("--keep").arg(dir.path().join("kept")).output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error.contains("line 6") && error.contains("kernals"), "{error}");
+    assert!(!dir.path().join("kept").exists());
+}

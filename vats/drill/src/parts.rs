@@ -1,0 +1,80 @@
+//! The short-lived objects that stations hand out.
+
+use vatkeep_sdk::prelude::*;
+use vatkeep_settlement::Ledger;
+
+use crate::{Origin, OriginCalls};
+
+/// An object that is only ever held and compared.
+#[object]
+pub struct Token {
+    pub(crate) number: u32,
+}
+
+#[methods]
+impl Token {}
+
+#[object]
+pub struct Account {
+    pub(crate) number: u64,
+}
+
+#[methods]
+impl Account {
+    /// Answers with itself, so that the caller also gets it by the direct route.
+    pub fn recognise(
+        &self,
+        this: Ref<Self>,
+        other: Ref<Account>,
+        _note: Option<Bytes>,
+    ) -> Result<(Ref<Account>, u64)> {
+        ensure!(other == this, "identity: an account came home as another object");
+        Ok((this, self.number))
+    }
+}
+
+#[object]
+pub struct Step {
+    ledger: Ref<Ledger>,
+    left: u32,
+}
+
+#[methods]
+impl Step {
+    /// The ledger itself, or an object that is `left` calls away from it.
+    pub(crate) fn towards(ledger: Ref<Ledger>, left: u32) -> Ref {
+        if left == 0 { ledger.cast() } else { Ref::new(Self { ledger, left }).cast() }
+    }
+
+    pub fn next(&self, _note: Option<Bytes>) -> Ref {
+        Self::towards(self.ledger, self.left - 1)
+    }
+}
+
+/// Stands in for a ledger, and throws after doing everything that must then be undone.
+#[object]
+pub struct Thrower {
+    pub(crate) ledger: Ref<Ledger>,
+    pub(crate) origin: Ref<Origin>,
+}
+
+#[methods]
+impl Thrower {
+    pub fn reserve(
+        &self,
+        id: String,
+        leg: u32,
+        account: u64,
+        amount: i64,
+        escrow: Ref,
+        _memo: Option<Bytes>,
+    ) -> Result<()> {
+        self.ledger.update(|ledger| {
+            ledger.reserve(self.ledger, id.clone(), leg, account, amount, escrow, None)?;
+            ledger.adjust(id.clone(), leg, account, amount, "to be rolled back".into())
+        })?;
+        let id: u64 = id.parse().map_err(|_| "a drill's IDs are numbers")?;
+        self.origin.notify().leak(id, Ref::new(Token { number: 0 }))?;
+        bail!("thrown on purpose")
+    }
+}
