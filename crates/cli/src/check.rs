@@ -18,8 +18,8 @@ use crate::peer::{Peer, State, peers};
 const STALE_S: u64 = 60;
 /// How many of the oldest promises are looked at.
 const OLDEST: u64 = 1000;
-/// How many peers in trouble are named one by one.
-const NAMED_PEERS: usize = 10;
+/// How many alarms, and how many peers in trouble, are named one by one.
+const NAMED: usize = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, derive_more::Display)]
 #[serde(rename_all = "snake_case")]
@@ -43,8 +43,6 @@ pub struct Survey {
     pub node: NodeInfo,
     /// `None` on a copy that follows another, or whose kernel is not running.
     pub kernel: Option<Status>,
-    /// Why there is no `kernel`.
-    pub note: Option<String>,
     /// The worst first.
     pub problems: Vec<Problem>,
     #[serde(skip)]
@@ -54,10 +52,12 @@ pub struct Survey {
 impl Survey {
     pub async fn take(operator: &Operator) -> Result<Self> {
         let node = operator.admin.info().await?;
-        let problems =
-            node.alarms.iter().map(|alarm| Problem { severity: Severity::Warning, text: alarm.clone() });
-        let mut survey =
-            Self { problems: problems.collect(), node, kernel: None, note: None, peers: Vec::new() };
+        let problems = node
+            .alarms
+            .iter()
+            .take(NAMED)
+            .map(|alarm| Problem { severity: Severity::Warning, text: alarm.clone() });
+        let mut survey = Self { problems: problems.collect(), node, kernel: None, peers: Vec::new() };
         match operator.admin.status().await {
             Ok(status) => {
                 survey.peers = peers(operator).await?;
@@ -69,7 +69,7 @@ impl Survey {
                 }
                 survey.kernel = Some(status);
             }
-            Err(error) if error.code == Code::NotLeader => survey.note = Some(error.message),
+            Err(error) if error.code == Code::NotLeader => {}
             Err(error) => survey.add(Severity::Critical, error.message),
         }
         survey.problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
@@ -128,7 +128,7 @@ impl Survey {
     fn judge_peers(&mut self, limits: &Limits) {
         let peers = std::mem::take(&mut self.peers);
         let troubled: Vec<_> = peers.iter().filter(|peer| peer.state <= State::Away).collect();
-        for peer in troubled.iter().take(NAMED_PEERS) {
+        for peer in troubled.iter().take(NAMED) {
             let severity = if peer.state == State::GivenUp { Severity::Critical } else { Severity::Warning };
             let why = peer.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
             self.add(
@@ -136,7 +136,7 @@ impl Survey {
                 format!("peer {} is {}{why}; {} wait on it", peer.name, peer.state, peer.owed()),
             );
         }
-        if let Some(more @ 1..) = troubled.len().checked_sub(NAMED_PEERS) {
+        if let Some(more @ 1..) = troubled.len().checked_sub(NAMED) {
             self.add(Severity::Warning, format!("{more} more peers are away; see `vatkeep peer list`"));
         }
         for peer in &peers {

@@ -1,7 +1,6 @@
 //! `init`, `run`, `backup`, `restore` and `incarnation`: the life of a kernel's directory.
 
 use std::fs::{self, DirBuilder};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,19 +15,7 @@ use vatkeep_wire::KernelId;
 use crate::members::print_card;
 use crate::operator::{Global, Operator};
 use crate::output::{Consent, size, with_progress};
-
-/// The port for peers. Clients use the next, and copies the one after.
-pub const DEFAULT_PORT: u16 = 7400;
-
-/// Where a kernel listens so that others reach it at `host`, which may be a name or lie behind a translator.
-pub fn listen_ip(host: &str) -> IpAddr {
-    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
-        Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
-    }
-}
+use crate::place::Place;
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -38,8 +25,8 @@ pub struct Init {
     #[arg(long)]
     name: Option<String>,
     /// Where peers reach this kernel
-    #[arg(long, value_name = "HOST:PORT", default_value_t = format!("127.0.0.1:{DEFAULT_PORT}"))]
-    address: String,
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    address: Place,
     /// The loopback port for clients. Default: the one after --address's
     #[arg(long, value_name = "PORT")]
     client_port: Option<u16>,
@@ -53,26 +40,23 @@ impl Init {
         let path = self.directory.as_ref().unwrap_or(&global.dir);
         let name = self.name.or_else(|| Some(std::path::absolute(path).ok()?.file_name()?.to_str()?.into()));
         let name = name.context("give the kernel a --name")?;
-        let address =
-            self.address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?)));
-        let (host, port) = address.context("--address is HOST:PORT")?;
-        let peer_listen = SocketAddr::new(listen_ip(host), port);
+        let peer_listen = self.address.listen_for_peers();
         ensure!(
             peer_listen.ip().is_loopback() || self.one_copy,
             "a network that spans machines needs three copies of each kernel, or a lost disk loses its state. \
              Leave out --address and `vatkeep apply` a network file, or add --one-copy"
         );
-        let client_port =
-            self.client_port.or(port.checked_add(1)).filter(|client| ![0, port].contains(client));
-        let client_port = client_port.context("choose another --client-port")?;
+        let mut client_listen = self.address.listen_for_clients(false);
+        client_listen.set_port(self.client_port.unwrap_or(client_listen.port()));
+        ensure!(![0, peer_listen.port()].contains(&client_listen.port()), "choose another --client-port");
 
         let (id, key) = (KernelId(random()), Key::generate());
-        let config = Config::new(id, &name, peer_listen, (Ipv4Addr::LOCALHOST, client_port).into());
+        let config = Config::new(id, &name, peer_listen, client_listen);
         let roster = Roster::new(vec![Member {
             id,
             name,
             keys: vec![key.public()],
-            addresses: vec![self.address.clone()],
+            addresses: vec![self.address.to_string()],
         }]);
         roster.check()?;
         roster.save(&Dir::init(path, &config, &key)?.roster_path(&config))?;

@@ -2,6 +2,7 @@
 
 mod call;
 mod check;
+mod copies;
 mod dashboard;
 mod demo;
 mod example;
@@ -13,6 +14,7 @@ mod operator;
 mod output;
 mod paging;
 mod peer;
+mod place;
 mod promise;
 mod records;
 mod status;
@@ -112,6 +114,9 @@ enum Command {
     /// This kernel's key, and its rotation
     #[command(subcommand)]
     Key(members::KeyVerb),
+    /// The three copies of this kernel
+    #[command(subcommand)]
+    Copies(copies::CopiesVerb),
     /// Copy a running kernel's store to a new file
     Backup { to: PathBuf },
     /// Put a backup in place of a stopped kernel's store
@@ -182,6 +187,7 @@ impl Command {
             Self::Ref(verb) => verb.run(&operator()?).await?.into(),
             Self::Member(verb) => verb.run(&operator()?).await?.into(),
             Self::Key(verb) => verb.run(&operator()?).await?.into(),
+            Self::Copies(verb) => verb.run(&operator()?).await?.into(),
             Self::Backup { to } => kernel::backup(&operator()?, &to).await?.into(),
             Self::Restore(restore) => restore.run(&operator()?)?.into(),
             Self::Incarnation(verb) => verb.run(&operator()?)?.into(),

@@ -200,6 +200,6 @@ fn find<'a>(roster: &'a mut Roster, name_or_id: &str) -> Result<&'a mut Member> 
     found.with_context(|| format!("{name_or_id} is not on the roster; see `vatkeep member list`"))
 }
 
-fn own<'a>(operator: &Operator, roster: &'a mut Roster) -> Result<&'a mut Member> {
+pub fn own<'a>(operator: &Operator, roster: &'a mut Roster) -> Result<&'a mut Member> {
     find(roster, &operator.config.id.to_string())
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
+use unicode_width::UnicodeWidthStr;
 use vatkeep_abi::Time;
 
 /// Like `println!`, but a closed pipe is an error to return rather than a panic.
@@ -85,11 +86,14 @@ impl Listing {
                 lines.insert(0, self.heads.iter().map(ToString::to_string).collect());
             }
             for (column, cell) in lines.iter().flat_map(|line| line.iter().enumerate()) {
-                self.widths[column] = self.widths[column].max(cell.chars().count());
+                self.widths[column] = self.widths[column].max(cell.width());
             }
             for line in lines {
-                let padded: String =
-                    line.iter().zip(&self.widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+                let padded: String = line
+                    .iter()
+                    .zip(&self.widths)
+                    .map(|(cell, width)| cell.clone() + &" ".repeat(width + 2 - cell.width()))
+                    .collect();
                 text += padded.trim_end();
                 text.push('\n');
             }

@@ -14,7 +14,7 @@ pub async fn status(operator: &Operator) -> Result<()> {
     let node = &survey.node;
     let mut lines =
         vec![("kernel", format!("{} ({})", node.name, node.id)), ("clients", node.client_address.clone())];
-    lines.extend(survey.note.iter().map(|note| ("role", note.clone())));
+    lines.extend(node.copies.iter().map(|info| ("copy", crate::copies::role(info))));
     lines.extend(survey.kernel.iter().flat_map(|status| describe(status, &survey.peers)));
     let problems: Vec<_> = survey.problems.iter().map(ToString::to_string).collect();
     let verdict = if problems.is_empty() { "Nothing is stuck.".into() } else { problems.join("\n") };

@@ -4,21 +4,18 @@
 //! and references can be made in some order.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::Result;
 use serde::Deserialize;
 use vatkeep_node::files::{self, Mistake};
-use vatkeep_node::{ClientTls, Config, Copies, CopyMember, Member, PublicKey, Roster};
+use vatkeep_node::{ClientTls, Config, Copies, Member, PublicKey, Roster};
 use vatkeep_wire::KernelId;
 
 use super::arguments::Arguments;
-use crate::kernel::{DEFAULT_PORT, listen_ip};
+use crate::place::{DEFAULT_PORT, PORTS, Place};
 
 const VERSION: u32 = 1;
-/// For peers, clients and copies.
-const PORTS_A_COPY: u16 = 3;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,6 +40,8 @@ pub struct Kernel {
     /// The machine of each copy.
     pub machines: Vec<String>,
     copies: Option<usize>,
+    /// The number of each copy, which is not used again once its copy has been replaced.
+    numbers: Option<Vec<u64>>,
     port: Option<u16>,
     pub client_tls: Option<ClientTls>,
 }
@@ -71,43 +70,30 @@ pub struct Reference {
     pub to: Vec<String>,
 }
 
-/// Where one copy runs.
-struct Place {
-    /// In brackets, if it is an IPv6 address.
-    host: String,
-    port: u16,
-}
-
 fn require(holds: bool, key: String, problem: impl Into<String>) -> Result<(), Mistake> {
     if holds { Ok(()) } else { Err(Mistake::new(key, problem)) }
 }
 
 impl NetworkFile {
     pub fn load(path: &Path) -> Result<Self> {
-        let (file, text): (Self, _) = (files::read_toml(path)?, files::read_text(path)?);
+        let text = files::read_text(path)?;
+        let file: Self = files::parse_toml(path, &text)?;
         file.check().map_err(|mistake| mistake.locate(path, &text))?;
         Ok(file)
-    }
-
-    fn host(&self, machine: &str) -> String {
-        let host = self.machines[machine].trim().trim_matches(['[', ']']);
-        if host.contains(':') { format!("[{host}]") } else { host.into() }
     }
 
     /// Copies that share a machine take its ports in turn.
     fn places(&self, kernel: &Kernel) -> Vec<Place> {
         let place = |(copy, machine): (usize, &String)| {
             let before = kernel.machines[..copy].iter().filter(|other| *other == machine).count() as u16;
-            Place {
-                host: self.host(machine),
-                port: kernel.port.unwrap_or(DEFAULT_PORT) + PORTS_A_COPY * before,
-            }
+            let port = kernel.port.unwrap_or(DEFAULT_PORT) + PORTS * before;
+            Place::new(&self.machines[machine], port).expect("hosts and ports are checked first")
         };
         kernel.machines.iter().enumerate().map(place).collect()
     }
 
     pub fn spans_machines(&self) -> bool {
-        let hosts = self.kernels.iter().flat_map(|kernel| &kernel.machines).map(|machine| self.host(machine));
+        let hosts = self.kernels.iter().flat_map(|kernel| self.places(kernel)).map(|place| place.host);
         hosts.collect::<BTreeSet<_>>().len() > 1
     }
 
@@ -116,58 +102,53 @@ impl NetworkFile {
             id: kernel.id,
             name: kernel.name.clone(),
             keys: kernel.keys.clone(),
-            addresses: self.places(kernel).iter().map(|it| format!("{}:{}", it.host, it.port)).collect(),
+            addresses: self.places(kernel).iter().map(Place::to_string).collect(),
         };
         Roster::new(self.kernels.iter().map(member).collect())
     }
 
     /// `config`, with what the file says of one copy of `kernel`. The rest is its operator's, and is kept.
-    pub fn configure(&self, kernel: &Kernel, copy: usize, config: &Config) -> Config {
-        let places = self.places(kernel);
-        let client_url = |it: &Place| match kernel.client_tls {
-            Some(_) => format!("https://{}:{}", it.host, it.port + 1),
-            None => format!("http://{}:{}", Ipv4Addr::LOCALHOST, it.port + 1),
-        };
-        let member = |(index, it): (usize, &Place)| CopyMember {
-            number: index as u64 + 1,
-            address: format!("{}:{}", it.host, it.port + 2),
-            client_url: client_url(it),
-        };
-        let (ip, port) = (listen_ip(&places[copy].host), places[copy].port);
-        let client_ip = if kernel.client_tls.is_some() { ip } else { Ipv4Addr::LOCALHOST.into() };
-        Config {
+    pub fn configure(&self, kernel: &Kernel, this: u64, config: &Config) -> Option<Config> {
+        let tls = kernel.client_tls.is_some();
+        let copies: Vec<_> = kernel.numbers().into_iter().zip(self.places(kernel)).collect();
+        let (_, place) = copies.iter().find(|(number, _)| *number == this)?;
+        let members = copies.iter().map(|(number, place)| place.copy(*number, tls)).collect();
+        Some(Config {
             name: kernel.name.clone(),
-            peer_listen: (ip, port).into(),
-            client_listen: (client_ip, port + 1).into(),
-            client_url: kernel.client_tls.is_some().then(|| client_url(&places[copy])),
+            peer_listen: place.listen_for_peers(),
+            client_listen: place.listen_for_clients(tls),
+            client_url: if tls { Some(place.client_url(tls)) } else { config.client_url.clone() },
             client_tls: kernel.client_tls.clone(),
-            copies: (places.len() > 1).then(|| Copies {
-                this: copy as u64 + 1,
-                listen: (ip, port + 2).into(),
-                members: places.iter().enumerate().map(member).collect(),
-            }),
+            copies: (copies.len() > 1).then_some(Copies { this, listen: place.listen_for_copies(), members }),
             ..config.clone()
-        }
+        })
     }
 
     fn check(&self) -> Result<(), Mistake> {
         require(self.version == VERSION, "version".into(), format!("this program reads version {VERSION}"))?;
-        for machine in self.machines.keys() {
-            let host = self.host(machine);
-            let is_name =
-                !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
-            let is_host = is_name || host.trim_matches(['[', ']']).parse::<std::net::Ipv6Addr>().is_ok();
-            require(
-                is_host,
-                format!("machines.{machine}"),
-                "must be a host name or IP address, with no port",
-            )?;
+        for (machine, host) in &self.machines {
+            let problem = "must be a host name or IP address, with no port";
+            require(Place::new(host, DEFAULT_PORT).is_ok(), format!("machines.{machine}"), problem)?;
         }
         for (index, kernel) in self.kernels.iter().enumerate() {
+            let key = |key: &str| format!("kernel.{index}.{key}");
+            require(
+                matches!(kernel.machines.len(), 1 | 3),
+                key("machines"),
+                "list one for each of 1 or 3 copies",
+            )?;
             for machine in &kernel.machines {
-                let problem = format!("{machine:?} is not under [machines]");
-                require(self.machines.contains_key(machine), format!("kernel.{index}.machines"), problem)?;
+                require(
+                    self.machines.contains_key(machine),
+                    key("machines"),
+                    format!("{machine:?} is not under [machines]"),
+                )?;
             }
+            let fits = (1..=u16::MAX - 3 * PORTS).contains(&kernel.port.unwrap_or(DEFAULT_PORT));
+            require(fits, key("port"), "must leave room for the ports after it, and cannot be 0")?;
+            let distinct: BTreeSet<_> = kernel.numbers().into_iter().filter(|number| *number > 0).collect();
+            let numbered = [distinct.len(), kernel.numbers().len()] == [kernel.machines.len(); 2];
+            require(numbered, key("numbers"), "each copy needs a number of its own, from 1")?;
         }
         self.check_places()?;
         let in_this_file =
@@ -193,8 +174,6 @@ impl NetworkFile {
                 _ => format!("list one machine for each of its {copies} copies"),
             };
             require(listed == copies, key("machines"), problem)?;
-            let fits = (1..=u16::MAX - 3 * PORTS_A_COPY).contains(&kernel.port.unwrap_or(DEFAULT_PORT));
-            require(fits, key("port"), "must leave room for the ports after it, and cannot be 0")?;
 
             let places = self.places(kernel);
             let hosts: BTreeSet<_> = places.iter().map(|place| &place.host).collect();
@@ -204,7 +183,7 @@ impl NetworkFile {
                 "each copy needs a machine of its own",
             )?;
             for Place { host, port } in places {
-                for port in port..port + PORTS_A_COPY {
+                for port in port..port + PORTS {
                     if let Some(other) = taken.insert((host.clone(), port), &kernel.name) {
                         let problem =
                             format!("{other} also uses {host}:{port}; each copy takes three ports in a row");
@@ -300,6 +279,12 @@ impl NetworkFile {
             made.extend(ready.into_iter().flat_map(|step| step.gives));
         }
         Ok(())
+    }
+}
+
+impl Kernel {
+    pub fn numbers(&self) -> Vec<u64> {
+        self.numbers.clone().unwrap_or_else(|| (1..=self.machines.len() as u64).collect())
     }
 }
 

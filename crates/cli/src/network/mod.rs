@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use file::{Kernel, NetworkFile, Reference};
 use serde::Serialize;
 use vatkeep_client::{Client, Code, Options, Ref, Trust};
+use vatkeep_node::Config;
 use vatkeep_wire::Name;
 
 use crate::operator::Operator;
@@ -25,7 +26,7 @@ use crate::{Exit, files, vat};
 pub struct Apply {
     file: PathBuf,
     /// Which of the kernel's three copies this directory is, the first time
-    #[arg(long, value_name = "1|2|3", value_parser = clap::value_parser!(u64).range(1..=3))]
+    #[arg(long, value_name = "NUMBER")]
     copy: Option<u64>,
     /// Where first references are written and read. Default: references/ in the kernel's directory
     #[arg(long, value_name = "DIRECTORY")]
@@ -95,18 +96,16 @@ impl Apply {
             "the file's `keys` for {} lack this directory's key, {key}",
             kernel.name
         );
-        let was = operator.config.copies.as_ref().map(|copies| copies.this);
-        let copy = match (kernel.machines.len(), was, self.copy) {
-            (1, None, None | Some(1)) => 1,
-            (1, ..) => bail!("the file gives {} one copy, but this directory is one of three", kernel.name),
+        let (was, numbers) = (operator.config.copies.as_ref().map(|copies| copies.this), kernel.numbers());
+        let copy = match (&numbers[..], was, self.copy) {
+            ([only], None, _) => *only,
+            ([_], ..) => bail!("the file gives {} one copy, but this directory is one of three", kernel.name),
             (_, Some(was), Some(asked)) if was != asked => bail!("this directory is already copy {was}"),
-            (_, Some(copy @ 1..=3), _) | (_, None, Some(copy)) => copy,
-            _ => bail!(
-                "say with --copy which of {}'s copies this is: its place in `machines`, from 1",
-                kernel.name
-            ),
+            (_, Some(copy), _) | (_, None, Some(copy)) => copy,
+            _ => bail!("say with --copy which of {}'s copies {numbers:?} this directory is", kernel.name),
         };
-        let config = file.configure(kernel, copy as usize - 1, &operator.config);
+        let config = file.configure(kernel, copy, &operator.config);
+        let config = config.with_context(|| format!("the file gives {} no copy {copy}", kernel.name))?;
         if config.copies.is_some() && file.spans_machines() && kernel.client_tls.is_none() {
             eprintln!(
                 "Without `client_tls`, a client can reach only the copy on its own machine, which may not lead."
@@ -118,8 +117,10 @@ impl Apply {
             roster.save(&operator.dir.roster_path(&config))?;
             report.changed.push(format!("Wrote the roster of {} members.", roster.members.len()));
         }
-        let reconfigured = config != operator.config;
-        if reconfigured {
+        let listening =
+            |config: &Config| (config.peer_listen, config.client_listen, config.client_tls.clone());
+        let moved = listening(&config) != listening(&operator.config);
+        if config != operator.config {
             config.save(&operator.dir.config_path())?;
             report.changed.push("Wrote kernel.toml.".into());
         }
@@ -130,9 +131,7 @@ impl Apply {
         let wait = match operator.admin.info().await {
             Err(_) if !has_work => return Ok(false),
             Err(_) => format!("start the kernel with `vatkeep run {}`", operator.dir.path().display()),
-            Ok(info) if reconfigured || info.client_address != config.client_url() => {
-                "restart the kernel".into()
-            }
+            Ok(info) if moved || info.client_address != config.client_url() => "restart the kernel".into(),
             Ok(_) => match operator.admin.status().await {
                 Ok(_) => return Ok(true),
                 Err(error) if error.code == Code::NotLeader => {

@@ -30,7 +30,6 @@ vatkeep() {
         sleep 0.05
     done
 }
-curl() { command curl --silent --show-error --fail-with-body "$@"; echo; }
 # In the checkout, building and testing is the job of whatever runs this test.
 cargo() {
     if [[ -f Cargo.toml ]]; then command cargo "$@"; elif [[ ${*:1:3} == 'run --release --' ]]; then vatkeep "${@:4}"; fi
@@ -66,15 +65,25 @@ fn script(page: &str, first_port: u16) -> String {
 
 /// Returns what the page's commands printed.
 async fn follow(page: &str) -> String {
+    follow_until(page, None).await
+}
+
+async fn follow_until(page: &str, heading: Option<&str>) -> String {
     let checkout = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap();
     let mut shop = Workshop::new();
-    let script = script(&fs::read_to_string(checkout.join(page)).unwrap(), shop.ports(PORTS.len() as u16));
+    let text = fs::read_to_string(checkout.join(page)).unwrap();
+    let text = heading.map_or(&*text, |heading| text.split_once(heading).unwrap().0);
+    let script = script(text, shop.ports(PORTS.len() as u16));
     let (home, log) = (shop.dir.path().join("home"), shop.dir.path().join("log"));
     fs::create_dir(&home).unwrap();
     let path =
         format!("{}:{}", Path::new(VATKEEP).parent().unwrap().display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
-    bash.arg("-Ec").arg(READER.to_owned() + &script).current_dir(home).env_remove("VATKEEP_DIR");
+    bash.arg("-Ec")
+        .arg(READER.to_owned() + &script)
+        .current_dir(home)
+        .env_remove("VATKEEP_DIR")
+        .env_remove("CARGO_TARGET_DIR");
     bash.env("PATH", path).env("SCRATCH", shop.dir.path()).env("VATKEEP_CHECKOUT", checkout);
 
     let shell = std::cell::RefCell::new(shop.spawn(&mut bash, &log));
@@ -93,6 +102,23 @@ async fn the_operations_page_works_as_typed_and_recovers_the_lost_settlement() {
 #[tokio::test]
 async fn the_command_reference_works_as_typed() {
     assert!(follow("docs/cli.md").await.contains(r#""balance":1000000"#));
+}
+
+#[tokio::test]
+async fn the_clients_page_works_as_typed() {
+    assert!(follow("docs/clients.md").await.contains(r#""outcome":"committed""#));
+}
+
+/// Its second half compiles a vat, so that runs only where the WebAssembly target is installed.
+#[tokio::test]
+async fn the_tutorial_works_as_typed() {
+    let asked = Command::new("rustc")
+        .args(["--print", "target-libdir", "--target", "wasm32-unknown-unknown"])
+        .output();
+    let has_target = asked.is_ok_and(|it| Path::new(String::from_utf8_lossy(&it.stdout).trim()).exists());
+    let (end, balance) = if has_target { (None, 1280) } else { (Some("## Write a vat"), 1250) };
+    let printed = follow_until("docs/tutorial.md", end).await;
+    assert!(printed.contains(&format!(r#""balance":{balance}"#)), "{printed}");
 }
 
 #[test]

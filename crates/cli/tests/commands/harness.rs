@@ -156,6 +156,7 @@ impl Workshop {
 pub struct World {
     pub network: Network,
     pub example: Example,
+    pub banks: [Client; 2],
 }
 
 impl World {
@@ -169,7 +170,8 @@ impl World {
 
     pub async fn on(network: Network) -> Self {
         network.start_all().await.unwrap();
-        Self { example: Example::install(&network).await.unwrap(), network }
+        let banks = BANKS.map(|kernel| network.client(kernel));
+        Self { example: Example::install(&network).await.unwrap(), banks, network }
     }
 
     pub fn at(&self, slot: impl Into<Slot>) -> At {
@@ -200,8 +202,8 @@ impl World {
 
     /// How far account 1 of a bank has moved from its opening balance, and how much of it is on hold.
     pub async fn account(&self, bank: usize) -> (i64, i64) {
-        let client = self.network.client(BANKS[bank]);
-        let account: Value = client.call(self.example.ledgers[bank], "balance", &(1,)).await.unwrap();
+        let account: Value =
+            self.banks[bank].call(self.example.ledgers[bank], "balance", &(1,)).await.unwrap();
         (account["balance"].as_i64().unwrap() - OPENING_BALANCE, account["held"].as_i64().unwrap())
     }
 

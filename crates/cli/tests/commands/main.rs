@@ -5,6 +5,7 @@ mod example;
 mod harness;
 
 mod bad_input;
+mod copies;
 mod disks;
 mod docs;
 mod local;

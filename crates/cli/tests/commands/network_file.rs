@@ -108,3 +108,46 @@ async fn a_mistake_names_its_line_and_key_and_changes_nothing() {
     }
     assert_eq!(alpha.ok("member list").await, before);
 }
+
+#[tokio::test]
+async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() {
+    let mut shop = Workshop::new();
+    let first = shop.init("alpha").await;
+    let copies = ["alpha", "second", "third"].map(|name| At(first.0.with_file_name(name)));
+    for copy in &copies[1..] {
+        assert!(
+            std::process::Command::new("cp").arg("-a").args([&first.0, &copy.0]).status().unwrap().success()
+        );
+    }
+    let kernel = entry(&first, &format!("machines = ['a', 'b', 'c']\nport = {}", shop.ports(3))).await;
+    let vat = "[[vat]]\nkernel = 'alpha'\nname = 'ledger'\nmodule = 'example:ledger'";
+    first.put(
+        "network.toml",
+        format!("version = 1\n[machines]\na = '127.0.0.1'\nb = '127.0.0.2'\nc = '127.0.0.3'\n{kernel}{vat}"),
+    );
+
+    first.refuses("apply network.toml", "--copy").await;
+    let mut running = Vec::new();
+    for (index, copy) in copies.iter().enumerate() {
+        copy.until(format_args!("apply network.toml --copy {}", index + 1), "start the kernel").await;
+        running.push(shop.start(copy));
+    }
+    let leader = async |among: &[At]| loop {
+        for (index, copy) in among.iter().enumerate() {
+            if copy.run("vat list").await.code == Some(0) {
+                return index;
+            }
+        }
+    };
+    first.until("status", "3 of 3 are sound").await;
+    let old = leader(&copies).await;
+    for copy in &copies {
+        copy.ok("apply network.toml").await;
+    }
+    copies[old].ok("call ledger open_accounts 1 1 500").await;
+
+    drop(running.remove(old));
+    let new = &copies[tokio::time::timeout(crate::harness::PATIENCE, leader(&copies)).await.unwrap()];
+    assert_eq!(new.ok("apply network.toml").await, "Nothing to change.");
+    assert_eq!(new.call("ledger balance 1").await["balance"], 500);
+}

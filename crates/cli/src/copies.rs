@@ -1,0 +1,231 @@
+//! `copies`: going from one copy to three, replacing a copy and passing the lead, all while the kernel runs.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use vatkeep_client::node::{CopiesInfo, CopyInfo, CopyRole, NodeAnswer, NodeCommand};
+use vatkeep_node::{Config, Copies, Dir};
+
+use crate::members::own;
+use crate::operator::Operator;
+use crate::output::{Consent, cells, or_dash};
+use crate::place::Place;
+
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Subcommand)]
+pub enum CopiesVerb {
+    /// Show each copy as this one sees it
+    Status,
+    /// Say which three copies there should be. Run it at every copy that stays
+    Set {
+        /// A copy that stays as it is, or where a new or moved one takes peers. It also takes the next two ports
+        #[arg(value_name = "NUMBER[=HOST:PORT]", num_args = 3, required = true)]
+        copies: Vec<Wanted>,
+    },
+    /// Make the directory of a copy that `copies set` named, to be moved to its machine. It holds the private key
+    Prepare { number: u64, directory: PathBuf },
+    /// Pass the lead to another copy
+    HandOver {
+        /// Default: the one that is least behind
+        number: Option<u64>,
+    },
+    /// Let this restarted copy vote although another cannot be heard from
+    ForceJoin(Consent),
+}
+
+#[derive(Clone)]
+pub struct Wanted {
+    number: u64,
+    place: Option<Place>,
+}
+
+impl FromStr for Wanted {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (number, place) =
+            text.split_once('=').map_or((text, None), |(number, place)| (number, Some(place)));
+        let number =
+            number.parse().ok().filter(|number| *number > 0).context("copies are numbered from 1")?;
+        Ok(Self { number, place: place.map(str::parse).transpose()? })
+    }
+}
+
+impl CopiesVerb {
+    pub async fn run(self, operator: &Operator) -> Result<()> {
+        match self {
+            Self::Status => status(operator).await,
+            Self::Set { copies } => set(operator, copies).await,
+            Self::Prepare { number, directory } => prepare(operator, number, &directory),
+            Self::HandOver { number } => hand_over(operator, number).await,
+            Self::ForceJoin(consent) => {
+                let CopiesInfo { this, role, waiting_for, .. } = info(operator).await?;
+                ensure!(role == CopyRole::Rejoining, "copy {this} is not waiting to rejoin");
+                consent.ask(format_args!(
+                    "Copy {this} has not heard from {waiting_for:?}, so it cannot tell whether its own disk is up to date.\n\
+                     If that disk was emptied, restored or rolled back, going on can lose work that was confirmed."
+                ))?;
+                operator.admin.node(NodeCommand::JoinWithoutTheOthers).await?;
+                operator.output.done(format_args!("Copy {this} goes on with the copies that answer."))
+            }
+        }
+    }
+}
+
+async fn info(operator: &Operator) -> Result<CopiesInfo> {
+    operator.admin.info().await?.copies.context("this kernel has one copy; see `vatkeep copies set --help`")
+}
+
+/// What this copy is doing, in words.
+pub fn role(info: &CopiesInfo) -> String {
+    let doing = match (info.role, info.leader) {
+        (CopyRole::Leader, _) => "leading".into(),
+        (CopyRole::Follower, Some(leader)) => format!("following copy {leader}"),
+        (CopyRole::Follower, None) => "with no leader".into(),
+        (CopyRole::Rejoining, _) if info.waiting_for.is_empty() => "catching up".into(),
+        (CopyRole::Rejoining, _) => format!("rejoining, and waiting to hear from {:?}", info.waiting_for),
+        (CopyRole::Down, _) => "unable to open its store".into(),
+    };
+    format!(
+        "{}, {doing}; {} of 3 are sound",
+        info.this,
+        info.copies.iter().filter(|it| it.sound && it.voter).count()
+    )
+}
+
+async fn status(operator: &Operator) -> Result<()> {
+    let info = info(operator).await?;
+    if operator.output.json {
+        return operator.output.either(&info, "");
+    }
+    eprintln!("This is copy {}.", role(&info));
+    operator.output.rows(&["COPY", "STATE", "VOTES", "BEHIND"], &info.copies, |copy: &CopyInfo| {
+        let state = match copy {
+            CopyInfo { reachable: false, .. } => "out of reach",
+            CopyInfo { sound: false, .. } => "rejoining",
+            _ if info.leader == Some(copy.number) => "leader",
+            _ => "follower",
+        };
+        cells![copy.number, state, if copy.voter { "yes" } else { "no" }, or_dash(copy.behind)]
+    })
+}
+
+/// Each copy's address for peers. A member's addresses are in the order of its copies.
+fn peer_address(operator: &Operator, addresses: &[String], number: u64) -> Option<String> {
+    let members = &operator.config.copies.as_ref()?.members;
+    addresses.get(members.iter().position(|member| member.number == number)?).cloned()
+}
+
+async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
+    wanted.sort_by_key(|copy| copy.number);
+    let (mut config, mut roster) = (operator.config.clone(), operator.roster()?);
+    let before = config.copies.take();
+    let this = before.as_ref().map_or(1, |copies| copies.this);
+    ensure!(
+        wanted.iter().map(|copy| copy.number).collect::<BTreeSet<_>>().len() == 3,
+        "each copy needs its own number"
+    );
+    let own_place = &wanted
+        .iter()
+        .find(|copy| copy.number == this)
+        .with_context(|| {
+            format!("this is copy {this}; to replace it, stop it and run this at the other two")
+        })?
+        .place;
+    let was = before.iter().flat_map(|copies| &copies.members);
+    let stay = wanted.iter().filter(|copy| was.clone().any(|member| member.number == copy.number)).count();
+    ensure!(before.is_none() || stay >= 2, "replace one copy at a time");
+
+    let member = own(operator, &mut roster)?;
+    let (mut members, mut addresses) = (Vec::new(), Vec::new());
+    for Wanted { number, place } in &wanted {
+        let (copy, address) = match place {
+            Some(place) => (place.copy(*number, config.client_tls.is_some()), place.to_string()),
+            None => (was.clone().find(|member| member.number == *number).cloned())
+                .zip(peer_address(operator, &member.addresses, *number))
+                .with_context(|| format!("say where copy {number} is, as {number}=HOST:PORT"))?,
+        };
+        members.push(copy);
+        addresses.push(address);
+    }
+    ensure!(addresses.iter().collect::<BTreeSet<_>>().len() == 3, "each copy needs its own address");
+    let listen = match (own_place, before) {
+        (Some(place), _) => {
+            let listening = config.peer_listen.port();
+            ensure!(place.port == listening, "this copy takes peers on port {listening}, not {}", place.port);
+            let own = members.iter_mut().find(|member| member.number == this);
+            own.expect("it was among the wanted").client_url = config.client_url();
+            place.listen_for_copies()
+        }
+        (None, before) => before.expect("a copy that stays as it is was there before").listen,
+    };
+    member.addresses = addresses;
+    config.copies = Some(Copies { this, listen, members });
+    config.save(&operator.dir.config_path())?;
+    operator.save_roster(&roster).await?;
+    eprintln!(
+        "Run this at every other copy that stays, make each new one with `vatkeep copies prepare`,\n\
+         and send the other members `vatkeep member card`."
+    );
+    operator.output.done("The copies are set.")
+}
+
+fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
+    let mut roster = operator.roster()?;
+    let address = peer_address(operator, &own(operator, &mut roster)?.addresses, number);
+    let place: Place =
+        address.with_context(|| format!("name copy {number} in `vatkeep copies set` first"))?.parse()?;
+    let Copies { this, members, .. } = operator.config.copies.clone().expect("it has the copy's address");
+    ensure!(number != this, "this directory is copy {this}");
+    let member = members.iter().find(|member| member.number == number).expect("it has the copy's address");
+    let port =
+        |address: &str| address.rsplit(':').next().and_then(|port| port.parse().ok()).context("no port");
+    let tls = operator.config.client_tls.is_some();
+    let client_ip = place.listen_for_clients(tls).ip();
+    let listen = SocketAddr::new(place.listen_ip(), port(&member.address)?);
+    let config = Config {
+        peer_listen: place.listen_for_peers(),
+        client_listen: (client_ip, port(&member.client_url)?).into(),
+        client_url: tls.then(|| member.client_url.clone()),
+        dial_from: None,
+        roster: "roster.toml".into(),
+        code_cache: "cache".into(),
+        copies: Some(Copies { this: number, listen, members }),
+        ..operator.config.clone()
+    };
+    let dir = Dir::init(directory, &config, &operator.dir.key()?)?;
+    // It must take its history from the others, never begin one.
+    dir.cancel_new_incarnation()?;
+    roster.save(&dir.roster_path(&config))?;
+    if tls {
+        eprintln!("It needs its own certificate and key for clients, where kernel.toml says.");
+    }
+    operator.output.done(format_args!(
+        "Made {}. Move it privately to {}, and run it.",
+        directory.display(),
+        place.host
+    ))
+}
+
+async fn hand_over(operator: &Operator, to: Option<u64>) -> Result<()> {
+    let NodeAnswer::HandingOver { to } = operator.admin.node(NodeCommand::HandOver { to }).await? else {
+        bail!("the node gave the wrong kind of answer");
+    };
+    let passed = async {
+        while info(operator).await?.leader != Some(to) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        anyhow::Ok(())
+    };
+    let passed = tokio::time::timeout(HAND_OVER_PATIENCE, passed).await;
+    passed
+        .ok()
+        .with_context(|| format!("copy {to} has not taken the lead; see `vatkeep copies status`"))??;
+    operator.output.either(&json!({ "leader": to }), format_args!("Copy {to} leads."))
+}

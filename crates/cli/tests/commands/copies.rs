@@ -1,0 +1,71 @@
+//! Changing a kernel's copies while it runs.
+
+use vatkeep_client::{Address, Client};
+use vatkeep_local::{Network, Options, Slot};
+
+use crate::harness::{At, Workshop, World};
+
+const ALL_SOUND: &str = "3 of 3 are sound";
+
+#[tokio::test]
+async fn one_copy_becomes_three_and_then_outlives_its_first_machine_under_load() {
+    let (mut world, mut shop) = (World::new().await, Workshop::new());
+    // A copy takes three ports in a row.
+    let ports = [(); 4].map(|()| shop.ports(3));
+    let place = |number: usize| format!("{number}=127.0.0.1:{}", ports[number - 1]);
+    let first = world.at(2);
+    world.network.kill(2);
+    world.network.configure(2, |config| config.peer_listen.set_port(ports[0])).unwrap();
+    first.ok(format_args!("member set k2 --address 127.0.0.1:{}", ports[0])).await;
+    world.restart(2).await;
+    world.at(0).ok("member reload").await;
+    let load = world.load(world.network.client(0));
+    load.flows().await;
+
+    first.ok(format_args!("copies set {} {} {}", place(1), place(2), place(3))).await;
+    let [second, third, fourth] =
+        ["second", "third", "fourth"].map(|name| At(world.network.root().join(name)));
+    first.ok("copies prepare 2 second").await;
+    first.ok("copies prepare 3 third").await;
+    let _running = (shop.start(&second), shop.start(&third));
+    world.at(0).ok("member reload").await;
+    first.until("status", ALL_SOUND).await;
+    load.flows().await;
+
+    assert_eq!(first.json("copies hand-over 2").await["leader"], 2);
+    load.flows().await;
+    world.network.wipe(2).unwrap();
+    second.until("status", "2 of 3 are sound").await;
+    assert_eq!(second.run("check").await.code, Some(1));
+    for stays in [&second, &third] {
+        stays.ok(format_args!("copies set 2 3 {}", place(4))).await;
+    }
+    second.ok("copies prepare 4 fourth").await;
+    let _running = shop.start(&fourth);
+    second.put("card.toml", second.ok("member card").await);
+    world.at(0).ok("member add card.toml --yes").await;
+    second.until("status", ALL_SOUND).await;
+    assert_eq!(second.json("copies hand-over 4").await["leader"], 4);
+
+    let address: Address = format!("127.0.0.1:{}", ports[3] + 1).parse().unwrap();
+    world.banks[1] = Client::new(&[address]);
+    load.finish(&world).await;
+}
+
+#[tokio::test]
+async fn with_one_copy_dead_a_restarted_one_waits_for_the_operator() {
+    let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
+    let [dead, restarted, steady] = [0, 1, 2].map(|copy| Slot { kernel: 2, copy });
+    world.settle("first", 5).await;
+    world.at(steady).until("status", ALL_SOUND).await;
+    world.network.kill(dead);
+    world.settle("second", 7).await;
+    world.network.kill(restarted);
+    world.network.start(restarted).unwrap();
+
+    world.at(restarted).until("status", "waiting to hear from [1]").await;
+    world.at(restarted).refuses("copies force-join", "can lose work").await;
+    world.at(restarted).ok("copies force-join --yes").await;
+    world.settle("third", 9).await;
+    assert_eq!(world.account(1).await, (21, 0));
+}
