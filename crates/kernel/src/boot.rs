@@ -2,9 +2,6 @@
 //!
 //! Booting reads only vats, pairs and the log's tail, so its time does not grow with what is stored.
 
-use std::{cell::Cell, rc::Rc};
-
-use foldhash::fast::FixedState;
 use vatkeep_abi::{Code, Vm};
 use vatkeep_wire::{
     Incarnation, KernelId,
@@ -52,16 +49,7 @@ impl Recovery {
         let meta = stored_meta(&mut *storage);
         let checkpointed = meta.as_ref().map_or(0, |meta| meta.epoch);
         let mut secrets = Secrets::new(&boot.entropy);
-        let backing = Rc::new(Backing {
-            storage: storage.into(),
-            hasher: FixedState::with_seed(secrets.random()),
-            epoch: Cell::new(checkpointed + 1),
-            checkpointed: Cell::new(checkpointed),
-            changed: Cell::default(),
-            loaded_bytes: Cell::default(),
-            pinned_bytes: Cell::default(),
-            key_buffer: Default::default(),
-        });
+        let backing = Backing::new(storage, checkpointed, secrets.random());
         Self { db: Tables::new(&backing), log: Log::new(backing), vm, limits, boot, secrets, meta }
     }
 

@@ -126,12 +126,10 @@ impl Checks {
     }
 
     pub fn on_claim(&mut self, name: Export, born: Option<u32>) {
-        match (born, &mut self.check) {
-            (None, Some(check)) => drop(check.refused.insert(name)),
-            (Some(born), _) => {
-                drop(self.saved_row(name).map(|row| row.get_or_insert(ExportRow { mention: 0, born })))
-            }
-            (None, None) => {}
+        if let (None, Some(check)) = (born, &mut self.check) {
+            check.refused.insert(name);
+        } else if let (Some(born), Some(row)) = (born, self.saved_row(name)) {
+            row.get_or_insert(ExportRow { mention: 0, born });
         }
     }
 

@@ -7,6 +7,8 @@ mod key;
 mod rows;
 mod scan;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::rc::Rc;
 

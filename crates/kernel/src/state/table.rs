@@ -44,6 +44,21 @@ pub(crate) struct Backing {
     pub key_buffer: RefCell<Vec<u8>>,
 }
 
+impl Backing {
+    pub fn new(storage: Box<dyn Storage>, checkpointed: u32, seed: u64) -> Rc<Self> {
+        Rc::new(Self {
+            storage: storage.into(),
+            hasher: FixedState::with_seed(seed),
+            epoch: Cell::new(checkpointed + 1),
+            checkpointed: Cell::new(checkpointed),
+            changed: Cell::default(),
+            loaded_bytes: Cell::default(),
+            pinned_bytes: Cell::default(),
+            key_buffer: RefCell::default(),
+        })
+    }
+}
+
 pub(super) struct Cached<K, V> {
     pub key: K,
     /// `None` is a row known to be absent.

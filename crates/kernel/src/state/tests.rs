@@ -1,0 +1,131 @@
+//! A table against a plain map, through seals, cuts, late checkpoints, sweeps and restarts.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use vatkeep_wire::record::{self, Change};
+
+use super::{AnyTable, Backing, SHARDS, Table};
+use crate::Storage;
+
+#[derive(Clone, Default)]
+struct Rows(Rc<RefCell<BTreeMap<Vec<u8>, Vec<u8>>>>);
+
+impl Storage for Rows {
+    fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) {
+        self.0.borrow().get(key).into_iter().for_each(|value| found(value));
+    }
+
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.borrow().range(from.to_vec()..).all(|(key, value)| visit(key, value));
+    }
+}
+
+struct Rig {
+    rows: Rows,
+    /// The epoch that `rows` covers, which the table may not have been told yet.
+    covered: u32,
+    log: Vec<Vec<u8>>,
+    backing: Rc<Backing>,
+    table: Table<u64, u64>,
+}
+
+impl Rig {
+    fn open(rows: Rows, covered: u32, log: Vec<Vec<u8>>, len: usize, ordered: bool) -> Self {
+        let backing = Backing::new(Box::new(rows.clone()), covered, 1);
+        let mut table = Table::new(1, ordered, &backing);
+        for record in &log {
+            record::changes(record).for_each(|change| table.replay(change.unwrap()).unwrap());
+            backing.epoch.update(|epoch| epoch + u32::from(record::is_cut(record)));
+        }
+        *table.rows_mut() = len as u64;
+        Self { rows, covered, log, backing, table }
+    }
+
+    fn seal(&mut self, cut: bool) -> usize {
+        let mut writer = record::Writer::with_capacity(0);
+        self.table.log(&mut writer, &mut Vec::new());
+        self.log.push(writer.finish(cut));
+        self.backing.epoch.update(|epoch| epoch + u32::from(cut));
+        record::changes(self.log.last().unwrap()).count()
+    }
+
+    fn checkpoint(&mut self) {
+        let Some(cut) = self.log.iter().position(|record| record::is_cut(record)) else { return };
+        let mut rows = self.rows.0.borrow_mut();
+        for record in self.log.drain(..=cut) {
+            for change in record::changes(&record) {
+                match change.unwrap() {
+                    Change::Create { key, value } => assert_eq!(rows.insert(key.into(), value.into()), None),
+                    Change::Put { key, value } => drop(rows.insert(key.into(), value.into())),
+                    Change::Delete { key } => drop(rows.remove(key)),
+                }
+            }
+        }
+        self.covered += 1;
+    }
+}
+
+#[test]
+fn a_table_always_reads_like_a_plain_map() {
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (ordered, keys) = (random.bool(), random.u64(3..60));
+        let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, ordered);
+        let mut model = BTreeMap::new();
+        let mut frozen: Option<(BTreeMap<u64, u64>, BTreeMap<u64, u64>)> = None;
+        for value in 0..3000 {
+            let key = random.u64(..keys);
+            match random.u32(..100) {
+                0..20 => assert_eq!(rig.table.put(key, value), model.insert(key, value), "seed {seed}"),
+                20..30 if !model.contains_key(&key) => {
+                    rig.table.create(key, value);
+                    model.insert(key, value);
+                }
+                20..50 => assert_eq!(rig.table.remove(&key), model.remove(&key), "seed {seed}"),
+                50..60 => assert_eq!(rig.table.get(&key), model.get(&key), "seed {seed}"),
+                60..70 => {
+                    let mut seen = Vec::new();
+                    rig.table.slice(&key, 5, |key, value| seen.push((*key, *value)));
+                    let expected: Vec<_> = model.range(key..).take(5).map(|(key, value)| (*key, *value)).collect();
+                    assert_eq!(seen, expected, "seed {seed}");
+                }
+                70..80 => _ = rig.seal(random.u32(..3) == 0),
+                80..84 => rig.checkpoint(),
+                84..88 => rig.backing.checkpointed.set(rig.covered),
+                88..92 => (0..SHARDS).for_each(|shard| _ = rig.table.sweep(shard, random.bool())),
+                92 => {
+                    rig.seal(false);
+                    rig = Rig::open(rig.rows, rig.covered, rig.log, model.len(), ordered);
+                    frozen = None;
+                }
+                _ => match &mut frozen {
+                    None => {
+                        rig.table.freeze(0);
+                        frozen = Some((model.clone(), BTreeMap::new()));
+                    }
+                    Some((then, seen)) => {
+                        if !rig.table.read_frozen(4, |key, value| assert_eq!(seen.insert(*key, *value), None)) {
+                            assert_eq!(seen, then, "seed {seed}");
+                            frozen = None;
+                        }
+                    }
+                },
+            }
+            assert_eq!(rig.table.len(), model.len() as u64);
+        }
+    }
+}
+
+#[test]
+fn a_row_that_dies_in_its_batch_is_never_logged_and_in_its_epoch_leaves_nothing_in_memory() {
+    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, false);
+    rig.table.create(1, 1);
+    rig.table.remove(&1);
+    assert_eq!(rig.seal(false), 0);
+
+    rig.table.create(2, 2);
+    assert_eq!(rig.seal(false), 1);
+    rig.table.remove(&2);
+    assert_eq!(rig.seal(false), 1);
+    assert!(rig.table.shards.iter().all(|shard| shard.is_empty()));
+}
