@@ -116,7 +116,9 @@ pub fn run_seeds(seeds: Range<u64>, copies: usize, threads: usize, max_failures:
             let one = run_seed(seed, copies, false);
             let total = &mut *total.lock().expect("adding up cannot panic");
             total.seeds += 1;
-            total.failures.extend(one.failures);
+            let briefly =
+                |(seed, why): (u64, String)| (seed, why.lines().next().unwrap_or_default().to_owned());
+            total.failures.extend(one.failures.into_iter().map(briefly));
             total.counters.absorb(&one.counters);
             total.fewest_cranks = total.fewest_cranks.into_iter().chain(one.fewest_cranks).min();
             total.fingerprint = total.fingerprint.wrapping_add(one.fingerprint);

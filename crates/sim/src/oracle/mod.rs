@@ -42,9 +42,8 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn add_kernel(&mut self) -> usize {
+    pub fn add_kernel(&mut self) {
         self.kernels.push(KernelModel::default());
-        self.kernels.len() - 1
     }
 
     pub fn wall_reads(&mut self, kernel: usize, wall: Time) {
@@ -149,6 +148,13 @@ impl Oracle {
     pub fn create(&mut self, vat: Vat) -> Id {
         let id = self.next_id();
         self.things.push(Thing::Object(Object { vat, revoked: false }));
+        id
+    }
+
+    /// What a forged name stands for: an object of no vat, broken from the start.
+    pub fn create_phantom(&mut self) -> Id {
+        let id = self.create(Vat { kernel: usize::MAX, number: u32::MAX });
+        self.object_mut(id).revoked = true;
         id
     }
 

@@ -101,7 +101,9 @@ impl Oracle {
         let promise = self.promise(id);
         match code {
             _ if self.decisions(id, observer).any(thrown) => return true,
-            Code::PeerRestarted { state_lost: true } | Code::PeerRetired => return self.has_lost_state(),
+            Code::PeerRestarted { state_lost: true } | Code::PeerRetired if self.has_lost_state() => {
+                return true;
+            }
             Code::Cycle => return self.may_deadlock(id, &mut vec![]),
             _ => {}
         }

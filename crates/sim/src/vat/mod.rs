@@ -19,6 +19,9 @@ use crate::{
     stage::Shared,
 };
 
+/// The method of the calls that the oracle knows nothing of.
+pub const NONSENSE: &str = "nonsense";
+
 /// What a scenario has a vat do with a call or a wake-up.
 pub type Script = Rc<dyn Fn(&mut Crank<'_>) -> Finish>;
 
@@ -70,6 +73,9 @@ impl Vm for NativeVm {
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),
+            // The rogue's calls have no labels. They are echoed, so that the kernel has to handle their references.
+            Delivery::Call { method: NONSENSE, args, .. } => End::Return(args.to_buf()),
+            Delivery::SendFailed { method: NONSENSE, .. } => nothing(),
             Delivery::Call { target, class, state, method, args } => {
                 crank.enter(target, Id(class), state);
                 crank.answer_call(savepoint, method, args)

@@ -1,4 +1,4 @@
-//! What can be done to a kernel from outside. Each fault hits the machine on which the kernel is running.
+//! What can be done to a kernel from outside. A fault that names a kernel hits the machine on which it is running.
 
 use std::sync::Arc;
 
@@ -10,11 +10,10 @@ use super::{
     machine::{Chore, Machine},
 };
 
-/// A kernel's disk as it once was.
+/// A disk as it once was.
 #[derive(Clone)]
 pub struct Backup {
     disk: SimDisk,
-    position_offset: u64,
     is_damaged: bool,
 }
 
@@ -29,19 +28,8 @@ pub enum Restore {
     NewIncarnation,
 }
 
+/// Faults of the network.
 impl World {
-    pub(crate) fn machine_of(&self, kernel: usize) -> usize {
-        self.leader_of(kernel).unwrap_or(self.copies_of(kernel).start)
-    }
-
-    pub fn disk(&self, kernel: usize) -> SimDisk {
-        self.machines[self.machine_of(kernel)].disk.clone()
-    }
-
-    pub fn is_running(&self, kernel: usize) -> bool {
-        self.leader_of(kernel).is_some()
-    }
-
     fn each_pair(&mut self, a: usize, b: usize, action: fn(&mut Self, usize, usize)) {
         for from in self.copies_of(a) {
             self.copies_of(b).for_each(|to| action(self, from, to));
@@ -59,7 +47,23 @@ impl World {
     }
 
     pub fn isolate(&mut self, kernel: usize) {
-        self.all_kernels().filter(|&other| other != kernel).for_each(|other| self.cut(kernel, other));
+        self.isolate_machine(self.machine_of(kernel));
+    }
+
+    pub fn isolate_machine(&mut self, machine: usize) {
+        self.say(format_args!("FAULT: m{machine} of k{} is cut off", self.machines[machine].kernel));
+        for other in (0..self.machines.len()).filter(|&other| other != machine) {
+            self.cut_machines(machine, other);
+            self.cut_machines(other, machine);
+        }
+    }
+
+    pub fn reconnect_machine(&mut self, machine: usize) {
+        self.say(format_args!("m{machine} of k{} can reach everyone", self.machines[machine].kernel));
+        for other in 0..self.machines.len() {
+            self.join_machines(machine, other);
+            self.join_machines(other, machine);
+        }
     }
 
     pub fn join(&mut self, a: usize, b: usize) {
@@ -72,11 +76,21 @@ impl World {
         self.say(format_args!("FAULT: the connections between k{a} and k{b} are reset"));
         self.each_pair(a, b, Self::reset_machines);
     }
+}
+
+/// Faults of processes and clocks.
+impl World {
+    pub fn machine_of(&self, kernel: usize) -> usize {
+        self.leader_of(kernel).unwrap_or(self.copies_of(kernel).start)
+    }
 
     /// Kills the process. The disk keeps even what was not synced.
     pub fn kill(&mut self, kernel: usize) {
-        self.say(format_args!("FAULT: k{kernel} is killed"));
-        let machine = self.machine_of(kernel);
+        self.kill_machine(self.machine_of(kernel));
+    }
+
+    pub fn kill_machine(&mut self, machine: usize) {
+        self.say(format_args!("FAULT: m{machine} of k{} is killed", self.machines[machine].kernel));
         self.stop_machine(machine, false);
         self.machines[machine].disk.crash();
     }
@@ -85,7 +99,7 @@ impl World {
         self.cut_power(self.machine_of(kernel));
     }
 
-    pub(crate) fn cut_power(&mut self, machine: usize) {
+    pub fn cut_power(&mut self, machine: usize) {
         self.say(format_args!("FAULT: m{machine} of k{} loses power", self.machines[machine].kernel));
         self.stop_machine(machine, true);
         self.machines[machine].disk.power_loss();
@@ -101,28 +115,21 @@ impl World {
         self.start(kernel);
     }
 
-    pub fn pause(&mut self, kernel: usize) {
-        self.pause_machine(self.machine_of(kernel));
-    }
-
-    pub(crate) fn pause_machine(&mut self, machine: usize) {
+    pub fn pause_machine(&mut self, machine: usize) {
         self.say(format_args!("FAULT: m{machine} of k{} is paused", self.machines[machine].kernel));
         self.machines[machine].is_paused = self.machines[machine].process.is_some();
     }
 
-    pub fn resume(&mut self, kernel: usize) {
-        for machine in self.copies_of(kernel) {
-            if !std::mem::take(&mut self.machines[machine].is_paused) {
-                continue;
-            }
-            self.say(format_args!("m{machine} of k{kernel} carries on"));
-            for chore in std::mem::take(&mut self.machines[machine].put_off) {
-                self.plan(machine, 0, chore);
-            }
-            let ends =
-                self.machines[machine].leader_mut().map(|leader| leader.ends.values().copied().collect());
-            ends.unwrap_or(vec![]).into_iter().for_each(|end| self.flush(end));
+    pub fn resume_machine(&mut self, machine: usize) {
+        let host = &mut self.machines[machine];
+        if !std::mem::take(&mut host.is_paused) {
+            return;
         }
+        let (kernel, chores) = (host.kernel, std::mem::take(&mut host.put_off));
+        let ends = Vec::from_iter(host.leader.iter().flat_map(|leader| leader.ends.values().copied()));
+        self.say(format_args!("m{machine} of k{kernel} carries on"));
+        chores.into_iter().for_each(|chore| self.plan(machine, 0, chore));
+        ends.into_iter().for_each(|end| self.flush(end));
         self.retry_stalled();
         self.send_waiting_requests(kernel);
     }
@@ -132,124 +139,140 @@ impl World {
         self.say(format_args!("FAULT: the wall clock of k{kernel} is now off by {skew_ms} ms"));
         let machine = self.machine_of(kernel);
         self.machines[machine].clock_skew_ms = skew_ms;
-        self.wake(machine);
-    }
-
-    pub fn flip_bit(&mut self, kernel: usize) {
-        let machine = self.machine_of(kernel);
-        self.machines[machine].is_damaged = true;
-        let place = self.machines[machine].disk.flip_bit();
-        self.say(format_args!("FAULT: a bit of k{kernel} flips at {place:?}"));
     }
 
     /// Ends every fault.
     pub(crate) fn mend(&mut self) {
         self.heal();
         for machine in 0..self.machines.len() {
-            let kernel = self.machines[machine].kernel;
-            let disk = &self.machines[machine].disk;
-            disk.set_full(false);
-            disk.set_capacity(None);
-            if !disk.has_crashed() {
-                disk.crash_after(u32::MAX.into());
+            let host = &mut self.machines[machine];
+            host.disk.set_full(false);
+            host.disk.set_capacity(None);
+            if !host.disk.has_crashed() {
+                host.disk.crash_after(u32::MAX.into());
             }
             // A deadline stated by a clock that ran ahead would otherwise be a day away.
-            let latest = self.stage.borrow().oracle.latest_wall(kernel);
-            self.machines[machine].catch_up_with(latest, self.now_us);
-            self.resume(kernel);
+            host.catch_up_with(self.stage.borrow().oracle.latest_wall(host.kernel), self.now_us);
+            self.resume_machine(machine);
             self.start_machine(machine);
-            self.wake(machine);
+            if self.machines[machine].is_damaged && self.setup.copies == 1 {
+                self.scrub(machine);
+            }
         }
-        self.scrub();
+    }
+}
+
+/// Faults of disks.
+impl World {
+    pub fn disk(&self, kernel: usize) -> SimDisk {
+        self.disk_of(self.machine_of(kernel))
     }
 
-    /// Reads all of every store in which a bit was flipped, so that any damage shows now.
-    fn scrub(&mut self) {
-        for machine in 0..self.machines.len() {
-            if !self.machines[machine].is_damaged {
-                continue;
-            }
-            self.stop_machine(machine, false);
-            let opened = Store::open(Arc::new(self.machines[machine].disk.image()), self.setup.store);
-            match opened.and_then(|store| store.backup(std::io::sink())) {
-                Ok(_) => self.plan(machine, 0, Chore::Start),
-                Err(_) => {
-                    self.count("flipped bits detected");
-                    self.replace_damaged_disk(machine);
-                }
+    pub fn disk_of(&self, machine: usize) -> SimDisk {
+        self.machines[machine].disk.clone()
+    }
+
+    pub(super) fn open_store(&self, disk: &SimDisk) -> vatkeep_store::Result<Store> {
+        let store = Store::open(Arc::new(disk.clone()), self.setup.store)?;
+        store.commit(store.last().index);
+        Ok(store)
+    }
+
+    pub fn flip_bit(&mut self, machine: usize) {
+        self.machines[machine].is_damaged = true;
+        let place = self.machines[machine].disk.flip_bit();
+        self.say(format_args!("FAULT: a bit of m{machine} flips at {place:?}"));
+    }
+
+    /// Whether a bit of one of the kernel's disks has been flipped.
+    pub(crate) fn is_damaged(&self, kernel: usize) -> bool {
+        self.copies_of(kernel).any(|machine| self.machines[machine].is_damaged)
+    }
+
+    /// Reads all of a store, so that any damage shows now.
+    fn scrub(&mut self, machine: usize) {
+        self.stop_machine(machine, false);
+        let opened = self.open_store(&self.machines[machine].disk.image());
+        match opened.and_then(|store| store.backup(std::io::sink())) {
+            Ok(_) => self.plan(machine, 0, Chore::Start),
+            Err(error) => {
+                self.note_damage(machine, &error.to_string());
+                self.replace_damaged_disk(machine);
             }
         }
     }
 
     /// An image of the disk of a running kernel.
     pub fn image(&mut self, kernel: usize) -> Option<Backup> {
-        let host = &self.machines[self.leader_of(kernel).filter(|_| !self.operator.is_starting(kernel))?];
-        self.say(format_args!("the disk of k{kernel} is imaged"));
-        Some(Backup {
-            disk: host.disk.image(),
-            position_offset: host.position_offset,
-            is_damaged: host.is_damaged,
-        })
+        let machine = self.leader_of(kernel).filter(|_| !self.operator.is_starting(kernel))?;
+        Some(self.image_of(machine))
+    }
+
+    pub fn image_of(&mut self, machine: usize) -> Backup {
+        self.say(format_args!("the disk of m{machine} is imaged"));
+        Backup { disk: self.machines[machine].disk.image(), is_damaged: self.machines[machine].is_damaged }
     }
 
     /// What the backup and restore commands would make of the kernel now.
     pub fn back_up(&mut self, kernel: usize) -> Option<Backup> {
-        let image = self.image(kernel)?;
-        let (disk, mut stream) = (SimDisk::new(self.rng.u64(..)), vec![]);
-        let open = |disk: &SimDisk| Store::open(Arc::new(disk.clone()), self.setup.store);
-        let source = open(&image.disk).ok()?;
-        source.commit(source.last().index);
-        source.backup(&mut stream).ok()?;
+        let (image, disk, mut stream) = (self.image(kernel)?, SimDisk::new(self.rng.u64(..)), vec![]);
+        self.open_store(&image.disk).and_then(|store| store.backup(&mut stream)).ok()?;
         Store::restore(Arc::new(disk.clone()), self.setup.store, &stream[..])
             .expect("a backup can be restored");
-        let shift =
-            source.last().index.wrapping_sub(open(&disk).expect("a restored store opens").last().index);
-        Some(Backup { disk, position_offset: image.position_offset.wrapping_add(shift), is_damaged: false })
+        Some(Backup { disk, is_damaged: false })
     }
 
-    /// Stops the kernel and puts an old disk in its place. It is not started.
+    /// Stops a kernel that has one copy, and puts an old disk in its place.
     pub fn restore(&mut self, kernel: usize, backup: &Backup, how: Restore) {
-        self.say(format_args!("FAULT: k{kernel} gets an old disk: {how:?}"));
-        let disk = if how == Restore::Unnoticed { backup.disk.image() } else { backup.disk.copy() };
-        let machine = self.machine_of(kernel);
-        self.swap_disk(machine, Backup { disk, ..*backup });
+        self.say(format_args!("FAULT: k{kernel} is to be restored: {how:?}"));
+        let disk = if how == Restore::Unnoticed { backup.disk.clone() } else { backup.disk.copy() };
+        self.swap_disk(self.machine_of(kernel), Some(&Backup { disk, ..*backup }));
         if how == Restore::NewIncarnation {
             self.order_new_incarnation(kernel);
         }
     }
 
-    /// Stops the kernel and empties its disk. When it is started, it is a new incarnation with no vats.
+    /// Stops a kernel that has one copy, and empties its disk. It will start as a new incarnation with no vats.
     pub fn wipe(&mut self, kernel: usize) {
-        self.say(format_args!("FAULT: the disk of k{kernel} is wiped"));
-        let empty = Backup { disk: SimDisk::new(self.rng.u64(..)), position_offset: 0, is_damaged: false };
-        self.swap_disk(self.machine_of(kernel), empty);
+        self.swap_disk(self.machine_of(kernel), None);
         self.forget_vats(kernel);
         self.order_new_incarnation(kernel);
+    }
+
+    /// Stops a machine and gives it an old disk, or with `None` an empty one.
+    pub fn swap_disk(&mut self, machine: usize, old: Option<&Backup>) {
+        self.say(format_args!(
+            "FAULT: m{machine} gets {} disk",
+            if old.is_some() { "an old" } else { "an empty" }
+        ));
+        self.stop_machine(machine, true);
+        let host = &mut self.machines[machine];
+        host.disk = old.map_or_else(|| SimDisk::new(self.rng.u64(..)), |old| old.disk.image());
+        host.is_damaged = old.is_some_and(|old| old.is_damaged);
+        host.may_be_old = self.setup.copies == 1;
+        host.disks_swapped += 1;
+    }
+
+    pub(crate) fn disks_swapped(&self, machine: usize) -> u32 {
+        self.machines[machine].disks_swapped
+    }
+
+    pub(super) fn replace_damaged_disk(&mut self, machine: usize) {
+        self.wipe(self.machines[machine].kernel);
+        self.plan(machine, 100_000, Chore::Start);
     }
 
     /// Runs a second process with the kernel's key on an old disk, for as long as `meanwhile` takes, and returns the
     /// mode that it ended in. The oracle knows nothing of it, so nothing that it says may be believed.
     pub fn with_twin(&mut self, kernel: usize, backup: &Backup, meanwhile: impl FnOnce(&mut Self)) -> Mode {
         self.say(format_args!("FAULT: a second k{kernel} starts on an old disk"));
-        let (machine, mut twin) = (self.machines.len(), Machine::new(kernel, 0));
-        (twin.disk, twin.journal) = (backup.disk.image(), self.stage.borrow_mut().oracle.add_kernel());
-        self.machines.push(twin);
+        let machine = self.machines.len();
+        self.machines.push(Machine::new(kernel, backup.disk.image()));
+        self.machines[machine].is_twin = true;
         self.start_machine(machine);
         meanwhile(self);
         let mode = self.peek(machine, |engine| engine.kernel_mut().status().mode);
         self.stop_machine(machine, false);
         mode.expect("the twin was running")
-    }
-
-    fn swap_disk(&mut self, machine: usize, new: Backup) {
-        self.stop_machine(machine, true);
-        let host = &mut self.machines[machine];
-        (host.disk, host.position_offset, host.is_damaged) = (new.disk, new.position_offset, new.is_damaged);
-        host.may_be_old = true;
-    }
-
-    pub(super) fn replace_damaged_disk(&mut self, machine: usize) {
-        self.wipe(self.machines[machine].kernel);
-        self.plan(machine, 100_000, Chore::Start);
     }
 }

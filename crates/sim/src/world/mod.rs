@@ -3,12 +3,18 @@
 //! Time moves only from one event to the next, and every choice comes from the seed, so a run replays exactly.
 
 mod checks;
+mod copies;
+mod counting;
 mod faults;
+mod leader;
 mod machine;
 mod net;
 mod operator;
 mod requests;
+mod rogue;
+mod rows;
 mod setup;
+mod solo;
 mod story;
 
 use std::{
@@ -25,7 +31,9 @@ use machine::{Chore, Machine};
 use net::Net;
 use requests::Requests;
 pub use requests::Url;
+pub use rogue::batch;
 pub use setup::Setup;
+use vatkeep_store::SimDisk;
 use vatkeep_wire::KernelId;
 
 use crate::stage::{Counters, Shared, Stage};
@@ -50,6 +58,10 @@ pub struct World {
     free_events: Vec<usize>,
     scheduled: u64,
     machines: Vec<Machine>,
+    /// For each kernel, the latest term in which a copy has led.
+    terms: Vec<u64>,
+    /// The machine that sent the reply being handled.
+    last_replier: usize,
     net: Net,
     requests: Requests,
     operator: operator::Operator,
@@ -75,7 +87,7 @@ impl World {
         let mut machines = vec![];
         for kernel in 0..setup.kernels {
             stage.oracle.add_kernel();
-            machines.extend((0..setup.copies).map(|_| Machine::new(kernel, rng.u64(..))));
+            machines.extend((0..setup.copies).map(|_| Machine::new(kernel, SimDisk::new(rng.u64(..)))));
         }
         let mut world = Self {
             stage: Rc::new(RefCell::new(stage)),
@@ -86,6 +98,8 @@ impl World {
             free_events: vec![],
             scheduled: 0,
             machines,
+            terms: vec![0; setup.kernels],
+            last_replier: 0,
             net: Net::default(),
             requests: Requests::default(),
             operator: operator::Operator::new(setup.kernels),
@@ -98,7 +112,8 @@ impl World {
         world
     }
 
-    fn copies_of(&self, kernel: usize) -> Range<usize> {
+    /// The machines of a kernel.
+    pub fn copies_of(&self, kernel: usize) -> Range<usize> {
         kernel * self.setup.copies..(kernel + 1) * self.setup.copies
     }
 

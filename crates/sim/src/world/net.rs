@@ -90,7 +90,7 @@ impl World {
         let ours = self.with_engine(from, |engine| engine.opened(kernel_id(peer), Side::Dialled)).flatten();
         let first = self.net.ends.len();
         for (machine, conn) in [(from, ours), (to, Some(theirs))] {
-            if let Some((conn, leader)) = conn.zip(self.machines[machine].leader_mut()) {
+            if let Some((conn, leader)) = conn.zip(self.machines[machine].leader.as_mut()) {
                 leader.ends.insert(conn, self.net.ends.len());
             }
             let inbound = VecDeque::new();
@@ -116,7 +116,7 @@ impl World {
     pub(super) fn flush(&mut self, end: usize) {
         let End { machine, conn: Some(conn), .. } = self.net.ends[end] else { return };
         let room = self.setup.socket_bytes.saturating_sub(self.net.ends[end ^ 1].inbound_bytes);
-        let Some(leader) = self.machines[machine].leader_mut() else { return };
+        let Some(leader) = self.machines[machine].leader.as_mut() else { return };
         let outbound = leader.engine.outbound(conn);
         let mut bytes = outbound[..outbound.len().min(room)].to_vec();
         if bytes.is_empty() {

@@ -6,8 +6,7 @@ use vatkeep_kernel::{
     ClientValue, Start,
     admin::{Answer, Command, Mode, Status},
 };
-use vatkeep_store::Store;
-use vatkeep_wire::{Incarnation, KernelId};
+use vatkeep_wire::{Incarnation, KernelId, Name};
 
 use super::{Url, World, kernel_id};
 use crate::{
@@ -27,6 +26,7 @@ pub struct Operator {
     /// Every URL that was pinned, but for those of roots.
     pub pinned: Vec<Url>,
     pub retired: BTreeSet<(usize, usize)>,
+    pub has_heard_rogue: bool,
     pub alarms: Vec<(usize, String)>,
 }
 
@@ -39,12 +39,19 @@ impl Operator {
             roots: vec![],
             pinned: vec![],
             retired: BTreeSet::new(),
+            has_heard_rogue: false,
             alarms: vec![],
         }
     }
 
     pub fn has_run(&self, kernel: usize) -> bool {
         self.incarnations[kernel] > Incarnation(0)
+    }
+
+    pub fn has_begun(&mut self, kernel: usize, incarnation: Incarnation) {
+        self.starting.remove(&kernel);
+        self.incarnations[kernel] = incarnation;
+        self.renewed.insert(kernel);
     }
 
     pub fn is_starting(&self, kernel: usize) -> bool {
@@ -57,31 +64,17 @@ pub fn vat_name(vat: Vat) -> String {
 }
 
 impl World {
-    /// A member that runs no kernel, and says whatever a test has it say.
-    pub fn rogue(&self) -> usize {
-        self.setup.kernels
-    }
-
     pub(super) fn roster(&self, kernel: usize) -> Vec<KernelId> {
         (0..=self.rogue()).filter(|&other| other != kernel).map(kernel_id).collect()
     }
 
-    pub(super) fn way_to_start(&self, kernel: usize, store: &Store) -> Start {
+    pub(super) fn way_to_start(&self, kernel: usize, is_copied: bool) -> Start {
         match () {
             _ if self.operator.is_starting(kernel) => {
                 Start::NewIncarnation { after: self.operator.incarnations[kernel] }
             }
-            _ if store.is_copied() => Start::Copied,
+            _ if is_copied => Start::Copied,
             _ => Start::Resume,
-        }
-    }
-
-    /// The kernel's first record since it booted is durable.
-    pub(super) fn has_started(&mut self, kernel: usize) {
-        if let Some(status) = self.status(kernel).filter(|_| self.operator.is_starting(kernel)) {
-            self.operator.starting.remove(&kernel);
-            self.operator.incarnations[kernel] = status.incarnation;
-            self.operator.renewed.insert(kernel);
         }
     }
 
@@ -151,10 +144,18 @@ impl World {
         std::mem::take(&mut self.operator.renewed)
     }
 
+    /// Asks for the name of the object behind `url`. `then` is not called if the kernel refuses.
+    pub fn order_name(&mut self, url: Url, then: impl FnOnce(&mut World, Name) + 'static) {
+        self.command(url.kernel, Command::Share { url: url.token }, |world, answer| {
+            if let Ok(Answer::Name(name)) = answer {
+                then(world, name);
+            }
+        });
+    }
+
     /// Makes a pinned URL in `kernel` for the object behind `url`. `then` is not called if either side refuses.
     pub fn order_import(&mut self, url: Url, kernel: usize, then: impl FnOnce(&mut World, Url) + 'static) {
-        self.command(url.kernel, Command::Share { url: url.token }, move |world, answer| {
-            let Ok(Answer::Name(name)) = answer else { return };
+        self.order_name(url, move |world, name| {
             world.command(kernel, Command::Import { name }, move |world, answer| {
                 let Ok(Answer::Url(token)) = answer else { return };
                 let imported = Url { kernel, token, ..url };
@@ -188,11 +189,15 @@ impl World {
         self.command(kernel, Command::RetirePeer { peer: kernel_id(peer) }, |_, _| {});
     }
 
+    pub(crate) fn has_heard_rogue(&self) -> bool {
+        self.operator.has_heard_rogue
+    }
+
     /// Has each side of a retirement retire the other, also if a lost disk has made it forget.
     pub(crate) fn complete_retirements(&mut self) {
         for (a, b) in self.operator.retired.clone() {
             for (kernel, peer) in [(a, b), (b, a)] {
-                let is_running = kernel != self.rogue() && self.is_running(kernel);
+                let is_running = kernel != self.rogue() && self.leader_of(kernel).is_some();
                 if is_running && !self.peer(kernel, peer).is_some_and(|info| info.retired) {
                     self.order_retirement(kernel, peer);
                 }

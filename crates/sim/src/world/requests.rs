@@ -15,6 +15,9 @@ use crate::{
     vat::{Payload, Task},
 };
 
+/// What a call with no key gets if its kernel stops. It may or may not have run.
+pub const CONNECTION_LOST: &str = "the connection was lost";
+
 /// A reference that a client holds.
 #[derive(Clone, Copy, Debug)]
 pub struct Url {
@@ -81,10 +84,13 @@ impl World {
 
     /// The clients of this machine give up on it.
     pub(super) fn lose_requests(&mut self, machine: usize) {
-        self.requests.open.retain(|_, open| {
+        let lost = self.requests.open.extract_if(.., |_, open| {
             let was_here = open.machine.take_if(|holder| *holder == machine).is_some();
-            !(was_here && matches!(open.request, Request::Call { key: None, .. }))
+            was_here && matches!(open.request, Request::Call { key: None, .. })
         });
+        for (_, open) in lost.collect::<Vec<_>>() {
+            (open.on_reply)(self, Reply::Refused(Refusal::Unavailable(CONNECTION_LOST.into())), true);
+        }
     }
 
     pub fn hang_up(&mut self, id: RequestId) {
@@ -162,6 +168,7 @@ impl World {
             Reply::Refused(refusal @ (Refusal::KeyReused | Refusal::Invalid(_))) => {
                 panic!("clients: the proper request about {id:?} was refused: {refusal}")
             }
+            Reply::Refused(Refusal::Unavailable(why)) if why == CONNECTION_LOST => None,
             Reply::Refused(_) => {
                 self.count("requests refused");
                 if !was_repeated {

@@ -63,7 +63,7 @@ fn a_flipped_bit_is_detected_or_harmless_and_never_served() {
         let objects = [(); 60].map(|()| create(&mut world, a));
 
         world.kill(a.kernel);
-        world.flip_bit(a.kernel);
+        world.flip_bit(world.machine_of(a.kernel));
         world.start(a.kernel);
         // The oracle compares each record with the last write.
         let read_all = world.script(move |vat| {

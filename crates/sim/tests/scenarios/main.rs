@@ -6,6 +6,7 @@ mod cycles;
 mod disks;
 mod handoff;
 mod incarnations;
+mod nonsense;
 mod open_promises;
 mod prior_art;
 mod seeds;

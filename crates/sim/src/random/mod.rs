@@ -1,0 +1,155 @@
+//! One seed's run: random clients and random faults, then healing and every closing check.
+
+mod clients;
+mod faults;
+
+use std::{cell::RefCell, rc::Rc};
+
+use vatkeep_kernel::admin::Command;
+
+use crate::{
+    oracle::Vat,
+    vat::{FIRST_FRIEND, Finish, Mood, Task},
+    world::{Setup, Url, World},
+};
+
+/// What a run's clients and operators remember.
+#[derive(Default)]
+struct Memory {
+    urls: Vec<Url>,
+    is_healed: bool,
+}
+
+#[derive(Clone)]
+struct Run {
+    memory: Rc<RefCell<Memory>>,
+    /// Has a root keep its argument, another root, as a friend.
+    befriend: Task,
+}
+
+pub fn new_world(seed: u64, copies: usize, trace: bool) -> World {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let world = World::new(rng.u64(..), Setup { copies, trace, ..Setup::draw(&mut rng) });
+    world.say(format_args!("{:?}", world.setup));
+    world.stage.borrow_mut().mood = Mood::draw(&mut rng);
+    world
+}
+
+pub fn run(world: &mut World) {
+    let befriend = world.script(|vat| {
+        let friend = vat.args[0];
+        let number = vat.vat_of(friend).number;
+        vat.set_numbered(vat.root, FIRST_FRIEND + number, Some(&[friend]));
+        Finish::DONE
+    });
+    let run = Run { memory: Rc::default(), befriend };
+    for kernel in world.all_kernels() {
+        for _ in 0..[1, 1, 2, 3][world.rng.usize(..4)] {
+            world.deploy(kernel);
+        }
+    }
+    world.take_renewed();
+    for (vat, _) in world.roots().to_vec() {
+        run.introduce(world, vat, false);
+    }
+    world.run_until_quiet();
+
+    let load_us = [300_000, 1_000_000, 3_000_000][world.rng.usize(..3)] * world.setup.copies.min(2) as u64;
+    run.plan_clients(world, load_us);
+    run.plan_faults(world, load_us);
+    for _ in 0..load_us / 100_000 + 1 {
+        world.run_for_ms(100);
+        run.tend(world);
+    }
+    run.heal(world);
+
+    world.run_until_content(60_000, |world| {
+        let unsound = world.all_kernels().find(|&kernel| !world.has_sound_copies(kernel));
+        unsound.map(|kernel| format!("copies: k{kernel} has not got back to three"))
+    });
+    world.say(format_args!("everything has settled; a census follows"));
+    world.tell_every_root(Task::Census);
+    world.assert_tables_agree();
+    world.say(format_args!("the roots let go of everything"));
+    world.assert_all_is_collected();
+    let differences = world.counters().get("table differences");
+    assert!(differences == 0 || world.has_heard_rogue(), "tables: {differences} false alarms");
+}
+
+impl Run {
+    /// Makes a vat's root known to most other vats and, if it is `new`, theirs to it.
+    fn introduce(&self, world: &mut World, vat: Vat, new: bool) {
+        let roots = world.roots().to_vec();
+        let Some(&(_, root)) = roots.iter().find(|(other, _)| *other == vat) else { return };
+        for (_, other) in roots.into_iter().filter(|(other, _)| *other != vat) {
+            for (friend, holder) in [(root, other), (other, root)].into_iter().take(1 + usize::from(new)) {
+                let befriend = self.befriend;
+                let tell = move |world: &mut World, friend| {
+                    let (id, request) = world.prepare_call(holder, &[friend], befriend, false);
+                    world.submit(holder.kernel, request, move |world, reply, repeated| {
+                        world.read_reply(holder.kernel, id, reply, repeated);
+                    });
+                };
+                match world.rng.u32(..5) {
+                    0 => {}
+                    _ if friend.kernel == holder.kernel => tell(world, friend),
+                    _ => world.order_import(friend, holder.kernel, tell),
+                }
+            }
+        }
+    }
+
+    /// What an operator on duty does.
+    fn tend(&self, world: &mut World) {
+        for kernel in world.all_kernels() {
+            if world.is_fenced(kernel) {
+                assert!(
+                    world.stage.borrow().oracle.has_lost_state(),
+                    "fencing: k{kernel} is sound, but fenced"
+                );
+                world.count("fences");
+                world.kill(kernel);
+                world.order_new_incarnation(kernel);
+                world.start(kernel);
+            }
+            if world.status(kernel).is_some_and(|status| status.rows.trapped_calls > 0) {
+                world.order_retries(kernel);
+            }
+        }
+        world.complete_retirements();
+        if self.memory.borrow().is_healed {
+            return;
+        }
+        for kernel in world.take_renewed() {
+            let vats: Vec<Vat> =
+                world.roots().iter().map(|root| root.0).filter(|vat| vat.kernel == kernel).collect();
+            if vats.is_empty() {
+                self.replace_vat(world, kernel);
+            }
+            vats.into_iter().for_each(|vat| self.introduce(world, vat, true));
+        }
+    }
+
+    fn heal(&self, world: &mut World) {
+        self.memory.borrow_mut().is_healed = true;
+        world.stage.borrow_mut().mood.calm = true;
+        world.mend();
+        if world.has_heard_rogue() {
+            world.all_kernels().for_each(|kernel| world.order_retirement(kernel, world.rogue()));
+        }
+        world.run_until_content(60_000, |world| {
+            self.tend(world);
+            world.first_unsettled()
+        });
+        if world.stage.borrow().oracle.has_lost_state() {
+            // An old disk shows only on contact, and a quiet pair makes contact slowly.
+            for kernel in world.all_kernels() {
+                world.command(kernel, Command::Audit { peer: None, recount: false }, |_, _| {});
+            }
+            world.run_until_content(60_000, |world| {
+                self.tend(world);
+                world.first_unsettled()
+            });
+        }
+    }
+}

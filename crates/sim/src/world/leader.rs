@@ -1,0 +1,308 @@
+//! A running kernel: booting it, giving it turns, and carrying out what its engine asks.
+//!
+//! At most one of a kernel's processes writes its true history. Any other has been deposed: its vats do nothing,
+//! the oracle does not listen to it, and none of its later records may become durable.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+    hash::Hasher,
+    rc::Rc,
+};
+
+use vatkeep_engine::{Action, Closing, ConnId, Engine, Options};
+use vatkeep_kernel::{Boot, LinkError, Recovery, Request, Start, admin::Command};
+use vatkeep_store::{Error, Reader, Store};
+
+use super::{
+    World, kernel_id, kernel_of,
+    machine::Chore,
+    rows::{History, Rows, add_position, reading},
+};
+use crate::vat::NativeVm;
+
+pub struct Leader {
+    pub engine: Engine,
+    pub ends: BTreeMap<ConnId, usize>,
+    pub tenure: u64,
+    reader: Reader,
+    /// How many records the kernel has ever written.
+    position: u64,
+    waiting: VecDeque<Waiting>,
+    is_deposed: Rc<Cell<bool>>,
+    /// Once it is deposed, how much of its history its successor has.
+    kept_position: u64,
+    /// It began an incarnation, and that is not yet durable.
+    is_starting: bool,
+    /// When its steady clock read zero.
+    born_us: u64,
+    step_at_us: Option<u64>,
+}
+
+/// One of the engine's records, which the engine has not been told is durable.
+struct Waiting {
+    ticket: u64,
+    number: u64,
+    position: u64,
+}
+
+impl World {
+    /// The machine on which this kernel is running.
+    pub fn leader_of(&self, kernel: usize) -> Option<usize> {
+        let leads = |leader: &Leader| !leader.is_deposed.get();
+        self.copies_of(kernel).find(|&machine| self.machines[machine].leader.as_deref().is_some_and(leads))
+    }
+
+    pub(super) fn boot(
+        &mut self,
+        machine: usize,
+        store: &Store,
+        is_copied: bool,
+        tenure: u64,
+    ) -> Result<(), Error> {
+        let (kernel, term) = (self.machines[machine].kernel, store.last().term);
+        let History { checkpoint: reader, tail, position } = History::of(store)?;
+        let start = self.way_to_start(kernel, is_copied);
+        let is_starting = matches!(start, Start::NewIncarnation { .. });
+        self.say(format_args!("k{kernel} boots on m{machine} from record {position}: {start:?}"));
+        let is_deposed = self.machines[machine].is_twin || self.setup.copies > 1 && term < self.terms[kernel];
+        if !is_deposed {
+            self.terms[kernel] = term;
+            self.depose_leader(kernel, position);
+            let oracle = &mut self.stage.borrow_mut().oracle;
+            oracle.recovered(kernel, position, std::mem::take(&mut self.machines[machine].may_be_old));
+            if is_starting && self.operator.has_run(kernel) {
+                oracle.lose_state();
+            }
+        }
+
+        let born_us = self.rng.u64(..=self.now_us);
+        let (id, roster, now) =
+            (kernel_id(kernel), self.roster(kernel), self.machines[machine].now(self.now_us, born_us));
+        let boot = Boot { id, now, entropy: std::array::from_fn(|_| self.rng.u8(..)), start };
+        let is_deposed = Rc::new(Cell::new(is_deposed));
+        let vm = NativeVm { stage: self.stage.clone(), kernel, deposed: is_deposed.clone() };
+        let (options, seed) =
+            (Options { read_barrier: self.setup.copies > 1, ..self.setup.engine }, self.rng.u64(..));
+        let engine = reading(|| {
+            let mut recovery =
+                Recovery::new(Box::new(Rows(reader.clone())), Box::new(vm), self.setup.limits, boot);
+            tail.iter().for_each(|record| recovery.replay(record).expect("a kernel can read its own log"));
+            let booted = recovery.boot(&roster).expect("a kernel boots from its own store");
+            Engine::new(booted, id, &roster, options, now, seed)
+        })?;
+        self.machines[machine].leader = Some(Box::new(Leader {
+            engine,
+            ends: BTreeMap::new(),
+            tenure,
+            reader,
+            position,
+            waiting: VecDeque::new(),
+            is_deposed,
+            kept_position: if self.machines[machine].is_twin { u64::MAX } else { position },
+            is_starting,
+            born_us,
+            step_at_us: None,
+        }));
+        self.seal(machine)?;
+        self.wake(machine);
+        self.send_waiting_requests(kernel);
+        Ok(())
+    }
+
+    /// Another copy has taken over, with this much of the history. The old leader may not know for a long time.
+    fn depose_leader(&mut self, kernel: usize, kept_position: u64) {
+        let Some(machine) = self.leader_of(kernel) else { return };
+        self.count("leaders deposed unawares");
+        self.submit(kernel, Request::Admin(Box::new(Command::Status)), move |world, _, _| {
+            assert!(
+                world.last_replier != machine || world.leader_of(kernel) == Some(machine),
+                "copies: a stale read"
+            );
+        });
+        let leader = self.machines[machine].leader.as_mut().expect("it leads");
+        leader.is_deposed.set(true);
+        leader.kept_position = kept_position;
+    }
+
+    pub(super) fn end_tenure(&mut self, machine: usize, silently: bool) {
+        let Some(mut leader) = self.machines[machine].leader.take() else { return };
+        leader.add_counters(&mut self.stage.borrow_mut().counters);
+        for end in leader.ends.into_values() {
+            if silently { self.abandon_end(end) } else { self.close_end(end, vec![]) }
+        }
+        self.lose_requests(machine);
+        self.send_waiting_requests(self.machines[machine].kernel);
+    }
+
+    /// Gives the engine an input, if there is one to give it to.
+    pub(super) fn with_engine<T>(
+        &mut self,
+        machine: usize,
+        input: impl FnOnce(&mut Engine) -> T,
+    ) -> Option<T> {
+        let result = self.peek(machine, input);
+        self.wake(machine);
+        result
+    }
+
+    /// Looks at the engine without waking it, so that a wake-up which it forgets to ask for is missed.
+    pub(super) fn peek<T>(&mut self, machine: usize, look: impl FnOnce(&mut Engine) -> T) -> Option<T> {
+        self.machines[machine].leader.as_ref()?;
+        self.drive(machine, look).map_err(|error| self.fail(machine, error)).ok()
+    }
+
+    fn leader(&mut self, machine: usize) -> &mut Leader {
+        self.machines[machine].leader.as_mut().expect("callers have a running kernel")
+    }
+
+    fn drive<T>(&mut self, machine: usize, run: impl FnOnce(&mut Engine) -> T) -> Result<T, Error> {
+        let born_us = self.leader(machine).born_us;
+        let now = self.machines[machine].now(self.now_us, born_us);
+        self.stage.borrow_mut().oracle.wall_reads(self.machines[machine].kernel, now.wall);
+        let engine = &mut self.leader(machine).engine;
+        reading(|| {
+            engine.set_time(now);
+            run(engine)
+        })
+    }
+
+    pub(super) fn wake(&mut self, machine: usize) {
+        let delay_us = self.rng.u64(5..100);
+        self.step_by(machine, self.now_us + delay_us);
+    }
+
+    fn step_by(&mut self, machine: usize, at_us: u64) {
+        let Some(leader) = &mut self.machines[machine].leader else { return };
+        if leader.step_at_us.is_none_or(|planned_us| at_us < planned_us) {
+            leader.step_at_us = Some(at_us);
+            self.plan(machine, at_us - self.now_us, Chore::Step);
+        }
+    }
+
+    pub(super) fn step(&mut self, machine: usize) -> Result<(), Error> {
+        let (now_us, leader) = (self.now_us, self.machines[machine].leader.as_mut());
+        if leader.and_then(|leader| leader.step_at_us.take_if(|at_us| *at_us <= now_us)).is_none() {
+            return Ok(());
+        }
+        let budget_us = self.rng.u64(1..=self.setup.budget_us);
+        let has_more = self.drive(machine, |engine| engine.work(budget_us))?;
+        if !has_more || self.rng.bool() {
+            self.seal(machine)?;
+        }
+        self.act(machine);
+        Ok(())
+    }
+
+    fn seal(&mut self, machine: usize) -> Result<(), Error> {
+        if let Some(mut record) = self.drive(machine, Engine::seal)? {
+            let leader = self.leader(machine);
+            if !record.bytes.is_empty() {
+                leader.position += 1;
+                add_position(&mut record.bytes, leader.position);
+            }
+            let (position, tenure) = (leader.position, leader.tenure);
+            self.fingerprint.write(&record.bytes);
+            let ticket = match self.setup.copies {
+                1 => self.append_solo(machine, record.bytes),
+                _ => self.append_to_copies(machine, tenure, record.bytes),
+            };
+            self.leader(machine).waiting.push_back(Waiting { ticket, number: record.number, position });
+        }
+        let leader = self.leader(machine);
+        if let Some(position) = Some(leader.position).filter(|_| !leader.is_deposed.get()) {
+            self.stage.borrow_mut().oracle.sealed(self.machines[machine].kernel, position);
+        }
+        Ok(())
+    }
+
+    /// The records up to this ticket have become durable, whether or not the engine knows yet.
+    pub(super) fn tell_oracle_of_sync(&mut self, machine: usize, ticket: u64) {
+        let host = &self.machines[machine];
+        let Some(leader) = &host.leader else { return };
+        let Some(last) = leader.waiting.iter().take_while(|waiting| waiting.ticket <= ticket).last() else {
+            return;
+        };
+        if leader.is_deposed.get() {
+            assert!(
+                last.position <= leader.kept_position,
+                "copies: the deposed m{machine} committed a record"
+            );
+        } else {
+            self.stage.borrow_mut().oracle.synced(host.kernel, last.position);
+        }
+    }
+
+    /// Tells the engine that the records up to this ticket are durable.
+    pub(super) fn release(&mut self, machine: usize, ticket: u64) -> Result<(), Error> {
+        let Some(leader) = &mut self.machines[machine].leader else { return Ok(()) };
+        let durable = std::iter::from_fn(|| leader.waiting.pop_front_if(|waiting| waiting.ticket <= ticket));
+        let Some(Waiting { number, .. }) = durable.last() else { return Ok(()) };
+        if std::mem::take(&mut leader.is_starting) && !leader.is_deposed.get() {
+            let incarnation = self.drive(machine, |engine| engine.kernel_mut().status().incarnation)?;
+            self.operator.has_begun(self.machines[machine].kernel, incarnation);
+        }
+        self.drive(machine, |engine| engine.durable(number))?;
+        self.act(machine);
+        Ok(())
+    }
+
+    pub(super) fn advance_checkpoint(&mut self, machine: usize) {
+        if let Some(leader) = &self.machines[machine].leader {
+            leader.reader.advance();
+            self.count("checkpoints");
+            self.with_engine(machine, Engine::checkpointed);
+        }
+    }
+
+    /// Carries out the engine's actions, and plans its next step.
+    fn act(&mut self, machine: usize) {
+        while let Some(leader) = &mut self.machines[machine].leader {
+            if let Some(action) = leader.engine.next_action() {
+                self.take_action(machine, action);
+                continue;
+            }
+            let wake_at_us = leader.engine.wake_at().map(|at_us| at_us.saturating_add(leader.born_us));
+            if leader.engine.is_ready() || wake_at_us.is_some_and(|at_us| at_us <= self.now_us) {
+                self.wake(machine);
+            } else if let Some(at_us) = wake_at_us {
+                self.step_by(machine, at_us);
+            }
+            return;
+        }
+    }
+
+    /// The rogue's connections have no end in the network.
+    fn take_action(&mut self, machine: usize, action: Action) {
+        let (kernel, rogue) = (self.machines[machine].kernel, self.rogue());
+        let leader = self.leader(machine);
+        match action {
+            Action::Dial(peer) if kernel_of(peer) != rogue => {
+                let delay_us = 2 * self.latency_us();
+                self.plan(machine, delay_us, Chore::Dial(kernel_of(peer)));
+            }
+            Action::Write(conn) => match leader.ends.get(&conn) {
+                Some(&end) => self.flush(end),
+                None => leader.engine.wrote(conn, leader.engine.outbound(conn).len()),
+            },
+            Action::Connected(_, peer) => {
+                self.say(format_args!("k{kernel} connects to k{}", kernel_of(peer)))
+            }
+            Action::Close { conn, peer, why, last_bytes } => {
+                let end = leader.ends.remove(&conn);
+                self.say(format_args!("k{kernel} closes its link to k{}: {why}", kernel_of(peer)));
+                let Some(end) = end else { return };
+                let blames = matches!(why, Closing::Violation(_) | Closing::Kernel(LinkError::Violation(_)));
+                assert!(!blames, "links: k{kernel} blamed the honest k{}: {why}", kernel_of(peer));
+                self.close_end(end, last_bytes);
+            }
+            Action::Reply(id, reply) => {
+                self.last_replier = machine;
+                self.take_reply(id, reply);
+            }
+            Action::Alarm(text) => self.hear_alarm(kernel, text),
+            Action::GaveUp(peer) => self.hear_alarm(kernel, format!("k{} is unreachable", kernel_of(peer))),
+            Action::Dial(_) | Action::Log { .. } => {}
+        }
+    }
+}

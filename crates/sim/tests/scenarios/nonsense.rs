@@ -1,0 +1,101 @@
+//! A member that lies or babbles loses its connection, and harms nothing.
+
+use vatkeep_sim::batch;
+use vatkeep_wire::Name;
+
+use crate::*;
+
+fn name_of_root(world: &mut World, vat: Vat) -> (Id, Name) {
+    let root = world.root(vat);
+    let Reply::Name(name) = world.admin(vat.kernel, Command::Share { url: root.token }) else {
+        panic!("no name")
+    };
+    (root.label.id, name)
+}
+
+#[test]
+fn nothing_past_a_gap_in_the_stream_is_run_or_acknowledged() {
+    let (mut world, [a]) = World::of(1);
+    let (root, name) = name_of_root(&mut world, a);
+    let [first, third] =
+        ["first", "third"].map(|method| world.rogue_call(root, name, method, &[], Task::Nothing).0);
+    world.speak_as_rogue(a.kernel, &[batch(1, &[first])], &[]);
+    world.run_for_ms(100);
+
+    world.speak_as_rogue(a.kernel, &[batch(3, &[third])], &[]);
+    world.run_for_ms(100);
+
+    assert_eq!((world.deliveries(root), world.taken_from_rogue(a.kernel)), (vec!["first"], 1));
+    assert_eq!(world.counters().get("violations"), 1);
+}
+
+#[test]
+fn an_entry_that_is_sent_again_does_not_run_again() {
+    let (mut world, [a]) = World::of(1);
+    let (root, name) = name_of_root(&mut world, a);
+    let frames = [batch(1, &[world.rogue_call(root, name, "pay", &[], Task::Nothing).0])];
+
+    for _ in 0..2 {
+        world.speak_as_rogue(a.kernel, &frames, &[]);
+        world.run_for_ms(100);
+    }
+
+    assert_eq!(world.deliveries(root), ["pay"]);
+}
+
+#[test]
+fn bytes_that_are_no_frame_or_entry_close_the_connection_and_change_nothing() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(a, b);
+    world.run_until_settled();
+    let rows = world.rows(a.kernel);
+
+    for (frames, trailer) in
+        [(vec![], &[0xff; 16][..]), (vec![], &[1, 0, 0, 0, 99]), (vec![batch(1, &[vec![99]])], &[])]
+    {
+        world.speak_as_rogue(a.kernel, &frames, trailer);
+        world.run_for_ms(100);
+    }
+
+    assert_eq!(world.counters().get("violations"), 3);
+    assert_eq!((world.rows(a.kernel), world.taken_from_rogue(a.kernel)), (rows, 0));
+    assert_eq!(ping(&mut world, b, object), FULFILLED);
+}
+
+#[test]
+fn a_forged_name_never_equals_or_reaches_the_real_object_and_harms_no_link() {
+    let (mut world, [a, c]) = World::of(1);
+    let ((real, real_name), (c_root, c_name)) = (name_of_root(&mut world, a), name_of_root(&mut world, c));
+    world.introduce(a, c);
+    world.run_until_settled();
+    let (keep, handshakes) = (world.keeping(), world.counters().get("handshakes"));
+
+    let names = [(); 30].map(|()| world.forge(real_name));
+    let (entry, forged) = world.rogue_call(c_root, c_name, "take", &names, keep);
+    world.speak_as_rogue(c.kernel, &[batch(1, &[entry])], &[]);
+    world.run_for_ms(1);
+
+    for forged in forged {
+        assert!(!world.crank(c, move |vat| vat.get(real).is(vat.get(forged))));
+        assert!(matches!(ping(&mut world, c, forged), Some(Err((_, Effect::DidNotRun)))));
+    }
+    assert_eq!(ping(&mut world, c, real), FULFILLED);
+    assert_eq!(world.deliveries(real), ["ping"]);
+    assert_eq!(world.counters().get("handshakes"), handshakes + 1);
+}
+
+#[test]
+fn thousands_of_senseless_entries_harm_no_one_else_and_leave_nothing_once_their_sender_is_retired() {
+    let (mut world, [a, b]) = World::of(1);
+    let (object, (_, name)) = (world.share_object(a, b), name_of_root(&mut world, a));
+
+    for _ in 0..5000 {
+        world.talk_nonsense(a.kernel, name);
+        world.run_for_ms(2);
+    }
+    assert!(world.taken_from_rogue(a.kernel) > 1000 && world.counters().get("violations") > 100);
+    assert_eq!(ping(&mut world, b, object), FULFILLED);
+    world.order_retirement(a.kernel, world.rogue());
+
+    world.assert_all_is_collected();
+}
