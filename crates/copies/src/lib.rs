@@ -76,11 +76,6 @@ pub enum Output {
     Note(String),
 }
 
-/// The store has been one of several copies, so it may lack what the others committed and must not run alone.
-pub fn is_one_of_several(store: &Store) -> bool {
-    !store.ballot().is_empty()
-}
-
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
     postcard::to_stdvec(value).expect("our types all have a postcard encoding").into()
 }

@@ -304,6 +304,11 @@ impl Running {
         }
         self.node.advance_apply_to(committed);
         self.store().commit(committed);
+        // An earlier leader may have proposed this copy's removal. Raft would let it lead on, unable to propose.
+        if self.leads() && !self.history.current.voters.contains(&context.config.this) {
+            let term = self.node.raft.term;
+            self.node.raft.become_follower(term, raft::INVALID_ID);
+        }
         if self.leads() && !self.history.current.repeat {
             self.change_members(context);
         }

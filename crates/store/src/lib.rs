@@ -47,6 +47,8 @@ pub enum Error {
     BadBackup(&'static str),
     #[error("the store is not empty; move it aside before restoring")]
     NotEmpty,
+    #[error("the store is one of several copies and may lack what the others saved, so it cannot run alone")]
+    OneOfSeveral,
 }
 
 impl Error {

@@ -129,9 +129,13 @@ pub struct Solo {
 }
 
 impl Solo {
-    /// Fails at once if the store is damaged or of another format. A full or failing disk is waited for.
+    /// Fails at once if the store is damaged, of another format or one of several copies. A full or failing disk is waited for.
     pub fn start(disk: Arc<dyn Disk>, options: Options, events: Events) -> Result<Self> {
-        let mut opened = match Store::open(disk.clone(), options) {
+        let open = move || match Store::open(disk.clone(), options)? {
+            store if store.ballot().is_empty() => Ok(store),
+            _ => Err(Error::OneOfSeveral),
+        };
+        let mut opened = match open() {
             Err(error) if error.is_lasting() => return Err(error),
             opened => opened,
         };
@@ -151,7 +155,7 @@ impl Solo {
                 if error.is_lasting() || !its_bell.pause(RETRY) {
                     return;
                 }
-                opened = Store::open(disk.clone(), options);
+                opened = open();
             }
         });
         Ok(Self { bell, thread: Some(thread) })

@@ -99,9 +99,7 @@ impl Running {
             let others = status.copies.iter().filter(|copy| !is_sound_voter(copy)).map(|copy| copy.number);
             match list(others.collect()) {
                 none if none.is_empty() => format!("the kernel has only {sound} of three copies"),
-                some => format!(
-                    "the kernel is down to {sound} of three copies: copy {some} is away or catching up"
-                ),
+                some => format!("the kernel is down to {sound} of three copies; away or catching up: {some}"),
             }
         } else {
             return None;

@@ -86,6 +86,11 @@ fn run(seed: u64) {
 }
 
 #[test]
+fn a_leader_that_commits_its_own_removal_steps_down() {
+    [2416, 4485, 7051].into_iter().for_each(run);
+}
+
+#[test]
 fn no_mix_of_faults_loses_a_confirmed_record_or_lets_a_stale_leader_answer() {
     let range = std::env::var("COPIES_SEEDS").unwrap_or("0..400".into());
     let (first, end) = range.split_once("..").unwrap();

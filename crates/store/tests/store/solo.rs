@@ -65,3 +65,11 @@ fn a_failed_write_ends_the_tenure_unconfirmed_and_another_begins_unaided() {
     assert!(node.confirms(new.log.append(put(b"saved too", b"", false))));
     assert_eq!(recovered(&new.store).unwrap().into_keys().collect::<Vec<_>>(), [&b"saved"[..], b"saved too"]);
 }
+
+#[test]
+fn one_of_several_copies_does_not_run_alone() {
+    let disk = SimDisk::new(1);
+    open(&disk).unwrap().save_ballot("term 3".into()).unwrap();
+    let refusal = Solo::start(Arc::new(disk), Options::tiny(), Arc::new(drop)).err();
+    assert_eq!(refusal, Some(vatkeep_store::Error::OneOfSeveral));
+}
