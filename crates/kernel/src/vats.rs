@@ -23,6 +23,9 @@ use crate::{
 
 /// A vat whose cranks cost more than this on average is slow.
 const SLOW_NS: u64 = 2_000_000;
+/// Once a vat has been slow for this many cranks in a row, it sheds the calls that it could not reach in `SHED_NS`.
+const SHED_STREAK: u32 = 16;
+const SHED_NS: u64 = 30_000_000_000;
 /// A vat may owe this much rest before it has to take it.
 const REST_GRACE_US: u64 = 10_000;
 
@@ -31,7 +34,9 @@ pub(crate) struct Vat {
     /// The tasks after the stored ones.
     unstored: VecDeque<Task>,
     changed: bool,
+    /// What its cranks cost lately, with any rest that they earned.
     pub average_ns: u64,
+    slow_streak: u32,
     /// The `steady_us` at which it has served the rest that it owes.
     rested_at: u64,
     pub cranks: u64,
@@ -45,6 +50,7 @@ impl Vat {
             unstored: VecDeque::new(),
             changed: false,
             average_ns: 0,
+            slow_streak: 0,
             rested_at: 0,
             cranks: 0,
             rolled_back: 0,
@@ -60,6 +66,17 @@ impl Vat {
 
     pub fn is_slow(&self) -> bool {
         self.average_ns > SLOW_NS
+    }
+
+    pub fn note_crank(&mut self, cost_ns: u64) {
+        self.cranks += 1;
+        self.average_ns = (3 * self.average_ns + cost_ns) / 4;
+        self.slow_streak = if self.is_slow() { self.slow_streak.saturating_add(1) } else { 0 };
+    }
+
+    /// Whether its queue would outlast the time in which promises must settle.
+    fn is_swamped(&self) -> bool {
+        self.slow_streak >= SHED_STREAK && self.queue().entries.saturating_mul(self.average_ns) > SHED_NS
     }
 
     fn is_resting(&self, now_us: u64) -> bool {
@@ -184,7 +201,12 @@ impl Kernel {
         let task = task.expect("a vat's queue has no gaps");
         self.vats[id].row.queued_bytes -= task.size_bytes();
         task.each_slot(|slot| self.release(slot, By::Root));
-        self.run_task(id, task);
+        match task {
+            Task::Call { call, .. } if self.vats[id].is_swamped() && !self.vats[id].row.terminated => {
+                self.fail(call.reply, &call.method, undeliverable(Code::QueueFull));
+            }
+            task => self.run_task(id, task),
+        }
         true
     }
 

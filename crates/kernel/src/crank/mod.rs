@@ -148,12 +148,10 @@ impl Kernel {
         let cost_ns = CRANK_NS + fuel / FUEL_PER_NS + draft.cost_ns();
         self.scheduler.spent_ns += cost_ns;
         self.counters.cranks += 1;
-        let state = &mut self.vats[vat];
-        state.cranks += 1;
-        state.average_ns = (3 * state.average_ns + cost_ns) / 4;
-        if matches!(end, End::OutOfFuel | End::OutOfMemory) {
-            self.impose_rest(vat, REST_FACTOR * cost_ns / 1000);
-        }
+        let rest_ns =
+            if matches!(end, End::OutOfFuel | End::OutOfMemory) { REST_FACTOR * cost_ns } else { 0 };
+        self.impose_rest(vat, rest_ns / 1000);
+        self.vats[vat].note_crank(cost_ns + rest_ns);
 
         let result = match draft.conclude(self, cause, end) {
             Ok(ending) => {

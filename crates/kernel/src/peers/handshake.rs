@@ -17,8 +17,10 @@ use crate::{
 const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
 
 impl Kernel {
-    /// Our half of a handshake. Changes nothing.
+    /// Our half of a handshake. It does not disturb a connection that is up.
     pub fn greet(&mut self, peer: KernelId) -> Hello {
+        // The peer must be checked against every acknowledgement that we will act on.
+        self.peers.live(peer).into_iter().for_each(|pair| self.trim(pair));
         let row = self.peers.live(peer).map(|pair| &self.peers[pair].row);
         Hello {
             incarnation: self.identity.incarnation,
@@ -211,6 +213,11 @@ impl Kernel {
     }
 
     pub(crate) fn await_confirmation(&mut self) {
+        // The original may have sent anything that the copy holds.
+        for id in self.peers.by_id.values().flat_map(super::Peer::pairs).collect::<Vec<_>>() {
+            let row = &mut self.pair_mut(id).row;
+            row.left = row.sent;
+        }
         let known = self.peers.by_id.iter().filter(|(_, peer)| peer.pairs().next().is_some());
         let waiting_for: Vec<_> = known.map(|(id, _)| *id).collect();
         self.set_mode(if waiting_for.is_empty() { Mode::Running } else { Mode::Unconfirmed { waiting_for } });

@@ -86,7 +86,8 @@ fn a_table_always_reads_like_a_plain_map() {
                 60..70 => {
                     let mut seen = Vec::new();
                     rig.table.slice(&key, 5, |key, value| seen.push((*key, *value)));
-                    let expected: Vec<_> = model.range(key..).take(5).map(|(key, value)| (*key, *value)).collect();
+                    let expected: Vec<_> =
+                        model.range(key..).take(5).map(|(key, value)| (*key, *value)).collect();
                     assert_eq!(seen, expected, "seed {seed}");
                 }
                 70..80 => _ = rig.seal(random.u32(..3) == 0),
@@ -104,7 +105,8 @@ fn a_table_always_reads_like_a_plain_map() {
                         frozen = Some((model.clone(), BTreeMap::new()));
                     }
                     Some((then, seen)) => {
-                        if !rig.table.read_frozen(4, |key, value| assert_eq!(seen.insert(*key, *value), None)) {
+                        if !rig.table.read_frozen(4, |key, value| assert_eq!(seen.insert(*key, *value), None))
+                        {
                             assert_eq!(seen, then, "seed {seed}");
                             frozen = None;
                         }
