@@ -84,7 +84,8 @@ impl Client {
         })
     }
 
-    /// Calls a method. Repeating it with the same target and key gives the same outcome, and runs nothing.
+    /// Calls a method. Repeating it with the same target and key gives the same outcome, and runs nothing. If the key
+    /// may have been used before, only an error that [`Error::is_outcome`] says anything about that earlier use.
     pub async fn call_with_key<R: DeserializeOwned>(
         &self,
         target: Ref,
@@ -122,10 +123,7 @@ impl Client {
 
     /// Ends one URL, and lets go of its reference. Revoking it again is no error.
     pub async fn revoke(&self, url: Ref) -> Result<(), Error> {
-        match self.request(&Request::Revoke(url)).await {
-            Err(error) if error.code != Code::UrlRevoked => Err(error),
-            _ => Ok(()),
-        }
+        self.request(&Request::Revoke(url)).await.map(drop)
     }
 
     /// The connection to the copy that is serving, for requests that must keep their order.

@@ -96,11 +96,7 @@ class Client:
 
     def revoke(self, url: Ref) -> None:
         """Ends one URL, and lets go of its reference. Revoking it again is no error."""
-        try:
-            self._request("DELETE", url)
-        except Error as error:
-            if error.code != "UrlRevoked":
-                raise
+        self._request("DELETE", url)
 
     def _request(
         self,

@@ -41,7 +41,7 @@ class Rejected(Error):
 
 
 class Refused(Error):
-    """No try was accepted, so this request changed nothing."""
+    """No try was accepted, so this request changed nothing. An earlier use of its key may have."""
 
 
 class OutcomeUnknown(Error):
