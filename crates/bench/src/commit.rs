@@ -2,13 +2,16 @@
 //! floor, and whether anything leaves before it is durable.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
+use vatkeep_faulty::{Control, Faults};
 use vatkeep_kernel::Limits;
+use vatkeep_local::Network;
 
 use crate::flow::Flow;
 use crate::probe;
@@ -18,7 +21,7 @@ use crate::waits::{seconds, together, until};
 
 const SLOW_SYNC: Duration = Duration::from_millis(5);
 /// Power is cut with syncs this slow, so that there is nearly always something unsynced to lose.
-const RISKY_SYNC: Duration = Duration::from_millis(2);
+const RISKY_SYNC_US: u64 = 2000;
 const TRADERS: usize = 16;
 
 #[derive(clap::Args, Debug)]
@@ -41,7 +44,7 @@ type Stamp = (u64, u64);
 
 pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
     let plan = Plan::new(rig, 2, Limits::default())?;
-    let disks = Disks::attach(&plan.network)?;
+    set_faults(&plan.network, Faults::default());
     let rig = plan.start().await?;
     let roots = rig.roots(0..2).await?;
     let flow = async || Flow::new(&rig, &roots[0], &roots[1], 128).await;
@@ -56,11 +59,17 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
 
     let counts = async || {
         let cranks = rig.status(0).await?.counters.cranks + rig.status(1).await?.counters.cranks;
-        Ok((cranks, disks.syncs()? / rig.network.copies() as u64))
+        let mut syncs = 0;
+        for disk in disks(&rig, 0..2) {
+            syncs += disk.counts().await?.syncs;
+        }
+        Ok((cranks, syncs / rig.network.copies() as u64))
     };
     let mut rates = Vec::new();
     for (prefix, delay) in [("", Duration::ZERO), ("slow_disk_", SLOW_SYNC)] {
-        disks.slow(delay)?;
+        for disk in disks(&rig, 0..2) {
+            disk.set_sync_delay(delay).await?;
+        }
         let run = flow().await?.saturate(args.window as usize, args.seconds, counts).await?;
         let (cranks, syncs) = (run.last.0 - run.first.0, run.last.1 - run.first.1);
         report.figure(&format!("{prefix}calls_per_s"), run.calls_per_s());
@@ -69,21 +78,27 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     }
     report.at_least("slow_disk_ratio", rates[1] / rates[0], 0.7);
 
-    let early = early_outputs(args, &rig, &disks, &roots, report).await?;
+    let early = early_outputs(args, &rig, &roots, report).await?;
     report.at_most("early_outputs", early as f64, 0.0);
     ensure!(early == 0, "{early} outputs were seen and then erased");
     rig.check_tables().await
 }
 
+/// From each kernel's next start.
+fn set_faults(network: &Network, faults: Faults) {
+    network.slots().into_iter().for_each(|slot| network.set_args(slot, faults.args()));
+}
+
+fn disks(rig: &Rig, kernels: Range<usize>) -> impl Iterator<Item = Control> {
+    kernels.flat_map(|kernel| rig.slots(kernel)).map(|slot| Control::new(rig.network.dir(slot)))
+}
+
 /// Cuts each kernel's power in turn while they trade stamps. Returns how many stamps a client or the peer saw that
 /// their maker no longer has. An acknowledgement that left early shows as a trade that never ends.
-async fn early_outputs(
-    args: &Args,
-    rig: &Rig,
-    disks: &Disks,
-    roots: &[Object],
-    report: &mut Report,
-) -> Result<usize> {
+async fn early_outputs(args: &Args, rig: &Rig, roots: &[Object], report: &mut Report) -> Result<usize> {
+    set_faults(&rig.network, Faults { power_loss: true, sync_delay_us: RISKY_SYNC_US, ..Faults::default() });
+    rig.network.stop_all().await?;
+    rig.network.start_all().await?;
     let stampers = [roots[0].make("stamper", ()).await?, roots[1].make("stamper", ()).await?];
     let other = rig.introduce(&stampers[1], 0).await?;
     let stop = Arc::new(AtomicBool::new(false));
@@ -101,12 +116,13 @@ async fn early_outputs(
 
     let tally = async |kernel: usize| stampers[kernel].call::<(u64, u64)>("tally", ()).await;
     for loss in 0..args.power_losses {
-        disks.slow(RISKY_SYNC)?;
         let busy_at = tally(1).await?.0 + 2 * TRADERS as u64;
         until("trading has resumed", async || Ok(trading.is_finished() || tally(1).await?.0 >= busy_at))
             .await?;
         sleep(Duration::from_millis(rand::random_range(0..10))).await;
-        disks.lose_power(rig, loss % 2)?;
+        let victims = disks(rig, loss % 2..loss % 2 + 1).map(async |disk| disk.lose_power().await);
+        together(rig.network.copies(), victims).await?;
+        rig.kill(loss % 2);
         rig.restart(&roots[loss % 2]).await?;
     }
     stop.store(true, Relaxed);
@@ -137,20 +153,5 @@ async fn list(stamper: &Object, method: &str) -> Result<Vec<(u64, u64)>> {
             return Ok(rows);
         }
         rows.extend(page);
-    }
-}
-struct Disks;
-impl Disks {
-    fn attach(_: &vatkeep_local::Network) -> Result<Self> {
-        anyhow::bail!("no faulty disk yet")
-    }
-    fn syncs(&self) -> Result<u64> {
-        Ok(0)
-    }
-    fn slow(&self, _: Duration) -> Result<()> {
-        Ok(())
-    }
-    fn lose_power(&self, _: &Rig, _: usize) -> Result<()> {
-        Ok(())
     }
 }
