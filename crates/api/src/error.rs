@@ -182,6 +182,7 @@ impl From<Refusal> for Error {
             Refusal::Busy(_) => Code::Busy,
             Refusal::Invalid(_) => Code::BadRequest,
             Refusal::Unavailable(_) => Code::Unavailable,
+            Refusal::InDoubt(why) => return Self::interrupted(why),
         };
         Self::refused(code, refusal.to_string())
     }

@@ -163,7 +163,7 @@ pub enum Reply {
     Outcome(ClientOutcome),
     Pending,
     Done,
-    /// Nothing was changed or recorded.
+    /// Nothing was changed or recorded, unless it is [`Refusal::InDoubt`].
     Refused(Refusal),
     Admin(Box<Result<Answer, AdminError>>),
 }
@@ -186,6 +186,9 @@ pub enum Refusal {
     /// The kernel is fenced, or its store is a copy that has not been confirmed.
     #[error("{0}")]
     Unavailable(String),
+    /// The kernel was fenced after it had admitted the call. Unlike every other refusal, the call may have run.
+    #[error("{0}")]
+    InDoubt(String),
 }
 
 /// Why a connection must close. The outbox and tables are untouched.

@@ -131,8 +131,7 @@ impl Kernel {
         let Clients { open, .. } = std::mem::take(&mut self.clients);
         let refusal = self.unavailable().expect("the kernel is not running");
         self.outputs.extend(open.into_iter().map(|(id, promise)| {
-            let doubt =
-                || Refusal::Unavailable(format!("{refusal}; the call had been admitted and is in doubt"));
+            let doubt = || Refusal::InDoubt(format!("{refusal}; the call had been admitted and is in doubt"));
             Output::Reply(id, Reply::Refused(promise.map_or_else(|| refusal.clone(), |_| doubt())))
         }));
     }
