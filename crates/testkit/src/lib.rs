@@ -84,7 +84,8 @@ impl World {
         program: impl Program,
         args: impl Arguments,
     ) -> Remote<'_, T> {
-        let (module, args) = (program.module(&self.network().programs), self.export(kernel, args.encode()));
+        let module = program.module(&self.network().programs);
+        let args = self.export(kernel, args.encode());
         match self.admin(kernel, Command::Deploy { vat: vat.to_owned(), module, args }) {
             Ok(Answer::Url(token)) => self.remote(self.urls.borrow_mut().add(kernel, token)),
             other => panic!("could not deploy `{vat}`: {other:?}"),
@@ -98,7 +99,8 @@ impl World {
         program: impl Program,
         args: impl Arguments,
     ) -> Result<(), Error> {
-        let (module, args) = (program.module(&self.network().programs), self.export(kernel, args.encode()));
+        let module = program.module(&self.network().programs);
+        let args = self.export(kernel, args.encode());
         self.admin(kernel, Command::Upgrade { vat: vat.to_owned(), module, args }).map(drop)
     }
 

@@ -156,6 +156,20 @@ fn a_call_that_finishes_on_old_code_keeps_new_fields_at_every_depth() {
 }
 
 #[test]
+fn a_cancelled_call_is_answered_by_the_new_code() {
+    let world = World::new();
+    let (kernel, shop) = shop(&world);
+    let paying = shop.pay_later(5);
+    world.run();
+    world.upgrade(kernel, "shop", other_units::run, ()).unwrap();
+    world.admin(kernel, Command::CancelCall { id: world.suspended_calls(kernel)[0].id }).unwrap();
+    assert_eq!(paying.wait().unwrap(), "paid by new code");
+
+    world.advance(2 * HOUR);
+    assert_eq!(shop.cast::<other_units::Shop>().sell(0).wait(), Ok(500));
+}
+
+#[test]
 fn a_failed_upgrade_changes_nothing() {
     let world = World::new();
     let (kernel, shop) = shop(&world);
@@ -175,10 +189,10 @@ fn old_code_stops_at_a_migrated_record_and_the_new_code_finishes_its_call() {
     let upgraded = shop.cast::<other_units::Shop>();
     assert_eq!(upgraded.sell(1).wait(), Ok(201));
 
-    world.advance(2 * HOUR);
+    assert_eq!(paying.wait().unwrap_err().code(), Some(Code::Trapped));
     let stuck = world.suspended_calls(kernel).remove(0);
     assert!(stuck.trapped.unwrap().contains("cannot read version 2"));
     world.admin(kernel, Command::CancelCall { id: stuck.id }).unwrap();
-    assert_eq!(paying.wait().unwrap(), "paid by new code");
+    assert_eq!(world.suspended_calls(kernel), []);
     assert_eq!(upgraded.sell(0).wait(), Ok(701));
 }
