@@ -16,7 +16,7 @@ use crate::waits::{Waits, seconds};
 pub const KERNELS: usize = 2;
 
 #[derive(clap::Args, Debug)]
-#[group(id = "bystanders")]
+#[group(id = "bystander-options")]
 pub struct Args {
     /// Swaps a second through the same kernel with other peers.
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]

@@ -1,0 +1,83 @@
+//! Each benchmark at a small size. They check every answer; no figure is judged here.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+/// Runs a benchmark, which must find every answer right and measure each of `keys`.
+fn bench(args: &str, keys: &str) -> Value {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_vatkeep-lab"));
+    let output = lab.arg("bench").args(args.split_whitespace()).arg("--json").output().unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{stdout}{stderr}");
+    let figures: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    for key in keys.split_whitespace() {
+        assert!(figures[key].is_number(), "`{key}` was not measured: {figures}");
+    }
+    figures
+}
+
+const BYSTANDERS: &str = "--bystanders 200 --calm-s 0.3";
+
+#[test]
+fn each_call_on_a_busy_pair_runs_once_and_gets_its_own_answer() {
+    bench("pair --seconds 0.5 --window 64", "calls_per_s");
+}
+
+#[test]
+fn each_call_on_a_busy_pair_runs_once_with_three_copies() {
+    bench("pair --seconds 0.5 --window 64 --copies 3 --rtt-ms 10", "calls_per_s");
+}
+
+#[test]
+fn every_balance_is_right_after_saturation_and_overload() {
+    let args = "settle --accounts 300 --seconds 2 --window 32 --lone 25 --overload-s 0.5 --soak-s 0.5";
+    bench(args, "settlements_per_core_s floor_ratio overload_throughput_ratio");
+}
+
+#[test]
+fn nothing_that_was_seen_is_erased_by_a_power_loss() {
+    let figures = bench("commit --seconds 0.5 --window 64 --lone 25 --power-losses 6", "idle_ratio");
+    assert_eq!(figures["early_outputs"], 0);
+}
+
+#[test]
+fn a_backlog_survives_a_crash_and_drains_through_cuts() {
+    let args = format!("backlog --calls 20000 --cuts 3 --new-per-s 200 {BYSTANDERS}");
+    let figures = bench(&args, "max_rss_mib disk_bytes_per_entry restart_s settle_s wire_ratio");
+    assert_eq!((figures["entries"].as_u64(), figures["refused"].as_u64()), (Some(20_000), Some(0)));
+}
+
+#[test]
+fn full_outboxes_refuse_new_calls_and_lose_none() {
+    let args = format!("backlog --calls 30000 --peers 3 --outbox-entries 20000 --cuts 0 {BYSTANDERS}");
+    let figures = bench(&args, "settle_s");
+    let [entries, refused] = ["entries", "refused"].map(|key| figures[key].as_u64().unwrap());
+    assert!(entries <= 20_000 && entries + refused == 30_000, "{figures}");
+}
+
+#[test]
+fn backlogs_that_converge_on_one_kernel_all_drain() {
+    bench(&format!("backlog --calls 20000 --peers 3 --inbound --cuts 0 {BYSTANDERS}"), "small_settle_s");
+}
+
+#[test]
+fn a_hub_reconciles_repairs_restarts_and_sweeps() {
+    let args = format!("storm --peers 4 --references 3000 --planted 2 --idle-s 0.1 {BYSTANDERS}");
+    bench(&args, "resume_s reconcile_s audit_s repair_s restart_s sweep_s max_rss_mib");
+}
+
+#[test]
+fn garbage_cycles_go_and_live_ones_stay() {
+    bench("cycles --cycles 1000 --live 5", "collect_s collect_released_s");
+}
+
+#[test]
+fn dropped_references_are_collected_and_held_ones_stay_good() {
+    bench("drops --seconds 1 --per-s 5000 --held 1000", "drops_per_s");
+}
+
+#[test]
+fn every_feature_gives_right_answers_at_each_size() {
+    bench("features --shrink 200", "objects_growth timers_growth legs_growth http_calls_growth");
+}
