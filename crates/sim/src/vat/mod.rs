@@ -170,7 +170,7 @@ impl Crank<'_> {
         });
         if let Finish::Fail(code) = finish {
             self.stage.oracle.abort(self.kernel, savepoint);
-            if code != Code::Threw {
+            if matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory) {
                 self.stage.count("suspended calls that trapped");
                 return self.end(call, finish);
             }

@@ -23,7 +23,7 @@ pub struct Operator {
     pub renewed: BTreeSet<usize>,
     /// The root of each vat that is thought to be alive.
     pub roots: Vec<(Vat, Url)>,
-    /// Every URL that was pinned, but for those of roots.
+    /// Every URL that was pinned, but for those of live vats' roots.
     pub pinned: Vec<Url>,
     pub retired: BTreeSet<(usize, usize)>,
     pub has_heard_rogue: bool,
@@ -171,7 +171,8 @@ impl World {
 
     pub fn order_termination(&mut self, vat: Vat) {
         self.stage.borrow_mut().oracle.doom(vat);
-        self.operator.roots.retain(|(other, _)| *other != vat);
+        let Operator { roots, pinned, .. } = &mut self.operator;
+        pinned.extend(roots.extract_if(.., |(other, _)| *other == vat).map(|(_, url)| url));
         self.command(vat.kernel, Command::Terminate { vat: vat_name(vat) }, |_, _| {});
     }
 

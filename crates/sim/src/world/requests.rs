@@ -168,7 +168,7 @@ impl World {
             Reply::Refused(refusal @ (Refusal::KeyReused | Refusal::Invalid(_))) => {
                 panic!("clients: the proper request about {id:?} was refused: {refusal}")
             }
-            Reply::Refused(Refusal::Unavailable(why)) if why == CONNECTION_LOST => None,
+            Reply::Refused(Refusal::Unavailable(why)) if why == CONNECTION_LOST || why.ends_with("in doubt") => None,
             Reply::Refused(_) => {
                 self.count("requests refused");
                 if !was_repeated {

@@ -268,6 +268,59 @@ fn promises_fulfilled_with_each_other_cause_finite_traffic_and_leave_empty_table
     world.assert_all_is_collected();
 }
 
+/// Each vat opens a promise and gives it to the vat before, which fulfils its own with it. All do so unaware of the
+/// others, so every promise is still pending wherever it is first mentioned.
+fn fulfil_in_a_ring(world: &mut World, vats: &[Vat], answer: fn(vatkeep_sim::Ref) -> Answer) -> Vec<Id> {
+    let promises = Vec::from_iter(vats.iter().map(|&vat| open(world, vat, Some(DAY_S))));
+    let after = |place: usize| (place + 1) % vats.len();
+    for (place, &vat) in vats.iter().enumerate() {
+        let root = world.introduce(vat, vats[after(place)]);
+        give(world, vats[after(place)], root, promises[after(place)]);
+    }
+    world.run_until_quiet();
+    vats.iter().for_each(|vat| world.isolate(vat.kernel));
+    for (place, &vat) in vats.iter().enumerate() {
+        let (own, next) = (promises[place], promises[after(place)]);
+        world.crank(vat, move |vat| {
+            let (resolver, next) = (vat.resolver(own), vat.get(next));
+            vat.resolve(resolver, Some(answer(next)));
+        });
+    }
+    world.heal();
+    promises
+}
+
+#[test]
+fn promises_of_different_kernels_fulfilled_with_each_other_cause_finite_traffic() {
+    for (kernels, is_kept) in [(2, true), (2, false), (3, true), (3, false)] {
+        let (mut world, vats) = World::of::<3>(1);
+
+        let promises = fulfil_in_a_ring(&mut world, &vats[..kernels], |next| Answer::Value(vec![next]));
+        for (&vat, &promise) in vats.iter().zip(&promises).filter(|_| !is_kept) {
+            world.forget(vat, promise);
+        }
+        world.run_until_settled();
+
+        assert!(world.counters().get("entries received") < 200);
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
+fn a_call_to_promises_that_follow_each_other_does_not_go_round_for_ever() {
+    for kernels in [2, 3] {
+        let (mut world, vats) = World::of::<3>(1);
+
+        let promises = fulfil_in_a_ring(&mut world, &vats[..kernels], Answer::Just);
+        let call = world.send(vats[0], promises[0], "chase", &[], Task::Nothing);
+        world.run_until_settled();
+
+        assert!(matches!(world.outcome(call), Some(Err((_, Effect::DidNotRun)))));
+        assert!(world.counters().get("entries received") < 2000);
+        world.assert_all_is_collected();
+    }
+}
+
 #[test]
 fn a_drop_that_crosses_a_new_export_and_is_sent_again_leaves_one_working_id() {
     let (mut world, [a, b]) = World::of(1);
