@@ -15,7 +15,7 @@ const KERNEL_STATES = {
 const LINK_TONES = { "given up": "bad", cut: "bad", up: "good" };
 
 const byId = (id) => document.getElementById(id);
-const sum = (numbers) => numbers.reduce((total, number) => total + (number ?? 0), 0);
+const sum = (numbers) => numbers.reduce((total, number) => (number === null ? total : total + number), null);
 const count = (number) => (number === null ? "–" : number.toLocaleString("en"));
 const short = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 2 }).format;
 const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
