@@ -114,6 +114,7 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Samples> {
             Kind::Notice if ended_well(track) => heard.get(&op.id).copied(),
             _ => track.ended(),
         };
+        report.refused += u64::from(is_refused(track));
         report.in_doubt += u64::from(matches!(track.answer(), Some(Answer::InDoubt { .. })));
         if ended_well(track) && ended.is_some_and(|ended| ended <= micros(workload.time.load_s)) {
             sends += messages(op).0;

@@ -71,6 +71,8 @@ pub struct Report {
     pub missed_limits: Vec<String>,
     pub not_checked: Vec<String>,
     pub operations: u64,
+    /// In every stream, judged or not.
+    pub refused: u64,
     pub in_doubt: u64,
     /// Operations whose wait is unknown, because their client's machine was down.
     pub unmeasured: u64,
@@ -104,9 +106,9 @@ pub struct Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { name, seed, operations, sends_per_s, resolutions_per_s, refused_pct, in_doubt, .. } = self;
+        let Self { name, seed, operations, sends_per_s, resolutions_per_s, refused, in_doubt, .. } = self;
         writeln!(f, "{name}, seed {seed}, {}", if self.copies == 1 { "one copy" } else { "three copies" })?;
-        writeln!(f, "  operations  {operations}, {refused_pct}% refused, {in_doubt} in doubt")?;
+        writeln!(f, "  operations  {operations}, {refused} refused, {in_doubt} in doubt")?;
         writeln!(f, "  each second {sends_per_s} sends, {resolutions_per_s} resolutions")?;
         let (p50, p99, p999) = (self.bystander_p50_ms, self.bystander_p99_ms, self.bystander_p999_ms);
         writeln!(f, "  bystanders  p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms")?;

@@ -43,7 +43,12 @@ fn has_delivered(status: &Status) -> bool {
 }
 
 fn is_idle(status: &Status) -> bool {
-    has_delivered(status) && status.rows.in_flight + status.rows.promises + status.rows.suspended_calls == 0
+    has_delivered(status) && status.rows.in_flight + status.rows.open_promises + status.rows.suspended_calls == 0
+}
+
+/// The counts that fall while garbage is being collected.
+fn garbage_counts(status: &Status) -> [u64; 4] {
+[status.rows.objects, status.rows.promises, status.rows.imports, status.rows.exports]
 }
 
 async fn until_still(site: &Site, quiet: fn(&Status) -> bool) {
@@ -51,7 +56,7 @@ async fn until_still(site: &Site, quiet: fn(&Status) -> bool) {
     loop {
         let all_quiet = statuses(site).await.filter(|statuses| statuses.iter().all(quiet));
         let rows =
-            all_quiet.map(|statuses| statuses.into_iter().map(|status| status.rows).collect::<Vec<_>>());
+            all_quiet.map(|statuses| statuses.into_iter().map(|status| garbage_counts(&status)).collect::<Vec<_>>());
         if rows.is_some() && rows == last {
             return;
         }
