@@ -165,6 +165,12 @@ impl Oracle {
                     || self.chain(target, None).iter().any(cut_short)
             }
             Code::Cycle => false,
+            // It was sent after its target, to an incarnation that turned out to be a lie.
+            Code::NoSuchObject
+                if self.chain(target, None).iter().any(|&link| self.may_reject(link, None, code)) =>
+            {
+                true
+            }
             _ => everywhere(&|object| self.may_break(object, code)),
         }
     }

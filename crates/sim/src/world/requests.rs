@@ -15,9 +15,6 @@ use crate::{
     vat::{Payload, Task},
 };
 
-/// What a call with no key gets if its kernel stops. It may or may not have run.
-pub const CONNECTION_LOST: &str = "the connection was lost";
-
 /// A reference that a client holds.
 #[derive(Clone, Copy, Debug)]
 pub struct Url {
@@ -89,7 +86,7 @@ impl World {
             was_here && matches!(open.request, Request::Call { key: None, .. })
         });
         for (_, open) in lost.collect::<Vec<_>>() {
-            (open.on_reply)(self, Reply::Refused(Refusal::Unavailable(CONNECTION_LOST.into())), true);
+            (open.on_reply)(self, Reply::Refused(Refusal::InDoubt("the connection was lost".into())), true);
         }
     }
 
@@ -168,7 +165,7 @@ impl World {
             Reply::Refused(refusal @ (Refusal::KeyReused | Refusal::Invalid(_))) => {
                 panic!("clients: the proper request about {id:?} was refused: {refusal}")
             }
-            Reply::Refused(Refusal::Unavailable(why)) if why == CONNECTION_LOST || why.ends_with("in doubt") => None,
+            Reply::Refused(Refusal::InDoubt(_)) => None,
             Reply::Refused(_) => {
                 self.count("requests refused");
                 if !was_repeated {

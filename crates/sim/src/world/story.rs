@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use vatkeep_abi::{Code, Effect};
 use vatkeep_kernel::{Refusal, Reply};
 
-use super::{Setup, Url, World, requests::CONNECTION_LOST};
+use super::{Setup, Url, World};
 use crate::{
     oracle::{Id, Seen, Vat},
     vat::{Crank, Finish, Task},
@@ -50,7 +50,7 @@ impl World {
         self.run_until_content(60_000, |world| match world.call(target, args, task).1 {
             Reply::Outcome(Ok(_)) => None,
             Reply::Refused(Refusal::Busy(why)) => Some(format!("backpressure: it does not pass: {why}")),
-            Reply::Refused(Refusal::Unavailable(why)) if why == CONNECTION_LOST => Some(why),
+            Reply::Refused(Refusal::InDoubt(why)) => Some(why),
             Reply::Outcome(Err(error)) if error.code.is_backpressure() => Some(error.to_string()),
             other => panic!("a call that must work was answered with {other:?}"),
         });
