@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use serde_json::json;
+use vatkeep_abi::REF_KEY;
+use vatkeep_api::REFS_PATH;
 use vatkeep_client::{Address, Client, Effect, Json, Options, Ref, Trust, new_key};
 use vatkeep_wire::Name;
 
@@ -52,7 +54,7 @@ pub struct Target {
 }
 
 impl Target {
-    async fn open(&self, global: &Global) -> Result<(Client, Ref)> {
+    async fn open(&self, global: &Global) -> Result<(Client, Ref, Address)> {
         let text = files::secret(&self.target)?;
         let (address, target): (Address, Ref) = if text.contains("://") {
             (text.parse()?, text.parse()?)
@@ -62,7 +64,7 @@ impl Target {
         };
         let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
         let options = Options { timeout: Some(Duration::from_secs(self.timeout)), trust };
-        Ok((Client::with_options(&[address], options), target))
+        Ok((Client::with_options(std::slice::from_ref(&address), options), target, address))
     }
 }
 
@@ -81,7 +83,7 @@ pub struct Call {
 impl Call {
     pub async fn run(self, global: &Global) -> Result<Exit> {
         let arguments = self.arguments.json()?;
-        let (client, target) = self.target.open(global).await?;
+        let (client, target, address) = self.target.open(global).await?;
         let key = self.key.unwrap_or_else(new_key);
         let outcome = client.call_with_key(target, &self.method, &arguments, &key).await;
         if outcome.as_ref().is_err_and(|error| error.effect == Effect::InDoubt && !error.is_outcome()) {
@@ -90,7 +92,7 @@ impl Call {
                 printable(&key)
             );
         }
-        print_outcome(global, outcome?)
+        print_outcome(global, outcome?, &address)
     }
 }
 
@@ -107,7 +109,7 @@ pub struct Outcome {
 
 impl Outcome {
     pub async fn run(self, global: &Global) -> Result<Exit> {
-        let (client, target) = self.target.open(global).await?;
+        let (client, target, address) = self.target.open(global).await?;
         let outcome = match (&self.key, self.wait) {
             (Some(key), true) => Some(client.await_outcome(target, key).await?),
             (Some(key), false) => client.outcome(target, key).await?,
@@ -115,13 +117,16 @@ impl Outcome {
             (None, false) => client.promise(target).await?,
         };
         match outcome {
-            Some(result) => print_outcome(global, result),
+            Some(result) => print_outcome(global, result, &address),
             None => global.output().either(&json!({ "pending": true }), "pending").map(|()| Exit::Unfinished),
         }
     }
 }
 
-fn print_outcome(global: &Global, result: Json) -> Result<Exit> {
+fn print_outcome(global: &Global, result: Json, address: &Address) -> Result<Exit> {
+    // A stream gives bare tokens. This opening cannot occur inside a JSON string, where quotes are escaped.
+    let opening = format!("{{\"{REF_KEY}\":\"");
+    let result = result.as_str().replace(&opening, &format!("{opening}{address}{REFS_PATH}"));
     // Not through `json!`, which would round integers past 64 bits.
     if global.json { say!("{{\"result\":{result}}}") } else { say!("{result}") }?;
     Ok(Exit::Success)
@@ -144,12 +149,12 @@ impl UrlVerb {
     pub async fn run(self, global: &Global) -> Result<()> {
         match self {
             Self::Pin(target) => {
-                let (client, url) = target.open(global).await?;
+                let (client, url, _) = target.open(global).await?;
                 client.pin(url).await?;
                 global.output().done("Pinned.")
             }
             Self::Revoke { target, consent } => {
-                let (client, url) = target.open(global).await?;
+                let (client, url, _) = target.open(global).await?;
                 consent.ask(
                     "Everyone who holds this URL loses it. If nothing else holds its object, that is collected.",
                 )?;

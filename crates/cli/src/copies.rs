@@ -13,7 +13,7 @@ use vatkeep_node::{Config, Copies, Dir};
 
 use crate::members::own;
 use crate::operator::Operator;
-use crate::output::{Consent, cells, or_dash};
+use crate::output::{Consent, cells, or_dash, with_progress};
 use crate::place::Place;
 
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(30);
@@ -21,7 +21,11 @@ const HAND_OVER_PATIENCE: Duration = Duration::from_secs(30);
 #[derive(clap::Subcommand)]
 pub enum CopiesVerb {
     /// Show each copy as this one sees it
-    Status,
+    Status {
+        /// First wait until all three are sound
+        #[arg(long)]
+        wait: bool,
+    },
     /// Say which three copies there should be. Run it at every copy that stays
     Set {
         /// A copy that stays as it is, or where a new or moved one takes peers. It also takes the next two ports
@@ -60,7 +64,7 @@ impl FromStr for Wanted {
 impl CopiesVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
         match self {
-            Self::Status => status(operator).await,
+            Self::Status { wait } => status(operator, wait).await,
             Self::Set { copies } => set(operator, copies).await,
             Self::Prepare { number, directory } => prepare(operator, number, &directory),
             Self::HandOver { number } => hand_over(operator, number).await,
@@ -92,14 +96,32 @@ pub fn role(info: &CopiesInfo) -> String {
         (CopyRole::Rejoining, _) => format!("rejoining, and waiting to hear from {:?}", info.waiting_for),
         (CopyRole::Down, _) => "unable to open its store".into(),
     };
-    format!(
-        "{}, {doing}; {} of 3 are sound",
-        info.this,
-        info.copies.iter().filter(|it| it.sound && it.voter).count()
-    )
+    format!("{}, {doing}; {} of 3 are sound", info.this, sound(info))
 }
 
-async fn status(operator: &Operator) -> Result<()> {
+fn sound(info: &CopiesInfo) -> usize {
+    info.copies.iter().filter(|copy| copy.sound && copy.voter).count()
+}
+
+async fn status(operator: &Operator, wait: bool) -> Result<()> {
+    let caught_up = async {
+        while wait && sound(&info(operator).await?) < 3 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        anyhow::Ok(())
+    };
+    let describe = async || {
+        let copies = info(operator)
+            .await
+            .into_iter()
+            .flat_map(|info| info.copies)
+            .filter(|it| !(it.sound && it.voter));
+        copies
+            .map(|it| format!("copy {} is {} entries behind", it.number, or_dash(it.behind)))
+            .collect::<Vec<_>>()
+            .join("; ")
+    };
+    with_progress(caught_up, describe).await?;
     let info = info(operator).await?;
     if operator.output.json {
         return operator.output.either(&info, "");

@@ -55,7 +55,7 @@ enum Command {
     New {
         directory: PathBuf,
         /// Take the SDK from this checkout of Vatkeep
-        #[arg(long, value_name = "CHECKOUT")]
+        #[arg(long, value_name = "CHECKOUT", env = "VATKEEP_CHECKOUT")]
         sdk: Option<PathBuf>,
     },
     /// Make a kernel's directory, with its ID and key

@@ -136,6 +136,15 @@ pub fn time(at: Time) -> String {
     stamp.map_or_else(|_| format!("{} ms", at.0), |stamp| stamp.to_string())
 }
 
+/// Such as "1 entry" or "2 entries".
+pub fn count(number: u64, noun: &str) -> String {
+    match noun.strip_suffix('y') {
+        _ if number == 1 => format!("1 {noun}"),
+        Some(stem) => format!("{number} {stem}ies"),
+        None => format!("{number} {noun}s"),
+    }
+}
+
 pub fn span(seconds: u64) -> String {
     match seconds {
         0..120 => format!("{seconds} s"),

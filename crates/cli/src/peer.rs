@@ -10,7 +10,7 @@ use vatkeep_kernel::admin::{Command, OutboxEntry, PeerInfo};
 use vatkeep_wire::KernelId;
 
 use crate::operator::{Operator, ask};
-use crate::output::{Consent, cells, fields, or_dash, size};
+use crate::output::{Consent, cells, count, fields, or_dash, size};
 use crate::paging::Pages;
 
 /// A member of the roster, or a kernel that was one, as the kernel and its links know it.
@@ -67,7 +67,12 @@ impl Peer {
     /// What is waiting on it, in words.
     pub fn owed(&self) -> String {
         let (entries, bytes) = (self.count(|it| it.outbox_entries), self.count(|it| it.outbox_bytes));
-        format!("{entries} entries ({}) and {} promises", size(bytes), self.count(|it| it.awaited))
+        format!(
+            "{} ({}) and {}",
+            count(entries, "entry"),
+            size(bytes),
+            count(self.count(|it| it.awaited), "promise")
+        )
     }
 }
 

@@ -6,7 +6,7 @@ use vatkeep_kernel::admin::{JobInfo, Status};
 use crate::Exit;
 use crate::check::Survey;
 use crate::operator::Operator;
-use crate::output::{fields, printable, size, span, with_progress};
+use crate::output::{count, fields, printable, size, span, with_progress};
 use crate::peer::{self, Peer, State};
 
 pub async fn status(operator: &Operator) -> Result<()> {
@@ -28,13 +28,19 @@ fn describe(status: &Status, peers: &[Peer]) -> Vec<(&'static str, String)> {
         ("incarnation", status.incarnation.to_string()),
         ("vats", format!("{}, with {} deliveries queued", status.vats, status.queued)),
         ("peers", format!("{}, of which {connected} connected", peers.len())),
-        ("outboxes", format!("{} entries ({})", status.outbox_entries, size(status.outbox_bytes))),
-        ("promises", format!("{} open, {} calls suspended", rows.open_promises, rows.suspended_calls)),
+        ("outboxes", format!("{} ({})", count(status.outbox_entries, "entry"), size(status.outbox_bytes))),
+        (
+            "promises",
+            format!("{} open, {} suspended", rows.open_promises, count(rows.suspended_calls, "call")),
+        ),
         (
             "objects",
             format!(
-                "{}; {} imports, {} exports, {} URLs",
-                rows.objects, rows.imports, rows.exports, rows.urls
+                "{}; {} imported, {} exported, {}",
+                rows.objects,
+                rows.imports,
+                rows.exports,
+                count(rows.urls, "URL")
             ),
         ),
         ("dead letters", rows.dead_letters.to_string()),
@@ -77,8 +83,11 @@ impl Audit {
         let report = with_progress(operator.admin.audit(peer, !self.tables_only), describe).await?;
         let mut lines: Vec<_> = report.differences.iter().map(|difference| printable(difference)).collect();
         lines.push(format!(
-            "{} differences. Compared {} entries with {} peers, and recounted {} rows.",
-            report.difference_count, report.entries_compared, report.peers, report.rows_recounted
+            "{}. Compared {} with {}, and recounted {}.",
+            count(report.difference_count, "difference"),
+            count(report.entries_compared, "entry"),
+            count(report.peers, "peer"),
+            count(report.rows_recounted, "row")
         ));
         operator.output.either(&report, lines.join("\n"))?;
         Ok(if report.difference_count == 0 { Exit::Success } else { Exit::Failure })
