@@ -3,6 +3,8 @@
 import math
 import pickle
 import signal
+import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.error import URLError
@@ -130,3 +132,17 @@ def test_calls_each_run_once_when_the_leader_is_lost(tmp_path: Path, fault: sign
         if fault == signal.SIGSTOP:
             cluster.callback(cluster.signal, leader, signal.SIGCONT)
         assert sorted(counts) == list(range(1, 2001))
+
+
+def test_under_tls_only_a_trusted_kernel_is_called(cluster: Cluster) -> None:
+    probe, home = cluster.deploy_probe(), cluster.slots[0]["dir"]
+    request = "openssl req -x509 -newkey ed25519 -nodes -keyout port.key -out port.crt -subj /CN=test"
+    subprocess.run([*request.split(), "-addext", "subjectAltName=IP:127.0.0.1"], cwd=home, check=True)
+    cluster.kill(0)
+    cluster.restart(0, '[client_tls]\ncertificate = "port.crt"\nkey = "port.key"')
+
+    address = cluster.address(0).replace("http:", "https:")
+    with Client(address, tls=ssl.create_default_context(cafile=f"{home}/port.crt")) as client:
+        assert client.call(client.call(probe, "make"), "add", 1) == 1
+    with pytest.raises(Refused, match="cannot trust"):
+        Client(address).call(probe, "add", 1)
