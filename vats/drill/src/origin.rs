@@ -124,7 +124,7 @@ impl Origin {
     }
 
     pub async fn open_promise(
-        this: Ref<Self>,
+        _this: Ref<Self>,
         id: u64,
         target: Ref<Station>,
         release: Time,
@@ -152,7 +152,7 @@ impl Origin {
     }
 
     async fn churn_again(
-        this: Ref<Self>,
+        _this: Ref<Self>,
         id: u64,
         target: Ref<Station>,
         count: u32,

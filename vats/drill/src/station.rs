@@ -100,7 +100,7 @@ impl Station {
     }
 
     pub async fn fulfil_at(
-        this: Ref<Self>,
+        _this: Ref<Self>,
         promise: Promise<u64>,
         resolver: Resolver<u64>,
         value: u64,

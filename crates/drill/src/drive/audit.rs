@@ -1,7 +1,7 @@
 //! Waits for the network to go quiet, and then copies the vats' records and the kernels' listings into the history.
 //! A kernel is read by the machine on which it leads.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
@@ -21,6 +21,7 @@ use crate::{
 
 /// A kernel is quiet once it has nothing to do and no count has changed for this long.
 const STILL: Duration = Duration::from_millis(150);
+const LOOKS_AT_AN_OUTBOX: usize = 20;
 
 fn hosted(site: &Site) -> impl Iterator<Item = usize> {
     (0..site.workload.kernels).filter(|kernel| site.hosts(*kernel))
@@ -43,24 +44,31 @@ fn has_delivered(status: &Status) -> bool {
 }
 
 fn is_idle(status: &Status) -> bool {
-    has_delivered(status) && status.rows.in_flight + status.rows.open_promises + status.rows.suspended_calls == 0
+    has_delivered(status)
+        && status.rows.in_flight + status.rows.open_promises + status.rows.suspended_calls == 0
 }
 
 /// The counts that fall while garbage is being collected.
 fn garbage_counts(status: &Status) -> [u64; 4] {
-[status.rows.objects, status.rows.promises, status.rows.imports, status.rows.exports]
+    [status.rows.objects, status.rows.promises, status.rows.imports, status.rows.exports]
 }
 
+/// Waits until each kernel has been seen `quiet`, with no count changing anywhere meanwhile. They need not be quiet
+/// at one instant, since the cycle collector's probes pass through outboxes at any time.
 async fn until_still(site: &Site, quiet: fn(&Status) -> bool) {
-    let mut last = None;
+    let (mut last, mut unseen) = (None, BTreeSet::new());
     loop {
-        let all_quiet = statuses(site).await.filter(|statuses| statuses.iter().all(quiet));
-        let rows =
-            all_quiet.map(|statuses| statuses.into_iter().map(|status| garbage_counts(&status)).collect::<Vec<_>>());
-        if rows.is_some() && rows == last {
-            return;
+        if let Some(statuses) = statuses(site).await {
+            let counts = Some(statuses.iter().map(garbage_counts).collect::<Vec<_>>());
+            let changed = counts != last;
+            if changed {
+                (last, unseen) = (counts, statuses.iter().map(|status| status.id).collect());
+            }
+            unseen.retain(|id| !statuses.iter().any(|status| status.id == *id && quiet(status)));
+            if unseen.is_empty() && !changed {
+                return;
+            }
         }
-        last = rows;
         sleep(STILL).await;
     }
 }
@@ -287,7 +295,25 @@ async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> 
     Ok(())
 }
 
+/// An outbox that holds a passing probe is looked at again. One that holds anything else never empties.
 async fn list_tables(site: &Site, kernel: usize) -> Result<Tables> {
+    let mut tables = list_tables_now(site, kernel).await?;
+    for _ in 0..LOOKS_AT_AN_OUTBOX {
+        if tables.peers.iter().all(|table| table.outbox == 0) {
+            break;
+        }
+        sleep(STILL).await;
+        let later = list_tables_now(site, kernel).await?;
+        for table in &mut tables.peers {
+            let outbox =
+                later.peers.iter().find(|other| other.peer == table.peer).map_or(0, |other| other.outbox);
+            table.outbox = table.outbox.min(outbox);
+        }
+    }
+    Ok(tables)
+}
+
+async fn list_tables_now(site: &Site, kernel: usize) -> Result<Tables> {
     let admin = site.network.operator(kernel).await?;
     let mut tables = Tables { kernel, rows: admin.status().await?.rows, ..Tables::default() };
     for info in admin.peers().await? {

@@ -81,7 +81,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(workload: &Workload, options: &Opt
         machines: machine.count,
         run: machine.run,
     }));
-    let threads = std::thread::available_parallelism()?.get().div_ceil(6);
+    let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 6);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(async {
         let began = Instant::now();

@@ -16,6 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use vatkeep_client::{Address, Client};
 use vatkeep_kernel::Limits;
 use vatkeep_local::{Network, Slot};
+use vatkeep_node::Dir;
 use vatkeep_proxy::{End, Proxy, Shape, source_ip};
 
 use super::{
@@ -76,8 +77,16 @@ impl Site {
             let kernel_outbox_entries = local.limits.kernel_outbox_entries.max(entries);
             local.limits = Limits { peer_outbox_entries: entries, kernel_outbox_entries, ..local.limits };
         }
+        let is_new = local.dir.as_ref().is_none_or(|dir| !dir.exists());
         let network = Network::create(local)?;
         let clock = Clock::new(machine.start_unix_s);
+        if is_new && clock.has_begun() && workload.copies > 1 {
+            // This machine takes a lost one's place, so its copies join kernels that are already running.
+            network
+                .slots()
+                .into_iter()
+                .try_for_each(|slot| Dir::new(network.dir(slot)).cancel_new_incarnation())?;
+        }
         if !clock.has_begun() && !network.slots().is_empty() {
             let writers = network.slots().len().min(workload.kernels);
             recorder.record(Event::Probe { sync_p99_ms: probe::sync_p99_ms(network.root(), writers)? });

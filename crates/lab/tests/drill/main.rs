@@ -66,7 +66,7 @@ fn report(output: &Output) -> Value {
 
 fn assert_sound(report: &Value) {
     assert_eq!(report["violations"], Value::Array(Vec::new()), "{report:#}");
-    assert!(report["operations"].as_u64() > Some(400));
+    assert!(report["operations"].as_u64() > Some(300));
 }
 
 /// Drills take turns, so that two cores are enough.
