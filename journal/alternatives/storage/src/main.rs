@@ -1,7 +1,9 @@
-//! `storage-alternatives tree|redb|redb-packed|fjall queue|accounts|tiny|flips DIRECTORY`
+//! `storage-alternatives tree|redb|redb-packed|fjall queue|accounts|tiny|flips DIRECTORY`, or
+//! `storage-alternatives paced|burst spikes DIRECTORY`
 //!
 //! CPU is the whole process's, so it includes fjall's background threads while they overlap a timed step.
 
+mod spikes;
 mod stores;
 
 use std::{
@@ -34,6 +36,12 @@ fn usage() -> libc::rusage {
     }
 }
 
+/// Bytes passed to `write` calls. The count of blocks in `rusage` charges a whole folio for each page dirtied.
+fn written_bytes() -> f64 {
+    let figures = fs::read_to_string("/proc/self/io").unwrap();
+    figures.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+}
+
 #[derive(Default)]
 struct Meter {
     wall_s: f64,
@@ -46,11 +54,11 @@ impl Meter {
         let cpu_s = |it: &libc::rusage| {
             [it.ru_utime, it.ru_stime].map(|t| t.tv_sec as f64 + t.tv_usec as f64 / 1e6).iter().sum::<f64>()
         };
-        let (began, before) = (Instant::now(), usage());
+        let (written, before, began) = (written_bytes(), usage(), Instant::now());
         let result = work();
         self.wall_s += began.elapsed().as_secs_f64();
         self.cpu_s += cpu_s(&usage()) - cpu_s(&before);
-        self.written_bytes += (usage().ru_oublock - before.ru_oublock) as f64 * 512.0;
+        self.written_bytes += written_bytes() - written;
         result
     }
 
@@ -187,6 +195,7 @@ fn main() {
         "queue" => queue,
         "accounts" => accounts,
         "tiny" => tiny,
+        "spikes" => spikes::run,
         _ => flips,
     };
     println!("{name} {work}");

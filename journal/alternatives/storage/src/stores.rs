@@ -29,10 +29,14 @@ pub fn open(name: &str, directory: &Path) -> Box<dyn Rows> {
         }
         "fjall" => {
             let database = fjall::Database::builder(directory).cache_size(CACHE_BYTES as u64).open().unwrap();
-            Box::new(Fjall(
-                database.keyspace("rows", fjall::KeyspaceCreateOptions::default).unwrap(),
-                database,
-            ))
+            // Unpinned, a large filter does not fit a shard of the cache, and is read again for each get.
+            let pinned = || fjall::config::PinningPolicy::all(true);
+            let options = || {
+                fjall::KeyspaceCreateOptions::default()
+                    .filter_block_pinning_policy(pinned())
+                    .index_block_pinning_policy(pinned())
+            };
+            Box::new(Fjall(database.keyspace("rows", options).unwrap(), database))
         }
         _ => {
             let database =
