@@ -88,5 +88,5 @@ async fn secrets_are_owner_only_and_a_key_that_is_not_is_refused() {
     }
     bank.network.stop(0).await.unwrap();
     fs::set_permissions(dir.key_path(), fs::Permissions::from_mode(0o644)).unwrap();
-    assert!(refusal(&dir).contains("chmod 600"));
+    assert!(refusal(&dir).await.contains("chmod 600"));
 }

@@ -15,7 +15,7 @@ async fn mode(bank: &Bank, kernel: usize) -> Mode {
 #[tokio::test]
 async fn a_store_that_is_already_open_is_refused() {
     let bank = Bank::open().await;
-    assert!(refusal(&bank.dir(0)).contains("already open"));
+    assert!(refusal(&bank.dir(0)).await.contains("already open"));
     assert!(bank.dir(0).new_incarnation().is_err());
     bank.pay().await;
 }
@@ -42,7 +42,7 @@ async fn an_empty_store_runs_only_as_a_new_incarnation_and_only_once() {
     let incarnation = async || bank.network.status(1).await.unwrap().incarnation;
     let first = incarnation().await;
     bank.network.wipe(1).unwrap();
-    assert!(refusal(&bank.dir(1)).contains("is empty, but this kernel has run before"));
+    assert!(refusal(&bank.dir(1)).await.contains("is empty, but this kernel has run before"));
 
     bank.network.new_incarnation(1).unwrap();
     bank.network.start_all().await.unwrap();
@@ -116,7 +116,7 @@ async fn damage_stops_the_kernel_with_a_message_that_says_what_to_do() {
             fs::File::options().write(true).open(file).unwrap().write_all_at(&[0x55; 20_000], 1000).unwrap();
         }
     }
-    let message = refusal(&bank.dir(1));
+    let message = refusal(&bank.dir(1)).await;
     assert!(message.contains("the store is damaged") && message.contains("restore a backup"), "{message}");
 }
 
@@ -133,7 +133,7 @@ async fn a_mistake_in_the_config_names_its_line_and_key() {
         ("links", "silence_ms = 1", "key `links.silence_ms`"),
     ] {
         fs::write(dir.config_path(), format!("{good}[{table}]\n{setting}\n")).unwrap();
-        let message = refusal(&dir);
+        let message = refusal(&dir).await;
         assert!(message.contains(&format!("line {line}, {expected}")), "{message}");
     }
 }

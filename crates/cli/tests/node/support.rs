@@ -1,12 +1,14 @@
 use std::{
     fmt::Debug,
-    process::Command,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
 use vatkeep_client::{Client, Ref, node::LinkInfo};
 use vatkeep_local::{Network, Options, Program};
 use vatkeep_node::{Dir, Member, Roster};
@@ -20,8 +22,9 @@ pub fn options(kernels: usize) -> Options {
 }
 
 /// Runs a kernel that must refuse to start, and gives what it said.
-pub fn refusal(dir: &Dir) -> String {
-    let output = Command::new(PROGRAM).arg("run").arg(dir.path()).output().unwrap();
+pub async fn refusal(dir: &Dir) -> String {
+    let output = Command::new(PROGRAM).arg("run").arg(dir.path()).kill_on_drop(true).output();
+    let output = timeout(PATIENCE, output).await.expect("the kernel started").unwrap();
     assert!(!output.status.success());
     String::from_utf8(output.stderr).unwrap()
 }

@@ -1,0 +1,78 @@
+use vatkeep_client::node::{CopiesInfo, CopyRole, NodeCommand};
+use vatkeep_local::{Network, Options, Slot};
+
+use crate::support::{Bank, options, refusal, until};
+
+async fn bank() -> Bank {
+    let bank = Bank::on(Network::launch(Options { copies: 3, ..options(2) }).await.unwrap()).await;
+    whole(&bank, 0).await;
+    whole(&bank, 1).await;
+    bank
+}
+
+/// Waits until all three copies are sound, and gives the leader.
+async fn whole(bank: &Bank, kernel: usize) -> Slot {
+    let copies = async || bank.network.operator(kernel).await.ok()?.info().await.ok()?.copies;
+    let is_whole =
+        |info: &CopiesInfo| info.role == CopyRole::Leader && info.copies.iter().all(|copy| copy.sound);
+    let info = until(copies, |info| info.as_ref().is_some_and(is_whole)).await;
+    Slot { kernel, copy: info.unwrap().this as usize - 1 }
+}
+
+#[tokio::test]
+async fn peers_and_clients_find_each_new_leader_and_no_payment_is_lost() {
+    let bank = bank().await;
+    let incarnation = bank.network.status(1).await.unwrap().incarnation;
+    bank.under_load(async {
+        for kernel in [0, 1] {
+            bank.network.wipe(whole(&bank, kernel).await).unwrap();
+            bank.some_payments().await;
+            bank.network.start_all().await.unwrap();
+
+            let leader = whole(&bank, kernel).await;
+            bank.network.pause(leader);
+            bank.some_payments().await;
+            bank.network.resume(leader);
+
+            assert!(bank.network.stop(whole(&bank, kernel).await).await.unwrap().success());
+            bank.some_payments().await;
+            bank.network.start_all().await.unwrap();
+        }
+    })
+    .await;
+    assert_eq!(bank.network.status(1).await.unwrap().incarnation, incarnation);
+}
+
+#[tokio::test]
+async fn the_lead_goes_to_the_copy_that_the_operator_names() {
+    let bank = bank().await;
+    let leader = whole(&bank, 1).await;
+    let next = Slot { copy: (leader.copy + 1) % 3, ..leader };
+    bank.under_load(async {
+        let to = Some(next.copy as u64 + 1);
+        bank.network.admin(leader).node(NodeCommand::HandOver { to }).await.unwrap();
+        until(async || bank.network.leader(1).await, |&leader| leader == Some(next)).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn all_copies_killed_together_come_back_as_the_same_incarnation() {
+    let bank = bank().await;
+    let incarnation = bank.network.status(1).await.unwrap().incarnation;
+    bank.under_load(async {
+        (0..3).for_each(|copy| bank.network.kill(Slot { kernel: 1, copy }));
+        bank.network.start_all().await.unwrap();
+    })
+    .await;
+    assert_eq!(bank.network.status(1).await.unwrap().incarnation, incarnation);
+}
+
+#[tokio::test]
+async fn one_of_three_copies_refuses_to_run_alone() {
+    let bank = bank().await;
+    bank.network.stop(1).await.unwrap();
+    bank.network.configure(1, |config| config.copies = None).unwrap();
+    let message = refusal(&bank.dir(1)).await;
+    assert!(message.contains("copies"), "{message}");
+}
