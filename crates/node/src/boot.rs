@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use vatkeep_engine::{Engine, Options};
 use vatkeep_kernel::{Boot, BootError, Kernel, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
@@ -69,6 +69,13 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
         other => anyhow!("cannot use the store in {}: {other}", dir.store_path().display()),
     })?;
     let incarnation = kernel.status().incarnation;
+    let last = dir.last_incarnation();
+    ensure!(
+        incarnation >= last,
+        "the store in {} is of incarnation {incarnation}, which ended when {last} began. Bring that one's store, or \
+         start a new incarnation",
+        dir.store_path().display()
+    );
     tracing::info!("running as incarnation {incarnation}");
     let options = Options { links: config.links, read_barrier: has_copies, ..Options::default() };
     let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));

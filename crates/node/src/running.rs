@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 
-use vatkeep_engine::{Action, Engine, Side};
+use vatkeep_engine::{Action, Closing, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
-    Refusal, Reply, Request, RequestId,
+    LinkError, Refusal, Reply, Request, RequestId,
     admin::{AdminError, Command},
 };
 use vatkeep_store::Reader;
@@ -19,7 +19,7 @@ use crate::{
     commit::Committer,
     logs::VatLogs,
     mailbox::KernelInput,
-    shared::{Shared, lock},
+    shared::{Condition, Shared, lock},
     sockets::Sockets,
 };
 
@@ -165,6 +165,13 @@ impl Running {
                 Action::Dial(peer) => self.sockets.dial(peer),
                 Action::Connected(_, peer) => self.sockets.connected(peer),
                 Action::Close { conn, peer, why, last_bytes } => {
+                    if let Closing::Kernel(LinkError::Superseded(later)) = why {
+                        let text = format!(
+                            "a peer knows a later incarnation of this kernel, {later}; stop this process, or start a new incarnation"
+                        );
+                        self.shared.alarm(Condition::Superseded, Some(text));
+                    }
+
                     self.sockets.close(conn, peer, &why, last_bytes)
                 }
                 Action::Log { vat, level, text } => logs.push(self.shared.now().wall, vat, level, text),

@@ -56,6 +56,7 @@ pub(crate) enum Condition {
     Store,
     Space,
     Roster,
+    Superseded,
 }
 
 #[derive(Default)]

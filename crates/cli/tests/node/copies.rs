@@ -10,13 +10,17 @@ async fn bank() -> Bank {
     bank
 }
 
-/// Waits until all three copies are sound, and gives the leader.
+/// Waits until each copy says that it has rejoined, and gives the leader. Until then another fault is a second one.
 async fn whole(bank: &Bank, kernel: usize) -> Slot {
-    let copies = async || bank.network.operator(kernel).await.ok()?.info().await.ok()?.copies;
-    let is_whole =
-        |info: &CopiesInfo| info.role == CopyRole::Leader && info.copies.iter().all(|copy| copy.sound);
-    let info = until(copies, |info| info.as_ref().is_some_and(is_whole)).await;
-    Slot { kernel, copy: info.unwrap().this as usize - 1 }
+    let is_whole = |info: &CopiesInfo| {
+        matches!(info.role, CopyRole::Leader | CopyRole::Follower)
+            && info.copies.iter().all(|copy| copy.voter && copy.sound)
+    };
+    for copy in 0..3 {
+        let copies = async || bank.network.admin(Slot { kernel, copy }).info().await.ok()?.copies;
+        until(copies, |info| info.as_ref().is_some_and(is_whole)).await;
+    }
+    bank.network.ready(kernel).await.unwrap()
 }
 
 #[tokio::test]

@@ -51,6 +51,14 @@ pub struct Bank {
     pub payments: AtomicU64,
 }
 
+impl Drop for Bank {
+    fn drop(&mut self) {
+        for slot in self.network.slots().into_iter().filter(|_| std::thread::panicking()) {
+            println!("{slot} logged:\n{}", self.network.log_tail(slot));
+        }
+    }
+}
+
 impl Bank {
     pub async fn open() -> Self {
         Self::on(Network::launch(options(2)).await.unwrap()).await
