@@ -63,3 +63,24 @@ impl Link {
         self.is_reachable(now_tick) && self.report.as_ref().is_some_and(|report| report.joined)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{Body, VERSION};
+
+    fn from(session: u64, echo: Stamp) -> Envelope {
+        let stamp = Stamp { session, met: 0 };
+        Envelope { version: VERSION, from: 2, to: 1, stamp, echo, lineage: None, body: Body::Knock }
+    }
+
+    #[test]
+    fn a_late_message_from_before_a_restart_is_stale_once_the_new_session_is_met() {
+        let mut link = Link::new(1);
+        assert!(link.admit(&from(20, link.ours), 0) == Verdict::NewSession);
+        let late = from(20, link.ours);
+        assert!(link.admit(&late, 0) == Verdict::Current);
+        assert!(link.admit(&from(21, link.ours), 0) == Verdict::NewSession);
+        assert!(link.admit(&late, 0) == Verdict::Stale);
+    }
+}

@@ -50,6 +50,9 @@ fn an_old_disk_does_not_help_a_deposed_leader_to_commit() {
     let (leader, forgetful) = (world.leader(), usize::from(world.leader() == followers[0]));
     world.swap_disk(followers[forgetful], images[forgetful].image());
     world.start(followers[forgetful]);
+    world.run_until("it heard of the new term", |world| {
+        world.status(followers[forgetful]).waiting_for == [deposed]
+    });
     world.cuts.clear();
     world.isolate(leader);
     world.machine(deposed).paused = false;
@@ -161,4 +164,22 @@ fn three_empty_copies_start_nothing_unless_one_is_told_to() {
     (1..=3).for_each(|copy| world.start(copy));
     world.assert_nothing_is_confirmed_for_ms(5000);
     assert!(world.status(1).alarm.unwrap().contains("no copy has the kernel's store"));
+}
+
+#[test]
+fn a_learner_is_never_ahead_of_a_leader_that_loses_power() {
+    let mut world = World::empty(10, &[1, 2, 3]);
+    let store = Store::open(Arc::new(world.machine(1).disk.clone()), Options::tiny()).unwrap();
+    store.append_record(numbered(0, 42));
+    store.sync().unwrap();
+    world.start_with(1, |config| config.trusted = true);
+    (2..=3).for_each(|copy| world.start(copy));
+    world.run_until("copy 2 heard from both", |world| world.status(2).waiting_for.is_empty());
+    // With copy 3 away, copy 2 stays a learner.
+    world.kill(3);
+    world.run_ms(2000);
+    world.machine(1).sync_us = 1 << 40;
+    world.run_ms(200);
+    world.power_off(1);
+    world.heal();
 }
