@@ -24,7 +24,7 @@ pub(crate) struct Link {
 pub(crate) enum Verdict {
     /// Drop it, and knock.
     Stale,
-    /// Forget all that the sender acknowledged before.
+    /// Forget all that the sender acknowledged or reported before.
     NewSession,
     Current,
 }
@@ -46,7 +46,6 @@ impl Link {
         }
         self.ours.met += 1;
         self.theirs = envelope.stamp;
-        self.report = None;
         Verdict::NewSession
     }
 

@@ -203,7 +203,9 @@ impl Running {
         }
     }
 
+    /// The copy may have restarted, so it counts as sound only once it reports again.
     pub fn suspect(&mut self, copy: u64) {
+        self.links.entry(copy).and_modify(|link| link.report = None);
         if self.node.raft.leader_id == copy {
             self.hurry_election();
         }

@@ -49,6 +49,14 @@ impl Store {
         Ok(size)
     }
 
+    /// Backs up a store that no kernel is running on, with its whole log. This is how the last of three copies is
+    /// brought back: it may lack the newest records, which its peers will notice when it is restored.
+    pub fn backup_stopped(disk: Arc<dyn Disk>, options: Options, to: impl Write) -> Result<u64> {
+        let store = Self::open(disk, options)?;
+        store.commit(store.last().index);
+        store.backup(to)
+    }
+
     /// Fills an empty store from a backup. The result [is known for a copy](Store::is_copied). If this fails or is
     /// interrupted, the store is still empty.
     pub fn restore(disk: Arc<dyn Disk>, options: Options, mut from: impl Read) -> Result<()> {

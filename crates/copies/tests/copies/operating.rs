@@ -138,3 +138,12 @@ fn a_short_list_of_copies_removes_none() {
     world.run_ms(10_000);
     assert_eq!(world.status(1).copies.iter().filter(|copy| copy.voter).count(), 3);
 }
+
+#[test]
+fn the_alarm_is_raised_as_soon_as_a_copy_hangs_up() {
+    let mut world = World::with_seed(10);
+    let (leader, [gone, _]) = (world.leader(), world.followers());
+    assert_eq!(world.status(leader).alarm, None);
+    world.core(leader).lost(gone);
+    assert!(world.status(leader).alarm.unwrap().contains("down to 2 of three"));
+}

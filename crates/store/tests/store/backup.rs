@@ -78,3 +78,14 @@ fn real_files_that_were_copied_are_known_for_a_copy_and_moved_ones_are_not() {
     assert!(open("copied").unwrap().is_copied());
     assert!(!open("moved").unwrap().is_copied());
 }
+
+#[test]
+fn a_stopped_copy_is_backed_up_with_its_whole_log_and_restored_as_the_only_one() {
+    let (survivor, fresh, mut bytes) = (SimDisk::new(4), SimDisk::new(5), Vec::new());
+    let (store, rows) = filled(&survivor, 4, 40);
+    store.save_ballot("term 3".into()).unwrap();
+    Store::backup_stopped(Arc::new(survivor), Options::tiny(), &mut bytes).unwrap();
+    restore(&fresh, &bytes).unwrap();
+    let store = open(&fresh).unwrap();
+    assert!(store.ballot().is_empty() && recovered(&store).unwrap() == rows);
+}
