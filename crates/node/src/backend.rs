@@ -28,7 +28,7 @@ impl vatkeep_gateway::Backend for Backend {
             NodeCommand::Backup { to } => self.run_aside(answerer, move |shared| {
                 let store =
                     lock(&shared.figures).store.clone().context("this copy is not running the kernel")?;
-                backup::write(&store, &to)?;
+                backup::write(&to, |file| store.backup(file))?;
                 shared.mailbox.tell(KernelInput::Acted(format!("backed up to {}", to.display())));
                 Ok(())
             }),

@@ -13,11 +13,22 @@ use vatkeep_store::{Options, RealDisk, Store};
 
 use crate::{Dir, boot, files};
 
-pub(crate) fn write(store: &Store, to: &Path) -> Result<()> {
+/// Backs up a kernel that is not running. This is also how the last of three copies is brought back: restore its
+/// backup, and start it with two empty copies.
+pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
+    let (_config, _stopped) = (dir.config()?, dir.lock()?);
+    let disk = Arc::new(RealDisk::open(dir.store_path())?);
+    write(to, |file| Store::backup_stopped(disk, Options::default(), file))
+}
+
+pub(crate) fn write(
+    to: &Path,
+    fill: impl FnOnce(BufWriter<&File>) -> vatkeep_store::Result<u64>,
+) -> Result<()> {
     ensure!(!to.exists(), "{} already exists", to.display());
     let write = || -> Result<()> {
         let file = NamedTempFile::new_in(files::parent(to))?;
-        store.backup(BufWriter::new(file.as_file()))?;
+        fill(BufWriter::new(file.as_file()))?;
         file.as_file().sync_all()?;
         file.persist_noclobber(to)?;
         files::sync_parent(to)

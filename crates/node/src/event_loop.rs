@@ -66,9 +66,7 @@ impl EventLoop {
     pub async fn run(mut self) -> Result<()> {
         let mut timer = pin!(sleep(Duration::ZERO));
         while !self.has_stopped() {
-            if self.stop_by_us.is_none()
-                && self.running.as_ref().is_some_and(|running| running.engine.is_ready())
-            {
+            if self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready) {
                 yield_now().await;
             } else {
                 self.wait(timer.as_mut()).await;

@@ -23,7 +23,7 @@ mod shared;
 mod sockets;
 mod tls;
 
-pub use backup::restore;
+pub use backup::{backup_stopped, restore};
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};
 pub use dir::{Dir, DirLock};
 pub use key::{Key, ParseKeyError, PublicKey, random};

@@ -147,6 +147,12 @@ impl Running {
         Ok(())
     }
 
+    /// Whether a turn would get something done now. Work that is only waiting to be sealed waits for the log.
+    pub fn is_ready(&self) -> bool {
+        let is_due = || self.engine.wake_at().is_some_and(|at_us| at_us <= self.shared.now().steady_us);
+        self.engine.is_ready() || (!self.is_unsealed && is_due())
+    }
+
     /// Everything that has run is durable.
     pub fn is_settled(&self) -> bool {
         !self.is_unsealed && self.engine.is_synced()
