@@ -269,7 +269,8 @@ pub struct Tables {
     pub kernel: usize,
     pub rows: RowCounts,
     pub peers: Vec<PeerTable>,
-    /// What an audit of every entry found.
+    /// How many entries an audit compared with the peers', and what it found.
+    pub compared: u64,
     pub differences: Vec<String>,
 }
 

@@ -61,6 +61,13 @@ pub fn check(run: &Run, findings: &mut Findings) {
                 findings.require(ours.imports <= most, 5, "an import is garbage, or has two IDs", example);
             }
         }
+        let example = || format!("kernel {kernel} compared {} of {:?}", tables.compared, tables.rows);
+        findings.require(
+            tables.compared >= tables.rows.imports + tables.rows.exports,
+            5,
+            "an audit left entries out",
+            example,
+        );
         for difference in &tables.differences {
             findings.add(5, "an audit found a difference", || format!("kernel {kernel}: {difference}"));
         }

@@ -118,10 +118,9 @@ pub async fn run(site: &Arc<Site>, patience: Duration) -> bool {
         async move {
             let report = site.network.operator(kernel).await?.audit(None, true).await?;
             let mut listings = listings.lock();
-            listings
-                .iter_mut()
-                .filter(|it| it.kernel == kernel)
-                .for_each(|it| it.differences = report.differences.clone());
+            listings.iter_mut().filter(|it| it.kernel == kernel).for_each(|it| {
+                (it.compared, it.differences) = (report.entries_compared, report.differences.clone())
+            });
             Ok(())
         }
     };
