@@ -214,9 +214,11 @@ impl Oracle {
         call.sent = Sent::Undone;
     }
 
-    /// A call to a promise may have been waiting on the old disk, and be forwarded again from there.
+    /// A call to a promise may have been waiting on the old disk, and be forwarded again from there. A client's
+    /// may be retried on a disk that has forgotten its key.
     fn may_run_twice(&self, id: Id) -> bool {
-        self.predates_rollback(id) && self.call(id).target.kind == Kind::Promise
+        let call = self.call(id);
+        self.predates_rollback(id) && (call.target.kind == Kind::Promise || call.sender.is_none())
     }
 
     /// A call has reached `object`, and its first crank has committed or been rolled back.

@@ -10,8 +10,7 @@ use crate::{
 };
 
 impl Run {
-    pub(super) fn plan_clients(&self, world: &mut World, load_us: u64) {
-        let mut energy_left = 3500_u32;
+    pub(super) fn plan_clients(&self, world: &mut World, load_us: u64, mut energy_left: u32) {
         while energy_left > 0 {
             let at_us = world.rng.u64(..load_us);
             for _ in 0..[1, 2, 8][world.rng.usize(..3)] {

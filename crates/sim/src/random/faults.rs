@@ -21,10 +21,8 @@ fn victim(world: &mut World, kernel: usize) -> usize {
 impl Run {
     /// With one copy, most seeds lose no state, so that the oracle is at its strictest. With three, none does.
     pub(super) fn plan_faults(&self, world: &mut World, load_us: u64) {
-        for _ in 0..world.rng.u32(4..14) {
-            let (run, at_us) = (self.clone(), world.rng.u64(..load_us));
-            world.later(at_us, move |world| run.disturb(world));
-        }
+        let count = world.rng.u32(4..14);
+        self.plan_disturbances(world, load_us, count);
         for _ in 0..if world.rng.u32(..8) == 0 { 20 } else { 0 } {
             let at_us = world.rng.u64(..load_us);
             world.later(at_us, Self::lie);
@@ -38,6 +36,13 @@ impl Run {
             let (kernel, at_us) = (world.rng.usize(world.all_kernels()), world.rng.u64(..load_us));
             let (run, age_us) = (self.clone(), world.rng.u64(..=at_us) / [1, 20][world.rng.usize(..2)]);
             world.later(at_us - age_us, move |world| run.plan_loss(world, kernel, age_us));
+        }
+    }
+
+    pub(super) fn plan_disturbances(&self, world: &mut World, load_us: u64, count: u32) {
+        for _ in 0..count {
+            let (run, at_us) = (self.clone(), world.rng.u64(..load_us));
+            world.later(at_us, move |world| run.disturb(world));
         }
     }
 

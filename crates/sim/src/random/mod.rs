@@ -13,6 +13,8 @@ use crate::{
     world::{Setup, Url, World},
 };
 
+const FEWEST_CRANKS: u64 = 2000;
+
 /// What a run's clients and operators remember.
 #[derive(Default)]
 struct Memory {
@@ -55,11 +57,21 @@ pub fn run(world: &mut World) {
     world.run_until_quiet();
 
     let load_us = [300_000, 1_000_000, 3_000_000][world.rng.usize(..3)] * world.setup.copies.min(2) as u64;
-    run.plan_clients(world, load_us);
     run.plan_faults(world, load_us);
-    for _ in 0..load_us / 100_000 + 1 {
-        world.run_for_ms(100);
-        run.tend(world);
+    run.plan_clients(world, load_us, 4500);
+    run.watch_over(world, load_us);
+    // Faults may have kept most clients out. Those that were planned are over by now, so more are added.
+    while let Some(missing) = FEWEST_CRANKS.checked_sub(world.counters().get("cranks")) {
+        assert!(world.now_ms() < 600_000, "settling: the kernels are hardly running");
+        if world.now_ms() > 20_000 {
+            // Perhaps every vat is gone, or a copied store waits for the rogue to confirm it.
+            let kernel = world.rng.usize(world.all_kernels());
+            world.order_retirement(kernel, world.rogue());
+            run.replace_vat(world, kernel);
+        }
+        run.plan_disturbances(world, 300_000, 2);
+        run.plan_clients(world, 300_000, 500 + 2 * missing as u32);
+        run.watch_over(world, 300_000);
     }
     run.heal(world);
 
@@ -99,10 +111,17 @@ impl Run {
         }
     }
 
+    fn watch_over(&self, world: &mut World, for_us: u64) {
+        for _ in 0..for_us / 100_000 + 1 {
+            world.run_for_ms(100);
+            self.tend(world);
+        }
+    }
+
     /// What an operator on duty does.
     fn tend(&self, world: &mut World) {
         for kernel in world.all_kernels() {
-            if world.is_fenced(kernel) {
+            if world.is_fenced(kernel) || world.is_superseded(kernel) {
                 assert!(
                     world.stage.borrow().oracle.has_lost_state(),
                     "fencing: k{kernel} is sound, but fenced"

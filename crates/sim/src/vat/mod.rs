@@ -195,6 +195,7 @@ impl Crank<'_> {
         match task {
             Task::Nothing | Task::About(_) => Finish::DONE,
             Task::Random(energy) => random::act(self, energy),
+            Task::Wander(steps) => random::wander(self, steps),
             Task::Census => random::census(self),
             Task::Script(number) => self.stage.scripts[number as usize].clone()(self),
         }
@@ -221,6 +222,8 @@ impl Crank<'_> {
             Finish::Fail(code) => {
                 self.stage.say(format_args!("  fails as {code:?}, and is rolled back"));
                 self.stage.oracle.finish(self.kernel, call, Decision::Rejected(code));
+                // Calls are shed from the queue of a vat that keeps looping.
+                self.stage.oracle.tight_limits |= matches!(code, Code::OutOfFuel | Code::OutOfMemory);
                 match code {
                     Code::Threw => End::Throw { message: "as planned".into(), data: vec![] },
                     Code::NoSuchMethod => End::NoSuchMethod("as planned".into()),

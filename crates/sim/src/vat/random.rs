@@ -37,6 +37,8 @@ enum Action {
     Call,
     Notify,
     Burst,
+    HandOff,
+    Wander,
     Create,
     Hold,
     Read,
@@ -62,7 +64,7 @@ impl Mood {
         let extras = [
             (Call, 8), (Notify, 6), (Burst, 3), (Create, 3), (Hold, 4), (Read, 2), (Store, 4), (Fetch, 4),
             (StoreByKey, 3), (Scan, 1), (Open, 4), (Resolve, 6), (Look, 3), (Revoke, 1), (Watch, 1), (Tangle, 2),
-            (Knot, 1), (Chatter, 1),
+            (Knot, 1), (Chatter, 1), (HandOff, 8), (Wander, 4),
         ];
         for (action, most) in extras {
             let times = if rng.u32(..4) == 0 { 0 } else { rng.usize(1..=most) };
@@ -103,6 +105,24 @@ pub fn act(vat: &mut Crank<'_>, energy: u32) -> Finish {
         actor.take(actor.vat.stage.mood.actions[choice as usize]);
     }
     actor.finish()
+}
+
+/// Lingers on one object of a ring, and then calls the next. The collector finds a root now here and now there.
+pub fn wander(vat: &mut Crank<'_>, steps: u32) -> Finish {
+    if vat.stage.mood.calm {
+        return Finish::DONE;
+    }
+    if let Some(&next) = vat.args.first() {
+        vat.hold(vat.this, &[next]);
+    }
+    let go_on = vat.script(move |vat| {
+        if let Some(&next) = vat.held_by(vat.this).first().filter(|_| steps > 0) {
+            vat.notify(next, "wander", &[], Task::Wander(steps - 1));
+        }
+        Finish::DONE
+    });
+    let deadline = Some(Time(vat.now().0 + vat.stage.rng.u64(..30)));
+    Finish::Wait { promises: vec![], until: Until::All, deadline, keep: vec![], then: go_on }
 }
 
 /// Calls, once each, the objects that this one holds. One that has been freed makes its call fail.
@@ -221,6 +241,28 @@ impl Actor<'_, '_> {
                     self.vat.notify(target, "next", &[], Task::Nothing);
                 }
             }
+            Action::HandOff => {
+                let slot = self.below(SLOTS);
+                self.pool.extend(self.vat.numbered(self.vat.root, slot).unwrap_or_default());
+                let is_foreign = |held: &&Ref| {
+                    held.label.kind == Kind::Object && self.vat.vat_of(**held).kernel != self.vat.kernel
+                };
+                let (given, taker) = (self.pool.iter().rfind(is_foreign).copied(), self.friend());
+                let given = given.unwrap_or_else(|| self.vat.create(&[]));
+                let task = self.spend()?;
+                self.vat.notify(taker, "take", &[given], task);
+            }
+            Action::Wander => {
+                // Makes a ring of objects in two vats, which only a traveller's latest message keeps alive.
+                self.energy = self.energy.checked_sub(2)?;
+                let (friend, steps, object) = (self.friend(), self.below(12), self.vat.create(&[]));
+                let close_ring = self.vat.script(move |vat| {
+                    let (other, own) = (vat.args[0], vat.create(&vat.args.clone()));
+                    vat.notify(other, "wander", &[own], Task::Wander(steps));
+                    Finish::DONE
+                });
+                self.vat.notify(friend, "ring", &[object], close_ring);
+            }
             Action::Create => {
                 let refs = self.some_to_keep();
                 self.pool.push(self.vat.create(&refs));
@@ -313,9 +355,10 @@ impl Actor<'_, '_> {
     fn finish(mut self) -> Finish {
         if self.chance(self.vat.stage.mood.failures) {
             use Code::*;
-            let codes =
-                [Threw, Threw, Threw, Threw, Trapped, OutOfFuel, OutOfMemory, NoSuchMethod, BadArguments];
-            return Finish::Fail(codes[self.below(codes.len() as u32) as usize]);
+            let codes = [Threw, Threw, Threw, Trapped, NoSuchMethod, BadArguments, OutOfFuel, OutOfMemory];
+            return Finish::Fail(
+                codes[self.below(if self.vat.stage.mood.slow_vats { 8 } else { 6 }) as usize],
+            );
         }
         let mut promises = std::mem::take(&mut self.results);
         promises.extend(self.pick_kind(Kind::Promise).filter(|_| self.chance(30)));

@@ -151,15 +151,12 @@ impl World {
         self.run_until_content(kept_ms + PATIENCE_MS, |world| {
             world.all_kernels().find_map(|kernel| {
                 let status = world.status(kernel)?;
+                let has_lost_state = world.stage.borrow().oracle.has_lost_state();
+                let unknown_pins = if has_lost_state { world.operator.lost_imports[kernel] } else { 0 };
+                let objects = status.rows.objects.clamp(status.vats, status.vats + unknown_pins);
                 let RowCounts { dead_letters, urls, outcomes, timers, .. } = status.rows;
-                let start = RowCounts {
-                    objects: status.vats,
-                    dead_letters,
-                    urls,
-                    outcomes,
-                    timers,
-                    ..RowCounts::default()
-                };
+                let start =
+                    RowCounts { objects, dead_letters, urls, outcomes, timers, ..RowCounts::default() };
                 (status.rows != start)
                     .then(|| format!("garbage: k{kernel} has {} vats and {:?}", status.vats, status.rows))
             })

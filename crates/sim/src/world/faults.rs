@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use vatkeep_kernel::admin::Mode;
+use vatkeep_kernel::{admin::Mode, census::Plant};
 use vatkeep_store::{SimDisk, Store};
 
 use super::{
-    World,
+    World, kernel_id,
     machine::{Chore, Machine},
 };
 
@@ -176,6 +176,15 @@ impl World {
         let store = Store::open(Arc::new(disk.clone()), self.setup.store)?;
         store.commit(store.last().index);
         Ok(store)
+    }
+
+    /// Damages one row of the kernel's tables with `peer`.
+    pub fn plant_difference(&mut self, kernel: usize, peer: usize, plant: Plant) {
+        self.say(format_args!("FAULT: k{kernel} has a {plant:?} for k{peer}"));
+        let planted = self.with_engine(self.machine_of(kernel), |engine| {
+            engine.kernel_mut().plant_difference(kernel_id(peer), plant)
+        });
+        assert!(planted == Some(true), "there was no row to damage");
     }
 
     pub fn flip_bit(&mut self, machine: usize) {

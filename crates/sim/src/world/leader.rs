@@ -25,6 +25,8 @@ pub struct Leader {
     pub engine: Engine,
     pub ends: BTreeMap<ConnId, usize>,
     pub tenure: u64,
+    /// A peer has said that it knows a later incarnation.
+    pub is_superseded: bool,
     reader: Reader,
     /// How many records the kernel has ever written.
     position: u64,
@@ -37,6 +39,8 @@ pub struct Leader {
     /// When its steady clock read zero.
     born_us: u64,
     step_at_us: Option<u64>,
+    /// Work takes the time that the kernel estimates.
+    busy_until_us: u64,
 }
 
 /// One of the engine's records, which the engine has not been told is durable.
@@ -95,6 +99,7 @@ impl World {
             engine,
             ends: BTreeMap::new(),
             tenure,
+            is_superseded: false,
             reader,
             position,
             waiting: VecDeque::new(),
@@ -103,6 +108,7 @@ impl World {
             is_starting,
             born_us,
             step_at_us: None,
+            busy_until_us: 0,
         }));
         self.seal(machine)?;
         self.wake(machine);
@@ -174,6 +180,7 @@ impl World {
 
     fn step_by(&mut self, machine: usize, at_us: u64) {
         let Some(leader) = &mut self.machines[machine].leader else { return };
+        let at_us = at_us.max(leader.busy_until_us);
         if leader.step_at_us.is_none_or(|planned_us| at_us < planned_us) {
             leader.step_at_us = Some(at_us);
             self.plan(machine, at_us - self.now_us, Chore::Step);
@@ -187,6 +194,7 @@ impl World {
         }
         let budget_us = self.rng.u64(1..=self.setup.budget_us);
         let has_more = self.drive(machine, |engine| engine.work(budget_us))?;
+        self.leader(machine).busy_until_us = now_us + if has_more { budget_us } else { 0 };
         if !has_more || self.rng.bool() {
             self.seal(machine)?;
         }
@@ -294,6 +302,9 @@ impl World {
                 let Some(end) = end else { return };
                 let blames = matches!(why, Closing::Violation(_) | Closing::Kernel(LinkError::Violation(_)));
                 assert!(!blames, "links: k{kernel} blamed the honest k{}: {why}", kernel_of(peer));
+                if matches!(why, Closing::Kernel(LinkError::Superseded(_))) {
+                    self.leader(machine).is_superseded = true;
+                }
                 self.close_end(end, last_bytes);
             }
             Action::Reply(id, reply) => {

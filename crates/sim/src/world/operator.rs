@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use vatkeep_kernel::{
-    ClientValue, Start,
+    ClientValue, Request, Start,
     admin::{Answer, Command, Mode, Status},
 };
 use vatkeep_wire::{Incarnation, KernelId, Name};
 
-use super::{Url, World, kernel_id};
+use super::{Url, World, kernel_id, requests::admin_answer};
 use crate::{
     oracle::{Kind, Label, Vat},
     vat::{Payload, Task},
@@ -25,6 +25,9 @@ pub struct Operator {
     pub roots: Vec<(Vat, Url)>,
     /// Every URL that was pinned, but for those of live vats' roots.
     pub pinned: Vec<Url>,
+    /// For each kernel, how often the answer to an import was lost. If its incarnation then ended, so did the chance to
+    /// learn that URL, which stays pinned.
+    pub lost_imports: Vec<u64>,
     pub retired: BTreeSet<(usize, usize)>,
     pub has_heard_rogue: bool,
     pub alarms: Vec<(usize, String)>,
@@ -38,6 +41,7 @@ impl Operator {
             renewed: BTreeSet::new(),
             roots: vec![],
             pinned: vec![],
+            lost_imports: vec![0; kernels],
             retired: BTreeSet::new(),
             has_heard_rogue: false,
             alarms: vec![],
@@ -111,6 +115,11 @@ impl World {
         self.status(kernel).is_some_and(|status| matches!(status.mode, Mode::Fenced { .. }))
     }
 
+    pub(crate) fn is_superseded(&self, kernel: usize) -> bool {
+        self.copies_of(kernel)
+            .any(|machine| self.machines[machine].leader.as_ref().is_some_and(|leader| leader.is_superseded))
+    }
+
     /// Deploys a vat. Once that is done, it is in [`World::roots`].
     pub fn order_vat(&mut self, kernel: usize) -> Vat {
         let mut stage = self.stage.borrow_mut();
@@ -156,8 +165,10 @@ impl World {
     /// Makes a pinned URL in `kernel` for the object behind `url`. `then` is not called if either side refuses.
     pub fn order_import(&mut self, url: Url, kernel: usize, then: impl FnOnce(&mut World, Url) + 'static) {
         self.order_name(url, move |world, name| {
-            world.command(kernel, Command::Import { name }, move |world, answer| {
-                let Ok(Answer::Url(token)) = answer else { return };
+            let request = Request::Admin(Box::new(Command::Import { name }));
+            world.submit(kernel, request, move |world, reply, was_repeated| {
+                world.operator.lost_imports[kernel] += u64::from(was_repeated);
+                let Ok(Answer::Url(token)) = admin_answer(reply) else { return };
                 let imported = Url { kernel, token, ..url };
                 world.note_pin(imported);
                 then(world, imported);

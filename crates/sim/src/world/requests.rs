@@ -205,7 +205,7 @@ impl World {
     }
 }
 
-fn admin_answer(reply: Reply) -> Result<Answer, AdminError> {
+pub(super) fn admin_answer(reply: Reply) -> Result<Answer, AdminError> {
     match reply {
         Reply::Admin(answer) => *answer,
         Reply::Refused(refusal) => Err(AdminError(refusal.to_string())),

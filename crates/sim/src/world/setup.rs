@@ -64,7 +64,7 @@ impl Setup {
         limits.open_promise_ms = one_of(rng, [50, 1000, 3000]);
         limits.outcome_retention_ms = 70_000;
         limits.lease_ms = one_of(rng, [300, 5000]);
-        limits.checkpoint_bytes = one_of(rng, [1500, 6000, 6000, 40_000]);
+        limits.checkpoint_bytes = one_of(rng, [2000, 8000, 20_000, 20_000, 60_000]);
         limits.slice_rows = one_of(rng, [1, 2, 5, 256]);
         limits.suspect_ms = one_of(rng, [5, 100, 1000]);
         if rng.u32(..3) == 0 {

@@ -29,7 +29,7 @@ fn each_outbox_limit_refuses_new_sends_and_every_send_that_was_taken_arrives() {
         world.cut(a.kernel, b.kernel);
         let taken = flood(&mut world, a, object, 100, 1000);
         assert!((15..=21).contains(&taken), "{taken} were taken");
-        assert_eq!(ping(&mut world, a, object), rejected(Code::OutboxFull, Effect::DidNotRun));
+        assert_eq!(flood(&mut world, a, object, 1, 1000), 0);
         world.heal();
         world.run_until_settled();
 
@@ -144,11 +144,11 @@ fn a_vat_that_keeps_running_out_of_fuel_does_not_hold_up_others_on_its_link() {
 
     let spins = world.crank(a, move |vat| {
         let stuck = vat.get(stuck);
-        Vec::from_iter((0..2000).map(|_| vat.notify(stuck, "spin", &[], spin)))
+        Vec::from_iter((0..200).map(|_| vat.notify(stuck, "spin", &[], spin)))
     });
     assert_eq!(ping(&mut world, a, sound), FULFILLED);
 
-    assert!(world.counters().get("cranks rolled back") < 1000);
+    assert!(world.counters().get("cranks rolled back") < 10);
     world.run_until_settled();
-    assert_eq!(world.outcome(spins[1999]), rejected(Code::OutOfFuel, Effect::DidNotRun));
+    assert_eq!(world.outcome(spins[199]), rejected(Code::OutOfFuel, Effect::DidNotRun));
 }

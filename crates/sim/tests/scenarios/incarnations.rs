@@ -150,6 +150,7 @@ fn an_ended_incarnation_that_returns_is_refused() {
     let object = world.share_object(a, b);
     world.cut(a.kernel, b.kernel);
     world.notify(b, object, "from the dead");
+    world.run_for_ms(5000);
     let ended = world.image(b.kernel).expect("it is running");
     world.wipe(b.kernel);
     world.heal();

@@ -2,6 +2,7 @@
 //! of order, a mark is wrong, an object has two IDs, or anything leaves before it is durable.
 
 mod backpressure;
+mod copies;
 mod cycles;
 mod disks;
 mod handoff;
@@ -10,6 +11,7 @@ mod nonsense;
 mod open_promises;
 mod prior_art;
 mod seeds;
+mod tables;
 
 use vatkeep_abi::{Code, Effect};
 use vatkeep_kernel::{

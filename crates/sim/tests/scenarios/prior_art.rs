@@ -409,15 +409,19 @@ fn others_are_served_while_a_vat_with_half_a_million_references_is_terminated() 
     assert!(world.rows(b.kernel).imports >= 500_000);
 
     world.order_termination(hoarder);
-    let (mut served, mut most_freed_in_one_call) = (0, 0);
-    while let imports @ 1000.. = world.rows(b.kernel).imports {
+    let (began_ms, mut longest_wait_ms) = (world.now_ms(), 0);
+    while world.rows(a.kernel).exports > 1000 {
+        let sent_ms = world.now_ms();
         assert_eq!(ping(&mut world, a, bystander), FULFILLED);
-        most_freed_in_one_call = most_freed_in_one_call.max(imports - world.rows(b.kernel).imports);
-        served += 1;
-        assert!(served < 20_000, "the references are not being dropped");
+        longest_wait_ms = longest_wait_ms.max(world.now_ms() - sent_ms);
+        assert!(sent_ms - began_ms < 60_000, "the references are not being dropped");
     }
 
-    assert!(most_freed_in_one_call < 100_000, "one call waited for {most_freed_in_one_call} drops");
+    let whole_ms = world.now_ms() - began_ms;
+    assert!(
+        longest_wait_ms < whole_ms / 10,
+        "one call waited for {longest_wait_ms} of the job's {whole_ms} ms"
+    );
     assert!(matches!(world.admin(b.kernel, Command::Vats), Reply::Vats(vats) if vats.len() == 1));
 }
 

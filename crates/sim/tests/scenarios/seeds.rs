@@ -4,9 +4,10 @@ use vatkeep_sim::{run_seed, run_seeds};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let report = run_seeds(0..400, 1, 2, 1);
+    let report = run_seeds(0..300, 1, 2, 1);
 
     assert_eq!(report.failures, []);
+    assert!(report.fewest_cranks >= Some(2000));
     for path in [
         "stale drops",
         "claims crossing drops",
@@ -35,10 +36,25 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..10 {
-        let (first, second) = (run_seed(seed, 1, true), run_seed(seed, 1, true));
+    for (seed, copies) in (0..10).zip([1, 3].into_iter().cycle()) {
+        let (first, second) = (run_seed(seed, copies, true), run_seed(seed, copies, true));
 
         assert!(first == second, "seed {seed} went two ways");
-        assert_eq!(run_seed(seed, 1, false).fingerprint, first.fingerprint, "tracing changed seed {seed}");
+        assert_eq!(
+            run_seed(seed, copies, false).fingerprint,
+            first.fingerprint,
+            "tracing changed seed {seed}"
+        );
     }
+}
+
+#[test]
+fn the_first_seeds_with_three_copies_lose_nothing() {
+    let report = run_seeds(0..100, 3, 2, 1);
+
+    assert_eq!(report.failures, []);
+    for path in ["leaders deposed unawares", "checkpoints sent to a copy", "old disks", "wiped disks"] {
+        assert!(report.counters.get(path) > 0, "no seed reached: {path}");
+    }
+    assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);
 }

@@ -1,0 +1,99 @@
+//! A difference between two peer tables is found, named and repaired, and a healthy pair shows none.
+
+use vatkeep_kernel::census::Plant;
+
+use crate::*;
+
+const PLANTS: [Plant; 4] =
+    [Plant::MissingExport, Plant::ExtraExport, Plant::MissingImport, Plant::ExtraImport];
+
+/// Two kernels that each hold a hundred of the other's objects, compared a few rows at a time.
+fn pair(seed: u64) -> (World, [Vat; 2], Vec<(Vat, Id)>) {
+    let mut setup = Setup::default();
+    setup.limits.slice_rows = 4;
+    let (mut world, [a, b]) = World::with_setup(seed, setup);
+    let mut held = vec![];
+    for (home, holder) in [(a, b), (b, a)] {
+        let (root, keep) = (world.introduce(holder, home), world.keeping());
+        let objects = world.crank(home, move |vat| {
+            let (root, objects) = (vat.get(root), [(); 100].map(|()| vat.create(&[])));
+            vat.notify(root, "take", &objects, keep);
+            objects.map(|object| object.id())
+        });
+        held.extend(objects.map(|object| (holder, object)));
+    }
+    world.run_until_settled();
+    (world, [a, b], held)
+}
+
+fn assert_every_reference_works(world: &mut World, held: &[(Vat, Id)]) {
+    for &(holder, object) in held {
+        assert_eq!(ping(world, holder, object), FULFILLED);
+    }
+}
+
+#[test]
+fn a_planted_difference_is_found_and_repaired_at_the_next_reconnect() {
+    for (seed, plant) in (0..20).zip(PLANTS.into_iter().cycle()) {
+        let (mut world, [a, b], held) = pair(seed);
+
+        world.plant_difference(a.kernel, b.kernel, plant);
+        world.run_for_ms(100);
+        world.lose_power_and_recover(a.kernel);
+        world.run_for_ms(5000);
+
+        assert_eq!(world.counters().get("table differences"), 1, "{plant:?}");
+        let alarms = [world.alarms(a.kernel), world.alarms(b.kernel)].concat();
+        assert!(alarms.iter().any(|alarm| alarm.contains("tables differed")), "{plant:?}: {alarms:?}");
+        world.assert_tables_agree();
+        assert_every_reference_works(&mut world, &held);
+    }
+}
+
+#[test]
+fn an_audit_from_either_side_names_a_planted_difference_while_traffic_runs() {
+    for (seed, plant) in (0..24).zip(PLANTS.into_iter().cycle()) {
+        let (mut world, vats @ [a, b], held) = pair(seed);
+        churn(&mut world, a, b, 300);
+
+        world.plant_difference(a.kernel, b.kernel, plant);
+        let command = Command::Audit { peer: None, recount: false };
+        let Reply::Audit(report) = world.admin(vats[seed as usize / 4 % 2].kernel, command) else { panic!() };
+
+        assert_eq!((report.difference_count, report.differences.len()), (1, 1), "{plant:?}: {report:?}");
+        world.run_until_settled();
+        world.assert_tables_agree();
+        assert_every_reference_works(&mut world, &held);
+    }
+}
+
+/// Starts a loop in which `holder` is sent new objects and its home's root, and drops them at once.
+fn churn(world: &mut World, holder: Vat, home: Vat, rounds: u32) {
+    let root = world.introduce(home, holder);
+    let make =
+        world.script(|vat| Finish::Return(Answer::Value(vec![vat.create(&[]), vat.create(&[]), vat.root])));
+    let mut round = Task::Nothing;
+    for _ in 0..rounds {
+        round = world.script(move |vat| {
+            let root = vat.get(root);
+            Finish::wait_for(&[(); 3].map(|()| vat.call(root, "make", &[], make)), round)
+        });
+    }
+    world.crank(holder, move |vat| vat.notify(vat.root, "churn", &[], round));
+}
+
+#[test]
+fn a_healthy_busy_pair_raises_no_alarm_however_often_it_is_audited_or_reconnects() {
+    let (mut world, [a, b], _) = pair(1);
+    churn(&mut world, a, b, 2000);
+    churn(&mut world, b, a, 2000);
+
+    for _ in 0..50 {
+        assert_eq!(world.audit(a.kernel).difference_count, 0);
+        world.reset(a.kernel, b.kernel);
+    }
+
+    assert!(world.rows(a.kernel).suspended_calls > 0, "the pair went idle");
+    assert!(world.counters().get("tables confirmed") >= 100);
+    assert_eq!((world.alarms(a.kernel), world.alarms(b.kernel)), (vec![], vec![]));
+}
