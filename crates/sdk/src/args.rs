@@ -6,6 +6,7 @@ use vatkeep_abi::{Handle, NULL_BODY, Value, ValueBuf};
 use crate::{
     Error, Result,
     cbor::{self, Decoder, Encoder},
+    crank,
 };
 
 /// Reads arguments in order.
@@ -14,31 +15,48 @@ pub struct Args<'a> {
     refs: &'a [Handle],
     /// `None` for an array of unstated length.
     left: Option<usize>,
+    /// Rather than from the vat's own tail call.
+    from_message: bool,
 }
 
 impl<'a> Args<'a> {
     pub(crate) fn new(args: Value<'a>) -> Result<Self> {
+        Self::read(args, true)
+    }
+
+    pub(crate) fn read(args: Value<'a>, from_message: bool) -> Result<Self> {
         let body = if args.body.is_empty() || args.body == NULL_BODY { b"\x80" } else { args.body };
         let mut decoder = Decoder::new(body);
         let left = decoder.list().map_err(|error| Error::bad_arguments(format!("arguments: {error}")))?;
-        Ok(Self { decoder, refs: args.refs, left })
+        Ok(Self { decoder, refs: args.refs, left, from_message })
     }
 
     /// The next argument. `name` is for the caller's error message. An `Option` may be left out.
     pub fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<T> {
-        let present = self.advance();
-        let mut absent = Decoder::new(NULL_BODY);
-        let decoder = if present { &mut self.decoder } else { &mut absent };
-        decoder.read(self.refs).map_err(|error| bad_argument(name, present, &error))
+        let present = self.begin();
+        let argument = self.decoder.read(self.refs);
+        crank::with(|crank| crank.reading_message.set(false));
+        argument.map_err(|error| bad_argument(name, present, &error))
     }
 
     /// Fails if the caller gave more arguments than have been taken.
     pub fn finish(mut self) -> Result<()> {
-        if self.advance() { Err(Error::bad_arguments("too many arguments".to_owned())) } else { Ok(()) }
+        if self.decoder.has_next(&mut self.left) {
+            Err(Error::bad_arguments("too many arguments".to_owned()))
+        } else {
+            Ok(())
+        }
     }
 
-    fn advance(&mut self) -> bool {
-        self.decoder.has_next(&mut self.left)
+    /// Moves to the next argument, or to a `null` in its place, and returns whether there was one.
+    #[inline(never)]
+    fn begin(&mut self) -> bool {
+        crank::with(|crank| crank.reading_message.set(self.from_message));
+        let present = self.decoder.has_next(&mut self.left);
+        if !present {
+            self.decoder = Decoder::new(NULL_BODY);
+        }
+        present
     }
 }
 
@@ -54,21 +72,24 @@ fn bad_argument(name: &str, present: bool, error: &cbor::Error) -> Error {
 /// A tuple of up to twelve arguments: `()`, `(a,)`, `(a, b)`.
 pub trait Arguments {
     #[doc(hidden)]
-    fn encode(&self) -> ValueBuf;
+    fn write(&self, encoder: Encoder) -> ValueBuf;
+
+    #[doc(hidden)]
+    fn encode(&self) -> ValueBuf {
+        self.write(Encoder::new())
+    }
 }
 
 macro_rules! tuples {
     () => {
         impl Arguments for () {
-            fn encode(&self) -> ValueBuf {
-                Encoder::new().finish(&[(); 0])
+            fn write(&self, encoder: Encoder) -> ValueBuf { encoder.finish(&[(); 0])
             }
         }
     };
     ($first:ident $($rest:ident)*) => {
         impl<$first: Serialize $(, $rest: Serialize)*> Arguments for ($first, $($rest),*) {
-            fn encode(&self) -> ValueBuf {
-                cbor::encode(self)
+            fn write(&self, encoder: Encoder) -> ValueBuf { encoder.finish(self)
             }
         }
         tuples!($($rest)*);

@@ -23,6 +23,8 @@ pub(crate) struct Crank<'a> {
     pub resumed: bool,
     /// Whether effects go through `history`: in an `async` method, but not inside one of its steps.
     pub recording: Cell<bool>,
+    /// A message's arguments are being read.
+    pub reading_message: Cell<bool>,
     pub history: RefCell<History>,
     /// Objects whose state has been lent out, and whether for writing.
     pub lent: RefCell<Vec<(Handle, bool)>>,
@@ -50,6 +52,7 @@ pub(crate) fn enter<R>(
         classes,
         resumed,
         recording: Cell::new(false),
+        reading_message: Cell::new(false),
         history: RefCell::default(),
         lent: RefCell::default(),
         read_entries: RefCell::default(),
@@ -64,6 +67,14 @@ pub(crate) fn with<R>(act: impl FnOnce(&Crank<'_>) -> R) -> R {
     assert!(!crank.is_null(), "the Vatkeep SDK works only inside a vat; in tests, use vatkeep-testkit");
     // SAFETY: `enter` is further up this thread's stack, so its crank is alive, and `act` cannot keep the borrow.
     act(unsafe { &*crank })
+}
+
+/// Awaiting an object would trap, perhaps half-way through a call, so a caller that passes one for a promise is
+/// refused at once.
+pub(crate) fn may_be_promise(handle: Handle) -> bool {
+    CURRENT.get().is_null()
+        || !with(|crank| crank.reading_message.get())
+        || host(|host| host.is_promise(handle))
 }
 
 /// Uses the host, and traps if it was misused.

@@ -262,7 +262,7 @@ pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
     }
     let result = act();
     if matches!(begun, Begin::Record) {
-        end(VALUE, cbor::encode(&result).as_value());
+        end(VALUE, cbor::encode_exactly(&result).as_value());
     }
     result
 }

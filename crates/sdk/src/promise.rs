@@ -10,7 +10,9 @@ use crate::{Error, Ref, Result, Time, cbor, crank, history, reference::handle_ty
 handle_type!(
     /// A result to come. It can be awaited, stored, sent and returned; dropping it cancels nothing. If its value is
     /// a [`Ref`], it takes that object's calls before it settles.
-    Promise
+    Promise,
+    crank::may_be_promise,
+    "expected a promise, found an object"
 );
 
 handle_type!(

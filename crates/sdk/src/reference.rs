@@ -21,7 +21,7 @@ impl<'de> Deserialize<'de> for Any {
 
 /// Defines a typed handle that can be copied, compared, stored and sent.
 macro_rules! handle_type {
-    ($(#[$attribute:meta])* $name:ident) => {
+    ($(#[$attribute:meta])* $name:ident $(, $check:path, $otherwise:literal)?) => {
         $(#[$attribute])*
         pub struct $name<T = crate::Any>(vatkeep_abi::Handle, std::marker::PhantomData<fn() -> T>);
 
@@ -71,7 +71,11 @@ macro_rules! handle_type {
 
         impl<'de, T> serde::Deserialize<'de> for $name<T> {
             fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-                crate::cbor::read_reference(from).map(Self::from_handle)
+                let handle = crate::cbor::read_reference(from)?;
+                $(if !$check(handle) {
+                    return Err(serde::de::Error::custom($otherwise));
+                })?
+                Ok(Self::from_handle(handle))
             }
         }
 

@@ -14,7 +14,7 @@ use vatkeep_abi::{Handle, Value, ValueBuf};
 
 use crate::{
     Bytes, Time,
-    cbor::{self, Decoder, Encoder},
+    cbor::{self, Decoder},
     crank,
 };
 
@@ -74,14 +74,15 @@ const VERSION_TAG: [u8; 2] = [0xd9, 0x76];
 /// A record that has fields which this code does not know.
 pub(crate) struct Unknown {
     whole: ValueBuf,
+    skipped: Vec<usize>,
     known: ValueBuf,
 }
 
-/// Also returns whether any field was passed over.
-fn decode<T: Data>(record: Value<'_>) -> (T, bool) {
+/// Also returns where fields were passed over.
+fn decode<T: Data>(record: Value<'_>) -> (T, Vec<usize>) {
     let mut decoder = Decoder::new(record.body);
     match decoder.read(record.refs) {
-        Ok(state) => (state, decoder.skipped_a_field()),
+        Ok(state) => (state, decoder.into_skipped()),
         Err(error) => unreadable(std::any::type_name::<T>(), &error),
     }
 }
@@ -101,18 +102,18 @@ pub(crate) fn load<T: Stored>(record: Value<'_>) -> (T, Option<Box<Unknown>>) {
         return (T::migrate(version, record), None);
     }
     let (state, skipped) = decode(record);
-    let unknown = (skipped && crank::with(|crank| crank.resumed))
-        .then(|| Box::new(Unknown { whole: record.to_buf(), known: cbor::encode(&state) }));
+    let unknown = (!skipped.is_empty() && crank::with(|crank| crank.resumed))
+        .then(|| Box::new(Unknown { whole: record.to_buf(), skipped, known: cbor::encode_exactly(&state) }));
     (state, unknown)
 }
 
 pub(crate) fn store<T: Stored>(state: &T, unknown: Option<&Unknown>) -> ValueBuf {
-    finish_record(Encoder::new().finish(state), T::VERSION, unknown)
+    finish_record(cbor::encode_exactly(state), T::VERSION, unknown)
 }
 
 fn finish_record(mut record: ValueBuf, version: u8, unknown: Option<&Unknown>) -> ValueBuf {
-    if let Some(Unknown { whole, known }) = unknown {
-        record = cbor::merge(whole.as_value(), known.as_value(), record.as_value());
+    if let Some(Unknown { whole, skipped, known }) = unknown {
+        record = cbor::merge(whole.as_value(), skipped, known.as_value(), record.as_value());
     }
     if version > 1 {
         record.body = [&VERSION_TAG[..], &[version], &record.body].concat();

@@ -84,7 +84,7 @@ impl<'a> Call<'a> {
     }
 
     pub fn args(&self) -> Result<Args<'a>> {
-        Args::new(self.head.args)
+        Args::read(self.head.args, self.is_message())
     }
 
     fn record(&self) -> Value<'a> {
@@ -178,7 +178,7 @@ pub fn tail<T: Object, R>(
     method: &'static str,
     args: impl Arguments,
 ) -> std::future::Pending<R> {
-    stop_for_tail(this.handle(), T::CLASS, method, args.encode());
+    stop_for_tail(this.handle(), T::CLASS, method, args.write(cbor::Encoder::exact()));
     std::future::pending()
 }
 

@@ -14,6 +14,12 @@ const FILES: &[(&str, &str)] = &[
     ("tests/counter.rs", include_str!("../template/tests/counter.rs")),
 ];
 
+/// Keywords, and names that Cargo or the standard library has taken.
+const RESERVED: &str = "abstract alloc as async await become box break build const continue core crate deps do dyn \
+    else enum examples extern false final fn for gen if impl in incremental let loop macro match mod move mut \
+    override priv pub ref return self static std struct super test trait true try type typeof unsafe unsized use \
+    virtual where while yield";
+
 fn refusal(message: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidInput, message)
 }
@@ -38,6 +44,9 @@ pub fn create(dir: &Path, checkout: Option<&Path>) -> io::Result<String> {
         |letter: char| letter.is_ascii_lowercase() || letter.is_ascii_digit() || "-_".contains(letter);
     if !name.starts_with(|first: char| first.is_ascii_lowercase()) || !name.chars().all(allowed) {
         return Err(refusal(format!("`{name}` cannot name a vat: use a-z, then a-z, 0-9, - and _")));
+    }
+    if name.starts_with("vatkeep") || RESERVED.split_whitespace().any(|word| word == name) {
+        return Err(refusal(format!("`{name}` cannot name a vat: Rust, Cargo or Vatkeep already uses it")));
     }
     if fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(refusal(format!("{} is not empty", dir.display())));

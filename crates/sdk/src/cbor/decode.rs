@@ -9,7 +9,8 @@ use super::*;
 pub(crate) struct Decoder<'de> {
     rest: &'de [u8],
     depth: u32,
-    skipped_a_field: bool,
+    /// The length of `rest` at each value that was passed over.
+    skipped: Vec<usize>,
     /// The length of `rest` at the latest map key.
     at_key: usize,
 }
@@ -26,7 +27,7 @@ fn out_of_range() -> Error {
 
 impl<'de> Decoder<'de> {
     pub fn new(body: &'de [u8]) -> Self {
-        Self { rest: body, depth: 0, skipped_a_field: false, at_key: 0 }
+        Self { rest: body, depth: 0, skipped: Vec::new(), at_key: 0 }
     }
 
     pub fn read<T: DeserializeOwned>(&mut self, refs: &[Handle]) -> Result<T, Error> {
@@ -37,8 +38,8 @@ impl<'de> Decoder<'de> {
         if self.rest.is_empty() { Ok(()) } else { Err(malformed()) }
     }
 
-    pub fn skipped_a_field(&self) -> bool {
-        self.skipped_a_field
+    pub fn into_skipped(self) -> Vec<usize> {
+        self.skipped
     }
 
     pub(super) fn rest(&self) -> &'de [u8] {
@@ -88,10 +89,20 @@ impl<'de> Decoder<'de> {
     }
 
     /// The number in the next head, whatever its major type.
-    #[inline]
+    #[inline(always)]
     fn number(&mut self) -> Result<u64, Error> {
+        match self.rest {
+            [first, rest @ ..] if first & !SIMPLE < 24 => {
+                self.rest = rest;
+                Ok((first & !SIMPLE).into())
+            }
+            _ => self.long_number(),
+        }
+    }
+
+    #[inline(never)]
+    fn long_number(&mut self) -> Result<u64, Error> {
         Ok(match self.chunk::<1>()?[0] & !SIMPLE {
-            small @ ..24 => small.into(),
             24 => self.chunk::<1>()?[0].into(),
             25 => u16::from_be_bytes(self.chunk()?).into(),
             26 => u32::from_be_bytes(self.chunk()?).into(),
@@ -112,6 +123,13 @@ impl<'de> Decoder<'de> {
 
     #[inline(never)]
     fn string(&mut self, major: u8, what: &str) -> Result<&'de [u8], Error> {
+        if let [first, rest @ ..] = self.rest
+            && let len @ ..24 = first ^ major
+            && let Some((string, rest)) = rest.split_at_checked(len.into())
+        {
+            self.rest = rest;
+            return Ok(string);
+        }
         let len = self.length(major, what)?;
         self.rest.split_off(..len).ok_or_else(malformed)
     }
@@ -161,6 +179,12 @@ impl<'de> Decoder<'de> {
         } else {
             Err(self.expected("an integer"))
         }
+    }
+
+    /// Opens an option.
+    #[inline]
+    fn some(&mut self) -> bool {
+        self.eat(SOME) || !self.eat(NULL)
     }
 
     fn float(&mut self) -> Result<f64, Error> {
@@ -226,6 +250,7 @@ impl<'de> Decoder<'de> {
     }
 
     pub(super) fn skip(&mut self) -> Result<(), Error> {
+        while self.eat(SOME) {}
         match self.major() {
             major @ (BYTES | TEXT) => self.string(major, "").map(drop),
             major @ (LIST | MAP) => {
@@ -281,6 +306,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        while self.eat(SOME) {}
         match (self.rest.first(), self.major()) {
             (_, UNSIGNED) => self.deserialize_u64(visitor),
             (_, NEGATIVE) => self.deserialize_i64(visitor),
@@ -338,7 +364,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     #[inline]
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        if self.eat(NULL) { visitor.visit_none() } else { visitor.visit_some(self) }
+        if self.some() { visitor.visit_some(self) } else { visitor.visit_none() }
     }
 
     fn deserialize_unit<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -383,7 +409,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        self.skipped_a_field = true;
+        self.skipped.push(self.rest.len());
         self.skip()?;
         visitor.visit_unit()
     }

@@ -1,17 +1,24 @@
 //! Writes CBOR in its shortest form, so equal values have equal bytes.
 
+use std::mem::MaybeUninit;
+
 use serde::{Serialize, ser};
 use vatkeep_abi::ValueBuf;
 
 use super::*;
 
-pub(crate) struct Encoder {
+pub struct Encoder {
     body: Vec<u8>,
+    exact: bool,
 }
 
 impl Encoder {
-    pub fn new() -> Self {
-        Self { body: Vec::with_capacity(192) }
+    pub(crate) fn new() -> Self {
+        Self { body: Vec::with_capacity(256), exact: false }
+    }
+
+    pub(crate) fn exact() -> Self {
+        Self { exact: true, ..Self::new() }
     }
 
     pub fn finish<T: Serialize + ?Sized>(mut self, value: &T) -> ValueBuf {
@@ -49,17 +56,34 @@ impl Encoder {
             0x1_0000..=0xffff_ffff => (26, 4),
             _ => (27, 8),
         };
-        // Eight bytes are one store; a copy of varying length is a call.
-        self.body.push(major | code);
-        let end = self.body.len() + len;
-        self.body.extend_from_slice(&(number << (64 - 8 * len)).to_be_bytes());
+        // A copy of fixed length is two stores.
+        let (mut head, end) = ([major | code; 9], self.body.len() + 1 + len);
+        head[1..].copy_from_slice(&(number << (64 - 8 * len)).to_be_bytes());
+        self.body.extend_from_slice(&head);
         self.body.truncate(end);
     }
 
     #[inline(never)]
     fn string(&mut self, major: u8, bytes: &[u8]) {
-        self.head(major, bytes.len() as u64);
-        self.raw(bytes);
+        // Most strings are field names. In WebAssembly a copy of varying length is a call to the host, so they
+        // are copied as two pieces of fixed length, which may overlap.
+        let len = bytes.len();
+        match (len, self.body.spare_capacity_mut().first_chunk_mut::<17>()) {
+            (2..=16, Some([head, room @ ..])) => {
+                head.write(major | len as u8);
+                match len {
+                    8.. => copy_ends::<8>(bytes, room),
+                    4.. => copy_ends::<4>(bytes, room),
+                    _ => copy_ends::<2>(bytes, room),
+                }
+                // SAFETY: the head and all `len` bytes after it have just been written.
+                unsafe { self.body.set_len(self.body.len() + 1 + len) };
+            }
+            _ => {
+                self.head(major, len as u64);
+                self.raw(bytes);
+            }
+        }
     }
 
     fn big(&mut self, negative: bool, magnitude: u128) {
@@ -80,11 +104,26 @@ impl Encoder {
         Ok(Items { encoder: self, needs_break: len.is_none() })
     }
 
+    #[inline(never)]
+    fn mark_some(&mut self, start: usize) {
+        if self.exact && matches!(self.body.get(start), Some(&(NULL | SOME))) {
+            self.body.insert(start, SOME);
+        }
+    }
+
     fn variant(&mut self, name: &str) -> &mut Self {
         self.body.push(MAP | 1);
         self.string(TEXT, name.as_bytes());
         self
     }
+}
+
+/// Copies all of `from`, if it is `N` to `2 * N` bytes.
+#[inline(always)]
+fn copy_ends<const N: usize>(from: &[u8], to: &mut [MaybeUninit<u8>]) {
+    let last = from.len() - N;
+    to[..N].write_copy_of_slice(&from[..N]);
+    to[last..][..N].write_copy_of_slice(&from[last..][..N]);
 }
 
 macro_rules! widen {
@@ -167,7 +206,10 @@ impl<'a> Serializer for &'a mut Encoder {
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<(), Error> {
-        value.serialize(self)
+        let start = self.body.len();
+        value.serialize(&mut *self)?;
+        self.mark_some(start);
+        Ok(())
     }
 
     fn serialize_unit(self) -> Result<(), Error> {
@@ -239,7 +281,7 @@ impl<'a> Serializer for &'a mut Encoder {
 }
 
 /// An open list or map.
-pub(crate) struct Items<'a> {
+pub struct Items<'a> {
     encoder: &'a mut Encoder,
     needs_break: bool,
 }

@@ -1,7 +1,7 @@
 //! Carries fields that old code does not know over its change to a record, at any depth.
 //!
-//! It is a three-way merge. Whatever is in the whole record but not in the part that the code knew is unknown,
-//! and stays for as long as the struct around it does.
+//! It is a three-way merge of the whole record, the part that the code knew, and what the code made of that. A
+//! field that the decoder passed over stays for as long as the struct around it does.
 
 use super::*;
 
@@ -12,10 +12,15 @@ enum Tree<'a> {
     List(Vec<Self>),
     /// Keys and values, alternately.
     Map(Vec<Self>),
+    Unknown(Box<Self>),
 }
 
-fn parse<'a>(decoder: &mut Decoder<'a>, refs: &[Handle]) -> Result<Tree<'a>, Error> {
+fn parse<'a>(decoder: &mut Decoder<'a>, refs: &[Handle], skipped: &mut &[usize]) -> Result<Tree<'a>, Error> {
     let start = decoder.rest();
+    if skipped.first() == Some(&start.len()) {
+        *skipped = &skipped[1..];
+        return Ok(Tree::Unknown(Box::new(parse(decoder, refs, skipped)?)));
+    }
     let major = decoder.major();
     if start.starts_with(REF_PREFIX)
         && let Ok(place) = Decoder::new(start).reference()
@@ -30,9 +35,9 @@ fn parse<'a>(decoder: &mut Decoder<'a>, refs: &[Handle]) -> Result<Tree<'a>, Err
     }
     let (mut left, mut items) = (decoder.open(major, "")?, Vec::new());
     while decoder.has_next(&mut left) {
-        items.push(parse(decoder, refs)?);
+        items.push(parse(decoder, refs, skipped)?);
         if major == MAP {
-            items.push(parse(decoder, refs)?);
+            items.push(parse(decoder, refs, skipped)?);
         }
     }
     decoder.close(left)?;
@@ -51,6 +56,7 @@ struct Writer {
 impl Writer {
     fn copy(&mut self, tree: &Tree<'_>) {
         match tree {
+            Tree::Unknown(inner) => self.copy(inner),
             Tree::Atom(bytes) => self.encoder.raw(bytes),
             Tree::Reference(handle) => {
                 self.encoder.raw(REF_PREFIX);
@@ -82,7 +88,7 @@ impl Writer {
     fn merge_maps<'a>(&mut self, whole: &[Tree<'a>], known: &[Tree<'a>], changed: &[Tree<'a>]) {
         let unknown: Vec<_> = whole
             .chunks(2)
-            .filter(|entry| lookup(known, &entry[0]).is_none() && lookup(changed, &entry[0]).is_none())
+            .filter(|entry| matches!(entry[1], Tree::Unknown(_)) && lookup(changed, &entry[0]).is_none())
             .collect();
         self.encoder.head(MAP, (changed.len() / 2 + unknown.len()) as u64);
         for entry in changed.chunks(2) {
@@ -119,12 +125,13 @@ impl Writer {
     }
 }
 
-/// `changed`, with whatever `whole` has and `known` lacks.
-pub(crate) fn merge(whole: Value<'_>, known: Value<'_>, changed: Value<'_>) -> ValueBuf {
-    let [whole, known, changed] = [whole, known, changed].map(|value| {
-        parse(&mut Decoder::new(value.body), value.refs)
-            .unwrap_or_else(|error| panic!("a record is damaged: {error}"))
-    });
+/// `changed`, with the fields of `whole` that the decoder `skipped`.
+pub(crate) fn merge(whole: Value<'_>, skipped: &[usize], known: Value<'_>, changed: Value<'_>) -> ValueBuf {
+    let [whole, known, changed] =
+        [(whole, skipped), (known, &[]), (changed, &[])].map(|(value, mut skipped)| {
+            parse(&mut Decoder::new(value.body), value.refs, &mut skipped)
+                .unwrap_or_else(|error| panic!("a record is damaged: {error}"))
+        });
     let mut writer = Writer { encoder: Encoder::new(), refs: Vec::new() };
     writer.merge(&whole, &known, &changed);
     ValueBuf { body: writer.encoder.into_body(), refs: writer.refs }

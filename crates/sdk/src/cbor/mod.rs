@@ -32,6 +32,8 @@ const MAP: u8 = 0xa0;
 const TAG: u8 = 0xc0;
 const SIMPLE: u8 = 0xe0;
 const UNSTATED_LENGTH: u8 = 0x1f;
+/// A tag that CBOR leaves unassigned.
+const SOME: u8 = 0xc6;
 const BIG_UNSIGNED: u8 = 0xc2;
 const BIG_NEGATIVE: u8 = 0xc3;
 const FALSE: u8 = 0xf4;
@@ -47,6 +49,11 @@ const REF_PREFIX: &[u8; 6] = REF_BODY.first_chunk().unwrap();
 /// Panics if the value's own `Serialize` fails.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
     Encoder::new().finish(value)
+}
+
+/// For what never leaves the vat. It keeps `Some(())` and `Some(None)` apart from `None`, as JSON cannot.
+pub(crate) fn encode_exactly<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
+    Encoder::exact().finish(value)
 }
 
 pub fn decode<T: de::DeserializeOwned>(value: Value<'_>) -> Result<T, Error> {

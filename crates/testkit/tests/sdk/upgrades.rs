@@ -15,6 +15,7 @@ mod old {
 
     #[object]
     pub struct Shop {
+        #[serde(alias = "takings")]
         pub sales: u64,
         recent: Vec<Order>,
         orders: Map<u64, Order>,
@@ -59,6 +60,7 @@ mod more_fields {
     pub struct Store {
         #[serde(default)]
         motto: String,
+        #[serde(rename = "takings", alias = "sales")]
         sales: u64,
         recent: Vec<Order>,
         orders: Map<u64, Order>,

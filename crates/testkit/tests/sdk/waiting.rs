@@ -101,6 +101,16 @@ impl Worker {
         }
     }
 
+    pub async fn options(this: Ref<Self>) -> String {
+        let seen: [Option<Option<()>>; 3] = this.read(|_| [None, Some(None), Some(Some(()))]);
+        sleep(SECOND).await;
+        tail!(Self::show(this, seen))
+    }
+
+    async fn show(_this: Ref<Self>, seen: [Option<Option<()>>; 3]) -> String {
+        format!("{seen:?}")
+    }
+
     pub async fn wrong_type(this: Ref<Self>) -> String {
         let error = this.call::<String>("add", (1,)).await.unwrap_err();
         format!("{:?}: {error}", error.effect())
@@ -164,6 +174,12 @@ fn replay_repeats_no_effect_and_sees_the_same_time_dice_and_state() {
     assert_eq!((time, seen), (began, 1));
     assert_eq!(world.logs(), [format!("worker: rolled {dice}")]);
     assert_eq!([ours.add(0).wait(), theirs.add(0).wait()], [Ok(11), Ok(3)]);
+}
+
+#[test]
+fn values_that_json_would_confuse_replay_exactly() {
+    let world = World::new();
+    assert_eq!(pair(&world).1[0].options().wait().unwrap(), "[None, Some(None), Some(Some(()))]");
 }
 
 #[test]

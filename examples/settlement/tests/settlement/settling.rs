@@ -74,6 +74,10 @@ fn bad_terms_are_refused_and_not_recorded() {
     let error = market.escrow.call::<Any>("settle", ("bad",)).wait().unwrap_err();
     assert_eq!(error.code(), Some(Code::BadArguments));
     assert_eq!(error.message(), "argument `settlement`: expected a map, found text");
+    let object = vatkeep_sdk::cbor::encode(&market.escrow.reference());
+    let when = Some(vatkeep_sdk::cbor::decode(object.as_value()).unwrap());
+    let error = market.escrow.settle(Settlement { when, ..market.swap("bad", 5) }).wait().unwrap_err();
+    assert_eq!(error.message(), "argument `settlement`: `when`: expected a promise, found an object");
     assert_eq!(market.escrow.status("bad").wait(), Ok(None));
 }
 
