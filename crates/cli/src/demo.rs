@@ -22,7 +22,7 @@ use crate::{Exit, shutdown};
 const CLIENTS: usize = 32;
 const OUTAGE: Duration = Duration::from_millis(1500);
 /// How many settlements must end between one event and the next.
-const BETWEEN_EVENTS: usize = 2000;
+const BETWEEN_EVENTS: usize = 500;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A settlement, as its client saw it.

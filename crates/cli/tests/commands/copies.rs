@@ -69,3 +69,23 @@ async fn with_one_copy_dead_a_restarted_one_waits_for_the_operator() {
     world.settle("third", 9).await;
     assert_eq!(world.account(1).await, (21, 0));
 }
+
+#[tokio::test]
+async fn a_kernel_that_lost_all_three_disks_starts_again_from_a_backup() {
+    let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
+    world.settle("kept", 5).await;
+    let leader = world.at(world.network.ready(2).await.unwrap());
+    leader.ok("copies status --wait").await;
+    leader.ok("backup saved").await;
+    world.settle("lost", 7).await;
+
+    let slots = [0, 1, 2].map(|copy| Slot { kernel: 2, copy });
+    slots.iter().for_each(|&slot| world.network.wipe(slot).unwrap());
+    for slot in slots {
+        world.at(slot).ok("restore saved").await;
+        world.at(slot).ok("incarnation new --yes").await;
+        world.network.start(slot).unwrap();
+    }
+    world.at(2).until("status", ALL_SOUND).await;
+    assert_eq!(world.account(1).await, (5, 0));
+}

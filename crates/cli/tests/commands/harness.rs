@@ -170,8 +170,12 @@ impl World {
 
     pub async fn on(network: Network) -> Self {
         network.start_all().await.unwrap();
-        let banks = BANKS.map(|kernel| network.client(kernel));
-        Self { example: Example::install(&network).await.unwrap(), banks, network }
+        let example = Example::install(&network).await.unwrap();
+        Self::of(network, example)
+    }
+
+    pub fn of(network: Network, example: Example) -> Self {
+        Self { banks: BANKS.map(|kernel| network.client(kernel)), network, example }
     }
 
     pub fn at(&self, slot: impl Into<Slot>) -> At {
