@@ -104,7 +104,13 @@ pub async fn stop(operator: &Operator) -> Result<()> {
 pub async fn backup(operator: &Operator, to: &Path) -> Result<()> {
     let command = NodeCommand::Backup { to: std::path::absolute(to)? };
     let describe = async || format!("copying a store of {}", size(bytes_in(&operator.dir.store_path())));
-    with_progress(operator.admin.node(command), describe).await?;
+    if operator.is_running().await {
+        with_progress(operator.admin.node(command), describe).await?;
+    } else {
+        let (dir, to) = (operator.dir.clone(), to.to_owned());
+        let copy = tokio::task::spawn_blocking(move || vatkeep_node::backup_stopped(&dir, &to));
+        with_progress(copy, describe).await??;
+    }
     eprintln!("A backup holds the kernel's secrets, but not its key: keep key.pem and kernel.toml as well.");
     operator.output.done(format_args!("Backed up {} to {}.", size(bytes_in(to)), to.display()))
 }
@@ -151,6 +157,11 @@ impl Restore {
             "The kernel will answer no one until all its peers have confirmed the store. If one has seen later\n\
              history, it is fenced: bring the newer store, or run `vatkeep incarnation new`."
         );
+        if operator.config.copies.is_some() {
+            eprintln!(
+                "Restore only this copy. Start the other two with empty stores, and they are filled from it."
+            );
+        }
         operator.output.done("Restored.")
     }
 }

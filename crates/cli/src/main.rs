@@ -117,7 +117,7 @@ enum Command {
     /// The three copies of this kernel
     #[command(subcommand)]
     Copies(copies::CopiesVerb),
-    /// Copy a running kernel's store to a new file
+    /// Copy the kernel's store to a new file, while it runs or is stopped
     Backup { to: PathBuf },
     /// Put a backup in place of a stopped kernel's store
     Restore(kernel::Restore),
@@ -220,6 +220,7 @@ fn explain(error: &anyhow::Error) -> String {
             {
                 typed.message.clone()
             }
+            Some(typed) if typed.code == Code::NotLeader => format!("{}; run this there", typed.message),
             _ => cause.to_string(),
         };
     error.chain().map(cause).collect::<Vec<_>>().join(": ")

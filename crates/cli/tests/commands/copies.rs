@@ -81,11 +81,33 @@ async fn a_kernel_that_lost_all_three_disks_starts_again_from_a_backup() {
 
     let slots = [0, 1, 2].map(|copy| Slot { kernel: 2, copy });
     slots.iter().for_each(|&slot| world.network.wipe(slot).unwrap());
-    for slot in slots {
-        world.at(slot).ok("restore saved").await;
-        world.at(slot).ok("incarnation new --yes").await;
-        world.network.start(slot).unwrap();
-    }
-    world.at(2).until("status", ALL_SOUND).await;
+    let restored = world.at(slots[1]);
+    restored.ok("restore saved").await;
+    restored.ok("incarnation new --yes").await;
+    world.network.start_all().await.unwrap();
+    restored.ok("copies status --wait").await;
+    let incarnation = world.network.status(2).await.unwrap().incarnation;
+
+    world.network.kill(world.network.ready(2).await.unwrap());
     assert_eq!(world.account(1).await, (5, 0));
+    assert_eq!(world.network.status(2).await.unwrap().incarnation, incarnation);
+}
+
+#[tokio::test]
+async fn the_last_copy_alive_becomes_three_again_and_breaks_nothing() {
+    let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
+    let survivor = world.network.ready(2).await.unwrap();
+    world.at(survivor).ok("copies status --wait").await;
+    world.settle("first", 5).await;
+    world.quiet().await;
+    for copy in (0..3).filter(|copy| *copy != survivor.copy) {
+        world.network.wipe(Slot { kernel: 2, copy }).unwrap();
+    }
+
+    for line in ["stop", "backup saved", "restore saved --yes"] {
+        world.at(survivor).ok(line).await;
+    }
+    world.network.start_all().await.unwrap();
+    world.settle("second", 7).await;
+    assert_eq!(world.account(1).await, (12, 0));
 }

@@ -155,8 +155,12 @@ async fn an_ended_incarnation_that_returns_is_refused() {
     world.network.kill(2);
     fs::remove_dir_all(&store).unwrap();
     fs::rename(&lost, &store).unwrap();
+    bank.refuses("run", "ended").await;
+
+    // On a machine that never saw the later incarnation, only a peer can tell.
+    fs::remove_file(bank.0.join("incarnation")).unwrap();
     world.restart(2).await;
-    bank.until("check", "fenced").await;
+    assert_ne!(bank.until("check", "incarnation").await.code, Some(0));
     assert_eq!(escrow.json("peer show k2").await["streams"]["incarnation"], later);
 }
 
