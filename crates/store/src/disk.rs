@@ -48,13 +48,17 @@ pub trait File: Send + Sync {
 /// How much a background job writes before it waits for the disk. A log sync queues behind at most this much.
 pub(crate) const WRITE_BACK_BYTES: usize = 512 << 10;
 
-pub(crate) fn write_zeros(file: &(impl File + ?Sized), mut from: u64, to: u64) -> io::Result<()> {
-    let zeros = vec![0; to.saturating_sub(from).min(WRITE_BACK_BYTES as u64) as usize];
-    while from < to {
-        let piece = (to - from).min(zeros.len() as u64);
-        file.write_at(from, &zeros[..piece as usize])?;
-        file.write_back()?;
-        from += piece;
+pub(crate) fn write_zeros(file: &(impl File + ?Sized), from: u64, to: u64) -> io::Result<()> {
+    // Linux caches a long write as one large folio, and each later sync of a few bytes in it walks all of it.
+    const PIECE: u64 = 16 << 10;
+    let mut at = from;
+    while at < to {
+        let end = (at + 1).next_multiple_of(PIECE).min(to);
+        file.write_at(at, &[0; PIECE as usize][..(end - at) as usize])?;
+        if end.is_multiple_of(WRITE_BACK_BYTES as u64) {
+            file.write_back()?;
+        }
+        at = end;
     }
     Ok(())
 }

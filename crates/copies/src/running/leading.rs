@@ -54,8 +54,11 @@ impl Running {
         let may_begin = self.tickets.is_some() || !is_founding || self.rejoin.overridden;
         let serves = leads && raft.lead_transferee.is_none() && may_begin;
         if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
-            let why =
-                if leads && !serves { "this copy is handing over" } else { "this copy no longer leads" };
+            let why = if leads && !serves {
+                "it is handing over"
+            } else {
+                "it lost touch with the others, or one was elected"
+            };
             context.outputs.push_back(Output::Stopped { why: why.into() });
         }
         let leader = Some(raft.leader_id).filter(|&leader| leader != raft::INVALID_ID && !leads);

@@ -1,0 +1,95 @@
+# Three copies
+
+## The library
+
+The needs were a core that a simulator can drive with no threads or clock, and a build with only Rust and a C compiler.
+
+| Crate | For | Against |
+|---|---|---|
+| `raft` 0.7 (TiKV) | No I/O. Pre-vote, check-quorum, read index, learners, transfer and asynchronous syncs are all there, with years of production use. | Few releases. Its build runs a `protoc` that it bundles only for Linux, Windows and Intel macOS. It panics on what it takes for a broken disk. |
+| `openraft` 0.10 | Active. | Built on async tasks and timers, so the simulator would need an executor of its own. |
+
+We chose `raft`, on its interface. Only it was built on; this is not a measured comparison. Reading its source before
+writing any of ours turned up five things that its docs do not lead one to expect:
+
+- The election timeout comes from `thread_rng`. A range of one value takes that away, and our own seeded jitter
+  lengthens the last tick.
+- `become_leader` asserts that the whole log is synced, so a copy may not stand while it has unsynced entries.
+- A heartbeat's answer is a "persisted message", which waits for the follower's sync. With check-quorum, slow disks
+  would then depose a healthy leader. We send it at once; it vouches for no entry.
+- Every committed entry is read back from storage to be applied. Our followers apply nothing, so those reads get
+  entries without their data, and there is no cache of entries at all.
+- A snapshot is refused unless it already lists the receiver as a member, which a checkpoint older than the change does
+  not. Checkpoints are streamed outside the library, which is then started again from the store.
+
+## Disks that forget
+
+Raft assumes that they do not. The starting design's rule was: hear from both others, take their highest term, and
+catch up before voting. Working through it showed four gaps.
+
+1. **Catching up needs a leader.** If all three restart, none may vote, so none is elected. The rule became a floor:
+   a rejoining copy may vote, but only for a log as recent as the most recent one that it heard of.
+2. **The floor must not move up**, or a copy under load chases it for ever. But it must be able to move down: a leader
+   reports entries that it has not synced, and may then lose them. It is the lowest report from each copy, and never
+   below what that copy first reported as committed.
+3. **Acknowledging is as dangerous as voting.** An old disk that still has the old term will help a deposed leader to
+   commit. So a copy that is still listening takes no part at all.
+4. **The leader remembers what the old process acknowledged**, and its messages may still be in flight. A restart
+   counter would be rolled back with the disk. So sessions are random, and each message echoes a stamp that changes
+   when a new session is met. This also lets any transport lose, repeat and reorder.
+
+To see whether the tests would notice, each rule was taken out in turn (1,000 seeds of `tests/copies/random.rs`, and
+the named tests):
+
+| Taken out | First seed to fail | Named tests that failed |
+|---|---|---|
+| Listening after a restart | 30 | 5 |
+| The floor on votes | 31 | 2 |
+| The floor on joining | 2 | 2 |
+| Forgetting a restarted copy's progress | 0 | 3 |
+| The heartbeat round for reads | 334 | 2 |
+| Syncing before acknowledging | 13 | 1 |
+| Taking the highest term | none | none |
+| Changing the stamp | none | none |
+| Sending learners only synced entries | none | none |
+
+The last three were a surprise: each needs three or four things in one order, and random faults did not find it. The
+test written for the first had passed for the wrong reason, because the old disk never finished listening. Each now has
+a named test that fails without its rule.
+
+## What the seeds found
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 120 | A new copy was sent checkpoints for ever. With 5% loss, each transfer outlasted the log that was kept for it. A real one would, too, once the store is large enough. | The log that is kept may be as large as the checkpoint. |
+| 2416 | A new leader committed its own removal, proposed by the last leader. The library lets it lead on while refusing its proposals. | It steps down. |
+
+A test on real processes found a third: for up to 1.5 s after a copy restarted, the leader still called it sound. A
+rolling restart that trusted this took a second copy down. A closed connection now clears the mark.
+
+## Other choices
+
+**Reads.** An empty entry for each read is the simplest barrier, but costs three syncs. It is also never a cut, so a
+kernel that was only ever polled would grow its log without end. Reads use Raft's read index, which is one round of
+heartbeats. Leases would be free, but a paused process breaks them.
+
+**Members without a commit index on disk.** The library applies a change when it is committed, and so expects the
+commit index to be saved, which would be one more write on each sync. Only one change is ever uncommitted, so all but
+the last in a log are known to be committed. Each change is followed by a repeat of itself, which makes the last
+harmless.
+
+**Erasing a damaged store.** The first plan was to erase at once. But damage that comes from a bug, such as a malformed
+record, strikes all three copies alike, and all three would have erased themselves. A damaged copy now only listens,
+until both others say that they are sound.
+
+**No thread owns the core.** The kernel, the connections and the sync thread each take one lock and do their step. A
+thread that owned it would add a hop at each of the four points where a record passes through a core.
+
+**Timeouts.** Heartbeats go every 100 ms and an election starts after 600 to 800 ms. A closed connection cuts that to
+100 to 300 ms, which is safe to do on a guess because of pre-vote. In simulation, from the fault to the next confirmed
+record, over 100 seeds each:
+
+| Leader | Median | 90th | Most |
+|---|---|---|---|
+| Silent | 644 ms | 720 ms | 1,364 ms (the only one over 750 ms) |
+| Hangs up | 158 ms | 224 ms | 282 ms |
