@@ -36,6 +36,16 @@ pub struct Record {
     pub bytes: Vec<u8>,
 }
 
+/// Who is waiting for the records that have been sealed. A driver may put off a sync that no one needs yet.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
+pub enum Waiting {
+    NoOne,
+    /// Only acknowledgements and log lines.
+    Bookkeeping,
+    /// A client, or a peer's stream.
+    Someone,
+}
+
 /// Something for the driver to do now. Whatever depends on a crank has already passed the gate.
 #[derive(Debug)]
 pub enum Action {

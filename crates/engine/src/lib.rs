@@ -20,7 +20,7 @@ use dial::Dialler;
 use sessions::{Peer, Session};
 use vatkeep_kernel::{Kernel, Now, Output, Request, RequestId};
 pub use vatkeep_link::{ConnId, Settings};
-use vatkeep_link::{Gate, Message, Pool, Serial};
+use vatkeep_link::{Gate, Held, Message, Pool, Serial};
 use vatkeep_wire::KernelId;
 
 pub struct Engine {
@@ -141,6 +141,18 @@ impl Engine {
     pub fn wake_at(&self) -> Option<u64> {
         let kernel = if self.can_crank() { self.kernel.wake_at() } else { None };
         [kernel, self.tick_at_us, self.dialler.wake_at()].into_iter().flatten().min()
+    }
+
+    /// Who is waiting for record `number` or a later one.
+    pub fn waiting_for(&self, number: u64) -> Waiting {
+        let mut waiting = Waiting::NoOne;
+        for held in self.gate.held_from(number) {
+            match held {
+                Held::Message(Message::Ack(_)) | Held::Output(Output::Log { .. }) => waiting = Waiting::Bookkeeping,
+                _ => return Waiting::Someone,
+            }
+        }
+        waiting
     }
 
     /// Whether every record that has been sealed is durable.

@@ -28,6 +28,13 @@ pub enum Message {
     Goodbye(String),
 }
 
+/// A look at something that has not passed.
+#[derive(Debug)]
+pub enum Held<'a, T> {
+    Message(&'a Message),
+    Output(&'a T),
+}
+
 /// Holds messages for peers, and outputs of type `T` for everyone else.
 #[derive(Debug)]
 pub struct Gate<T> {
@@ -82,6 +89,14 @@ impl<T> Gate<T> {
 
     pub fn next_output(&mut self) -> Option<Durable<T>> {
         release(&mut self.outputs, self.durable_records).map(Durable)
+    }
+
+    /// What waits for record `number` or a later one.
+    pub fn held_from(&self, number: u64) -> impl Iterator<Item = Held<'_, T>> {
+        let messages = self.messages.iter().rev().take_while(move |(waits_for, _)| *waits_for >= number);
+        let outputs = self.outputs.iter().rev().take_while(move |(waits_for, _)| *waits_for >= number);
+        let messages = messages.map(|(_, (_, message))| Held::Message(message));
+        messages.chain(outputs.map(|(_, output)| Held::Output(output)))
     }
 
     /// How many records there have been, durable or not.

@@ -12,7 +12,7 @@ mod settings;
 
 pub use credit::Pool;
 pub use frame::{Decoder, Frame, Greeting, PREFACE, Serial, Violation};
-pub use gate::{Durable, Gate, Message};
+pub use gate::{Durable, Gate, Held, Message};
 pub use pulse::{Expired, Interest};
 pub use session::{Event, Link};
 pub use settings::Settings;

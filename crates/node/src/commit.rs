@@ -1,10 +1,14 @@
-//! When to seal, and which thread syncs. There is no batching timer: a batch ends as soon as the log is free, so
-//! batches are as small as one call on an idle kernel and grow by themselves under load.
+//! When to seal, when to sync, and on which thread.
+//!
+//! Nothing that a client or a peer's stream waits for ever waits for a timer: a batch ends as soon as the log is free,
+//! so batches are as small as one call on an idle kernel and grow by themselves under load. Records that no one
+//! waits for, such as a trimmed outbox, are kept back to share the next sync.
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatkeep_engine::Record;
+use vatkeep_engine::{Engine, Record, Waiting};
 use vatkeep_store::Append;
+use vatkeep_wire::record::is_cut;
 
 /// While the log is busy, cranks gather in one record for this long. Rows that change twice in it are logged once.
 const LONGEST_BATCH_US: u64 = 1000;
@@ -14,9 +18,17 @@ const LONGEST_BATCH_US: u64 = 1000;
 const INLINE_BYTES: usize = 32 << 10;
 const INLINE_SYNC_TIME: Duration = Duration::from_millis(1);
 
+/// How long records are kept back while only acknowledgements wait for them, and while nothing does.
+const BOOKKEEPING_DELAY_US: u64 = 20_000;
+const UNWAITED_DELAY_US: u64 = 1_000_000;
+
 pub(crate) struct Committer {
     log: Box<dyn Append>,
-    /// The log's ticket and the engine's number for each record that is not yet durable.
+    /// Sealed, and not yet given to the log.
+    kept: Vec<Record>,
+    kept_bytes: usize,
+    append_by_us: Option<u64>,
+    /// The log's ticket and the engine's number for each record that it has and that is not yet durable.
     unsynced: VecDeque<(u64, u64)>,
     durable_ticket: u64,
     sealed_at_us: u64,
@@ -24,14 +36,9 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
+    
     pub fn new(log: Box<dyn Append>) -> Self {
-        Self {
-            log,
-            unsynced: VecDeque::new(),
-            durable_ticket: 0,
-            sealed_at_us: 0,
-            recent_sync_time: Duration::ZERO,
-        }
+        Self { log, kept: Vec::new(), kept_bytes: 0, append_by_us: None, unsynced: VecDeque::new(), durable_ticket: 0, sealed_at_us: 0, recent_sync_time: Duration::ZERO }
     }
 
     /// If not, a sync is in progress, and its end is the time to ask again.
@@ -39,18 +46,50 @@ impl Committer {
         self.unsynced.is_empty() || now_us >= self.sealed_at_us + LONGEST_BATCH_US
     }
 
-    /// `is_idle` says that the kernel has nothing more to run.
-    pub fn append(&mut self, record: Record, now_us: u64, is_idle: bool) {
+    pub fn take(&mut self, record: Record, now_us: u64) {
         self.sealed_at_us = now_us;
-        let is_cheap = record.bytes.len() <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
-        let ticket = if record.bytes.is_empty() {
-            self.log.barrier()
-        } else if is_idle && is_cheap && self.unsynced.is_empty() {
-            self.log.append_here(record.bytes)
-        } else {
-            self.log.append(record.bytes)
+        self.kept_bytes += record.bytes.len();
+        if self.kept_bytes > INLINE_BYTES || is_cut(&record.bytes) {
+            self.hurry();
+        }
+        self.kept.push(record);
+    }
+
+    /// Keeps nothing back at the next `append_due`.
+    pub fn hurry(&mut self) {
+        self.append_by_us = Some(0);
+    }
+
+    pub fn wake_at(&self) -> Option<u64> {
+        self.append_by_us.filter(|_| !self.kept.is_empty())
+    }
+
+    pub fn append_due(&mut self, engine: &Engine, now_us: u64) {
+        let Some(first) = self.kept.first() else { return };
+        let by_us = now_us + match engine.waiting_for(first.number) {
+            Waiting::Someone => 0,
+            Waiting::Bookkeeping => BOOKKEEPING_DELAY_US,
+            Waiting::NoOne => UNWAITED_DELAY_US,
         };
-        self.unsynced.push_back((ticket, record.number));
+        self.append_by_us = Some(self.append_by_us.map_or(by_us, |planned_us| planned_us.min(by_us)));
+        if self.append_by_us.take_if(|by_us| *by_us <= now_us).is_none() {
+            return;
+        }
+        let is_cheap = std::mem::take(&mut self.kept_bytes) <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
+        let is_inline = is_cheap && self.unsynced.is_empty() && !engine.is_ready();
+        let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
+        for (index, Record { number, bytes }) in self.kept.drain(..).enumerate() {
+            let ticket = if bytes.is_empty() {
+                self.log.barrier()
+            } else if Some(index) != last {
+                self.log.stage(bytes)
+            } else if is_inline {
+                self.log.append_here(bytes)
+            } else {
+                self.log.append(bytes)
+            };
+            self.unsynced.push_back((ticket, number));
+        }
     }
 
     pub fn synced(&mut self, ticket: u64, time: Duration) {

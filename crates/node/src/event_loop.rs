@@ -88,7 +88,7 @@ impl EventLoop {
     }
 
     async fn wait(&self, mut timer: Pin<&mut Sleep>) {
-        let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.engine.wake_at());
+        let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.wake_at());
         let deadline = wake_at_us.and_then(|us| self.shared.started.checked_add(Duration::from_micros(us)));
         // A timer that is set too early costs one wake-up; moving it at every turn would cost more.
         if let Some(deadline) = deadline.map(Instant::from_std)

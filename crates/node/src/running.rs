@@ -84,7 +84,7 @@ impl Running {
             KernelInput::Compiled { id, request: Err(why), .. } => {
                 self.port.reply([(id, Reply::Admin(Box::new(Err(AdminError(why)))))]);
             }
-            KernelInput::Acted(what) => engine.kernel_mut().record_action(what),
+            KernelInput::Acted(what) => { engine.kernel_mut().record_action(what); self.committer.hurry(); }
         }
     }
 
@@ -140,17 +140,20 @@ impl Running {
         if self.is_unsealed && self.committer.wants_seal(now.steady_us) {
             self.is_unsealed = false;
             if let Some(record) = self.engine.seal() {
-                self.committer.append(record, now.steady_us, !self.engine.is_ready());
-                self.open_gate()?;
-            }
-        }
-        Ok(())
+                self.committer.take(record, now.steady_us); } }
+if !may_work { self.committer.hurry(); }
+self.committer.append_due(&self.engine, now.steady_us);
+self.open_gate()
     }
 
     /// Whether a turn would get something done now. Work that is only waiting to be sealed waits for the log.
     pub fn is_ready(&self) -> bool {
         let is_due = || self.engine.wake_at().is_some_and(|at_us| at_us <= self.shared.now().steady_us);
         self.engine.is_ready() || (!self.is_unsealed && is_due())
+    }
+
+    pub fn wake_at(&self) -> Option<u64> {
+        [self.engine.wake_at(), self.committer.wake_at()].into_iter().flatten().min()
     }
 
     /// Everything that has run is durable.
