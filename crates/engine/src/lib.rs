@@ -148,7 +148,9 @@ impl Engine {
         let mut waiting = Waiting::NoOne;
         for held in self.gate.held_from(number) {
             match held {
-                Held::Message(Message::Ack(_)) | Held::Output(Output::Log { .. }) => waiting = Waiting::Bookkeeping,
+                Held::Message(Message::Ack(_)) | Held::Output(Output::Log { .. }) => {
+                    waiting = Waiting::Bookkeeping
+                }
                 _ => return Waiting::Someone,
             }
         }

@@ -36,9 +36,17 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
-    
     pub fn new(log: Box<dyn Append>) -> Self {
-        Self { log, kept: Vec::new(), kept_bytes: 0, append_by_us: None, unsynced: VecDeque::new(), durable_ticket: 0, sealed_at_us: 0, recent_sync_time: Duration::ZERO }
+        Self {
+            log,
+            kept: Vec::new(),
+            kept_bytes: 0,
+            append_by_us: None,
+            unsynced: VecDeque::new(),
+            durable_ticket: 0,
+            sealed_at_us: 0,
+            recent_sync_time: Duration::ZERO,
+        }
     }
 
     /// If not, a sync is in progress, and its end is the time to ask again.
@@ -66,23 +74,25 @@ impl Committer {
 
     pub fn append_due(&mut self, engine: &Engine, now_us: u64) {
         let Some(first) = self.kept.first() else { return };
-        let by_us = now_us + match engine.waiting_for(first.number) {
-            Waiting::Someone => 0,
-            Waiting::Bookkeeping => BOOKKEEPING_DELAY_US,
-            Waiting::NoOne => UNWAITED_DELAY_US,
-        };
+        let by_us = now_us
+            + match engine.waiting_for(first.number) {
+                Waiting::Someone => 0,
+                Waiting::Bookkeeping => BOOKKEEPING_DELAY_US,
+                Waiting::NoOne => UNWAITED_DELAY_US,
+            };
         self.append_by_us = Some(self.append_by_us.map_or(by_us, |planned_us| planned_us.min(by_us)));
         if self.append_by_us.take_if(|by_us| *by_us <= now_us).is_none() {
             return;
         }
-        let is_cheap = std::mem::take(&mut self.kept_bytes) <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
+        let is_cheap =
+            std::mem::take(&mut self.kept_bytes) <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
         let is_inline = is_cheap && self.unsynced.is_empty() && !engine.is_ready();
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
         for (index, Record { number, bytes }) in self.kept.drain(..).enumerate() {
             let ticket = if bytes.is_empty() {
                 self.log.barrier()
             } else if Some(index) != last {
-                self.log.stage(bytes)
+                self.log.append(bytes)
             } else if is_inline {
                 self.log.append_here(bytes)
             } else {

@@ -84,7 +84,10 @@ impl Running {
             KernelInput::Compiled { id, request: Err(why), .. } => {
                 self.port.reply([(id, Reply::Admin(Box::new(Err(AdminError(why)))))]);
             }
-            KernelInput::Acted(what) => { engine.kernel_mut().record_action(what); self.committer.hurry(); }
+            KernelInput::Acted(what) => {
+                engine.kernel_mut().record_action(what);
+                self.committer.hurry();
+            }
         }
     }
 
@@ -140,10 +143,14 @@ impl Running {
         if self.is_unsealed && self.committer.wants_seal(now.steady_us) {
             self.is_unsealed = false;
             if let Some(record) = self.engine.seal() {
-                self.committer.take(record, now.steady_us); } }
-if !may_work { self.committer.hurry(); }
-self.committer.append_due(&self.engine, now.steady_us);
-self.open_gate()
+                self.committer.take(record, now.steady_us);
+            }
+        }
+        if !may_work {
+            self.committer.hurry();
+        }
+        self.committer.append_due(&self.engine, now.steady_us);
+        self.open_gate()
     }
 
     /// Whether a turn would get something done now. Work that is only waiting to be sealed waits for the log.
