@@ -12,6 +12,7 @@ use vatkeep_wire::KernelId;
 use crate::operator::{Operator, ask};
 use crate::output::{Consent, cells, count, fields, or_dash, size};
 use crate::paging::Pages;
+use crate::status::wait_until_cleared;
 
 /// A member of the roster, or a kernel that was one, as the kernel and its links know it.
 #[derive(Serialize)]
@@ -139,7 +140,7 @@ impl PeerVerb {
                 consent.ask(format_args!(
                     "This parts with {} ({}) for good. {} are waiting on it.\n\
                      The entries become dead letters. The promises are rejected, in doubt unless their calls never left.\n\
-                     {} references to its objects break, and it loses {} references to ours.",
+                     References that break: {} to its objects, and {} from it to ours.",
                     peer.name,
                     peer.state,
                     peer.owed(),
@@ -147,6 +148,7 @@ impl PeerVerb {
                     peer.count(|it| it.exports),
                 ))?;
                 operator.admin.kernel(Command::RetirePeer { peer: peer.id }).await?;
+                wait_until_cleared(operator).await?;
                 eprintln!("See `vatkeep dead-letter list` and `vatkeep broken list`.");
                 operator.output.done(format_args!("Retired {}.", peer.name))
             }

@@ -6,6 +6,7 @@ use vatkeep_kernel::admin::{Action, Break, Command, DeadLetter};
 use crate::operator::{Operator, ask};
 use crate::output::{cells, or_dash, time};
 use crate::paging::{Pages, export};
+use crate::status::wait_until_cleared;
 
 #[derive(clap::Subcommand)]
 pub enum DeadLetterVerb {
@@ -17,6 +18,7 @@ pub enum DeadLetterVerb {
 
 impl DeadLetterVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
+        wait_until_cleared(operator).await?;
         let fetch =
             async |export, paging| ask!(operator, Command::DeadLetters { export, paging } => DeadLetters);
         match self {
@@ -50,6 +52,7 @@ pub enum BrokenVerb {
 impl BrokenVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
         let Self::List(pages) = self;
+        wait_until_cleared(operator).await?;
         let fetch = async |paging| ask!(operator, Command::Breaks { paging } => Breaks);
         let row = |it: &Break| {
             cells![it.id, time(it.at), operator.name(it.peer), it.incarnation, it.kind, it.local]

@@ -54,6 +54,23 @@ fn describe(status: &Status, peers: &[Peer]) -> Vec<(&'static str, String)> {
     lines
 }
 
+/// The progress of each job that is clearing up after an ended incarnation or a retired peer.
+async fn clearing(operator: &Operator) -> Result<Vec<String>> {
+    let jobs = operator.admin.status().await?.jobs;
+    Ok(jobs.iter().filter(|job| job.what.starts_with("clearing")).map(progress).collect())
+}
+
+/// Waits for those jobs, so that the dead letters and breaks that they make are all listed.
+pub async fn wait_until_cleared(operator: &Operator) -> Result<()> {
+    let cleared = async {
+        while !clearing(operator).await?.is_empty() {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        Ok(())
+    };
+    with_progress(cleared, async || clearing(operator).await.unwrap_or_default().join("; ")).await
+}
+
 fn progress(job: &JobInfo) -> String {
     format!("{}: {} rows done", job.what, job.rows_done)
 }

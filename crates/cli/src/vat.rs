@@ -136,7 +136,7 @@ fn call_row(call: &CallInfo) -> Vec<String> {
         (Some(trap), _) => format!("trapped: {trap}"),
         (None, []) => "sleeping".into(),
         (None, [only]) => format!("waits on promise {only}"),
-        (None, [first, rest @ ..]) => format!("waits on promise {first} and {} more", rest.len()),
+        (None, [first, ..]) => format!("waits on promise {first} and others"),
     };
     let code = if call.old_code { "old" } else { "current" };
     cells![call.id, call.vat, call.label, code, or_dash(call.deadline.map(time)), state]

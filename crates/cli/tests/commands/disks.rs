@@ -240,6 +240,37 @@ async fn retiring_a_peer_shows_the_cost_first_and_then_frees_the_money_held_else
 
     assert_eq!(stuck.await.unwrap()["outcome"], "refunded");
     assert_eq!(world.account(0).await, (-5, 0));
-    escrow.until("dead-letter list", "PeerRetired").await;
+    assert!(escrow.ok("dead-letter list").await.contains("PeerRetired"));
     assert!(escrow.ok("action export").await.to_lowercase().contains("retire"));
+}
+
+#[tokio::test]
+async fn a_commit_whose_ledger_lost_its_disk_is_in_doubt_and_is_never_refunded_on_a_guess() {
+    let world = World::new().await;
+    let (escrow, bank) = (world.at(0), world.at(2));
+    world.settle("first", 5).await;
+    world.quiet().await;
+    bank.ok("backup before").await;
+    world.network.kill(1);
+    let settlement = world.submit("doubtful", 40);
+    // The teller, and now the hold.
+    let has_hold = async || escrow.json("peer show k2").await["streams"]["imports"] == 2;
+    eventually("the escrow had the second bank's hold", has_hold).await;
+    world.network.wipe(2).unwrap();
+    world.restart(1).await;
+    eventually("the first bank had paid", async || world.account(0).await == (-45, 0)).await;
+
+    bank.ok("restore before").await;
+    bank.ok("incarnation new --yes").await;
+    world.restart(2).await;
+    let status = settlement.await.unwrap();
+    assert_eq!((&status["outcome"], &status["in_doubt"]), (&"committed".into(), &[1].into()));
+    assert_eq!(escrow.call("escrow in_doubt").await["rows"][0]["amount"], 40);
+
+    for _ in 0..2 {
+        bank.ok("call ledger adjust '\"doubtful\"' 1 1 40 '\"lost with the disk\"'").await;
+        escrow.ok("call escrow resolve '\"doubtful\"' 1 '\"commit\"' '\"adjusted at the ledger\"'").await;
+    }
+    assert_eq!((world.account(0).await, world.account(1).await), ((-45, 0), (45, 0)));
+    assert_eq!(escrow.call("escrow in_doubt").await["rows"], serde_json::json!([]));
 }

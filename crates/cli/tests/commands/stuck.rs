@@ -125,3 +125,26 @@ async fn no_listing_log_or_open_file_holds_a_secret() {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
     }
 }
+
+#[tokio::test]
+async fn a_call_suspended_across_an_upgrade_and_a_crash_is_listed_and_finishes_on_its_old_code() {
+    let world = World::new().await;
+    let escrow = world.at(0);
+    world.network.kill(2);
+    let suspended = world.submit("across", 3);
+    eventually("the money was on hold", async || world.account(0).await.1 == 3).await;
+    assert_eq!(escrow.rows("vat calls --stuck").await.len(), 0);
+
+    // An empty custom section named "v2" makes it another module.
+    escrow.put("v2.wasm", [vatkeep_vats::ESCROW, b"\x00\x03\x02v2"].concat());
+    let before = escrow.rows("vat list").await[0]["code"].clone();
+    escrow.ok("vat upgrade escrow v2.wasm").await;
+    world.network.kill(0);
+    world.restart(0).await;
+    assert_ne!(escrow.rows("vat list").await[0]["code"], before);
+    assert_eq!(escrow.rows("vat calls --stuck").await[0]["old_code"], true);
+
+    world.restart(2).await;
+    assert_eq!(suspended.await.unwrap(), committed("across"));
+    assert_eq!(escrow.rows("vat calls").await.len(), 0);
+}
