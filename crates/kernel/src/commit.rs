@@ -10,7 +10,7 @@ use vatkeep_wire::record::{self, Change};
 use crate::{
     Kernel, Sealed,
     boot::stored_meta,
-    state::{Backing, META_KEY, SHARDS, Tables},
+    state::{Backing, META_KEY},
 };
 
 /// How many epochs' volume may wait for a checkpoint.
@@ -29,8 +29,8 @@ pub(crate) struct Log {
     last_record_us: u64,
     last_record_bytes: usize,
     last_cut_was_idle: bool,
-    /// The next shard to sweep, counting through all tables.
-    sweep: Option<usize>,
+    /// The table and the place in it that a sweep has reached.
+    sweep: Option<(usize, usize)>,
     scratch: Vec<u8>,
 }
 
@@ -132,7 +132,7 @@ impl Kernel {
         if epoch > backing.checkpointed.get() {
             backing.checkpointed.set(epoch);
             self.log.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
-            self.log.sweep.get_or_insert(0);
+            self.log.sweep.get_or_insert((0, 0));
         }
     }
 
@@ -148,15 +148,18 @@ impl Kernel {
 
     /// Sweeps about `rows` cached rows. It keeps pace with the work that fills the cache, so it is not scheduled.
     pub(crate) fn sweep_cache(&mut self, rows: usize) {
-        let mut next = self.log.sweep.unwrap_or(0);
-        if next == 0 {
+        let (first, mut from) = self.log.sweep.take().unwrap_or_default();
+        if (first, from) == (0, 0) {
             self.log.backing.loaded_bytes.set(0);
         }
-        let (tables, mut looked) = (self.db.all(), 0);
-        while looked < rows && next < Tables::COUNT * SHARDS {
-            looked += tables[next / SHARDS].sweep(next % SHARDS, self.log.last_cut_was_idle);
-            next += 1;
+        let mut left = rows;
+        for (number, table) in self.db.all().into_iter().enumerate().skip(first) {
+            let places = table.sweep(from, left, self.log.last_cut_was_idle);
+            if from + left < places {
+                self.log.sweep = Some((number, from + left));
+                return;
+            }
+            (left, from) = (left - places.saturating_sub(from), 0);
         }
-        self.log.sweep = (next < Tables::COUNT * SHARDS).then_some(next);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A row's key is its table's tag, then the key's parts, big-endian. Its value is postcard. Tag 0 is [`Meta`].
 
+mod cache;
 mod ids;
 mod key;
 mod rows;
@@ -15,7 +16,7 @@ use std::rc::Rc;
 pub(crate) use ids::*;
 pub(crate) use key::{Key, Tail, key_via};
 pub(crate) use rows::*;
-pub(crate) use table::{AnyTable, Backing, SHARDS, Table};
+pub(crate) use table::{AnyTable, Backing, Table};
 use vatkeep_abi::CodeId;
 use vatkeep_wire::{Export, KernelId, Question, Token};
 

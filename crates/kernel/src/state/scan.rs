@@ -2,11 +2,11 @@
 //!
 //! Scans do not fill the cache, so a long one costs no memory.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::collections::BTreeMap;
 
 use super::{
     Key,
-    table::{Frozen, Row, Table, decode, shard_of, write_key},
+    table::{Frozen, Row, Table, decode, write_key},
 };
 
 impl<K: Key, V: Row> Table<K, V> {
@@ -84,18 +84,16 @@ impl<K: Key, V: Row> Table<K, V> {
             return;
         }
         let checkpointed = self.backing.checkpointed.get();
-        let keys = self.shards.iter_mut().flatten().filter_map(|row| {
+        let keys = self.cache.range(0..usize::MAX).filter_map(|place| {
+            let (key, row) = self.cache.at_mut(place)?;
             row.indexed = row.value.is_some() && (row.changed || row.written > checkpointed);
-            row.indexed.then(|| row.key.clone())
+            row.indexed.then(|| key.clone())
         });
         self.index = Some(keys.collect());
     }
 
     fn merge(&self, start: &K, mut visit: impl FnMut(&K, &V) -> bool) {
-        let cached = |key: &K| {
-            let hash = self.backing.hasher.hash_one(key);
-            self.shards[shard_of(hash)].find(hash, |row| row.key == *key).map(|row| row.value.as_ref())
-        };
+        let cached = |key: &K| Some(self.cache.at(self.cache.search(key)?)?.1.value.as_ref());
         let indexed = |key: &K| cached(key).flatten().expect("indexed rows are live and in memory");
         let mut recent = self.index.as_ref().expect("the index was built").range(start..).peekable();
         let mut going = true;

@@ -7,20 +7,19 @@
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
-    hash::BuildHasher,
     rc::Rc,
 };
 
 use foldhash::fast::FixedState;
-use hashbrown::{HashTable, hash_table::Entry};
 use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_wire::record::{self, Change};
 
-use super::Key;
+use super::{
+    Key,
+    cache::{Cache, Place},
+};
 use crate::Storage;
 
-/// Tables are split so that growing or sweeping one is never a long pause.
-pub(crate) const SHARDS: usize = 32;
 /// Roughly what a row costs in memory beyond its encoding.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
@@ -59,8 +58,7 @@ impl Backing {
     }
 }
 
-pub(super) struct Cached<K, V> {
-    pub key: K,
+pub(super) struct Cached<V> {
     /// `None` is a row known to be absent.
     pub value: Option<V>,
     /// The epoch of its last write.
@@ -76,10 +74,9 @@ pub(super) struct Cached<K, V> {
     pub indexed: bool,
 }
 
-impl<K, V> Cached<K, V> {
-    fn new(key: K, value: Option<V>) -> Self {
+impl<V> Cached<V> {
+    fn new(value: Option<V>) -> Self {
         Self {
-            key,
             value,
             written: 0,
             born: 0,
@@ -103,11 +100,14 @@ pub(super) struct Frozen<K, V> {
 pub(crate) struct Table<K, V> {
     pub(super) tag: u8,
     pub(super) backing: Rc<Backing>,
-    pub(super) shards: Box<[HashTable<Cached<K, V>>; SHARDS]>,
-    changed: Vec<K>,
+    pub(super) cache: Cache<K, Cached<V>>,
+    /// Rows to log. A place may have been freed or reused since, so only a row's own flag counts.
+    changed: Vec<Place>,
     pub(super) rows: u64,
     /// When this equals `rows`, a key that is not in memory is absent.
     cached_rows: u64,
+    /// The last key that the storage was found to lack, until a row is created.
+    absent: Option<K>,
     /// Every live row that the storage may lack. Built on the first scan and, unless `ordered`, dropped when idle.
     pub(super) index: Option<BTreeSet<K>>,
     ordered: bool,
@@ -121,20 +121,16 @@ pub(super) fn decode<V: Row>(bytes: &[u8]) -> V {
     postcard::from_bytes(bytes).expect("a row that passed its checksum decodes")
 }
 
-#[inline]
-pub(super) fn shard_of(hash: u64) -> usize {
-    (hash >> 40) as usize % SHARDS
-}
-
 impl<K: Key, V: Row> Table<K, V> {
     pub fn new(tag: u8, ordered: bool, backing: &Rc<Backing>) -> Self {
         Self {
             tag,
             backing: backing.clone(),
-            shards: Box::new(std::array::from_fn(|_| HashTable::new())),
+            cache: Cache::new(backing.hasher.clone()),
             changed: Vec::new(),
             rows: 0,
             cached_rows: 0,
+            absent: None,
             index: ordered.then(BTreeSet::new),
             ordered,
             scanned: false,
@@ -153,21 +149,33 @@ impl<K: Key, V: Row> Table<K, V> {
 
     #[inline]
     pub fn get(&mut self, key: &K) -> Option<&V> {
-        self.find(key, false, |_| false)?.value.as_ref()
+        let place = self.locate(key)?;
+        self.row(place).value.as_ref()
     }
 
     /// The row will be logged whether or not the caller changes it.
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.find(key, false, |row| row.value.is_some())?.value.as_mut()
+        let place = self.locate(key).filter(|place| self.row(*place).value.is_some())?;
+        self.write(place).value.as_mut()
     }
 
     /// Adds a row that the caller knows to be absent, without reading the storage.
     #[inline]
     pub fn create(&mut self, key: K, value: V) {
-        let row = self.find(&key, true, |_| true).expect("an absent row is made");
-        assert!(row.value.replace(value).is_none(), "a created row was absent");
-        self.note_birth(&key);
+        self.rows += 1;
+        self.cached_rows += 1;
+        self.absent = None;
+        if let Some((from, upto)) = &mut self.gap
+            && key >= *from
+            && key < *upto
+        {
+            upto.clone_from(&key);
+        }
+        let place = self.cache.search(&key).unwrap_or_else(|| self.cache.insert(key, Cached::new(None)));
+        let row = self.write(place);
+        assert!(row.value.is_none(), "a created row was absent");
+        row.value = Some(value);
     }
 
     /// Returns the row that it replaces.
@@ -181,92 +189,88 @@ impl<K: Key, V: Row> Table<K, V> {
 
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let row = self.find(key, false, |row| row.value.is_some())?;
-        let value = row.value.take()?;
-        let (unlogged, indexed) = (row.unlogged, std::mem::take(&mut row.indexed));
-        if indexed && let Some(index) = &mut self.index {
+        let place = self.locate(key).filter(|place| self.row(*place).value.is_some())?;
+        let row = self.change(place);
+        let (value, unlogged) = (row.value.take(), row.unlogged);
+        if std::mem::take(&mut row.indexed)
+            && let Some(index) = &mut self.index
+        {
             index.remove(key);
         }
         if unlogged {
-            self.forget(key);
+            self.cache.remove(place);
         }
         self.rows -= 1;
         self.cached_rows -= 1;
-        Some(value)
+        value
     }
 
     #[inline]
-    fn note_birth(&mut self, key: &K) {
-        self.rows += 1;
-        self.cached_rows += 1;
-        if let Some((from, upto)) = &mut self.gap
-            && key >= from
-            && key < upto
-        {
-            upto.clone_from(key);
-        }
+    fn row(&mut self, place: Place) -> &mut Cached<V> {
+        self.cache.at_mut(place).expect("the place was just found").1
     }
 
-    fn forget(&mut self, key: &K) {
-        let hash = self.backing.hasher.hash_one(key);
-        if let Ok(entry) = self.shards[shard_of(hash)].find_entry(hash, |row| row.key == *key) {
-            entry.remove();
-        }
-    }
-
-    /// Brings a row into memory and, if `will_write` says so, notes that it is about to change.
+    /// Brings a row into memory. One that is absent may have no place.
     #[inline]
-    fn find(
-        &mut self,
-        key: &K,
-        absent: bool,
-        will_write: impl FnOnce(&Cached<K, V>) -> bool,
-    ) -> Option<&mut Cached<K, V>> {
-        let backing = &*self.backing;
-        let hash = backing.hasher.hash_one(key);
-        let shard = &mut self.shards[shard_of(hash)];
-        let row = match shard.entry(hash, |row| row.key == *key, |row| backing.hasher.hash_one(&row.key)) {
-            Entry::Occupied(entry) => {
-                let row = entry.into_mut();
-                row.used = true;
-                row
+    fn locate(&mut self, key: &K) -> Option<Place> {
+        match self.cache.find(key) {
+            Some(place) => {
+                self.row(place).used = true;
+                Some(place)
             }
-            Entry::Vacant(entry) if absent => entry.insert(Cached::new(key.clone(), None)).into_mut(),
-            Entry::Vacant(_) if self.cached_rows == self.rows => return None,
-            Entry::Vacant(entry) => {
-                let value = load(backing, self.tag, key)?;
-                self.cached_rows += 1;
-                entry.insert(Cached::new(key.clone(), Some(value))).into_mut()
-            }
+            None if self.cached_rows == self.rows => None,
+            None => self.load(key),
+        }
+    }
+
+    #[inline(never)]
+    fn load(&mut self, key: &K) -> Option<Place> {
+        // A write usually follows a read of the same key.
+        if self.absent.as_ref() == Some(key) {
+            return None;
+        }
+        let Some(value) = load(&self.backing, self.tag, key) else {
+            self.absent = Some(key.clone());
+            return None;
         };
-        if !will_write(row) {
-            return Some(row);
-        }
+        self.cached_rows += 1;
+        Some(self.cache.insert(key.clone(), Cached::new(Some(value))))
+    }
+
+    /// Notes that a row is about to change.
+    #[inline]
+    fn change(&mut self, place: Place) -> &mut Cached<V> {
+        let (key, row) = self.cache.at_mut(place).expect("the place was just found");
         if let Some(frozen) = &mut self.frozen
             && *key >= frozen.cursor
         {
             frozen.saved.entry(key.clone()).or_insert_with(|| row.value.clone());
         }
         if !row.changed {
-            if row.value.is_none() && row.written <= backing.checkpointed.get() {
-                row.born = backing.epoch.get();
+            if row.value.is_none() && row.written <= self.backing.checkpointed.get() {
+                row.born = self.backing.epoch.get();
                 row.unlogged = true;
             }
             row.changed = true;
-            self.changed.push(key.clone());
-            backing.changed.set(true);
+            self.changed.push(place);
+            self.backing.changed.set(true);
         }
-        if !row.indexed
-            && let Some(index) = &mut self.index
+        row
+    }
+
+    /// Notes that a row is about to change, and will be live.
+    #[inline]
+    fn write(&mut self, place: Place) -> &mut Cached<V> {
+        if let Some(index) = &mut self.index
+            && let Some((key, row)) = self.cache.at_mut(place)
+            && !std::mem::replace(&mut row.indexed, true)
         {
             index.insert(key.clone());
-            row.indexed = true;
         }
-        Some(row)
+        self.change(place)
     }
 }
 
-#[inline(never)]
 fn load<K: Key, V: Row>(backing: &Backing, tag: u8, key: &K) -> Option<V> {
     let mut buffer = backing.key_buffer.borrow_mut();
     write_key(&mut buffer, tag, key);
@@ -292,9 +296,9 @@ pub(crate) trait AnyTable {
     fn log(&mut self, record: &mut record::Writer, scratch: &mut Vec<u8>);
     /// Applies a logged change, whose key starts with this table's tag. Returns `None` if it is malformed.
     fn replay(&mut self, change: Change<'_>) -> Option<()>;
-    /// Lets go of one shard's checkpointed rows: those not used since its last sweep, or with `all`, every one.
-    /// Returns how many rows it looked at.
-    fn sweep(&mut self, shard: usize, all: bool) -> usize;
+    /// Looks at `count` places from `from` on, and lets go of their checkpointed rows: those not used since the last
+    /// sweep, or with `all`, every one. Returns how many places there are.
+    fn sweep(&mut self, from: usize, count: usize, all: bool) -> usize;
 }
 
 impl<K: Key, V: Row> AnyTable for Table<K, V> {
@@ -310,16 +314,12 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         let epoch = backing.epoch.get();
         let mut key_bytes = backing.key_buffer.borrow_mut();
         let mut pinned = backing.pinned_bytes.get();
-        for key in self.changed.drain(..) {
-            let hash = backing.hasher.hash_one(&key);
-            let Ok(mut entry) = self.shards[shard_of(hash)].find_entry(hash, |row| row.key == key) else {
-                continue;
-            };
-            let row = entry.get_mut();
+        for place in self.changed.drain(..) {
+            let Some((key, row)) = self.cache.at_mut(place) else { continue };
             if !std::mem::take(&mut row.changed) {
                 continue;
             }
-            write_key(&mut key_bytes, self.tag, &key);
+            write_key(&mut key_bytes, self.tag, key);
             let key = &key_bytes[..];
             scratch.clear();
             if let Some(value) = &row.value {
@@ -337,7 +337,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
                 pinned = pinned.saturating_sub(row.weight as usize);
             }
             if row.value.is_none() && row.born == epoch {
-                entry.remove();
+                self.cache.remove(place);
                 continue;
             }
             row.unlogged = false;
@@ -357,15 +357,12 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             Change::Delete { key } => (key, None),
         };
         let key = K::read(&mut key.get(1..)?)?;
-        let (epoch, hasher) = (self.backing.epoch.get(), &self.backing.hasher);
-        let hash = hasher.hash_one(&key);
-        let entry =
-            self.shards[shard_of(hash)].entry(hash, |row| row.key == key, |row| hasher.hash_one(&row.key));
-        let mut entry = entry.or_insert_with(|| {
+        let epoch = self.backing.epoch.get();
+        let place = self.cache.search(&key).unwrap_or_else(|| {
             let born = if matches!(change, Change::Create { .. }) { epoch } else { 0 };
-            Cached { born, ..Cached::new(key.clone(), None) }
+            self.cache.insert(key.clone(), Cached { born, ..Cached::new(None) })
         });
-        let row = entry.get_mut();
+        let (_, row) = self.cache.at_mut(place)?;
         self.cached_rows = self.cached_rows + u64::from(value.is_some()) - u64::from(row.value.is_some());
         row.value = value;
         row.written = epoch;
@@ -378,35 +375,36 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             };
         }
         if row.value.is_none() && row.born == epoch {
-            entry.remove();
+            self.cache.remove(place);
         }
         Some(())
     }
 
-    fn sweep(&mut self, shard: usize, all: bool) -> usize {
-        if shard == 0 && !self.ordered && !std::mem::take(&mut self.scanned) {
+    fn sweep(&mut self, from: usize, count: usize, all: bool) -> usize {
+        if from == 0 && !self.ordered && !std::mem::take(&mut self.scanned) {
             self.index = None;
         }
-        let (checkpointed, hasher) = (self.backing.checkpointed.get(), &self.backing.hasher);
-        let shard = &mut self.shards[shard];
-        let looked = shard.len();
-        shard.retain(|row| {
+        let (checkpointed, places) = (self.backing.checkpointed.get(), self.cache.places());
+        // Backwards, so that the freed places are taken again in the order of their addresses.
+        for place in self.cache.range(from..from + count).rev() {
+            let Some((key, row)) = self.cache.at_mut(place) else { continue };
             if row.changed || row.written > checkpointed {
-                return true;
+                continue;
             }
             if std::mem::take(&mut row.indexed)
                 && let Some(index) = &mut self.index
             {
-                index.remove(&row.key);
+                index.remove(key);
             }
-            let keep = std::mem::take(&mut row.used) && !all && row.value.is_some();
-            self.cached_rows -= u64::from(!keep && row.value.is_some());
-            keep
-        });
-        let needed = if all { shard.len() } else { looked };
-        if shard.capacity() > 4 * needed {
-            shard.shrink_to(needed, |row| hasher.hash_one(&row.key));
+            if !std::mem::take(&mut row.used) || all || row.value.is_none() {
+                self.cached_rows -= u64::from(row.value.is_some());
+                self.cache.remove(place);
+            }
         }
-        looked
+        let sparse = self.cache.len() * if all { 2 } else { 64 } < places && places > 256;
+        if from + count >= places && sparse && self.changed.is_empty() {
+            self.cache.compact();
+        }
+        places
     }
 }

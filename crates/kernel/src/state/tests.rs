@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use vatkeep_wire::record::{self, Change};
 
-use super::{AnyTable, Backing, SHARDS, Table};
+use super::{AnyTable, Backing, Table};
 use crate::Storage;
 
 #[derive(Clone, Default)]
@@ -69,7 +69,7 @@ impl Rig {
 fn a_table_always_reads_like_a_plain_map() {
     for seed in 0..300 {
         let mut random = fastrand::Rng::with_seed(seed);
-        let (ordered, keys) = (random.bool(), random.u64(3..60));
+        let (ordered, keys) = (random.bool(), [3, 20, 60, 900][random.usize(..4)]);
         let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, ordered);
         let mut model = BTreeMap::new();
         let mut frozen: Option<(BTreeMap<u64, u64>, BTreeMap<u64, u64>)> = None;
@@ -93,7 +93,7 @@ fn a_table_always_reads_like_a_plain_map() {
                 70..80 => _ = rig.seal(random.u32(..3) == 0),
                 80..84 => rig.checkpoint(),
                 84..88 => rig.backing.checkpointed.set(rig.covered),
-                88..92 => (0..SHARDS).for_each(|shard| _ = rig.table.sweep(shard, random.bool())),
+                88..92 => _ = rig.table.sweep(0, random.usize(1..600), random.bool()),
                 92 => {
                     rig.seal(false);
                     rig = Rig::open(rig.rows, rig.covered, rig.log, model.len(), ordered);
@@ -129,5 +129,5 @@ fn a_row_that_dies_in_its_batch_is_never_logged_and_in_its_epoch_leaves_nothing_
     assert_eq!(rig.seal(false), 1);
     rig.table.remove(&2);
     assert_eq!(rig.seal(false), 1);
-    assert!(rig.table.shards.iter().all(|shard| shard.is_empty()));
+    assert_eq!(rig.table.cache.len(), 0);
 }
