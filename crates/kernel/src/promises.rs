@@ -45,9 +45,10 @@ impl Kernel {
             waiter: false,
             report: report.map(Box::new),
         };
-        self.db
-            .promises
-            .create(id, Promise { holds: Holds::default(), state: PromiseState::Pending(pending) });
+        self.db.promises.create(
+            id,
+            Promise { holds: Holds::default(), state: PromiseState::Pending(pending), origin: None },
+        );
         self.meta.open_promises += 1;
     }
 

@@ -82,14 +82,32 @@ impl Kernel {
     }
 
     pub(crate) fn route(&mut self, target: Slot, call: Call) {
-        let way = self.way(target);
-        self.send_along(way, call);
+        match self.way(target) {
+            Way::Broken(Code::BadTarget) => self.refuse_target(target, &call),
+            way => self.send_along(way, call),
+        }
+    }
+
+    /// Fails a call to something that is no object. If that is a rejected promise, the error says how it was rejected.
+    pub(crate) fn refuse_target(&mut self, target: Slot, call: &Call) {
+        let mut error = undeliverable(Code::BadTarget);
+        if let Slot::Promise(id) = target
+            && let end = self.last_leader(id)
+            && let Some(Err(cause)) = self.outcome(end).map(|outcome| &**outcome)
+        {
+            // A chain of pipelined calls all give the first cause.
+            error.message = match cause.code {
+                Code::BadTarget => cause.message.clone(),
+                code => format!("the call's target was rejected as {}", code.name()),
+            };
+        }
+        self.fail(call.reply, &call.method, error);
     }
 
     pub(crate) fn send_along(&mut self, way: Way, call: Call) {
         match way {
             Way::Vat(vat, target) => self.enqueue(vat, Task::Call { target, call }),
-            Way::Peer(pair, target, slot) => self.send_call(pair, target, slot, &call),
+            Way::Peer(pair, target, slot) => self.send_call(pair, target, slot, &call, 0),
             Way::Behind(promise) => self.queue_behind(promise, call),
             Way::Broken(code) => self.fail(call.reply, &call.method, undeliverable(code)),
         }

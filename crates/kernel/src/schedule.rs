@@ -17,6 +17,8 @@ const STEP_NS: u64 = 300;
 pub(crate) const ROW_NS: u64 = 400;
 /// How many cached rows are swept for each microsecond of other work.
 const SWEPT_PER_US: u64 = 8;
+/// Several times what a peer needs to take a drop.
+const REST_PER_DROP_US: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
 pub(crate) enum Source {
@@ -42,6 +44,8 @@ pub(crate) struct Scheduler {
     accounts: Lookup<Source, Account>,
     /// The estimated cost of everything since boot.
     pub spent_ns: u64,
+    /// When jobs and collection may go on. A mass drop rests, so that it never fills a stream ahead of calls.
+    sweeping_at_us: u64,
 }
 
 impl Scheduler {
@@ -84,8 +88,8 @@ impl Kernel {
         let now = self.clock.now.steady_us;
         for (source, ready) in [
             (Source::Timers, self.next_timer_us().is_some_and(|due| due <= now)),
-            (Source::Released, !self.db.released.is_empty()),
-            (Source::Jobs, !self.db.jobs.is_empty()),
+            (Source::Released, !self.db.released.is_empty() && self.scheduler.sweeping_at_us <= now),
+            (Source::Jobs, !self.db.jobs.is_empty() && self.scheduler.sweeping_at_us <= now),
             (Source::Cycles, self.next_trace_us().is_some_and(|due| due <= now)),
         ] {
             if ready {
@@ -99,8 +103,15 @@ impl Kernel {
         let debt = self.scheduler.accounts[&source].debt_ns;
         let mut more = true;
         while more && debt + (self.scheduler.spent_ns - start) < TURN_NS {
+            let drops = self.peers.crowding_drops;
             more = self.step(source);
             self.finish_step();
+            if matches!(source, Source::Released | Source::Jobs) && self.peers.crowding_drops > drops {
+                let rest_us = (self.peers.crowding_drops - drops) * REST_PER_DROP_US;
+                self.scheduler.sweeping_at_us =
+                    self.scheduler.sweeping_at_us.max(self.clock.now.steady_us) + rest_us;
+                more = false;
+            }
             self.scheduler.spent_ns += STEP_NS;
         }
         let account = self.scheduler.accounts.get_mut(&source).expect("a ready source has an account");
@@ -129,10 +140,13 @@ impl Kernel {
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
         let upkeep = [self.sweep_is_due().then_some(now), self.idle_cut_at(), self.peers.trim_at];
-        let ready =
-            !self.scheduler.ready.is_empty() || !self.db.jobs.is_empty() || !self.db.released.is_empty();
-        let work =
-            [ready.then_some(now), self.next_timer_us(), self.next_trace_us(), self.vats.next_rested_us()];
+        let sweeping = !self.db.jobs.is_empty() || !self.db.released.is_empty();
+        let ready = if self.scheduler.ready.is_empty() {
+            sweeping.then_some(self.scheduler.sweeping_at_us)
+        } else {
+            Some(now)
+        };
+        let work = [ready, self.next_timer_us(), self.next_trace_us(), self.vats.next_rested_us()];
         let can_work = self.is_running() && !self.is_stalled();
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()
     }

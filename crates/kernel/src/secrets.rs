@@ -3,11 +3,11 @@
 use std::hash::Hasher;
 
 use siphasher::sip128::{Hasher128, SipHasher24};
-use vatkeep_wire::{Export, Mark, Tag};
+use vatkeep_wire::{Export, Mark, Name, Tag};
 
 use crate::{
     ClientValue, Kernel,
-    state::{Branch, ObjectId},
+    state::{Branch, ObjectId, PromiseId},
 };
 
 pub(crate) struct Secrets {
@@ -52,6 +52,7 @@ enum Purpose {
     Tag,
     Mark,
     Call,
+    Promise,
 }
 
 impl Kernel {
@@ -72,6 +73,12 @@ impl Kernel {
     /// The name of our object that branch `born` made.
     pub(crate) fn export_name(&self, id: ObjectId, born: u32) -> Export {
         Export { number: id.0, tag: self.sign(Purpose::Tag, self.secrets.branches[born as usize].id, id.0) }
+    }
+
+    /// The name by which we know our promise if it is passed back to us during this boot.
+    pub(crate) fn promise_name(&self, id: PromiseId) -> Name {
+        let tag = self.sign(Purpose::Promise, self.secrets.branches[self.secrets.branch() as usize].id, id.0);
+        Name { home: self.identity.id, incarnation: self.identity.incarnation, number: id.0, tag }
     }
 
     /// The mark of the last sealed record.

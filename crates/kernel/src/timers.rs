@@ -100,6 +100,7 @@ impl Kernel {
                     self.reject(promise, Rejection::new(Code::Overdue, Effect::Ran, text));
                 }
                 Timer::Lease(token) => self.end_lease(token),
+                Timer::Release(promise) => self.release(promise, crate::holds::By::Root),
                 Timer::Outcome(key) => drop(self.db.outcomes.remove(&key)),
             }
         }

@@ -38,8 +38,11 @@ pub enum Reference {
     Yours(Export),
     /// A third kernel's object. The sender holds it until the receiver sends [`Entry::Release`] with this pin.
     Third { name: Name, pin: u64 },
-    /// A promise whose outcome the sender will relay as [`Question::Passed`].
-    Promise(u64),
+    /// A promise whose outcome the sender will relay as [`Question::Passed`] of `number`. `origin` names the promise
+    /// that was passed first, however many kernels have relayed it since. Only that one's kernel acts on the name: it
+    /// uses its own promise in place of the relay. Otherwise promises of two kernels that are fulfilled with each
+    /// other would unroll for ever.
+    Promise { number: u64, origin: Name },
     /// A reference that no longer names anything.
     Broken(Code),
 }
@@ -76,12 +79,16 @@ pub enum ReplyTo {
 pub enum Entry<'a> {
     /// An empty `method` is a flush: the target's kernel answers it in its turn without running the vat, which
     /// shows the asker that its earlier calls along the same path have arrived.
+    ///
+    /// `hops` is how many kernels in a row have passed the call on to another promise. After a few, the call waits
+    /// where it is for its target to settle, so it cannot chase promises that follow each other in a ring.
     Call {
         target: Target,
         method: &'a str,
         #[serde(borrow)]
         args: Payload<'a>,
         reply: ReplyTo,
+        hops: u8,
     },
     /// From the decider. The value is never just a promise. With `keep`, later entries may mention the passed
     /// promise again until [`Entry::Forget`], which lets settled promises that hold each other be sent finitely.

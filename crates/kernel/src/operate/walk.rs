@@ -5,7 +5,7 @@ use vatkeep_wire::{Question, Token};
 use crate::{
     Kernel,
     objects::{first_map_key, key_slot},
-    state::{CallId, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, Slot, VatId, Work},
+    state::{CallId, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId, Work},
 };
 
 /// What a hold belongs to.
@@ -50,6 +50,7 @@ impl Kernel {
         db.pins.freeze((pair, 0));
         db.urls.freeze(Token::default());
         db.jobs.freeze(0);
+        db.expiries.freeze((0, 0));
     }
 
     /// Shows one more slice. Returns false once the walk has shown everything.
@@ -83,6 +84,11 @@ impl Kernel {
             })
             || db.watches.read_frozen(limit, |(target, watcher), ()| {
                 hold(Holder::Watch(*target), &[(*watcher).into()])
+            })
+            || db.expiries.read_frozen(limit, |_, timer| {
+                if let Timer::Release(promise) = timer {
+                    hold(Holder::Job, &[(*promise).into()]);
+                }
             })
             || db.urls.read_frozen(limit, |_, url| hold(Holder::Url, url.target.as_slice()))
             || db.exports.read_frozen(limit, |(pair, id), _| hold(Holder::Export(*pair), &[(*id).into()]))

@@ -1,7 +1,7 @@
 //! Handshakes: meeting incarnations, resuming streams, and noticing stores that went back in time.
 //!
 //! A handshake is checked in full before it changes anything, except that true evidence of our own rollback fences
-//! us at once. Only our own mark is such evidence, so no peer can fence us by lying.
+//! us at once. Only our own mark is such evidence, so no peer's lie can fence us for longer than one boot.
 
 use vatkeep_abi::Code;
 use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, trace::Party};
@@ -81,6 +81,7 @@ impl Kernel {
             return violation("its hello names no incarnation");
         }
         if theirs.knows > self.identity.incarnation {
+            self.hear_of_successor(peer, theirs.knows);
             return Err(LinkError::Superseded(theirs.knows));
         }
         let knows_us = theirs.knows == self.identity.incarnation;
@@ -115,6 +116,24 @@ impl Kernel {
             return Err(LinkError::PeerRolledBack);
         }
         Ok(received)
+    }
+
+    /// A peer says that our incarnation has ended, which it cannot prove. We stop if a second one agrees, or if we
+    /// have no other to ask. That fence is not saved, so a restart undoes what a lie has done.
+    fn hear_of_successor(&mut self, peer: KernelId, later: Incarnation) {
+        if !self.peers.superseded_by.insert(peer) {
+            return;
+        }
+        self.alarm(format!(
+            "peer {peer} knows incarnation {later} of this kernel, and refuses this store's earlier one, {}; \
+             bring the newer store or start a new incarnation",
+            self.identity.incarnation
+        ));
+        let met = self.peers.by_id.iter().filter(|(_, other)| other.live.is_some()).map(|(id, _)| *id);
+        if self.peers.superseded_by.len() > 1 || met.eq([peer]) {
+            self.identity.mode = Mode::Fenced { by: peer };
+            self.fence(peer);
+        }
     }
 
     /// The peer has shown an incarnation with which we have no live pair.

@@ -7,7 +7,9 @@ use std::rc::Rc;
 
 use bytes::Buf;
 use vatkeep_abi::{Code, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_TEXT_BYTES, Rejection};
-use vatkeep_wire::{self as wire, Batch, Entry, KernelId, Payload, Question, Reference, Target, record};
+use vatkeep_wire::{
+    self as wire, Batch, Entry, KernelId, Name, Payload, Question, Reference, Target, record,
+};
 
 use crate::{
     Kernel, LinkError,
@@ -15,12 +17,18 @@ use crate::{
     route::Way,
     schedule::Source,
     state::{
-        Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, PromiseId, ReplyTo, Slot, VatId,
+        Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, PromiseId, ReplyTo, Slot, Timer,
+        VatId,
     },
 };
 
 /// The account for calls that a peer pipelined here and that move on to another kernel.
 const FORWARDED: VatId = VatId(u32::MAX);
+
+/// A call that has been passed from promise to promise this often waits for its target to settle.
+const MAX_HOPS: u8 = 8;
+/// How long a promise may take to go round a ring of kernels and still be known again.
+const RETURN_MS: u64 = 10_000;
 
 fn require(holds: bool, complaint: &'static str) -> Result<(), &'static str> {
     if holds { Ok(()) } else { Err(complaint) }
@@ -111,7 +119,7 @@ impl Kernel {
 
     fn check_entry(&mut self, pair: PairId, entry: &Entry<'_>) -> Result<(), &'static str> {
         match entry {
-            Entry::Call { target, method, args, reply } => {
+            Entry::Call { target, method, args, reply, .. } => {
                 check_payload(args)?;
                 require(method.len() <= MAX_METHOD_BYTES, "a method name is over the size limit")?;
                 match *reply {
@@ -143,7 +151,7 @@ impl Kernel {
                     Err(error) => return check_rejection(error),
                 };
                 check_payload(value)?;
-                let to_promise = value.is_reference() && matches!(value.refs[0], Reference::Promise(_));
+                let to_promise = value.is_reference() && matches!(value.refs[0], Reference::Promise { .. });
                 require(!to_promise, "it resolved a promise to a promise")
             }
             Entry::Finish(question) => {
@@ -183,7 +191,9 @@ impl Kernel {
 
     fn apply_entry(&mut self, pair: PairId, entry: Entry<'_>) {
         match entry {
-            Entry::Call { target, method, args, reply } => self.take_call(pair, target, method, &args, reply),
+            Entry::Call { target, method, args, reply, hops } => {
+                self.take_call(pair, target, method, &args, reply, hops)
+            }
             Entry::Resolve { question, outcome, keep } => self.take_resolution(pair, question, outcome, keep),
             Entry::Finish(question) => self.forget_answer(pair, question),
             Entry::Forget(number) => self.forget_passed(pair, number),
@@ -212,6 +222,7 @@ impl Kernel {
         method: &str,
         args: &Payload<'_>,
         reply: wire::ReplyTo,
+        hops: u8,
     ) {
         let target: Result<Slot, Code> = match target {
             Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
@@ -231,6 +242,11 @@ impl Kernel {
         };
         let call = Call { method: method.to_owned(), args: self.message(pair, args), reply };
         let mut way = target.map_or_else(Way::Broken, |target| self.way(target));
+        if let Way::Peer(_, _, Slot::Promise(promise)) = way
+            && hops >= MAX_HOPS
+        {
+            way = Way::Behind(promise);
+        }
         let load = Load { entries: 1, bytes: call.args.size_bytes() };
         if let Way::Peer(onward, ..) = way
             && !self.outbox_has_room(onward, load, load)
@@ -242,7 +258,13 @@ impl Kernel {
                 way = Way::Broken(Code::OutboxFull);
             }
         }
-        self.admit(way, call);
+        match way {
+            Way::Broken(Code::BadTarget) if let Ok(target) = target => self.refuse_target(target, &call),
+            Way::Peer(onward, target, slot) => {
+                self.send_call(onward, target, slot, &call, hops.saturating_add(1))
+            }
+            _ => self.admit(way, call),
+        }
     }
 
     fn take_resolution(
@@ -258,7 +280,7 @@ impl Kernel {
         let pipelined = matches!(self.decider(id), Some(Decider::Peer { pipelined: true, .. }));
         match object {
             Some(Slot::Object(object)) if pipelined && !self.keeps_order(pair, object) => {
-                self.embargo(id, object)
+                self.embargo(pair, question, id, object)
             }
             _ => self.settle(id, Rc::new(outcome)),
         }
@@ -277,13 +299,12 @@ impl Kernel {
     }
 
     /// Holds the promise back until a flush has followed the earlier calls along the old path.
-    fn embargo(&mut self, id: PromiseId, object: ObjectId) {
+    fn embargo(&mut self, pair: PairId, question: Question, id: PromiseId, object: ObjectId) {
         let flush = self.new_promise(Decider::Queued, None);
         self.listen(flush, Listener::Embargo(id));
-        self.route(
-            id.into(),
-            Call { method: String::new(), args: Message::null(), reply: ReplyTo::Promise(flush) },
-        );
+        // It goes ahead of any calls that wait here, since those wait for it.
+        let call = Call { method: String::new(), args: Message::null(), reply: ReplyTo::Promise(flush) };
+        self.send_call(pair, Target::Promise(question), id.into(), &call, 0);
         self.hold(object, By::Root);
         self.set_decider(id, Decider::Embargo(object));
         self.counters.embargoes += 1;
@@ -301,15 +322,24 @@ impl Kernel {
                 id.into()
             }
             Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
-            Reference::Promise(number) => self.passed_promise(pair, number).into(),
+            Reference::Promise { number, origin } => self.passed_promise(pair, number, origin).into(),
             Reference::Broken(code) => Slot::Object(self.new_object(Kind::Broken(code))),
         });
         Message { slots: slots.collect(), body: payload.body.to_vec() }
     }
 
-    fn passed_promise(&mut self, pair: PairId, number: u64) -> PromiseId {
+    /// A promise of ours that has come back is itself. Its relay is still made, to take the peer's resolution.
+    fn passed_promise(&mut self, pair: PairId, number: u64, origin: Name) -> PromiseId {
+        let own = Some(PromiseId(origin.number)).filter(|own| {
+            origin.home == self.identity.id
+                && origin == self.promise_name(*own)
+                && self.db.promises.get(own).is_some()
+        });
+        if let Some(own) = own {
+            self.cycles.touch(own.into());
+        }
         if let Some(id) = self.db.passed.get(&(pair, number)) {
-            return *id;
+            return own.unwrap_or(*id);
         }
         let id = self.new_promise(
             Decider::Peer { pair, question: Question::Passed(number), entry: 0, pipelined: false },
@@ -318,7 +348,14 @@ impl Kernel {
         self.pair_mut(pair).row.awaited += 1;
         self.db.passed.create((pair, number), id);
         self.hold(id, By::Root);
-        id
+        if origin.home != self.identity.id {
+            self.db.promises.get_mut(&id).expect("it was just made").origin = Some(Box::new(origin));
+        } else if own.is_none() {
+            // Ours has been collected, so this takes its place, and is kept in case it is going round.
+            self.hold(id, By::Root);
+            self.expire_after(RETURN_MS, Timer::Release(id));
+        }
+        own.unwrap_or(id)
     }
 
     pub(super) fn forget_answer(&mut self, pair: PairId, question: Question) {

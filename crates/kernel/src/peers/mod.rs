@@ -112,6 +112,10 @@ pub(crate) struct Peers {
     pub pairs: Vec<Pair>,
     pub by_id: BTreeMap<KernelId, Peer>,
     roster: BTreeSet<KernelId>,
+    /// Peers that have said, since boot, that this incarnation has ended.
+    pub superseded_by: BTreeSet<KernelId>,
+    /// Drops since boot that joined a long queue on a working link.
+    pub crowding_drops: u64,
     changed: Vec<PairId>,
     /// Peers to list in the next sealed batch.
     announced: Vec<KernelId>,

@@ -21,7 +21,14 @@ struct Sequel {
 }
 
 impl Kernel {
-    pub(crate) fn send_call(&mut self, pair: PairId, target: Target, stands_for: Slot, call: &Call) {
+    pub(crate) fn send_call(
+        &mut self,
+        pair: PairId,
+        target: Target,
+        stands_for: Slot,
+        call: &Call,
+        hops: u8,
+    ) {
         self.cycles.touch(stands_for);
         if let Slot::Promise(id) = stands_for
             && let Some(Decider::Peer { pipelined, .. }) =
@@ -46,7 +53,7 @@ impl Kernel {
         };
         let mut sequel = Sequel::default();
         let args = self.payload(pair, &call.args, &mut sequel);
-        self.send(pair, &Entry::Call { target, method: &call.method, args, reply });
+        self.send(pair, &Entry::Call { target, method: &call.method, args, reply, hops });
         self.counters.calls_sent += 1;
         self.send_sequel(pair, sequel);
     }
@@ -103,7 +110,12 @@ impl Kernel {
         self.scheduler.spend_rows(message.slots.len());
         let refs = message.slots.iter().map(|slot| match *slot {
             Slot::Object(id) => self.pass_object(pair, id, sequel),
-            Slot::Promise(id) => Reference::Promise(self.pass_promise(pair, id, sequel)),
+            Slot::Promise(id) => {
+                let relayed =
+                    self.db.promises.get(&id).and_then(|promise| promise.origin.as_deref().copied());
+                let origin = relayed.unwrap_or_else(|| self.promise_name(id));
+                Reference::Promise { number: self.pass_promise(pair, id, sequel), origin }
+            }
         });
         Payload { body: &message.body, refs: refs.collect::<SmallVec<_>>() }
     }

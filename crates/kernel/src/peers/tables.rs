@@ -19,6 +19,9 @@ use crate::{
     state::{Claim, ExportRow, Import, Kind, ObjectId, PairId},
 };
 
+/// Calls that wait behind more entries than this notice the delay.
+const CROWDED_ENTRIES: u64 = 4096;
+
 impl Kernel {
     /// Our own object with that name, and the branch that made it.
     pub(crate) fn own_object(&mut self, name: Export) -> Option<(ObjectId, u32)> {
@@ -163,7 +166,10 @@ impl Kernel {
             self.counters.drops_sent += 1;
             let number =
                 self.send(pair, &Entry::Drop { object: export, seen: self.peers[pair].row.received });
-            self.peers[pair].checks.last_drop = (number, export.number);
+            let pair = &mut self.peers[pair];
+            pair.checks.last_drop = (number, export.number);
+            let is_crowded = pair.link.is_some() && pair.outbox().entries > CROWDED_ENTRIES;
+            self.peers.crowding_drops += u64::from(is_crowded);
         }
     }
 

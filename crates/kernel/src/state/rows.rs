@@ -125,6 +125,8 @@ pub(crate) struct Import {
 pub(crate) struct Promise {
     pub holds: Holds,
     pub state: PromiseState,
+    /// Another kernel's promise that this one relays.
+    pub origin: Option<Box<vatkeep_wire::Name>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -287,6 +289,8 @@ pub(crate) enum Timer {
     Overdue(PromiseId),
     Lease(Token),
     Outcome(OutcomeKey),
+    /// Lets go of a promise that was kept in case it came back.
+    Release(PromiseId),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -83,7 +83,7 @@ impl Oracle {
         let (kept, synced) = (journal.facts_up_to(position), journal.durable_position);
         if position < synced {
             assert!(may_be_old, "durability: k{kernel} synced {synced} records but recovered {position}");
-            self.lose_state();
+            self.lose_state(kernel);
             self.born_before_rollback = self.things.len();
         }
         self.abort(kernel, kept);

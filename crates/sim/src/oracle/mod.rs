@@ -18,6 +18,7 @@ use vatkeep_abi::{Code, Effect, Time, Until};
 struct KernelModel {
     journal: Journal,
     boots: u32,
+    has_lost_state: bool,
     /// The latest that its wall clock has ever read.
     latest_wall: Time,
 }
@@ -56,12 +57,14 @@ impl Oracle {
     }
 
     /// An incarnation has ended.
-    pub fn lose_state(&mut self) {
+    pub fn lose_state(&mut self, kernel: usize) {
+        self.kernels[kernel].has_lost_state = true;
         self.born_before_loss = self.born_before_loss.max(self.things.len());
     }
 
-    /// A peer has been retired, so references may break from now on.
-    pub fn lose_peer(&mut self) {
+    /// The kernel has retired a peer, or is an incarnation that had ended, so references may break from now on.
+    pub fn lose_for_good(&mut self, kernel: usize) {
+        self.lose_state(kernel);
         self.born_before_loss = usize::MAX;
     }
 

@@ -101,7 +101,7 @@ impl Oracle {
         let promise = self.promise(id);
         match code {
             _ if self.decisions(id, observer).any(thrown) => return true,
-            Code::PeerRestarted { state_lost: true } | Code::PeerRetired if self.has_lost_state() => {
+            Code::PeerRestarted { state_lost: true } | Code::PeerRetired if self.predates_loss(id) => {
                 return true;
             }
             Code::Cycle => return self.may_deadlock(id, &mut vec![]),
@@ -160,13 +160,13 @@ impl Oracle {
                 let fulfilled = self.object_of(target, None).is_some();
                 let cut_short = |&link: &Id| self.may_reject(link, None, Code::VatTerminated);
                 !fulfilled
-                    || self.has_lost_state()
+                    || self.chain(target, None).iter().any(|&link| self.predates_loss(link))
                     || self.may_deadlock(target, &mut vec![])
                     || self.chain(target, None).iter().any(cut_short)
             }
             Code::Cycle => false,
-            // It was sent after its target, to an incarnation that turned out to be a lie.
-            Code::NoSuchObject
+            // It followed its target to an incarnation that has ended, or that never was.
+            Code::NoSuchObject | Code::PeerRestarted { state_lost: true } | Code::PeerRetired
                 if self.chain(target, None).iter().any(|&link| self.may_reject(link, None, code)) =>
             {
                 true
@@ -213,6 +213,15 @@ impl Oracle {
         found
     }
 
+    /// Whether the call may have been in the store of a kernel that has since lost state.
+    fn may_be_lost(&self, id: Id, call: &Call) -> bool {
+        let has_lost = |vat: Vat| self.kernels.get(vat.kernel).is_none_or(|kernel| kernel.has_lost_state);
+        self.predates_loss(id)
+            && (call.target.kind == Kind::Promise
+                || call.sender.is_some_and(has_lost)
+                || has_lost(self.object(call.target.id).vat))
+    }
+
     /// The first thing that is still owed to a vat: a wake-up, or a delivery or the news of its failure.
     pub fn first_debt(&self) -> Option<String> {
         let alive = |vat: &Vat| !self.doomed.contains(vat);
@@ -222,7 +231,7 @@ impl Oracle {
             return Some(format!("settling: {wait:?} never woke"));
         }
         let unaccounted = |&(id, call): &(Id, &Call)| {
-            let owed = matches!(call.sent, Sent::At(_)) && !self.predates_loss(id);
+            let owed = matches!(call.sent, Sent::At(_)) && !self.may_be_lost(id, call);
             if !owed || self.promise(id).seen.is_some() {
                 return false;
             }

@@ -1,6 +1,6 @@
 //! A run's faults. They overlap freely, except that a kernel with three copies loses one disk at a time.
 
-use vatkeep_kernel::admin::{Answer, Command};
+use vatkeep_kernel::admin::{Answer, Command, Paging};
 
 use super::Run;
 use crate::{
@@ -26,6 +26,10 @@ impl Run {
         for _ in 0..if world.rng.u32(..8) == 0 { 20 } else { 0 } {
             let at_us = world.rng.u64(..load_us);
             world.later(at_us, Self::lie);
+        }
+        for _ in 0..10 {
+            let at_us = world.rng.u64(..load_us);
+            world.later(at_us, Self::look);
         }
         let losses = match world.setup.copies {
             1 if world.rng.u32(..3) > 0 => 0,
@@ -159,6 +163,24 @@ impl Run {
                 self.replace_vat(world, vat.kernel);
             }
         }
+    }
+
+    /// An operator looks at a busy kernel. The answer goes unchecked, but must come and must do no harm.
+    fn look(world: &mut World) {
+        let (kernel, peer) = pair(world);
+        let (id, export) = (world.rng.u64(..500), world.rng.bool());
+        let paging = Paging { from: id * u64::from(world.rng.bool()), limit: world.rng.u32(..20) };
+        let command = match world.rng.u32(..9) {
+            0 => Command::Outbox { peer: kernel_id(peer), paging },
+            1 => Command::Promises { paging },
+            2 => Command::Promise { id },
+            3 => Command::DeadLetters { export, paging },
+            4 => Command::Breaks { paging },
+            5 => Command::Actions { paging },
+            6 => Command::Calls { vat: None, stuck: export, paging },
+            _ => Command::Why { object: id },
+        };
+        world.command(kernel, command, |_, _| {});
     }
 
     /// The rogue learns two roots' names. It babbles at the first, or hands it a forgery of the second.

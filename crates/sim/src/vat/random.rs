@@ -77,7 +77,11 @@ impl Mood {
             waits: one_of([20, 50, 70, 90]),
             pipelining: one_of([0, 20, 40, 70]),
             focus: one_of([2, 4, 100, 100]) as usize,
-            most_padding: one_of([0, 0, 100, 1500]),
+            most_padding: if one_of([0, 0, 0, 1]) == 0 {
+                one_of([0, 0, 0, 100])
+            } else {
+                one_of([1500, 1500, 1500, 20_000])
+            },
             slow_vats: one_of([0, 0, 0, 1]) == 1,
             ..Self::default()
         }

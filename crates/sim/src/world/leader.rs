@@ -76,7 +76,7 @@ impl World {
             let oracle = &mut self.stage.borrow_mut().oracle;
             oracle.recovered(kernel, position, std::mem::take(&mut self.machines[machine].may_be_old));
             if is_starting && self.operator.has_run(kernel) {
-                oracle.lose_state();
+                oracle.lose_state(kernel);
             }
         }
 
@@ -88,13 +88,16 @@ impl World {
         let vm = NativeVm { stage: self.stage.clone(), kernel, deposed: is_deposed.clone() };
         let (options, seed) =
             (Options { read_barrier: self.setup.copies > 1, ..self.setup.engine }, self.rng.u64(..));
-        let engine = reading(|| {
+        let (incarnation, engine) = reading(|| {
             let mut recovery =
                 Recovery::new(Box::new(Rows(reader.clone())), Box::new(vm), self.setup.limits, boot);
             tail.iter().for_each(|record| recovery.replay(record).expect("a kernel can read its own log"));
-            let booted = recovery.boot(&roster).expect("a kernel boots from its own store");
-            Engine::new(booted, id, &roster, options, now, seed)
+            let mut booted = recovery.boot(&roster).expect("a kernel boots from its own store");
+            (booted.status().incarnation, Engine::new(booted, id, &roster, options, now, seed))
         })?;
+        if !is_deposed.get() && self.operator.has_ended(kernel, incarnation) {
+            self.stage.borrow_mut().oracle.lose_for_good(kernel);
+        }
         self.machines[machine].leader = Some(Box::new(Leader {
             engine,
             ends: BTreeMap::new(),

@@ -58,6 +58,10 @@ impl Operator {
         self.renewed.insert(kernel);
     }
 
+    pub fn has_ended(&self, kernel: usize, incarnation: Incarnation) -> bool {
+        incarnation < self.incarnations[kernel]
+    }
+
     pub fn is_starting(&self, kernel: usize) -> bool {
         self.starting.contains(&kernel)
     }
@@ -195,7 +199,7 @@ impl World {
 
     pub fn order_retirement(&mut self, kernel: usize, peer: usize) {
         if peer != self.rogue() {
-            self.stage.borrow_mut().oracle.lose_peer();
+            self.stage.borrow_mut().oracle.lose_for_good(kernel);
         }
         self.operator.retired.insert((kernel, peer));
         self.command(kernel, Command::RetirePeer { peer: kernel_id(peer) }, |_, _| {});

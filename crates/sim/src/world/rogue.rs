@@ -91,7 +91,10 @@ impl World {
             forged.iter().zip(&phantoms).map(|(&name, pin)| Reference::Third { name, pin: pin.0.into() });
         let (args, reply) =
             (Payload { body: &body, refs: refs.collect() }, ReplyTo::OneWay { vat: 0, label: 0 });
-        (encode(&Entry::Call { target: Target::Object(export_of(name)), method, args, reply }), phantoms)
+        (
+            encode(&Entry::Call { target: Target::Object(export_of(name)), method, args, reply, hops: 0 }),
+            phantoms,
+        )
     }
 
     /// `real` with a wrong tag, and perhaps with another home or incarnation as well.
@@ -189,7 +192,7 @@ impl Babble {
                 let (Party { id: home, incarnation }, Export { number, tag }) = (self.party(), self.export());
                 Reference::Third { name: Name { home, incarnation, number, tag }, pin: self.number() }
             }
-            3 => Reference::Promise(self.number()),
+            3 => Reference::Promise { number: self.number(), origin: self.name },
             _ => Reference::Broken(self.code()),
         }
     }
@@ -275,6 +278,7 @@ impl Babble {
                 },
                 method: if self.rng.u32(..4) > 0 { NONSENSE } else { "" },
                 args: self.payload(),
+                hops: self.number() as u8,
                 reply: if self.rng.bool() {
                     ReplyTo::Result(number)
                 } else {

@@ -145,7 +145,7 @@ fn a_new_incarnation_from_a_backup_keeps_its_vats_and_lists_what_broke() {
 }
 
 #[test]
-fn an_ended_incarnation_that_returns_is_refused() {
+fn an_ended_incarnation_that_returns_is_refused_and_stops() {
     let (mut world, [a, b]) = World::of(1);
     let object = world.share_object(a, b);
     world.cut(a.kernel, b.kernel);
@@ -160,11 +160,13 @@ fn an_ended_incarnation_that_returns_is_refused() {
 
     world.kill(b.kernel);
     world.notify(a, successor, "meanwhile");
-    world.with_twin(b.kernel, &ended, |world| world.run_for_ms(10_000));
+    let ended_mode = world.with_twin(b.kernel, &ended, |world| world.run_for_ms(10_000));
+    assert_eq!(ended_mode, Mode::Fenced { by: kernel_id(a.kernel) });
     world.start(b.kernel);
     world.run_until_settled();
 
     assert_eq!((world.deliveries(object), world.deliveries(successor)), (vec![], vec!["meanwhile"]));
+    assert!(world.alarms(b.kernel).iter().any(|alarm| alarm.contains("refuses this store's earlier one")));
     world.assert_tables_agree();
 }
 

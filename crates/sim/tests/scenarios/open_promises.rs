@@ -168,6 +168,28 @@ fn a_call_that_throws_did_not_run_unless_it_had_already_waited() {
 }
 
 #[test]
+fn a_call_to_a_rejected_promise_says_how_that_was_rejected() {
+    let (mut world, [a, b]) = World::of(1);
+    let (lost, _) = await_open_promise(&mut world, a, b, Some(DAY_S));
+    world.wipe(b.kernel);
+    world.start(b.kernel);
+    world.run_until_settled();
+
+    let pipeline = world.script(move |vat| {
+        let lost = vat.get(lost);
+        let first = vat.call(lost, "first", &[], Task::Nothing);
+        Finish::with(vat.call(first, "second", &[], Task::Nothing))
+    });
+    let (_, reply) = world.call(world.root(a), &[], pipeline);
+
+    let vatkeep_kernel::Reply::Outcome(Err(error)) = reply else { panic!("{reply:?}") };
+    assert_eq!(
+        (error.code, &error.message[..]),
+        (Code::BadTarget, "the call's target was rejected as PeerRestarted")
+    );
+}
+
+#[test]
 fn a_suspended_call_that_traps_is_rejected_as_having_run_and_kept_for_an_operator_across_a_restart() {
     let (mut world, [a, b]) = World::of(1);
     let root = world.introduce(b, a);
