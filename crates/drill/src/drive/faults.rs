@@ -148,9 +148,14 @@ async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f6
     let intact_whole = !fault.kind.replaces_disk() && here.len() == site.workload.copies;
     match (fault.kind, restarted) {
         (FaultKind::WipeDisk, _) if site.workload.loses_state(fault) => setup::again(site, kernel).await,
-        (FaultKind::RestoreOldDisk, Some(_)) if site.workload.loses_state(fault) => {
-            end_fence(site, &here).await
+        (FaultKind::RestoreOldDisk, _) if site.workload.loses_state(fault) => {
+            site.clock.until_s(site.workload.time.load_s).await;
+            if !here.is_empty() {
+                end_fence(site, &here).await?;
+            }
+            setup::rename(site, kernel).await
         }
+
         (_, Some(started)) if intact_whole => time_restart(site, kernel, started).await,
         _ => Ok(()),
     }
@@ -335,7 +340,9 @@ async fn time_restart(site: &Site, kernel: usize, started: Instant) -> Result<()
 /// A restored kernel is left fenced until load ends. Then the drill does what an operator with no newer store would.
 async fn end_fence(site: &Site, slots: &[Slot]) -> Result<()> {
     let kernel = slots[0].kernel;
-    site.clock.until_s(site.workload.time.load_s).await;
+    while slots.iter().any(|slot| site.slots[slot].lock().down > 0) {
+        sleep(POLL).await;
+    }
     let fenced = async {
         while !site
             .network

@@ -17,7 +17,7 @@ use vatkeep_client::{Admin, Client, Error, Ref};
 use vatkeep_wire::Name;
 
 use super::site::Site;
-use crate::history::Event;
+use crate::{check::is_backpressure, history::Event};
 
 const ACCOUNTS_AT_ONCE: u64 = 1000;
 const REFS_IN_A_BATCH: u64 = 500;
@@ -106,10 +106,10 @@ where
 
 /// Whether the error comes from a fault, after which the step can be repeated.
 fn is_passing(error: &Error) -> bool {
+    let text = error.to_string();
     error.retry
-        || error.code == vatkeep_client::Code::UnknownUrl
-        || error.to_string().contains("PeerRestarted")
-        || crate::check::is_backpressure(&error.to_string())
+        || is_backpressure(&text)
+        || ["UnknownUrl", "PeerRestarted", "fenced"].iter().any(|it| text.contains(it))
 }
 
 async fn build(site: &Site, kernel: usize) -> Result<Directory> {
@@ -221,4 +221,19 @@ pub async fn again(site: &Site, wiped: usize) -> Result<()> {
     tokio::try_join!(itself, try_join_all(peers.map(relink)))?;
     site.record(Event::Relinked { t: site.clock.now(), kernel: wiped });
     site.board.save()
+}
+
+/// After `restored` has begun an incarnation on its old store. It keeps its URLs, but a wiped peer that has still to
+/// link to it needs its new name.
+pub async fn rename(site: &Site, restored: usize) -> Result<()> {
+    let generation = site.kernels[restored].generation.fetch_add(1, Relaxed) + 1;
+    if site.is_home(restored) {
+        let directory = Directory { generation, ..(*site.directory(restored)).clone() };
+        let station = directory.ledgers[0].helper;
+        let name =
+            as_operator(site, restored, |admin| async move { Ok(admin.share(station).await?) }).await?;
+        site.board.post(&format!("name {restored} {generation}"), &name);
+        install(site, restored, directory);
+    }
+    Ok(())
 }
