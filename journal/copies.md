@@ -64,7 +64,7 @@ a named test that fails without its rule.
 | 120 | A new copy was sent checkpoints for ever. With 5% loss, each transfer outlasted the log that was kept for it. A real one would, too, once the store is large enough. | The log that is kept may be as large as the checkpoint. |
 | 2416 | A new leader committed its own removal, proposed by the last leader. The library lets it lead on while refusing its proposals. | It steps down. |
 
-A test on real processes found a third: for up to 1.5 s after a copy restarted, the leader still called it sound. A
+A test on real processes found a third: 250 ms after a copy had been wiped and restarted, the leader still called it sound. A
 rolling restart that trusted this took a second copy down. A closed connection now clears the mark.
 
 ## Other choices
@@ -86,10 +86,10 @@ until both others say that they are sound.
 thread that owned it would add a hop at each of the four points where a record passes through a core.
 
 **Timeouts.** Heartbeats go every 100 ms and an election starts after 600 to 800 ms. A closed connection cuts that to
-100 to 300 ms, which is safe to do on a guess because of pre-vote. In simulation, from the fault to the next confirmed
+100 to 300 ms, which is safe to do on a guess because of pre-vote. In simulation, from 10 ms after the fault to the next confirmed
 record, over 100 seeds each:
 
 | Leader | Median | 90th | Most |
 |---|---|---|---|
-| Silent | 644 ms | 720 ms | 1,364 ms (the only one over 750 ms) |
+| Silent | 638 ms | 720 ms | 1,364 ms (the only one over 750 ms) |
 | Hangs up | 158 ms | 224 ms | 282 ms |
