@@ -182,7 +182,12 @@ impl Core {
 
     /// Returns the record's ticket. Once the tenure has ended, that ticket is never durable.
     pub fn append(&mut self, tenure: u64, record: Vec<u8>) -> u64 {
-        self.step(|running, _| Ok(running.append(tenure, record))).flatten().unwrap_or(u64::MAX)
+        self.append_all(tenure, [record])
+    }
+
+    /// Sends one or more records in one message. Each takes a ticket, and the last is returned.
+    pub fn append_all(&mut self, tenure: u64, records: impl IntoIterator<Item = Vec<u8>>) -> u64 {
+        self.step(|running, _| Ok(running.append(tenure, records))).flatten().unwrap_or(u64::MAX)
     }
 
     /// See [`vatkeep_store::Append::barrier`].

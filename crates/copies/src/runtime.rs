@@ -122,7 +122,12 @@ impl Shared {
                 Output::Send { to, bytes } => (self.send)(to, bytes),
                 Output::Note(text) => tracing::info!("{text}"),
                 Output::Lead { tenure, store, copied } => {
-                    let log = Box::new(LeaderLog { shared: self.clone(), tenure });
+                    let log = Box::new(LeaderLog {
+                        shared: self.clone(),
+                        tenure,
+                        staged: Vec::new(),
+                        last_ticket: 0,
+                    });
                     (self.events)(Event::Lead(Tenure { store, copied, log }));
                 }
                 Output::Durable { ticket } => {
@@ -169,15 +174,31 @@ impl Shared {
 struct LeaderLog {
     shared: Arc<Shared>,
     tenure: u64,
+    staged: Vec<Vec<u8>>,
+    last_ticket: u64,
 }
 
 impl Append for LeaderLog {
-    fn append(&mut self, record: Vec<u8>) -> u64 {
-        self.shared.with(|core| core.append(self.tenure, record)).unwrap_or(u64::MAX)
+    fn stage(&mut self, record: Vec<u8>) -> u64 {
+        self.staged.push(record);
+        self.last_ticket += 1;
+        self.last_ticket
     }
 
+    fn append(&mut self, record: Vec<u8>) -> u64 {
+        self.stage(record);
+        self.barrier()
+    }
+
+    /// Committing the staged records proves as much as a round of heartbeats.
     fn barrier(&mut self) -> u64 {
-        self.shared.with(|core| core.barrier(self.tenure)).unwrap_or(u64::MAX)
+        if self.staged.is_empty() {
+            self.last_ticket += 1;
+            self.shared.with(|core| core.barrier(self.tenure));
+        } else {
+            self.shared.with(|core| core.append_all(self.tenure, self.staged.drain(..)));
+        }
+        self.last_ticket
     }
 
     fn fail(&mut self, error: Error) {

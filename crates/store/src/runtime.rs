@@ -46,6 +46,8 @@ pub struct Tenure {
 /// Tickets count from 1 in each tenure. Once the tenure has ended, calls do nothing.
 pub trait Append: Send {
     fn append(&mut self, record: Vec<u8>) -> u64;
+    /// Like `append`, for when another record or a barrier follows at once and can carry this one with it.
+    fn stage(&mut self, record: Vec<u8>) -> u64;
     /// Like `append`, but may sync on the calling thread, which saves an idle kernel two hops between threads.
     fn append_here(&mut self, record: Vec<u8>) -> u64 {
         self.append(record)
@@ -181,7 +183,7 @@ fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
         bell: bell.clone(),
         maintainer: Bell::default(),
     });
-    let log = Box::new(SoloLog { syncer: syncer.clone(), last_ticket: 0 });
+    let log = Box::new(SoloLog { syncer: syncer.clone(), last_ticket: 0, has_staged: false });
     events(Event::Lead(Tenure { copied: store.is_copied(), store, log }));
     let its_syncer = syncer.clone();
     let mut maintainer = Some(spawn("checkpoint", move || {
@@ -231,24 +233,24 @@ impl Syncer {
 struct SoloLog {
     syncer: Arc<Syncer>,
     last_ticket: u64,
-}
-
-impl SoloLog {
-    fn push(&mut self, record: Vec<u8>) -> u64 {
-        self.last_ticket = self.syncer.store.append_record(record) - self.syncer.base;
-        self.last_ticket
-    }
+    has_staged: bool,
 }
 
 impl Append for SoloLog {
+    fn stage(&mut self, record: Vec<u8>) -> u64 {
+        self.last_ticket = self.syncer.store.append_record(record) - self.syncer.base;
+        self.has_staged = true;
+        self.last_ticket
+    }
+
     fn append(&mut self, record: Vec<u8>) -> u64 {
-        let ticket = self.push(record);
-        self.syncer.bell.ring(|_| {});
-        ticket
+        self.stage(record);
+        self.barrier()
     }
 
     fn append_here(&mut self, record: Vec<u8>) -> u64 {
-        let ticket = self.push(record);
+        let ticket = self.stage(record);
+        self.has_staged = false;
         if let Err(error) = self.syncer.sync() {
             self.fail(error);
         }
@@ -256,6 +258,9 @@ impl Append for SoloLog {
     }
 
     fn barrier(&mut self) -> u64 {
+        if std::mem::take(&mut self.has_staged) {
+            self.syncer.bell.ring(|_| {});
+        }
         self.last_ticket
     }
 

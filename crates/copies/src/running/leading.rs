@@ -5,7 +5,7 @@
 
 use raft::{
     ProgressState, SnapshotStatus,
-    eraftpb::{ConfChange, ConfChangeType},
+    eraftpb::{ConfChange, ConfChangeType, Entry, Message, MessageType},
 };
 use vatkeep_store::{Error, Result};
 
@@ -27,16 +27,22 @@ impl Running {
         self.tickets.as_ref().is_some_and(|tickets| tickets.tenure == tenure)
     }
 
-    pub fn append(&mut self, tenure: u64, record: Vec<u8>) -> Option<u64> {
-        self.is_in(tenure).then_some(())?;
-        self.node.propose(Vec::new(), record).expect("a copy leads throughout its tenure");
-        Some(self.tickets.as_mut()?.issue(self.node.raft.raft_log.last_index(), false))
+    pub fn append(&mut self, tenure: u64, records: impl IntoIterator<Item = Vec<u8>>) -> Option<u64> {
+        let tickets = self.tickets.as_mut().filter(|tickets| tickets.tenure == tenure)?;
+        let raft = &mut self.node.raft;
+        let first = raft.raft_log.last_index() + 1;
+        let entries =
+            records.into_iter().map(|record| Entry { data: record.into(), ..Default::default() }).collect();
+        let proposal =
+            Message { msg_type: MessageType::MsgPropose, from: raft.id, entries, ..Default::default() };
+        raft.step(proposal).expect("a copy leads throughout its tenure");
+        (first..=raft.raft_log.last_index()).map(|index| tickets.issue(index, false)).reduce(u64::max)
     }
 
     pub fn barrier(&mut self, tenure: u64) -> Option<u64> {
         // Raft ignores a request for a round until it has committed in its own term.
         if !self.is_in(tenure) || !self.node.raft.commit_to_current_term() {
-            return self.append(tenure, Vec::new());
+            return self.append(tenure, [Vec::new()]);
         }
         let ticket = self.tickets.as_mut()?.issue(self.node.raft.raft_log.last_index(), true);
         self.node.read_index(encode(&(tenure, ticket)).into());

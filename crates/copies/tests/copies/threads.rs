@@ -26,7 +26,8 @@ fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
         match mail {
             Mail::Message(to, bytes) => copies[to as usize - 1].iter().for_each(|copy| copy.receive(&bytes)),
             Mail::Event(_, Event::Lead(mut tenure)) if stopped.is_none() => {
-                (0..100).for_each(|number| _ = tenure.log.append(numbered(number, 7)));
+                (0..99).for_each(|number| _ = tenure.log.stage(numbered(number, 7)));
+                assert_eq!(tenure.log.append(numbered(99, 7)), 100);
                 last_ticket = tenure.log.barrier();
             }
             Mail::Event(_, Event::Lead(tenure)) => {
