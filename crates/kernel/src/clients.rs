@@ -34,6 +34,12 @@ pub(crate) struct Clients {
     waiting: Lookup<PromiseId, SmallVec<[RequestId; 1]>>,
 }
 
+impl Clients {
+    pub fn awaits(&self, promise: PromiseId) -> bool {
+        self.waiting.contains_key(&promise)
+    }
+}
+
 /// What to do about a request that is not refused.
 enum Verdict {
     Reply(Reply),

@@ -6,6 +6,7 @@
 use crate::{
     Kernel,
     state::{Holds, Kind, Object, ObjectId, Promise, PromiseId, PromiseState, Slot},
+    vats::Vats,
 };
 
 /// What kind of thing holds a reference.
@@ -24,10 +25,13 @@ impl By {
 }
 
 impl Object {
-    /// Whether it may hold anything, here or at its home.
-    fn has_edges(&self) -> bool {
+    /// Whether it may hold anything, here or at its home, besides its vat's root, which is on no garbage cycle.
+    fn has_edges(&self, vats: &Vats) -> bool {
         match &self.kind {
-            Kind::Local(local) => local.maps_hold || !local.state.slots.is_empty(),
+            Kind::Local(local) => {
+                local.maps_hold
+                    || local.state.slots.iter().any(|slot| *slot != vats[local.vat].row.root.into())
+            }
             Kind::Import(import) => import.gone.is_none(),
             Kind::Resolver { .. } | Kind::Broken(_) => false,
         }
@@ -58,6 +62,9 @@ impl Kernel {
         let holds = self.holds_mut(slot).expect("only what exists is held");
         holds.all += 1;
         holds.rooted += u32::from(by == By::Root);
+        if by == By::Root && std::mem::take(&mut holds.suspect) {
+            self.db.suspects.remove(&slot);
+        }
     }
 
     pub(crate) fn release(&mut self, slot: impl Into<Slot>, by: By) {
@@ -104,7 +111,9 @@ impl Kernel {
 
     fn examine(&mut self, slot: Slot) {
         let found = match slot {
-            Slot::Object(id) => self.db.objects.get(&id).map(|object| (object.holds, object.has_edges())),
+            Slot::Object(id) => {
+                self.db.objects.get(&id).map(|object| (object.holds, object.has_edges(&self.vats)))
+            }
             Slot::Promise(id) => (self.db.promises.get(&id))
                 .filter(|promise| matches!(promise.state, PromiseState::Settled(_)))
                 .map(|promise| (promise.holds, !promise.slots().is_empty())),

@@ -2,6 +2,9 @@
 //!
 //! Each source of work that has some takes turns of equal estimated cost. A source that overruns its turn, as one
 //! long crank does, sits out until it has paid that back. Costs are estimates, never clock readings, so runs repeat.
+//!
+//! Time is first shared between [`Class`]es, and only then between the sources of each. Otherwise 300 peers with
+//! backlogs would leave 1% for the three sources of an unrelated settlement.
 
 use std::collections::VecDeque;
 
@@ -32,15 +35,57 @@ pub(crate) enum Source {
     Recount,
 }
 
-#[derive(Default)]
+/// Peers and vats move between `Short`, `Long` and `Bulk` by how much they have waiting.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+enum Class {
+    Short,
+    Clients,
+    Long,
+    /// Also any source whose last step overran its turn.
+    Bulk,
+    Background,
+}
+
+impl Class {
+    const COUNT: usize = 5;
+
+    fn of(source: Source, waiting_entries: u64, debt_ns: u64) -> Self {
+        match source {
+            Source::Clients => Self::Clients,
+            Source::Released | Source::Jobs | Source::Cycles | Source::Recount => Self::Background,
+            Source::Timers => Self::Long,
+            _ if debt_ns >= TURN_NS || waiting_entries >= 8192 => Self::Bulk,
+            _ if waiting_entries >= 256 => Self::Long,
+            _ => Self::Short,
+        }
+    }
+
+    /// Admitting a call is the cheap part of it. With an equal share, clients would begin more than peers could
+    /// finish, and overload would pile up in outboxes instead of being refused.
+    fn price(self) -> u64 {
+        if self == Self::Clients { 4 } else { 1 }
+    }
+}
+
 struct Account {
     ready: bool,
     debt_ns: u64,
+    /// As of the end of its last turn that did something.
+    class: Class,
+}
+
+#[derive(Default)]
+struct Queue {
+    ready: VecDeque<Source>,
+    /// What the class has been charged. The one that has been charged least goes next.
+    charged_ns: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
-    ready: VecDeque<Source>,
+    queues: [Queue; Class::COUNT],
+    /// What the class that went last had been charged. A class that was idle starts from here.
+    floor_ns: u64,
     accounts: Lookup<Source, Account>,
     /// The estimated cost of everything since boot.
     pub spent_ns: u64,
@@ -50,9 +95,24 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn wake(&mut self, source: Source) {
-        if !std::mem::replace(&mut self.accounts.entry(source).or_default().ready, true) {
-            self.ready.push_back(source);
+        let new = || Account { ready: false, debt_ns: 0, class: Class::of(source, 0, 0) };
+        let account = self.accounts.entry(source).or_insert_with(new);
+        if !std::mem::replace(&mut account.ready, true) {
+            let queue = &mut self.queues[account.class as usize];
+            queue.charged_ns = queue.charged_ns.max(self.floor_ns);
+            queue.ready.push_back(source);
         }
+    }
+
+    fn next(&mut self) -> Option<Source> {
+        let ready = self.queues.iter_mut().filter(|queue| !queue.ready.is_empty());
+        let queue = ready.min_by_key(|queue| queue.charged_ns)?;
+        self.floor_ns = queue.charged_ns;
+        queue.ready.pop_front()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.queues.iter().all(|queue| queue.ready.is_empty())
     }
 
     pub fn spend_rows(&mut self, rows: usize) {
@@ -72,14 +132,14 @@ impl Kernel {
         let limit = self.scheduler.spent_ns.saturating_add(budget_us.saturating_mul(1000));
         self.wake_sources();
         while self.scheduler.spent_ns < limit
-            && let Some(source) = self.scheduler.ready.pop_front()
+            && let Some(source) = self.scheduler.next()
         {
             self.take_turn(source);
-            if self.scheduler.ready.is_empty() {
+            if self.scheduler.is_idle() {
                 self.wake_sources();
             }
         }
-        !self.scheduler.ready.is_empty() || self.sweep_is_due()
+        !self.scheduler.is_idle() || self.sweep_is_due()
     }
 
     /// Wakes the sources whose work is found by looking rather than announced.
@@ -101,10 +161,11 @@ impl Kernel {
     fn take_turn(&mut self, source: Source) {
         let start = self.scheduler.spent_ns;
         let debt = self.scheduler.accounts[&source].debt_ns;
-        let mut more = true;
+        let (mut more, mut steps) = (true, 0);
         while more && debt + (self.scheduler.spent_ns - start) < TURN_NS {
             let drops = self.peers.crowding_drops;
             more = self.step(source);
+            steps += u32::from(more);
             self.finish_step();
             if matches!(source, Source::Released | Source::Jobs) && self.peers.crowding_drops > drops {
                 let rest_us = (self.peers.crowding_drops - drops) * REST_PER_DROP_US;
@@ -114,11 +175,23 @@ impl Kernel {
             }
             self.scheduler.spent_ns += STEP_NS;
         }
-        let account = self.scheduler.accounts.get_mut(&source).expect("a ready source has an account");
-        account.debt_ns = (debt + (self.scheduler.spent_ns - start)).saturating_sub(TURN_NS);
-        account.ready = more;
+        let waiting_entries = match source {
+            Source::Peer(pair) => self.peers[pair].waiting_entries(),
+            Source::Vat(vat) => self.vats[vat].queue().entries,
+            _ => 0,
+        };
+        let scheduler = &mut self.scheduler;
+        let spent_ns = scheduler.spent_ns - start;
+        let account = scheduler.accounts.get_mut(&source).expect("a ready source has an account");
+        scheduler.queues[account.class as usize].charged_ns += spent_ns * account.class.price();
+        account.debt_ns = (debt + spent_ns).saturating_sub(TURN_NS);
+        // Paying off a debt, or finding nothing to do, says nothing about the next step.
+        if steps > 0 {
+            account.class = Class::of(source, waiting_entries, account.debt_ns);
+        }
+        account.ready = false;
         if more {
-            self.scheduler.ready.push_back(source);
+            scheduler.wake(source);
         }
     }
 
@@ -141,7 +214,7 @@ impl Kernel {
         let now = self.clock.now.steady_us;
         let upkeep = [self.sweep_is_due().then_some(now), self.idle_cut_at(), self.peers.trim_at];
         let sweeping = !self.db.jobs.is_empty() || !self.db.released.is_empty();
-        let ready = if self.scheduler.ready.is_empty() {
+        let ready = if self.scheduler.is_idle() {
             sweeping.then_some(self.scheduler.sweeping_at_us)
         } else {
             Some(now)

@@ -83,6 +83,8 @@ pub(super) enum Ending {
 pub(super) struct Draft {
     pub vat: VatId,
     pub finishing: bool,
+    /// The result of the call that this crank begins, if it begins one.
+    pub new_result: Option<PromiseId>,
     pub first_new_id: u64,
     pub handles: Vec<(Slot, Change)>,
     index: Lookup<Slot, Handle>,

@@ -128,6 +128,12 @@ impl Crank<'_> {
             Queue::Vat(vat) => {
                 (!self.kernel.vat_has_room(vat, load, VAT_QUEUE_SHARE)).then_some(Code::QueueFull)
             }
+            Queue::Outbox(pair)
+                if self.kernel.peers[pair].is_overloaded()
+                    && draft.new_result.is_some_and(|result| self.kernel.clients.awaits(result)) =>
+            {
+                Some(Code::OutboxFull)
+            }
             Queue::Outbox(pair) => {
                 let fits = self.kernel.outbox_has_room(pair, load, draft.queued_in_outboxes + one)
                     || draft.finishing && self.kernel.overdraft_has_room(pair, draft.vat, load);

@@ -141,6 +141,10 @@ impl Kernel {
     ) -> Result<(), Rejection> {
         let mut draft = self.runner.draft.take().expect("cranks do not nest");
         draft.begin(vat, cause.is_finishing(), self.meta.last_id + 1);
+        draft.new_result = match (cause, reply) {
+            (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
+            _ => None,
+        };
         let (end, fuel) = match self.loaded_code(code) {
             Ok(code) => self.deliver(&mut draft, code, cause),
             Err(error) => (End::Trap(error), 0),

@@ -63,6 +63,7 @@ impl Kernel {
             expected: pair.row.received + 1,
             acknowledged: None,
             backlog: 0,
+            shortest_outbox: pair.outbox().entries,
         });
         self.reconcile_on_connect(id);
         Ok(())

@@ -26,6 +26,9 @@ use crate::{
     state::{Load, PairId, PairRow, PeerRow, Standing},
 };
 
+/// How far an outbox may grow, while its peer is connected, before clients' calls that would add to it are refused.
+const OVERLOAD_ENTRIES: u64 = 16_384;
+
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
     /// The next entry to hand out, and the key of the chunk that holds it.
@@ -41,6 +44,8 @@ pub(crate) struct Link {
     acknowledged: Option<u64>,
     /// Entries that the peer says it has yet to send.
     backlog: u64,
+    /// The fewest entries that the outbox has had during this connection.
+    shortest_outbox: u64,
 }
 
 pub(crate) struct Pair {
@@ -56,6 +61,17 @@ pub(crate) struct Pair {
 }
 
 impl Pair {
+    /// Whether a connected peer is falling behind. One that is draining an old backlog is not, however long that is.
+    pub fn is_overloaded(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| self.outbox().entries > link.shortest_outbox + OVERLOAD_ENTRIES)
+    }
+
+    /// Roughly how many entries are waiting, both ways. Ours count since each may bring back a resolution.
+    pub fn waiting_entries(&self) -> u64 {
+        let inbound = self.link.as_ref().map_or(0, |link| link.backlog + link.inbox_bytes as u64 / 64);
+        self.outbox().entries + inbound
+    }
+
     fn new(row: PairRow) -> Self {
         Self {
             row,

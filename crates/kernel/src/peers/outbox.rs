@@ -188,7 +188,11 @@ impl Kernel {
             pair.row.outbox_bytes -= chunk.entries.len() as u64;
             self.db.outbox.remove(&key);
         }
-        let trimmed = before - pair.outbox();
+        let after = pair.outbox();
+        if let Some(link) = &mut pair.link {
+            link.shortest_outbox = link.shortest_outbox.min(after.entries);
+        }
+        let trimmed = before - after;
         self.peers.outbox = self.peers.outbox - trimmed;
         self.peers.drained += trimmed.entries;
         let one = Load { entries: 1, bytes: 0 };

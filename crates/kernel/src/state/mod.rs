@@ -64,7 +64,7 @@ tables! {
     /// Deliveries that were still waiting for their vat when a batch was sealed.
     6 tasks: (VatId, u64) => Task, ordered false;
     7 objects: ObjectId => Object, ordered false;
-    8 maps: MapKey => Message, ordered true;
+    8 maps: MapKey => Message, ordered false;
     9 promises: PromiseId => Promise, ordered false;
     /// A promise's listeners after its first.
     10 listeners: (PromiseId, Listener) => (), ordered true;

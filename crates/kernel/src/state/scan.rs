@@ -9,6 +9,9 @@ use super::{
     table::{Frozen, Row, Table, decode, write_key},
 };
 
+/// Keeping an index costs every write, and building one is a pause, so it lasts this many sweeps after a scan.
+const INDEX_SWEEPS: u8 = 8;
+
 impl<K: Key, V: Row> Table<K, V> {
     /// Shows `visit` each row from `from` on, until it returns false.
     pub fn scan(&mut self, from: &K, mut visit: impl FnMut(&K, &V) -> bool) {
@@ -79,7 +82,7 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     fn build_index(&mut self) {
-        self.scanned = true;
+        self.index_lease = INDEX_SWEEPS;
         if self.index.is_some() {
             return;
         }

@@ -111,7 +111,8 @@ pub(crate) struct Table<K, V> {
     /// Every live row that the storage may lack. Built on the first scan and, unless `ordered`, dropped when idle.
     pub(super) index: Option<BTreeSet<K>>,
     ordered: bool,
-    pub(super) scanned: bool,
+    /// How many more sweeps the index outlasts, unless there is another scan.
+    pub(super) index_lease: u8,
     /// A range with no live row, so that a table used as a queue does not rescan its tombstones.
     pub(super) gap: Option<(K, K)>,
     pub(super) frozen: Option<Frozen<K, V>>,
@@ -133,7 +134,7 @@ impl<K: Key, V: Row> Table<K, V> {
             absent: None,
             index: ordered.then(BTreeSet::new),
             ordered,
-            scanned: false,
+            index_lease: 0,
             gap: None,
             frozen: None,
         }
@@ -381,8 +382,9 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
     }
 
     fn sweep(&mut self, from: usize, count: usize, all: bool) -> usize {
-        if from == 0 && !self.ordered && !std::mem::take(&mut self.scanned) {
-            self.index = None;
+        if from == 0 && !self.ordered {
+            self.index_lease = self.index_lease.saturating_sub(1);
+            self.index.take_if(|_| self.index_lease == 0);
         }
         let (checkpointed, places) = (self.backing.checkpointed.get(), self.cache.places());
         // Backwards, so that the freed places are taken again in the order of their addresses.
