@@ -37,6 +37,9 @@ pub struct Args {
     /// Leave `max_wire_ratio` unchecked, and so skip the second run that it needs, the one without faults.
     #[arg(long)]
     no_twin: bool,
+    /// Leave out the proxy, to see what it costs. Only on one box, for a file with no delays and no link faults.
+    #[arg(long, conflicts_with = "hosts")]
+    direct: bool,
     #[command(flatten)]
     machines: Machines,
 }
@@ -55,8 +58,16 @@ pub struct CheckArgs {
 pub fn run(args: Args) -> Result<ExitCode> {
     let read = || Workload::parse(&std::fs::read_to_string(&args.file)?, args.seed, args.copies);
     let workload = read().with_context(|| format!("cannot use {}", args.file.display()))?;
-    let options =
-        drive::Options { program: Program::this("kernel")?, keep: args.keep, machines: args.machines };
+    ensure!(
+        !args.direct || !workload.needs_proxy(),
+        "this workload needs the proxy, so --direct cannot run it"
+    );
+    let options = drive::Options {
+        program: Program::this("kernel")?,
+        keep: args.keep,
+        direct: args.direct,
+        machines: args.machines,
+    };
     if options.machines.are_several() {
         drive::run(&workload, &options, drive::Discard)?;
         eprintln!("This machine has finished. Gather every machine's history for `vatkeep-lab check`.");

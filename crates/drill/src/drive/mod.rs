@@ -36,6 +36,7 @@ const LEAST_GRACE_S: f64 = 20.0;
 pub struct Options {
     pub program: Program,
     pub keep: Option<PathBuf>,
+    pub direct: bool,
     pub machines: Machines,
 }
 
@@ -100,7 +101,12 @@ pub fn run<T: Extend<Event> + Send + 'static>(workload: &Workload, options: &Opt
 /// What kernels send to their peers in the same run without faults.
 pub fn twin_wire_bytes(workload: &Workload, options: &Options) -> Result<u64> {
     eprintln!("Running again without faults, for max_wire_ratio.");
-    let options = Options { program: options.program.clone(), keep: None, machines: Machines::default() };
+    let options = Options {
+        program: options.program.clone(),
+        keep: None,
+        direct: false,
+        machines: Machines::default(),
+    };
     run(&workload.without_faults(), &options, WireBytes(None))?
         .0
         .ok_or(anyhow::anyhow!("the twin run never drained"))

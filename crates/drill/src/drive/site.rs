@@ -108,14 +108,16 @@ impl Site {
             clock,
             recorder,
         };
-        let options = vatkeep_client::Options { timeout: None, trust: None };
+        let patient = vatkeep_client::Options { timeout: None, trust: None };
         let kernel = |kernel| Kernel {
-            client: Client::with_options(&site.client_addresses(kernel), options.clone()),
+            client: Client::with_options(&site.client_addresses(kernel), patient.clone()),
             generation: AtomicU32::new(0),
             directory: RwLock::new(None),
         };
         site.kernels = (0..workload.kernels).map(kernel).collect();
-        site.wire()?;
+        if !options.direct {
+            site.wire()?;
+        }
         site.shape();
         Ok(Arc::new(site))
     }
@@ -244,7 +246,10 @@ impl Site {
                 cpu_s: usage.cpu.saturating_sub(*cpu_before).as_secs_f64(),
             });
         }
-        self.record(Event::Wire { bytes: self.usage().wire_bytes - before.wire_bytes, twin: false });
+        // With no proxy, nothing was counted.
+        if let bytes @ 1.. = self.usage().wire_bytes {
+            self.record(Event::Wire { bytes: bytes - before.wire_bytes, twin: false });
+        }
     }
 }
 

@@ -82,6 +82,12 @@ impl Workload {
         fault.kind.replaces_disk() && (self.copies == 1 || fault.copy == Which::All)
     }
 
+    pub fn needs_proxy(&self) -> bool {
+        self.links.iter().any(|link| link.get_ref().rtt_ms + link.get_ref().jitter_ms > 0.0)
+            || self.faults.iter().any(|fault| fault.get_ref().kind.hits_links())
+            || self.pass.max_wire_ratio.is_some()
+    }
+
     /// The same load on a healthy network.
     pub fn without_faults(&self) -> Self {
         let mut healthy = self.clone();
