@@ -106,6 +106,11 @@ pub async fn backup(operator: &Operator, to: &Path) -> Result<()> {
     let describe = async || format!("copying a store of {}", size(bytes_in(&operator.dir.store_path())));
     if operator.is_running().await {
         with_progress(operator.admin.node(command), describe).await?;
+        ensure!(
+            to.exists(),
+            "the kernel wrote {} where only it can see it, as in a private /tmp",
+            to.display()
+        );
     } else {
         let (dir, to) = (operator.dir.clone(), to.to_owned());
         let copy = tokio::task::spawn_blocking(move || vatkeep_node::backup_stopped(&dir, &to));

@@ -159,6 +159,7 @@ fn main() -> ExitCode {
 impl Command {
     async fn run(self, global: &Global) -> Result<Exit> {
         let operator = || Operator::open(global);
+        let owner = || operator()?.owned();
         Ok(match self {
             Self::Demo => demo::run().await?,
             Self::Up(up) => up.run(global).await?.into(),
@@ -168,7 +169,7 @@ impl Command {
             Self::Init(init) => init.run(global)?.into(),
             Self::Run(_) => unreachable!("`main` runs a kernel outside the runtime"),
             Self::Stop => kernel::stop(&operator()?).await?.into(),
-            Self::Apply(apply) => apply.run(&operator()?).await?,
+            Self::Apply(apply) => apply.run(&owner()?).await?,
             Self::Call(call) => call.run(global).await?,
             Self::Outcome(outcome) => outcome.run(global).await?,
             Self::Status => status::status(&operator()?).await?.into(),
@@ -186,11 +187,11 @@ impl Command {
             Self::Url(verb) => verb.run(global).await?.into(),
             Self::Ref(verb) => verb.run(&operator()?).await?.into(),
             Self::Member(verb) => verb.run(&operator()?).await?.into(),
-            Self::Key(verb) => verb.run(&operator()?).await?.into(),
+            Self::Key(verb) => verb.run(&owner()?).await?.into(),
             Self::Copies(verb) => verb.run(&operator()?).await?.into(),
-            Self::Backup { to } => kernel::backup(&operator()?, &to).await?.into(),
-            Self::Restore(restore) => restore.run(&operator()?)?.into(),
-            Self::Incarnation(verb) => verb.run(&operator()?)?.into(),
+            Self::Backup { to } => kernel::backup(&owner()?, &to).await?.into(),
+            Self::Restore(restore) => restore.run(&owner()?)?.into(),
+            Self::Incarnation(verb) => verb.run(&owner()?)?.into(),
         })
     }
 }

@@ -71,7 +71,11 @@ impl MemberVerb {
             Self::Add { file, consent } => {
                 add(&mut roster, Roster::load(files::input(&file))?.members, consent)?
             }
-            Self::Set { member, change } => change.apply(find(&mut roster, &member)?)?,
+            Self::Set { member, change } => {
+                let in_use = change.withdraw_key.contains(&operator.dir.key()?.public());
+                ensure!(!in_use, "this kernel still uses that key; run `vatkeep key switch` first");
+                change.apply(find(&mut roster, &member)?)?
+            }
             Self::Remove { member, consent } => {
                 let Member { id, name, .. } = find(&mut roster, &member)?.clone();
                 ensure!(id != operator.config.id, "{name} is this kernel");
@@ -170,6 +174,9 @@ impl KeyVerb {
                 eprintln!(
                     "Now have every member, this one too, run `vatkeep member set {name} --withdraw-key {key}`."
                 );
+                if operator.config.copies.is_some() {
+                    eprintln!("If another copy uses that key too, rotate its key first.");
+                }
                 operator.output.either(&json!({ "key": next, "old": key }), next)
             }
         }

@@ -2,9 +2,11 @@
 
 use std::cell::OnceCell;
 use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use rustix::process::geteuid;
 use serde_json::json;
 use vatkeep_client::node::NodeCommand;
 use vatkeep_client::{Admin, Ref};
@@ -58,6 +60,16 @@ impl Operator {
         );
         let (config, admin) = (dir.config()?, Admin::new(dir.admin_socket()));
         Ok(Self { dir, config, admin, output: global.output(), names: OnceCell::new() })
+    }
+
+    /// For commands that write private files. Written by root, those would lock the kernel's own user out.
+    pub fn owned(self) -> Result<Self> {
+        let (owner, path) = (self.dir.path().metadata()?.uid(), self.dir.path().display());
+        ensure!(
+            owner == geteuid().as_raw(),
+            "run this as the user who owns {path}: `sudo -u '#{owner}' vatkeep …`"
+        );
+        Ok(self)
     }
 
     pub fn roster(&self) -> Result<Roster> {

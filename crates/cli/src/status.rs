@@ -1,7 +1,7 @@
 //! `status` and `audit`: the kernel as a whole.
 
 use anyhow::Result;
-use vatkeep_kernel::admin::{JobInfo, Status};
+use vatkeep_kernel::admin::{JobInfo, Mode, Status};
 
 use crate::Exit;
 use crate::check::Survey;
@@ -56,8 +56,13 @@ fn describe(status: &Status, peers: &[Peer]) -> Vec<(&'static str, String)> {
 
 /// The progress of each job that is clearing up after an ended incarnation or a retired peer.
 async fn clearing(operator: &Operator) -> Result<Vec<String>> {
-    let jobs = operator.admin.status().await?.jobs;
-    Ok(jobs.iter().filter(|job| job.what.starts_with("clearing")).map(progress).collect())
+    let Status { jobs, mode, .. } = operator.admin.status().await?;
+    // A kernel that is not running gets no further with them.
+    Ok(jobs
+        .iter()
+        .filter(|job| mode == Mode::Running && job.what.starts_with("clearing incarnation"))
+        .map(progress)
+        .collect())
 }
 
 /// Waits for those jobs, so that the dead letters and breaks that they make are all listed.

@@ -40,6 +40,7 @@ async fn a_running_kernel_names_each_mistake_and_is_unchanged() {
         ("promise show 999999", "999999"),
         ("member set alpha --address nowhere", "HOST:PORT"),
         ("member remove alpha --yes", "this kernel"),
+        (&format!("member set alpha --withdraw-key {}", at.ok("key show").await), "still uses that key"),
         ("key switch --yes", "key prepare"),
         ("incarnation new --yes", "stop the kernel first"),
     ] {

@@ -111,3 +111,26 @@ async fn the_last_copy_alive_becomes_three_again_and_breaks_nothing() {
     world.settle("second", 7).await;
     assert_eq!(world.account(1).await, (12, 0));
 }
+
+#[tokio::test]
+async fn three_copies_rotate_their_key_one_after_another_under_load() {
+    let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
+    let load = world.load(world.network.client(0));
+    // They share one roster file, so the others need only read it again.
+    let spread_roster = async || {
+        for slot in world.network.slots() {
+            world.at(slot).ok("member reload").await;
+        }
+    };
+    let old = world.at(2).ok("key show").await;
+    for copy in [0, 1, 2].map(|copy| world.at(Slot { kernel: 2, copy })) {
+        copy.ok("key prepare").await;
+        spread_roster().await;
+        copy.ok("key switch --yes").await;
+        load.flows().await;
+    }
+    world.at(2).ok(format_args!("member set k2 --withdraw-key {old}")).await;
+    spread_roster().await;
+    world.at(2).ok("copies status --wait").await;
+    load.finish(&world).await;
+}
