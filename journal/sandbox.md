@@ -73,3 +73,17 @@ hash of the *rewritten* module, so a change to the barrier needs no version numb
 on each file makes one kernel compile while the others wait, for at most 10 s, since the one with the lock may have
 been paused. The code is read into memory and checked before use, not mapped: that costs each kernel 0.7 MB a module,
 and means that a file changed later cannot change running code.
+
+## What did not help
+
+With the reset out of the way, a swap spent 21.6 µs in the sandbox. Three ideas were built and timed with the same
+trial (medians of three, on a busy machine, against 21.6):
+
+| Change | Swap, µs |
+|---|---|
+| Copies of up to 32 bytes done in WebAssembly, so that they skip wasmtime's call into the host | 21.7 |
+| Cranelift's inliner | 21.7 |
+| No fuel at all, as the bound on any cheaper way to meter | 19.4 |
+
+The first two gained nothing, and the third shows that a home-made meter could win a tenth at most, so none was kept.
+What is left is the vats' own work, mostly CBOR, spread over many functions with none above 5%.

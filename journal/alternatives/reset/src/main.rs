@@ -112,10 +112,10 @@ impl World {
         }
     }
 
-    /// The best of nine rounds, since other work only ever adds time.
+    /// The best of many short rounds, since other work only ever adds time.
     fn time(&mut self, what: &str, count: u32, mut once: impl FnMut(&mut Self)) {
         let mut best = f64::MAX;
-        for _ in 0..9 {
+        for _ in 0..200 {
             let (objects, maps) = (self.host.objects.clone(), self.host.maps.clone());
             (self.cranks, self.fuel) = (0, 0);
             let start = Instant::now();
@@ -137,7 +137,7 @@ fn main() {
     let [(ledger, first), (_, second)] = [(); 2].map(|()| world.deploy(vatkeep_vats::LEDGER));
 
     let sink = world.call(bench, bench, root, "sink", &args("[]", &[])).refs[0];
-    for (bytes, count) in [(128, 2000 * scale), (64 << 10, 100), (1 << 20, 10)] {
+    for (bytes, count) in [(128, 500 * scale), (64 << 10, 20), (1 << 20, 1)] {
         let echo = args(&format!(r#"[7, {{"$bytes": "{}"}}]"#, "AAAA".repeat(bytes / 3)), &[]);
         world.time(&format!("echo of {bytes} bytes"), count, |world| _ = world.call(bench, bench, sink, "echo", &echo));
     }
@@ -146,11 +146,11 @@ fn main() {
         world.call(ledger, ledger, root, "open_accounts", &args("[0, 10, 1000000000000]", &[]));
     }
     let leg = |token: u32, amount| format!(r#"{{"ledger": {{"$ref": "{token:032}"}}, "account": 1, "amount": {amount}}}"#);
-    let swaps: Vec<_> = (0..500)
+    let swaps: Vec<_> = (0..50)
         .map(|id| args(&format!(r#"[{{"id": "{id:032}", "legs": [{}, {}]}}]"#, leg(1, -250), leg(2, 250)), &[first, second]))
         .collect();
     for _ in 0..scale {
         let mut next = swaps.iter().cycle();
-        world.time("swap", 500, |world| _ = world.call(escrow, ledger, desk, "settle", next.next().unwrap()));
+        world.time("swap", 50, |world| _ = world.call(escrow, ledger, desk, "settle", next.next().unwrap()));
     }
 }
