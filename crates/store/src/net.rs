@@ -46,20 +46,29 @@ pub(crate) fn net<'a>(records: impl Iterator<Item = &'a [u8]>) -> Result<Vec<Edi
 struct Table<'a> {
     /// Each key's last value, and whether its first change made it.
     rows: Vec<(Edit<'a>, bool)>,
-    /// Empty for as long as the keys have only gone up.
+    /// Some key has not been higher than all before it. Until then, `places` is not needed.
+    mixed: bool,
+    /// A row that is born and dies is taken out. Most last milliseconds, so this stays in the processor's cache.
     places: HashMap<&'a [u8], usize>,
 }
 
 impl<'a> Table<'a> {
     fn add(&mut self, key: &'a [u8], value: Option<&'a [u8]>, created: bool) {
-        if self.places.is_empty() {
+        if !self.mixed {
             if self.rows.last().is_none_or(|&((last, _), _)| last < key) {
                 return self.rows.push(((key, value), created));
             }
+            self.mixed = true;
             self.places.extend(self.rows.iter().enumerate().map(|(place, &((key, _), _))| (key, place)));
         }
         match self.places.entry(key) {
-            Found::Occupied(place) => self.rows[*place.get()].0.1 = value,
+            Found::Occupied(place) => {
+                let ((_, last), created) = &mut self.rows[*place.get()];
+                *last = value;
+                if *created && value.is_none() {
+                    place.remove();
+                }
+            }
             Found::Vacant(place) => {
                 place.insert(self.rows.len());
                 self.rows.push(((key, value), created));

@@ -64,7 +64,8 @@ impl Index {
     }
 
     pub fn durable(&self) -> u64 {
-        self.base.index + self.slots.partition_point(|slot| slot.number < self.synced_number) as u64
+        let unsynced = self.slots.iter().rev().take_while(|slot| slot.number >= self.synced_number);
+        self.last().index - unsynced.count() as u64
     }
 
     pub fn slot(&self, index: u64) -> Option<&Slot> {
