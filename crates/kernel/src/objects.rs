@@ -98,10 +98,13 @@ impl Kernel {
                         true => (Code::VatTerminated, "the vat that left the promise open was terminated"),
                         false => (Code::Abandoned, "the promise's resolver was dropped"),
                     };
-                    self.reject(promise, Rejection::new(code, Effect::Ran, text));
+                    let error = self
+                        .due_rejection(promise)
+                        .unwrap_or_else(|| Rejection::new(code, Effect::Ran, text));
+                    self.reject(promise, error);
                 }
             }
-            Kind::Broken(_) => {}
+            Kind::Broken(_) => self.forget_stray(id),
         }
     }
 

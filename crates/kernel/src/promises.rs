@@ -33,6 +33,15 @@ fn followed(outcome: &Rc<Outcome>) -> Rc<Outcome> {
     }
 }
 
+pub(crate) fn overdue() -> Rejection {
+    Rejection::new(Code::Overdue, Effect::Ran, "the promise was left open past its deadline")
+}
+
+fn restarted() -> Rejection {
+    let text = "the kernel that held the promise open restarted";
+    Rejection::new(Code::PeerRestarted { state_lost: false }, Effect::Ran, text)
+}
+
 impl Kernel {
     pub(crate) fn create_promise(&mut self, id: PromiseId, decider: Decider, report: Option<Report>) {
         let pending = Pending {
@@ -74,12 +83,16 @@ impl Kernel {
 
     /// Whether its resolver can still resolve it. It is too late as soon as its rejection is due.
     pub(crate) fn is_open(&mut self, id: PromiseId) -> bool {
-        match self.decider(id) {
-            Some(&Decider::Open { expiry: Expiry::Stated(deadline), .. }) => self.wall() < deadline,
-            Some(&Decider::Open { expiry: Expiry::Default { uptime_ms, branch }, .. }) => {
-                self.clock.uptime_ms() < uptime_ms && branch == self.secrets.branch()
-            }
-            _ => false,
+        matches!(self.decider(id), Some(Decider::Open { .. })) && self.due_rejection(id).is_none()
+    }
+
+    /// What a promise that was left open is about to be rejected with, by a timer or a job that has yet to run.
+    pub(crate) fn due_rejection(&mut self, id: PromiseId) -> Option<Rejection> {
+        let &Decider::Open { expiry, .. } = self.decider(id)? else { return None };
+        match expiry {
+            Expiry::Default { branch, .. } if branch != self.secrets.branch() => Some(restarted()),
+            Expiry::Default { uptime_ms, .. } => (uptime_ms <= self.clock.uptime_ms()).then(overdue),
+            Expiry::Stated(deadline) => (deadline <= self.wall()).then(overdue),
         }
     }
 
@@ -298,8 +311,7 @@ impl Kernel {
     pub(crate) fn reject_restarted(&mut self, before: PromiseId) -> bool {
         let ids = self.db.volatile.keys(&PromiseId(0), self.limits.slice_rows, |id| *id < before);
         for id in &ids {
-            let text = "the kernel that held the promise open restarted";
-            self.reject(*id, Rejection::new(Code::PeerRestarted { state_lost: false }, Effect::Ran, text));
+            self.reject(*id, restarted());
         }
         ids.len() == self.limits.slice_rows
     }

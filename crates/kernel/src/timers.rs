@@ -3,7 +3,7 @@
 //! Deadlines that programs state follow the wall clock. The kernel's own timers follow its uptime, which only ever
 //! advances as fast as real time, so no clock jump can expire an idempotency key or a lease early.
 
-use vatkeep_abi::{Code, Effect, Rejection, Time};
+use vatkeep_abi::Time;
 
 use crate::{
     Kernel, Now,
@@ -96,8 +96,8 @@ impl Kernel {
             match timer {
                 Timer::Wake(call) => self.wake_call(call, true),
                 Timer::Overdue(promise) => {
-                    let text = "the promise was left open past its deadline";
-                    self.reject(promise, Rejection::new(Code::Overdue, Effect::Ran, text));
+                    let error = self.due_rejection(promise).unwrap_or_else(crate::promises::overdue);
+                    self.reject(promise, error);
                 }
                 Timer::Lease(token) => self.end_lease(token),
                 Timer::Release(promise) => self.release(promise, crate::holds::By::Root),

@@ -36,15 +36,14 @@ pub enum Reference {
     Mine(Export),
     /// The receiver's object.
     Yours(Export),
-    /// A third kernel's object. The sender holds it until the receiver sends [`Entry::Release`] with this pin.
+    /// A third kernel's object, or any reference that has broken and left the sender's tables. The sender holds it
+    /// until the receiver sends [`Entry::Release`] with this pin.
     Third { name: Name, pin: u64 },
     /// A promise whose outcome the sender will relay as [`Question::Passed`] of `number`. `origin` names the promise
     /// that was passed first, however many kernels have relayed it since. Only that one's kernel acts on the name: it
     /// uses its own promise in place of the relay. Otherwise promises of two kernels that are fulfilled with each
     /// other would unroll for ever.
     Promise { number: u64, origin: Name },
-    /// A reference that no longer names anything.
-    Broken(Code),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -229,7 +229,7 @@ impl Kernel {
                 local.state.slots.iter().for_each(|held| session.edge(slot, *held, facts));
                 session.maps_from = local.maps_hold.then(|| first_map_key(id));
             }
-            Kind::Import(import) if import.listed && !self.peers[import.pair].has_ended() => {
+            Kind::Import(import) if !self.peers[import.pair].has_ended() => {
                 let seed =
                     Seed::Object { number: import.export.number, proof: proof(import.export, session.id) };
                 let pair = import.pair;

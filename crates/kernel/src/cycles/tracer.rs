@@ -87,6 +87,7 @@ impl Kernel {
     pub(super) fn begin_trace(&mut self, quarry: Quarry) {
         let alone = self.cycles.alone.take_if(|_| quarry == Quarry::Garbage);
         let mut suspects = alone.map_or_else(|| self.next_suspects(quarry), |slot| vec![slot]);
+        let looked_at = suspects.len();
         if quarry == Quarry::Garbage {
             suspects.retain(|slot| {
                 !self.is_anchored(*slot) || {
@@ -96,6 +97,10 @@ impl Kernel {
             });
         }
         if suspects.is_empty() {
+            // Acquitting on sight finds no garbage either.
+            let rest_us = FRUITLESS_REST * ROW_NS * looked_at as u64 / 1000;
+            let round = self.cycles.round(quarry);
+            round.due_us = round.due_us.max(self.clock.now.steady_us + rest_us);
             return;
         }
         let (id, limit) = (self.secrets.random(), if alone.is_some() { MAX_NODES } else { BATCH_NODES });

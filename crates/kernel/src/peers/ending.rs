@@ -45,6 +45,7 @@ impl Kernel {
         peer.live.take_if(|live| *live == id);
         peer.rumoured.retain(|other| *other != id);
         self.counters.incarnations_ended += 1;
+        self.peers.unswept.push(id);
         self.abandon_checks(id);
         self.add_job(Work::EndPair { pair: id, step: EndStep::Promises, from: 0 });
     }
@@ -205,8 +206,9 @@ impl Kernel {
         let start = (pair, Export { number: from, tag: Tag::default() });
         let keys = self.db.imports.keys(&start, self.limits.slice_rows, |key| key.0 == pair);
         let locals =
-            keys.iter().filter_map(|(_, export)| self.unlist_import(pair, *export)).map(|id| id.0).collect();
+            keys.iter().filter_map(|(_, export)| self.set_adrift(pair, *export)).map(|id| id.0).collect();
         self.list_breaks(pair, BreakKind::Import, locals);
+        self.peers.unswept.retain(|other| *other != pair || !keys.is_empty());
         keys.last().map(|(_, last)| last.number)
     }
 }

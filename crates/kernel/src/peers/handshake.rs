@@ -11,7 +11,7 @@ use crate::{
     Kernel, LinkError, Output,
     admin::Mode,
     secrets::MarkCheck,
-    state::{PairId, Standing},
+    state::{PairId, PairRow, Standing},
 };
 
 const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
@@ -27,9 +27,19 @@ impl Kernel {
             knows: row.map_or(self.latest_incarnation(peer), |row| row.incarnation),
             received: row.map_or(0, |row| row.received),
             acknowledged: row.map_or(0, |row| row.acknowledged),
-            mark: row.and_then(|row| row.mark),
+            mark: row.or_else(|| self.last_ended_pair(peer)).and_then(|row| row.mark),
             probe: !self.is_running(),
         }
+    }
+
+    /// Our own new incarnation ended this pair, but its mark can still show the peer that it has been rolled back.
+    fn last_ended_pair(&self, peer: KernelId) -> Option<&PairRow> {
+        let party = Party { id: peer, incarnation: self.latest_incarnation(peer) };
+        self.peers
+            .pairs
+            .iter()
+            .rfind(|pair| pair.party() == party && pair.row.mark.is_some())
+            .map(|pair| &pair.row)
     }
 
     fn latest_incarnation(&self, peer: KernelId) -> Incarnation {

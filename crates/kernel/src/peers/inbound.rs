@@ -323,7 +323,6 @@ impl Kernel {
             }
             Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
             Reference::Promise { number, origin } => self.passed_promise(pair, number, origin).into(),
-            Reference::Broken(code) => Slot::Object(self.new_object(Kind::Broken(code))),
         });
         Message { slots: slots.collect(), body: payload.body.to_vec() }
     }

@@ -10,6 +10,7 @@ mod outbound;
 mod outbox;
 mod reconcile;
 mod repair;
+mod strays;
 mod tables;
 
 use std::{
@@ -132,6 +133,8 @@ pub(crate) struct Peers {
     pub superseded_by: BTreeSet<KernelId>,
     /// Drops since boot that joined a long queue on a working link.
     pub crowding_drops: u64,
+    /// Pairs that have ended and may still have imports.
+    unswept: Vec<PairId>,
     changed: Vec<PairId>,
     /// Peers to list in the next sealed batch.
     announced: Vec<KernelId>,
@@ -194,7 +197,7 @@ impl Kernel {
             match row.standing {
                 Standing::Live => peer.live = Some(*id),
                 Standing::Rumoured { .. } => peer.rumoured.push(*id),
-                Standing::Ended(_) => {}
+                Standing::Ended(_) => peers.unswept.extend((row.imports.rows > 0).then_some(*id)),
             }
             if !pair.has_ended() {
                 peers.outbox = peers.outbox + pair.outbox();

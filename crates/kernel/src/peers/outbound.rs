@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use vatkeep_abi::Code;
-use vatkeep_wire::{self as wire, Entry, Export, Name, Payload, Question, Reference, Target};
+use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference, Target};
 
 use crate::{
     Kernel, Lookup,
@@ -121,22 +121,20 @@ impl Kernel {
     }
 
     fn pass_object(&mut self, pair: PairId, id: ObjectId, sequel: &mut Sequel) -> Reference {
-        let breakage = self.breakage(id);
-        let Kind::Import(import) = self.object(id).kind else {
+        let name = match self.object(id).kind {
+            Kind::Import(import) if import.pair == pair => {
+                self.cycles.touch(id.into());
+                return Reference::Yours(import.export);
+            }
+            Kind::Import(import) => Some(self.import_name(import.pair, import.export)),
+            Kind::Broken(_) => self.db.stray_names.get(&id).map(|stray| stray.name),
+            Kind::Local(_) | Kind::Resolver { .. } => None,
+        };
+        let Some(name) = name else {
             let name = self.mention(pair, id);
-            sequel.gone.extend(breakage.map(|code| (name, code)));
+            sequel.gone.extend(self.breakage(id).map(|code| (name, code)));
             return Reference::Mine(name);
         };
-        self.cycles.touch(id.into());
-        let home = &self.peers[import.pair];
-        if let Some(code) = breakage.filter(|_| home.has_ended() || !import.listed) {
-            return Reference::Broken(code);
-        }
-        if import.pair == pair {
-            return Reference::Yours(import.export);
-        }
-        let Export { number, tag } = import.export;
-        let name = Name { home: home.row.peer, incarnation: home.row.incarnation, number, tag };
         let pin = self.next_id();
         self.db.pins.create((pair, pin), id);
         self.hold(id, By::Root);

@@ -75,9 +75,7 @@ impl Kernel {
     pub(super) fn disown_unknown(&mut self, pair: PairId, names: &[Export]) {
         self.scheduler.spend_rows(names.len());
         for name in names {
-            if let Some(id) = self.find_import(pair, *name) {
-                self.disown_import(id);
-            }
+            self.set_adrift(pair, *name);
         }
     }
 
@@ -100,7 +98,7 @@ impl Kernel {
         if let Some(from) = from {
             let mut imports = Vec::new();
             let from = self.db.objects.slice(&from, 4 * limit, |id, object| {
-                if let Kind::Import(Import { pair, export, listed: true, .. }) = object.kind {
+                if let Kind::Import(Import { pair, export, .. }) = object.kind {
                     imports.push((*id, pair, export));
                 }
             });

@@ -32,7 +32,9 @@ impl Kernel {
 
     /// Our own object with that name, or else a broken one.
     pub(super) fn own_or_broken(&mut self, name: Export) -> ObjectId {
-        self.own_object(name).map_or_else(|| self.new_object(Kind::Broken(Code::NoSuchObject)), |(id, _)| id)
+        let (home, incarnation, Export { number, tag }) = (self.identity.id, self.identity.incarnation, name);
+        let own = self.own_object(name).map(|(id, _)| id);
+        own.unwrap_or_else(|| self.stray(Name { home, incarnation, number, tag }, Code::NoSuchObject))
     }
 
     /// Notes that the pair's next entry mentions our object, and returns its name.
@@ -137,7 +139,7 @@ impl Kernel {
     }
 
     pub(crate) fn add_import(&mut self, pair: PairId, export: Export) -> ObjectId {
-        let id = self.new_object(Kind::Import(Import { pair, export, gone: None, listed: true }));
+        let id = self.new_object(Kind::Import(Import { pair, export, gone: None }));
         self.list_import(pair, export, id);
         id
     }
@@ -159,9 +161,9 @@ impl Kernel {
     }
 
     /// Nothing holds the import any more.
-    pub(crate) fn drop_import(&mut self, id: ObjectId, Import { pair, export, listed, .. }: Import) {
+    pub(crate) fn drop_import(&mut self, id: ObjectId, Import { pair, export, .. }: Import) {
         // Another object has the row only if the table was damaged; then the drop is that one's to send.
-        if listed && self.db.imports.get(&(pair, export)).is_none_or(|listed| *listed == id) {
+        if self.db.imports.get(&(pair, export)).is_none_or(|listed| *listed == id) {
             self.unlist_import(pair, export);
             self.counters.drops_sent += 1;
             let number =
@@ -186,10 +188,13 @@ impl Kernel {
         let id = match home {
             Ok(Some(pair)) => match self.find_import(pair, export) {
                 Some(id) => id,
-                None => return self.claim(pair, export, giver),
+                None => match self.find_stray(name) {
+                    Some((id, true)) => id,
+                    _ => return self.claim(pair, export, giver),
+                },
             },
             Ok(None) => self.own_or_broken(export),
-            Err(code) => self.new_object(Kind::Broken(code)),
+            Err(code) => self.stray(name, code),
         };
         self.release_pin(giver);
         id
@@ -212,25 +217,16 @@ impl Kernel {
         let Some(claim) = self.db.claims.remove(&(pair, number)) else { return };
         self.pair_mut(pair).row.claims -= 1;
         self.release_pin(claim.giver);
-        if !found {
-            self.disown_import(claim.import);
+        if !found
+            && let Some(&Kind::Import(import)) = self.db.objects.get(&claim.import).map(|object| &object.kind)
+        {
+            self.set_adrift(pair, import.export);
         }
     }
 
     fn release_pin(&mut self, giver: Option<(PairId, u64)>) {
         if let Some((pair, pin)) = giver {
             self.send(pair, &Entry::Release { pin });
-        }
-    }
-
-    /// The import's home does not know it. It keeps its local ID, broken, and leaves the table.
-    pub(super) fn disown_import(&mut self, id: ObjectId) {
-        if let Some(Kind::Import(import)) = self.db.objects.get_mut(&id).map(|object| &mut object.kind)
-            && std::mem::take(&mut import.listed)
-        {
-            let (pair, export) = (import.pair, import.export);
-            self.unlist_import(pair, export);
-            self.break_import(id, Code::NoSuchObject);
         }
     }
 

@@ -109,4 +109,7 @@ tables! {
     34 dead_letters: u64 => Letter, ordered false;
     35 breaks: u64 => Breaks, ordered false;
     36 actions: u64 => Action, ordered false;
+    /// Broken references that are in no peer table, by name and by ID.
+    37 strays: vatkeep_wire::Name => ObjectId, ordered false;
+    38 stray_names: ObjectId => Stray, ordered false;
 }

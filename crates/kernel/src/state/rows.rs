@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatkeep_abi::{Code, NULL_BODY, REF_BODY, Rejection, Time, Until};
-use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Question, Tag, Token, reconcile::Digest};
+use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Question, Tag, Token, reconcile::Digest};
 
 use super::{CallId, CodeNo, ObjectId, OutcomeKey, PairId, PromiseId, Slot, VatId, key_via};
 use crate::{ClientOutcome, admin::Mode};
@@ -117,16 +117,30 @@ pub(crate) struct Import {
     pub export: Export,
     /// Its home has said that it takes no calls. It is also broken once its pair has ended.
     pub gone: Option<Code>,
-    /// It has a row among the imports. One that its home does not know has none.
-    pub listed: bool,
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stray {
+    pub name: Name,
+    /// Its home has shown that it names nothing, so there is no use in claiming it again.
+    pub is_refuted: bool,
+}
+
+key_via!(Name, |name: Name| (name.home, name.incarnation.0, name.number, name.tag.0), |(
+    home,
+    incarnation,
+    number,
+    tag,
+)| {
+    Name { home, incarnation: Incarnation(incarnation), number, tag: Tag(tag) }
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Promise {
     pub holds: Holds,
     pub state: PromiseState,
     /// Another kernel's promise that this one relays.
-    pub origin: Option<Box<vatkeep_wire::Name>>,
+    pub origin: Option<Box<Name>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

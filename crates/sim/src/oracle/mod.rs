@@ -36,6 +36,7 @@ pub struct Oracle {
     versions: u32,
     born_before_loss: usize,
     born_before_rollback: usize,
+    born_before_split: usize,
     pub now_us: u64,
     pub open_promise_ms: u64,
     /// The limits are low enough for backpressure to refuse calls.
@@ -65,7 +66,7 @@ impl Oracle {
     /// The kernel has retired a peer, or is an incarnation that had ended, so references may break from now on.
     pub fn lose_for_good(&mut self, kernel: usize) {
         self.lose_state(kernel);
-        self.born_before_loss = usize::MAX;
+        (self.born_before_loss, self.born_before_split) = (usize::MAX, usize::MAX);
     }
 
     pub fn doom(&mut self, vat: Vat) {
@@ -84,7 +85,18 @@ impl Oracle {
         (id.0 as usize) < self.born_before_rollback
     }
 
-    /// Whether a reference to this object may rightly be broken, and so unequal to another.
+    /// Whether a kernel may rightly have two references to this object: a broken one from before an incarnation
+    /// that kept its vats, or a retirement, and one from after.
+    pub fn may_be_split(&self, id: Id) -> bool {
+        (id.0 as usize) < self.born_before_split
+    }
+
+    /// A kernel has begun a new incarnation, and kept its vats.
+    pub fn renew(&mut self) {
+        self.born_before_split = self.born_before_split.max(self.things.len());
+    }
+
+    /// Whether a reference to this object may rightly be broken.
     pub fn may_be_broken(&self, id: Id) -> bool {
         let object = self.object(id);
         object.revoked || self.doomed.contains(&object.vat) || self.predates_loss(id)
@@ -174,9 +186,9 @@ impl Oracle {
         self.note(self.object(cell.owner).vat.kernel, Fact::Wrote(cell, was));
     }
 
-    /// A key whose object may be broken can be in a map twice, so the model says nothing of it.
+    /// A key whose object may be split can be in a map twice, so the model says nothing of it.
     fn is_modelled(&self, cell: Cell) -> bool {
-        !matches!(cell.place, Place::Keyed(key) if self.may_be_broken(key))
+        !matches!(cell.place, Place::Keyed(key) if self.may_be_split(key))
     }
 
     pub fn check_read(&self, cell: Cell, found: Option<u32>) {

@@ -83,11 +83,22 @@ impl Oracle {
         let ran = call.delivery.is_some_and(|delivery| delivery.committed);
         let right = match effect {
             // An old disk forgets what it forwarded or ran, and rightly refuses a call that reaches it again.
-            Effect::DidNotRun => !ran || self.may_run_twice(id) || self.ran_on_old_disk(id),
+            Effect::DidNotRun => {
+                !ran || self.may_run_twice(id)
+                    || self.ran_on_old_disk(id)
+                    || self.has_no_witness(id, call, code)
+            }
             Effect::Ran => ran || call.ran_in_lost_history,
             Effect::InDoubt => self.has_lost_state(),
         };
         assert!(right, "marks: {id:?} was rejected as {code:?} ({effect}), but the truth is {call:?}");
+    }
+
+    /// An old disk forgets what it sent, and the one peer that could have told it has lost its own store.
+    fn has_no_witness(&self, id: Id, call: &Call, code: Code) -> bool {
+        let has_lost = |vat: Vat| self.kernels[vat.kernel].has_lost_state;
+        let is_loss = self.is_loss(Seen::Rejected(code, Effect::DidNotRun));
+        is_loss && self.predates_rollback(id) && call.sender.is_some_and(has_lost)
     }
 
     fn ran_on_old_disk(&self, id: Id) -> bool {

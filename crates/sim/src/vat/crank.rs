@@ -94,7 +94,7 @@ impl<'a> Crank<'a> {
         if self.met.contains(&new) {
             return new;
         }
-        let sound = label.kind == Kind::Object && !oracle.may_be_broken(label.id);
+        let sound = label.kind == Kind::Object && !oracle.may_be_split(label.id);
         // Comparing is quadratic, and scenarios pass thousands of references.
         for old in self.met.iter().rev().take(64) {
             let same = (old.label.id, old.label.kind) == (label.id, label.kind);
@@ -106,7 +106,8 @@ impl<'a> Crank<'a> {
         if label.kind == Kind::Object {
             let own = oracle.object(label.id).vat == vat && !oracle.object(label.id).revoked;
             let class = sure(self.host.class_of(handle));
-            let right = class == own.then_some(label.id.0) || !sound && class.is_none();
+            let right =
+                class == own.then_some(label.id.0) || oracle.may_be_broken(label.id) && class.is_none();
             assert!(right, "identity: {new:?} has the class {class:?} in {vat:?}");
         }
         self.met.push(new);

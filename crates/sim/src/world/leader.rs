@@ -77,6 +77,9 @@ impl World {
             oracle.recovered(kernel, position, std::mem::take(&mut self.machines[machine].may_be_old));
             if is_starting && self.operator.has_run(kernel) {
                 oracle.lose_state(kernel);
+                if position > 0 {
+                    oracle.renew();
+                }
             }
         }
 

@@ -185,15 +185,14 @@ impl Babble {
     }
 
     fn reference(&mut self) -> Reference {
-        match self.rng.u32(..5) {
+        match self.rng.u32(..4) {
             0 => Reference::Mine(self.export()),
             1 => Reference::Yours(self.export()),
             2 => {
                 let (Party { id: home, incarnation }, Export { number, tag }) = (self.party(), self.export());
                 Reference::Third { name: Name { home, incarnation, number, tag }, pin: self.number() }
             }
-            3 => Reference::Promise { number: self.number(), origin: self.name },
-            _ => Reference::Broken(self.code()),
+            _ => Reference::Promise { number: self.number(), origin: self.name },
         }
     }
 

@@ -151,6 +151,33 @@ fn a_claim_that_crosses_the_same_kernels_drop_keeps_the_object() {
 }
 
 #[test]
+fn a_reference_whose_home_has_ended_is_still_one_reference_by_every_route() {
+    for has_it_already in [false, true] {
+        let (mut world, [a, b, c], object, c_root) = triangle(1);
+        if has_it_already {
+            give(&mut world, b, c_root, object);
+            world.run_until_settled();
+        }
+        world.wipe(a.kernel);
+        world.start(a.kernel);
+        assert!(matches!(ping(&mut world, b, object), Some(Err((STATE_LOST, _)))));
+
+        give(&mut world, b, c_root, object);
+        world.run_until_settled();
+        let compare = world.script(move |vat| {
+            let is_equal = vat.get(object).is(vat.args[0]) && vat.args[0].is(vat.args[1]);
+            if is_equal { Finish::DONE } else { Finish::Fail(Code::Threw) }
+        });
+        let call = world.send(b, c_root, "compare", &[object, object], compare);
+        world.run_until_settled();
+
+        assert_eq!(world.outcome(call), FULFILLED);
+        assert!(matches!(ping(&mut world, c, object), Some(Err((STATE_LOST, _)))));
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
 fn calls_on_a_promise_keep_their_order_wherever_it_resolves_to() {
     for home in 0..3 {
         let (mut world, vats @ [a, b, _]) =

@@ -53,6 +53,27 @@ fn an_old_disk_that_has_run_far_past_its_lost_position_is_still_fenced() {
 }
 
 #[test]
+fn an_old_disk_is_fenced_by_a_peer_that_has_since_begun_a_new_incarnation() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(a, b);
+    world.cut(a.kernel, b.kernel);
+    world.run_for_ms(120_000);
+    let call = world.send(b, object, "pay", &[], Task::Nothing);
+    let old = world.image(b.kernel).expect("it is running");
+    world.heal();
+    world.run_until_settled();
+
+    world.restore(b.kernel, &old, Restore::Unnoticed);
+    world.kill(a.kernel);
+    world.order_new_incarnation(a.kernel);
+    [a, b].iter().for_each(|vat| world.start(vat.kernel));
+    world.run_for_ms(10_000);
+
+    assert!(world.is_fenced(b.kernel));
+    assert_eq!((world.outcome(call), world.deliveries(object)), (None, vec!["pay"]));
+}
+
+#[test]
 fn a_backup_answers_no_one_until_every_peer_has_confirmed_it() {
     let (mut world, [a, b, c]) = World::of(1);
     let object = world.share_object(b, a);

@@ -69,6 +69,19 @@ fn a_restart_rejects_a_promise_left_open_behind_the_resolutions_already_committe
 }
 
 #[test]
+fn a_resolver_dropped_just_after_a_restart_does_not_turn_that_into_abandonment() {
+    let (mut world, [a, b]) = with_limits(|limits| limits.slice_rows = 1);
+    let waits = [(); 200].map(|()| await_open_promise(&mut world, a, b, None));
+    let (call, promise) = waits[199];
+
+    world.lose_power_and_recover(b.kernel);
+    world.forget(b, promise);
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(call), rejected(Code::PeerRestarted { state_lost: false }, Effect::Ran));
+}
+
+#[test]
 fn a_promise_with_a_deadline_survives_restarts_until_it_is_resolved_or_due() {
     let (mut world, [a, b]) = World::of(1);
     let (resolved, promise) = await_open_promise(&mut world, a, b, Some(3600));

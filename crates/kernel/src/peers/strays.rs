@@ -1,0 +1,76 @@
+//! Strays: broken references that are in no peer table, because their home has ended, never knew them, or is no
+//! member.
+//!
+//! A stray keeps its name, and is passed on by it. So a reference that has broken is still equal to itself by every
+//! route, and still finds the map entries that it is the key of.
+
+use vatkeep_abi::Code;
+use vatkeep_wire::{Export, Name};
+
+use crate::{
+    Kernel,
+    state::{Kind, ObjectId, PairId, Standing, Stray},
+};
+
+impl Kernel {
+    pub(super) fn import_name(&self, pair: PairId, Export { number, tag }: Export) -> Name {
+        let row = &self.peers[pair].row;
+        Name { home: row.peer, incarnation: row.incarnation, number, tag }
+    }
+
+    /// The broken reference with this name, and whether its home has said that it names nothing.
+    pub(super) fn find_stray(&mut self, name: Name) -> Option<(ObjectId, bool)> {
+        // An import of a pair that has ended is a stray already, whether or not the sweep has reached it.
+        let export = Export { number: name.number, tag: name.tag };
+        for pair in self.peers.unswept.clone() {
+            if self.import_name(pair, export) == name {
+                self.set_adrift(pair, export);
+            }
+        }
+        let id = *self.db.strays.get(&name)?;
+        self.cycles.touch(id.into());
+        Some((id, self.db.stray_names.get(&id).expect("a stray has both rows").is_refuted))
+    }
+
+    /// The broken reference with this name, which is made if there is none.
+    pub(super) fn stray(&mut self, name: Name, code: Code) -> ObjectId {
+        self.find_stray(name).map(|(id, _)| id).unwrap_or_else(|| {
+            let id = self.new_object(Kind::Broken(code));
+            self.list_stray(id, Stray { name, is_refuted: false });
+            id
+        })
+    }
+
+    /// Takes an import out of its table, and makes it a stray. Its pair has ended, or its home does not know it.
+    pub(super) fn set_adrift(&mut self, pair: PairId, export: Export) -> Option<ObjectId> {
+        let id = self.unlist_import(pair, export)?;
+        let cause = match self.peers[pair].row.standing {
+            Standing::Ended(code) => code,
+            _ => Code::NoSuchObject,
+        };
+        let code = self.breakage(id).unwrap_or(cause);
+        self.cycles.touch(id.into());
+        self.object_mut(id).kind = Kind::Broken(code);
+        self.fire_watches(id, code);
+        self.list_stray(
+            id,
+            Stray { name: self.import_name(pair, export), is_refuted: cause == Code::NoSuchObject },
+        );
+        Some(id)
+    }
+
+    /// A name can break twice if it worked again in between, as after a new incarnation of ours. The later one wins.
+    fn list_stray(&mut self, id: ObjectId, stray: Stray) {
+        self.db.strays.put(stray.name, id);
+        self.db.stray_names.create(id, stray);
+    }
+
+    /// Nothing holds this broken object any more.
+    pub(crate) fn forget_stray(&mut self, id: ObjectId) {
+        if let Some(Stray { name, .. }) = self.db.stray_names.remove(&id)
+            && self.db.strays.get(&name) == Some(&id)
+        {
+            self.db.strays.remove(&name);
+        }
+    }
+}
