@@ -105,6 +105,14 @@ async fn the_command_reference_works_as_typed() {
 }
 
 #[tokio::test]
+async fn the_readme_works_as_typed_and_prints_what_it_shows() {
+    let printed = follow("README.md").await;
+    let shown: Vec<_> =
+        include_str!("../../../../README.md").lines().filter(|line| line.starts_with("{\"")).collect();
+    assert!(!shown.is_empty() && shown.iter().all(|line| printed.contains(line)), "{printed}");
+}
+
+#[tokio::test]
 async fn the_clients_page_works_as_typed() {
     assert!(follow("docs/clients.md").await.contains(r#""outcome":"committed""#));
 }
