@@ -2,12 +2,12 @@
 
 use std::{
     io,
-    net::{Shutdown, SocketAddr, TcpStream},
+    net::{Shutdown, SocketAddr},
     time::{Duration, Instant},
 };
 
-use polling::{Event, PollMode, Poller};
-use socket2::{Domain, SockRef, Socket, Type};
+use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
+use socket2::SockRef;
 
 use crate::{
     End,
@@ -54,23 +54,15 @@ impl Connection {
         connection
     }
 
-    pub fn attach(&mut self, stream: TcpStream, poller: &Poller) -> io::Result<()> {
-        stream.set_nonblocking(true)?;
+    pub fn attach(&mut self, mut stream: TcpStream, registry: &Registry) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let interest = Event::all(self.key + self.sides.len());
-        // SAFETY: the stream moves into `sides`, and `detach` removes it from the poller before it is closed.
-        unsafe { poller.add_with_mode(&stream, interest, PollMode::Edge)? };
-        self.sides.push(Side { stream, readable: false, writable: false });
+        registry.register(
+            &mut stream,
+            Token(self.key + self.sides.len()),
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        self.sides.push(Side { stream, readable: false, writable: false, hung_up: false });
         Ok(())
-    }
-
-    pub fn detach(self, poller: &Poller) {
-        for side in &self.sides {
-            let _ = poller.delete(&side.stream);
-            if self.delivered != [true; 2] {
-                let _ = SockRef::from(&side.stream).set_linger(Some(Duration::ZERO));
-            }
-        }
     }
 
     pub fn obey(&mut self, rules: &Rules) {
@@ -82,14 +74,15 @@ impl Connection {
         }
     }
 
-    pub fn notice(&mut self, event: Event) {
-        if let Some(side) = self.sides.get_mut(event.key - self.key) {
-            side.readable |= event.readable;
-            side.writable |= event.writable;
+    pub fn notice(&mut self, event: &Event) {
+        if let Some(side) = self.sides.get_mut(event.token().0 - self.key) {
+            side.hung_up |= event.is_read_closed() || event.is_error();
+            side.readable |= event.is_readable() || side.hung_up;
+            side.writable |= event.is_writable() || event.is_write_closed();
         }
     }
 
-    pub fn advance(&mut self, poller: &Poller, buffer: &mut [u8], now: Instant) -> Next {
+    pub fn advance(&mut self, registry: &Registry, buffer: &mut [u8], now: Instant) -> Next {
         if self.pipes[0].verdict.down {
             return Next::Close;
         }
@@ -106,7 +99,7 @@ impl Connection {
             if self.pipes[0].verdict.silent {
                 return if self.pipes[0].has_ended() { Next::Close } else { self.next(now, false) };
             }
-            if dial(self.upstream).and_then(|stream| self.attach(stream, poller)).is_err() {
+            if TcpStream::connect(self.upstream).and_then(|stream| self.attach(stream, registry)).is_err() {
                 return Next::Close;
             }
         }
@@ -137,11 +130,11 @@ impl Connection {
     }
 }
 
-fn dial(upstream: SocketAddr) -> io::Result<TcpStream> {
-    let socket = Socket::new(Domain::for_address(upstream), Type::STREAM, None)?;
-    socket.set_nonblocking(true)?;
-    match socket.connect(&upstream.into()) {
-        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-        _ => Ok(socket.into()),
+/// Unless both directions ended cleanly, both sides get a reset.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        for side in self.sides.iter().filter(|_| self.delivered != [true; 2]) {
+            let _ = SockRef::from(&side.stream).set_linger(Some(Duration::ZERO));
+        }
     }
 }

@@ -9,6 +9,7 @@
 
 mod connection;
 mod pipe;
+mod poller;
 mod rules;
 mod shard;
 
@@ -19,6 +20,7 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+use poller::{Poller, WAKE};
 use rules::Outage;
 pub use rules::{Ends, Shape};
 use shard::{Order, Route, Shard, Shared};
@@ -64,10 +66,15 @@ pub struct Fault {
 
 impl Proxy {
     pub fn start(threads: usize) -> io::Result<Self> {
-        let (senders, receivers): (Vec<_>, Vec<_>) = (0..threads.max(1)).map(|_| mpsc::channel()).unzip();
-        let mut proxy = Self { shared: Arc::new(Shared::new(senders)?), threads: Vec::new() };
-        for (index, orders) in receivers.into_iter().enumerate() {
-            let shard = Shard::new(proxy.shared.clone(), index, orders);
+        let (mut inlets, mut outlets) = (Vec::new(), Vec::new());
+        for _ in 0..threads.max(1) {
+            let (poller, (sender, orders)) = (Poller::new()?, mpsc::channel());
+            inlets.push((mio::Waker::new(poller.registry(), WAKE)?, sender));
+            outlets.push((poller, orders));
+        }
+        let mut proxy = Self { shared: Arc::new(Shared::new(inlets)), threads: Vec::new() };
+        for (poller, orders) in outlets {
+            let shard = Shard::new(proxy.shared.clone(), poller, orders);
             proxy.threads.push(thread::Builder::new().name("proxy".into()).spawn(move || shard.run())?);
         }
         Ok(proxy)
@@ -87,7 +94,7 @@ impl Proxy {
         socket.set_nonblocking(true)?;
         socket.bind(&listen.into())?;
         socket.listen(4096)?;
-        let listener = std::net::TcpListener::from(socket);
+        let listener = mio::net::TcpListener::from_std(socket.into());
         let bound = listener.local_addr()?;
         self.shared.order_any(Order::Listen(Route { listener, upstream, from, to }));
         Ok(bound)

@@ -3,13 +3,14 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, Read, Write},
-    net::TcpStream,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
+
+use mio::net::TcpStream;
 
 use crate::rules::Verdict;
 
@@ -25,6 +26,8 @@ pub(crate) struct Side {
     pub stream: TcpStream,
     pub readable: bool,
     pub writable: bool,
+    /// A close or an error waits behind the bytes, so a short read does not mean that nothing is left.
+    pub hung_up: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,6 +80,7 @@ impl Pipe {
         match from.stream.read(buffer) {
             Ok(0) => self.ending = Some((Ending::Closed, due)),
             Ok(length) => {
+                from.readable = length == buffer.len() || from.hung_up;
                 self.counter.fetch_add(length as u64, Ordering::Relaxed);
                 self.held_bytes += length;
                 self.held.push_back(Chunk { due, bytes: buffer[..length].to_vec(), written: 0 });
@@ -101,7 +105,7 @@ impl Pipe {
                 Err(_) => {
                     self.held.clear();
                     self.held_bytes = 0;
-                    to.readable = true;
+                    (to.readable, to.hung_up) = (true, true);
                     return Some(Ending::Closed);
                 }
             }

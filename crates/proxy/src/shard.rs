@@ -3,8 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
-    io,
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::SocketAddr,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering},
@@ -13,12 +12,16 @@ use std::{
     time::Instant,
 };
 
-use polling::{Event, Events, PollMode, Poller};
+use mio::{
+    Events, Interest, Token, Waker,
+    net::{TcpListener, TcpStream},
+};
 use slab::Slab;
 
 use crate::{
     End,
     connection::{Connection, Next},
+    poller::{Poller, WAKE},
     rules::Rules,
 };
 
@@ -44,15 +47,13 @@ pub(crate) enum Order {
 
 pub(crate) struct Shared {
     rules: Mutex<Rules>,
-    shards: Vec<(Poller, Sender<Order>)>,
+    shards: Vec<(Waker, Sender<Order>)>,
     turn: AtomicUsize,
 }
 
 impl Shared {
-    pub fn new(senders: Vec<Sender<Order>>) -> io::Result<Self> {
-        let shards =
-            senders.into_iter().map(|sender| Ok((Poller::new()?, sender))).collect::<io::Result<_>>()?;
-        Ok(Self { rules: Mutex::default(), shards, turn: AtomicUsize::new(0) })
+    pub fn new(shards: Vec<(Waker, Sender<Order>)>) -> Self {
+        Self { rules: Mutex::default(), shards, turn: AtomicUsize::new(0) }
     }
 
     pub fn rules(&self) -> MutexGuard<'_, Rules> {
@@ -78,16 +79,16 @@ impl Shared {
     }
 
     fn order(&self, shard: usize, order: Order) {
-        let (poller, orders) = &self.shards[shard];
+        let (waker, orders) = &self.shards[shard];
         if orders.send(order).is_ok() {
-            poller.notify().expect("a poller can be woken");
+            waker.wake().expect("a poller can be woken");
         }
     }
 }
 
 pub(crate) struct Shard {
     shared: Arc<Shared>,
-    index: usize,
+    poller: Poller,
     orders: Receiver<Order>,
     routes: Vec<Route>,
     connections: Slab<Connection>,
@@ -97,62 +98,53 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
-    pub fn new(shared: Arc<Shared>, index: usize, orders: Receiver<Order>) -> Self {
+    pub fn new(shared: Arc<Shared>, poller: Poller, orders: Receiver<Order>) -> Self {
         let (connections, timers) = (Slab::new(), BinaryHeap::new());
-        Self { shared, index, orders, routes: Vec::new(), connections, timers, buffer: vec![0; 256 << 10] }
+        Self { shared, poller, orders, routes: Vec::new(), connections, timers, buffer: vec![0; 256 << 10] }
     }
 
     pub fn run(mut self) {
-        let shared = self.shared.clone();
-        let poller = &shared.shards[self.index].0;
-        let mut events = Events::new();
-        while self.take_orders(poller) {
-            events.clear();
-            match self.timers.peek() {
-                Some(Reverse((due, _))) => poller.wait_deadline(&mut events, *due),
-                None => poller.wait(&mut events, None),
-            }
-            .expect("a poller can wait");
-            for event in events.iter() {
-                if event.key >= FIRST_LISTENER {
-                    self.accept(event.key - FIRST_LISTENER);
-                } else if let Some(connection) = self.connections.get_mut(event.key / 2) {
+        let mut events = Events::with_capacity(1024);
+        while self.take_orders() {
+            let deadline = self.timers.peek().map(|Reverse((due, _))| *due);
+            self.poller.wait(&mut events, deadline).expect("a poller can wait");
+            for event in events.iter().filter(|event| event.token() != WAKE) {
+                let Token(key) = event.token();
+                if key >= FIRST_LISTENER {
+                    self.accept(key - FIRST_LISTENER);
+                } else if let Some(connection) = self.connections.get_mut(key / 2) {
                     connection.notice(event);
-                    self.advance(event.key / 2, poller);
+                    self.advance(key / 2);
                 }
             }
-            self.fire_timers(poller);
-        }
-        self.connections.drain().for_each(|connection| connection.detach(poller));
-        for route in &self.routes {
-            let _ = poller.delete(&route.listener);
+            self.fire_timers();
         }
     }
 
     /// Returns false when told to stop.
-    fn take_orders(&mut self, poller: &Poller) -> bool {
+    fn take_orders(&mut self) -> bool {
         while let Ok(order) = self.orders.try_recv() {
             match order {
-                Order::Listen(route) => {
-                    let interest = Event::readable(FIRST_LISTENER + self.routes.len());
-                    // SAFETY: the listener stays in `routes` until `run` has removed it from the poller.
-                    unsafe { poller.add_with_mode(&route.listener, interest, PollMode::Edge) }
-                        .expect("a poller takes a listener");
+                Order::Listen(mut route) => {
+                    let token = Token(FIRST_LISTENER + self.routes.len());
+                    let registered =
+                        self.poller.registry().register(&mut route.listener, token, Interest::READABLE);
+                    registered.expect("a poller takes a listener");
                     self.routes.push(route);
                 }
                 Order::Serve(stream, ends, upstream) => {
                     let slot = self.connections.vacant_key();
                     let mut connection = Connection::new(ends, upstream, 2 * slot, &mut self.shared.rules());
-                    if connection.attach(stream, poller).is_ok() {
+                    if connection.attach(stream, self.poller.registry()).is_ok() {
                         self.connections.insert(connection);
-                        self.advance(slot, poller);
+                        self.advance(slot);
                     }
                 }
                 Order::Obey(_done) => {
                     let slots: Vec<usize> = self.connections.iter().map(|(slot, _)| slot).collect();
                     for slot in slots {
                         self.connections[slot].obey(&self.shared.rules());
-                        self.advance(slot, poller);
+                        self.advance(slot);
                     }
                 }
                 Order::Stop => return false,
@@ -169,30 +161,30 @@ impl Shard {
         }
     }
 
-    fn fire_timers(&mut self, poller: &Poller) {
+    fn fire_timers(&mut self) {
         let now = Instant::now();
         while let Some(&Reverse((due, slot))) = self.timers.peek().filter(|Reverse((due, _))| *due < now) {
             self.timers.pop();
             if let Some(connection) = self.connections.get_mut(slot).filter(|found| found.timer == Some(due))
             {
                 connection.timer = None;
-                self.advance(slot, poller);
+                self.advance(slot);
             }
         }
     }
 
-    fn advance(&mut self, slot: usize, poller: &Poller) {
+    fn advance(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
         for reads in 1.. {
             let now = Instant::now();
-            match connection.advance(poller, &mut self.buffer, now) {
+            match connection.advance(self.poller.registry(), &mut self.buffer, now) {
                 Next::At(due) if due <= now && reads < READS_IN_A_ROW => {}
                 Next::At(due) if connection.timer.is_none_or(|set| due < set) => {
                     connection.timer = Some(due);
                     return self.timers.push(Reverse((due, slot)));
                 }
                 Next::At(_) | Next::Event => return,
-                Next::Close => return self.connections.remove(slot).detach(poller),
+                Next::Close => return drop(self.connections.remove(slot)),
             }
         }
     }

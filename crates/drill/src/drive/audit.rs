@@ -3,15 +3,15 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout_at},
 };
-use vatkeep_client::{Client, Error, Json, Ref, Request};
-use vatkeep_kernel::admin::Status;
+use vatkeep_client::{Admin, Client, Error, Json, Ref, Request};
+use vatkeep_kernel::admin::{Answer, Command, Paging, PeerInfo, Status};
 
 use super::{load::Load, setup::Program, site::Site};
 use crate::{
@@ -21,7 +21,6 @@ use crate::{
 
 /// A kernel is quiet once it has nothing to do and no count has changed for this long.
 const STILL: Duration = Duration::from_millis(150);
-const LOOKS_AT_AN_OUTBOX: usize = 20;
 
 fn hosted(site: &Site) -> impl Iterator<Item = usize> {
     (0..site.workload.kernels).filter(|kernel| site.hosts(*kernel))
@@ -294,36 +293,29 @@ async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> 
     Ok(())
 }
 
-/// An outbox that holds a passing probe is looked at again. One that holds anything else never empties.
-async fn list_tables(site: &Site, kernel: usize) -> Result<Tables> {
-    let mut tables = list_tables_now(site, kernel).await?;
-    for _ in 0..LOOKS_AT_AN_OUTBOX {
-        if tables.peers.iter().all(|table| table.outbox == 0) {
-            break;
-        }
-        sleep(STILL).await;
-        let later = list_tables_now(site, kernel).await?;
-        for table in &mut tables.peers {
-            let outbox =
-                later.peers.iter().find(|other| other.peer == table.peer).map_or(0, |other| other.outbox);
-            table.outbox = table.outbox.min(outbox);
-        }
+/// The entries in an outbox, but for the cycle collector's probes, which pass through at any time.
+async fn owed(admin: &Admin, info: &PeerInfo) -> Result<u64> {
+    if info.outbox_entries == 0 {
+        return Ok(0);
     }
-    Ok(tables)
+    let command = Command::Outbox { peer: info.id, paging: Paging { from: 0, limit: 1000 } };
+    let Answer::Outbox(page) = admin.kernel(command).await? else { bail!("the outbox was not listed") };
+    let others = page.rows.iter().filter(|entry| entry.kind != "trace").count() as u64;
+    Ok(if page.next.is_some() { info.outbox_entries } else { others })
 }
 
-async fn list_tables_now(site: &Site, kernel: usize) -> Result<Tables> {
+async fn list_tables(site: &Site, kernel: usize) -> Result<Tables> {
     let admin = site.network.operator(kernel).await?;
     let mut tables = Tables { kernel, rows: admin.status().await?.rows, ..Tables::default() };
     for info in admin.peers().await? {
         let peer = (0..site.workload.kernels).find(|peer| site.network.id(*peer) == info.id);
         tables.peers.push(PeerTable {
             peer: peer.with_context(|| format!("it has a peer, {}, that is not in the network", info.id))?,
+            outbox: owed(&admin, &info).await?,
             imports: info.imports,
             exports: info.exports,
             import_digest: info.import_digest,
             export_digest: info.export_digest,
-            outbox: info.outbox_entries,
         });
     }
     tables.peers.retain(|table| table.imports + table.exports + table.outbox > 0);
