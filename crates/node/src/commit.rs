@@ -92,7 +92,7 @@ impl Committer {
             let ticket = if bytes.is_empty() {
                 self.log.barrier()
             } else if Some(index) != last {
-                self.log.append(bytes)
+                self.log.stage(bytes)
             } else if is_inline {
                 self.log.append_here(bytes)
             } else {
