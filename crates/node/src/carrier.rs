@@ -8,15 +8,14 @@ use std::{
     collections::{BTreeMap, HashMap},
     future::poll_fn,
     io::{self, ErrorKind},
-    pin::Pin,
     sync::{Arc, Mutex},
-    task::{Context, Poll, Waker, ready},
+    task::{Poll, Waker},
     time::Duration,
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context, Result};
 use tokio::{
-    io::{AsyncBufRead, AsyncReadExt, AsyncWrite},
+    io::AsyncReadExt,
     runtime::{Builder, Handle, Runtime},
     sync::mpsc,
     task::AbortHandle,
@@ -27,6 +26,7 @@ use vatkeep_copies::Copies;
 use crate::{
     CopyMember, PublicKey,
     connect::{Connection, Connector, Stream, accept_forever, listen},
+    pipe::Pipe,
     shared::{Shared, lock},
 };
 
@@ -48,49 +48,17 @@ pub(crate) struct Outlets(Arc<Mutex<BTreeMap<u64, Outlet>>>);
 struct Outlet {
     /// `None` once the copy has left the config. It is then served only until its connection ends.
     address: Option<String>,
-    open: Option<Open>,
-}
-
-struct Open {
-    stream: Box<Stream>,
-    queued: Vec<u8>,
-    written_bytes: usize,
-    /// Of the task that finishes blocked writes.
-    waker: Waker,
-}
-
-impl Open {
-    fn flush(&mut self) -> Poll<io::Result<()>> {
-        let mut context = Context::from_waker(&self.waker);
-        while self.written_bytes < self.queued.len() {
-            let rest = &self.queued[self.written_bytes..];
-            self.written_bytes += ready!(Pin::new(&mut *self.stream).poll_write(&mut context, rest))?;
-            if self.written_bytes >= self.queued.len() / 2 {
-                self.queued.drain(..std::mem::take(&mut self.written_bytes));
-            }
-        }
-        self.queued.shrink_to(KEPT_BUFFER_BYTES);
-        Pin::new(&mut *self.stream).poll_flush(&mut context)
-    }
-
-    /// The other end sends nothing, so anything to read means that it has gone.
-    fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        self.waker.clone_from(context.waker());
-        match self.flush() {
-            Poll::Ready(Err(_)) => Poll::Ready(()),
-            _ => Pin::new(&mut *self.stream).poll_fill_buf(context).map(drop),
-        }
-    }
+    open: Option<Pipe>,
 }
 
 impl Outlets {
     pub fn send(&self, to: u64, message: &[u8]) {
         let mut outlets = lock(&self.0);
         let Some(open) = outlets.get_mut(&to).and_then(|outlet| outlet.open.as_mut()) else { return };
-        let is_blocked = !open.queued.is_empty();
-        if open.queued.len() - open.written_bytes < MAX_QUEUED_BYTES {
-            open.queued.extend((message.len() as u64).to_le_bytes());
-            open.queued.extend_from_slice(message);
+        let is_blocked = open.is_pending();
+        if open.queued_bytes() < MAX_QUEUED_BYTES {
+            open.push(&(message.len() as u64).to_le_bytes());
+            open.push(message);
         }
         if !is_blocked && matches!(open.flush(), Poll::Ready(Err(_))) {
             open.waker.wake_by_ref();
@@ -197,13 +165,21 @@ impl Ends {
         // Without it a dead connection is still replaced, only later.
         #[cfg(target_os = "linux")]
         let _ = rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), STALL_MS);
-        let queued = [PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat();
+        let mut pipe = Pipe::new(stream, Waker::noop().clone());
+        pipe.push(&[PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat());
         let set = |open| lock(&self.outlets.0).get_mut(&to).map(|outlet| outlet.open = open);
-        set(Some(Open { stream, queued, written_bytes: 0, waker: Waker::noop().clone() }));
+        set(Some(pipe));
         let ended = poll_fn(|context| {
             let mut outlets = lock(&self.outlets.0);
-            let open = outlets.get_mut(&to).and_then(|outlet| outlet.open.as_mut());
-            open.map_or(Poll::Ready(()), |open| open.poll_end(context))
+            let Some(open) = outlets.get_mut(&to).and_then(|outlet| outlet.open.as_mut()) else {
+                return Poll::Ready(());
+            };
+            open.waker.clone_from(context.waker());
+            match open.flush() {
+                Poll::Ready(Err(_)) => Poll::Ready(()),
+                // The other end sends nothing, so anything to read means that it has gone.
+                _ => open.read(|_| {}).map(drop),
+            }
         });
         tokio::select! {
             () = ended => {}

@@ -177,7 +177,7 @@ impl Running {
                     self.port.reply([(id, reply)]);
                     has_replied = true;
                 }
-                Action::Write(conn) => self.sockets.write(&mut self.engine, conn),
+                Action::Write(conn) => self.sockets.queue(&mut self.engine, conn),
                 Action::Dial(peer) => self.sockets.dial(peer),
                 Action::Connected(_, peer) => self.sockets.connected(peer),
                 Action::Close { conn, peer, why, last_bytes } => {
@@ -197,6 +197,7 @@ impl Running {
                 }
             }
         }
+        self.sockets.flush(self.engine.is_ready());
         lock(&self.shared.figures).links = self.engine.counters();
         has_replied
     }

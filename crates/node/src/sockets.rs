@@ -1,40 +1,72 @@
-//! The engine's connections and dials, as real sockets. The loop polls each socket itself, so a frame goes from
-//! the socket to the kernel with no task, queue or copy between.
+//! The engine's connections and dials, as real sockets. The loop polls each socket itself, so a frame goes from the
+//! socket to the kernel, and back, with no task or thread between. The exception is a kernel with cranks waiting and
+//! much to write: it leaves the system calls to the writer thread.
 
 use std::{
+    cell::LazyCell,
     collections::BTreeMap,
-    io::{self, ErrorKind},
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll, Waker, ready},
+    future::poll_fn,
+    sync::{Arc, Mutex, mpsc},
+    task::Poll,
+    thread,
     time::Duration,
 };
 
 use foldhash::HashMap;
-use tokio::{
-    io::{AsyncBufRead, AsyncWrite, AsyncWriteExt},
-    task::AbortHandle,
-    time::timeout,
-};
+use tokio::{task::AbortHandle, time::timeout};
 use vatkeep_engine::{Closing, ConnId, Engine, Side};
 use vatkeep_wire::KernelId;
 
 use crate::{
+    PublicKey,
     connect::{Connection, explain},
     mailbox::KernelInput,
-    shared::Shared,
+    pipe::Pipe,
+    shared::{Shared, lock},
 };
 
-/// How much one socket may deliver before the others, and the kernel, have a turn.
-const READ_SLICE_BYTES: usize = 256 << 10;
+/// How much one socket may deliver, or be given, before the others and the kernel have a turn.
+const SLICE_BYTES: usize = 256 << 10;
 /// How long a closing connection has to deliver its goodbye.
 const LINGER: Duration = Duration::from_secs(1);
+/// Waking the writer costs about one write, so it is worth it from this many, or this many bytes.
+const HANDED_WRITES: usize = 3;
+const HANDED_BYTES: usize = 16 << 10;
 
 struct Socket {
-    connection: Connection,
-    waker: Waker,
-    /// TLS holds bytes that the socket would not take.
-    needs_flush: bool,
+    member: KernelId,
+    key: PublicKey,
+    line: Arc<Mutex<Line>>,
+}
+
+struct Line {
+    pipe: Pipe,
+    /// The engine has bytes that the pipe had no room for.
+    has_more: bool,
+    failure: Option<String>,
+}
+
+impl Line {
+    /// The loop is woken if it has anything to do next.
+    fn flush(&mut self) {
+        let Poll::Ready(flushed) = self.pipe.flush() else { return };
+        if let Err(error) = flushed {
+            self.failure = Some(explain(&error));
+        }
+        if self.has_more || self.failure.is_some() {
+            self.pipe.waker.wake_by_ref();
+        }
+    }
+}
+
+type Lines = Vec<Arc<Mutex<Line>>>;
+
+/// With too few cores, the writer would only take the kernel's. The thread ends when the sender is dropped.
+fn start_writer() -> Option<mpsc::Sender<Lines>> {
+    thread::available_parallelism().ok().filter(|cores| cores.get() >= 4)?;
+    let (sender, handed) = mpsc::channel::<Lines>();
+    let write = move || handed.into_iter().flatten().for_each(|line| lock(&line).flush());
+    thread::Builder::new().name("writer".into()).spawn(write).ok().map(|_| sender)
 }
 
 /// A peer's dials in progress. The oldest is left to finish, since the path may only be slow. A newer one makes way
@@ -51,6 +83,10 @@ impl Drop for Attempts {
 pub(crate) struct Sockets {
     shared: Arc<Shared>,
     open: HashMap<ConnId, Socket>,
+    /// Those with bytes queued since the last `flush`.
+    unflushed: Lines,
+    unflushed_bytes: usize,
+    writer: LazyCell<Option<mpsc::Sender<Lines>>>,
     attempts: HashMap<KernelId, Attempts>,
     /// The last trouble logged for each peer that has not connected since, so a retry does not repeat it.
     troubles: BTreeMap<KernelId, String>,
@@ -58,7 +94,15 @@ pub(crate) struct Sockets {
 
 impl Sockets {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, open: HashMap::default(), attempts: HashMap::default(), troubles: BTreeMap::new() }
+        Self {
+            shared,
+            open: HashMap::default(),
+            unflushed: Vec::new(),
+            unflushed_bytes: 0,
+            writer: LazyCell::new(start_writer),
+            attempts: HashMap::default(),
+            troubles: BTreeMap::new(),
+        }
     }
 
     pub fn dial(&mut self, peer: KernelId) {
@@ -89,8 +133,10 @@ impl Sockets {
             return;
         }
         if let Some(conn) = engine.opened(connection.member, side) {
-            let waker = self.shared.mailbox.waker_for(conn);
-            self.open.insert(conn, Socket { connection, waker, needs_flush: false });
+            let Connection { member, key, stream } = connection;
+            let pipe = Pipe::new(stream, self.shared.mailbox.waker_for(conn));
+            let line = Arc::new(Mutex::new(Line { pipe, has_more: false, failure: None }));
+            self.open.insert(conn, Socket { member, key, line });
             self.poll(engine, conn);
         }
     }
@@ -104,8 +150,8 @@ impl Sockets {
 
     pub fn close_withdrawn(&mut self, engine: &mut Engine) {
         let members = self.shared.members();
-        for (&conn, Socket { connection, .. }) in &self.open {
-            if members.owner(connection.key) != Some(connection.member) {
+        for (&conn, socket) in &self.open {
+            if members.owner(socket.key) != Some(socket.member) {
                 engine.closed(conn, "its key was withdrawn from the roster".into());
             }
         }
@@ -113,36 +159,60 @@ impl Sockets {
 
     /// Reads what has arrived, and goes on with a write that was blocked.
     pub fn poll(&mut self, engine: &mut Engine, conn: ConnId) {
-        let Some(socket) = self.open.get_mut(&conn) else { return };
-        match socket.read(engine, conn) {
-            Poll::Ready(Err(error)) => engine.closed(conn, explain(&error)),
-            _ if socket.needs_flush => self.write(engine, conn),
-            _ => {}
+        let Some(socket) = self.open.get(&conn) else { return };
+        let mut line = lock(&socket.line);
+        let mut read_bytes = 0;
+        while let Poll::Ready(read) = line.pipe.read(|bytes| engine.received(conn, bytes)) {
+            match read {
+                Ok(bytes) => read_bytes += bytes,
+                Err(error) => return engine.closed(conn, explain(&error)),
+            }
+            if read_bytes >= SLICE_BYTES {
+                line.pipe.waker.wake_by_ref();
+                break;
+            }
+        }
+        if let Some(failure) = line.failure.take() {
+            engine.closed(conn, failure);
+        } else if line.has_more || line.pipe.is_pending() {
+            drop(line);
+            self.queue(engine, conn);
         }
     }
 
-    pub fn write(&mut self, engine: &mut Engine, conn: ConnId) {
-        if let Some(socket) = self.open.get_mut(&conn)
-            && let Poll::Ready(Err(error)) = socket.write(engine, conn)
+    /// Takes a connection's bytes from the engine. They are written at the next `flush`.
+    pub fn queue(&mut self, engine: &mut Engine, conn: ConnId) {
+        let Some(socket) = self.open.get(&conn) else { return };
+        let mut line = lock(&socket.line);
+        let outbound = engine.outbound(conn);
+        let bytes = outbound.len().min(SLICE_BYTES - line.pipe.queued_bytes());
+        line.pipe.push(&outbound[..bytes]);
+        line.has_more = bytes < outbound.len();
+        engine.wrote(conn, bytes);
+        self.unflushed.push(socket.line.clone());
+        self.unflushed_bytes += bytes;
+    }
+
+    pub fn flush(&mut self, is_busy: bool) {
+        let is_much = std::mem::take(&mut self.unflushed_bytes) >= HANDED_BYTES
+            || self.unflushed.len() >= HANDED_WRITES;
+        if is_busy
+            && is_much
+            && let Some(writer) = &*self.writer
         {
-            engine.closed(conn, explain(&error));
+            writer.send(std::mem::take(&mut self.unflushed)).expect("the writer outlives its sender");
         }
+        self.unflushed.drain(..).for_each(|line| lock(&line).flush());
     }
 
     pub fn close(&mut self, conn: ConnId, peer: KernelId, why: &Closing, last_bytes: Vec<u8>) {
         if !why.is_routine() {
             self.log_trouble(peer, &why.to_string());
         }
-        let Some(Socket { connection: Connection { mut stream, .. }, .. }) = self.open.remove(&conn) else {
-            return;
-        };
+        let Some(Socket { line, .. }) = self.open.remove(&conn) else { return };
         if why.is_routine() || matches!(why, Closing::Kernel(_) | Closing::Violation(_)) {
-            // Closing with input unread would reset the connection, and the peer might lose our last bytes.
-            tokio::spawn(timeout(LINGER, async move {
-                stream.write_all(&last_bytes).await?;
-                stream.shutdown().await?;
-                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-            }));
+            lock(&line).pipe.push(&last_bytes);
+            tokio::spawn(timeout(LINGER, poll_fn(move |context| lock(&line).pipe.poll_close(context))));
         }
     }
 
@@ -150,39 +220,5 @@ impl Sockets {
         if self.troubles.insert(peer, why.to_owned()).is_none_or(|last| last != why) {
             tracing::warn!("no link to {}: {why}", self.shared.members().describe(peer));
         }
-    }
-}
-
-impl Socket {
-    fn read(&mut self, engine: &mut Engine, conn: ConnId) -> Poll<io::Result<()>> {
-        let mut context = Context::from_waker(&self.waker);
-        let mut read_bytes = 0;
-        while read_bytes < READ_SLICE_BYTES {
-            let bytes = ready!(Pin::new(&mut *self.connection.stream).poll_fill_buf(&mut context))?;
-            let length = bytes.len();
-            if length == 0 {
-                return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
-            }
-            engine.received(conn, bytes);
-            Pin::new(&mut *self.connection.stream).consume(length);
-            read_bytes += length;
-        }
-        self.waker.wake_by_ref();
-        Poll::Pending
-    }
-
-    fn write(&mut self, engine: &mut Engine, conn: ConnId) -> Poll<io::Result<()>> {
-        let mut context = Context::from_waker(&self.waker);
-        let mut stream = Pin::new(&mut *self.connection.stream);
-        self.needs_flush = true;
-        while !engine.outbound(conn).is_empty() {
-            match ready!(stream.as_mut().poll_write(&mut context, engine.outbound(conn)))? {
-                0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                written => engine.wrote(conn, written),
-            }
-        }
-        ready!(stream.poll_flush(&mut context))?;
-        self.needs_flush = false;
-        Poll::Ready(Ok(()))
     }
 }
