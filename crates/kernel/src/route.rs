@@ -4,7 +4,7 @@
 //! for room first; calls that are only moving on always have room.
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{Entry, Target};
+use vatkeep_wire::{Entry, Receipt, Target};
 
 use crate::{
     Kernel,
@@ -155,8 +155,8 @@ impl Kernel {
             ReplyTo::OneWay { pair: None, vat, label } => {
                 self.enqueue(VatId(vat), Task::SendFailed { label, method: method.to_owned(), error });
             }
-            ReplyTo::OneWay { pair: Some(pair), vat, label } => {
-                self.send(pair, &Entry::Failed { vat, label, method, error });
+            ReplyTo::OneWay { pair: Some((pair, proof)), vat, label } => {
+                self.send(pair, &Entry::Failed { receipt: Receipt { vat, label, proof }, method, error });
             }
             ReplyTo::Nobody => {}
         }

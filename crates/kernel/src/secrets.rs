@@ -3,11 +3,11 @@
 use std::hash::Hasher;
 
 use siphasher::sip128::{Hasher128, SipHasher24};
-use vatkeep_wire::{Export, Mark, Name, Tag};
+use vatkeep_wire::{Export, Mark, Name, Receipt, Tag};
 
 use crate::{
     ClientValue, Kernel,
-    state::{Branch, ObjectId, PromiseId},
+    state::{Branch, ObjectId, PairId, PromiseId},
 };
 
 pub(crate) struct Secrets {
@@ -53,6 +53,7 @@ enum Purpose {
     Mark,
     Call,
     Promise,
+    Receipt,
 }
 
 impl Kernel {
@@ -79,6 +80,12 @@ impl Kernel {
     pub(crate) fn promise_name(&self, id: PromiseId) -> Name {
         let tag = self.sign(Purpose::Promise, self.secrets.branches[self.secrets.branch() as usize].id, id.0);
         Name { home: self.identity.id, incarnation: self.identity.incarnation, number: id.0, tag }
+    }
+
+    /// What a peer must show to report the failure of a one-way call.
+    pub(crate) fn receipt(&self, pair: PairId, vat: u32, label: u64) -> Receipt {
+        let tag = self.sign(Purpose::Receipt, u64::from(pair.0) << 32 | u64::from(vat), label);
+        Receipt { vat, label, proof: *tag.0.first_chunk().expect("16 bytes hold 8") }
     }
 
     /// The mark of the last sealed record.

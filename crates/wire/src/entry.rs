@@ -66,12 +66,21 @@ pub enum Target {
     Promise(Question),
 }
 
+/// Whom to tell if a one-way call fails. Only the caller can make the proof, so a peer can report on no call but
+/// those that it was sent.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub vat: u32,
+    pub label: u64,
+    pub proof: [u8; 8],
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub enum ReplyTo {
     /// Answer with [`Entry::Resolve`] of this [`Question::Result`].
     Result(u64),
     /// Answer only a failure, with [`Entry::Failed`]. The target must be an object.
-    OneWay { vat: u32, label: u64 },
+    OneWay(Receipt),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -103,8 +112,7 @@ pub enum Entry<'a> {
     Forget(u64),
     /// A one-way call failed.
     Failed {
-        vat: u32,
-        label: u64,
+        receipt: Receipt,
         method: &'a str,
         error: Rejection,
     },
@@ -147,7 +155,7 @@ impl<'a> Entry<'a> {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Call { reply: ReplyTo::Result(_), .. } => "call",
-            Self::Call { reply: ReplyTo::OneWay { .. }, .. } => "one-way",
+            Self::Call { reply: ReplyTo::OneWay(_), .. } => "one-way",
             Self::Resolve { .. } => "resolution",
             Self::Finish(_) => "finish",
             Self::Forget(_) => "forget",

@@ -182,8 +182,8 @@ impl Kernel {
     }
 
     /// A new member, silent from the start if its answer could not come in time.
-    fn enlist(&mut self, party: Party) -> Member {
-        let pair = self.pair_with(party).ok().filter(|pair| {
+    fn enlist(&mut self, party: Party, named_by: Party) -> Member {
+        let pair = self.pair_with(party, self.peers.find(named_by)).ok().filter(|pair| {
             let pair = &self.peers[*pair];
             pair.outbox().entries <= if pair.link.is_some() { MAX_BACKLOG } else { 0 }
         });
@@ -224,7 +224,7 @@ impl Kernel {
         if let Fact::Remote { home, seed, .. } = fact
             && trace.sown.insert((home, seed))
         {
-            trace.members.entry(home).or_insert_with(|| self.enlist(home)).seeds.push(seed);
+            trace.members.entry(home).or_insert_with(|| self.enlist(home, from)).seeds.push(seed);
         }
         trace.graph.add(from, fact);
     }

@@ -155,7 +155,11 @@ impl Kernel {
             match Entry::decode(bytes).expect("we encoded it") {
                 _ if number <= acknowledged => continue,
                 Entry::Call { method: "", .. } => continue,
-                Entry::Call { method, reply: wire::ReplyTo::OneWay { vat, label }, .. } => {
+                Entry::Call {
+                    method,
+                    reply: wire::ReplyTo::OneWay(wire::Receipt { vat, label, .. }),
+                    ..
+                } => {
                     self.fail(
                         ReplyTo::OneWay { pair: None, vat, label },
                         method,

@@ -15,6 +15,8 @@ use crate::{
 };
 
 const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
+/// How many unknown incarnations a peer may name in one boot, beyond a few for each member.
+const SPARE_RUMOURS: usize = 256;
 
 impl Kernel {
     /// Our half of a handshake. It does not disturb a connection that is up.
@@ -176,7 +178,8 @@ impl Kernel {
     }
 
     /// The pair for an incarnation that a third party has named, or why references to it are broken.
-    pub(crate) fn pair_with(&mut self, party: Party) -> Result<PairId, Code> {
+    /// `source` is the peer that named it, unless an operator did.
+    pub(crate) fn pair_with(&mut self, party: Party, source: Option<PairId>) -> Result<PairId, Code> {
         if let Some(pair) = self.peers.find(party) {
             return Ok(pair);
         }
@@ -188,6 +191,13 @@ impl Kernel {
         }
         if party.incarnation < self.latest_incarnation(party.id) {
             return Err(STATE_LOST);
+        }
+        // A pair's row lasts for ever, so there is a limit to how many one peer's word can make.
+        if let Some(source) = source {
+            self.peers[source].rumours += 1;
+            if self.peers[source].rumours > SPARE_RUMOURS + 4 * self.peers.roster.len() {
+                return Err(Code::NoSuchObject);
+            }
         }
         let id = self.new_pair(party.id, party.incarnation, Standing::Rumoured { ping: None });
         self.peers.by_id.entry(party.id).or_default().rumoured.push(id);

@@ -131,7 +131,7 @@ impl Kernel {
                             "a result's number is in use",
                         )
                     }
-                    wire::ReplyTo::OneWay { .. } => require(
+                    wire::ReplyTo::OneWay(_) => require(
                         matches!(target, Target::Object(_)) && !method.is_empty(),
                         "a one-way call needs an object and a method",
                     ),
@@ -168,13 +168,19 @@ impl Kernel {
                     "it forgot an unresolved promise",
                 )
             }
-            Entry::Failed { vat, method, error, .. } => {
+            Entry::Failed { receipt, method, error } => {
                 require(
-                    (*vat as usize) < self.vats.all.len() && method.len() <= MAX_METHOD_BYTES,
+                    *receipt == self.receipt(pair, receipt.vat, receipt.label)
+                        && (receipt.vat as usize) < self.vats.all.len()
+                        && method.len() <= MAX_METHOD_BYTES,
                     "it failed a call that we never made",
                 )?;
                 check_rejection(error)
             }
+            Entry::Reconcile(wire::reconcile::Reconcile::Audit { .. }) => require(
+                self.peers[pair].checks.has_room_for_an_audit(),
+                "it asked for too many audits at once",
+            ),
             _ => Ok(()),
         }
     }
@@ -197,7 +203,7 @@ impl Kernel {
             Entry::Resolve { question, outcome, keep } => self.take_resolution(pair, question, outcome, keep),
             Entry::Finish(question) => self.forget_answer(pair, question),
             Entry::Forget(number) => self.forget_passed(pair, number),
-            Entry::Failed { vat, label, method, error } => {
+            Entry::Failed { receipt: wire::Receipt { vat, label, .. }, method, error } => {
                 self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error)
             }
             Entry::Drop { object, seen } => self.take_drop(pair, object, seen),
@@ -238,7 +244,9 @@ impl Kernel {
                 self.hold(result, By::Root);
                 ReplyTo::Promise(result)
             }
-            wire::ReplyTo::OneWay { vat, label } => ReplyTo::OneWay { pair: Some(pair), vat, label },
+            wire::ReplyTo::OneWay(wire::Receipt { vat, label, proof }) => {
+                ReplyTo::OneWay { pair: Some((pair, proof)), vat, label }
+            }
         };
         let call = Call { method: method.to_owned(), args: self.message(pair, args), reply };
         let mut way = target.map_or_else(Way::Broken, |target| self.way(target));

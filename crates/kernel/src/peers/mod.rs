@@ -58,6 +58,8 @@ pub(crate) struct Pair {
     tail_count: u32,
     /// An acknowledgement that has not been applied to the outbox yet.
     heard: Option<Ack>,
+    /// How many unknown incarnations the peer has named since boot.
+    rumours: usize,
     pub checks: reconcile::Checks,
 }
 
@@ -81,6 +83,7 @@ impl Pair {
             tail: Vec::new(),
             tail_count: 0,
             heard: None,
+            rumours: 0,
             checks: Default::default(),
         }
     }

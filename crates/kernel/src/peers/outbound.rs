@@ -46,7 +46,9 @@ impl Kernel {
                 self.pair_mut(pair).row.awaited += 1;
                 wire::ReplyTo::Result(result.0)
             }
-            ReplyTo::OneWay { pair: None, vat, label } => wire::ReplyTo::OneWay { vat, label },
+            ReplyTo::OneWay { pair: None, vat, label } => {
+                wire::ReplyTo::OneWay(self.receipt(pair, vat, label))
+            }
             ReplyTo::OneWay { .. } | ReplyTo::Nobody => {
                 unreachable!("only calls with a result are forwarded")
             }

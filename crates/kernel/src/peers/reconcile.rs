@@ -18,6 +18,7 @@ use crate::{
 
 /// Past this many saved rows, a marker that is stuck behind a backlog is replaced with a new one.
 const MAX_SAVED_ROWS: usize = 500_000;
+const MAX_PEER_AUDITS: usize = 4096;
 const MAX_LISTED_DIFFERENCES: usize = 1000;
 /// How many slices' worth of rows one range holds.
 const RANGE_SLICES: usize = 4;
@@ -106,6 +107,10 @@ pub(crate) struct Checks {
 impl Checks {
     pub fn is_waiting(&self) -> bool {
         self.check.is_some() || !self.awaited_reports.is_empty()
+    }
+
+    pub fn has_room_for_an_audit(&self) -> bool {
+        self.next_askers.iter().filter(|asker| matches!(asker, Asker::Peer(_))).count() < MAX_PEER_AUDITS
     }
 
     pub fn compared(&self) -> u64 {

@@ -179,7 +179,11 @@ impl Kernel {
     pub(crate) fn take_handoff(&mut self, name: Name, giver: Option<(PairId, u64)>) -> ObjectId {
         let export = Export { number: name.number, tag: name.tag };
         let home = if name.home != self.identity.id {
-            self.pair_with(Party { id: name.home, incarnation: name.incarnation }).map(Some)
+            self.pair_with(
+                Party { id: name.home, incarnation: name.incarnation },
+                giver.map(|(pair, _)| pair),
+            )
+            .map(Some)
         } else if name.incarnation < self.identity.incarnation {
             Err(Code::PeerRestarted { state_lost: true })
         } else {

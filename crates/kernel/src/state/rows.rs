@@ -252,9 +252,9 @@ pub(crate) enum Report {
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub(crate) enum ReplyTo {
     Promise(PromiseId),
-    /// A vat of this kernel, or with `pair`, of that peer.
+    /// A vat of this kernel, or with `pair` and its receipt's proof, of that peer.
     OneWay {
-        pair: Option<PairId>,
+        pair: Option<(PairId, [u8; 8])>,
         vat: u32,
         label: u64,
     },

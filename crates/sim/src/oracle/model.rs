@@ -9,6 +9,13 @@ use vatkeep_abi::{Code, Effect, Time, Until};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Id(pub(crate) u32);
 
+impl Id {
+    /// What a vat labels the one-way send with this ID.
+    pub fn label(self) -> u64 {
+        self.0.into()
+    }
+}
+
 impl fmt::Debug for Id {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "#{}", self.0)

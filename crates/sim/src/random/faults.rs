@@ -23,7 +23,7 @@ impl Run {
     pub(super) fn plan_faults(&self, world: &mut World, load_us: u64) {
         let count = world.rng.u32(4..14);
         self.plan_disturbances(world, load_us, count);
-        for _ in 0..if world.rng.u32(..8) == 0 { 20 } else { 0 } {
+        for _ in 0..if world.rng.u32(..8) == 0 { 60 } else { 0 } {
             let at_us = world.rng.u64(..load_us);
             world.later(at_us, Self::lie);
         }
@@ -196,7 +196,7 @@ impl Run {
                 if world.stage.borrow().mood.calm {
                     return;
                 }
-                if world.rng.bool() {
+                if world.rng.u32(..5) > 0 {
                     return world.talk_nonsense(target.kernel, name);
                 }
                 let forged = [world.forge(other)];

@@ -315,7 +315,7 @@ impl<'a> Crank<'a> {
         let id = self.stage.oracle.send(Some(self.vat), target.label, method, true);
         self.stage.say(format_args!("  notifies {target:?}.{method}{refs:?} as {id:?}"));
         let args = self.pack_to_send(id.0, task, refs);
-        if let Some(code) = sure(self.host.notify(target.handle, method, args.as_value(), id.0.into())) {
+        if let Some(code) = sure(self.host.notify(target.handle, method, args.as_value(), id.label())) {
             self.see(id, Seen::Rejected(code, Effect::DidNotRun));
         }
         id

@@ -73,9 +73,10 @@ impl Vm for NativeVm {
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),
-            // The rogue's calls have no labels. They are echoed, so that the kernel has to handle their references.
-            Delivery::Call { method: NONSENSE, args, .. } => End::Return(args.to_buf()),
-            Delivery::SendFailed { method: NONSENSE, .. } => nothing(),
+            Delivery::Call { method: NONSENSE, target, class, args, .. } => crank.humour(target, class, args),
+            Delivery::Resume { state, .. } | Delivery::Cancel { state, .. } if state.body.is_empty() => {
+                nothing()
+            }
             Delivery::Call { target, class, state, method, args } => {
                 crank.enter(target, Id(class), state);
                 crank.answer_call(savepoint, method, args)
@@ -177,6 +178,29 @@ impl Crank<'_> {
         }
         self.stage.oracle.end_wait(number);
         self.end(call, finish)
+    }
+
+    /// Uses the references in one of the rogue's calls in every way, apart from all that the oracle knows.
+    fn humour(&mut self, target: Handle, class: u32, args: Value<'_>) -> End {
+        const UNLABELLED: u32 = u32::MAX;
+        if class == UNLABELLED {
+            crank::sure(self.host.write(target, args));
+        }
+        match (self.stage.rng.u32(..4), args.refs.first()) {
+            (0, Some(&first)) => {
+                let mut promises = vec![crank::sure(self.host.call(first, NONSENSE, args))];
+                promises.extend(args.refs.iter().filter(|&&held| crank::sure(self.host.is_promise(held))));
+                End::Wait {
+                    state: ValueBuf::default(),
+                    promises,
+                    until: Until::All,
+                    deadline: None,
+                    label: NONSENSE.into(),
+                }
+            }
+            (1, _) => End::Return(args.to_buf()),
+            _ => End::Return(ValueBuf::reference(crank::sure(self.host.create(UNLABELLED, args)))),
+        }
     }
 
     fn hear_of_break(&mut self, watcher: Handle, target: Handle, code: Code) -> End {

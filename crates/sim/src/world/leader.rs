@@ -17,6 +17,7 @@ use vatkeep_store::{Error, Reader, Store};
 use super::{
     World, kernel_id, kernel_of,
     machine::Chore,
+    rogue::Ears,
     rows::{History, Rows, add_position, reading},
 };
 use crate::vat::NativeVm;
@@ -27,6 +28,7 @@ pub struct Leader {
     pub tenure: u64,
     /// A peer has said that it knows a later incarnation.
     pub is_superseded: bool,
+    pub rogue: Ears,
     reader: Reader,
     /// How many records the kernel has ever written.
     position: u64,
@@ -106,6 +108,7 @@ impl World {
             ends: BTreeMap::new(),
             tenure,
             is_superseded: false,
+            rogue: Ears::default(),
             reader,
             position,
             waiting: VecDeque::new(),
@@ -297,7 +300,10 @@ impl World {
             }
             Action::Write(conn) => match leader.ends.get(&conn) {
                 Some(&end) => self.flush(end),
-                None => leader.engine.wrote(conn, leader.engine.outbound(conn).len()),
+                None => {
+                    leader.rogue.hear(conn, leader.engine.outbound(conn));
+                    leader.engine.wrote(conn, leader.engine.outbound(conn).len());
+                }
             },
             Action::Connected(_, peer) => {
                 self.say(format_args!("k{kernel} connects to k{}", kernel_of(peer)))

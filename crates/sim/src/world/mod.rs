@@ -2,6 +2,7 @@
 //!
 //! Time moves only from one event to the next, and every choice comes from the seed, so a run replays exactly.
 
+mod babble;
 mod checks;
 mod copies;
 mod counting;

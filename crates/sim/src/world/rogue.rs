@@ -1,26 +1,24 @@
 //! A roster member that runs no kernel, and says anything: bytes that are no frames, entries that make no sense,
 //! and proper calls that carry forged names.
 
-use vatkeep_abi::{Code, Effect, REF_BODY, Rejection};
-use vatkeep_engine::Side;
-use vatkeep_link::{Frame, Greeting, PREFACE, Serial};
+use std::collections::BTreeMap;
+
+use vatkeep_engine::{ConnId, Side};
+use vatkeep_link::{Decoder, Frame, Greeting, PREFACE, Serial};
 use vatkeep_wire::{
-    Ack, Batch, Entry, Export, Hello, Incarnation, Mark, Name, Payload, Question, Reference, ReplyTo, Tag,
-    Target,
-    reconcile::{Digest, Reconcile, Scope},
-    record,
-    trace::{Fact, Party, Seed, Trace},
+    Ack, Batch, Entry, Export, Hello, Incarnation, Mark, Name, Payload, Receipt, Reference, ReplyTo, Tag,
+    Target, record,
 };
 
-use super::{World, kernel_id};
+use super::{World, babble::Babble, kernel_id};
 use crate::{
     oracle::{Id, Kind, Label},
-    vat::{self, NONSENSE, Task},
+    vat::{self, Task},
 };
 
 const ROGUE_MARK: Mark = Mark { branch: 1, position: 1, proof: Tag([1; 16]) };
 
-fn export_of(name: Name) -> Export {
+pub fn export_of(name: Name) -> Export {
     Export { number: name.number, tag: name.tag }
 }
 
@@ -34,8 +32,32 @@ pub fn batch(first: u64, entries: &[Vec<u8>]) -> Frame {
     }
 }
 
-fn encode(entry: &Entry<'_>) -> Vec<u8> {
+pub fn encode(entry: &Entry<'_>) -> Vec<u8> {
     postcard::to_stdvec(entry).expect("every entry has an encoding")
+}
+
+/// What the rogue has heard from one running kernel.
+#[derive(Default)]
+pub struct Ears {
+    decoders: BTreeMap<ConnId, Decoder>,
+    /// The entries that it has not answered, by number.
+    entries: BTreeMap<u64, Vec<u8>>,
+    last: u64,
+}
+
+impl Ears {
+    pub fn hear(&mut self, conn: ConnId, mut bytes: &[u8]) {
+        let decoder = self.decoders.entry(conn).or_default();
+        while let Some(frame) = decoder.next(&mut bytes, u64::MAX).expect("a kernel writes proper frames") {
+            let Frame::Batch { batch, .. } = frame else { continue };
+            let mut rest = &batch.entries[..];
+            for number in (batch.first..).take(batch.count as usize) {
+                let entry = record::take_sized(&mut rest).expect("a kernel writes proper batches");
+                self.entries.insert(number, entry.to_vec());
+                self.last = number;
+            }
+        }
+    }
 }
 
 impl World {
@@ -49,7 +71,7 @@ impl World {
         self.peer(kernel, self.rogue()).map_or(0, |peer| peer.received)
     }
 
-    /// Has the rogue connect, greet properly and send `frames`, then `trailer`. What it is sent goes unread.
+    /// Has the rogue connect, greet properly and send `frames`, then `trailer`.
     pub fn speak_as_rogue(&mut self, kernel: usize, frames: &[Frame], trailer: &[u8]) {
         let Some((machine, status)) = self.leader_of(kernel).zip(self.status(kernel)) else { return };
         if self.machines[machine].is_paused {
@@ -59,11 +81,14 @@ impl World {
         self.say(format_args!("FAULT: the rogue speaks to k{kernel}"));
         self.operator.has_heard_rogue = true;
         let (received, acknowledged) = peer.map_or((0, 0), |peer| (peer.acknowledged, peer.received));
+        let received =
+            received.max(self.machines[machine].leader.as_ref().map_or(0, |leader| leader.rogue.last));
         let (incarnation, knows) = (Incarnation(1), status.incarnation);
         let hello = Hello { incarnation, knows, received, acknowledged, mark: None, probe: false };
         let serial = Serial { boot: self.rng.u64(..), number: 1 };
         let mut bytes = PREFACE.to_vec();
         Frame::Greeting(Greeting { hello, serial, window_bytes: 1 << 20 }).encode(&mut bytes);
+        Frame::Ack(Ack { received, mark: ROGUE_MARK }).encode(&mut bytes);
         frames.iter().for_each(|frame| frame.encode(&mut bytes));
         bytes.extend(trailer);
         self.with_engine(machine, |engine| {
@@ -89,8 +114,10 @@ impl World {
         let body = vat::Payload { number: id.0, task, labels, padding: 0 }.encode();
         let refs =
             forged.iter().zip(&phantoms).map(|(&name, pin)| Reference::Third { name, pin: pin.0.into() });
-        let (args, reply) =
-            (Payload { body: &body, refs: refs.collect() }, ReplyTo::OneWay { vat: 0, label: 0 });
+        let (args, reply) = (
+            Payload { body: &body, refs: refs.collect() },
+            ReplyTo::OneWay(Receipt { vat: 0, label: 0, proof: [0; 8] }),
+        );
         (
             encode(&Entry::Call { target: Target::Object(export_of(name)), method, args, reply, hops: 0 }),
             phantoms,
@@ -108,10 +135,15 @@ impl World {
         }
     }
 
-    /// Has the rogue say something senseless to the home of `name`, which is the one real name that it uses.
+    /// Has the rogue say something senseless to the home of `name`, and answer what that has said to it.
     pub fn talk_nonsense(&mut self, kernel: usize, name: Name) {
         let mut babble = Babble { rng: self.rng.fork(), name, rogue: self.rogue() };
-        let entries = Vec::from_iter((0..babble.rng.u32(1..4)).map(|_| babble.encoded_entry()));
+        let leader = self.leader_of(kernel).and_then(|machine| self.machines[machine].leader.as_mut());
+        let heard = leader.map(|leader| std::mem::take(&mut leader.rogue.entries)).unwrap_or_default();
+        let answers =
+            heard.iter().filter_map(|(number, bytes)| babble.answer(*number, &Entry::decode(bytes)?));
+        let mut entries = Vec::from_iter(answers);
+        entries.extend((0..babble.rng.u32(1..4)).map(|_| babble.encoded_entry()));
         self.say(format_args!(
             "the rogue will say {:?}",
             Vec::from_iter(entries.iter().map(|bytes| Entry::decode(bytes)))
@@ -128,189 +160,5 @@ impl World {
         }
         self.count("nonsense from a member");
         self.speak_as_rogue(kernel, &frames, &trailer);
-    }
-}
-
-/// Entries that are well formed, and whose numbers are small enough to name real things now and then.
-struct Babble {
-    rng: fastrand::Rng,
-    name: Name,
-    rogue: usize,
-}
-
-impl Babble {
-    fn number(&mut self) -> u64 {
-        match self.rng.u32(..10) {
-            0 => u64::MAX - self.rng.u64(..2),
-            1 => self.name.number,
-            2 => self.rng.u64(..200),
-            _ => self.rng.u64(..4),
-        }
-    }
-
-    fn some<T>(&mut self, make: fn(&mut Self) -> T) -> Vec<T> {
-        (0..self.rng.u32(..3)).map(|_| make(self)).collect()
-    }
-
-    fn export(&mut self) -> Export {
-        if self.rng.bool() {
-            export_of(self.name)
-        } else {
-            Export { number: self.number(), tag: Tag([0; 16]) }
-        }
-    }
-
-    fn question(&mut self) -> Question {
-        if self.rng.bool() { Question::Result(self.number()) } else { Question::Passed(self.number()) }
-    }
-
-    fn code(&mut self) -> Code {
-        [Code::Threw, Code::Revoked, Code::Cycle, Code::PeerRetired][self.rng.usize(..4)]
-    }
-
-    fn rejection(&mut self) -> Rejection {
-        Rejection::new(self.code(), Effect::DidNotRun, "nonsense")
-    }
-
-    fn party(&mut self) -> Party {
-        let id = kernel_id(self.rng.usize(..=self.rogue + 1));
-        Party {
-            id,
-            incarnation: if id == self.name.home {
-                self.name.incarnation
-            } else {
-                Incarnation(self.number())
-            },
-        }
-    }
-
-    fn reference(&mut self) -> Reference {
-        match self.rng.u32(..4) {
-            0 => Reference::Mine(self.export()),
-            1 => Reference::Yours(self.export()),
-            2 => {
-                let (Party { id: home, incarnation }, Export { number, tag }) = (self.party(), self.export());
-                Reference::Third { name: Name { home, incarnation, number, tag }, pin: self.number() }
-            }
-            _ => Reference::Promise { number: self.number(), origin: self.name },
-        }
-    }
-
-    fn payload(&mut self) -> Payload<'static> {
-        Payload {
-            body: if self.rng.bool() { REF_BODY } else { b"?" },
-            refs: self.some(Self::reference).into(),
-        }
-    }
-
-    fn seed(&mut self) -> Seed {
-        match self.rng.bool() {
-            true => Seed::Object { number: self.number(), proof: self.number() },
-            false => Seed::Promise { asker: self.party(), question: self.question() },
-        }
-    }
-
-    fn fact(&mut self) -> Fact {
-        let (node, other) = (self.number(), self.number());
-        match self.rng.u32(..6) {
-            0 => Fact::Is { seed: self.seed(), node },
-            1 => Fact::Held { node, holds: other },
-            2 => Fact::Waits { node, any: self.rng.bool() },
-            3 => Fact::Edge { from: node, to: other },
-            4 => Fact::Exported { node, holder: self.party(), mention: other },
-            _ => Fact::Remote {
-                node,
-                home: self.party(),
-                seed: self.seed(),
-                sent: other,
-                received: self.number(),
-            },
-        }
-    }
-
-    fn trace(&mut self) -> Trace {
-        let id = self.number();
-        match self.rng.u32(..5) {
-            0 => Trace::Explore {
-                id,
-                first: self.rng.bool(),
-                limit: self.number() as u32,
-                seeds: self.some(Self::seed),
-            },
-            1 => Trace::Found { id, facts: self.some(Self::fact), more: self.rng.bool() },
-            2 => Trace::Confirm { id },
-            3 => Trace::Confirmed {
-                id,
-                changed: self.some(Self::number),
-                received: vec![(self.party(), self.number())],
-            },
-            _ => Trace::Lost { id },
-        }
-    }
-
-    fn reconcile(&mut self) -> Reconcile {
-        let (id, from, upto) = (self.number(), self.number(), self.number());
-        match self.rng.u32(..7) {
-            0 => Reconcile::Marker { id, scope: Scope::Total },
-            1 => Reconcile::Marker { id, scope: Scope::Range { from, upto, list: self.rng.bool() } },
-            2 => Reconcile::Echo {
-                id,
-                upto,
-                digest: Digest { rows: from, sum: 0 },
-                rows: self.some(Self::export),
-            },
-            3 => Reconcile::Missing(self.some(Self::export)),
-            4 => Reconcile::Unknown(self.some(Self::export)),
-            5 => Reconcile::Audit { id },
-            _ => Reconcile::Report { id, compared: from, difference_count: upto, differences: vec![] },
-        }
-    }
-
-    fn entry(&mut self) -> Entry<'static> {
-        let number = self.number();
-        match self.rng.u32(..22) {
-            0..6 => Entry::Call {
-                target: if self.rng.u32(..3) > 0 {
-                    Target::Object(self.export())
-                } else {
-                    Target::Promise(self.question())
-                },
-                method: if self.rng.u32(..4) > 0 { NONSENSE } else { "" },
-                args: self.payload(),
-                hops: self.number() as u8,
-                reply: if self.rng.bool() {
-                    ReplyTo::Result(number)
-                } else {
-                    ReplyTo::OneWay { vat: 99, label: number }
-                },
-            },
-            6..9 => {
-                let outcome = if self.rng.u32(..4) > 0 { Ok(self.payload()) } else { Err(self.rejection()) };
-                Entry::Resolve { question: self.question(), outcome, keep: self.rng.bool() }
-            }
-            9 => Entry::Finish(self.question()),
-            10 => Entry::Forget(number),
-            11 => Entry::Failed {
-                vat: self.number() as u32,
-                label: number,
-                method: NONSENSE,
-                error: self.rejection(),
-            },
-            12 => Entry::Drop { object: self.export(), seen: number },
-            13 => Entry::Claim(self.export()),
-            14 => Entry::Claimed { claim: number, found: self.rng.bool() },
-            15 => Entry::Release { pin: number },
-            16 => Entry::Gone { object: self.export(), code: self.code() },
-            17..20 => Entry::Reconcile(self.reconcile()),
-            _ => Entry::Trace(self.trace()),
-        }
-    }
-
-    fn encoded_entry(&mut self) -> Vec<u8> {
-        let mut bytes = encode(&self.entry());
-        if self.rng.u32(..20) == 0 {
-            bytes.truncate(self.rng.usize(..bytes.len()));
-        }
-        bytes
     }
 }

@@ -1,7 +1,7 @@
 //! A member that lies or babbles loses its connection, and harms nothing.
 
 use vatkeep_sim::batch;
-use vatkeep_wire::Name;
+use vatkeep_wire::{Entry, Incarnation, Name, Receipt};
 
 use crate::*;
 
@@ -85,17 +85,55 @@ fn a_forged_name_never_equals_or_reaches_the_real_object_and_harms_no_link() {
 }
 
 #[test]
-fn thousands_of_senseless_entries_harm_no_one_else_and_leave_nothing_once_their_sender_is_retired() {
+fn a_member_cannot_report_the_failure_of_a_send_that_it_was_not_sent() {
     let (mut world, [a, b]) = World::of(1);
-    let (object, (_, name)) = (world.share_object(a, b), name_of_root(&mut world, a));
+    let object = world.share_object(b, a);
+    let send = world.notify(a, object, "pay");
+    let error = vatkeep_abi::Rejection::new(Code::Revoked, Effect::DidNotRun, "a lie");
+    let lie = Entry::Failed {
+        receipt: Receipt { vat: 0, label: send.label(), proof: [0; 8] },
+        method: "pay",
+        error,
+    };
 
-    for _ in 0..5000 {
-        world.talk_nonsense(a.kernel, name);
-        world.run_for_ms(2);
+    world.speak_as_rogue(a.kernel, &[batch(1, &[postcard::to_stdvec(&lie).unwrap()])], &[]);
+    world.run_for_ms(100);
+
+    assert_eq!((world.outcome(send), world.counters().get("violations")), (None, 1));
+}
+
+#[test]
+fn a_member_that_invents_incarnations_makes_only_so_many_rows() {
+    let (mut world, [a, c]) = World::of(1);
+    let ((real, real_name), (c_root, c_name)) = (name_of_root(&mut world, a), name_of_root(&mut world, c));
+    world.introduce(a, c);
+    let later = |step| Name { incarnation: Incarnation(real_name.incarnation.0 + step), ..real_name };
+
+    let (entry, _) =
+        world.rogue_call(c_root, c_name, "take", &Vec::from_iter((1..1000).map(later)), Task::Nothing);
+    world.speak_as_rogue(c.kernel, &[batch(1, &[entry])], &[]);
+    world.run_for_ms(1000);
+
+    assert!((256..300).contains(&world.counters().get("incarnations ended")));
+    assert_eq!(ping(&mut world, c, real), FULFILLED);
+}
+
+#[test]
+fn thousands_of_senseless_entries_harm_no_one_else_and_leave_nothing_once_their_sender_is_retired() {
+    for seed in 0..5 {
+        let mut setup = Setup::default();
+        setup.limits.suspect_ms = 5;
+        let (mut world, [a, b]) = World::with_setup(seed, setup);
+        let (object, (_, name)) = (world.share_object(a, b), name_of_root(&mut world, a));
+
+        for _ in 0..5000 {
+            world.talk_nonsense(a.kernel, name);
+            world.run_for_ms(2);
+        }
+        assert!(world.taken_from_rogue(a.kernel) > 1000 && world.counters().get("violations") > 100);
+        assert_eq!(ping(&mut world, b, object), FULFILLED);
+        world.order_retirement(a.kernel, world.rogue());
+
+        world.assert_all_is_collected();
     }
-    assert!(world.taken_from_rogue(a.kernel) > 1000 && world.counters().get("violations") > 100);
-    assert_eq!(ping(&mut world, b, object), FULFILLED);
-    world.order_retirement(a.kernel, world.rogue());
-
-    world.assert_all_is_collected();
 }
