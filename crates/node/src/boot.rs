@@ -3,16 +3,35 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use anyhow::{Result, anyhow, ensure};
+use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
 use vatkeep_engine::{Engine, Options};
 use vatkeep_kernel::{Boot, BootError, Kernel, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_store::{Reader, Store};
 use vatkeep_wire::{Incarnation, KernelId};
 
-use crate::{Config, random, shared::Shared};
+use crate::{Config, carrier::Outlets, random, shared::Shared};
 
 /// The checkpoint as the kernel reads it. A read that fails unwinds to [`unless_unreadable`].
 struct Rows(Reader);
+
+/// The sandbox, which with copies also tells them of each module that it loads.
+struct Runner {
+    sandbox: Sandbox,
+    copies: Option<Outlets>,
+}
+
+impl Vm for Runner {
+    fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
+        self.sandbox.load(code, module)?;
+        self.copies.iter().for_each(|copies| copies.share_module(module));
+        Ok(())
+    }
+
+    fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        self.sandbox.run(code, fuel, delivery, host)
+    }
+}
 
 fn unwind<T>(error: vatkeep_store::Error) -> T {
     resume_unwind(Box::new(error))
@@ -54,7 +73,11 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
         (false, true) => Start::Copied,
         (false, false) => Start::Resume,
     };
-    let start_as = |start| recover(config, &shared.compiler, shared.now(), store, start, &roster);
+    let runner = || Runner {
+        sandbox: Sandbox::new(shared.compiler.clone()),
+        copies: has_copies.then(|| shared.outlets.clone()),
+    };
+    let start_as = |start| recover(config, runner(), shared.now(), store, start, &roster);
     let recovered = match start_as(start) {
         // Copies lose nothing that was committed, so a leader with no rows belongs to a kernel that has never run.
         Err(BootError::Empty) if is_pending || has_copies => start_as(afresh),
@@ -85,22 +108,23 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
 /// Whether a kernel with this config could boot from the store. Nothing is written.
 pub(crate) fn check(config: &Config, store: &Store) -> Result<()> {
     let compiler = Compiler::new(None).map_err(|error| anyhow!(error))?;
-    unless_unreadable(|| recover(config, &compiler, Now::default(), store, Start::Copied, &[]))??;
+    let runner = Runner { sandbox: Sandbox::new(compiler), copies: None };
+    unless_unreadable(|| recover(config, runner, Now::default(), store, Start::Copied, &[]))??;
     Ok(())
 }
 
 fn recover(
     config: &Config,
-    compiler: &Compiler,
+    runner: Runner,
     now: Now,
     store: &Store,
     start: Start,
     roster: &[KernelId],
 ) -> Result<(Kernel, Reader), BootError> {
     let (reader, tail) = store.recover();
-    let sandbox = Sandbox::new(compiler.clone());
+
     let boot = Boot { id: config.id, now, entropy: random(), start };
-    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(sandbox), config.limits, boot);
+    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(runner), config.limits, boot);
     for record in tail {
         recovery.replay(&record.unwrap_or_else(unwind))?;
     }

@@ -1,11 +1,12 @@
 //! Carries messages between a kernel's copies, over TLS with that kernel's own keys. It may lose them; Raft repeats.
 //!
 //! Each copy dials every other and only writes on that connection, so dials never cross. A connection starts with
-//! [`PREFACE`] and the two copies' numbers; then each message is its length and its bytes. Integers are little-endian.
+//! [`PREFACE`] and the two copies' numbers; then each message is a kind, a length and its bytes. Integers
+//! are little-endian.
 //! A sender writes to the socket itself, without blocking, so a record crosses no thread on its way out.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     future::poll_fn,
     io::{self, ErrorKind},
     sync::{Arc, Mutex},
@@ -33,7 +34,12 @@ use crate::{
 const PREFACE: [u8; 8] = *b"vatkc\n\x01\x00";
 /// Messages are dropped while this much is waiting for one copy.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-const MAX_MESSAGE_BYTES: u64 = 1 << 30;
+const MAX_MESSAGE_BYTES: u32 = 1 << 30;
+/// The newest modules that the leader has run are sent on each new connection, up to this much.
+const KEPT_MODULE_BYTES: usize = 16 << 20;
+const RAFT: u8 = 0;
+/// A module to compile now. Followers run no vats, and a failover would otherwise wait for the compiler.
+const MODULE: u8 = 1;
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
@@ -42,7 +48,10 @@ const STALL_MS: u32 = 2000;
 
 /// The connections to the other copies, by number.
 #[derive(Clone, Default)]
-pub(crate) struct Outlets(Arc<Mutex<BTreeMap<u64, Outlet>>>);
+pub(crate) struct Outlets {
+    by_number: Arc<Mutex<BTreeMap<u64, Outlet>>>,
+    modules: Arc<Mutex<VecDeque<Vec<u8>>>>,
+}
 
 #[derive(Default)]
 struct Outlet {
@@ -51,17 +60,45 @@ struct Outlet {
     open: Option<Pipe>,
 }
 
-impl Outlets {
-    pub fn send(&self, to: u64, message: &[u8]) {
-        let mut outlets = lock(&self.0);
-        let Some(open) = outlets.get_mut(&to).and_then(|outlet| outlet.open.as_mut()) else { return };
+impl Outlet {
+    fn send(&mut self, kind: u8, message: &[u8]) {
+        let Some(open) = &mut self.open else { return };
         let is_blocked = open.is_pending();
         if open.queued_bytes() < MAX_QUEUED_BYTES {
-            open.push(&(message.len() as u64).to_le_bytes());
+            open.push(&[kind]);
+            open.push(&u32::try_from(message.len()).expect("a record is far smaller").to_le_bytes());
             open.push(message);
         }
         if !is_blocked && matches!(open.flush(), Poll::Ready(Err(_))) {
             open.waker.wake_by_ref();
+        }
+    }
+}
+
+impl Outlets {
+    pub fn send(&self, to: u64, message: &[u8]) {
+        if let Some(outlet) = lock(&self.by_number).get_mut(&to) {
+            outlet.send(RAFT, message);
+        }
+    }
+
+    /// Has the other copies compile a module that the leader is about to run.
+    pub fn share_module(&self, module: &[u8]) {
+        let mut modules = lock(&self.modules);
+        if modules.iter().all(|kept| kept != module) {
+            lock(&self.by_number).values_mut().for_each(|outlet| outlet.send(MODULE, module));
+            modules.push_back(module.to_vec());
+            while modules.iter().map(Vec::len).sum::<usize>() > KEPT_MODULE_BYTES {
+                modules.pop_front();
+            }
+        }
+    }
+
+    fn set(&self, to: u64, open: Option<Pipe>) {
+        let modules = lock(&self.modules);
+        if let Some(outlet) = lock(&self.by_number).get_mut(&to) {
+            outlet.open = open;
+            modules.iter().for_each(|module| outlet.send(MODULE, module));
         }
     }
 }
@@ -83,12 +120,8 @@ pub(crate) struct Carrier {
 }
 
 impl Carrier {
-    pub fn start(
-        shared: Arc<Shared>,
-        config: &crate::Copies,
-        copies: Arc<Copies>,
-        outlets: Outlets,
-    ) -> Result<Self> {
+    pub fn start(shared: Arc<Shared>, config: &crate::Copies, copies: Arc<Copies>) -> Result<Self> {
+        let outlets = shared.outlets.clone();
         let _side = shared.side.enter();
         let listener = listen(config.listen)
             .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
@@ -119,7 +152,7 @@ impl Carrier {
     }
 
     pub fn set_members(&self, members: &[CopyMember]) {
-        let mut outlets = lock(&self.ends.outlets.0);
+        let mut outlets = lock(&self.ends.outlets.by_number);
         outlets.values_mut().for_each(|outlet| outlet.address = None);
         for member in members.iter().filter(|member| member.number != self.ends.this) {
             if !outlets.contains_key(&member.number) {
@@ -133,7 +166,7 @@ impl Carrier {
 impl Drop for Carrier {
     fn drop(&mut self) {
         self.accepting.abort();
-        lock(&self.ends.outlets.0).clear();
+        lock(&self.ends.outlets.by_number).clear();
         self.runtime.take().expect("dropped once").shutdown_background();
     }
 }
@@ -153,7 +186,7 @@ impl Ends {
     }
 
     fn address_or_forget(&self, to: u64) -> Option<String> {
-        let mut outlets = lock(&self.outlets.0);
+        let mut outlets = lock(&self.outlets.by_number);
         let address = outlets.get(&to)?.address.clone();
         if address.is_none() {
             outlets.remove(&to);
@@ -167,10 +200,9 @@ impl Ends {
         let _ = rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), STALL_MS);
         let mut pipe = Pipe::new(stream, Waker::noop().clone());
         pipe.push(&[PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat());
-        let set = |open| lock(&self.outlets.0).get_mut(&to).map(|outlet| outlet.open = open);
-        set(Some(pipe));
+        self.outlets.set(to, Some(pipe));
         let ended = poll_fn(|context| {
-            let mut outlets = lock(&self.outlets.0);
+            let mut outlets = lock(&self.outlets.by_number);
             let Some(open) = outlets.get_mut(&to).and_then(|outlet| outlet.open.as_mut()) else {
                 return Poll::Ready(());
             };
@@ -185,7 +217,7 @@ impl Ends {
             () = ended => {}
             () = self.withdrawn(key) => {}
         }
-        set(None);
+        self.outlets.set(to, None);
     }
 
     /// Ends once the roster does not list `key` for this kernel.
@@ -226,13 +258,20 @@ impl Ends {
     async fn read_messages(&self, stream: &mut Stream) -> io::Result<()> {
         let mut message = Vec::new();
         loop {
-            let length = stream.read_u64_le().await?;
+            let (kind, length) = (stream.read_u8().await?, stream.read_u32_le().await?);
             if length > MAX_MESSAGE_BYTES {
                 return Err(ErrorKind::InvalidData.into());
             }
             message.resize(length as usize, 0);
             stream.read_exact(&mut message).await?;
-            self.copies.receive(&message);
+            match kind {
+                RAFT => self.copies.receive(&message),
+                MODULE => {
+                    let (compiler, module) = (self.shared.compiler.clone(), std::mem::take(&mut message));
+                    self.shared.side.spawn_blocking(move || drop(compiler.prepare(&module)));
+                }
+                _ => return Err(ErrorKind::InvalidData.into()),
+            }
             message.clear();
             message.shrink_to(KEPT_BUFFER_BYTES);
         }

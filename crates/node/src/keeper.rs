@@ -8,7 +8,7 @@ use vatkeep_copies::{Copies, Role};
 use vatkeep_store::{Disk, Events, Options, Solo};
 
 use crate::{
-    carrier::{Carrier, Outlets},
+    carrier::Carrier,
     mailbox::Input,
     shared::{Shared, lock},
 };
@@ -39,15 +39,11 @@ impl Keeper {
             trusted: was_alone,
             ..vatkeep_copies::Config::new(config.this, numbers)
         };
-        let outlets = Outlets::default();
-        let sender = outlets.clone();
+        let sender = shared.outlets.clone();
         let send: vatkeep_copies::Sender = Arc::new(move |to, message| sender.send(to, &message));
         let copies = Arc::new(Copies::start(disk, Options::default(), settings, events, send));
         lock(&shared.figures).copies = Arc::downgrade(&copies);
-        Ok(Self::WithCopies {
-            carrier: Carrier::start(shared.clone(), &config, copies.clone(), outlets)?,
-            copies,
-        })
+        Ok(Self::WithCopies { carrier: Carrier::start(shared.clone(), &config, copies.clone())?, copies })
     }
 
     pub fn copies(&self) -> Option<&Copies> {

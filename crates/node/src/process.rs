@@ -78,6 +78,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
         side,
         started: Instant::now(),
         is_serving: false.into(),
+        outlets: Default::default(),
         figures: Default::default(),
         alarms: Default::default(),
     });

@@ -18,6 +18,7 @@ use vatkeep_sandbox::Compiler;
 
 use crate::{
     Config, Copies, Dir, Members, Roster,
+    carrier::Outlets,
     connect::Connector,
     figures::Figures,
     mailbox::{Input, KernelInput, Mailbox},
@@ -42,6 +43,7 @@ pub(crate) struct Shared {
     pub members: watch::Sender<Arc<Members>>,
     /// `[copies]`, as last read.
     pub copies: Mutex<Option<Copies>>,
+    pub outlets: Outlets,
     pub figures: Mutex<Figures>,
     pub alarms: Mutex<Alarms>,
 }

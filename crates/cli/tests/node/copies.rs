@@ -1,3 +1,6 @@
+use std::fs;
+
+use serde_json::json;
 use vatkeep_client::node::{CopiesInfo, CopyRole, NodeCommand};
 use vatkeep_local::{Network, Options, Slot};
 
@@ -70,6 +73,21 @@ async fn all_copies_killed_together_come_back_as_the_same_incarnation() {
     })
     .await;
     assert_eq!(bank.network.status(1).await.unwrap().incarnation, incarnation);
+}
+
+#[tokio::test]
+async fn followers_compile_modules_before_they_need_them() {
+    let network = Network::create(Options { copies: 3, ..options(1) }).unwrap();
+    for slot in network.slots() {
+        network.configure(slot, |config| config.code_cache = "own-cache".into()).unwrap();
+    }
+    network.start_all().await.unwrap();
+    network.deploy(0, "ledger", vatkeep_vats::LEDGER, json!([])).await.unwrap();
+    for slot in network.slots() {
+        let sizes =
+            || fs::read_dir(network.dir(slot).join("own-cache")).unwrap().flat_map(|file| file?.metadata());
+        until(async || sizes().map(|file| file.len()).sum::<u64>(), |&bytes| bytes > 100_000).await;
+    }
 }
 
 #[tokio::test]
