@@ -59,6 +59,8 @@ pub trait Host {
     fn now(&mut self) -> Time;
     /// Unpredictable to other vats and kernels.
     fn random(&mut self) -> u64;
+    /// The kernel's incarnation. If it has changed, the vat's state came from a backup and later history was lost.
+    fn incarnation(&mut self) -> u64;
     /// Lines are shown to operators even if the crank is rolled back.
     fn log(&mut self, level: Level, text: &str);
 

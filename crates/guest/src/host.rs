@@ -97,6 +97,10 @@ impl Host for WasmHost {
         Time(imports::now())
     }
 
+    fn incarnation(&mut self) -> u64 {
+        imports::incarnation()
+    }
+
     fn random(&mut self) -> u64 {
         imports::random()
     }

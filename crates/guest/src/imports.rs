@@ -39,6 +39,7 @@ unsafe extern "C" {
 
     pub safe fn now() -> u64;
     pub safe fn random() -> u64;
+    pub safe fn incarnation() -> u64;
     pub safe fn log_line(level: u32, text: &Span<'_, u8>);
 
     pub safe fn create(class: u32, state: &RawValue<'_>) -> Handle;

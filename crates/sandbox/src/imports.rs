@@ -170,6 +170,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
 
         now() => act(|_, host| Ok(host.now().0));
         random() => act(|_, host| Ok(host.random()));
+        incarnation() => act(|_, host| Ok(host.incarnation()));
         log_line(level: u32, text: u32) => act(|args, host| {
             host.log(listed(&LEVELS, level)?, args.text(text)?);
             Ok(())

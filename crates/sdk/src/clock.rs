@@ -1,4 +1,4 @@
-//! Time and randomness, which come from the kernel and are the same on replay.
+//! Time, randomness and the incarnation, which come from the kernel and are the same on replay.
 
 use std::{ops::Add, time::Duration};
 
@@ -33,6 +33,12 @@ pub fn now() -> Time {
 
 pub(crate) fn unrecorded_now() -> Time {
     crank::host(|host| Ok(Time(host.now().0)))
+}
+
+/// A number that changes when this kernel starts again from a backup. A call that sees it change may already have
+/// carried on, in the history that was lost, and told other kernels things that it no longer knows.
+pub fn incarnation() -> u64 {
+    history::value_step(|| crank::host(|host| Ok(host.incarnation())))
 }
 
 /// Bits that other vats and kernels cannot predict.

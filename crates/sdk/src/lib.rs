@@ -49,7 +49,7 @@ mod vat;
 mod wait;
 
 pub use args::{Args, Arguments};
-pub use clock::{Time, now, random};
+pub use clock::{Time, incarnation, now, random};
 pub use error::{Error, Result};
 pub use key::{KeyBuf, KeyPart, KeyReader, MapKey};
 pub use map::{Entries, Map};
@@ -70,9 +70,9 @@ pub mod prelude {
 
     pub use crate::{
         Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Promise, Ref, Reply, Resolver, Result,
-        SendFailure, Target, Time, Vat, bail, debug, ensure, error, export, first, info, join, join_all,
-        methods, now, object, random, record, sleep, sleep_until, tail, timeout, timeout_at, try_join_all,
-        vat, warn,
+        SendFailure, Target, Time, Vat, bail, debug, ensure, error, export, first, incarnation, info, join,
+        join_all, methods, now, object, random, record, sleep, sleep_until, tail, timeout, timeout_at,
+        try_join_all, vat, warn,
     };
 }
 

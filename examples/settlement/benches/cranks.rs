@@ -48,6 +48,9 @@ fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledg
     let ledgers = [east, west].map(|kernel| world.deploy::<Ledger>(kernel, "ledger", ledger.clone(), ()));
     ledgers.iter().for_each(|ledger| _ = ledger.open_accounts(0, 500, 1_000_000_000, None).wait().unwrap());
     samples.take();
+    let logged =
+        || [hub, east, west].map(|kernel| world.status(kernel).counters.record_bytes).iter().sum::<u64>();
+    let logged_before = logged();
     let count = 40_000 / legs;
     for n in 0..count {
         let legs = (0..legs).map(|leg| Leg {
@@ -75,7 +78,8 @@ fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledg
         println!("  {kind:10} {ns:9} {fuel:9} {saved:7}");
         total_ns += ns * cranks.len() as u64 / count;
     }
-    println!("  {:10} {total_ns:9}", "settlement");
+    let logged = (logged() - logged_before) / count;
+    println!("  {:10} {total_ns:9} ns, and {logged} bytes in the three logs", "settlement");
 }
 
 fn main() {

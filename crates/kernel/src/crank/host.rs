@@ -190,6 +190,10 @@ impl Host for Crank<'_> {
         self.kernel.wall()
     }
 
+    fn incarnation(&mut self) -> u64 {
+        self.kernel.identity.incarnation.0
+    }
+
     fn random(&mut self) -> u64 {
         self.kernel.secrets.random()
     }

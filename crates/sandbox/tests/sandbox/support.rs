@@ -79,6 +79,7 @@ impl Host for OneObject {
     }
     fn now(&mut self) -> Time { Time(1) }
     fn random(&mut self) -> u64 { 4 }
+    fn incarnation(&mut self) -> u64 { 1 }
     fn log(&mut self, _: Level, _: &str) {}
     fn write(&mut self, _: Handle, _: Value<'_>) -> Result<(), Fault> { Ok(()) }
     fn create(&mut self, _: u32, _: Value<'_>) -> Result<Handle, Fault> { refused() }

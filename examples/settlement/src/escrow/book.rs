@@ -27,12 +27,24 @@ pub(super) struct Record {
 impl Record {
     pub fn status(self, id: String) -> Status {
         let applied = self.closed && self.in_doubt.is_empty() && self.unconfirmed.is_empty();
-        let funded = self.funded && self.outcome == Outcome::Pending;
+        let funded = self.funded && !self.closed && self.outcome == Outcome::Pending;
         Status { id, outcome: self.outcome, applied, funded, reason: self.reason, in_doubt: self.in_doubt }
     }
 
-    fn decision(&self) -> Decision {
-        if self.outcome == Outcome::Committed { Decision::Commit } else { Decision::Release }
+    fn decision(&self) -> Option<Decision> {
+        match self.outcome {
+            Outcome::Pending => None,
+            Outcome::Committed => Some(Decision::Commit),
+            Outcome::Refunded => Some(Decision::Release),
+        }
+    }
+
+    /// Commits unless there is a reason not to. The first decision stands.
+    fn decide(&mut self, objection: Option<&str>) {
+        if self.outcome == Outcome::Pending {
+            self.outcome = if objection.is_none() { Outcome::Committed } else { Outcome::Refunded };
+            self.reason = objection.map(shorten);
+        }
     }
 }
 
@@ -69,19 +81,26 @@ impl Escrow {
         self.settlements.update(id, |record| record.funded = true);
     }
 
-    /// Returns the decision, which is the earlier one if there was one.
-    pub(super) fn record(&mut self, id: &str, verdict: &Result<(), String>) -> Decision {
-        let decision = self.settlements.update(id, |record| {
-            if record.outcome == Outcome::Pending {
-                record.outcome = if verdict.is_ok() { Outcome::Committed } else { Outcome::Refunded };
-                record.reason = verdict.as_ref().err().map(|reason| shorten(reason));
+    /// Returns the decision, which is the earlier one if there was one. If only an operator can decide, it lists
+    /// every leg as in doubt instead.
+    pub(super) fn record(&mut self, run: &Run, verdict: &Result<(), String>) -> Option<Decision> {
+        let restored = run.incarnation != incarnation();
+        let decision = self.settlements.update(&run.id, |record| {
+            if !restored {
+                record.decide(verdict.as_ref().err().map(String::as_str));
             }
             record.decision()
         });
-        decision.expect(KEPT)
+        let decision = decision.expect(KEPT);
+        if decision.is_none() {
+            for leg in 0..run.legs.len() as u32 {
+                self.doubt(run, leg, None, "the escrow was restored from before its decision".to_owned());
+            }
+        }
+        decision
     }
 
-    pub(super) fn doubt(&mut self, run: &Run, leg: u32, decision: Decision, error: String) {
+    pub(super) fn doubt(&mut self, run: &Run, leg: u32, decision: Option<Decision>, error: String) {
         let (id, sent) = (run.id.clone(), run.legs[leg as usize]);
         error!("leg {leg} of `{id}` is in doubt: {error}");
         self.settlements.update(&id, |record| {
@@ -127,6 +146,7 @@ impl Escrow {
         self.settlements.update(&id, |record| {
             record.in_doubt.retain(|&other| other != leg);
             record.unconfirmed.push(leg);
+            record.decide((decision == Decision::Release).then_some(note));
         });
         let note = note.to_owned();
         self.resolutions.insert(
@@ -142,7 +162,7 @@ impl Escrow {
             resolution.applied = true;
             self.resolutions.insert(key, &resolution);
             self.settlements.update(&key.0, |record| {
-                if record.decision() == resolution.decision {
+                if record.decision() == Some(resolution.decision) {
                     record.unconfirmed.retain(|&other| other != key.1);
                 }
             });

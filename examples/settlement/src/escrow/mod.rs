@@ -2,7 +2,8 @@
 //!
 //! A settlement is decided once, in the crank that sends that decision to every ledger. From then on the escrow
 //! never changes its mind and never throws: it repeats the decision until each ledger confirms it, and lists a leg
-//! whose ledger cannot as in doubt.
+//! whose ledger cannot as in doubt. An escrow that is restored from a backup decides nothing that was undecided
+//! there, since it may have decided otherwise in the history that was lost.
 
 mod book;
 mod terms;
@@ -36,6 +37,7 @@ struct Run {
     id: String,
     legs: Vec<Sent>,
     note: Option<Bytes>,
+    incarnation: u64,
 }
 
 /// A settlement's ID, and a leg's place in it.
@@ -111,17 +113,15 @@ impl Escrow {
             }
             sent.push(Sent { ledger, account, amount, hold });
         }
-        tail!(Self::decide(
-            this,
-            Run { id, legs: sent, note },
-            when,
-            timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)
-        ))
+        let run = Run { id, legs: sent, note, incarnation: incarnation() };
+        tail!(Self::decide(this, run, when, timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)))
     }
 
     async fn decide(this: Ref<Self>, run: Run, when: Option<Promise>, timeout_ms: u64) -> Result<Status> {
         let verdict = reserved(this, &run, when, Duration::from_millis(timeout_ms)).await;
-        let decision = this.update(|escrow| escrow.record(&run.id, &verdict));
+        let Some(decision) = this.update(|escrow| escrow.record(&run, &verdict)) else {
+            return Ok(this.update(|escrow| escrow.close(&run)));
+        };
         let attempts: Vec<Attempt> = (0..)
             .zip(&run.legs)
             .filter(|(_, leg)| decision == Decision::Commit || !leg.declined())
@@ -154,7 +154,7 @@ impl Escrow {
                     open.push((place, leg.end(decision, &run.note)));
                 }
                 Some(Err(error)) => {
-                    this.update(|escrow| escrow.doubt(&run, place, decision, error.to_string()))
+                    this.update(|escrow| escrow.doubt(&run, place, Some(decision), error.to_string()))
                 }
             }
         }
@@ -221,11 +221,11 @@ impl Vat for Escrow {
         let run: Run = call.args.take("run")?;
         let why = "an operator cancelled the settlement";
         Ok(Reply::new(&this.update(|escrow| {
-            let decision = escrow.record(&run.id, &Err(why.to_owned()));
+            let Some(decision) = escrow.record(&run, &Err(why.to_owned())) else { return escrow.close(&run) };
             for (place, leg) in (0..).zip(&run.legs).filter(|(_, leg)| !leg.declined()) {
                 if !escrow.resolutions.contains(&(run.id.clone(), place)) {
                     leg.end(decision, &run.note);
-                    escrow.doubt(&run, place, decision, why.to_owned());
+                    escrow.doubt(&run, place, Some(decision), why.to_owned());
                 }
             }
             escrow.close(&run)

@@ -102,7 +102,8 @@ pub struct Doubt {
     pub leg: u32,
     pub account: u64,
     pub amount: i64,
-    pub decision: Decision,
+    /// `None` if the escrow lost its decision with a disk. The ledgers' statements then show what it was.
+    pub decision: Option<Decision>,
     pub error: String,
 }
 

@@ -25,7 +25,7 @@ fn a_commit_whose_ledger_is_lost_is_listed_and_never_refunded() {
     let status = settling.wait().unwrap();
     assert_eq!((status.outcome, status.applied, status.in_doubt), (Outcome::Committed, false, vec![1]));
     let [doubt] = &market.escrow.in_doubt(None, None).wait().unwrap().rows[..] else { panic!() };
-    assert_eq!((doubt.leg, doubt.account, doubt.amount, doubt.decision), (1, 2, 250, Decision::Commit));
+    assert_eq!((doubt.leg, doubt.account, doubt.amount, doubt.decision), (1, 2, 250, Some(Decision::Commit)));
 
     for _ in 0..2 {
         assert_eq!(market.ledgers[1].adjust("x", 1, 2, 250, "lost with disk 4").wait(), Ok(4));
@@ -86,4 +86,37 @@ fn a_commit_that_meets_an_operators_release_is_listed() {
     assert_eq!(settling.wait().unwrap().in_doubt, [1]);
     let doubts = market.escrow.in_doubt(None, None).wait().unwrap().rows;
     assert_eq!(doubts[0].error, "the operator has released hold 1");
+}
+
+#[test]
+fn an_escrow_restored_from_before_its_decision_does_not_guess() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let beside = world.deploy::<Ledger>(market.hub, "ledger", ledger::run, ());
+    beside.open_accounts(1, 1, OPENING, None).wait().unwrap();
+    let mut settlement = market.swap("x", 250);
+    settlement.legs[0].ledger = beside.reference().cast();
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.escrow.settle(settlement);
+    world.run();
+    let undecided = world.backup(market.hub);
+    world.heal();
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+
+    world.restore(market.hub, &undecided);
+    world.advance(std::time::Duration::from_secs(120));
+    let status = market.escrow.status("x").wait().unwrap().unwrap();
+    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
+    let doubts = market.escrow.in_doubt(None, None).wait().unwrap().rows;
+    assert_eq!(
+        doubts.iter().map(|it| (it.amount, it.decision)).collect::<Vec<_>>(),
+        [(-250, None), (250, None)]
+    );
+    assert_eq!(beside.balance(1).wait().unwrap().held, 250);
+
+    assert!(
+        market.escrow.resolve("x", 0, Decision::Commit, "leg 1 is in its statement").wait().unwrap().applied
+    );
+    assert_eq!(market.escrow.status("x").wait().unwrap().unwrap().outcome, Outcome::Committed);
+    assert_eq!([beside.balance(1).wait().unwrap().balance, market.balances()[1]], [750, 1250]);
 }

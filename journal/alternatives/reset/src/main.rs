@@ -24,6 +24,7 @@ fn key(map: MapId, key: Key<'_>) -> MapKey {
 impl Host for Memory {
     fn now(&mut self) -> Time { Time(1_800_000_000_000) }
     fn random(&mut self) -> u64 { 4 }
+    fn incarnation(&mut self) -> u64 { 1 }
     fn log(&mut self, _: Level, _: &str) {}
     fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault> {
         self.objects.push((class, state.to_buf()));
