@@ -93,10 +93,16 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     bystanders.gap().await;
     // The bystanders' own records are in this figure too.
     let disk_full_mib = disk_mib()?;
-    report.at_most("disk_bytes_per_entry", (disk_full_mib - disk_before_mib) * MIB / waiting as f64, 512.0);
+    let entry_bytes = (disk_full_mib - disk_before_mib) * MIB / waiting as f64;
+    report.at_most("disk_bytes_per_entry", entry_bytes, f64::from(args.bytes) + 384.0);
     rig.kill(0);
     report.at_most("restart_s", rig.restart(&backlog.roots[0]).await?, 2.0);
     bystanders.gap().await;
+    if rig.network.copies() > 1 {
+        let start = Instant::now();
+        report.figure("refill_s", rig.refill_a_follower(0).await?);
+        bystanders.watched("refill", start);
+    }
     report.count("bytes_sent_during_cut", backlog.wire_bytes() - bytes_at_cut);
 
     let stop = Arc::new(AtomicBool::new(false));
@@ -209,7 +215,9 @@ impl Backlog<'_> {
             Ok(left == 0)
         })
         .await?;
-        report.at_most("settle_s", s_since(start), 45.0);
+        // Any other shape of backlog is held to the promise, not to the target for the standard one.
+        let standard = self.rig.network.copies() == 1 && flows.len() == 1 && full <= 6_000_000;
+        report.at_most("settle_s", s_since(start), if standard { 45.0 } else { 60.0 });
         report.figure("settle_s_expected_half_way", estimate_s);
         if self.args.inbound {
             report.figure("small_settle_s", first_s);

@@ -176,6 +176,25 @@ impl Rig {
         Ok(s_since(start))
     }
 
+    /// Wipes a follower's store, and returns the seconds until it is sound again.
+    pub async fn refill_a_follower(&self, kernel: usize) -> Result<f64> {
+        let leader = self.network.ready(kernel).await?;
+        let follower = self.slots(kernel).find(|&slot| slot != leader).context("there is one copy")?;
+        let admin = self.admin(kernel).await?;
+        let sound = async || {
+            let copies = admin.info().await?.copies.context("there is one copy")?.copies;
+            anyhow::Ok(copies.iter().filter(|copy| copy.sound).count())
+        };
+        until("all three copies are sound", async || Ok(sound().await? == 3)).await?;
+        self.network.kill(follower);
+        std::fs::remove_dir_all(self.network.store_dir(follower))?;
+        until("the follower is missed", async || Ok(sound().await? == 2)).await?;
+        let start = Instant::now();
+        self.network.start(follower)?;
+        until("the follower is refilled", async || Ok(sound().await? == 3)).await?;
+        Ok(s_since(start))
+    }
+
     /// Over every copy of these kernels.
     pub fn cpu_s(&self, kernels: Range<usize>) -> f64 {
         self.each_slot(kernels, |slot| self.network.usage(slot).cpu.as_secs_f64()).sum()

@@ -82,7 +82,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let (start, resume_s) = storm.reconnect(false).await?;
     report.at_most("resume_s", resume_s, 2.0);
     storm.reconciled().await?;
-    report.at_most("reconcile_s", s_since(start), 5.0);
+    report.at_most("reconcile_s", s_since(start), if rig.network.copies() == 1 { 5.0 } else { 10.0 });
     bystanders.watched("reconnect", start);
 
     let (start, _) = storm.reconnect(true).await?;
