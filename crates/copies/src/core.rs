@@ -8,9 +8,10 @@ use std::{collections::VecDeque, sync::Arc};
 use fastrand::Rng;
 use vatkeep_store::{Disk, Error, Options, Result, SimDisk, Store};
 
-use crate::{Config, Output, Status, running::Running};
+use crate::{Config, Output, Status, running::Running, transfer::Reading};
 
 const RETRY_TICKS: u64 = 5;
+const PIECES_PER_MAINTENANCE: u32 = 64;
 
 /// What outlasts one opening of the store.
 pub(crate) struct Context {
@@ -38,6 +39,8 @@ pub struct Core {
     trouble: Option<Error>,
     openings: u64,
     busy: [bool; 2],
+    /// So that a store which always has a checkpoint to make still sends one.
+    pieces_since_maintenance: u32,
     retry_tick: u64,
     wake_at: u64,
 }
@@ -46,6 +49,7 @@ pub struct Core {
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Lane {
     Sync,
+    /// Checkpoints, and the reading of one for another copy.
     Maintain,
 }
 
@@ -56,6 +60,7 @@ pub struct Job {
     opening: u64,
     store: Store,
     mark: u64,
+    reading: Option<Reading>,
 }
 
 #[must_use]
@@ -65,10 +70,11 @@ pub struct Done {
 }
 
 impl Job {
-    pub fn run(self) -> Done {
-        let result = match self.lane {
-            Lane::Sync => self.store.sync().map(|_| false),
-            Lane::Maintain => self.store.maintain(),
+    pub fn run(mut self) -> Done {
+        let result = match (self.lane, &mut self.reading) {
+            (Lane::Sync, _) => self.store.sync().map(|_| false),
+            (Lane::Maintain, None) => self.store.maintain(),
+            (Lane::Maintain, Some(reading)) => reading.run().map(|()| false),
         };
         Done { job: self, result }
     }
@@ -94,6 +100,7 @@ impl Core {
             trouble: None,
             openings: 0,
             busy: [false; 2],
+            pieces_since_maintenance: 0,
             retry_tick: 0,
             wake_at: now_us,
         };
@@ -204,14 +211,26 @@ impl Core {
         let Some(running) = self.running.as_ref().filter(|_| !self.busy[lane as usize]) else { return false };
         match lane {
             Lane::Sync => running.wants_sync(),
-            Lane::Maintain => self.context.tick >= self.retry_tick && running.store().needs_maintenance(),
+            Lane::Maintain => running.wants_piece() || self.wants_maintenance(running),
         }
+    }
+
+    fn wants_maintenance(&self, running: &Running) -> bool {
+        self.context.tick >= self.retry_tick && running.store().needs_maintenance()
     }
 
     pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
         let running = self.running.as_ref().filter(|_| self.has_job(lane))?;
+        let (store, mark, mut reading) = (running.store().clone(), running.sync_mark(), None);
+        if lane == Lane::Maintain {
+            if self.pieces_since_maintenance < PIECES_PER_MAINTENANCE || !self.wants_maintenance(running) {
+                reading = self.running.as_mut()?.next_reading(&self.context);
+            }
+            self.pieces_since_maintenance =
+                if reading.is_some() { self.pieces_since_maintenance + 1 } else { 0 };
+        }
         self.busy[lane as usize] = true;
-        Some(Job { lane, opening: self.openings, store: running.store().clone(), mark: running.sync_mark() })
+        Some(Job { lane, opening: self.openings, store, mark, reading })
     }
 
     pub fn finish(&mut self, Done { job, result }: Done) {
@@ -219,13 +238,18 @@ impl Core {
         if job.opening != self.openings {
             return;
         }
-        if job.lane == Lane::Maintain && job.store.is_space_low() && result == Ok(false) {
+        if job.lane == Lane::Maintain
+            && job.reading.is_none()
+            && job.store.is_space_low()
+            && result == Ok(false)
+        {
             self.retry_tick = self.context.tick + RETRY_TICKS;
         }
         self.step(|running, context| {
-            match (job.lane, result?) {
-                (Lane::Sync, _) => running.synced(context, job.mark),
-                (Lane::Maintain, moved) => running.maintained(context, moved),
+            match (job.lane, job.reading, result?) {
+                (Lane::Sync, ..) => running.synced(context, job.mark),
+                (Lane::Maintain, None, moved) => running.maintained(context, moved),
+                (Lane::Maintain, Some(reading), _) => running.send_piece(context, reading),
             }
             Ok(())
         });

@@ -62,7 +62,7 @@ pub(crate) struct Report {
     pub committed: Position,
     /// Where the sender's log last changes the members, and every copy that may belong at that point.
     pub members: (Position, BTreeSet<u64>),
-    /// It has finished rejoining.
+    /// It has finished rejoining, and its disk has not hung.
     pub joined: bool,
     /// Its store holds something, and is no backup or copy of the files.
     pub original: bool,

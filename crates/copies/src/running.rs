@@ -38,6 +38,8 @@ const ELECTION_TICKS: usize = 12;
 /// The last tick before an election is longer by up to this many.
 const JITTER_TICKS: u64 = 4;
 const REPORT_TICKS: u64 = 10;
+/// A disk that finishes no sync for this long has hung.
+const HUNG_TICKS: u64 = 40;
 /// Appends in flight to one copy. Past this, later entries share messages.
 const WINDOW_MESSAGES: usize = 32;
 
@@ -72,6 +74,9 @@ pub(crate) struct Running {
     receiving: Receiving,
     keep_from: u64,
     committed_at_last_tick: u64,
+    /// Ticks since the last sync in which this copy had entries to sync. A leader counts only those in which the
+    /// other two had already synced some, because a stall that all three share is no reason to hand over.
+    stalled_ticks: u64,
 }
 
 /// One of Raft's batches, which waits for a sync.
@@ -139,6 +144,7 @@ impl Running {
             receiving: Receiving::default(),
             keep_from: u64::MAX,
             committed_at_last_tick: 0,
+            stalled_ticks: 0,
         };
         if running.has_joined() {
             running.hurry_election();
@@ -156,6 +162,10 @@ impl Running {
 
     pub fn may_erase(&self) -> bool {
         self.may_erase
+    }
+
+    fn disk_has_hung(&self) -> bool {
+        self.stalled_ticks >= HUNG_TICKS
     }
 
     fn leads(&self) -> bool {
@@ -183,6 +193,8 @@ impl Running {
         if raft.state != StateRole::Leader && !may_stand {
             raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS - 2);
         }
+        let is_behind = raft.state != StateRole::Leader || raft.raft_log.committed > raft.raft_log.persisted;
+        self.stalled_ticks += u64::from(is_behind && !self.unsynced.is_empty());
         self.node.tick();
         let (store, term) = (self.store().clone(), self.node.raft.term);
         self.receiving.tick(&store, term);
@@ -268,7 +280,7 @@ impl Running {
         {
             let waits = match message.msg_type {
                 MessageType::MsgSnapshot => {
-                    self.begin_transfer(context, message.to)?;
+                    self.begin_transfer(context, message.to);
                     continue;
                 }
                 MessageType::MsgHeartbeatResponse => false,
@@ -332,6 +344,7 @@ impl Running {
         }
         if let Some(number) = ready_number {
             self.node.on_persist_ready(number);
+            self.stalled_ticks = 0;
         }
     }
 
@@ -342,6 +355,7 @@ impl Running {
         self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder))?;
         self.node = new_node(store, ballot, &self.history, context);
         self.unsynced.clear();
+        self.stalled_ticks = 0;
         Ok(())
     }
 

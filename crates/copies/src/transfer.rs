@@ -17,8 +17,9 @@ const PATIENCE_TICKS: u64 = 200;
 pub(crate) struct Sending {
     pub id: TransferId,
     pub index: u64,
-    /// `None` once the last piece has been made.
+    /// `None` while a piece is being read, and after the last.
     snapshot: Option<Snapshot>,
+    ended: bool,
     window: VecDeque<Piece>,
     next_number: u64,
     idle_ticks: u64,
@@ -27,31 +28,44 @@ pub(crate) struct Sending {
 impl Sending {
     pub fn new(id: TransferId, snapshot: Snapshot) -> Self {
         let index = snapshot.position().index;
-        Self { id, index, snapshot: Some(snapshot), window: VecDeque::new(), next_number: 0, idle_ticks: 0 }
+        Self {
+            id,
+            index,
+            snapshot: Some(snapshot),
+            ended: false,
+            window: VecDeque::new(),
+            next_number: 0,
+            idle_ticks: 0,
+        }
     }
 
-    /// The pieces that the window now has room for.
-    pub fn advance(&mut self, taken_before: u64, piece_bytes: usize) -> Result<Vec<Piece>> {
-        while self.window.pop_front_if(|piece| piece.number < taken_before).is_some() {
+    pub fn wants_piece(&self) -> bool {
+        self.snapshot.is_some() && self.window.len() < WINDOW_PIECES
+    }
+
+    pub fn lend(&mut self, copy: u64, piece_bytes: usize) -> Option<Reading> {
+        let snapshot = self.snapshot.take()?;
+        Some(Reading { copy, id: self.id, snapshot, piece_bytes, rows: None })
+    }
+
+    /// Takes back what was lent, and returns the piece that was read.
+    pub fn add(&mut self, Reading { snapshot, rows, .. }: Reading) -> Piece {
+        self.ended = rows.is_none();
+        let end = || Content::End { position: snapshot.position(), members: snapshot.members() };
+        let content = rows.map_or_else(end, |rows| Content::Rows(rows.into()));
+        self.snapshot = (!self.ended).then_some(snapshot);
+        let piece = Piece { transfer: self.id, number: self.next_number, content };
+        self.next_number += 1;
+        self.window.push_back(piece.clone());
+        piece
+    }
+
+    /// Returns whether every piece has now been taken.
+    pub fn note_taken(&mut self, before: u64) -> bool {
+        while self.window.pop_front_if(|piece| piece.number < before).is_some() {
             self.idle_ticks = 0;
         }
-        let already_sent = self.window.len();
-        while self.window.len() < WINDOW_PIECES
-            && let Some(snapshot) = &mut self.snapshot
-        {
-            let content = match snapshot.next_chunk(piece_bytes)? {
-                Some(rows) => Content::Rows(rows.into()),
-                None => Content::End { position: snapshot.position(), members: snapshot.members() },
-            };
-            self.snapshot.take_if(|_| matches!(content, Content::End { .. }));
-            self.window.push_back(Piece { transfer: self.id, number: self.next_number, content });
-            self.next_number += 1;
-        }
-        Ok(self.window.range(already_sent..).cloned().collect())
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.snapshot.is_none() && self.window.is_empty()
+        self.ended && self.window.is_empty()
     }
 
     /// The pieces to send again, or `None` to give up.
@@ -59,6 +73,22 @@ impl Sending {
         self.idle_ticks += 1;
         let again = if self.idle_ticks.is_multiple_of(RESEND_TICKS) { self.window.len() } else { 0 };
         (self.idle_ticks < PATIENCE_TICKS).then(|| self.window.range(..again).cloned().collect())
+    }
+}
+
+/// The reading of one piece. It is done outside the core, where it holds up no record.
+pub(crate) struct Reading {
+    pub copy: u64,
+    pub id: TransferId,
+    snapshot: Snapshot,
+    piece_bytes: usize,
+    rows: Option<Vec<u8>>,
+}
+
+impl Reading {
+    pub fn run(&mut self) -> Result<()> {
+        self.rows = self.snapshot.next_chunk(self.piece_bytes)?;
+        Ok(())
     }
 }
 

@@ -45,7 +45,10 @@ impl Running {
                 Ok(())
             }
             Body::Piece(piece) => self.hear_piece(context, from, &piece),
-            Body::PieceTaken { transfer, next } => self.continue_transfer(context, from, transfer, next),
+            Body::PieceTaken { transfer, next } => {
+                self.hear_piece_taken(from, transfer, next);
+                Ok(())
+            }
         }
     }
 
@@ -56,6 +59,8 @@ impl Running {
                 self.rejoin.may_vote_for(Position { index: message.index, term: message.log_term })
             }
             MessageType::MsgTimeoutNow => self.has_joined(),
+            // They would only pile up in memory. The leader sends them again.
+            MessageType::MsgAppend => !self.disk_has_hung(),
             _ => true,
         };
         if allowed {

@@ -7,7 +7,7 @@ use raft::{
     ProgressState, SnapshotStatus,
     eraftpb::{ConfChange, ConfChangeType, Entry, Message, MessageType},
 };
-use vatkeep_store::{Error, Result};
+use vatkeep_store::Error;
 
 use super::{LEASE_TICKS, Running};
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
     encode,
     message::{Body, TransferId},
     tickets::Tickets,
-    transfer::Sending,
+    transfer::{Reading, Sending},
 };
 
 /// The log is kept for a copy that has been silent for up to this long, so that a restart needs no checkpoint.
@@ -128,7 +128,9 @@ impl Running {
         self.keep_log(context);
         self.change_members(context);
         let config = &context.config;
-        if !config.wanted.contains(&config.this) && config.wanted.len() >= 3 {
+        let is_unwanted = !config.wanted.contains(&config.this) && config.wanted.len() >= 3;
+        // With a hung disk it could commit for a while yet, but never checkpoint, and its kernel would stall.
+        if is_unwanted || self.disk_has_hung() {
             // If no copy can take over yet, the next tick tries again.
             let _ = self.hand_over(context, None);
         }
@@ -157,36 +159,40 @@ impl Running {
         }
     }
 
-    pub(super) fn begin_transfer(&mut self, context: &mut Context, copy: u64) -> Result<()> {
+    pub(super) fn begin_transfer(&mut self, context: &mut Context, copy: u64) {
         self.transfers_begun += 1;
         let id = (self.node.raft.term, self.transfers_begun);
         let sending = Sending::new(id, self.store().snapshot());
-        let Some(progress) = self.node.raft.mut_prs().get_mut(copy) else { return Ok(()) };
+        let Some(progress) = self.node.raft.mut_prs().get_mut(copy) else { return };
         progress.become_snapshot(sending.index);
         context.note(format!("sending copy {copy} a checkpoint of the log up to entry {}", sending.index));
         self.sending.insert(copy, sending);
         self.keep_log(context);
-        self.continue_transfer(context, copy, id, 0)
     }
 
-    pub(super) fn continue_transfer(
-        &mut self,
-        context: &mut Context,
-        copy: u64,
-        id: TransferId,
-        next: u64,
-    ) -> Result<()> {
-        let Some(sending) = self.sending.get_mut(&copy).filter(|sending| sending.id == id) else {
-            return Ok(());
-        };
-        let pieces = sending.advance(next, context.config.message_bytes)?;
-        if sending.is_done() {
+    pub fn wants_piece(&self) -> bool {
+        self.sending.values().any(Sending::wants_piece)
+    }
+
+    pub fn next_reading(&mut self, context: &Context) -> Option<Reading> {
+        let (&copy, sending) = self.sending.iter_mut().find(|(_, sending)| sending.wants_piece())?;
+        sending.lend(copy, context.config.message_bytes)
+    }
+
+    pub fn send_piece(&mut self, context: &mut Context, reading: Reading) {
+        let copy = reading.copy;
+        if let Some(sending) = self.sending.get_mut(&copy).filter(|sending| sending.id == reading.id) {
+            let piece = sending.add(reading);
+            self.send(context, copy, Body::Piece(piece));
+        }
+    }
+
+    pub(super) fn hear_piece_taken(&mut self, copy: u64, id: TransferId, next: u64) {
+        if self.sending.get_mut(&copy).is_some_and(|sending| sending.id == id && sending.note_taken(next)) {
             self.end_transfer(copy, SnapshotStatus::Finish);
             // Raft goes on with a copy when it next answers a heartbeat.
             self.node.ping();
         }
-        pieces.into_iter().for_each(|piece| self.send(context, copy, Body::Piece(piece)));
-        Ok(())
     }
 
     fn end_transfer(&mut self, copy: u64, status: SnapshotStatus) {

@@ -25,7 +25,7 @@ impl Running {
             last: store.last(),
             committed: self.position(raft.raft_log.committed),
             members: self.history.possible(),
-            joined: self.has_joined(),
+            joined: self.has_joined() && !self.disk_has_hung(),
             original: !store.is_empty() && !store.is_copied(),
             keep_from: self.keep_from,
         };

@@ -7,14 +7,29 @@ use crate::world::{World, numbered};
 #[test]
 fn nothing_is_confirmed_until_two_copies_have_synced_it() {
     let mut world = World::with_seed(1);
-    let (leader, [one, other]) = (world.leader(), world.followers());
-    world.machine(leader).sync_us = 1 << 40;
+    let (leader, [one, _]) = (world.leader(), world.followers());
+    world.machine(leader).disk_hangs = true;
     world.run_ms(50);
     world.confirm_more();
-    world.machine(one).sync_us = 1 << 40;
+    world.machine(one).disk_hangs = true;
     world.run_ms(50);
     world.assert_nothing_is_confirmed_for_ms(3000);
-    assert_eq!((world.leader(), world.status(other).leader), (leader, Some(leader)));
+}
+
+#[test]
+fn a_leader_whose_own_disk_hangs_hands_over_but_a_stall_of_all_three_changes_nothing() {
+    let mut world = World::with_seed(11);
+    let (leader, term) = (world.leader(), world.status(1).term);
+    (1..=3).for_each(|copy| world.machine(copy).disk_hangs = true);
+    world.run_ms(5000);
+    (1..=3).for_each(|copy| world.machine(copy).disk_hangs = false);
+    world.heal();
+    assert_eq!((world.leader(), world.status(1).term), (leader, term));
+
+    world.machine(leader).disk_hangs = true;
+    world.run_until("another led", |world| ![0, leader].contains(&world.leader()));
+    world.confirm_more();
+    world.run_until("the alarm rang", |world| world.status(world.leader()).alarm.is_some());
 }
 
 /// The time is simulated, so this checks the timeouts' arithmetic and not a machine's speed.

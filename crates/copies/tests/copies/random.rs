@@ -37,6 +37,7 @@ fn round(world: &mut World, images: &mut BTreeMap<u64, SimDisk>) {
             }
             16 if is_up => _ = world.core(copy).hand_over(None),
             17 if is_up => world.core(copy).lost(other),
+            18 => world.machine(copy).disk_hangs = true,
             _ => {}
         }
         for copy in world.wanted.clone() {
@@ -87,7 +88,23 @@ fn run(seed: u64) {
 
 #[test]
 fn a_leader_that_commits_its_own_removal_steps_down() {
-    [2416, 4485, 7051].into_iter().for_each(run);
+    for ms in (0..120).step_by(2) {
+        // Copy 3 seems dead to the leader, which proposes its removal and is cut off. Copy 3 is then elected.
+        let mut world = World::with_seed(ms);
+        world.run_ms(3000);
+        world.writing = false;
+        world.cuts.push((3, 1));
+        world.run_ms(2000);
+        world.cuts.push((2, 1));
+        world.set_wanted(&[1, 2, 4]);
+        world.run_ms(ms);
+        world.isolate(1);
+        world.core(2).lost(1);
+        world.core(3).lost(1);
+        world.writing = true;
+        world.run_ms(2000);
+        world.heal();
+    }
 }
 
 #[test]

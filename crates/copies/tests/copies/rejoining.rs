@@ -178,7 +178,7 @@ fn a_learner_is_never_ahead_of_a_leader_that_loses_power() {
     // With copy 3 away, copy 2 stays a learner.
     world.kill(3);
     world.run_ms(2000);
-    world.machine(1).sync_us = 1 << 40;
+    world.machine(1).disk_hangs = true;
     world.run_ms(200);
     world.power_off(1);
     world.heal();

@@ -37,6 +37,7 @@ pub struct Machine {
     pub core: Option<Core>,
     pub paused: bool,
     pub sync_us: u64,
+    pub disk_hangs: bool,
     inbox: Vec<Bytes>,
     jobs: [Option<(u64, Job)>; 2],
     kernel: Option<Kernel>,
@@ -110,6 +111,7 @@ impl World {
             core: None,
             paused: false,
             sync_us: 2000,
+            disk_hangs: false,
             inbox: Vec::new(),
             jobs: [None, None],
             kernel: None,
@@ -206,7 +208,7 @@ impl World {
         self.cuts.clear();
         for copy in self.wanted.clone() {
             let machine = self.machine(copy);
-            (machine.paused, machine.sync_us) = (false, 2000);
+            (machine.paused, machine.disk_hangs, machine.sync_us) = (false, false, 2000);
             machine.disk.set_full(false);
             if machine.core.is_none() {
                 self.start(copy);
@@ -261,7 +263,7 @@ impl World {
         inbox.iter().for_each(|bytes| core.receive(bytes));
         core.tick(self.now_us);
         for (lane, slot) in [Lane::Sync, Lane::Maintain].into_iter().zip(&mut machine.jobs) {
-            if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us) {
+            if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us && !machine.disk_hangs) {
                 core.finish(job.run());
             }
             if slot.is_none() {
