@@ -39,7 +39,7 @@ impl Kernel {
                 Kind::Local(local) => Counted::Local {
                     id,
                     vat: self.vats[local.vat].row.name.clone(),
-                    body: local.state.body.clone(),
+                    body: local.state.body.to_vec(),
                 },
                 Kind::Import(import) => {
                     let pair = &self.peers[import.pair];

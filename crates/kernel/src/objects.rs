@@ -46,7 +46,7 @@ impl Kernel {
         let born = self.secrets.branch();
         self.db
             .objects
-            .create(id, Object { holds: Holds::default(), exports: 0, born, watched: false, kind });
+            .create_new(id, Object { holds: Holds::default(), exports: 0, born, watched: false, kind });
         self.released.push(id.into());
     }
 

@@ -54,7 +54,7 @@ impl Kernel {
             waiter: false,
             report: report.map(Box::new),
         };
-        self.db.promises.create(
+        self.db.promises.create_new(
             id,
             Promise { holds: Holds::default(), state: PromiseState::Pending(pending), origin: None },
         );
@@ -279,7 +279,7 @@ impl Kernel {
             }
             Listener::Embargo(held_back) => {
                 if let Some(&Decider::Embargo(object)) = self.decider(held_back) {
-                    let value = Message { body: REF_BODY.to_vec(), slots: [object.into()].into() };
+                    let value = Message { body: REF_BODY.into(), slots: [object.into()].into() };
                     self.consequences.push_back(Consequence::Settle(held_back, Rc::new(Ok(value))));
                 }
             }

@@ -49,7 +49,7 @@ impl Kernel {
         if let Some(deadline) = call.deadline {
             self.set_deadline(deadline, id.0, Timer::Wake(id));
         }
-        self.db.suspended.create(id, call);
+        self.db.suspended.create_new(id, call);
     }
 
     pub(crate) fn hold_suspended(&mut self, call: &Suspended) {

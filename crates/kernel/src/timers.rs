@@ -59,12 +59,12 @@ impl Kernel {
     /// `number` is the ID of what the timer is for.
     pub(crate) fn set_deadline(&mut self, at: Time, number: u64, timer: Timer) {
         self.clock.deadline_floor = self.clock.deadline_floor.min(at.0);
-        self.db.deadlines.create((at.0, number), timer);
+        self.db.deadlines.create_new((at.0, number), timer);
     }
 
     pub(crate) fn set_expiry(&mut self, key: TimerKey, timer: Timer) {
         self.clock.expiry_floor = self.clock.expiry_floor.min(key.0);
-        self.db.expiries.create(key, timer);
+        self.db.expiries.create_new(key, timer);
     }
 
     pub(crate) fn expire_after(&mut self, ms: u64, timer: Timer) -> TimerKey {

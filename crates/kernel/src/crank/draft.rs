@@ -190,7 +190,7 @@ impl Draft {
             )));
         }
         let slots = value.refs.iter().map(|handle| self.slot(*handle)).collect::<Result<_, _>>()?;
-        Ok(Message { body: value.body.to_vec(), slots })
+        Ok(Message { body: value.body.into(), slots })
     }
 
     /// Puts the handles of `slots` in `lent_refs`.

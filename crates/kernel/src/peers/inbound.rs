@@ -332,7 +332,7 @@ impl Kernel {
             Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
             Reference::Promise { number, origin } => self.passed_promise(pair, number, origin).into(),
         });
-        Message { slots: slots.collect(), body: payload.body.to_vec() }
+        Message { slots: slots.collect(), body: payload.body.into() }
     }
 
     /// A promise of ours that has come back is itself. Its relay is still made, to take the peer's resolution.

@@ -61,7 +61,7 @@ impl Kernel {
             let chunk = Chunk { count, entries: Bytes::copy_from_slice(&pair.tail) };
             pair.tail.clear();
             pair.tail.shrink_to(4096);
-            self.db.outbox.create((id, pair.row.sent + 1 - u64::from(count)), chunk);
+            self.db.outbox.create_new((id, pair.row.sent + 1 - u64::from(count)), chunk);
         }
     }
 

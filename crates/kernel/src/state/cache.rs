@@ -1,9 +1,13 @@
 //! Where a table keeps its rows in memory.
 //!
 //! Rows sit in numbered places, and the place freed last is used first. Short-lived rows therefore keep to a few
-//! warm cache lines however many others are held, and the hash index, at eight bytes a row, stays small.
+//! warm cache lines however many others are held. A new row is found through a small array of recent ones, and enters
+//! the large hash index only if it is still alive when a newer row needs its entry there.
 
-use std::hash::{BuildHasher, Hash};
+use std::{
+    hash::{BuildHasher, Hash},
+    num::NonZeroU32,
+};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -11,6 +15,8 @@ use hashbrown::HashTable;
 /// Places are allocated in blocks, and the index is split, so that growing is never a long pause.
 const BLOCK: usize = 64;
 const SHARDS: usize = 16;
+/// The array of recent rows is this long once the index is large enough to miss the processor's caches.
+const RECENT: usize = if cfg!(test) { 256 } else { 4096 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
 pub(super) struct Place(u32);
@@ -19,7 +25,9 @@ pub(super) struct Cache<K, R> {
     blocks: Vec<Box<[Option<(K, R)>; BLOCK]>>,
     free: Vec<Place>,
     /// Each row's hash and place.
-    index: [HashTable<(u32, Place)>; SHARDS],
+    index: [HashTable<(NonZeroU32, Place)>; SHARDS],
+    /// The same for recent rows, at their hash modulo the length, which is a power of two.
+    recent: Vec<Option<(NonZeroU32, Place)>>,
     hasher: FixedState,
     /// The place found last. A step usually uses one row several times running.
     last: Place,
@@ -27,18 +35,25 @@ pub(super) struct Cache<K, R> {
 
 /// The index wants well-mixed bits at both ends of a 64-bit hash.
 #[inline]
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+fn widen(hash: NonZeroU32) -> u64 {
+    u64::from(hash.get()) << 32 | u64::from(hash.get())
 }
 
 #[inline]
-fn shard_of(hash: u32) -> usize {
-    (hash >> 21) as usize % SHARDS
+fn shard_of(hash: NonZeroU32) -> usize {
+    (hash.get() >> 21) as usize % SHARDS
 }
 
 impl<K: Hash + Eq, R> Cache<K, R> {
     pub fn new(hasher: FixedState) -> Self {
-        Self { blocks: Vec::new(), free: Vec::new(), index: Default::default(), hasher, last: Place(0) }
+        Self {
+            blocks: Vec::new(),
+            free: Vec::new(),
+            index: Default::default(),
+            recent: vec![None; 2],
+            hasher,
+            last: Place(0),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -50,8 +65,8 @@ impl<K: Hash + Eq, R> Cache<K, R> {
     }
 
     #[inline]
-    fn hash(&self, key: &K) -> u32 {
-        self.hasher.hash_one(key) as u32
+    fn hash(&self, key: &K) -> NonZeroU32 {
+        NonZeroU32::new(self.hasher.hash_one(key) as u32).unwrap_or(NonZeroU32::MIN)
     }
 
     #[inline]
@@ -73,9 +88,18 @@ impl<K: Hash + Eq, R> Cache<K, R> {
     #[inline]
     pub fn search(&self, key: &K) -> Option<Place> {
         let hash = self.hash(key);
-        let found =
-            self.index[shard_of(hash)].find(widen(hash), |entry| entry.0 == hash && self.holds(entry.1, key));
-        found.map(|entry| entry.1)
+        let matches = |entry: &(NonZeroU32, Place)| entry.0 == hash && self.holds(entry.1, key);
+        let recent = self.recent[self.recent_slot(hash)].filter(matches);
+        recent.or_else(|| self.index[shard_of(hash)].find(widen(hash), matches).copied()).map(|entry| entry.1)
+    }
+
+    #[inline]
+    fn recent_slot(&self, hash: NonZeroU32) -> usize {
+        hash.get() as usize & (self.recent.len() - 1)
+    }
+
+    fn add_to_index(&mut self, entry: (NonZeroU32, Place)) {
+        self.index[shard_of(entry.0)].insert_unique(widen(entry.0), entry, |entry| widen(entry.0));
     }
 
     /// Like [`Self::search`], and quicker when asked again.
@@ -94,7 +118,10 @@ impl<K: Hash + Eq, R> Cache<K, R> {
             self.grow();
         }
         let (place, hash) = (self.free.pop().expect("there is room"), self.hash(&key));
-        self.index[shard_of(hash)].insert_unique(widen(hash), (hash, place), |entry| widen(entry.0));
+        let slot = self.recent_slot(hash);
+        if let Some(older) = self.recent[slot].replace((hash, place)) {
+            self.add_to_index(older);
+        }
         self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK] = Some((key, row));
         self.last = place;
         place
@@ -102,6 +129,11 @@ impl<K: Hash + Eq, R> Cache<K, R> {
 
     #[cold]
     fn grow(&mut self) {
+        if self.places() == RECENT / 4 {
+            for entry in std::mem::replace(&mut self.recent, vec![None; RECENT]).into_iter().flatten() {
+                self.add_to_index(entry);
+            }
+        }
         let first = self.places() as u32;
         self.free.extend((first..first + BLOCK as u32).rev().map(Place));
         self.blocks.push(Box::new(std::array::from_fn(|_| None)));
@@ -112,8 +144,11 @@ impl<K: Hash + Eq, R> Cache<K, R> {
         let Some((key, _)) = self.at(place) else { return };
         let hash = self.hash(key);
         self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK] = None;
-        let entry = self.index[shard_of(hash)].find_entry(widen(hash), |entry| entry.1 == place);
-        entry.ok().expect("every row is in the index").remove();
+        let slot = self.recent_slot(hash);
+        if self.recent[slot].take_if(|entry| entry.1 == place).is_none() {
+            let entry = self.index[shard_of(hash)].find_entry(widen(hash), |entry| entry.1 == place);
+            entry.ok().expect("every row is recent or in the index").remove();
+        }
         self.free.push(place);
     }
 

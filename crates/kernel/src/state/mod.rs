@@ -7,6 +7,7 @@ mod ids;
 mod key;
 mod rows;
 mod scan;
+mod small;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use std::rc::Rc;
 pub(crate) use ids::*;
 pub(crate) use key::{Key, Tail, key_via};
 pub(crate) use rows::*;
+pub(crate) use small::Body;
 pub(crate) use table::{AnyTable, Backing, Table};
 use vatkeep_abi::CodeId;
 use vatkeep_wire::{Export, KernelId, Question, Token};

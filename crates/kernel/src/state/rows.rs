@@ -45,20 +45,19 @@ pub(crate) struct Branch {
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Message {
-    #[serde(with = "serde_bytes")]
-    pub body: Vec<u8>,
+    pub body: super::Body,
     pub slots: SmallVec<[Slot; 1]>,
 }
 
 impl Message {
     pub fn null() -> Self {
-        Self { body: NULL_BODY.to_vec(), slots: SmallVec::new() }
+        Self { body: NULL_BODY.into(), slots: SmallVec::new() }
     }
 
     /// The reference that this value is, if it is just one.
     pub fn as_reference(&self) -> Option<Slot> {
         match self.slots[..] {
-            [slot] if self.body == REF_BODY => Some(slot),
+            [slot] if *self.body == *REF_BODY => Some(slot),
             _ => None,
         }
     }

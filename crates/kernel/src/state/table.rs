@@ -164,6 +164,19 @@ impl<K: Key, V: Row> Table<K, V> {
     /// Adds a row that the caller knows to be absent, without reading the storage.
     #[inline]
     pub fn create(&mut self, key: K, value: V) {
+        let tombstone = self.cache.search(&key);
+        self.add(key, value, tombstone);
+    }
+
+    /// Adds a row whose key has never been used, which saves looking for its tombstone.
+    #[inline]
+    pub fn create_new(&mut self, key: K, value: V) {
+        debug_assert!(self.cache.search(&key).is_none());
+        self.add(key, value, None);
+    }
+
+    #[inline]
+    fn add(&mut self, key: K, value: V, tombstone: Option<Place>) {
         self.rows += 1;
         self.cached_rows += 1;
         self.absent = None;
@@ -173,7 +186,7 @@ impl<K: Key, V: Row> Table<K, V> {
         {
             upto.clone_from(&key);
         }
-        let place = self.cache.search(&key).unwrap_or_else(|| self.cache.insert(key, Cached::new(None)));
+        let place = tombstone.unwrap_or_else(|| self.cache.insert(key, Cached::new(None)));
         let row = self.write(place);
         assert!(row.value.is_none(), "a created row was absent");
         row.value = Some(value);
