@@ -3,7 +3,10 @@
 //! A node is watched from when an edge to it is first described, not from when it is itself. Otherwise that edge
 //! could vanish unseen, and be counted in place of a live hold.
 
-use std::{collections::BTreeSet, hash::Hasher};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    hash::Hasher,
+};
 
 use siphasher::sip::SipHasher24;
 use vatkeep_abi::Until;
@@ -22,6 +25,8 @@ use crate::{
 /// The most nodes that one trace may explore in one kernel, and that all traces together may.
 pub(super) const MAX_NODES: usize = 1 << 18;
 const MAX_NODES_IN_ALL: usize = 1 << 19;
+/// Room for more nodes each time that a path comes back from another kernel, however much was explored meanwhile.
+const SPARE_NODES: usize = 1024;
 const SESSION_US: u64 = 30_000_000;
 /// How many facts one slice holds for each row of a job's slice.
 const FACTS_PER_ROW: usize = 8;
@@ -41,10 +46,12 @@ pub(super) struct Session {
     pub expires_us: u64,
     seen: Lookup<Slot, Seen>,
     touched: Vec<Slot>,
-    /// Nodes yet to be described. Last in, first out, so a limit cuts off few whole cycles.
-    frontier: Vec<Slot>,
-    /// Where to go on in the maps of the node being described.
-    maps_from: Option<MapKey>,
+    /// Nodes yet to be described. A batch takes the newest first, so that its limit cuts off few whole cycles. A
+    /// suspect that is tried alone takes the nearest first, so that nothing large beside its cycle uses up the limit.
+    frontier: VecDeque<Slot>,
+    is_alone: bool,
+    /// Where to go on in large maps, which come last for the same reason.
+    maps: Vec<MapKey>,
     holders: BTreeSet<PairId>,
 }
 
@@ -62,7 +69,7 @@ impl Session {
         }
         if self.seen.len() < self.limit {
             self.seen.insert(slot, Seen::default());
-            self.frontier.push(slot);
+            self.frontier.push_back(slot);
         } else if std::mem::take(&mut self.limit) > 0 {
             facts.push(Fact::Truncated);
         }
@@ -109,8 +116,9 @@ impl Kernel {
             expires_us: self.clock.now.steady_us + SESSION_US,
             seen: Lookup::default(),
             touched: Vec::new(),
-            frontier: Vec::new(),
-            maps_from: None,
+            frontier: VecDeque::new(),
+            is_alone: limit >= MAX_NODES,
+            maps: Vec::new(),
             holders: BTreeSet::new(),
         };
         starts.iter().for_each(|slot| session.reach(*slot, &mut Vec::new()));
@@ -150,6 +158,10 @@ impl Kernel {
             return Trace::Lost { id };
         };
         let (mut facts, limit) = (Vec::new(), FACTS_PER_ROW * self.limits.slice_rows);
+        if !seeds.is_empty() {
+            session.limit =
+                session.limit.max((session.seen.len() + SPARE_NODES).min(MAX_NODES + MAX_NODES / 4));
+        }
         for seed in seeds {
             if let Some(slot) = self.sow(*seed, &session) {
                 facts.push(Fact::Is { seed: *seed, node: slot.number() });
@@ -158,20 +170,23 @@ impl Kernel {
         }
         let end = facts.len() + limit;
         while facts.len() < end {
-            if let Some(from) = session.maps_from.take() {
-                self.describe_maps(&mut session, from, &mut facts);
-                break;
-            }
-            match (session.frontier.pop(), session.quarry) {
+            let next =
+                if session.is_alone { session.frontier.pop_front() } else { session.frontier.pop_back() };
+            match (next, session.quarry) {
                 (Some(slot), Quarry::Garbage) => self.describe_holder_node(&mut session, slot, &mut facts),
                 (Some(Slot::Promise(id)), Quarry::Deadlock) => {
                     self.describe_wait(&mut session, id, &mut facts)
                 }
-                _ => break,
+                _ => {
+                    if let Some(from) = session.maps.pop() {
+                        self.describe_maps(&mut session, from, &mut facts);
+                    }
+                    break;
+                }
             }
         }
         self.scheduler.spend_rows(facts.len());
-        let more = session.maps_from.is_some() || !session.frontier.is_empty();
+        let more = !session.maps.is_empty() || !session.frontier.is_empty();
         session.expires_us = self.clock.now.steady_us + SESSION_US;
         self.cycles.sessions.push(session);
         Trace::Found { id, facts, more }
@@ -227,7 +242,10 @@ impl Kernel {
         match &self.db.objects.get(&id).expect("it was just read").kind {
             Kind::Local(local) => {
                 local.state.slots.iter().for_each(|held| session.edge(slot, *held, facts));
-                session.maps_from = local.maps_hold.then(|| first_map_key(id));
+                // Small maps are the usual case, and are described at once.
+                if local.maps_hold {
+                    self.describe_maps(session, first_map_key(id), facts);
+                }
             }
             Kind::Import(import) if !self.peers[import.pair].has_ended() => {
                 let seed =
@@ -236,10 +254,6 @@ impl Kernel {
                 facts.push(self.remote(node, pair, seed));
             }
             _ => {}
-        }
-        // Small maps are the usual case, and do not end the slice.
-        if let Some(from) = session.maps_from.take() {
-            self.describe_maps(session, from, facts);
         }
     }
 
@@ -250,7 +264,11 @@ impl Kernel {
                 return false;
             }
             if left == 0 || facts.len() - first_fact > vatkeep_abi::MAX_REFS {
-                session.maps_from = Some(key.clone());
+                // Past the limit, the rest of the map is one edge to a node that is never described.
+                match session.limit {
+                    0 => facts.push(Fact::Edge { from: owner.0, to: 0 }),
+                    _ => session.maps.push(key.clone()),
+                }
                 return false;
             }
             left -= 1;

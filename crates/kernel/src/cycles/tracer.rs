@@ -249,16 +249,18 @@ impl Kernel {
     }
 
     fn condemn(&mut self, trace: &Tracer, fates: &BTreeMap<u64, Fate>) -> bool {
-        let mut undecided = None;
+        let mut undecided = Vec::new();
         for slot in &trace.suspects {
             match fates.get(&slot.number()) {
                 Some(Fate::Alive) => self.acquit(*slot),
                 Some(Fate::Garbage) => {}
-                Some(Fate::Doubtful) | None => drop(undecided.get_or_insert(*slot)),
+                Some(Fate::Doubtful) | None => undecided.push(*slot),
             }
         }
-        self.counters.cycle_traces_cancelled += u64::from(undecided.is_some());
-        self.cycles.alone = undecided.filter(|_| trace.truncated && trace.limit < MAX_NODES);
+        self.counters.cycle_traces_cancelled += u64::from(!undecided.is_empty());
+        // At random, so that one which is too large even alone does not take every turn.
+        let chosen = undecided.get(trace.id as usize % undecided.len().max(1)).copied();
+        self.cycles.alone = chosen.filter(|_| trace.truncated && trace.limit < MAX_NODES);
         for (&number, _) in fates.iter().filter(|(_, fate)| **fate == Fate::Garbage) {
             let is_promise = self.db.promises.get(&PromiseId(number)).is_some();
             self.cycles.condemned.push(if is_promise {

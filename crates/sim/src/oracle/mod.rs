@@ -263,11 +263,14 @@ impl Oracle {
         }
     }
 
+    /// A refusal is not recorded under a client's key, so a retry is a fresh delivery.
+    fn may_be_delivered(&self, call: &Call) -> bool {
+        call.delivery.is_none_or(|earlier| call.sender.is_none() && !earlier.committed && self.tight_limits)
+    }
+
     fn check_delivery(&self, id: Id, object: Id, vat: Vat, committed: bool) {
         let call = self.call(id);
-        // A refusal is not recorded under a client's key, so a retry runs the call afresh.
-        let may_retry = |earlier: Delivered| call.sender.is_none() && !earlier.committed && self.tight_limits;
-        assert!(call.delivery.is_none_or(may_retry), "exactly once: {id:?} was delivered twice");
+        assert!(self.may_be_delivered(call), "exactly once: {id:?} was delivered twice");
         let right = match call.target.kind {
             Kind::Object => call.target.id == object,
             _ => self.may_end(call.target.id, Some(vat.kernel), |end| end == Decision::Object(object)),

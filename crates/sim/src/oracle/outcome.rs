@@ -129,7 +129,7 @@ impl Oracle {
                 let suspended_in =
                     |delivery: Delivered| self.doomed.contains(&self.object(delivery.object).vat);
                 let terminated = code == Code::VatTerminated && call.delivery.is_some_and(suspended_in);
-                let undelivered = call.delivery.is_none() || self.predates_rollback(id);
+                let undelivered = self.may_be_delivered(call) || self.predates_rollback(id);
                 (undecided || following) && terminated
                     || undelivered && (refused || self.may_miss(call, code))
             }

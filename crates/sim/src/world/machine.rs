@@ -10,7 +10,7 @@ use vatkeep_store::{Error, SimDisk};
 
 use super::{
     Event, World,
-    copies::CopyChore,
+    copies::{CopyChore, Elected},
     leader::Leader,
     solo::{Solo, SoloChore},
 };
@@ -48,6 +48,7 @@ pub struct Machine {
     pub disks_swapped: u32,
     pub clock_skew_ms: i64,
     pub process: Option<Process>,
+    pub elected: Option<Elected>,
     pub leader: Option<Box<Leader>>,
     /// Chores that fell due while it was paused.
     pub put_off: Vec<Chore>,
@@ -67,6 +68,7 @@ impl Machine {
             disks_swapped: 0,
             clock_skew_ms: 0,
             process: None,
+            elected: None,
             leader: None,
             put_off: vec![],
             epoch: 0,

@@ -59,6 +59,79 @@ fn a_garbage_cycle_is_collected_in_one_vat_between_two_and_across_five_kernels()
     world.assert_tables_agree();
 }
 
+fn large_world() -> (World, [Vat; 2]) {
+    let limits = Limits { checkpoint_bytes: 4 << 20, ..Limits::default() };
+    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
+    World::with_setup(1, Setup { trace: false, limits, store, ..Setup::default() })
+}
+
+fn run_until_objects_are(world: &mut World, expected: u64) {
+    world.run_until_content(600_000, |world| {
+        Some(objects(world)).filter(|&left| left != expected).map(|left| format!("{left} objects are left"))
+    });
+}
+
+#[test]
+fn a_ring_of_two_hundred_thousand_lives_while_it_is_held_and_is_then_collected() {
+    let (mut world, [a, _]) = large_world();
+    let first = create(&mut world, a);
+    for _ in 0..20 {
+        world.crank(a, move |vat| {
+            let first = vat.get(first);
+            let next = vat.held_by(first).pop().unwrap_or(first);
+            let newest = (0..10_000).fold(next, |next, _| vat.create(&[next]));
+            vat.hold(first, &[newest]);
+        });
+    }
+    world.run_for_ms(60_000);
+    assert_eq!(objects(&mut world), 200_003);
+
+    world.forget(a, first);
+
+    run_until_objects_are(&mut world, 2);
+}
+
+#[test]
+fn a_small_garbage_cycle_that_points_into_more_than_a_trace_can_explore_is_collected() {
+    for (is_a_map, crosses_kernels) in [(false, false), (true, false), (true, true)] {
+        let (mut world, [a, b]) = large_world();
+        let (large, far) = (create(&mut world, a), world.introduce(if crosses_kernels { b } else { a }, a));
+        for batch in 0..30 {
+            world.crank(a, move |vat| {
+                let large = vat.get(large);
+                let mut lists = vat.held_by(large);
+                for number in 0..100 {
+                    let items = [(); 100].map(|()| vat.create(&[]));
+                    let list = vat.create(&items);
+                    if is_a_map {
+                        vat.set_numbered(large, batch * 100 + number, Some(&[list]))
+                    } else {
+                        lists.push(list)
+                    }
+                }
+                vat.hold(large, &lists);
+            });
+        }
+        world.crank(a, move |vat| {
+            let large = vat.get(large);
+            let owner = vat.create(&[large]);
+            vat.keep(owner);
+        });
+        let (live, hold) =
+            (objects(&mut world), world.script(|vat| Finish::with(vat.create(&vat.args.clone()))));
+
+        world.crank(a, move |vat| {
+            let (large, far, first) = (vat.get(large), vat.get(far), vat.create(&[]));
+            let last = (0..10).fold(first, |next, _| vat.create(&[next, large]));
+            let holder = vat.call(far, "hold", &[last], hold);
+            vat.hold(first, &[holder, large]);
+            vat.forget(large.id());
+        });
+
+        run_until_objects_are(&mut world, live);
+    }
+}
+
 #[test]
 fn a_cycle_whose_one_holder_is_cut_off_survives() {
     let (mut world, [a, b, c]) = World::of(1);
