@@ -1,0 +1,66 @@
+//! What clients were told: under their keys, and when they read.
+
+use crate::{
+    Promise::{Keys, NothingEarly, Settling},
+    Verdict,
+    record::{Answer, Ask, Form, Line, Record, Request},
+    site::LIMIT,
+};
+
+pub fn judge(record: &Record, verdict: &mut Verdict) {
+    for request in record.requests.iter().filter(|request| !matches!(request.ask, Ask::Peek)) {
+        keyed(record, request, verdict);
+    }
+    (0..record.lives.len()).for_each(|life| peeks(record, life, verdict));
+}
+
+fn keyed(record: &Record, request: &Request, verdict: &mut Verdict) {
+    let example = || format!("life {}: {:?}", request.life, request.tries);
+    let (outcome, lost) = (request.outcome(), record.lives[request.life].lost);
+    if !lost {
+        let looked_up = request.tries.iter().find(|it| it.form == Form::LookUp).map(|it| &it.answer);
+        if request.was_refused() {
+            let unknown = looked_up.and_then(Answer::code) == Some("UnknownKey");
+            verdict.require(Keys, "a refusal is not recorded", unknown, example);
+        } else {
+            let in_time = outcome.is_some_and(|it| it.answered_ms <= record.calm_ms + LIMIT.as_millis() as u64);
+            verdict.require(Settling, "a client has its outcome within 60 s of the last fault", in_time, example);
+            let kept = looked_up == outcome.map(|it| &it.answer);
+            verdict.require(Keys, "an outcome can be looked up after every fault", kept, example);
+        }
+    }
+    let Some(outcome) = outcome else { return };
+    for later in request.tries.iter().filter(|it| !it.answer.is_passing()) {
+        if later.form == Form::Reuse {
+            let refused = later.answer.code() == Some("KeyReused");
+            verdict.require(Keys, "a key cannot be used for another call", refused, example);
+        } else if later.answer.is_outcome() || !lost {
+            verdict.require(Keys, "a key has one outcome", later.answer == outcome.answer, example);
+        }
+    }
+}
+
+fn peeks(record: &Record, life: usize, verdict: &mut Verdict) {
+    let lived = &record.lives[life];
+    let requests = record.requests.iter().filter(|it| it.life == life && matches!(it.ask, Ask::Peek));
+    let mut reads = Vec::new();
+    for tried in requests.flat_map(|request| &request.tries) {
+        let Answer::Result(value) = &tried.answer else { continue };
+        let last: Option<(usize, Line)> = serde_json::from_value(value.clone()).ok().flatten();
+        if let Some((place, line)) = &last {
+            let stands = lived.diary.get(*place).map_or(lived.lost, |kept| kept == line);
+            let example = || format!("life {life} showed {last:?}, and has {:?}", lived.diary.get(*place));
+            verdict.require(NothingEarly, "what a client has read is never undone", stands, example);
+        }
+        reads.push((tried, last.map(|(place, _)| place)));
+    }
+    reads.sort_by_key(|(tried, _)| tried.answered_ms);
+    let mut newest = Vec::new();
+    for (tried, place) in &reads {
+        let earlier = reads.partition_point(|(other, _)| other.answered_ms < tried.sent_ms);
+        let known = newest[..earlier].last().copied().flatten();
+        let example = || format!("life {life} showed line {place:?} at {}, after {known:?}", tried.sent_ms);
+        verdict.require(NothingEarly, "a read is never older than an earlier one", *place >= known, example);
+        newest.push(newest.last().copied().flatten().max(*place));
+    }
+}

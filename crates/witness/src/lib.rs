@@ -1,0 +1,15 @@
+//! An independent check of `docs/guarantees.md`, from outside real kernel processes.
+//!
+//! A [`storm`] runs random load and faults, and only records; [`judge`] then reads the record. A story stages one
+//! promise that needs an operator or an exact moment. Neither uses the simulator, the drill or the client library's
+//! calls, so a mistake that those share with the kernel does not hide here.
+
+pub mod judge;
+pub mod record;
+mod site;
+pub mod stories;
+pub mod storm;
+mod stream;
+mod verdict;
+
+pub use verdict::{Promise, Verdict};

@@ -1,0 +1,110 @@
+//! `vatkeep-witness`: checks the guarantees from outside, and exits with 1 if any is broken.
+
+use std::{
+    fs::File,
+    io::{BufReader, BufWriter},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand, ValueEnum};
+use vatkeep_witness::{
+    Promise, Verdict,
+    judge::judge,
+    stories,
+    storm::{self, Weather},
+};
+
+/// Checks Vatkeep's guarantees on real kernels. With no command, it runs every story and one storm of each kind.
+#[derive(Parser)]
+#[command(name = "vatkeep-witness", version)]
+struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// Fixes the storms' requests and faults.
+    #[arg(long, global = true, default_value_t = 1)]
+    seed: u64,
+    /// Faults in each storm.
+    #[arg(long, global = true, default_value_t = 40)]
+    faults: usize,
+    /// Requests a second in each storm.
+    #[arg(long, global = true, default_value_t = 400, value_parser = clap::value_parser!(u64).range(1..=1000))]
+    rate: u64,
+    /// A directory for the storms' records.
+    #[arg(long, global = true)]
+    save: Option<PathBuf>,
+    /// List the claims that held too.
+    #[arg(long, global = true)]
+    all: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run one storm of random load and faults.
+    Storm { weather: Weather },
+    /// Run the stories whose names contain this text.
+    Stories { name: Option<String> },
+    /// Judge a saved record again.
+    Judge { record: PathBuf },
+    #[command(hide = true)]
+    Kernel(vatkeep_faulty::Args),
+}
+
+fn main() -> Result<ExitCode> {
+    let mut args = Args::parse();
+    let (weathers, stories) = match args.command.take() {
+        Some(Command::Kernel(kernel)) => {
+            tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+            return vatkeep_faulty::run(kernel).map(|()| ExitCode::SUCCESS);
+        }
+        Some(Command::Judge { record }) => {
+            let file = File::open(&record).with_context(|| record.display().to_string())?;
+            let verdict = judge(&serde_json::from_reader(BufReader::new(file))?);
+            return Ok(ExitCode::from(u8::from(!args.report("the record", Ok(verdict)))));
+        }
+        Some(Command::Storm { weather }) => (vec![weather], None),
+        Some(Command::Stories { name }) => (Vec::new(), Some(name.unwrap_or_default())),
+        None => (Weather::value_variants().to_vec(), Some(String::new())),
+    };
+    let (program, mut held) = (std::env::current_exe()?, true);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    if let Some(name) = stories {
+        for (story, verdict) in runtime.block_on(stories::run(&program, &name))? {
+            held &= args.report(story, verdict);
+        }
+    }
+    for weather in weathers {
+        let verdict = runtime.block_on(args.storm(&program, weather));
+        held &= args.report(&format!("{weather:?} with seed {}", args.seed), verdict);
+    }
+    Ok(ExitCode::from(u8::from(!held)))
+}
+
+impl Args {
+    async fn storm(&self, program: &Path, weather: Weather) -> Result<Verdict> {
+        let Self { seed, faults, rate: requests_per_s, .. } = *self;
+        let record = storm::run(program, storm::Options { weather, seed, faults, requests_per_s }).await?;
+        if let Some(dir) = &self.save {
+            std::fs::create_dir_all(dir)?;
+            let file = File::create(dir.join(format!("{weather:?}-{seed}.json").to_lowercase()))?;
+            serde_json::to_writer(BufWriter::new(file), &record)?;
+        }
+        let lines: usize = record.lives.iter().map(|life| life.diary.len()).sum();
+        eprintln!("{} faults, {} requests, {lines} diary lines", record.faults.len(), record.requests.len());
+        Ok(judge(&record))
+    }
+
+    /// Returns whether everything held.
+    fn report(&self, name: &str, verdict: Result<Verdict>) -> bool {
+        let verdict = verdict.unwrap_or_else(|error| {
+            let mut verdict = Verdict::default();
+            verdict.require(Promise::Complete, "it runs to its end", false, || format!("{error:#}"));
+            verdict
+        });
+        let held = verdict.broken().is_empty();
+        println!("{}  {name}: {} checks", if held { "ok    " } else { "BROKEN" }, verdict.tested());
+        print!("{}", verdict.lines(self.all));
+        held
+    }
+}

@@ -1,0 +1,245 @@
+//! Everything that a storm's clients and operator did and saw. Times are wall-clock milliseconds on one machine.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use vatkeep_abi::Effect;
+use vatkeep_kernel::admin::{PeerInfo, RowCounts};
+pub use vatkeep_witness_vat::{Deed, End, Errand, Failure, Line, Outcome, Plan};
+
+pub const VERSION: u32 = 1;
+/// Life `n` has the accounts from `n` times this, so a leg's account says which incarnation it was meant for.
+pub const ACCOUNTS: u64 = 10;
+pub const OPENING_BALANCE: i64 = 2000;
+
+pub fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).expect("it is after 1970").as_millis() as u64
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Record {
+    pub version: u32,
+    pub kernels: usize,
+    pub copies: usize,
+    pub open_promise_ms: u64,
+    pub faults: Vec<Fault>,
+    /// When the last fault had ended.
+    pub calm_ms: u64,
+    pub requests: Vec<Request>,
+    pub lives: Vec<Life>,
+    /// Each kernel's own account of its tables, once it had gone quiet or had had its time to.
+    pub tables: Vec<Tables>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub kernel: usize,
+    pub from_ms: u64,
+    /// A moment at which no copy of the kernel was alive.
+    pub dead_ms: Option<u64>,
+    pub until_ms: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum FaultKind {
+    Kill,
+    Stop,
+    Pause,
+    PowerLoss,
+    FullDisk,
+    Cut,
+    OneWayCut,
+    Isolate,
+    Reset,
+    /// The kernel's only disk is lost, and it begins a new incarnation.
+    Wipe,
+    EmptyCopy,
+    OldCopy,
+    AllLosePower,
+}
+
+/// What a client wanted, under one idempotency key, and each line that it sent about that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub life: usize,
+    pub ask: Ask,
+    pub tries: Vec<Try>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Act(Plan),
+    Settle { id: String, legs: Vec<Leg> },
+    /// Reads the diary's last line, with no key.
+    Peek,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Leg {
+    pub account: u64,
+    pub amount: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Try {
+    pub form: Form,
+    pub sent_ms: u64,
+    pub answered_ms: u64,
+    /// The connection, and the line's number in it.
+    pub line: Option<(u64, u64)>,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Form {
+    Call,
+    LookUp,
+    /// The same key with other arguments.
+    Reuse,
+}
+
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Result(Value),
+    Error(Error),
+    Pending(bool),
+    Done(bool),
+    /// The line was written, and no answer came in time.
+    Silence,
+    /// No connection took the line.
+    Unsent,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Error {
+    pub code: String,
+    pub effect: Effect,
+    pub message: String,
+    pub retry: bool,
+    pub state_lost: Option<bool>,
+}
+
+impl Answer {
+    /// Whether it is the call's final outcome, as `docs/clients.md` divides the codes.
+    pub fn is_outcome(&self) -> bool {
+        const ABOUT_THE_REQUEST: [&str; 8] = [
+            "BadRequest",
+            "TooDeep",
+            "UnknownUrl",
+            "UnknownKey",
+            "NoSuchRoute",
+            "KeyReused",
+            "UrlRevoked",
+            "TooLarge",
+        ];
+        match self {
+            Self::Result(_) => true,
+            Self::Error(error) => !error.retry && !ABOUT_THE_REQUEST.contains(&error.code.as_str()),
+            _ => false,
+        }
+    }
+
+    /// Whether the client has been assured that this try changed nothing.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::Error(error) => !self.is_outcome() && error.effect == Effect::DidNotRun,
+            other => *other == Self::Unsent,
+        }
+    }
+
+    /// Whether no kernel has said anything about the request, so that it is worth repeating.
+    pub fn is_passing(&self) -> bool {
+        matches!(self, Self::Silence | Self::Unsent | Self::Error(Error { retry: true, .. }))
+    }
+
+    pub fn code(&self) -> Option<&str> {
+        if let Self::Error(error) = self { Some(&error.code) } else { None }
+    }
+}
+
+impl Request {
+    /// The first try that got the outcome.
+    pub fn outcome(&self) -> Option<&Try> {
+        self.tries.iter().filter(|it| it.answer.is_outcome()).min_by_key(|it| it.answered_ms)
+    }
+
+    pub fn calls(&self) -> impl Iterator<Item = &Try> {
+        self.tries.iter().filter(|it| it.form == Form::Call)
+    }
+
+    pub fn was_refused(&self) -> bool {
+        self.calls().all(|it| it.answer.is_refusal())
+    }
+
+    pub fn began_ms(&self) -> u64 {
+        self.tries.iter().map(|it| it.sent_ms).min().unwrap_or(0)
+    }
+}
+
+/// One incarnation's vats' own records. A life that was lost was cut off first, and then read.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Life {
+    pub kernel: usize,
+    pub lost: bool,
+    pub diary: Vec<Line>,
+    pub settlements: Vec<Status>,
+    pub statement: Vec<Entry>,
+    pub balances: Vec<Balance>,
+    pub holds: Vec<Hold>,
+    pub holds_in_doubt: Vec<Hold>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub id: String,
+    pub outcome: String,
+    pub applied: bool,
+    pub reason: Option<String>,
+    #[serde(default)]
+    pub in_doubt: Vec<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: Option<String>,
+    pub leg: Option<usize>,
+    pub account: u64,
+    pub amount: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Balance {
+    pub account: u64,
+    pub balance: i64,
+    pub held: i64,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub id: String,
+    pub leg: usize,
+    pub account: u64,
+    pub amount: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tables {
+    pub rows: RowCounts,
+    /// By the peer's place in the network.
+    pub peers: Vec<Option<PeerInfo>>,
+    pub differences_found: u64,
+}
+
+impl Tables {
+    /// Once shelves are cleared, a kernel has five objects, and imports each peer's actor, teller and escrow.
+    pub fn is_tidy(&self, kernels: usize, after_losses: bool) -> bool {
+        let (rows, shared) = (&self.rows, 3 * (kernels as u64 - 1));
+        let open = rows.open_promises + rows.suspended_calls + rows.trapped_calls + rows.in_flight;
+        // Broken references stay while URLs and lists of doubts hold them.
+        let nothing_else = after_losses || (rows.objects <= 5 + rows.imports && rows.promises == 0);
+        open == 0 && rows.imports <= shared && rows.exports <= shared && nothing_else
+    }
+}

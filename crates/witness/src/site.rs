@@ -1,0 +1,211 @@
+//! A network of real kernels on faulty disks, with a proxy on every link, and what its operator can do.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+use vatkeep_client::Ref;
+use vatkeep_faulty::{Control, Faults};
+use vatkeep_local::{Network, Options, Program, Slot};
+use vatkeep_node::Config;
+use vatkeep_proxy::{End, Ends, Proxy, source_ip};
+
+use crate::{
+    record::{Answer, Form, Line},
+    stream::Door,
+};
+
+const ACTOR: &[u8] = include_bytes!("../../vats/wasm/witness.wasm");
+/// The contract's limit on settling, which also bounds every other wait.
+pub const LIMIT: Duration = Duration::from_secs(60);
+
+pub struct Site {
+    pub network: Network,
+    pub proxy: Proxy,
+    doors: Vec<Door>,
+}
+
+/// A capability URL.
+#[derive(Clone, Debug)]
+pub struct Url {
+    pub kernel: usize,
+    pub token: Ref,
+}
+
+impl Url {
+    pub fn argument(&self) -> Value {
+        json!({"$ref": self.token.0.to_string()})
+    }
+
+    pub fn call(&self, method: &str, args: Value, key: Option<&str>) -> Value {
+        json!({"op": "call", "ref": self.token.0.to_string(), "method": method, "args": args, "key": key})
+    }
+
+    pub fn look_up(&self, key: &str) -> Value {
+        json!({"op": "outcome", "ref": self.token.0.to_string(), "key": key})
+    }
+}
+
+/// Asks until there is an answer.
+pub async fn until<T, F: Future<Output = Option<T>>>(what: &str, ask: impl Fn() -> F) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        if let Some(answer) = ask().await {
+            return Ok(answer);
+        }
+        ensure!(began.elapsed() < LIMIT, "waited {LIMIT:?} for {what}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+impl Site {
+    /// `program` is this one, whose `kernel` command runs a kernel.
+    pub async fn start(
+        program: &Path,
+        kernels: usize,
+        copies: usize,
+        configure: impl Fn(&mut Config),
+    ) -> Result<Self> {
+        let options = Options { copies, ..Options::new(Program::new(program, &["kernel"]), kernels) };
+        let mut site = Self { network: Network::create(options)?, proxy: Proxy::start(1)?, doors: Vec::new() };
+        let (network, any_port) = (&site.network, SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
+        for slot in network.slots() {
+            let (addresses, end) = (network.addresses(slot), site.end(slot));
+            network.advertise(slot, site.proxy.route(any_port, addresses.peer, None, end)?);
+            for other in site.slots(slot.kernel).filter(|other| *other != slot) {
+                network.route(other, slot, site.proxy.route(any_port, addresses.copies, None, end)?);
+            }
+            // Slow syncs widen the window in which something could leave early.
+            network.set_args(slot, Faults { power_loss: true, sync_delay_us: 3000, full: false }.args());
+            network.configure(slot, |config| {
+                config.dial_from = Some(source_ip(end));
+                configure(config);
+            })?;
+        }
+        let door = |kernel| Door::new(site.slots(kernel).map(|slot| network.addresses(slot).client));
+        site.doors = (0..kernels).map(door).collect();
+        site.network.start_all().await?;
+        Ok(site)
+    }
+
+    pub fn slots(&self, kernel: usize) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.network.copies()).map(move |copy| Slot { kernel, copy })
+    }
+
+    pub fn end(&self, slot: Slot) -> End {
+        End((slot.kernel * self.network.copies() + slot.copy) as u32)
+    }
+
+    pub fn ends(&self, kernel: usize) -> Ends {
+        self.slots(kernel).map(|slot| self.end(slot)).collect()
+    }
+
+    pub fn disk(&self, slot: Slot) -> Control {
+        Control::new(self.network.dir(slot))
+    }
+
+    pub fn door(&self, kernel: usize) -> &Door {
+        &self.doors[kernel]
+    }
+
+    pub async fn restart(&self, slot: impl Into<Slot>) -> Result<()> {
+        let slot = slot.into();
+        self.network.kill(slot);
+        self.network.start(slot)?;
+        self.network.ready(slot.kernel).await.map(drop)
+    }
+
+    /// Loses a kernel's only disk, and starts it again from nothing.
+    pub async fn wipe(&self, kernel: usize) -> Result<()> {
+        self.network.wipe(kernel)?;
+        self.network.new_incarnation(kernel)?;
+        self.restart(kernel).await
+    }
+
+    /// Operators' commands may be repeated, which an election can make necessary.
+    async fn operate<T, F: Future<Output = Result<T>>>(&self, command: impl Fn() -> F) -> Result<T> {
+        match until("a command", || async { command().await.ok() }).await {
+            Ok(answer) => Ok(answer),
+            Err(_) => command().await,
+        }
+    }
+
+    pub async fn deploy(&self, kernel: usize, name: &str, module: &[u8]) -> Result<Url> {
+        let token = self.operate(|| self.network.deploy(kernel, name, module, json!([]))).await?;
+        Ok(Url { kernel, token: Ref(token) })
+    }
+
+    pub async fn deploy_actor(&self, kernel: usize) -> Result<Url> {
+        self.deploy(kernel, "actor", ACTOR).await
+    }
+
+    pub async fn introduce(&self, url: &Url, kernel: usize) -> Result<Url> {
+        let token = self.operate(|| self.network.introduce(url.kernel, url.token.0, kernel)).await?;
+        Ok(Url { kernel, token: Ref(token) })
+    }
+
+    /// Puts `other` in the actor's cast.
+    pub async fn meet(&self, actor: &Url, other: &Url) -> Result<()> {
+        let met = self.introduce(other, actor.kernel).await?;
+        self.get(actor, "meet", json!([other.kernel, met.argument()])).await
+    }
+
+    /// Repeats a request that may be repeated, until a kernel answers it.
+    pub async fn ask(&self, kernel: usize, request: &Value) -> Result<Answer> {
+        let ask = || async {
+            let skip = fastrand::usize(..self.network.copies());
+            Some(self.door(kernel).send(skip, Form::Call, request).await.answer).filter(|it| !it.is_passing())
+        };
+        until(&format!("kernel {kernel} to answer {request}"), ask).await
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, url: &Url, method: &str, args: Value) -> Result<T> {
+        match self.ask(url.kernel, &url.call(method, args, None)).await? {
+            Answer::Result(value) => serde_json::from_value(value).with_context(|| method.to_owned()),
+            other => bail!("`{method}` at kernel {} got {other:?}", url.kernel),
+        }
+    }
+
+    /// Calls a method whose result is a reference.
+    pub async fn get_url(&self, url: &Url, method: &str, args: Value) -> Result<Url> {
+        let result: Value = self.get(url, method, args).await?;
+        let token = result["$ref"].as_str().context("the result is no reference")?.parse()?;
+        Ok(Url { kernel: url.kernel, token: Ref(token) })
+    }
+
+    pub async fn diary(&self, actor: &Url) -> Result<Vec<Line>> {
+        let last: Option<(usize, Line)> = self.get(actor, "last_line", json!([])).await?;
+        let mut diary = Vec::new();
+        while last.as_ref().is_some_and(|(last, _)| diary.len() <= *last) {
+            let page: Vec<Line> = self.get(actor, "diary", json!([diary.len()])).await?;
+            ensure!(!page.is_empty(), "a diary has lost the lines after {}", diary.len());
+            diary.extend(page);
+        }
+        Ok(diary)
+    }
+
+    /// Every row of one of the example vats' listings.
+    pub async fn listing<T: DeserializeOwned>(&self, url: &Url, method: &str) -> Result<Vec<T>> {
+        let (mut rows, mut after) = (Vec::new(), Value::Null);
+        loop {
+            let mut page: Value = self.get(url, method, json!([after])).await?;
+            rows.extend(serde_json::from_value::<Vec<T>>(page["rows"].take())?);
+            if page["next"].is_null() || page["next"] == after {
+                return Ok(rows);
+            }
+            after = page["next"].take();
+        }
+    }
+
+    /// The end of the log of each process that has ended by itself.
+    pub fn deaths(&self) -> String {
+        let dead = self.network.slots().into_iter().filter(|slot| self.network.exit_status(*slot).is_some());
+        dead.map(|slot| format!("\n{slot} died:\n{}", self.network.log_tail(slot))).collect()
+    }
+}

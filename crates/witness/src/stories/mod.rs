@@ -1,0 +1,178 @@
+//! Promises that need an operator or an exact moment, each staged on three kernels of its own with default limits.
+
+mod authority;
+mod disks;
+mod promises;
+
+use std::{fmt::Debug, path::Path};
+
+use anyhow::{Result, anyhow, ensure};
+use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream};
+use serde_json::{Value, json};
+use vatkeep_abi::Effect;
+use vatkeep_kernel::admin::{Command, Mode, Paging};
+use vatkeep_proxy::Fault;
+
+use crate::{
+    Promise, Verdict,
+    record::{Answer, Deed, End, Errand, Form, Plan},
+    site::{Site, Url, until},
+};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const AT_ONCE: usize = 4;
+const EVERY_ROW: Paging = Paging { from: 0, limit: 1000 };
+const HOUR_MS: u64 = 3_600_000;
+
+type Story = (&'static str, fn(&mut Stage) -> LocalBoxFuture<'_, Result<()>>);
+
+macro_rules! stories {
+    ($($module:ident::$name:ident),* $(,)?) => {
+        &[$((stringify!($name), |stage| $module::$name(stage).boxed_local())),*]
+    };
+}
+
+const STORIES: &[Story] = stories![
+    promises::a_cut_past_the_real_deadlines,
+    promises::a_restart,
+    promises::a_terminated_vat,
+    promises::a_late_trap,
+    disks::a_wiped_peer,
+    disks::a_retired_peer,
+    disks::an_empty_store,
+    disks::a_backup,
+    disks::a_rolled_back_disk,
+    disks::a_copied_store,
+    disks::a_new_incarnation_from_a_backup,
+    authority::forged_names_and_urls,
+    authority::a_giver_that_dies,
+];
+
+pub async fn run(program: &Path, part_of_name: &str) -> Result<Vec<(&'static str, Result<Verdict>)>> {
+    let chosen: Vec<_> = STORIES.iter().filter(|(name, _)| name.contains(part_of_name)).collect();
+    ensure!(!chosen.is_empty(), "no story's name contains `{part_of_name}`");
+    let tell = async |(_, story): &Story| {
+        let mut stage = Stage::set(program).await?;
+        story(&mut stage).await.map_err(|error| anyhow!("{error:#}{}", stage.site.deaths()))?;
+        Ok(stage.verdict)
+    };
+    let told = stream::iter(chosen).map(|story| tell(story).map(|verdict| (story.0, verdict)));
+    Ok(told.buffer_unordered(AT_ONCE).collect().await)
+}
+
+/// Three kernels whose actors have all met, and talked.
+struct Stage {
+    site: Site,
+    actors: Vec<Url>,
+    verdict: Verdict,
+}
+
+fn plan(id: u64, end: End) -> Plan {
+    Plan { id, end, ..Plan::default() }
+}
+
+/// A plan that sends `inner`. Its own ID is 1,000 more.
+fn sending(to: usize, one_way: bool, inner: Plan) -> Plan {
+    let id = inner.id + 1000;
+    Plan { id, errands: vec![Errand { to, one_way, plans: vec![inner], ..Errand::default() }], ..Plan::default() }
+}
+
+/// Leaves a promise open, and does not resolve it within a story.
+fn open(deadline_ms: Option<u64>) -> End {
+    End::Open { deadline_ms, resolve_ms: HOUR_MS }
+}
+
+fn rejection(answer: &Answer) -> Option<(&str, Effect)> {
+    if let Answer::Error(error) = answer { Some((&error.code, error.effect)) } else { None }
+}
+
+impl Stage {
+    async fn set(program: &Path) -> Result<Self> {
+        let site = Site::start(program, 3, 1, |_| {}).await?;
+        let mut stage = Self { site, actors: Vec::new(), verdict: Verdict::default() };
+        for kernel in [A, B, C] {
+            stage.actors.push(stage.site.deploy_actor(kernel).await?);
+        }
+        for (from, to) in [A, B, C].into_iter().flat_map(|from| [A, B, C].map(|to| (from, to))) {
+            stage.site.meet(&stage.actors[from], &stage.actors[to]).await?;
+            stage.act(from, sending(to, false, plan((900 + 3 * from + to) as u64, End::Return))).await?;
+        }
+        Ok(stage)
+    }
+
+    fn expect<T: PartialEq + Debug>(&mut self, promise: Promise, claim: &'static str, got: T, wanted: T) {
+        self.verdict.require(promise, claim, got == wanted, || format!("got {got:?}, not {wanted:?}"));
+    }
+
+    fn act_line(&self, kernel: usize, plan: &Plan) -> Value {
+        self.actors[kernel].call("act", json!([plan]), Some(&plan.id.to_string()))
+    }
+
+    /// Waits for the plan's outcome, under a key.
+    async fn act(&self, kernel: usize, plan: Plan) -> Result<Answer> {
+        self.site.ask(kernel, &self.act_line(kernel, &plan)).await
+    }
+
+    /// Waits only until the plan's first crank is durable.
+    async fn begin(&self, kernel: usize, plan: Plan) -> Result<()> {
+        let line = self.act_line(kernel, &plan);
+        tokio::select! {
+            ran = self.wait_until_ran(kernel, plan.id) => ran,
+            answer = self.site.ask(kernel, &line) => answer.map(drop),
+        }
+    }
+
+    /// One try, with no repeat.
+    async fn knock(&self, kernel: usize) -> Answer {
+        let line = self.actors[kernel].call("last_line", json!([]), None);
+        self.site.door(kernel).send(0, Form::Call, &line).await.answer
+    }
+
+    async fn deeds(&self, kernel: usize, id: u64) -> Result<Vec<Deed>> {
+        let diary = self.site.diary(&self.actors[kernel]).await?;
+        Ok(diary.into_iter().filter(|line| line.id == id).map(|line| line.deed).collect())
+    }
+
+    async fn wait_for<T>(&self, kernel: usize, id: u64, pick: impl Fn(Deed) -> Option<T>) -> Result<T> {
+        let look = || async { self.deeds(kernel, id).await.ok()?.into_iter().find_map(&pick) };
+        until(&format!("a line about call {id} at kernel {kernel}"), look).await
+    }
+
+    async fn wait_until_ran(&self, kernel: usize, id: u64) -> Result<()> {
+        self.wait_for(kernel, id, |deed| matches!(deed, Deed::Ran { .. }).then_some(())).await
+    }
+
+    /// What the kernel's actor learns of a call that it sent or was told of.
+    async fn outcome(&self, kernel: usize, id: u64) -> Result<crate::record::Outcome> {
+        self.wait_for(kernel, id, |deed| match deed {
+            Deed::Heard(outcome) | Deed::Overheard(outcome) | Deed::Failed(outcome) => Some(outcome),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Refuses connections between two kernels, and waits until both know.
+    async fn part(&self, one: usize, other: usize) -> Result<Fault> {
+        let fault = self.site.proxy.refuse(self.site.ends(one), self.site.ends(other));
+        for (from, to) in [(one, other), (other, one)] {
+            let parted = || async {
+                let peers = self.site.network.admin(from).peers().await.ok()?;
+                peers.iter().all(|it| it.id != self.site.network.id(to) || !it.connected).then_some(())
+            };
+            until("a link to close", parted).await?;
+        }
+        Ok(fault)
+    }
+
+    /// An operator's command, and its answer as JSON.
+    async fn command(&self, kernel: usize, command: Command) -> Result<Value> {
+        Ok(serde_json::to_value(self.site.network.command(kernel, command).await?)?)
+    }
+
+    async fn wait_for_mode(&self, kernel: usize, wanted: impl Fn(&Mode) -> bool) -> Result<()> {
+        let look = || async { wanted(&self.site.network.status(kernel).await.ok()?.mode).then_some(()) };
+        until(&format!("kernel {kernel} to change its mode"), look).await
+    }
+}

@@ -1,0 +1,140 @@
+//! Faults, two at a time and on different kernels. Each kind is drawn once before any is drawn again.
+//!
+//! A kernel with three copies is whole again before its next fault, as the contract requires.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use futures::future::{try_join, try_join_all};
+use tokio::time::sleep;
+use vatkeep_local::Slot;
+use vatkeep_proxy::Ends;
+
+use super::{KERNELS, Storm, Weather};
+use crate::{
+    record::{
+        Fault,
+        FaultKind::{self, *},
+        now_ms,
+    },
+    site::{Site, until},
+};
+
+const ANYWHERE: [FaultKind; 10] =
+    [Kill, Stop, Pause, PowerLoss, PowerLoss, FullDisk, Cut, OneWayCut, Isolate, Reset];
+
+struct Strike {
+    kind: FaultKind,
+    kernel: usize,
+    other: usize,
+    /// The leader if `None`.
+    copy: Option<usize>,
+    after: Duration,
+    lasts: Duration,
+}
+
+pub async fn run(storm: &Storm) -> Result<Vec<Fault>> {
+    let mut dice = Rng::with_seed(!storm.options.seed);
+    let own: &[FaultKind] = match storm.options.weather {
+        Weather::Crashes => &[],
+        Weather::Losses => &[Wipe, Wipe, Wipe],
+        Weather::Copies => &[EmptyCopy, OldCopy, AllLosePower],
+    };
+    let (mut deck, mut faults) = (Vec::new(), Vec::new());
+    while faults.len() < storm.options.faults {
+        let mut draw = |dice: &mut Rng, kernel| {
+            if deck.is_empty() {
+                deck = [&ANYWHERE, own].concat();
+                dice.shuffle(&mut deck);
+            }
+            Strike {
+                kind: deck.pop().expect("it was just filled"),
+                kernel,
+                other: (kernel + dice.usize(1..KERNELS)) % KERNELS,
+                copy: (dice.u8(..3) == 0).then(|| dice.usize(..storm.site.network.copies())),
+                after: Duration::from_millis(dice.u64(100..900)),
+                lasts: Duration::from_millis(dice.u64(..1800)),
+            }
+        };
+        let kernel = dice.usize(..KERNELS);
+        let first = draw(&mut dice, kernel);
+        let second = draw(&mut dice, first.other);
+        // A wipe's introductions need a home at every other kernel.
+        if first.kind == Wipe && second.kind == Wipe {
+            faults.extend([first.run(storm).await?, second.run(storm).await?]);
+        } else {
+            faults.extend(<[Fault; 2]>::from(try_join(first.run(storm), second.run(storm)).await?));
+        }
+        ensure!(storm.site.deaths().is_empty(), "a kernel ended by itself");
+    }
+    Ok(faults)
+}
+
+async fn lose_power(site: &Site, slot: Slot) -> Result<vatkeep_proxy::Fault> {
+    site.disk(slot).lose_power().await?;
+    let off = site.proxy.power_off(site.end(slot));
+    site.network.kill(slot);
+    Ok(off)
+}
+
+async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
+    let whole = || async {
+        let leader = site.network.leader(kernel).await?;
+        for slot in site.slots(kernel) {
+            let copies = site.network.admin(slot).info().await.ok()?.copies;
+            let sound = |copies: vatkeep_client::node::CopiesInfo| {
+                copies.copies.iter().all(|copy| copy.sound && copy.voter)
+            };
+            copies.is_none_or(sound).then_some(())?;
+        }
+        Some(leader)
+    };
+    until(&format!("kernel {kernel} to be whole"), whole).await.map(drop)
+}
+
+impl Strike {
+    async fn run(&self, storm: &Storm) -> Result<Fault> {
+        let Self { kind, kernel, other, .. } = *self;
+        let site = &storm.site;
+        let (network, proxy) = (&site.network, &site.proxy);
+        until_whole(site, kernel).await?;
+        let leader = network.ready(kernel).await?;
+        let slot = self.copy.map_or(leader, |copy| Slot { kernel, copy });
+        let image = network.root().join(format!("image-{kernel}-{}", now_ms()));
+        if kind == OldCopy {
+            site.disk(slot).save_image(&image).await?;
+        }
+        sleep(self.after).await;
+
+        let (from_ms, mut outages) = (now_ms(), Vec::new());
+        match kind {
+            Kill => network.kill(slot),
+            Stop => ensure!(network.stop(slot).await?.success(), "{slot} did not stop cleanly"),
+            Pause => network.pause(slot),
+            PowerLoss => outages.push(lose_power(site, slot).await?),
+            FullDisk => site.disk(slot).set_full(true).await?,
+            Cut => outages.push(proxy.cut(site.ends(kernel), site.ends(other))),
+            OneWayCut => outages.push(proxy.cut_one_way(site.end(slot), Ends::All)),
+            Isolate => outages.push(proxy.cut(site.end(slot), Ends::All)),
+            Reset => proxy.reset(site.end(slot), Ends::All),
+            Wipe => storm.lose(kernel).await?,
+            EmptyCopy => network.wipe(slot)?,
+            OldCopy => network.roll_back_disk(slot, &image)?,
+            AllLosePower => outages = try_join_all(site.slots(kernel).map(|it| lose_power(site, it))).await?,
+        }
+        let dead_ms = site.slots(kernel).all(|slot| network.pid(slot).is_none()).then(now_ms);
+        sleep(self.lasts).await;
+
+        outages.clear();
+        match kind {
+            Pause => network.resume(slot),
+            FullDisk => site.disk(slot).set_full(false).await?,
+            Kill | Stop | PowerLoss | EmptyCopy | OldCopy => network.start(slot)?,
+            AllLosePower => site.slots(kernel).try_for_each(|slot| network.start(slot))?,
+            Cut | OneWayCut | Isolate | Reset | Wipe => {}
+        }
+        until_whole(site, kernel).await?;
+        Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms: now_ms() })
+    }
+}

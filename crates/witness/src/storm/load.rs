@@ -1,0 +1,136 @@
+//! Clients. They repeat a call under its key until they have its outcome, or give up while sure that it did not run.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use fastrand::Rng;
+use futures::{StreamExt, future::join, stream};
+use serde_json::{Value, json};
+use tokio::{
+    sync::Semaphore,
+    time::{MissedTickBehavior, interval, sleep},
+};
+
+use super::{Home, KERNELS, Storm, plans::Planner};
+use crate::{
+    record::{ACCOUNTS, Ask, Form, Leg, Request, Try, now_ms},
+    site::{LIMIT, Url},
+};
+
+const MOST_OPEN: usize = 2000;
+
+pub struct Asked {
+    pub request: Request,
+    home: Arc<Home>,
+    target: Url,
+    key: String,
+}
+
+/// What one client is about to do.
+struct Client {
+    asked: Asked,
+    call: Value,
+    takes_no_for_an_answer: bool,
+    /// A second client sends the same call at the same time.
+    has_twin: bool,
+}
+
+pub async fn run(storm: Arc<Storm>, calm: Arc<AtomicBool>) -> Vec<Asked> {
+    let mut planner = Planner { dice: Rng::with_seed(storm.options.seed), last_id: 0 };
+    let mut ticks = interval(Duration::from_micros(1_000_000 / storm.options.requests_per_s));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (room, mut clients) = (Arc::new(Semaphore::new(MOST_OPEN)), Vec::new());
+    while !calm.load(Relaxed) {
+        ticks.tick().await;
+        let Ok(place) = room.clone().try_acquire_owned() else { continue };
+        let living = storm.living();
+        let home = living[planner.dice.usize(..) % living.len()].clone();
+        let (client, storm, calm) = (client(&mut planner, home, clients.len()), storm.clone(), calm.clone());
+        clients.push(tokio::spawn(async move { (client.run(&storm, &calm).await, drop(place)).0 }));
+    }
+    stream::iter(clients).then(|client| async { client.await.expect("no client panics") }).collect().await
+}
+
+fn client(planner: &mut Planner, home: Arc<Home>, number: usize) -> Client {
+    let key = format!("s{number}");
+    let (ask, target, call) = match planner.dice.u8(..10) {
+        0..4 => {
+            let plan = planner.plan(2, false);
+            let call = home.actor.call("act", json!([plan]), Some(&key));
+            (Ask::Act(plan), home.actor.clone(), call)
+        }
+        4..8 => {
+            let (legs, terms) = settlement(&mut planner.dice, &home, &key);
+            let call = home.escrow.call("settle", json!([terms]), Some(&key));
+            (Ask::Settle { id: key.clone(), legs }, home.escrow.clone(), call)
+        }
+        _ => (Ask::Peek, home.actor.clone(), home.actor.call("last_line", json!([]), None)),
+    };
+    let keyed = !matches!(ask, Ask::Peek);
+    Client {
+        asked: Asked { request: Request { life: home.life, ask, tries: Vec::new() }, home, target, key },
+        call,
+        takes_no_for_an_answer: planner.dice.bool(),
+        has_twin: keyed && planner.dice.u8(..10) == 0,
+    }
+}
+
+fn settlement(dice: &mut Rng, home: &Home, id: &str) -> (Vec<Leg>, Value) {
+    let mut amounts: Vec<i64> = (0..dice.usize(1..4)).map(|_| dice.i64(-400..400)).collect();
+    amounts.push(-amounts.iter().sum::<i64>());
+    let leg = |amount| {
+        let (life, teller) = home.tellers.lock()[dice.usize(..KERNELS)].clone().expect("the home is ready");
+        let account = life as u64 * ACCOUNTS + dice.u64(..ACCOUNTS);
+        (Leg { account, amount }, json!({"ledger": teller.argument(), "account": account, "amount": amount}))
+    };
+    let (legs, terms): (Vec<_>, Vec<_>) = amounts.into_iter().map(leg).unzip();
+    let timeout_ms = [20, 500, 60_000][dice.usize(..3)];
+    (legs, json!({"id": id, "legs": terms, "timeout_ms": timeout_ms}))
+}
+
+impl Client {
+    async fn run(mut self, storm: &Storm, calm: &AtomicBool) -> Asked {
+        let twin = async { if self.has_twin { self.persist(storm, calm).await } else { Vec::new() } };
+        let (first, second) = join(self.persist(storm, calm), twin).await;
+        self.asked.request.tries = [first, second].concat();
+        self.asked
+    }
+
+    async fn persist(&self, storm: &Storm, calm: &AtomicBool) -> Vec<Try> {
+        let (door, mut tries) = (storm.site.door(self.asked.target.kernel), Vec::<Try>::new());
+        let (is_peek, mut calm_ms) = (matches!(self.asked.request.ask, Ask::Peek), None);
+        loop {
+            // A peek also tries copies that should not answer, such as a leader that has been deposed.
+            let skip = if is_peek { fastrand::usize(..3) } else { tries.len() };
+            tries.push(door.send(skip, Form::Call, &self.call).await);
+            let answer = &tries[tries.len() - 1].answer;
+            let gives_up = self.takes_no_for_an_answer && tries.iter().all(|it| it.answer.is_refusal());
+            let too_late = calm.load(Relaxed)
+                && now_ms() > *calm_ms.get_or_insert_with(now_ms) + LIMIT.as_millis() as u64;
+            if !answer.is_passing() || is_peek || gives_up || too_late || self.asked.home.lost.load(Relaxed) {
+                return tries;
+            }
+            sleep(Duration::from_millis(10 * tries.len().min(20) as u64)).await;
+        }
+    }
+}
+
+/// Looks every key up again, and uses each key that has an outcome for another call.
+pub async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
+    let again = async |Asked { request, target, key, .. }: &mut Asked| {
+        let reuse = request.outcome().map(|_| (Form::Reuse, target.call("other", json!([]), Some(key))));
+        for (form, line) in [(Form::LookUp, target.look_up(key))].into_iter().chain(reuse) {
+            let sent_ms = now_ms();
+            let answer = storm.site.ask(target.kernel, &line).await.ok();
+            let tried = answer.map(|answer| Try { form, sent_ms, answered_ms: now_ms(), line: None, answer });
+            request.tries.extend(tried);
+        }
+    };
+    let keyed = asked.iter_mut().filter(|it| !it.home.lost.load(Relaxed) && !matches!(it.request.ask, Ask::Peek));
+    stream::iter(keyed).for_each_concurrent(500, |asked| again(asked)).await;
+}

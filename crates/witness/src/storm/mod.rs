@@ -1,0 +1,210 @@
+//! Random load under random faults. A seed fixes what is asked and which faults strike, but not their interleaving.
+//!
+//! Every kernel has an actor, an escrow and a ledger, and is every other's peer.
+
+mod faults;
+mod load;
+mod plans;
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde_json::json;
+use vatkeep_proxy::{Ends, Shape};
+
+use crate::{
+    record::{ACCOUNTS, Life, OPENING_BALANCE, Record, Tables, VERSION, now_ms},
+    site::{Site, Url, until},
+};
+
+const KERNELS: usize = 4;
+const OPEN_PROMISE_MS: u64 = 1000;
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, clap::ValueEnum)]
+pub enum Weather {
+    /// One copy, and no disk is lost.
+    Crashes,
+    /// One copy, and some kernels begin again from nothing.
+    Losses,
+    /// Three copies, which lose and roll back one disk at a time.
+    Copies,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub weather: Weather,
+    pub seed: u64,
+    pub faults: usize,
+    pub requests_per_s: u64,
+}
+
+/// The URLs at one incarnation of a kernel.
+struct Home {
+    life: usize,
+    actor: Url,
+    escrow: Url,
+    ledger: Url,
+    teller: Url,
+    /// Each kernel's teller as this one knows it, with the life that it belongs to.
+    tellers: Mutex<Vec<Option<(usize, Url)>>>,
+    lost: AtomicBool,
+}
+
+struct Storm {
+    site: Site,
+    options: Options,
+    /// By life.
+    homes: Mutex<Vec<Arc<Home>>>,
+    lost_lives: Mutex<Vec<(usize, Life)>>,
+}
+
+pub async fn run(program: &Path, options: Options) -> Result<Record> {
+    let copies = if options.weather == Weather::Copies { 3 } else { 1 };
+    // Small limits, so that refusals, checkpoints, sliced jobs and traces all happen within seconds.
+    let site = Site::start(program, KERNELS, copies, |config| {
+        config.limits.peer_outbox_entries = 200;
+        config.limits.checkpoint_bytes = 256 << 10;
+        config.limits.slice_rows = 16;
+        config.limits.suspect_ms = 200;
+        config.limits.crank_fuel = 20_000_000;
+        config.limits.open_promise_ms = OPEN_PROMISE_MS;
+    });
+    let site = site.await?;
+    site.proxy.shape_all(Shape::half_of(Duration::from_millis(2), Duration::from_millis(6)));
+    let storm = Arc::new(Storm { site, options, homes: Mutex::default(), lost_lives: Mutex::default() });
+    storm.blow().await.map_err(|error| anyhow!("{error:#}{}", storm.site.deaths()))
+}
+
+impl Storm {
+    async fn blow(self: &Arc<Self>) -> Result<Record> {
+        for kernel in 0..KERNELS {
+            self.settle_in(kernel).await?;
+        }
+        let calm = Arc::new(AtomicBool::new(false));
+        let load = tokio::spawn(load::run(self.clone(), calm.clone()));
+        let faults = faults::run(self).await;
+        let calm_ms = now_ms();
+        calm.store(true, Relaxed);
+        let faults = faults?;
+        let mut asked = load.await?;
+        let tables = self.go_quiet().await?;
+        load::ask_again(self, &mut asked).await;
+
+        let mut lives = std::mem::take(&mut *self.lost_lives.lock());
+        for home in self.living() {
+            lives.push((home.life, self.read(&home).await?));
+        }
+        lives.sort_by_key(|(number, _)| *number);
+        Ok(Record {
+            version: VERSION,
+            kernels: KERNELS,
+            copies: self.site.network.copies(),
+            open_promise_ms: OPEN_PROMISE_MS,
+            faults,
+            calm_ms,
+            requests: asked.into_iter().map(|asked| asked.request).collect(),
+            lives: lives.into_iter().map(|(_, life)| life).collect(),
+            tables,
+        })
+    }
+
+    /// The homes that clients may use.
+    fn living(&self) -> Vec<Arc<Home>> {
+        let homes = self.homes.lock();
+        let ready = |home: &Home| !home.lost.load(Relaxed) && home.tellers.lock().iter().all(Option::is_some);
+        homes.iter().filter(|home| ready(home)).cloned().collect()
+    }
+
+    /// Deploys an empty kernel's vats, and introduces them and everyone else's to each other.
+    async fn settle_in(&self, kernel: usize) -> Result<()> {
+        let (site, life) = (&self.site, self.homes.lock().len());
+        let ledger = site.deploy(kernel, "ledger", vatkeep_vats::LEDGER).await?;
+        let accounts = json!([life as u64 * ACCOUNTS, ACCOUNTS, OPENING_BALANCE]);
+        site.get::<u64>(&ledger, "open_accounts", accounts).await?;
+        let home = Arc::new(Home {
+            life,
+            actor: site.deploy_actor(kernel).await?,
+            escrow: site.deploy(kernel, "escrow", vatkeep_vats::ESCROW).await?,
+            teller: site.get_url(&ledger, "teller", json!([])).await?,
+            ledger,
+            tellers: Mutex::new(vec![None; KERNELS]),
+            lost: false.into(),
+        });
+        self.homes.lock().push(home.clone());
+        let others: Vec<_> = self.homes.lock().iter().filter(|it| !it.lost.load(Relaxed)).cloned().collect();
+        for other in &others {
+            for (taker, giver) in [(&home, other), (other, &home)] {
+                site.meet(&taker.actor, &giver.actor).await?;
+                let teller = site.introduce(&giver.teller, taker.actor.kernel).await?;
+                taker.tellers.lock()[giver.actor.kernel] = Some((giver.life, teller));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads what a kernel holds once nothing more can reach or leave it, and then wipes it.
+    async fn lose(&self, kernel: usize) -> Result<()> {
+        let home = self.living().into_iter().find(|home| home.actor.kernel == kernel).expect("it is alive");
+        let cut = self.site.proxy.refuse(self.site.ends(kernel), Ends::All);
+        home.lost.store(true, Relaxed);
+        let life = self.read(&home).await?;
+        self.lost_lives.lock().push((home.life, life));
+        self.site.wipe(kernel).await?;
+        drop(cut);
+        self.settle_in(kernel).await
+    }
+
+    async fn read(&self, home: &Home) -> Result<Life> {
+        let site = &self.site;
+        Ok(Life {
+            kernel: home.actor.kernel,
+            lost: home.lost.load(Relaxed),
+            diary: site.diary(&home.actor).await?,
+            settlements: site.listing(&home.escrow, "settlements").await?,
+            statement: site.listing(&home.ledger, "statement").await?,
+            balances: site.listing(&home.ledger, "balances").await?,
+            holds: site.listing(&home.ledger, "holds").await?,
+            holds_in_doubt: site.listing(&home.ledger, "in_doubt").await?,
+        })
+    }
+
+    /// Drops every coin, and gives the kernels time to collect them. The judge sees the tables either way.
+    async fn go_quiet(&self) -> Result<Vec<Tables>> {
+        let tidy = || async {
+            for home in self.living() {
+                self.site.get::<()>(&home.actor, "clear_shelf", json!([])).await.ok()?;
+            }
+            let tables = try_join_all((0..KERNELS).map(|kernel| self.tables(kernel))).await.ok()?;
+            let after_losses = !self.lost_lives.lock().is_empty();
+            tables.iter().all(|tables| tables.is_tidy(KERNELS, after_losses)).then_some(())
+        };
+        let _judged_later = until("quiet", tidy).await;
+        let audited = |kernel| async move {
+            let report = self.site.network.operator(kernel).await.ok()?.audit(None, true).await.ok()?;
+            let mut tables = self.tables(kernel).await.ok()?;
+            tables.differences_found += report.difference_count;
+            Some(tables)
+        };
+        try_join_all((0..KERNELS).map(|kernel| until("an audit", move || audited(kernel)))).await
+    }
+
+    async fn tables(&self, kernel: usize) -> Result<Tables> {
+        let operator = self.site.network.operator(kernel).await?;
+        let (status, peers) = (operator.status().await?, operator.peers().await?);
+        let peer = |place| peers.iter().find(|peer| peer.id == self.site.network.id(place)).cloned();
+        Ok(Tables {
+            rows: status.rows,
+            peers: (0..KERNELS).map(peer).collect(),
+            differences_found: status.counters.table_differences,
+        })
+    }
+}
