@@ -27,7 +27,7 @@ struct Args {
     seed: u64,
     /// Faults in each storm.
     #[arg(long, global = true, default_value_t = 40)]
-    faults: usize,
+    strikes: usize,
     /// Requests a second in each storm.
     #[arg(long, global = true, default_value_t = 400, value_parser = clap::value_parser!(u64).range(1..=1000))]
     rate: u64,
@@ -44,7 +44,12 @@ enum Command {
     /// Run one storm of random load and faults.
     Storm { weather: Weather },
     /// Run the stories whose names contain this text.
-    Stories { name: Option<String> },
+    Stories {
+        name: Option<String>,
+        /// Leave out those that take a minute.
+        #[arg(long)]
+        short: bool,
+    },
     /// Judge a saved record again.
     Judge { record: PathBuf },
     #[command(hide = true)]
@@ -64,13 +69,13 @@ fn main() -> Result<ExitCode> {
             return Ok(ExitCode::from(u8::from(!args.report("the record", Ok(verdict)))));
         }
         Some(Command::Storm { weather }) => (vec![weather], None),
-        Some(Command::Stories { name }) => (Vec::new(), Some(name.unwrap_or_default())),
-        None => (Weather::value_variants().to_vec(), Some(String::new())),
+        Some(Command::Stories { name, short }) => (Vec::new(), Some((name.unwrap_or_default(), short))),
+        None => (Weather::value_variants().to_vec(), Some((String::new(), false))),
     };
     let (program, mut held) = (std::env::current_exe()?, true);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    if let Some(name) = stories {
-        for (story, verdict) in runtime.block_on(stories::run(&program, &name))? {
+    if let Some((name, short)) = stories {
+        for (story, verdict) in runtime.block_on(stories::run(&program, &name, short))? {
             held &= args.report(story, verdict);
         }
     }
@@ -83,7 +88,7 @@ fn main() -> Result<ExitCode> {
 
 impl Args {
     async fn storm(&self, program: &Path, weather: Weather) -> Result<Verdict> {
-        let Self { seed, faults, rate: requests_per_s, .. } = *self;
+        let Self { seed, strikes: faults, rate: requests_per_s, .. } = *self;
         let record = storm::run(program, storm::Options { weather, seed, faults, requests_per_s }).await?;
         if let Some(dir) = &self.save {
             std::fs::create_dir_all(dir)?;

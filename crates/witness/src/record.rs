@@ -30,6 +30,8 @@ pub struct Record {
     pub lives: Vec<Life>,
     /// Each kernel's own account of its tables, once it had gone quiet or had had its time to.
     pub tables: Vec<Tables>,
+    /// What any audit found.
+    pub differences: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub struct Fault {
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub enum FaultKind {
     Kill,
+    /// Kills, each while the process is still recovering from the last.
+    Stutter,
     Stop,
     Pause,
     PowerLoss,
@@ -53,6 +57,14 @@ pub enum FaultKind {
     OneWayCut,
     Isolate,
     Reset,
+    /// The actor gets a module with another hash, while its calls are suspended.
+    Upgrade,
+    /// Not a fault: its tables are compared with every peer's while traffic runs.
+    Audit,
+    /// The kernel is killed, and its store is replaced by a copy.
+    Move,
+    /// The same, by way of a backup.
+    Restore,
     /// The kernel's only disk is lost, and it begins a new incarnation.
     Wipe,
     EmptyCopy,
@@ -71,7 +83,10 @@ pub struct Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Ask {
     Act(Plan),
-    Settle { id: String, legs: Vec<Leg> },
+    Settle {
+        id: String,
+        legs: Vec<Leg>,
+    },
     /// Reads the diary's last line, with no key.
     Peek,
 }

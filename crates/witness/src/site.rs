@@ -3,17 +3,18 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::Path,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use vatkeep_client::Ref;
 use vatkeep_faulty::{Control, Faults};
 use vatkeep_local::{Network, Options, Program, Slot};
-use vatkeep_node::Config;
+use vatkeep_node::{Config, Dir};
 use vatkeep_proxy::{End, Ends, Proxy, source_ip};
 
 use crate::{
@@ -54,14 +55,15 @@ impl Url {
 
 /// Asks until there is an answer.
 pub async fn until<T, F: Future<Output = Option<T>>>(what: &str, ask: impl Fn() -> F) -> Result<T> {
-    let began = Instant::now();
-    loop {
-        if let Some(answer) = ask().await {
-            return Ok(answer);
+    let answer = async {
+        loop {
+            match ask().await {
+                Some(answer) => return answer,
+                None => sleep(Duration::from_millis(20)).await,
+            }
         }
-        ensure!(began.elapsed() < LIMIT, "waited {LIMIT:?} for {what}");
-        sleep(Duration::from_millis(20)).await;
-    }
+    };
+    timeout(LIMIT, answer).await.with_context(|| format!("waited {LIMIT:?} for {what}"))
 }
 
 impl Site {
@@ -73,7 +75,8 @@ impl Site {
         configure: impl Fn(&mut Config),
     ) -> Result<Self> {
         let options = Options { copies, ..Options::new(Program::new(program, &["kernel"]), kernels) };
-        let mut site = Self { network: Network::create(options)?, proxy: Proxy::start(1)?, doors: Vec::new() };
+        let mut site =
+            Self { network: Network::create(options)?, proxy: Proxy::start(1)?, doors: Vec::new() };
         let (network, any_port) = (&site.network, SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
         for slot in network.slots() {
             let (addresses, end) = (network.addresses(slot), site.end(slot));
@@ -128,12 +131,35 @@ impl Site {
         self.restart(kernel).await
     }
 
-    /// Operators' commands may be repeated, which an election can make necessary.
-    async fn operate<T, F: Future<Output = Result<T>>>(&self, command: impl Fn() -> F) -> Result<T> {
-        match until("a command", || async { command().await.ok() }).await {
-            Ok(answer) => Ok(answer),
-            Err(_) => command().await,
-        }
+    /// Kills a kernel, and puts copies of its store's files in their place.
+    pub fn copy_store(&self, kernel: usize) -> Result<()> {
+        self.network.kill(kernel);
+        let (store, copy) = (self.network.store_dir(kernel), self.network.dir(kernel).join("copy"));
+        self.network.save_disk(kernel, &copy)?;
+        std::fs::remove_dir_all(&store)?;
+        Ok(std::fs::rename(copy, store)?)
+    }
+
+    pub fn restore(&self, kernel: usize, backup: &Path) -> Result<()> {
+        self.network.wipe(kernel)?;
+        vatkeep_node::restore(&Dir::new(self.network.dir(kernel)), backup)
+    }
+
+    /// Repeats an operator's command until it works, which an election can make necessary.
+    pub async fn operate<T, F: Future<Output = Result<T>>>(&self, command: impl Fn() -> F) -> Result<T> {
+        let last_error = Mutex::new(String::new());
+        let once =
+            || async { command().await.map_err(|error| *last_error.lock() = format!("{error:#}")).ok() };
+        until("a command", once).await.with_context(|| last_error.lock().clone())
+    }
+
+    /// Each edition is the same code with another custom section.
+    pub async fn upgrade_actor(&self, kernel: usize, edition: u8) -> Result<()> {
+        let module = [ACTOR, &[0, 3, 1, b'e', edition]].concat();
+        self.operate(|| async {
+            Ok(self.network.operator(kernel).await?.upgrade("actor", &module, &()).await?)
+        })
+        .await
     }
 
     pub async fn deploy(&self, kernel: usize, name: &str, module: &[u8]) -> Result<Url> {

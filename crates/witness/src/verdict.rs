@@ -61,7 +61,8 @@ impl Verdict {
     pub fn lines(&self, all: bool) -> impl fmt::Display {
         fmt::from_fn(move |f| {
             for ((promise, claim), tally) in self.0.iter().filter(|(_, tally)| all || tally.failed > 0) {
-                let state = if tally.failed == 0 { "held".into() } else { format!("BROKEN {}", tally.failed) };
+                let state =
+                    if tally.failed == 0 { "held".into() } else { format!("BROKEN {}", tally.failed) };
                 writeln!(f, "  {state:>9} of {:<7} {promise:?}: {claim}", tally.tested)?;
                 tally.examples.iter().try_for_each(|example| writeln!(f, "      {example}"))?;
             }

@@ -118,12 +118,12 @@ async fn send(
         None => member(this, errand.to),
         Some((&next, rest)) => member(this, next).find(rest.to_vec(), errand.to, errand.linger_ms).pipeline(),
     };
-    let mut results = Vec::new();
+    let (mut results, ballast) = (Vec::new(), Some(Bytes::from(vec![0; errand.ballast_bytes])));
     for plan in &errand.plans {
-        let result = (!errand.one_way).then(|| target.call::<u64>("act", (plan, coin)));
+        let result = (!errand.one_way).then(|| target.call::<u64>("act", (plan, coin, &ballast)));
         let refused = match result {
             Some(result) => result.settled().is_some(),
-            None => target.notify_as(plan.id).act(plan, coin).is_err(),
+            None => target.notify_as(plan.id).act(plan, coin, &ballast).is_err(),
         };
         note(this, plan.id, if refused { Deed::Refused { resumed: *resumed } } else { Deed::Sent });
         if let Some(result) = result.filter(|_| !refused) {
@@ -144,7 +144,12 @@ impl Actor {
         self.cast.insert(&place, &actor);
     }
 
-    pub async fn act(this: Ref<Self>, plan: Plan, handed: Option<Named>) -> Result<Promise<u64>> {
+    pub async fn act(
+        this: Ref<Self>,
+        plan: Plan,
+        handed: Option<Named>,
+        _ballast: Option<Bytes>,
+    ) -> Result<Promise<u64>> {
         let (id, nonce) = (plan.id, random() >> 12);
         note(this, id, Deed::Ran { nonce });
         let coin = this.update(|actor| actor.handle_coins(id, plan.coin, handed));

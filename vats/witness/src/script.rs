@@ -25,6 +25,8 @@ pub struct Errand {
     /// The pause after each send, so that some leave before that promise resolves and some after.
     pub gap_ms: u64,
     pub one_way: bool,
+    /// Extra bytes in each message.
+    pub ballast_bytes: usize,
     /// An actor who is passed each result, and writes down what it sees.
     pub tell: Option<usize>,
     pub plans: Vec<Plan>,
@@ -90,10 +92,14 @@ pub struct Line {
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Deed {
     /// The nonce is drawn afresh, so a crank that is lost and run again shows.
-    Ran { nonce: u64 },
+    Ran {
+        nonce: u64,
+    },
     Sent,
     /// Backpressure refused the send. `resumed` if its sender had already waited.
-    Refused { resumed: bool },
+    Refused {
+        resumed: bool,
+    },
     Heard(Outcome),
     /// The result was passed to the errand's `tell`.
     Told,
@@ -101,11 +107,21 @@ pub enum Deed {
     /// A one-way send was reported as failed.
     Failed(Outcome),
     Opened,
-    Resolved { in_time: bool },
+    Resolved {
+        in_time: bool,
+    },
     /// The coin that the call was handed, against the one on the shelf: by `==`, and as a map's key.
-    Compared { name: u64, shelved: u64, equal: bool, keyed: Option<u64> },
+    Compared {
+        name: u64,
+        shelved: u64,
+        equal: bool,
+        keyed: Option<u64>,
+    },
     /// The coin was asked for its name.
-    Asked { name: u64, answer: Outcome },
+    Asked {
+        name: u64,
+        answer: Outcome,
+    },
     /// A watched reference broke.
     Broke(Code),
     /// Written only by cranks that then fail.

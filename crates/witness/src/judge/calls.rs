@@ -30,7 +30,12 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
             verdict.require(Backpressure, "a call that has begun has room to finish", !resumed, example);
         }
         if *id != 0 {
-            verdict.require(Delivery, "only what was asked for happens", facts.calls.contains_key(id), example);
+            verdict.require(
+                Delivery,
+                "only what was asked for happens",
+                facts.calls.contains_key(id),
+                example,
+            );
         }
     }
     let mut lanes = BTreeMap::<_, Vec<_>>::new();

@@ -23,8 +23,14 @@ fn keyed(record: &Record, request: &Request, verdict: &mut Verdict) {
             let unknown = looked_up.and_then(Answer::code) == Some("UnknownKey");
             verdict.require(Keys, "a refusal is not recorded", unknown, example);
         } else {
-            let in_time = outcome.is_some_and(|it| it.answered_ms <= record.calm_ms + LIMIT.as_millis() as u64);
-            verdict.require(Settling, "a client has its outcome within 60 s of the last fault", in_time, example);
+            let in_time =
+                outcome.is_some_and(|it| it.answered_ms <= record.calm_ms + LIMIT.as_millis() as u64);
+            verdict.require(
+                Settling,
+                "a client has its outcome within 60 s of the last fault",
+                in_time,
+                example,
+            );
             let kept = looked_up == outcome.map(|it| &it.answer);
             verdict.require(Keys, "an outcome can be looked up after every fault", kept, example);
         }

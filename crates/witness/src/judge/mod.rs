@@ -89,7 +89,12 @@ impl<'a> Facts<'a> {
     fn add(&mut self, call: Call<'a>) {
         for (place, errand) in call.plan.errands.iter().enumerate() {
             for plan in &errand.plans {
-                self.add(Call { plan, kernel: errand.to, sender: Some((call.plan.id, place, errand)), ..call });
+                self.add(Call {
+                    plan,
+                    kernel: errand.to,
+                    sender: Some((call.plan.id, place, errand)),
+                    ..call
+                });
             }
         }
         self.calls.insert(call.plan.id, call);
@@ -118,7 +123,8 @@ impl<'a> Facts<'a> {
 
     fn story(&self, call: &Call) -> String {
         let route = call.sender.map(|(id, _, errand)| (id, &errand.via, errand.one_way));
-        let lines: Vec<_> = self.about(call.plan.id).map(|it| (it.life, it.line.at_ms, it.line.deed)).collect();
+        let lines: Vec<_> =
+            self.about(call.plan.id).map(|it| (it.life, it.line.at_ms, it.line.deed)).collect();
         let answer = call.request.outcome().filter(|_| route.is_none());
         let Plan { id, end, .. } = call.plan;
         format!("call {id} ({end:?}) to kernel {} from {route:?}: {lines:?} {answer:?}", call.kernel)

@@ -35,7 +35,12 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         }
     }
     let example = || format!("{:?} {:?}", legs.entered, legs.held);
-    verdict.require(Money, "no money moves unasked", legs.entered.is_empty() && legs.held.is_empty(), example);
+    verdict.require(
+        Money,
+        "no money moves unasked",
+        legs.entered.is_empty() && legs.held.is_empty(),
+        example,
+    );
     if record.lives.iter().all(|life| !life.lost) {
         let total: i64 = record.lives.iter().flat_map(|life| &life.balances).map(|it| it.balance).sum();
         let opened = (record.kernels as u64 * ACCOUNTS) as i64 * OPENING_BALANCE;
@@ -66,7 +71,8 @@ fn settlement<'a>(
     let answer = request.outcome().map(|it| &it.answer);
     let example = || format!("{id} at life {}, {asked:?}: told {answer:?}, kept {kept:?}", request.life);
     let escrow_lost = record.lives[request.life].lost;
-    let is_lost = |leg: &Leg| record.lives.get((leg.account / ACCOUNTS) as usize).is_some_and(|life| life.lost);
+    let is_lost =
+        |leg: &Leg| record.lives.get((leg.account / ACCOUNTS) as usize).is_some_and(|life| life.lost);
     let told: Option<Status> = answer.and_then(|answer| match answer {
         Answer::Result(value) => serde_json::from_value(value.clone()).ok(),
         _ => None,
@@ -81,13 +87,19 @@ fn settlement<'a>(
     let status = told.as_ref().or(kept);
     if let Some(status) = status.filter(|status| status.outcome == "refunded") {
         let reason = status.reason.as_deref().unwrap_or_default();
-        let called_for = reason == "timed out" || reason.contains("insufficient") || asked.iter().any(is_lost);
+        let called_for =
+            reason == "timed out" || reason.contains("insufficient") || asked.iter().any(is_lost);
         verdict.require(Money, "a refund has a cause", called_for, example);
     }
     if let Some(told) = &told {
         let explained = told.in_doubt.iter().all(|leg| asked.get(*leg).is_some_and(is_lost));
         let complete = explained && told.applied == told.in_doubt.is_empty();
-        verdict.require(Money, "a leg is applied, or is listed because its ledger was lost", complete, example);
+        verdict.require(
+            Money,
+            "a leg is applied, or is listed because its ledger was lost",
+            complete,
+            example,
+        );
     }
     let committed = status.is_some_and(|status| status.outcome == "committed");
     for (place, leg) in asked.iter().enumerate().filter(|(_, leg)| !is_lost(leg)) {
@@ -95,7 +107,12 @@ fn settlement<'a>(
         let example = || format!("leg {place} has {entered:?}; {}", example());
         if let Some(listed) = legs.held.remove(&(id, place)) {
             let excused = escrow_lost && listed && told.is_none() && entered.is_empty();
-            verdict.require(Money, "money stays held only for a lost escrow, and is listed", excused, example);
+            verdict.require(
+                Money,
+                "money stays held only for a lost escrow, and is listed",
+                excused,
+                example,
+            );
         } else if committed {
             verdict.require(Money, "a committed leg is entered once", entered == [*leg], example);
         } else {

@@ -60,7 +60,8 @@ fn told(facts: &Facts, call: &Call, verdict: &mut Verdict) -> Vec<(Outcome, u64)
         Answer::Result(value) => value.as_u64().map(Outcome::Value),
         _ => None,
     };
-    verdict.require(Rejections, "a client's outcome has a known form", outcome.is_some(), || facts.story(call));
+    verdict
+        .require(Rejections, "a client's outcome has a known form", outcome.is_some(), || facts.story(call));
     outcome.map(|outcome| (outcome, tried.answered_ms)).into_iter().collect()
 }
 
@@ -84,7 +85,8 @@ fn fulfilled(facts: &Facts, call: &Call, value: u64, verdict: &mut Verdict) {
         End::Open { .. } => resolved(facts, call).map_or(unread, |(in_time, _)| in_time),
         _ => false,
     };
-    verdict.require(Settling, "a result is that of the call's one run", ran && returned, || facts.story(call));
+    verdict
+        .require(Settling, "a result is that of the call's one run", ran && returned, || facts.story(call));
 }
 
 fn rejected(facts: &Facts, call: &Call, code: Code, effect: Effect, at_ms: u64, verdict: &mut Verdict) {
@@ -108,13 +110,16 @@ fn rejected(facts: &Facts, call: &Call, code: Code, effect: Effect, at_ms: u64, 
         (End::Fail(Failure::Throw), Code::OutboxFull, DidNotRun) | (End::Knot(_), Code::OutboxFull, Ran) => {
             ("backpressure rejects only what it may", true)
         }
-        (End::Fail(failure), _, _) => {
-            ("a first crank that fails has its code, and did not run", (code, effect) == (of(*failure), DidNotRun))
-        }
+        (End::Fail(failure), _, _) => (
+            "a first crank that fails has its code, and did not run",
+            (code, effect) == (of(*failure), DidNotRun),
+        ),
         (End::FailLate(failure), _, _) => {
             ("a later crank that fails has its code, and ran", (code, effect) == (of(*failure), Ran))
         }
-        (End::Abandon, _, _) => ("a dropped resolver gives Abandoned", (code, effect) == (Code::Abandoned, Ran)),
+        (End::Abandon, _, _) => {
+            ("a dropped resolver gives Abandoned", (code, effect) == (Code::Abandoned, Ran))
+        }
         (End::Knot(_), _, _) => ("a wait on itself gives Cycle", (code, effect) == (Code::Cycle, Ran)),
         (End::Open { .. }, Code::Overdue, Ran) => {
             let due = window(facts, call).is_none_or(|(_, due_ms)| at_ms + CLOCKS_DIFFER_MS >= due_ms);
@@ -148,11 +153,13 @@ fn window(facts: &Facts, call: &Call) -> Option<(u64, u64)> {
 
 /// Copies may elect a new leader whenever the machine is slow. One copy needs a fault.
 fn may_restart(facts: &Facts, call: &Call, from_ms: u64, until_ms: u64) -> bool {
-    use FaultKind::{FullDisk, Kill, PowerLoss, Stop};
+    use FaultKind::{FullDisk, Kill, Move, PowerLoss, Restore, Stop, Stutter};
     facts.record.copies > 1
         || facts.record.faults.iter().any(|fault| {
             let overlaps = fault.from_ms <= until_ms && from_ms <= fault.until_ms;
-            fault.kernel == call.kernel && overlaps && matches!(fault.kind, Kill | Stop | PowerLoss | FullDisk)
+            fault.kernel == call.kernel
+                && overlaps
+                && matches!(fault.kind, Kill | Stutter | Stop | PowerLoss | FullDisk | Move | Restore)
         })
 }
 
@@ -162,14 +169,16 @@ fn resolver(facts: &Facts, call: &Call, verdict: &mut Verdict) {
     else {
         return;
     };
-    let (example, volatile) = (|| facts.story(call), matches!(call.plan.end, End::Open { deadline_ms: None, .. }));
+    let (example, volatile) =
+        (|| facts.story(call), matches!(call.plan.end, End::Open { deadline_ms: None, .. }));
     if in_time {
         let deaths = facts.record.faults.iter().filter(|fault| fault.kernel == call.kernel);
         let died = deaths.filter_map(|fault| fault.dead_ms).any(|dead| opened_ms < dead && dead < at_ms);
         let was_open = at_ms < due_ms + CLOCKS_DIFFER_MS && !(volatile && died);
         verdict.require(Settling, "a program that resolves too late is told so", was_open, example);
     } else {
-        let closed = at_ms + CLOCKS_DIFFER_MS >= due_ms || volatile && may_restart(facts, call, opened_ms, at_ms);
+        let closed =
+            at_ms + CLOCKS_DIFFER_MS >= due_ms || volatile && may_restart(facts, call, opened_ms, at_ms);
         verdict.require(Settling, "a promise stays open until it is due", closed, example);
     }
 }

@@ -19,7 +19,10 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
             record.wipes().any(|wipe| wipe.from_ms <= seen.line.at_ms && minted_ms <= wipe.until_ms)
         };
         let is_broken = |outcome| {
-            matches!(outcome, Outcome::Rejected(Code::PeerRestarted { state_lost: true } | Code::NoSuchObject, _))
+            matches!(
+                outcome,
+                Outcome::Rejected(Code::PeerRestarted { state_lost: true } | Code::NoSuchObject, _)
+            )
         };
         match seen.line.deed {
             Deed::Compared { name, shelved, equal, keyed } if name == shelved => {
@@ -31,8 +34,14 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
             }
             Deed::Asked { name, answer } => {
                 let refused = answer == Outcome::Rejected(Code::OutboxFull, Effect::DidNotRun);
-                let works = answer == Outcome::Value(name) || refused || is_broken(answer) && may_be_broken(name);
-                verdict.require(Identity, "a reference that was passed on reaches its object", works, example);
+                let works =
+                    answer == Outcome::Value(name) || refused || is_broken(answer) && may_be_broken(name);
+                verdict.require(
+                    Identity,
+                    "a reference that was passed on reaches its object",
+                    works,
+                    example,
+                );
             }
             // Coins' own sends, and those that pass a promise on, have no label.
             Deed::Failed(outcome) if seen.line.id == 0 => {
@@ -42,9 +51,12 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
             _ => {}
         }
     }
+    let example = || format!("{:?}", record.differences);
+    verdict.require(Identity, "no audit finds a difference", record.differences.is_empty(), example);
     let after_losses = record.wipes().next().is_some();
     for (kernel, tables) in record.tables.iter().enumerate() {
-        let example = || format!("kernel {kernel}: {:?}, {} differences", tables.rows, tables.differences_found);
+        let example =
+            || format!("kernel {kernel}: {:?}, {} differences", tables.rows, tables.differences_found);
         let tidy = tables.is_tidy(record.kernels, after_losses);
         verdict.require(Identity, "nothing is left once traffic stops, cycles included", tidy, example);
         verdict.require(Identity, "no two tables ever differ", tables.differences_found == 0, example);
@@ -53,8 +65,14 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
         for peer in (0..record.kernels).filter(|peer| *peer != kernel) {
             let ours = tables.peers[peer].as_ref().map(|it| (it.exports, &it.export_digest));
             let theirs = record.tables[peer].peers[kernel].as_ref().map(|it| (it.imports, &it.import_digest));
-            let example = || format!("kernel {kernel} exports {ours:?}, and kernel {peer} imports {theirs:?}");
-            verdict.require(Identity, "every export matches an import", ours.is_some() && ours == theirs, example);
+            let example =
+                || format!("kernel {kernel} exports {ours:?}, and kernel {peer} imports {theirs:?}");
+            verdict.require(
+                Identity,
+                "every export matches an import",
+                ours.is_some() && ours == theirs,
+                example,
+            );
         }
     }
 }

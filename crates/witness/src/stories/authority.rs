@@ -7,12 +7,18 @@ use vatkeep_abi::Effect::DidNotRun;
 use super::{A, B, C, Stage, plan, rejection, sending};
 use crate::{
     Promise::{Authority, Identity},
-    record::{Answer, End},
+    record::{Answer, Deed, End, Outcome},
     site::Url,
 };
 
 impl Stage {
-    async fn expect_refused(&mut self, url: &Url, method: &str, code: &str, claim: &'static str) -> Result<()> {
+    async fn expect_refused(
+        &mut self,
+        url: &Url,
+        method: &str,
+        code: &str,
+        claim: &'static str,
+    ) -> Result<()> {
         let answer = self.site.ask(url.kernel, &url.call(method, json!([]), None)).await?;
         self.expect(Authority, claim, rejection(&answer), Some((code, DidNotRun)));
         Ok(())
@@ -44,7 +50,12 @@ pub async fn forged_names_and_urls(stage: &mut Stage) -> Result<()> {
     stage.expect_refused(&actor, "broke", "NoSuchMethod", "a private method cannot be called").await?;
     let by_index = actor.call("same", json!([{"$ref": 0}, {"$ref": 0}]), None);
     let by_index = stage.site.ask(A, &by_index).await?;
-    stage.expect(Authority, "a client cannot name a reference by number", by_index.code(), Some("BadRequest"));
+    stage.expect(
+        Authority,
+        "a client cannot name a reference by number",
+        by_index.code(),
+        Some("BadRequest"),
+    );
 
     let revoked = stage.site.ask(A, &json!({"op": "revoke", "ref": real.token.0.to_string()})).await?;
     stage.expect(Authority, "a URL can be revoked", revoked, Answer::Done(true));
@@ -66,10 +77,10 @@ pub async fn a_giver_that_dies(stage: &mut Stage) -> Result<()> {
     stage.site.network.kill(B);
     drop(cut);
     let asked = stage.wait_for(C, 1, |deed| match deed {
-        crate::record::Deed::Asked { answer, .. } => Some(answer),
+        Deed::Asked { answer, .. } => Some(answer),
         _ => None,
     });
     let got = asked.await?;
-    stage.expect(Identity, "a reference outlives its giver", got, crate::record::Outcome::Value(name));
+    stage.expect(Identity, "a reference outlives its giver", got, Outcome::Value(name));
     Ok(())
 }

@@ -10,12 +10,11 @@ use vatkeep_abi::{
 };
 use vatkeep_client::node::NodeCommand;
 use vatkeep_kernel::admin::{Command, Mode};
-use vatkeep_node::Dir;
 
 use super::{A, B, C, EVERY_ROW, HOUR_MS, Stage, open, plan, rejection, sending};
 use crate::{
     Promise::{Disks, Keys},
-    record::{Answer, Deed, End, Outcome},
+    record::{Answer, Deed, End, Form, Outcome},
     site::until,
 };
 
@@ -52,7 +51,8 @@ impl Stage {
         self.site.restart(A).await?;
         let listed = self.command(A, Command::DeadLetters { export: true, paging: EVERY_ROW }).await?;
         let letters = listed["dead_letters"]["rows"].as_array().context("a listing")?.iter();
-        let letters = letters.map(|it| json!([it["entry"]["method"], it["error"]["effect"], it["body"].is_string()]));
+        let letters =
+            letters.map(|it| json!([it["entry"]["method"], it["error"]["effect"], it["body"].is_string()]));
         let wanted = vec![json!(["act", "did_not_run", true]); 2];
         self.expect(Disks, "they are kept as dead letters, with their arguments", letters.collect(), wanted);
         Ok(())
@@ -62,11 +62,6 @@ impl Stage {
         let to = self.site.network.root().join("backup");
         self.site.network.admin(kernel).node(NodeCommand::Backup { to: to.clone() }).await?;
         Ok(to)
-    }
-
-    fn restore(&self, kernel: usize, backup: &std::path::Path) -> Result<()> {
-        self.site.network.wipe(kernel)?;
-        vatkeep_node::restore(&Dir::new(self.site.network.dir(kernel)), backup)
     }
 
     fn image(&self, kernel: usize, name: &str) -> Result<PathBuf> {
@@ -98,6 +93,7 @@ fn is_fenced(mode: &Mode) -> bool {
 
 pub async fn a_wiped_peer(stage: &mut Stage) -> Result<()> {
     let cut = stage.strand_calls().await?;
+    stage.site.network.kill(B);
     let (old_disk, old_actor) = (stage.image(B, "old")?, stage.actors[B].clone());
     stage.site.wipe(B).await?;
     stage.actors[B] = stage.site.deploy_actor(B).await?;
@@ -107,10 +103,12 @@ pub async fn a_wiped_peer(stage: &mut Stage) -> Result<()> {
     stage.expect(Disks, "nothing for an old incarnation reaches the new", diary, Vec::new());
 
     stage.site.network.roll_back_disk(B, &old_disk)?;
+    // As on the old machine, whose directory never heard of the new incarnation.
+    std::fs::remove_file(stage.site.network.dir(B).join("incarnation"))?;
     stage.site.restart(B).await?;
     stage.actors[B] = old_actor;
     let line = stage.act_line(B, &sending(A, true, plan(4, End::Return)));
-    stage.site.door(B).send(0, crate::record::Form::Call, &line).await;
+    stage.site.door(B).send(0, Form::Call, &line).await;
     let turned_away = || async {
         let links = stage.site.network.admin(B).links().await.ok()?;
         let error = links.into_iter().find(|link| link.id == stage.site.network.id(A))?.last_error?;
@@ -151,11 +149,13 @@ pub async fn a_backup(stage: &mut Stage) -> Result<()> {
     stage.begin(A, sending(B, false, plan(2, End::Return))).await?;
     let from_c = stage.part(B, C).await?;
     let newer = stage.image(B, "newer")?;
-    stage.restore(B, &backup)?;
+    stage.site.restore(B, &backup)?;
     stage.site.restart(B).await?;
     stage.expect_silent(B, "a backup answers no one at first").await;
     drop(from_a);
-    stage.wait_for_mode(B, |mode| matches!(mode, Mode::Unconfirmed { waiting_for } if waiting_for.len() == 1)).await?;
+    stage
+        .wait_for_mode(B, |mode| matches!(mode, Mode::Unconfirmed { waiting_for } if waiting_for.len() == 1))
+        .await?;
     stage.site.restart(B).await?;
     stage.expect_silent(B, "one peer's word is not enough, even after a restart").await;
     drop(from_c);
@@ -196,10 +196,7 @@ pub async fn a_copied_store(stage: &mut Stage) -> Result<()> {
     let answer = stage.act(B, plan(1, End::Return)).await?;
     let cut = stage.part(A, B).await?;
     stage.begin(A, sending(B, false, plan(2, End::Return))).await?;
-    stage.site.network.kill(B);
-    let (copy, store) = (stage.image(B, "copy")?, stage.site.network.store_dir(B));
-    std::fs::remove_dir_all(&store)?;
-    std::fs::rename(copy, store)?;
+    stage.site.copy_store(B)?;
     stage.site.restart(B).await?;
     stage.expect_silent(B, "a copied store answers no one at first").await;
     drop(cut);
@@ -216,7 +213,7 @@ pub async fn a_new_incarnation_from_a_backup(stage: &mut Stage) -> Result<()> {
     let (diary, backup) = (stage.site.diary(&stage.actors[B]).await?, stage.back_up(B).await?);
     drop(cut);
     stage.wait_until_ran(A, 2).await?;
-    stage.restore(B, &backup)?;
+    stage.site.restore(B, &backup)?;
     stage.site.network.new_incarnation(B)?;
     stage.site.restart(B).await?;
 
@@ -228,13 +225,20 @@ pub async fn a_new_incarnation_from_a_backup(stage: &mut Stage) -> Result<()> {
     }
     let listed = || async {
         let breaks = stage.command(B, Command::Breaks { paging: EVERY_ROW }).await.ok()?;
-        let count = |kind| breaks["breaks"]["rows"].as_array()?.iter().filter(|it| it["kind"] == kind).nth(1).map(drop);
+        let count = |kind| {
+            breaks["breaks"]["rows"].as_array()?.iter().filter(|it| it["kind"] == kind).nth(1).map(drop)
+        };
         ["import", "export", "promise"].into_iter().try_for_each(count)
     };
     until("the list of what broke", listed).await?;
     stage.begin(A, sending(B, false, plan(3, End::Return))).await?;
     let broken = matches!(stage.outcome(A, 3).await?, Outcome::Rejected(STATE_LOST, _));
     let runs = (stage.deeds(B, 3).await?.len(), stage.deeds(A, 2).await?.len());
-    stage.expect(Disks, "old references are broken, and nothing is sent again", (broken, runs), (true, (0, 1)));
+    stage.expect(
+        Disks,
+        "old references are broken, and nothing is sent again",
+        (broken, runs),
+        (true, (0, 1)),
+    );
     Ok(())
 }

@@ -15,7 +15,7 @@ use vatkeep_proxy::Fault;
 
 use crate::{
     Promise, Verdict,
-    record::{Answer, Deed, End, Errand, Form, Plan},
+    record::{Answer, Deed, End, Errand, Form, Outcome, Plan},
     site::{Site, Url, until},
 };
 
@@ -34,8 +34,8 @@ macro_rules! stories {
     };
 }
 
-const STORIES: &[Story] = stories![
-    promises::a_cut_past_the_real_deadlines,
+const LONG: &[Story] = stories![promises::a_cut_past_the_real_deadlines, promises::a_cycle_in_a_crowd];
+const SHORT: &[Story] = stories![
     promises::a_restart,
     promises::a_terminated_vat,
     promises::a_late_trap,
@@ -50,8 +50,17 @@ const STORIES: &[Story] = stories![
     authority::a_giver_that_dies,
 ];
 
-pub async fn run(program: &Path, part_of_name: &str) -> Result<Vec<(&'static str, Result<Verdict>)>> {
-    let chosen: Vec<_> = STORIES.iter().filter(|(name, _)| name.contains(part_of_name)).collect();
+pub async fn run(
+    program: &Path,
+    part_of_name: &str,
+    only_short: bool,
+) -> Result<Vec<(&'static str, Result<Verdict>)>> {
+    let chosen: Vec<_> = LONG
+        .iter()
+        .filter(|_| !only_short)
+        .chain(SHORT)
+        .filter(|(name, _)| name.contains(part_of_name))
+        .collect();
     ensure!(!chosen.is_empty(), "no story's name contains `{part_of_name}`");
     let tell = async |(_, story): &Story| {
         let mut stage = Stage::set(program).await?;
@@ -76,7 +85,11 @@ fn plan(id: u64, end: End) -> Plan {
 /// A plan that sends `inner`. Its own ID is 1,000 more.
 fn sending(to: usize, one_way: bool, inner: Plan) -> Plan {
     let id = inner.id + 1000;
-    Plan { id, errands: vec![Errand { to, one_way, plans: vec![inner], ..Errand::default() }], ..Plan::default() }
+    Plan {
+        id,
+        errands: vec![Errand { to, one_way, plans: vec![inner], ..Errand::default() }],
+        ..Plan::default()
+    }
 }
 
 /// Leaves a promise open, and does not resolve it within a story.
@@ -145,7 +158,7 @@ impl Stage {
     }
 
     /// What the kernel's actor learns of a call that it sent or was told of.
-    async fn outcome(&self, kernel: usize, id: u64) -> Result<crate::record::Outcome> {
+    async fn outcome(&self, kernel: usize, id: u64) -> Result<Outcome> {
         self.wait_for(kernel, id, |deed| match deed {
             Deed::Heard(outcome) | Deed::Overheard(outcome) | Deed::Failed(outcome) => Some(outcome),
             _ => None,

@@ -18,9 +18,11 @@ use crate::{
     site::{LIMIT, until},
 };
 
-/// The only story that takes over a minute: it waits out the real 30 s and 60 s.
+/// Waits out the real 30 s and 60 s.
 pub async fn a_cut_past_the_real_deadlines(stage: &mut Stage) -> Result<()> {
-    stage.begin(A, sending(B, false, plan(1, End::Open { deadline_ms: Some(HOUR_MS), resolve_ms: 40_000 }))).await?;
+    stage
+        .begin(A, sending(B, false, plan(1, End::Open { deadline_ms: Some(HOUR_MS), resolve_ms: 40_000 })))
+        .await?;
     stage.wait_until_ran(B, 1).await?;
     let (cut, began) = (stage.part(A, B).await?, Instant::now());
     stage.begin(A, sending(B, false, plan(2, End::Return))).await?;
@@ -48,6 +50,32 @@ pub async fn a_cut_past_the_real_deadlines(stage: &mut Stage) -> Result<()> {
         stage.expect(GivingUp, "calls and resolutions outlast giving up", fulfilled, true);
     }
     stage.wait_until_ran(B, 3).await
+}
+
+/// Calls that rightly wait, such as three-day holds, must not hide one that waits on itself.
+pub async fn a_cycle_in_a_crowd(stage: &mut Stage) -> Result<()> {
+    const CALLS: u64 = 300_000;
+    const EACH: u64 = 500;
+    let actor = stage.actors[B].clone();
+    for first in (0..CALLS).step_by(EACH as usize) {
+        let mut crowd = sending(B, false, plan(10_000 + 2 * first, End::Return));
+        crowd.errands[0].plans = (0..EACH).map(|id| plan(crowd.id + 1 + id, open(Some(HOUR_MS)))).collect();
+        stage.site.get::<u64>(&actor, "act", json!([sending(B, true, crowd)])).await?;
+        let taken = || async { (stage.site.network.status(B).await.ok()?.queued < 5 * EACH).then_some(()) };
+        until("the calls to run", taken).await?;
+    }
+    let waiting = stage.site.network.status(B).await?.rows.open_promises;
+    anyhow::ensure!(waiting >= CALLS, "only {waiting} promises are open");
+    for id in 1..=2 {
+        let knot = stage.act(B, plan(id, End::Knot(vec![B]))).await?;
+        stage.expect(
+            Settling,
+            "a cycle is found within 60 s, however many wait",
+            rejection(&knot),
+            Some(("Cycle", Ran)),
+        );
+    }
+    Ok(())
 }
 
 pub async fn a_restart(stage: &mut Stage) -> Result<()> {
@@ -79,7 +107,12 @@ pub async fn a_restart(stage: &mut Stage) -> Result<()> {
         stage.expect(Settling, claim, fulfilled, true);
     }
     let (got, restarted) = (stage.outcome(A, 2).await?, Code::PeerRestarted { state_lost: false });
-    stage.expect(Settling, "a restart rejects a promise with no deadline", got, Outcome::Rejected(restarted, Ran));
+    stage.expect(
+        Settling,
+        "a restart rejects a promise with no deadline",
+        got,
+        Outcome::Rejected(restarted, Ran),
+    );
     let got = stage.outcome(A, 4).await?;
     stage.expect(Settling, "a deadline survives a restart", got, Outcome::Rejected(Code::Overdue, Ran));
     Ok(())
@@ -97,16 +130,29 @@ pub async fn a_terminated_vat(stage: &mut Stage) -> Result<()> {
 
     for (id, effect) in [(1, Ran), (1002, Ran), (3, DidNotRun), (4, DidNotRun)] {
         let (got, wanted) = (stage.outcome(A, id).await?, Outcome::Rejected(Code::VatTerminated, effect));
-        stage.expect(Rejections, "a terminated vat's calls are rejected, and say whether they ran", got, wanted);
+        stage.expect(
+            Rejections,
+            "a terminated vat's calls are rejected, and say whether they ran",
+            got,
+            wanted,
+        );
     }
     let broke = stage.wait_for(A, 0, Some).await?;
-    stage.expect(Delivery, "a watcher is told of a broken reference", broke, Deed::Broke(Code::VatTerminated));
+    stage.expect(
+        Delivery,
+        "a watcher is told of a broken reference",
+        broke,
+        Deed::Broke(Code::VatTerminated),
+    );
     Ok(())
 }
 
 pub async fn a_late_trap(stage: &mut Stage) -> Result<()> {
-    let failures =
-        [(Failure::Panic, Code::Trapped), (Failure::Spin, Code::OutOfFuel), (Failure::Hog, Code::OutOfMemory)];
+    let failures = [
+        (Failure::Panic, Code::Trapped),
+        (Failure::Spin, Code::OutOfFuel),
+        (Failure::Hog, Code::OutOfMemory),
+    ];
     for (id, (failure, code)) in (1..).zip(failures) {
         stage.begin(A, sending(B, false, plan(id, End::FailLate(failure)))).await?;
         let got = stage.outcome(A, id).await?;

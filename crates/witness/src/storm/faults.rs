@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
+use vatkeep_kernel::admin::Mode;
 use vatkeep_local::Slot;
 use vatkeep_proxy::Ends;
 
@@ -21,8 +22,10 @@ use crate::{
     site::{Site, until},
 };
 
-const ANYWHERE: [FaultKind; 10] =
-    [Kill, Stop, Pause, PowerLoss, PowerLoss, FullDisk, Cut, OneWayCut, Isolate, Reset];
+const ANYWHERE: [FaultKind; 13] = [
+    Kill, Stutter, Upgrade, Audit, Stop, Pause, PowerLoss, PowerLoss, FullDisk, Cut, OneWayCut, Isolate,
+    Reset,
+];
 
 struct Strike {
     kind: FaultKind,
@@ -37,8 +40,8 @@ struct Strike {
 pub async fn run(storm: &Storm) -> Result<Vec<Fault>> {
     let mut dice = Rng::with_seed(!storm.options.seed);
     let own: &[FaultKind] = match storm.options.weather {
-        Weather::Crashes => &[],
-        Weather::Losses => &[Wipe, Wipe, Wipe],
+        Weather::Crashes => &[Move, Restore],
+        Weather::Losses => &[Wipe, Wipe, Wipe, Move],
         Weather::Copies => &[EmptyCopy, OldCopy, AllLosePower],
     };
     let (mut deck, mut faults) = (Vec::new(), Vec::new());
@@ -80,7 +83,7 @@ async fn lose_power(site: &Site, slot: Slot) -> Result<vatkeep_proxy::Fault> {
 
 async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
     let whole = || async {
-        let leader = site.network.leader(kernel).await?;
+        (site.network.status(kernel).await.ok()?.mode == Mode::Running).then_some(())?;
         for slot in site.slots(kernel) {
             let copies = site.network.admin(slot).info().await.ok()?.copies;
             let sound = |copies: vatkeep_client::node::CopiesInfo| {
@@ -88,9 +91,9 @@ async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
             };
             copies.is_none_or(sound).then_some(())?;
         }
-        Some(leader)
+        Some(())
     };
-    until(&format!("kernel {kernel} to be whole"), whole).await.map(drop)
+    until(&format!("kernel {kernel} to be whole"), whole).await
 }
 
 impl Strike {
@@ -110,6 +113,22 @@ impl Strike {
         let (from_ms, mut outages) = (now_ms(), Vec::new());
         match kind {
             Kill => network.kill(slot),
+            Stutter => {
+                for ms in [5, 15, 40] {
+                    network.kill(slot);
+                    network.start(slot)?;
+                    sleep(Duration::from_millis(ms)).await;
+                }
+                network.kill(slot);
+            }
+            Upgrade => site.upgrade_actor(kernel, self.lasts.as_millis() as u8 % 4).await?,
+            Audit => storm.audit(kernel).await?,
+            Move => site.copy_store(kernel)?,
+            Restore => {
+                network.kill(slot);
+                vatkeep_node::backup_stopped(&vatkeep_node::Dir::new(network.dir(slot)), &image)?;
+                site.restore(kernel, &image)?;
+            }
             Stop => ensure!(network.stop(slot).await?.success(), "{slot} did not stop cleanly"),
             Pause => network.pause(slot),
             PowerLoss => outages.push(lose_power(site, slot).await?),
@@ -130,9 +149,11 @@ impl Strike {
         match kind {
             Pause => network.resume(slot),
             FullDisk => site.disk(slot).set_full(false).await?,
-            Kill | Stop | PowerLoss | EmptyCopy | OldCopy => network.start(slot)?,
+            Kill | Stutter | Stop | PowerLoss | Move | Restore | EmptyCopy | OldCopy => {
+                network.start(slot)?
+            }
             AllLosePower => site.slots(kernel).try_for_each(|slot| network.start(slot))?,
-            Cut | OneWayCut | Isolate | Reset | Wipe => {}
+            Cut | OneWayCut | Isolate | Reset | Upgrade | Audit | Wipe => {}
         }
         until_whole(site, kernel).await?;
         Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms: now_ms() })

@@ -23,6 +23,8 @@ use crate::{
 };
 
 const MOST_OPEN: usize = 2000;
+/// Now and then this many requests come at once, so that they share batches.
+const BURST: usize = 150;
 
 pub struct Asked {
     pub request: Request,
@@ -45,8 +47,13 @@ pub async fn run(storm: Arc<Storm>, calm: Arc<AtomicBool>) -> Vec<Asked> {
     let mut ticks = interval(Duration::from_micros(1_000_000 / storm.options.requests_per_s));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (room, mut clients) = (Arc::new(Semaphore::new(MOST_OPEN)), Vec::new());
+    let mut burst = 0;
     while !calm.load(Relaxed) {
-        ticks.tick().await;
+        if burst == 0 {
+            ticks.tick().await;
+            burst = if planner.dice.u32(..500) == 0 { BURST } else { 1 };
+        }
+        burst -= 1;
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
         let living = storm.living();
         let home = living[planner.dice.usize(..) % living.len()].clone();
@@ -131,6 +138,7 @@ pub async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
             request.tries.extend(tried);
         }
     };
-    let keyed = asked.iter_mut().filter(|it| !it.home.lost.load(Relaxed) && !matches!(it.request.ask, Ask::Peek));
+    let keyed =
+        asked.iter_mut().filter(|it| !it.home.lost.load(Relaxed) && !matches!(it.request.ask, Ask::Peek));
     stream::iter(keyed).for_each_concurrent(500, |asked| again(asked)).await;
 }

@@ -65,6 +65,7 @@ struct Storm {
     /// By life.
     homes: Mutex<Vec<Arc<Home>>>,
     lost_lives: Mutex<Vec<(usize, Life)>>,
+    differences: Mutex<Vec<String>>,
 }
 
 pub async fn run(program: &Path, options: Options) -> Result<Record> {
@@ -80,7 +81,13 @@ pub async fn run(program: &Path, options: Options) -> Result<Record> {
     });
     let site = site.await?;
     site.proxy.shape_all(Shape::half_of(Duration::from_millis(2), Duration::from_millis(6)));
-    let storm = Arc::new(Storm { site, options, homes: Mutex::default(), lost_lives: Mutex::default() });
+    let storm = Arc::new(Storm {
+        site,
+        options,
+        homes: Mutex::default(),
+        lost_lives: Mutex::default(),
+        differences: Mutex::default(),
+    });
     storm.blow().await.map_err(|error| anyhow!("{error:#}{}", storm.site.deaths()))
 }
 
@@ -114,6 +121,7 @@ impl Storm {
             requests: asked.into_iter().map(|asked| asked.request).collect(),
             lives: lives.into_iter().map(|(_, life)| life).collect(),
             tables,
+            differences: std::mem::take(&mut self.differences.lock()),
         })
     }
 
@@ -141,12 +149,12 @@ impl Storm {
         });
         self.homes.lock().push(home.clone());
         let others: Vec<_> = self.homes.lock().iter().filter(|it| !it.lost.load(Relaxed)).cloned().collect();
-        for other in &others {
-            for (taker, giver) in [(&home, other), (other, &home)] {
-                site.meet(&taker.actor, &giver.actor).await?;
-                let teller = site.introduce(&giver.teller, taker.actor.kernel).await?;
-                taker.tellers.lock()[giver.actor.kernel] = Some((giver.life, teller));
-            }
+        // The new actor must know everyone before anyone can call it.
+        let outward = others.iter().map(|other| (&home, other));
+        for (taker, giver) in outward.chain(others.iter().map(|other| (other, &home))) {
+            site.meet(&taker.actor, &giver.actor).await?;
+            let teller = site.introduce(&giver.teller, taker.actor.kernel).await?;
+            taker.tellers.lock()[giver.actor.kernel] = Some((giver.life, teller));
         }
         Ok(())
     }
@@ -188,13 +196,15 @@ impl Storm {
             tables.iter().all(|tables| tables.is_tidy(KERNELS, after_losses)).then_some(())
         };
         let _judged_later = until("quiet", tidy).await;
-        let audited = |kernel| async move {
-            let report = self.site.network.operator(kernel).await.ok()?.audit(None, true).await.ok()?;
-            let mut tables = self.tables(kernel).await.ok()?;
-            tables.differences_found += report.difference_count;
-            Some(tables)
-        };
-        try_join_all((0..KERNELS).map(|kernel| until("an audit", move || audited(kernel)))).await
+        try_join_all((0..KERNELS).map(|kernel| self.audit(kernel))).await?;
+        try_join_all((0..KERNELS).map(|kernel| self.site.operate(move || self.tables(kernel)))).await
+    }
+
+    async fn audit(&self, kernel: usize) -> Result<()> {
+        let audit = || async { Ok(self.site.network.operator(kernel).await?.audit(None, true).await?) };
+        let report = self.site.operate(audit).await?;
+        self.differences.lock().extend(report.differences);
+        Ok(())
     }
 
     async fn tables(&self, kernel: usize) -> Result<Tables> {

@@ -34,6 +34,11 @@ impl Planner {
             linger_ms: self.dice.u64(..2) * self.dice.u64(..30),
             gap_ms: if may_wait && (pipelined || self.dice.bool()) { self.dice.u64(..25) } else { 0 },
             one_way,
+            ballast_bytes: match self.dice.u32(..2000) {
+                0 => self.dice.usize(..600_000),
+                1..20 => self.dice.usize(..70_000),
+                _ => 0,
+            },
             tell: (self.dice.u8(..4) == 0).then(|| self.dice.usize(..KERNELS)),
             plans: (0..sends).map(|_| self.plan(if pipelined { 0 } else { depth }, one_way)).collect(),
         }

@@ -1,0 +1,202 @@
+//! Each doctoring makes one change to the record of a sound run, and names the claim that must then break.
+
+use serde_json::json;
+use vatkeep_abi::{Code, Effect};
+use vatkeep_witness::{
+    judge::judge,
+    record::{Answer, Ask, Deed, End, Errand, FaultKind, Form, Line, Outcome, Plan, Record, Request, Try},
+};
+
+type Doctoring = (&'static str, fn(&mut Record));
+
+pub fn catch_all(sound: &Record, doctorings: &[Doctoring]) {
+    for (claim, doctor) in doctorings {
+        let mut record = sound.clone();
+        doctor(&mut record);
+        let broken = judge(&record).broken();
+        assert!(broken.contains(claim), "`{claim}` held; these broke: {broken:?}");
+    }
+}
+
+pub const ANY_RECORD: &[Doctoring] = &[
+    ("the record is whole", |it| drop(it.lives.pop())),
+    ("no call runs twice", |it| {
+        let again = line(it, |deed| matches!(deed, Deed::Ran { .. })).clone();
+        it.lives[0].diary.push(again);
+    }),
+    ("only what was asked for happens", |it| line(it, |deed| *deed == Deed::Sent).id = u64::MAX),
+    ("a one-way send runs, or its sender is told once", |it| {
+        erase(it, |deed| matches!(deed, Deed::Failed(_)))
+    }),
+    ("a vat's calls run in the order sent", |it| swap_runs(it, |errand| errand.via.is_empty())),
+    ("calls on a promise keep their order across its resolution", |it| {
+        swap_runs(it, |errand| !errand.via.is_empty())
+    }),
+    ("a client's calls run in line order", |it| {
+        it.requests
+            .iter_mut()
+            .flat_map(|it| &mut it.tries)
+            .flat_map(|it| &mut it.line)
+            .for_each(|it| it.1 = !it.1);
+    }),
+    ("a send that arrives has been saved", |it| erase(it, |deed| *deed == Deed::Sent)),
+    ("a crank that fails leaves no write or message", |it| {
+        line(it, |deed| *deed == Deed::Told).deed = Deed::Doomed
+    }),
+    ("a refused send never runs", |it| replace(it, Deed::Sent, Deed::Refused { resumed: false })),
+    ("a call that has begun has room to finish", |it| {
+        replace(it, Deed::Sent, Deed::Refused { resumed: true })
+    }),
+    ("a call's result settles once", |it| erase(it, is_fulfilled)),
+    ("a result is that of the call's one run", |it| {
+        line(it, is_fulfilled).deed = Deed::Heard(Outcome::Value(1))
+    }),
+    ("all who hold a promise see one outcome", |it| {
+        line(it, |deed| matches!(deed, Deed::Overheard(_))).deed = Deed::Overheard(Outcome::Value(1));
+    }),
+    ("\"did not run\" is true", |it| line(it, is_fulfilled).deed = heard(Code::QueueFull, Effect::DidNotRun)),
+    ("\"ran\" is true", |it| {
+        replace(it, heard(Code::Threw, Effect::DidNotRun), heard(Code::Threw, Effect::Ran))
+    }),
+    ("only a lost disk leaves doubt", |it| {
+        line(it, is_fulfilled).deed = heard(Code::Overdue, Effect::InDoubt)
+    }),
+    ("only a lost disk breaks a call", |it| line(it, is_fulfilled).deed = heard(STATE_LOST, Effect::InDoubt)),
+    ("a dropped resolver gives Abandoned", |it| {
+        replace(it, heard(Code::Abandoned, Effect::Ran), heard(Code::Overdue, Effect::Ran));
+    }),
+    ("Overdue comes only after the deadline", |it| {
+        line(it, |deed| *deed == heard(Code::Overdue, Effect::Ran)).at_ms = 0
+    }),
+    ("PeerRestarted comes only after a restart", |it| {
+        replace(
+            it,
+            heard(Code::Overdue, Effect::Ran),
+            heard(Code::PeerRestarted { state_lost: false }, Effect::Ran),
+        );
+        it.faults.clear();
+    }),
+    ("a program that resolves too late is told so", |it| {
+        replace(it, Deed::Resolved { in_time: false }, Deed::Resolved { in_time: true });
+    }),
+    ("one object is equal, and one key, by any route", |it| {
+        let split = Deed::Compared { name: 1, shelved: 1, equal: false, keyed: None };
+        line(it, |deed| matches!(deed, Deed::Compared { .. })).deed = split;
+    }),
+    ("two objects are never equal", |it| {
+        let merged = Deed::Compared { name: 1, shelved: 9, equal: true, keyed: Some(9) };
+        line(it, |deed| matches!(deed, Deed::Compared { .. })).deed = merged;
+    }),
+    ("a reference that was passed on reaches its object", |it| {
+        let answer = Outcome::Rejected(Code::NoSuchObject, Effect::DidNotRun);
+        line(it, |deed| matches!(deed, Deed::Asked { .. })).deed = Deed::Asked { name: 1, answer };
+    }),
+    ("nothing is left once traffic stops, cycles included", |it| it.tables[0].rows.objects += 1),
+    ("every export matches an import", |it| it.tables[0].peers[1].as_mut().unwrap().exports += 1),
+    ("only a lost disk makes dead letters", |it| it.tables[0].rows.dead_letters = 1),
+    ("a key has one outcome", |it| tried(committed(it), Form::LookUp).answer = Answer::Result(json!(0))),
+    ("an outcome can be looked up after every fault", |it| {
+        tried(committed(it), Form::LookUp).answer = Answer::Pending(true);
+    }),
+    ("a key cannot be used for another call", |it| {
+        tried(committed(it), Form::Reuse).answer = Answer::Result(json!(0));
+    }),
+    ("a client has its outcome within 60 s of the last fault", |it| {
+        let late_ms = it.calm_ms + 60_001;
+        committed(it).tries.iter_mut().for_each(|tried| tried.answered_ms = late_ms);
+    }),
+    ("a refused settlement leaves nothing", |it| tell_all(committed(it), &Answer::Unsent)),
+    ("what a client has read is never undone", |it| {
+        it.lives[0].diary.iter_mut().for_each(|line| line.at_ms += 1)
+    }),
+    ("a read is never older than an earlier one", |it| {
+        let is_read =
+            |it: &&Request| matches!((&it.ask, &it.tries[0].answer), (Ask::Peek, Answer::Result(_)));
+        let mut stale = it.requests.iter().find(is_read).unwrap().clone();
+        (stale.tries[0].sent_ms, stale.tries[0].answered_ms) = (u64::MAX, u64::MAX);
+        it.requests.push(stale);
+    }),
+    ("money is conserved", |it| it.lives[0].balances[0].balance += 1),
+    ("a committed leg is entered once", |it| drop(it.lives[0].statement.pop())),
+    ("a committed leg is entered once", |it| {
+        let again = it.lives[0].statement.last().unwrap().clone();
+        it.lives[0].statement.push(again);
+    }),
+    ("a client is told what the escrow keeps", |it| it.lives[0].settlements[0].outcome = "pending".into()),
+    ("no other leg is entered", refund_a_committed_settlement),
+    ("a refund has a cause", refund_a_committed_settlement),
+];
+
+pub const AFTER_LOSSES: &[Doctoring] = &[
+    ("only a lost disk breaks a call", |it| {
+        it.faults.iter_mut().filter(|it| it.kind == FaultKind::Wipe).for_each(|wipe| wipe.until_ms = 0);
+    }),
+    ("a call's result settles once", |it| {
+        erase(it, |deed| matches!(deed, Deed::Heard(Outcome::Rejected(..))))
+    }),
+    ("\"did not run\" is true", |it| line(it, is_fulfilled).deed = heard(STATE_LOST, Effect::DidNotRun)),
+    ("a committed leg is entered once", |it| it.lives.iter_mut().for_each(|life| life.statement.clear())),
+];
+
+const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
+
+fn heard(code: Code, effect: Effect) -> Deed {
+    Deed::Heard(Outcome::Rejected(code, effect))
+}
+
+fn is_fulfilled(deed: &Deed) -> bool {
+    matches!(deed, Deed::Heard(Outcome::Value(_)))
+}
+
+fn lines(record: &mut Record) -> impl Iterator<Item = &mut Line> {
+    record.lives.iter_mut().flat_map(|life| &mut life.diary)
+}
+
+fn line(record: &mut Record, wanted: impl Fn(&Deed) -> bool) -> &mut Line {
+    lines(record).find(|line| wanted(&line.deed)).expect("every run has such a line")
+}
+
+fn erase(record: &mut Record, wanted: impl Fn(&Deed) -> bool) {
+    record.lives.iter_mut().for_each(|life| life.diary.retain(|line| !wanted(&line.deed)));
+}
+
+fn replace(record: &mut Record, old: Deed, new: Deed) {
+    lines(record).filter(|line| line.deed == old).for_each(|line| line.deed = new);
+}
+
+/// Swaps the runs of the first two sends of one errand.
+fn swap_runs(record: &mut Record, wanted: fn(&Errand) -> bool) {
+    let is_run = |line: &Line, plan: &Plan| line.id == plan.id && matches!(line.deed, Deed::Ran { .. });
+    let plans =
+        record.requests.iter().filter_map(|it| if let Ask::Act(plan) = &it.ask { Some(plan) } else { None });
+    for errand in plans.flat_map(|plan| &plan.errands).filter(|errand| wanted(errand)) {
+        let diary = &mut record.lives[errand.to].diary;
+        let mut runs = errand.plans.iter().filter(|plan| plan.end == End::Return);
+        let mut next = || runs.find_map(|plan| diary.iter().position(|line| is_run(line, plan)));
+        if let (Some(first), Some(second)) = (next(), next()) {
+            return diary.swap(first, second);
+        }
+    }
+}
+
+fn committed(record: &mut Record) -> &mut Request {
+    let has = |request: &&mut Request| {
+        request
+            .outcome()
+            .is_some_and(|it| matches!(&it.answer, Answer::Result(it) if it["outcome"] == "committed"))
+    };
+    record.requests.iter_mut().find(has).expect("every run has such a settlement")
+}
+
+fn tried(request: &mut Request, form: Form) -> &mut Try {
+    request.tries.iter_mut().find(|tried| tried.form == form).expect("every key is asked about again")
+}
+
+fn tell_all(request: &mut Request, answer: &Answer) {
+    request.tries.iter_mut().for_each(|tried| tried.answer = answer.clone());
+}
+
+fn refund_a_committed_settlement(record: &mut Record) {
+    let refund = json!({"id": "", "outcome": "refunded", "applied": true});
+    tell_all(committed(record), &Answer::Result(refund));
+}
