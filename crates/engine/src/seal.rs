@@ -55,6 +55,8 @@ impl Engine {
             Output::Ack(peer, ack) => {
                 if let Some(conn) = live(peer) {
                     self.gate.hold_message(conn, Message::Ack(ack));
+                    // The kernel has taken entries, which frees credit.
+                    self.visit(conn);
                 }
             }
             Output::Close(peer, error) => {
@@ -107,7 +109,7 @@ impl Engine {
         session.has_backlog = backlog > 0;
         let can_read_more = read_bytes > 0 && backlog > 0 && link.room_bytes(buffer_bytes) > 0;
         self.is_ready |= can_read_more;
-        if can_read_more || inbox_bytes > 0 {
+        if can_read_more {
             self.visit(conn);
         }
         self.touch(conn);

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatkeep_engine::{Engine, Record, Waiting};
+use vatkeep_engine::{Record, Waiting};
 use vatkeep_store::Append;
 use vatkeep_wire::record::is_cut;
 
@@ -72,10 +72,11 @@ impl Committer {
         self.append_by_us.filter(|_| !self.kept.is_empty())
     }
 
-    pub fn append_due(&mut self, engine: &Engine, now_us: u64) {
+    /// `waiting_for` says who waits for a record or a later one; `is_idle`, that the kernel has nothing more to run.
+    pub fn append_due(&mut self, now_us: u64, waiting_for: impl Fn(u64) -> Waiting, is_idle: bool) {
         let Some(first) = self.kept.first() else { return };
         let by_us = now_us
-            + match engine.waiting_for(first.number) {
+            + match waiting_for(first.number) {
                 Waiting::Someone => 0,
                 Waiting::Bookkeeping => BOOKKEEPING_DELAY_US,
                 Waiting::NoOne => UNWAITED_DELAY_US,
@@ -86,7 +87,7 @@ impl Committer {
         }
         let is_cheap =
             std::mem::take(&mut self.kept_bytes) <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
-        let is_inline = is_cheap && self.unsynced.is_empty() && !engine.is_ready();
+        let is_inline = is_cheap && self.unsynced.is_empty() && is_idle;
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
         for (index, Record { number, bytes }) in self.kept.drain(..).enumerate() {
             let ticket = if bytes.is_empty() {
@@ -115,5 +116,94 @@ impl Committer {
 
     pub fn fail(&mut self, error: vatkeep_store::Error) {
         self.log.fail(error);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    /// Reports how each record was given to it.
+    struct Log(mpsc::Sender<&'static str>, u64);
+
+    impl Log {
+        fn ticket(&mut self, how: &'static str) -> u64 {
+            self.0.send(how).unwrap();
+            self.1 += 1;
+            self.1
+        }
+    }
+
+    impl Append for Log {
+        fn append(&mut self, _: Vec<u8>) -> u64 {
+            self.ticket("append")
+        }
+        fn append_here(&mut self, _: Vec<u8>) -> u64 {
+            self.ticket("here")
+        }
+        fn stage(&mut self, _: Vec<u8>) -> u64 {
+            self.ticket("stage")
+        }
+        fn barrier(&mut self) -> u64 {
+            self.ticket("barrier")
+        }
+        fn fail(&mut self, _: vatkeep_store::Error) {}
+    }
+
+    struct Rig(Committer, mpsc::Receiver<&'static str>, u64);
+
+    impl Rig {
+        fn new() -> Self {
+            let (sender, calls) = mpsc::channel();
+            Self(Committer::new(Box::new(Log(sender, 0))), calls, 0)
+        }
+
+        fn seal(&mut self, bytes: usize) -> &mut Self {
+            self.2 += 1;
+            self.0.take(Record { number: self.2, bytes: vec![0; bytes] }, 0);
+            self
+        }
+
+        fn turn(&mut self, now_us: u64, waiting: Waiting, is_idle: bool) -> Vec<&'static str> {
+            self.0.append_due(now_us, |_| waiting, is_idle);
+            self.1.try_iter().collect()
+        }
+    }
+
+    #[test]
+    fn records_that_no_one_waits_for_share_the_next_sync() {
+        let mut rig = Rig::new();
+        assert!(rig.seal(10).turn(0, Waiting::NoOne, true).is_empty());
+        assert!(rig.seal(10).turn(1, Waiting::Bookkeeping, true).is_empty());
+        assert_eq!(rig.seal(10).turn(2, Waiting::Someone, true), ["stage", "stage", "here"]);
+        assert_eq!(rig.0.take_durable(), None);
+        rig.0.synced(3, Duration::ZERO);
+        assert_eq!((rig.0.take_durable(), rig.0.wake_at()), (Some(3), None));
+    }
+
+    #[test]
+    fn a_kept_record_goes_when_a_read_waits_for_it_or_its_time_is_up() {
+        for (now_us, waiting) in [(1, Waiting::Someone), (UNWAITED_DELAY_US, Waiting::NoOne)] {
+            let mut rig = Rig::new();
+            rig.seal(10).turn(0, Waiting::NoOne, true);
+            assert_eq!(rig.0.wake_at(), Some(UNWAITED_DELAY_US));
+            assert_eq!(rig.turn(now_us, waiting, true), ["here"]);
+        }
+    }
+
+    #[test]
+    fn the_kernel_thread_syncs_only_when_it_would_otherwise_sleep_and_the_disk_is_quick() {
+        assert_eq!(Rig::new().seal(10).turn(0, Waiting::Someone, false), ["append"]);
+        assert_eq!(Rig::new().seal(INLINE_BYTES + 1).turn(0, Waiting::NoOne, true), ["append"]);
+        let mut rig = Rig::new();
+        rig.0.synced(0, 20 * INLINE_SYNC_TIME);
+        assert_eq!(rig.seal(10).turn(0, Waiting::Someone, true), ["append"]);
+    }
+
+    #[test]
+    fn a_read_barrier_follows_the_records_kept_before_it() {
+        assert_eq!(Rig::new().seal(10).seal(0).turn(0, Waiting::Someone, false), ["append", "barrier"]);
     }
 }

@@ -66,7 +66,8 @@ impl EventLoop {
     pub async fn run(mut self) -> Result<()> {
         let mut timer = pin!(sleep(Duration::ZERO));
         while !self.has_stopped() {
-            if self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready) {
+            let has_work = self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready);
+            if has_work || !self.inputs.is_empty() {
                 yield_now().await;
             } else {
                 self.wait(timer.as_mut()).await;

@@ -149,7 +149,11 @@ impl Running {
         if !may_work {
             self.committer.hurry();
         }
-        self.committer.append_due(&self.engine, now.steady_us);
+        self.committer.append_due(
+            now.steady_us,
+            |number| self.engine.waiting_for(number),
+            !self.engine.is_ready(),
+        );
         self.open_gate()
     }
 

@@ -53,7 +53,19 @@ async fn an_empty_store_runs_only_as_a_new_incarnation_and_only_once() {
 }
 
 #[tokio::test]
-async fn a_backup_taken_under_load_is_fenced_because_its_peer_has_seen_more() {
+async fn the_store_of_an_incarnation_that_has_ended_is_refused() {
+    let bank = Bank::open().await;
+    let to = bank.network.root().join("backup");
+    bank.network.admin(1).node(NodeCommand::Backup { to: to.clone() }).await.unwrap();
+    bank.network.wipe(1).unwrap();
+    bank.network.new_incarnation(1).unwrap();
+    bank.network.start_all().await.unwrap();
+    bank.network.wipe(1).unwrap();
+    vatkeep_node::restore(&bank.dir(1), &to).unwrap();
+    assert!(refusal(&bank.dir(1)).await.contains("which ended when"));
+}
+
+#[tokio::test] async fn a_backup_taken_under_load_is_fenced_because_its_peer_has_seen_more() {
     let bank = Bank::open().await;
     let to = bank.network.root().join("backup");
     bank.under_load(bank.network.admin(1).node(NodeCommand::Backup { to: to.clone() })).await.unwrap();

@@ -1,4 +1,4 @@
-use vatkeep_engine::Options;
+use vatkeep_engine::{Options, Waiting};
 use vatkeep_kernel::{Request, admin::Command};
 
 use crate::support::World;
@@ -73,4 +73,21 @@ fn cranks_stop_while_too_much_is_unsynced_and_start_again_by_themselves() {
     world.turn(1);
     world.run(5);
     assert!(calls.iter().all(|&call| world.is_fulfilled(0, call)));
+}
+
+#[test]
+fn the_driver_is_told_when_no_one_waits_for_a_record() {
+    let mut world = World::connected();
+    world.call(0);
+    world.run(10);
+    world.members[0].is_syncing = false;
+    let next = world.members[0].records.len() as u64 + 1;
+    world.members[0].engine.kernel_mut().record_action("something".into());
+    world.turn(0);
+    assert_eq!(
+        (world.members[0].engine.is_synced(), world.members[0].engine.waiting_for(next)),
+        (false, Waiting::NoOne)
+    );
+    world.request(0, status());
+    assert_eq!(world.members[0].engine.waiting_for(next), Waiting::Someone);
 }

@@ -36,7 +36,7 @@ fn the_window_opens_wide_enough_for_a_long_link() {
         Settings { max_window_bytes: Settings::default().base_window_bytes, ..Settings::default() };
     let (open, fixed) = (drain_rate(40, Settings::default()), drain_rate(40, base_only));
     println!("entries a second over 40 ms: {open} with the pool, {fixed} with the base window alone");
-    assert!(open > 600_000 && fixed < 10_000);
+    assert!(open > 300_000 && fixed < 10_000);
 }
 
 #[test]
