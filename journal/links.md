@@ -14,13 +14,18 @@ time, with 180-byte entries, so they show what the window allows and nothing abo
 | fixed, 64 KiB | 9,100 | 18 MiB |
 | fixed, 1 MiB | 120,900 | 299 MiB |
 | fixed, 8 MiB | 916,000 | 2,399 MiB |
-| **64 KiB each, plus a share of a 24 MiB pool** | 917,500 | 43 MiB |
+| 64 KiB each, plus up to 8 MiB from a pool of 24 | 917,500 | 43 MiB |
+| **64 KiB each, plus up to 4 MiB from a pool of 16** | 498,000 | 34 MiB |
 
 The fixed rows are the shipped code with `base_window_bytes = max_window_bytes`; their hub figure is one link's, times 300.
 
+The larger pool came first, on the guess that a window can only be too small. But the receiver is the bottleneck of a
+drain, so the window is always full, and a reset loses all of it: `bench backlog` with its ten resets had a `wire_ratio`
+of 1.11, against a limit of 1.1.
+
 Three details came from asking how the pool could be beaten.
 
-- Credit cannot be taken back, so peers that were each busy once would each keep 8 MiB and could later flood together.
+- Credit cannot be taken back, so peers that were each busy once would each keep MiBs and could later flood together.
   An idle sender therefore forfeits its surplus, and lent credit counts against the pool until then.
 - An entry may be 4 MiB, far more than a 300th of the pool. Letting a sender overshoot by one entry is simplest, but
   allows 1.2 GiB. The sender instead asks (`Need`) and waits its turn for a second allowance. It costs one round trip
