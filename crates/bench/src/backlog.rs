@@ -72,7 +72,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
         Backlog { args, roots: rig.roots(0..peers.end).await?, rig: rig.clone(), peers: peers.clone() };
     let senders = if args.inbound { peers.clone() } else { 0..1 };
 
-    let needed_bytes = backlog.bytes_per_call().await?;
+    let needed_bytes = backlog.sample(args.calls.div_ceil(30)).await?;
     report.figure("wire_bytes_per_call", needed_bytes);
     let (flows, new) = (backlog.flows().await?, backlog.flow(1).await?);
     let mut bystanders = Bystanders::start(&args.bystanders, &rig).await?;
@@ -126,7 +126,11 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     report.at_most("max_rss_mib", rig.peak_rss_mib(0..peers.end), 256.0);
     rig.check_tables().await?;
     report.figure("disk_full_mib", disk_full_mib);
-    report.figure("disk_after_mib", disk_mib()?);
+    let disk_after_mib = disk_mib()?;
+    report.figure("disk_after_mib", disk_after_mib);
+    // The space need not be given back, but then a later backlog must fit in it.
+    backlog.sample(args.calls.div_ceil(6)).await?;
+    report.figure("disk_growth_in_next_backlog_mib", disk_mib()? - disk_after_mib);
     Ok(())
 }
 
@@ -154,11 +158,12 @@ impl Backlog<'_> {
         self.rig.proxy.bytes(Ends::All, Ends::All)
     }
 
-    /// The sample waits behind a refusal, which leaves nothing in a socket to be sent twice.
-    async fn bytes_per_call(&self) -> Result<f64> {
+    /// Fills and drains a backlog with no cuts, and returns the bytes that each call took on the wire. It waits
+    /// behind a refusal, which leaves nothing in a socket to be sent twice.
+    async fn sample(&self, calls: u64) -> Result<f64> {
         let flow = self.flow(1).await?;
         let down = self.rig.proxy.refuse(end(0), end(1));
-        self.fill(std::slice::from_ref(&flow), self.args.calls.div_ceil(30), None).await?;
+        self.fill(std::slice::from_ref(&flow), calls, None).await?;
         let before = self.wire_bytes();
         drop(down);
         until("the sample has drained", async || Ok(flow.tally().await?.waiting() == 0)).await?;
