@@ -140,5 +140,5 @@ pub async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
     };
     let keyed =
         asked.iter_mut().filter(|it| !it.home.lost.load(Relaxed) && !matches!(it.request.ask, Ask::Peek));
-    stream::iter(keyed).for_each_concurrent(500, |asked| again(asked)).await;
+    stream::iter(keyed).for_each_concurrent(500, again).await;
 }
