@@ -14,6 +14,7 @@ use crate::{
 };
 
 const TURN_NS: u64 = 40_000;
+const CAUGHT_UP_ENTRIES: u64 = 32;
 /// What any step costs, besides its cranks and rows.
 const STEP_NS: u64 = 300;
 /// What it costs a job to handle one row.
@@ -43,11 +44,14 @@ enum Class {
     Long,
     /// Also any source whose last step overran its turn.
     Bulk,
+    /// Peers that have yet to clear what built up before they connected. By backlog alone, a peer with live traffic
+    /// that once fell behind would join hundreds of these, and never again get the share that it needs to leave.
+    CatchingUp,
     Background,
 }
 
 impl Class {
-    const COUNT: usize = 5;
+    const COUNT: usize = 6;
 
     fn of(source: Source, waiting_entries: u64, debt_ns: u64) -> Self {
         match source {
@@ -101,6 +105,14 @@ impl Scheduler {
             let queue = &mut self.queues[account.class as usize];
             queue.charged_ns = queue.charged_ns.max(self.floor_ns);
             queue.ready.push_back(source);
+        }
+    }
+
+    /// A peer has connected with this much waiting.
+    pub fn connected(&mut self, pair: PairId, waiting_entries: u64) {
+        if waiting_entries >= CAUGHT_UP_ENTRIES {
+            let new = Account { ready: false, debt_ns: 0, class: Class::CatchingUp };
+            self.accounts.entry(Source::Peer(pair)).or_insert(new).class = Class::CatchingUp;
         }
     }
 
@@ -186,7 +198,7 @@ impl Kernel {
         scheduler.queues[account.class as usize].charged_ns += spent_ns * account.class.price();
         account.debt_ns = (debt + spent_ns).saturating_sub(TURN_NS);
         // Paying off a debt, or finding nothing to do, says nothing about the next step.
-        if steps > 0 {
+        if steps > 0 && (account.class != Class::CatchingUp || waiting_entries < CAUGHT_UP_ENTRIES) {
             account.class = Class::of(source, waiting_entries, account.debt_ns);
         }
         account.ready = false;

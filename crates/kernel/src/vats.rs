@@ -254,13 +254,18 @@ impl Kernel {
         }
     }
 
-    /// Ends the step of a peer or client. If that gave a vat a task, the same source pays for running one.
+    /// Ends the step of a peer or client. If that gave a vat a task, the same source pays for running two.
     pub(crate) fn pay_for_queued(&mut self) {
         self.finish_step();
         if let Some(id) = self.vats.last_queued.take()
             && self.is_brisk(id)
         {
-            self.run_next_task(id);
+            // Running only one would leave a queue as long as it ever was, and every task in it stored and reread.
+            for _ in 0..2 {
+                if self.run_next_task(id) {
+                    self.finish_step();
+                }
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use crate::{
     admin::{AdminError, Answer, AuditReport, JobInfo},
     peers::Tally,
     schedule::Source,
-    state::{Kind, ObjectId, Slot},
+    state::{Kind, ObjectId, PairId, Slot},
 };
 
 /// A recount first sums holds into this many buckets, and counts exactly only in those that do not balance.
@@ -22,12 +22,17 @@ const BUCKETS: u64 = 1 << 16;
 /// How many steps back from an object, and how many holders, `why` looks at.
 const MAX_WHY_DEPTH: usize = 64;
 const MAX_WHY_HOLDERS: usize = 100_000;
+/// A pair's calls wait behind its comparison, which waits behind those of every other pair under way.
+const PAIRS_AT_ONCE: usize = 8;
 
 struct Audit {
     /// `None` once the operator has gone.
     request: Option<RequestId>,
     /// Comparisons and recounts that have yet to finish.
     parts: usize,
+    /// Pairs that wait their turn. One starts whenever fewer than `most_running` parts are under way.
+    unstarted: Vec<PairId>,
+    most_running: usize,
     peers: u64,
     rows_recounted: u64,
     tally: Tally,
@@ -129,15 +134,21 @@ impl Kernel {
         let id = self.next_id();
         // One part more than there are, so that an audit of nothing ends the same way as any other.
         let parts = 2 * pairs.len() + usize::from(recount) + 1;
+        let peers = pairs.len() as u64;
+        // A peer that is away may stay away, and must not keep the others waiting.
+        let (unstarted, away): (Vec<_>, Vec<_>) =
+            pairs.into_iter().partition(|pair| self.peers[*pair].link.is_some());
         let audit = Audit {
             request: Some(request),
             parts,
-            peers: pairs.len() as u64,
+            unstarted,
+            most_running: 2 * (away.len() + PAIRS_AT_ONCE),
+            peers,
             rows_recounted: 0,
             tally: Tally::default(),
         };
         self.audits.open.insert(id, audit);
-        pairs.into_iter().for_each(|pair| self.audit_pair(pair, id));
+        away.into_iter().for_each(|pair| self.audit_pair(pair, id));
         if recount {
             self.add_walk(Purpose::Balance { audit: id, sums: vec![0; BUCKETS as usize], rows: 0 });
         }
@@ -149,7 +160,17 @@ impl Kernel {
         let Some(audit) = self.audits.open.get_mut(&id) else { return };
         audit.tally.add(tally);
         audit.parts -= 1;
-        if audit.parts == 0
+        while let Some(audit) = self.audits.open.get_mut(&id)
+            && audit.parts - 2 * audit.unstarted.len() < audit.most_running
+            && let Some(pair) = audit.unstarted.pop()
+        {
+            if self.peers[pair].has_ended() {
+                audit.parts -= 2;
+            } else {
+                self.audit_pair(pair, id);
+            }
+        }
+        if self.audits.open[&id].parts == 0
             && let Some(Audit { request: Some(request), peers, rows_recounted, tally, .. }) =
                 self.audits.open.remove(&id)
         {

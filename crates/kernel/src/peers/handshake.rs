@@ -75,6 +75,7 @@ impl Kernel {
             expected: pair.row.received + 1,
             acknowledged: None,
             backlog: 0,
+            has_received: false,
             shortest_outbox: pair.outbox().entries,
         });
         self.reconcile_on_connect(id);

@@ -66,9 +66,13 @@ impl Kernel {
         {
             return Err(LinkError::Violation("a batch does not hold the entries that it counts".to_owned()));
         }
+        let is_first = !std::mem::replace(&mut link.has_received, true);
         link.expected += u64::from(batch.count);
         link.inbox_bytes += batch.entries.len();
         link.inbox.push_back(batch);
+        if is_first {
+            self.scheduler.connected(id, self.peers[id].waiting_entries());
+        }
         self.scheduler.wake(Source::Peer(id));
         Ok(())
     }

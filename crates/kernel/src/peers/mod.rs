@@ -45,6 +45,7 @@ pub(crate) struct Link {
     acknowledged: Option<u64>,
     /// Entries that the peer says it has yet to send.
     backlog: u64,
+    has_received: bool,
     /// The fewest entries that the outbox has had during this connection.
     shortest_outbox: u64,
 }
