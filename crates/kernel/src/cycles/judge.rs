@@ -1,6 +1,6 @@
 //! Judging a trace's graph. Each kernel is believed only about its own nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use petgraph::{
     Direction,
@@ -183,8 +183,8 @@ impl Graph {
         ours.map(|node| (self.graph[node].number, fate(node.index()))).collect()
     }
 
-    /// Those of `us`'s promises that could not settle even if everything outside their own cycle did.
-    pub fn deadlocked(mut self, us: Party) -> BTreeSet<u64> {
+    /// Each of `us`'s promises that is on a cycle, and whether it could not settle even if all outside the cycle did.
+    pub fn deadlocked(mut self, us: Party) -> BTreeMap<u64, bool> {
         self.join();
         let mut component = vec![0; self.graph.node_count()];
         for (number, nodes) in kosaraju_scc(&self.graph).into_iter().enumerate() {
@@ -216,8 +216,9 @@ impl Graph {
                 needed[waiter.index()] = needed[waiter.index()].saturating_sub(1);
             }
         }
-        let stuck =
-            self.graph.node_indices().filter(|node| needed[node.index()] > 0).map(|node| &self.graph[node]);
-        stuck.filter(|node| node.party == us).map(|node| node.number).collect()
+        let is_on_cycle = |node| self.graph.neighbors(node).any(|other| together(node, other));
+        let ours =
+            self.graph.node_indices().filter(|node| self.graph[*node].party == us && is_on_cycle(*node));
+        ours.map(|node| (self.graph[node].number, needed[node.index()] > 0)).collect()
     }
 }

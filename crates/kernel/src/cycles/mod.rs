@@ -7,12 +7,10 @@
 
 mod explore;
 mod judge;
+mod rounds;
 mod tracer;
 
-use crate::{
-    Kernel,
-    state::{Slot, Table},
-};
+use crate::{Kernel, state::Slot};
 
 /// What a trace looks for.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -21,27 +19,13 @@ enum Quarry {
     Deadlock,
 }
 
-/// Our way through one table of suspects.
-struct Round {
-    cursor: Slot,
-    /// When to look at the next batch.
-    due_us: u64,
-}
-
-impl Default for Round {
-    fn default() -> Self {
-        Self { cursor: Slot::FIRST, due_us: 0 }
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Cycles {
     /// Our parts of traces: at most one for each tracer.
     sessions: Vec<explore::Session>,
     /// The trace that we are running.
     trace: Option<tracer::Tracer>,
-    garbage: Round,
-    deadlocks: Round,
+    rounds: rounds::Rounds,
     /// A suspect whose batch was too large to explore, to be tried alone.
     alone: Option<Slot>,
     /// Our objects and promises that were found to be garbage, and have yet to be emptied.
@@ -54,13 +38,6 @@ impl Cycles {
     pub fn touch(&mut self, slot: Slot) {
         for session in &mut self.sessions {
             session.touch(slot);
-        }
-    }
-
-    fn round(&mut self, quarry: Quarry) -> &mut Round {
-        match quarry {
-            Quarry::Garbage => &mut self.garbage,
-            Quarry::Deadlock => &mut self.deadlocks,
         }
     }
 }
@@ -83,13 +60,7 @@ impl Kernel {
         if self.pending_mut(id).is_some_and(|pending| !std::mem::replace(&mut pending.waiter, true)) {
             self.db.waiters.create(id.into(), self.clock.uptime_ms());
         }
-    }
-
-    fn suspects_of(&mut self, quarry: Quarry) -> &mut Table<Slot, u64> {
-        match quarry {
-            Quarry::Garbage => &mut self.db.suspects,
-            Quarry::Deadlock => &mut self.db.waiters,
-        }
+        self.note_new_wait(id);
     }
 
     pub(crate) fn next_trace_us(&self) -> Option<u64> {
@@ -97,13 +68,7 @@ impl Kernel {
         let own = match &cycles.trace {
             _ if !cycles.condemned.is_empty() => Some(0),
             Some(trace) => Some(trace.due_us()),
-            None => {
-                let garbage = (!self.db.suspects.is_empty()).then_some(cycles.garbage.due_us);
-                garbage
-                    .into_iter()
-                    .chain((!self.db.waiters.is_empty()).then_some(cycles.deadlocks.due_us))
-                    .min()
-            }
+            None => self.next_pile().map(|(due_us, _)| due_us),
         };
         own.into_iter().chain(cycles.sessions.iter().map(|session| session.expires_us)).min()
     }
@@ -118,12 +83,8 @@ impl Kernel {
         if self.cycles.trace.is_some() {
             return self.advance_tracer();
         }
-        let mut due = [Quarry::Deadlock, Quarry::Garbage];
-        due.sort_by_key(|quarry| self.cycles.round(*quarry).due_us);
-        let due = due
-            .into_iter()
-            .find(|quarry| self.cycles.round(*quarry).due_us <= now && !self.suspects_of(*quarry).is_empty());
-        due.map(|quarry| self.begin_trace(quarry)).is_some()
+        let due = self.next_pile().filter(|(due_us, _)| *due_us <= now);
+        due.map(|(_, pile)| self.begin_trace(pile)).is_some()
     }
 
     /// Breaks our own part of a garbage cycle. Ordinary counting and drops do the rest.

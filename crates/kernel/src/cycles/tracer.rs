@@ -1,7 +1,7 @@
 //! Running a trace: choosing suspects, asking each kernel on the path, and acting on the verdict.
 //!
 //! A kernel that does not answer only makes its own nodes doubtful, so one cut does not stop other cycles from
-//! being collected. Between traces the collector rests in proportion to what the last one cost.
+//! being collected.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,10 +15,10 @@ use super::{
     Quarry,
     explore::MAX_NODES,
     judge::{Fate, Graph},
+    rounds::Pile,
 };
 use crate::{
     Kernel,
-    schedule::ROW_NS,
     state::{Decider, PairId, PromiseId, Slot},
 };
 
@@ -28,9 +28,6 @@ const BATCH_NODES: usize = 1 << 16;
 const ANSWER_US: u64 = 5_000_000;
 /// A peer with more entries than this waiting for it would not answer in time.
 const MAX_BACKLOG: u64 = 200_000;
-/// The rest after a trace, as a multiple of its cost: short while traces find something, and long while they do not.
-const FRUITFUL_REST: u64 = 3;
-const FRUITLESS_REST: u64 = 300;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
@@ -55,7 +52,7 @@ struct Member {
 
 pub(super) struct Tracer {
     id: u64,
-    quarry: Quarry,
+    pile: Pile,
     suspects: Vec<Slot>,
     limit: usize,
     members: BTreeMap<Party, Member>,
@@ -84,9 +81,10 @@ impl Tracer {
 }
 
 impl Kernel {
-    pub(super) fn begin_trace(&mut self, quarry: Quarry) {
+    pub(super) fn begin_trace(&mut self, pile: Pile) {
+        let quarry = pile.quarry();
         let alone = self.cycles.alone.take_if(|_| quarry == Quarry::Garbage);
-        let mut suspects = alone.map_or_else(|| self.next_suspects(quarry), |slot| vec![slot]);
+        let mut suspects = alone.map_or_else(|| self.next_suspects(pile), |slot| vec![slot]);
         let looked_at = suspects.len();
         if quarry == Quarry::Garbage {
             suspects.retain(|slot| {
@@ -98,16 +96,13 @@ impl Kernel {
         }
         if suspects.is_empty() {
             // Acquitting on sight finds no garbage either.
-            let rest_us = FRUITLESS_REST * ROW_NS * looked_at as u64 / 1000;
-            let round = self.cycles.round(quarry);
-            round.due_us = round.due_us.max(self.clock.now.steady_us + rest_us);
-            return;
+            return self.rest_pile(pile, looked_at, false);
         }
         let (id, limit) = (self.secrets.random(), if alone.is_some() { MAX_NODES } else { BATCH_NODES });
         self.begin_session(None, id, quarry, limit, &suspects);
         self.cycles.trace = Some(Tracer {
             id,
-            quarry,
+            pile,
             suspects,
             limit,
             members: [(self.own_party(), Member { pair: None, part: Part::More, seeds: Vec::new() })].into(),
@@ -117,24 +112,6 @@ impl Kernel {
             truncated: false,
             confirming: false,
         });
-    }
-
-    /// The next batch of suspects that are old enough.
-    fn next_suspects(&mut self, quarry: Quarry) -> Vec<Slot> {
-        let (limit, wait_ms) = (4 * self.limits.slice_rows, self.limits.suspect_ms);
-        let (cursor, uptime_ms) = (self.cycles.round(quarry).cursor, self.clock.uptime_ms());
-        let mut suspects = Vec::new();
-        let next = self.suspects_of(quarry).slice(&cursor, limit, |slot, since_ms| {
-            suspects.extend((since_ms.saturating_add(wait_ms) <= uptime_ms).then_some(*slot));
-        });
-        self.scheduler.spend_rows(limit / 4 + suspects.len());
-        let rest_us = match next {
-            Some(_) => FRUITFUL_REST * ROW_NS * limit as u64 / 1000,
-            None => wait_ms.saturating_mul(1000).max(1000),
-        };
-        let due_us = self.clock.now.steady_us.saturating_add(rest_us);
-        *self.cycles.round(quarry) = super::Round { cursor: next.unwrap_or(Slot::FIRST), due_us };
-        suspects
     }
 
     pub(super) fn advance_tracer(&mut self) -> bool {
@@ -238,14 +215,11 @@ impl Kernel {
         }
         self.scheduler.spend_rows(trace.facts / 2);
         let graph = std::mem::take(&mut trace.graph);
-        let fruitful = match trace.quarry {
+        let fruitful = match trace.pile.quarry() {
             Quarry::Garbage => self.condemn(&trace, &graph.judge_garbage(us)),
             Quarry::Deadlock => self.break_deadlocks(&trace, &graph.deadlocked(us)),
         };
-        let rest_us =
-            trace.facts as u64 * ROW_NS * if fruitful { FRUITFUL_REST } else { FRUITLESS_REST } / 1000;
-        let round = self.cycles.round(trace.quarry);
-        round.due_us = round.due_us.max(self.clock.now.steady_us + rest_us);
+        self.rest_pile(trace.pile, trace.facts, fruitful);
     }
 
     fn condemn(&mut self, trace: &Tracer, fates: &BTreeMap<u64, Fate>) -> bool {
@@ -273,11 +247,22 @@ impl Kernel {
     }
 
     /// Only a promise's decider settles it, and every cycle has a suspect that some kernel decides.
-    fn break_deadlocks(&mut self, trace: &Tracer, stuck: &BTreeSet<u64>) -> bool {
-        let before = self.counters.promise_cycles;
-        for id in
-            trace.suspects.iter().map(|slot| PromiseId(slot.number())).filter(|id| stuck.contains(&id.0))
-        {
+    fn break_deadlocks(&mut self, trace: &Tracer, on_cycles: &BTreeMap<u64, bool>) -> bool {
+        let (before, mut is_incomplete) = (self.counters.promise_cycles, false);
+        for (party, _) in trace.members.iter().filter(|(_, member)| member.part == Part::Silent) {
+            let is_connected = self.peers.find(*party).is_some_and(|pair| self.peers[pair].link.is_some());
+            is_incomplete |= is_connected;
+            self.cycles.rounds.has_missed_a_peer |= !is_connected;
+        }
+        for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
+            let is_stuck = on_cycles.get(&id.0).copied();
+            if is_stuck != Some(true) {
+                // A cycle that has a way out, or that changed as we looked, can become stuck with no new wait.
+                if is_stuck.is_some() || is_incomplete && trace.pile == Pile::NewWaits {
+                    self.note_new_wait(id);
+                }
+                continue;
+            }
             let effect = match self.decider(id) {
                 Some(Decider::Behind(_)) => Effect::DidNotRun,
                 Some(Decider::Suspended(_) | Decider::Follows(_)) => Effect::Ran,

@@ -79,6 +79,7 @@ impl Kernel {
             shortest_outbox: pair.outbox().entries,
         });
         self.reconcile_on_connect(id);
+        self.retrace_waiters();
         Ok(())
     }
 

@@ -153,6 +153,7 @@ impl Run {
         self.memory.borrow_mut().is_healed = true;
         world.stage.borrow_mut().mood.calm = true;
         world.mend();
+        world.spread_retirements();
         if world.has_heard_rogue() {
             world.all_kernels().for_each(|kernel| world.order_retirement(kernel, world.rogue()));
         }

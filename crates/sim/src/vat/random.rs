@@ -257,15 +257,21 @@ impl Actor<'_, '_> {
                 self.vat.notify(taker, "take", &[given], task);
             }
             Action::Wander => {
-                // Makes a ring of objects in two vats, which only a traveller's latest message keeps alive.
+                // Makes a ring of objects in three vats, which only a traveller's latest message keeps alive.
                 self.energy = self.energy.checked_sub(2)?;
-                let (friend, steps, object) = (self.friend(), self.below(12), self.vat.create(&[]));
-                let close_ring = self.vat.script(move |vat| {
-                    let (other, own) = (vat.args[0], vat.create(&vat.args.clone()));
-                    vat.notify(other, "wander", &[own], Task::Wander(steps));
+                let (second, third, steps) = (self.friend(), self.friend(), self.below(12));
+                let close = self.vat.script(move |vat| {
+                    let own = vat.create(&[vat.args[1]]);
+                    vat.notify(vat.args[0], "wander", &[own], Task::Wander(steps));
                     Finish::DONE
                 });
-                self.vat.notify(friend, "ring", &[object], close_ring);
+                let extend = self.vat.script(move |vat| {
+                    let own = vat.create(&[vat.args[0]]);
+                    vat.notify(vat.args[1], "ring", &[vat.args[0], own], close);
+                    Finish::DONE
+                });
+                let first = self.vat.create(&[]);
+                self.vat.notify(second, "ring", &[first, third], extend);
             }
             Action::Create => {
                 let refs = self.some_to_keep();

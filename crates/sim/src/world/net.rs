@@ -103,7 +103,9 @@ impl World {
 
     fn transmit(&mut self, from: usize, bytes: Vec<u8>) {
         self.fingerprint.write(&bytes);
-        let earliest_us = self.now_us + self.latency_us();
+        let kernels = [from, from ^ 1].map(|end| self.machines[self.net.ends[end].machine].kernel);
+        let detour_us = if kernels == [0, 1] { self.setup.detour_us } else { 0 };
+        let earliest_us = self.now_us + self.latency_us() + detour_us;
         let end = &mut self.net.ends[from ^ 1];
         end.inbound_bytes += bytes.len();
         end.inbound.push_back((earliest_us, bytes));

@@ -209,6 +209,18 @@ impl World {
         self.operator.has_heard_rogue
     }
 
+    /// Parts everyone from each kernel that anyone has retired. A trace asks each kernel on its path directly, so it
+    /// cannot see a cycle through two that live on and will never speak again.
+    pub(crate) fn spread_retirements(&mut self) {
+        let rogue = self.rogue();
+        let parted = self.operator.retired.iter().map(|&(a, b)| a.max(b)).filter(|&gone| gone != rogue);
+        for gone in parted.collect::<Vec<_>>() {
+            self.operator
+                .retired
+                .extend(self.all_kernels().filter(|&other| other != gone).map(|other| (other, gone)));
+        }
+    }
+
     /// Has each side of a retirement retire the other, also if a lost disk has made it forget.
     pub(crate) fn complete_retirements(&mut self) {
         for (a, b) in self.operator.retired.clone() {

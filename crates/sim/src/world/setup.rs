@@ -13,6 +13,8 @@ pub struct Setup {
     /// One way.
     pub latency_us: u64,
     pub jitter_us: u64,
+    /// How much longer it takes from the first kernel to the second, so that paths through a third can overtake.
+    pub detour_us: u64,
     pub socket_bytes: usize,
     /// The longest that a sync takes.
     pub sync_us: u64,
@@ -34,6 +36,7 @@ impl Default for Setup {
             store: vatkeep_store::Options::tiny(),
             latency_us: 1000,
             jitter_us: 200,
+            detour_us: 0,
             socket_bytes: 1 << 16,
             sync_us: 500,
             checkpoint_us: 2000,
@@ -53,6 +56,7 @@ impl Setup {
             kernels: one_of(rng, [2, 3, 3, 3, 4, 4, 5]),
             latency_us: one_of(rng, [50, 1000, 5000, 20_000]),
             jitter_us: one_of(rng, [10, 500, 4000]),
+            detour_us: one_of(rng, [0, 20_000, 100_000]),
             socket_bytes: one_of(rng, [2000, 1 << 16, 1 << 16]),
             sync_us: one_of(rng, [100, 2000, 15_000]),
             checkpoint_us: one_of(rng, [500, 20_000, 200_000]),

@@ -196,6 +196,44 @@ fn a_cycle_whose_one_holder_keeps_moving_survives() {
 }
 
 #[test]
+fn a_cycle_survives_while_its_only_use_is_stuck_between_two_kernels_that_both_answer_the_tracer() {
+    for is_from_its_home in [false, true] {
+        let (mut world, vats @ [a, b, c]) = World::of(1);
+        let (first, b_root) = (ring(&mut world, &vats), world.introduce(b, c));
+        let kept = std::rc::Rc::new(std::cell::Cell::new(first));
+        // The ring runs from A to B to C. C sends B its own object, or B calls C's with it.
+        let slot = kept.clone();
+        let at_c = world.script(move |vat| {
+            slot.set(vat.keep(vat.this));
+            Finish::DONE
+        });
+        let at_b = world.script(move |vat| {
+            vat.keep(vat.held[0]);
+            Finish::with(vat.call(vat.held[0], "step", &[], at_c))
+        });
+        let at_a = world.script(move |vat| Finish::with(vat.call(vat.held[0], "step", &[], at_b)));
+        let call = world.send(a, first, "step", &[], at_a);
+        world.run_until_settled();
+        let third = kept.get();
+        let (sender, taker) = if is_from_its_home { (c, b) } else { (b, c) };
+        world.forget(taker, third);
+        world.run_for_ms(60_000);
+
+        world.cut(b.kernel, c.kernel);
+        give(&mut world, sender, if is_from_its_home { b_root } else { third }, third);
+        world.forget(sender, third);
+        world.run_for_ms(60_000);
+        [first, call].into_iter().for_each(|id| world.forget(a, id));
+        world.run_for_ms(60_000);
+        world.heal();
+        world.run_until_settled();
+
+        assert!(walk(&mut world, taker, third, 6));
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
 fn collection_resumes_after_a_cut_and_a_crash_at_any_moment() {
     for moment_ms in (0..8000).step_by(250) {
         let (mut world, vats) =
@@ -263,6 +301,36 @@ fn calls_that_wait_on_each_other_through_five_kernels_are_woken_by_a_cycle_rejec
 
     assert!(world.outcome(call).is_some() && world.counters().get("Cycle") > 0);
     world.assert_all_is_collected();
+}
+
+#[test]
+fn a_new_cycle_is_rejected_in_time_among_three_hundred_thousand_calls_that_rightly_wait() {
+    let (mut world, [a, b]) = large_world();
+    let release = open(&mut world, a, Some(DAY_S));
+    let hold = world.script(move |vat| Finish::with(vat.get(release)));
+    for _ in 0..30 {
+        world.crank(a, move |vat| (0..10_000).for_each(|_| _ = vat.call(vat.root, "hold", &[], hold)));
+        world.run_until_quiet();
+    }
+    world.run_for_ms(300_000);
+    let faults: [fn(&mut World, usize); 3] = [
+        |_, _| {},
+        World::lose_power_and_recover,
+        |world, kernel| {
+            world.isolate(kernel);
+            world.run_for_ms(300_000);
+            world.heal();
+        },
+    ];
+
+    for fault in faults {
+        // The call that waits for its own result runs in the crowded kernel, and the other only relays.
+        let call = knot(&mut world, &[a, b, a], None);
+        world.run_until_quiet();
+        fault(&mut world, a.kernel);
+
+        assert!(world.run_until(60_000, |world| world.outcome(call).is_some()));
+    }
 }
 
 #[test]

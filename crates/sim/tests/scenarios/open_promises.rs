@@ -62,7 +62,7 @@ fn a_restart_rejects_a_promise_left_open_behind_the_resolutions_already_committe
     fulfil(&mut world, b, promise, None);
     world.lose_power_and_recover(b.kernel);
     world.heal();
-    assert!(world.run_until(60_000, |world| world.outcome(left_open).is_some()));
+    assert!(world.run_until(5000, |world| world.outcome(left_open).is_some()));
 
     assert_eq!(world.outcome(resolved), FULFILLED);
     assert_eq!(world.outcome(left_open), rejected(Code::PeerRestarted { state_lost: false }, Effect::Ran));

@@ -1,0 +1,137 @@
+//! Which suspects to trace next, and how long to rest in between.
+//!
+//! Each table of suspects is gone through in rounds, slowly while that finds nothing. Millions of calls may rightly
+//! wait for days, so a round alone would be late for a new promise cycle. But the wait that closes a cycle is always
+//! a new one, so each new wait is also traced once, soon. That list is only in memory; whenever it may have missed
+//! something, the rounds hurry instead.
+
+use std::collections::VecDeque;
+
+use super::Quarry;
+use crate::{
+    Kernel,
+    schedule::ROW_NS,
+    state::{PromiseId, Slot},
+};
+
+/// The rest after a trace, as a multiple of its cost: short while traces find something, and long while they do not.
+const SHORT_REST: u64 = 3;
+const LONG_REST: u64 = 300;
+const MAX_NEW_WAITS: usize = 1 << 19;
+/// The round that is under way, and one whole one.
+const HURRIED_ROUNDS: u8 = 2;
+
+/// Where a trace's suspects come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pile {
+    NewWaits,
+    Waiters,
+    Garbage,
+}
+
+impl Pile {
+    pub fn quarry(self) -> Quarry {
+        if self == Self::Garbage { Quarry::Garbage } else { Quarry::Deadlock }
+    }
+}
+
+pub(super) struct Rounds {
+    /// For each pile, when to take its next batch, and where its round has got to.
+    due_us: [u64; 3],
+    cursors: [Slot; 3],
+    /// Each with the time from which it is old enough to trace.
+    new_waits: VecDeque<(u64, PromiseId)>,
+    hurried_rounds: u8,
+    /// A trace of waiters has gone without a peer that was away.
+    pub has_missed_a_peer: bool,
+}
+
+impl Default for Rounds {
+    fn default() -> Self {
+        Self {
+            due_us: [0; 3],
+            cursors: [Slot::FIRST; 3],
+            new_waits: VecDeque::new(),
+            hurried_rounds: HURRIED_ROUNDS,
+            has_missed_a_peer: false,
+        }
+    }
+}
+
+impl Kernel {
+    pub(super) fn note_new_wait(&mut self, id: PromiseId) {
+        let rounds = &mut self.cycles.rounds;
+        if rounds.new_waits.len() < MAX_NEW_WAITS {
+            let ripe_us =
+                self.clock.now.steady_us.saturating_add(self.limits.suspect_ms.saturating_mul(1000));
+            rounds.new_waits.push_back((ripe_us, id));
+        } else {
+            rounds.hurried_rounds = HURRIED_ROUNDS;
+        }
+    }
+
+    /// A peer has connected.
+    pub(crate) fn retrace_waiters(&mut self) {
+        if std::mem::take(&mut self.cycles.rounds.has_missed_a_peer) {
+            self.cycles.rounds.hurried_rounds = HURRIED_ROUNDS;
+        }
+    }
+
+    /// The pile that is due first, and when.
+    pub(super) fn next_pile(&self) -> Option<(u64, Pile)> {
+        let Rounds { due_us, new_waits, .. } = &self.cycles.rounds;
+        let piles = [
+            (new_waits.front().map(|(ripe_us, _)| *ripe_us), Pile::NewWaits),
+            ((!self.db.waiters.is_empty()).then_some(0), Pile::Waiters),
+            ((!self.db.suspects.is_empty()).then_some(0), Pile::Garbage),
+        ];
+        let due =
+            piles.into_iter().filter_map(|(ripe_us, pile)| Some((ripe_us?.max(due_us[pile as usize]), pile)));
+        due.min_by_key(|(at_us, _)| *at_us)
+    }
+
+    /// The pile's next batch of suspects that are old enough.
+    pub(super) fn next_suspects(&mut self, pile: Pile) -> Vec<Slot> {
+        let (limit, wait_ms, now_us) =
+            (4 * self.limits.slice_rows, self.limits.suspect_ms, self.clock.now.steady_us);
+        let (rounds, mut suspects) = (&mut self.cycles.rounds, Vec::new());
+        let has_more = if pile == Pile::NewWaits {
+            let ripe =
+                rounds.new_waits.iter().take(limit).take_while(|(ripe_us, _)| *ripe_us <= now_us).count();
+            let slots = rounds.new_waits.drain(..ripe).map(|(_, id)| Slot::from(id));
+            suspects.extend(slots.filter(|slot| self.db.waiters.get(slot).is_some()));
+            if rounds.new_waits.is_empty() {
+                rounds.new_waits.shrink_to(1024);
+            }
+            ripe == limit
+        } else {
+            let table = if pile == Pile::Garbage { &mut self.db.suspects } else { &mut self.db.waiters };
+            let (cursor, uptime_ms) = (&mut rounds.cursors[pile as usize], self.clock.uptime_ms());
+            let next = table.slice(cursor, limit, |slot, since_ms| {
+                suspects.extend((since_ms.saturating_add(wait_ms) <= uptime_ms).then_some(*slot));
+            });
+            *cursor = next.unwrap_or(Slot::FIRST);
+            if pile == Pile::Waiters && next.is_none() {
+                rounds.hurried_rounds = rounds.hurried_rounds.saturating_sub(1);
+            }
+            next.is_some()
+        };
+        let rest_us = match has_more {
+            true => SHORT_REST * ROW_NS * limit as u64 / 1000,
+            false => wait_ms.saturating_mul(1000).max(1000),
+        };
+        rounds.due_us[pile as usize] = now_us.saturating_add(rest_us);
+        self.scheduler.spend_rows(limit / 4 + suspects.len());
+        suspects
+    }
+
+    /// Makes a pile rest after looking at this many rows.
+    pub(super) fn rest_pile(&mut self, pile: Pile, rows: usize, was_fruitful: bool) {
+        let rounds = &mut self.cycles.rounds;
+        let is_urgent = pile == Pile::NewWaits || pile == Pile::Waiters && rounds.hurried_rounds > 0;
+        let rest_us =
+            rows as u64 * ROW_NS * if was_fruitful || is_urgent { SHORT_REST } else { LONG_REST } / 1000;
+        let due_us = &mut rounds.due_us[pile as usize];
+        *due_us = (*due_us).max(self.clock.now.steady_us + rest_us);
+    }
+}
