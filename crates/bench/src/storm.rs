@@ -74,6 +74,15 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let rig = &storm.rig;
     report.figure("setup_s", s_since(start));
 
+    // Every new import is looked at once for cycles. The peers' looks cost the hub too, and soon end. Its own are
+    // paced, and may still be going on.
+    let start = Instant::now();
+    for peer in storm.peers.clone() {
+        until("each peer has looked for cycles", async || Ok(rig.status(peer).await?.rows.suspects == 0))
+            .await?;
+    }
+    report.figure("first_look_s", s_since(start));
+    report.count("hub_suspects", rig.status(HUB).await?.rows.suspects);
     let cpu_before = rig.cpu_s(0..1);
     sleep(args.idle_s).await;
     report.at_most("idle_cpu_pct", (rig.cpu_s(0..1) - cpu_before) * 100.0 / args.idle_s.as_secs_f64(), 1.0);

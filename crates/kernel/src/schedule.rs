@@ -66,8 +66,13 @@ impl Class {
 
     /// Admitting a call is the cheap part of it. With an equal share, clients would begin more than peers could
     /// finish, and overload would pile up in outboxes instead of being refused.
+    /// Old backlogs and jobs are no part of that, so they must not gain on clients by it.
     fn price(self) -> u64 {
-        if self == Self::Clients { 4 } else { 1 }
+        match self {
+            Self::Short | Self::Long | Self::Bulk => 1,
+            Self::Clients | Self::CatchingUp => 4,
+            Self::Background => 8,
+        }
     }
 }
 

@@ -96,6 +96,7 @@ impl Kernel {
     pub(crate) fn reindex(&mut self, began: u64, from: Option<ObjectId>) -> Option<Work> {
         let limit = self.limits.slice_rows;
         if let Some(from) = from {
+            self.scheduler.spend_rows(2 * limit);
             let mut imports = Vec::new();
             let from = self.db.objects.slice(&from, 4 * limit, |id, object| {
                 if let Kind::Import(Import { pair, export, .. }) = object.kind {
