@@ -15,6 +15,7 @@ mod keeper;
 mod key;
 mod logs;
 mod mailbox;
+mod memory;
 mod pipe;
 mod process;
 mod queries;
