@@ -116,7 +116,11 @@ async fn send(
 ) -> Vec<(u64, Promise<u64>)> {
     let target = match errand.via.split_first() {
         None => member(this, errand.to),
-        Some((&next, rest)) => member(this, next).find(rest.to_vec(), errand.to, errand.linger_ms).pipeline(),
+        Some((&next, rest)) => {
+            let next = member(this, next);
+            let found = next.find(rest.to_vec(), errand.to, errand.linger_ms);
+            if errand.bounce { next.echo(found) } else { found }.pipeline()
+        }
     };
     let (mut results, ballast) = (Vec::new(), Some(Bytes::from(vec![0; errand.ballast_bytes])));
     for plan in &errand.plans {
@@ -196,6 +200,10 @@ impl Actor {
         pause(linger_ms).await;
         let (promise, resolver) = Promise::open();
         resolver.fulfil(member(this, to));
+        promise
+    }
+
+    pub fn echo(&self, promise: Promise<Ref<Actor>>) -> Promise<Ref<Actor>> {
         promise
     }
 

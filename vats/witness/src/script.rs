@@ -20,6 +20,8 @@ pub struct Errand {
     pub to: usize,
     /// If there are any, the sends go to a promise for the actor, which each of these decides by asking the next.
     pub via: Vec<usize>,
+    /// The promise is also passed to the first of `via` and returned, and the sends go to that result.
+    pub bounce: bool,
     /// How long the last of `via` takes to answer.
     pub linger_ms: u64,
     /// The pause after each send, so that some leave before that promise resolves and some after.

@@ -58,7 +58,7 @@ impl Stage {
         Ok(())
     }
 
-    async fn back_up(&self, kernel: usize) -> Result<PathBuf> {
+    pub(super) async fn back_up(&self, kernel: usize) -> Result<PathBuf> {
         let to = self.site.network.root().join("backup");
         self.site.network.admin(kernel).node(NodeCommand::Backup { to: to.clone() }).await?;
         Ok(to)

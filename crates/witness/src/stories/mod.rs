@@ -2,6 +2,7 @@
 
 mod authority;
 mod disks;
+mod money;
 mod promises;
 
 use std::{fmt::Debug, path::Path};
@@ -46,6 +47,8 @@ const SHORT: &[Story] = stories![
     disks::a_rolled_back_disk,
     disks::a_copied_store,
     disks::a_new_incarnation_from_a_backup,
+    money::a_restored_escrow,
+    money::a_ledger_lost_before_its_commit,
     authority::forged_names_and_urls,
     authority::a_giver_that_dies,
 ];

@@ -143,7 +143,8 @@ impl Strike {
             AllLosePower => outages = try_join_all(site.slots(kernel).map(|it| lose_power(site, it))).await?,
         }
         let dead_ms = site.slots(kernel).all(|slot| network.pid(slot).is_none()).then(now_ms);
-        sleep(self.lasts).await;
+        // A full disk fails nothing until the store has used the space that it had.
+        sleep(self.lasts * if kind == FullDisk { 3 } else { 1 }).await;
 
         outages.clear();
         match kind {

@@ -31,6 +31,7 @@ impl Planner {
         Errand {
             to: self.dice.usize(..KERNELS),
             via: if pipelined { self.path(1) } else { Vec::new() },
+            bounce: self.dice.u8(..3) == 0,
             linger_ms: self.dice.u64(..2) * self.dice.u64(..30),
             gap_ms: if may_wait && (pipelined || self.dice.bool()) { self.dice.u64(..25) } else { 0 },
             one_way,
@@ -45,7 +46,8 @@ impl Planner {
     }
 
     fn path(&mut self, least: usize) -> Vec<usize> {
-        (0..self.dice.usize(least..4)).map(|_| self.dice.usize(..KERNELS)).collect()
+        let most = if self.dice.u8(..10) == 0 { 16 } else { 3 };
+        (0..self.dice.usize(least..=most)).map(|_| self.dice.usize(..KERNELS)).collect()
     }
 
     /// No one hears of a promise that a one-way send returns, so those sends return none.

@@ -1,0 +1,101 @@
+//! The example escrow must not guess when a disk is lost half-way through a settlement.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use super::{A, B, C, Stage};
+use crate::{
+    Promise::Money,
+    record::{Answer, Form, Hold, Status},
+    site::{Url, until},
+};
+
+/// An escrow at A, and a settlement that moves 10 from each of the ledgers at A and B to the one at C.
+struct Bank {
+    escrow: Url,
+    ledgers: Vec<Url>,
+    settle: Value,
+}
+
+impl Bank {
+    /// Begins the settlement while C is out of reach, and returns once the other two legs are on hold.
+    async fn begin(stage: &Stage) -> Result<(Self, vatkeep_proxy::Fault)> {
+        let (site, mut ledgers, mut legs) = (&stage.site, Vec::new(), Vec::new());
+        for (kernel, amount) in [(A, -10), (B, -10), (C, 20)] {
+            let ledger = site.deploy(kernel, "ledger", vatkeep_vats::LEDGER).await?;
+            site.get::<u64>(&ledger, "open_accounts", json!([1, 1, 100])).await?;
+            let imported = site.introduce(&ledger, A).await?;
+            legs.push(json!({"ledger": imported.argument(), "account": 1, "amount": amount}));
+            ledgers.push(ledger);
+        }
+        let escrow = site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?;
+        let settle = escrow.call("settle", json!([{"id": "s", "legs": legs}]), Some("s"));
+        let (bank, cut) = (Self { escrow, ledgers, settle }, stage.part(A, C).await?);
+        site.door(A).send(0, Form::Call, &bank.settle).await;
+        for ledger in &bank.ledgers[..C] {
+            until("a hold", || async { site.listing::<Hold>(ledger, "holds").await.ok()?.pop() }).await?;
+        }
+        Ok((bank, cut))
+    }
+
+    async fn balance(&self, stage: &Stage, kernel: usize) -> Result<(Value, Value)> {
+        let mut shown: Value = stage.site.get(&self.ledgers[kernel], "balance", json!([1])).await?;
+        Ok((shown["balance"].take(), shown["held"].take()))
+    }
+
+    async fn outcome(&self, stage: &Stage) -> Result<(String, bool, Vec<usize>)> {
+        let Answer::Result(status) = stage.site.ask(A, &self.settle).await? else {
+            anyhow::bail!("the settlement was rejected")
+        };
+        let Status { outcome, applied, in_doubt, .. } = serde_json::from_value(status)?;
+        Ok((outcome, applied, in_doubt))
+    }
+}
+
+/// The backup has the settlement undecided. In the history that is then lost, it commits.
+pub async fn a_restored_escrow(stage: &mut Stage) -> Result<()> {
+    let (bank, cut) = Bank::begin(stage).await?;
+    let backup = stage.back_up(A).await?;
+    drop(cut);
+    let got = bank.outcome(stage).await?;
+    stage.expect(Money, "a settlement outlasts a cut", got, ("committed".into(), true, vec![]));
+    stage.site.restore(A, &backup)?;
+    stage.site.network.new_incarnation(A)?;
+    stage.site.restart(A).await?;
+
+    let got = bank.outcome(stage).await?;
+    stage.expect(Money, "a restored escrow decides nothing", got, ("pending".into(), false, vec![0, 1, 2]));
+    let got = bank.balance(stage, A).await?;
+    stage.expect(Money, "the leg beside it stays on hold", got, (json!(100), json!(10)));
+    stage
+        .site
+        .get::<Value>(&bank.escrow, "resolve", json!(["s", 0, "commit", "the others committed"]))
+        .await?;
+    let got = bank.balance(stage, A).await?;
+    stage.expect(Money, "an operator can commit it", got, (json!(90), json!(0)));
+    Ok(())
+}
+
+pub async fn a_ledger_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
+    let (bank, cut) = Bank::begin(stage).await?;
+    // A call behind the reserve shows that the escrow has had the hold.
+    let at_a = stage.site.introduce(&bank.ledgers[B], A).await?;
+    stage.site.get::<Value>(&at_a, "summary", json!([])).await?;
+    let from_b = stage.part(A, B).await?;
+    drop(cut);
+    let moved = || async { (bank.balance(stage, C).await.ok()?.0 == 120).then_some(()) };
+    until("the legs that can be reached to commit", moved).await?;
+    stage.site.wipe(B).await?;
+    drop(from_b);
+
+    let got = bank.outcome(stage).await?;
+    stage.expect(
+        Money,
+        "the lost leg is listed, and not refunded",
+        got,
+        ("committed".into(), false, vec![B]),
+    );
+    let got = bank.balance(stage, A).await?;
+    stage.expect(Money, "the other legs stand", got, (json!(90), json!(0)));
+    Ok(())
+}
