@@ -13,14 +13,15 @@ use vatkeep_wire::record::is_cut;
 /// While the log is busy, cranks gather in one record for this long. Rows that change twice in it are logged once.
 const LONGEST_BATCH_US: u64 = 1000;
 
-/// A kernel with nothing more to run syncs on its own thread, which saves two wake-ups, unless the record is larger
-/// or the disk slower than this. Then input that arrives meanwhile is worth running at once.
-const INLINE_BYTES: usize = 32 << 10;
+/// A kernel with nothing more to run syncs on its own thread, which saves two wake-ups, unless its recent batches
+/// have been larger or its disk slower than this. Then more input is likely during the sync, and worth running at once.
+const INLINE_BYTES: usize = 2 << 10;
 const INLINE_SYNC_TIME: Duration = Duration::from_millis(1);
 
 /// How long records are kept back while only acknowledgements wait for them, and while nothing does.
 const BOOKKEEPING_DELAY_US: u64 = 20_000;
 const UNWAITED_DELAY_US: u64 = 1_000_000;
+const MAX_KEPT_BYTES: usize = 32 << 10;
 
 pub(crate) struct Committer {
     log: Box<dyn Append>,
@@ -32,6 +33,7 @@ pub(crate) struct Committer {
     unsynced: VecDeque<(u64, u64)>,
     durable_ticket: u64,
     sealed_at_us: u64,
+    recent_bytes: usize,
     recent_sync_time: Duration,
 }
 
@@ -45,6 +47,7 @@ impl Committer {
             unsynced: VecDeque::new(),
             durable_ticket: 0,
             sealed_at_us: 0,
+            recent_bytes: 0,
             recent_sync_time: Duration::ZERO,
         }
     }
@@ -57,7 +60,7 @@ impl Committer {
     pub fn take(&mut self, record: Record, now_us: u64) {
         self.sealed_at_us = now_us;
         self.kept_bytes += record.bytes.len();
-        if self.kept_bytes > INLINE_BYTES || is_cut(&record.bytes) {
+        if self.kept_bytes > MAX_KEPT_BYTES || is_cut(&record.bytes) {
             self.hurry();
         }
         self.kept.push(record);
@@ -85,8 +88,8 @@ impl Committer {
         if self.append_by_us.take_if(|by_us| *by_us <= now_us).is_none() {
             return;
         }
-        let is_cheap =
-            std::mem::take(&mut self.kept_bytes) <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
+        self.recent_bytes = (self.recent_bytes * 7 + std::mem::take(&mut self.kept_bytes)) / 8;
+        let is_cheap = self.recent_bytes <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
         let is_inline = is_cheap && self.unsynced.is_empty() && is_idle;
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
         for (index, Record { number, bytes }) in self.kept.drain(..).enumerate() {
@@ -196,7 +199,7 @@ mod tests {
     #[test]
     fn the_kernel_thread_syncs_only_when_it_would_otherwise_sleep_and_the_disk_is_quick() {
         assert_eq!(Rig::new().seal(10).turn(0, Waiting::Someone, false), ["append"]);
-        assert_eq!(Rig::new().seal(INLINE_BYTES + 1).turn(0, Waiting::NoOne, true), ["append"]);
+        assert_eq!(Rig::new().seal(MAX_KEPT_BYTES + 1).turn(0, Waiting::NoOne, true), ["append"]);
         let mut rig = Rig::new();
         rig.0.synced(0, 20 * INLINE_SYNC_TIME);
         assert_eq!(rig.seal(10).turn(0, Waiting::Someone, true), ["append"]);

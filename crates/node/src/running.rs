@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// How long cranks run between two looks at the sockets.
-const WORK_SLICE_US: u64 = 200;
+const WORK_SLICE_US: u64 = 80;
 
 pub(crate) struct Running {
     shared: Arc<Shared>,
