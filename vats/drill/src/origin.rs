@@ -158,7 +158,7 @@ impl Origin {
         count: u32,
         note: Bytes,
     ) -> Result<u64> {
-        let tokens = target.fetch(id, count, &note).await?;
+        let tokens = target.fetch_again(id, count, &note).await?;
         target.compare(id, tokens, note).await
     }
 

@@ -8,6 +8,8 @@ use crate::{Origin, OriginCalls};
 /// An object that is only ever held and compared.
 #[object]
 pub struct Token {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) churn: Option<u64>,
     pub(crate) number: u32,
 }
 
@@ -74,7 +76,7 @@ impl Thrower {
             ledger.adjust(id.clone(), leg, account, amount, "to be rolled back".into())
         })?;
         let id: u64 = id.parse().map_err(|_| "a drill's IDs are numbers")?;
-        self.origin.notify().leak(id, Ref::new(Token { number: 0 }))?;
+        self.origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
         bail!("thrown on purpose")
     }
 }

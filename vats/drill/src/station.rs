@@ -28,8 +28,12 @@ pub struct Station {
     closed: bool,
 }
 
-fn tokens(numbers: std::ops::Range<u32>) -> impl Iterator<Item = Ref<Token>> {
-    numbers.map(|number| Ref::new(Token { number }))
+fn tokens(churn: Option<u64>, numbers: std::ops::Range<u32>) -> impl Iterator<Item = Ref<Token>> {
+    numbers.map(move |number| Ref::new(Token { churn, number }))
+}
+
+fn is_token(token: Ref<Token>, churn: Option<u64>, number: u32) -> bool {
+    token.is_own() && token.read(|token| (token.churn, token.number)) == (churn, number)
 }
 
 #[methods]
@@ -50,29 +54,36 @@ impl Station {
 
     /// New objects, which only the caller keeps.
     pub fn lend(&self, count: u32) -> Vec<Ref<Token>> {
-        tokens(0..count).collect()
+        tokens(None, 0..count).collect()
     }
 
     /// Fails unless these are every `every`th object of one [`Station::lend`].
     pub fn recognise(&self, sample: Vec<Ref<Token>>, every: usize) -> Result<()> {
         for (number, token) in (0..).step_by(every).zip(sample) {
-            let same = token.is_own() && token.read(|token| token.number) == number;
+            let same = is_token(token, None, number);
             ensure!(same, "identity: standing reference {number} is not the object that was lent");
         }
         Ok(())
     }
 
-    /// The objects already fetched under this ID, and new ones up to `count`.
+    /// New objects, which are kept until they are fetched again.
     pub fn fetch(&mut self, id: u64, count: u32, _payload: Bytes) -> Vec<Ref<Token>> {
-        let mut fetched = self.churns.get(&id).unwrap_or_default();
-        fetched.extend(tokens(fetched.len() as u32..count));
+        let fetched = tokens(Some(id), 0..count).collect();
         self.churns.insert(&id, &fetched);
         fetched
     }
 
-    pub fn compare(&mut self, id: u64, returned: Vec<Ref<Token>>, _note: Bytes) -> u64 {
-        let fetched = self.churns.remove(&id).unwrap_or_default();
-        fetched.iter().zip(&returned).filter(|(ours, theirs)| ours == theirs).count() as u64
+    /// The same objects, and new ones up to `count`. From now on only the caller's kernel keeps them alive, so they
+    /// are lost if its drop of the first ones is honoured after this.
+    pub fn fetch_again(&mut self, id: u64, count: u32, _note: Bytes) -> Vec<Ref<Token>> {
+        let mut fetched = self.churns.remove(&id).unwrap_or_default();
+        fetched.extend(tokens(Some(id), fetched.len() as u32..count));
+        fetched
+    }
+
+    /// Counts those that are the objects fetched under this ID, each in its place.
+    pub fn compare(&self, id: u64, returned: Vec<Ref<Token>>, _note: Bytes) -> u64 {
+        (0..).zip(returned).filter(|(number, token)| is_token(*token, Some(id), *number)).count() as u64
     }
 
     /// The first of a chain whose last answer is the ledger.
