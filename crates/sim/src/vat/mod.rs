@@ -220,6 +220,7 @@ impl Crank<'_> {
             Task::Nothing | Task::About(_) => Finish::DONE,
             Task::Random(energy) => random::act(self, energy),
             Task::Wander(steps) => random::wander(self, steps),
+            Task::Relay(steps) => random::relay(self, steps),
             Task::Census => random::census(self),
             Task::Script(number) => self.stage.scripts[number as usize].clone()(self),
         }

@@ -13,6 +13,8 @@ pub enum Task {
     Nothing,
     /// Act at random, and cause at most about this many more cranks.
     Random(u32),
+    /// Pass the arguments on, this many more times.
+    Relay(u32),
     /// Go this many more steps round a ring of objects.
     Wander(u32),
     /// Call every object that can be reached from here.

@@ -111,6 +111,20 @@ pub fn act(vat: &mut Crank<'_>, energy: u32) -> Finish {
     actor.finish()
 }
 
+/// Hands a reference on and keeps nothing, so that claims, drops and mentions of one object chase each other.
+pub fn relay(vat: &mut Crank<'_>, steps: u32) -> Finish {
+    let (given, is_calm) = (vat.args[0], vat.stage.mood.calm);
+    let mut actor = Actor { vat, pool: vec![], results: vec![], energy: 0 };
+    if actor.chance(30) {
+        actor.vat.notify(given, "use", &[], Task::Nothing);
+    }
+    if steps > 0 && !is_calm {
+        let taker = actor.friend();
+        actor.vat.notify(taker, "take", &[given], Task::Relay(steps - 1));
+    }
+    Finish::DONE
+}
+
 /// Lingers on one object of a ring, and then calls the next. The collector finds a root now here and now there.
 pub fn wander(vat: &mut Crank<'_>, steps: u32) -> Finish {
     if vat.stage.mood.calm {
@@ -253,7 +267,7 @@ impl Actor<'_, '_> {
                 };
                 let (given, taker) = (self.pool.iter().rfind(is_foreign).copied(), self.friend());
                 let given = given.unwrap_or_else(|| self.vat.create(&[]));
-                let task = self.spend()?;
+                let task = if self.chance(50) { self.spend()? } else { Task::Relay(self.below(8)) };
                 self.vat.notify(taker, "take", &[given], task);
             }
             Action::Wander => {

@@ -1,0 +1,132 @@
+# The simulator
+
+The kernel was written in one go, about 9,500 lines that had never run. The simulator was written at the same time
+against its interface alone, and was the first thing to run it. This is how it judges, what it found, and what it missed.
+
+Times are from a 32-core machine that was shared with other builds and runs, so they are upper bounds.
+
+## What the oracle may know
+
+The obvious oracle reads the kernel's tables and checks their invariants. It would share the kernel's idea of what is
+right, and break with every change of layout. This one knows only what vats and clients did and saw. It reads a
+kernel's row counts and digests once, at the end, to see that nothing is left.
+
+That leaves two problems.
+
+**A vat sees only handles that last one crank, so how does the oracle know what a reference is?** Each body carries a
+label for each of its references, and an object's class is its label. Every reference that a crank meets is checked
+against its label and against the others in that crank. A promise gets a new route number each time that it is passed,
+because it is relayed, and order holds only along one route. The one body that can carry no label is the bare
+`{"$ref": 0}`; for that the oracle looks up what the promise was decided as.
+
+**A crank that ran may be undone by a crash.** Each fact enters the model as its crank runs, and also goes in a
+journal for its kernel. A rollback, a crash and a restored disk all cut that journal back, by the same code. A fact that
+is not yet durable is invisible to other kernels, so "nothing leaves early" needs no check of its own at the gate:
+seeing such a fact is the failure. A fact that had been durable is not undone but *lost*, since others may have seen it.
+
+To know how far to cut, the oracle first used the log's index. A restored backup numbers its log afresh, and Raft adds
+entries of its own, so that needed a correction for each. Now the simulator adds one row to each record, its number.
+
+**Leniency is the danger.** The first version allowed `PeerRestarted` and *in doubt* anywhere once any disk had been
+lost, and excused any broken reference from being equal to itself. The second excuse hid a real bug, which the drill
+found (below). Now each excuse covers only things made before the loss, and identity is excused only after a new
+incarnation that kept its vats, or a retirement.
+
+## What a seed should do
+
+Each seed draws its own mix of actions, and leaves a quarter of them out. It also draws its limits: slices of 1, 2 or 5
+rows, a checkpoint every few kilobytes, windows of 200 bytes, and in a third of the seeds queues of 2 to 40 entries.
+
+The first version planned a fixed amount of client traffic. It averaged 1,210 cranks, and one seed of 2,000 had 79,
+because its faults kept the clients out. A seed now adds clients and faults until it has run 2,000 cranks. It also made
+only 8 handoffs a seed, since an even choice seldom holds a third kernel's object and sends it on. An action that
+relays one object along a chain of vats made it 80, with three claims crossing a drop where there had been one in six seeds.
+
+The aim was 30 ms a seed. At 1,210 cranks it was 22 ms, with a flat profile: about 15% in the allocator, and no function
+of ours above 2%. So the cost is the real code, and the run was left at about 50 ms for 3,100 cranks. Three copies cost
+about twice that.
+
+2,400 seeds reached 97% of the kernel's lines. What they missed was mostly refusals of bad input, which other tests
+cover, and traces cut short by their size limit. Writing a scenario for those found a leak (below).
+
+## What it found
+
+The first 100 seeds: 20 passed. Six scenarios of 78 failed. Of the 80 failing seeds, more than half were the
+simulator's own mistakes, such as taking every failure of a resumed call for a trap.
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| A's `p` is fulfilled with `[q]`, and B's `q` with `[p]`. Each relay of one mentions a new pending relay of the other, so they unrolled for ever: 41,904 resolutions in a minute | With the next, about 40% of seeds never went quiet. The scenario for this known fault had both promises in one kernel, and passed | A passed promise carries a signed name of its origin. The origin uses its own promise in place of the relay |
+| A call to promises that follow each other was forwarded round the ring for ever, making a promise at each hop: 20,923 in a minute. Its own passing marked the ring as changed, so the ring was never rejected | The same seeds | After eight hops a call waits where it is |
+| A mass drop filled the stream ahead of other calls | A bystander waited 85 ms of a 213 ms job that dropped 500,000 references | Jobs rest 4 µs for each drop that joins a long outbox; the wait is now under a tenth of the job |
+| A disk is rolled back unnoticed, and its peer begins a new incarnation before they meet. The old disk told its vat *did not run* of a call that had run | 1 seed in 5,000 | A hello hands back the mark of a pair that has ended, so the old disk is fenced |
+| A small garbage cycle that pointed into 300,000 live objects was never collected, because the trace spent its limit on those | A scenario written for lines that no seed reached | A suspect that is tried alone explores nearest first, and large maps last |
+| A cycle of promises through two kernels that have retired each other is never found | 1 seed in 2,000 | Not fixed: a trace asks each kernel directly, so that a liar speaks only for itself. It is a stated limit, and a run now ends with a retired kernel parted from everyone |
+
+For the unrolling, three simpler fixes were rejected on paper. Sending a promise back to its decider by its own number
+cures rings of two, but not of three. A limit on depth lets `p = [q1, q2]` double at each step until then. An index of
+origins at every kernel would let a liar register its own relay under an honest promise's name.
+
+Two more came from reading the kernel while teaching the simulator's lying member to speak. Any member could tell any
+vat that any one-way send had failed; a call now carries a signed receipt. And each incarnation that a member invented
+made a row that lasts for ever; there is now a limit for each boot.
+
+## What it missed
+
+| Bug | Found by | Why not here |
+|---|---|---|
+| A reference whose home had ended arrived as a new object each time that it was passed | the drill | The oracle excused it. It no longer does |
+| A promise that was due to be rejected as `PeerRestarted` was rejected as `Abandoned` if its resolver went first | the independent check, by reading | The oracle accepts `Abandoned` unless the resolver turns up again |
+| Among 300,000 calls that rightly wait, a new promise cycle was not rejected within 60 s | the independent check | A seed has a few hundred promises |
+
+Each is now a scenario. The simulator says little about scale, and nothing about speed.
+
+With three copies, 3 seeds of 30,000 failed because the oracle was wrong. It took whatever a new leader booted from as
+durable, but Raft may still drop the end of that log, or bring back entries that it lacks. The oracle follows one
+history, so the simulator now boots a leader's kernel once its log is committed. A real node boots at once, and the
+drill covers that.
+
+## Do the checks bite?
+
+The planted bugs, each over the first 300 seeds:
+
+| Bug | Seeds that failed |
+|---|---|
+| Release before sync | 300 |
+| Accept a duplicate | 244 |
+| Skip a rollback | 224 |
+| Skip the collector's second pass | 130 |
+| Acknowledge before sync | 93 |
+| Honour a stale drop | 55 |
+| Discard on giving up | 46 |
+
+Those are coarse, so fifteen one-line mutations of subtler rules were tried as well, over at most 1,000 seeds:
+
+| Mutation | Seeds that failed |
+|---|---|
+| A follower keeps its leader's *did not run* | 97% |
+| A claim counts as a mention | 67% |
+| Reconciling saves no rows | 35% |
+| A wait with a timer counts as a cycle | 19% |
+| A dead one-way send is not reported | 16% |
+| An old disk is never fenced | 8% |
+| A pin is released before the claim is answered | 6% |
+| No embargo | 2.7% |
+| A wait for the first promise needs all of them | 1.2% |
+| A crash forgets that entries may have left | 0.9% |
+| A trace ignores uses in flight | 0, then 4% |
+| A trace ignores references in flight | 0 |
+| Watchers on other kernels are not told | 0 |
+| Open promises outlive a restart until their timer | 0 |
+| A hello that is out of date is accepted | 0 |
+
+The two about traces mattered, since they free live objects. They survived because every ring had two kernels, and the
+tracer's own questions queue behind the traffic that they are about. With rings of three and one slow link, seeds catch
+the first, and a new scenario catches the second. Scenarios assert the next two. Nothing catches the last.
+
+## Fuzzing
+
+Five minutes each, on one core, found nothing: 10 million runs of `frame`, 171 million of `entry`, 18 million of
+`value` and 2 million of `log`. A decoder that accepts an entry is only the first line, so the lying member also sent
+live kernels 1.5 million batches of well-formed nonsense, answering their traces and comparisons with the right IDs.
+None made a kernel panic, or left a row behind once the liar was retired.
