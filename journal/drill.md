@@ -1,0 +1,89 @@
+# Testing from outside: the drill
+
+The simulator sees everything but runs no socket, thread, TLS or real file. The drill runs all of those and may see only
+what a user could. These are the decisions that shaped it, and what it found.
+
+## The proxy
+
+**Telling diallers apart.** A fault names a pair, so the proxy must know who dialled, and TLS hides that.
+
+| Option | Why not |
+|---|---|
+| A listener for each pair | A handoff may open any link, so 600 kernels need 359,400 listeners and a roster each, against a limit of 20,000 files |
+| The dialler's ID in the TLS server name | Puts it on the wire in clear in production, for a test's sake |
+| A listener for each kernel, and a source address in 127/8 for each dialler | Chosen. It needs one setting, `dial_from`, that a multi-homed host wants anyway. |
+
+The proxy sits at the dialler's side, so on many machines each needs only its own loopback.
+
+**Delays under a millisecond.** `lost-machines.toml` asks for a round trip of 1 ms. The obvious proxy is two tokio tasks
+for each direction, but tokio's timers count milliseconds and round up. Median round trip of 200 bytes and the proxy's
+CPU time for it, three runs each, on a busy machine (load 36 on 32 cores), from `alternatives/tokio-proxy`:
+
+| Proxy | No delay: µs | CPU µs | 1 ms asked: µs | CPU µs |
+|---|---|---|---|---|
+| None | 51 to 61 | | | |
+| tokio tasks | 113 to 129 | 56 to 59 | 3,298 to 3,386 | 138 to 156 |
+| Own threads on `polling` | 105 to 133 | 42 to 58 | 1,221 to 1,266 | 118 to 139 |
+| Own threads on `mio`, with a timerfd (chosen) | 95 to 133 | 48 to 54 | 1,141 to 1,263 | 95 to 129 |
+
+tokio turns 1 ms into 3.3, and a swap has two round trips. The move from `polling` to `mio` was a wrong guess about cost:
+it saves several system calls for each chunk, and the CPU time did not move, because waking a thread in a virtual
+machine is most of it. It stayed because it needs no `unsafe`.
+
+On `main.toml`, on an idle machine, the proxy takes 1.1 cores. Leaving it out (`--direct`) took the median from 18.2 ms to
+14.0 in one run of each, and left the p99 in the hundreds, so it was not the cause of that.
+
+**A cut cannot drop bytes.** A TCP proxy that discards part of a stream corrupts it, which no network does. A cut
+therefore holds bytes, closes and new connections back, and delivers them if the connection is still there at the heal.
+
+## Losing power without a power switch
+
+| Option | Trouble |
+|---|---|
+| Keep writes in memory until their sync | A plain crash then loses them too, so "recovered from unsynced data, answered, and then lost power" cannot happen. Reads need an overlay. |
+| A FUSE or device-mapper disk | Needs root, and slows every sync |
+| Write through, remember what each write replaced, and put that back (chosen) | One read for each write, paid only by kernels that will lose power |
+
+Only the last was built. After the undo the process stops itself rather than exits, so it closes no connection, to
+peers, copies or clients; it is killed just before its restart. The order matters: the disk goes first and the proxy
+second. The other way round, a sync in progress would finish while the links were already dead, and hide a release that
+came too early.
+
+The same undo records give `backup` for free: copy the files while they change, then undo in the copy what was written
+meanwhile. Pausing the process for the copy would have been a fault of its own, and a backup must disturb nothing.
+
+With ordinary syncs the window between a write and its sync is a fraction of a millisecond, and one power loss will
+rarely fall in it. `power-cuts.toml` adds 20 ms to each sync and cuts power twelve times for that reason.
+
+## The checker
+
+It draws the plan again from the seed. That began as a way to check the operations of a destroyed machine, whose history
+is gone, and gave two more things: a machine that is started again knows exactly what it still has to submit, and a
+history with requests left out cannot pass.
+
+A notice has no answer, so nothing tells its client when it is done. A time stamp taken in the receiver's crank would
+leave out the sync, and a call sent behind it would double the traffic under test. A second client follows each ledger's
+list of notices instead. What it saw must still be there at the end, which also tests that nothing leaves early.
+
+An `open_promise` is held for seconds by design, and is 3% of `faults.toml`, so no p99 could hold if its wait ran from
+its arrival. Like a `long_hold`'s, it runs from the release.
+
+## Many machines with no agent
+
+Machines must exchange first references, which only a kernel's own operator can make. Deriving them from the seed would
+have meant a way to fix a kernel's secrets. Each machine posts them on a read-only board instead. The same board says
+"I have drained", which is better than agreeing on times: one box is simply the case with no neighbours, so there is one
+driver and the tests on one box cover most of it.
+
+## What it found
+
+| Finding | Whose fault |
+|---|---|
+| A call pipelined on a promise that lost state had rejected failed as plain `BadTarget`, so the cause was lost (`lost-disks.toml`, first run) | The kernel's; the rejection now names it |
+| A reference whose home had been wiped, handed over twice, arrived as two unequal objects (random workload 21) | The kernel's; it now keeps its identity |
+| A wiped kernel could not be linked again while another was fenced (random workloads 11 and 16) | The drill's |
+| `faults.toml` seed 6 ended with one entry in five outboxes | The drill's: it had caught the cycle collector's probes. The first fix looked again for 3 s, which a second reader showed would also excuse a real call sent late. It now looks once and leaves out only probes. |
+| The planted bug "honour a stale drop" went unnoticed | The drill's: the target kept a churn's objects alive itself, so deleting their export cost nothing. Now only the caller holds them. |
+
+The hand-written workloads found one of these five, and 25 random ones with overlapping faults found two more in a
+minute and a half. The other two came from repeating seeds and from planting a bug.
