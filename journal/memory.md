@@ -31,6 +31,24 @@ splits the pages again, and a pass took up to 250 ms, with single calls of 10 to
 A system whose huge pages are set to `always` gives them regardless, and kernels there are larger. That is its owner's
 choice, and is left alone.
 
+## Another allocator
+
+The guess was that mimalloc hands out cold holes in old pages, and that reusing the block freed last would miss the
+cache less. Two rounds on each of two quiet machines, at a later commit:
+
+| Allocator | `bench settle`, per core-second | Peak MiB | `bench pair`, thousand calls/s | Peak MiB |
+|---|---|---|---|---|
+| mimalloc | 5,643 / 5,188 / 6,163 / 5,405 | 177 to 194 | 116 / 177 / 200 / 166 | 97 to 116 |
+| mimalloc behind a last-in, first-out cache | 6,495 / 5,924 / 4,986 / 5,969 | 189 to 204 | 190 / 155 / 133 / 197 | |
+| glibc | 5,668 / 5,511 / 7,032 / 5,987 | 156 to 168 | 169 / 151 / 157 / 133 | 72 to 85 |
+| jemalloc | 6,025 / 5,660 / 5,540 / 5,252 | 162 to 184 | 183 / 196 / 225 / 143 | 78 to 88 |
+| mimalloc with huge pages and the 10 s delay | 5,640 / 7,043 / 5,693 / 5,936 | 239 to 261 | 154 / 160 / 159 / 232 | 143 to 170 |
+
+No difference in speed stands out from the spread. An earlier run of this comparison used a stale build in which all four
+were mimalloc, and on the busy machine they still differed by 15%, which is a fair warning about single runs. glibc and
+jemalloc do take about 25 MiB less. mimalloc stays because the long runs were made with it and it behaves the same under
+any C library; glibc is the first thing to try if memory becomes the limit.
+
 ## Giving memory back
 
 What the measurements did turn up is that mimalloc purges only in the course of later allocations. A kernel that stops
