@@ -69,6 +69,9 @@ pub trait Host {
     /// The class of a live object of this vat; `None` for any other reference.
     fn class_of(&mut self, handle: Handle) -> Result<Option<u32>, Fault>;
     fn is_promise(&mut self, handle: Handle) -> Result<bool, Fault>;
+    /// A number for a reference that stays the same until it breaks, even if it is dropped and comes again. It gives
+    /// no authority, and means nothing to any other vat.
+    fn fingerprint(&mut self, handle: Handle) -> Result<u64, Fault>;
     /// The record of a live object of this vat.
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault>;
     fn write(&mut self, object: Handle, state: Value<'_>) -> Result<(), Fault>;

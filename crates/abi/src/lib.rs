@@ -82,8 +82,9 @@ pub enum Delivery<'a> {
     Start { args: Value<'a> },
     /// A call to one of the vat's objects. `class` is what the object was created with; `state` is its record.
     Call { target: Handle, class: u32, state: Value<'a>, method: &'a str, args: Value<'a> },
-    /// What an [`End::Wait`] waited for has happened. Runs on the code that began the call.
-    Resume { state: Value<'a>, timed_out: bool },
+    /// What an [`End::Wait`] waited for has happened. Runs on the code that began the call, which is `old_code`
+    /// if the vat has been upgraded since.
+    Resume { state: Value<'a>, timed_out: bool, old_code: bool },
     /// A one-way send of this vat failed. `label` is the one given to [`Host::notify`].
     SendFailed { root: Handle, label: u64, method: &'a str, error: &'a Rejection },
     /// A reference given to [`Host::watch`] has broken.

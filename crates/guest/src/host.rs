@@ -121,6 +121,10 @@ impl Host for WasmHost {
         Ok(imports::is_promise(handle) != 0)
     }
 
+    fn fingerprint(&mut self, handle: Handle) -> Result<u64, Fault> {
+        Ok(imports::fingerprint(handle))
+    }
+
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
         let reply = ask(&mut self.reply, |at, room| unsafe { imports::read(object, at, room) });

@@ -45,6 +45,7 @@ unsafe extern "C" {
     pub safe fn create(class: u32, state: &RawValue<'_>) -> Handle;
     pub safe fn class_of(handle: Handle) -> u64;
     pub safe fn is_promise(handle: Handle) -> u32;
+    pub safe fn fingerprint(handle: Handle) -> u64;
     pub unsafe fn read(object: Handle, reply: *mut u32, room_bytes: usize) -> usize;
     pub safe fn write(object: Handle, state: &RawValue<'_>);
     pub safe fn revoke(object: Handle);

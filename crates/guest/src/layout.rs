@@ -118,8 +118,8 @@ impl Writer<'_> {
                 self.word(tag::CALL).word(target.0).word(class);
                 self.value(state).bytes(method.as_bytes()).value(args)
             }
-            Delivery::Resume { state, timed_out } => {
-                self.word(tag::RESUME).value(state).word(timed_out.into())
+            Delivery::Resume { state, timed_out, old_code } => {
+                self.word(tag::RESUME).value(state).word(timed_out.into()).word(old_code.into())
             }
             Delivery::SendFailed { root, label, method, error } => {
                 self.word(tag::SEND_FAILED).word(root.0).long(label).bytes(method.as_bytes()).rejection(error)
@@ -211,7 +211,11 @@ impl<'a> Reader<'a> {
                 method: self.text(),
                 args: self.value(),
             },
-            tag::RESUME => Delivery::Resume { state: self.value(), timed_out: self.word() != 0 },
+            tag::RESUME => Delivery::Resume {
+                state: self.value(),
+                timed_out: self.word() != 0,
+                old_code: self.word() != 0,
+            },
             tag::SEND_FAILED => Delivery::SendFailed {
                 root: self.handle(),
                 label: self.long(),
@@ -252,7 +256,7 @@ mod tests {
         for delivery in [
             Delivery::Start { args: VALUE },
             Delivery::Call { target: root, class: 9, state: empty, method: "four", args: VALUE },
-            Delivery::Resume { state: VALUE, timed_out: true },
+            Delivery::Resume { state: VALUE, timed_out: true, old_code: false },
             Delivery::SendFailed { root, label: 5 << 32 | 6, method: "m", error },
             Delivery::Broken { watcher: root, class: 1, target: Handle(2), error },
             Delivery::Upgrade { root, args: VALUE },

@@ -7,7 +7,7 @@ use vatkeep_wire::{Export, Mark, Name, Receipt, Tag};
 
 use crate::{
     ClientValue, Kernel,
-    state::{Branch, ObjectId, PairId, PromiseId},
+    state::{Branch, Import, ObjectId, PairId, PromiseId, VatId},
 };
 
 pub(crate) struct Secrets {
@@ -54,6 +54,7 @@ enum Purpose {
     Call,
     Promise,
     Receipt,
+    Fingerprint,
 }
 
 impl Kernel {
@@ -86,6 +87,18 @@ impl Kernel {
     pub(crate) fn receipt(&self, pair: PairId, vat: u32, label: u64) -> Receipt {
         let tag = self.sign(Purpose::Receipt, u64::from(pair.0) << 32 | u64::from(vat), label);
         Receipt { vat, label, proof: *tag.0.first_chunk().expect("16 bytes hold 8") }
+    }
+
+    /// An import goes by its name, since it gets another local ID if it is dropped and comes again.
+    pub(crate) fn fingerprint(&self, vat: VatId, local_id: u64, import: Option<Import>) -> u64 {
+        let mut hasher = self.signer(Purpose::Fingerprint);
+        hasher.write_u32(vat.0.to_le());
+        hasher.write_u64(import.map_or(local_id, |import| import.export.number).to_le());
+        if let Some(Import { pair, export, .. }) = import {
+            hasher.write_u32(pair.0.to_le());
+            hasher.write(&export.tag.0);
+        }
+        hasher.finish()
     }
 
     /// The mark of the last sealed record.

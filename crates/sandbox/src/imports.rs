@@ -179,6 +179,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         create(class: u32, state: u32) => act(|args, host| Ok(host.create(class, args.value(state)?)?.0));
         class_of(handle: u32) => act(|_, host| Ok(host.class_of(Handle(handle))?.map_or(NONE, u64::from)));
         is_promise(handle: u32) => act(|_, host| host.is_promise(Handle(handle)).map(u32::from));
+        fingerprint(handle: u32) => act(|_, host| host.fingerprint(Handle(handle)));
         read(object: u32, to: u32, room: u32) => ask((to, room), |_, host, reply| {
             reply.value(host.read(Handle(object))?);
             Ok(())

@@ -34,6 +34,8 @@ pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
 /// A plain method takes `&self` or `&mut self`, then optionally `this: Ref<Self>`, and is one crank. An `async`
 /// method takes `this: Ref<Self>` instead of `self`. One plain method may be marked `#[on_broken]`; it takes the
 /// broken `Ref` and an `Error`. Functions that take neither `self` nor `this` are left alone.
+///
+/// `HashMap` and `HashSet` are refused in an `async` method, since their order would differ on replay.
 #[proc_macro_attribute]
 pub fn methods(options: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(options as syn::parse::Nothing);

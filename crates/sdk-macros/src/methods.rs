@@ -11,6 +11,7 @@ use syn::{
 const TAKEN: &[&str] = &[
     "call",
     "cast",
+    "fingerprint",
     "is_own",
     "notify",
     "notify_as",
@@ -44,6 +45,19 @@ fn replace_self(tokens: TokenStream, object: &Type) -> TokenStream {
         other => other.into(),
     };
     tokens.into_iter().map(replace).collect()
+}
+
+/// A hash table's order would differ on replay. The SDK traps when that changes a call's steps, but it cannot see
+/// into closures, and the compiler can say so much sooner.
+pub fn refuse_hashing(tokens: TokenStream) -> Result<()> {
+    tokens.into_iter().try_for_each(|tree| match tree {
+        TokenTree::Ident(word) if word == "HashMap" || word == "HashSet" => Err(Error::new(
+            word.span(),
+            "its order changes when a call is replayed; use `BTreeMap` or `BTreeSet`",
+        )),
+        TokenTree::Group(group) => refuse_hashing(group.stream()),
+        _ => Ok(()),
+    })
 }
 
 enum Kind {
@@ -93,6 +107,9 @@ impl<'a> Method<'a> {
             },
             _ => return Ok(None),
         };
+        if matches!(kind, Kind::Async) {
+            refuse_hashing(item.to_token_stream())?;
+        }
         let (mut names, mut types) = (Vec::new(), Vec::new());
         for (place, input) in typed.enumerate() {
             if matches!(*input.ty, Type::Reference(_) | Type::ImplTrait(_))
@@ -156,7 +173,7 @@ impl<'a> Method<'a> {
         let body = match self.kind {
             Kind::Read => reply(quote!(read)),
             Kind::Update => reply(quote!(update)),
-            Kind::Async => quote!(::vatkeep_sdk::__private::drive(async move { #invoked })),
+            Kind::Async => quote!(::vatkeep_sdk::__private::drive(#call, async move { #invoked })),
         };
         let entry = format_ident!("__enter_{}", self.text());
         quote! {

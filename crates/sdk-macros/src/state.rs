@@ -1,7 +1,7 @@
 //! `#[record]` and `#[object]`. Class and map numbers are hashes of names, and are stored: the hash must not change.
 
 use proc_macro2::TokenStream;
-use quote::quote;
+use quote::{ToTokens, quote};
 use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
 
 #[derive(Default)]
@@ -34,6 +34,7 @@ fn hash(name: &str) -> u32 {
 }
 
 fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
+    crate::methods::refuse_hashing(item.to_token_stream())?;
     let name = &item.ident;
     let version = options.version.as_ref().map_or(Ok(1), LitInt::base10_parse::<u8>)?;
     if version == 0 {

@@ -11,16 +11,16 @@ use std::{
 use vatkeep_abi::{Fault, Handle, Host, Level};
 
 use crate::{
+    cbor::merge::Moves,
     history::{self, History},
-    map::ReadEntry,
     vat::Class,
 };
 
 pub(crate) struct Crank<'a> {
     host: RefCell<&'a mut dyn Host>,
     pub classes: &'static [Class],
-    /// Only a resumed call can be on old code, and so meet fields that it must keep without knowing them.
-    pub resumed: bool,
+    /// The vat has been upgraded since this call began, so records may have fields that it must keep without knowing.
+    pub old_code: bool,
     /// Whether effects go through `history`: in an `async` method, but not inside one of its steps.
     pub recording: Cell<bool>,
     /// A message's arguments are being read.
@@ -28,7 +28,8 @@ pub(crate) struct Crank<'a> {
     pub history: RefCell<History>,
     /// Objects whose state has been lent out, and whether for writing.
     pub lent: RefCell<Vec<(Handle, bool)>>,
-    pub read_entries: RefCell<Vec<ReadEntry>>,
+    /// Unlike the history, it outlasts a tail call.
+    pub moves: RefCell<Moves>,
 }
 
 thread_local! {
@@ -38,7 +39,7 @@ thread_local! {
 pub(crate) fn enter<R>(
     host: &mut dyn Host,
     classes: &'static [Class],
-    resumed: bool,
+    old_code: bool,
     body: impl FnOnce() -> R,
 ) -> R {
     struct Restore(*const Crank<'static>);
@@ -50,12 +51,12 @@ pub(crate) fn enter<R>(
     let crank = Crank {
         host: RefCell::new(host),
         classes,
-        resumed,
+        old_code,
         recording: Cell::new(false),
         reading_message: Cell::new(false),
         history: RefCell::default(),
         lent: RefCell::default(),
-        read_entries: RefCell::default(),
+        moves: RefCell::default(),
     };
     let _restore = Restore(CURRENT.replace(ptr::from_ref(&crank).cast()));
     body()

@@ -2,20 +2,21 @@
 //!
 //! A step is anything that touches the host. On resuming, the method runs again from its start, and each step
 //! that is in the history returns what it returned before, and does nothing. An `await` records only how it ended:
-//! the promise is in the history, and the kernel keeps its outcome.
+//! the promise is in the history, and the kernel keeps its outcome. Before it does anything new, a replay must have
+//! asked for just what the first run did: see [`Trail`].
 //!
 //! ```text
-//! body  FORMAT, class (4 bytes), method, count of argument references, arguments, steps
+//! body  FORMAT, class (4 bytes), method, count of argument references, arguments, trail (4 bytes), moves, steps
 //! refs  the arguments' references, the target, the steps' references in order
 //! step  UNIT | REFERENCE | NUMBER n | VALUE count-of-references bytes
 //! ```
 //!
-//! Numbers are LEB128, and `method`, `arguments` and `bytes` start with their length. Everything up to the steps
+//! Numbers are LEB128, and `method`, `arguments`, `moves` and `bytes` start with their length. Everything before the trail
 //! is read by later versions of a vat, to cancel the call, so a change there needs a new `FORMAT`.
 
 use vatkeep_abi::{Handle, Time, Until, Value, ValueBuf};
 
-use crate::{Data, cbor, crank};
+use crate::{Data, cbor, crank, trail::Trail};
 
 const FORMAT: u8 = 1;
 const UNIT: u8 = 0;
@@ -50,27 +51,49 @@ pub(crate) struct History {
     awaits: u32,
     /// Whether the wait that suspended the call timed out, until replay reaches that wait.
     pub timed_out: Option<bool>,
+    pub trail: Trail,
+    /// The trail's digest at that wait.
+    expected: u32,
     pub stop: Option<Stop>,
 }
 
 impl History {
-    pub fn resume(steps: Value<'_>, timed_out: bool) -> Self {
-        Self { steps: steps.to_buf(), timed_out: Some(timed_out), ..Self::default() }
+    /// `rest` is what [`open`] leaves.
+    pub fn resume(rest: Value<'_>, timed_out: bool) -> Self {
+        let (expected, body) = rest.body.split_first_chunk().expect("this code saved a trail");
+        let mut at = 0;
+        if let moves @ [_, ..] = take_bytes(body, &mut at) {
+            let moves =
+                cbor::decode(Value { body: moves, refs: &[] }).unwrap_or_else(|error| unreadable(&error));
+            crank::with(|crank| crank.moves.replace(moves));
+        }
+        let steps = Value { body: &body[at..], refs: rest.refs }.to_buf();
+        Self { steps, timed_out: Some(timed_out), expected: u32::from_le_bytes(*expected), ..Self::default() }
+    }
+
+    /// If replay has come to the wait that suspended the call, whether that timed out.
+    pub fn reach_wait(&mut self) -> Option<bool> {
+        let timed_out = if self.is_replaying() { None } else { self.timed_out.take() };
+        assert!(timed_out.is_none() || self.trail.digest() == self.expected, "{}", DIVERGED);
+        timed_out
     }
 
     pub fn save(&self, head: Head<'_>) -> ValueBuf {
         let mut body =
-            Vec::with_capacity(24 + head.method.len() + head.args.body.len() + self.steps.body.len());
+            Vec::with_capacity(32 + head.method.len() + head.args.body.len() + self.steps.body.len());
         body.push(FORMAT);
         body.extend_from_slice(&head.class.to_le_bytes());
         put_bytes(&mut body, head.method.as_bytes());
         put_number(&mut body, head.args.refs.len());
         put_bytes(&mut body, head.args.body);
+        body.extend_from_slice(&self.trail.digest().to_le_bytes());
+        let moves = crank::with(|crank| crank.moves.take());
+        put_bytes(&mut body, &if moves.is_empty() { Vec::new() } else { cbor::encode(&moves).body });
         body.extend_from_slice(&self.steps.body);
         ValueBuf { body, refs: [head.args.refs, &[head.target], &self.steps.refs].concat() }
     }
 
-    pub fn is_replaying(&self) -> bool {
+    fn is_replaying(&self) -> bool {
         self.body_at < self.steps.body.len()
     }
 
@@ -106,8 +129,10 @@ impl History {
     }
 
     fn take_refs(&mut self, count: usize) -> std::ops::Range<usize> {
-        self.refs_at += count;
-        self.refs_at - count..self.refs_at
+        let taken = self.refs_at..self.refs_at + count;
+        self.refs_at = taken.end;
+        self.trail.meet(&self.steps.refs[taken.clone()]);
+        taken
     }
 
     fn take_value(&mut self) -> Value<'_> {
@@ -122,6 +147,7 @@ impl History {
             put_number(&mut self.steps.body, value.refs.len());
             put_bytes(&mut self.steps.body, value.body);
         }
+        self.trail.meet(value.refs);
         self.steps.refs.extend_from_slice(value.refs);
         (self.body_at, self.refs_at) = (self.steps.body.len(), self.steps.refs.len());
     }
@@ -130,7 +156,7 @@ impl History {
 pub(crate) const DIVERGED: &str = "this call took another path on replay; \
     between awaits, it may depend only on its arguments and on what the SDK returns";
 
-/// Splits what [`History::save`] made into its head and its steps.
+/// Splits what [`History::save`] made into its head and the rest.
 pub(crate) fn open(state: Value<'_>) -> (Head<'_>, Value<'_>) {
     let Some((&[FORMAT, a, b, c, d], body)) = state.body.split_first_chunk() else {
         panic!("this call was suspended by a later version of the SDK")
@@ -184,6 +210,16 @@ pub(crate) fn is_replaying() -> bool {
         let history = crank.history.borrow();
         crank.recording.get() && (history.is_replaying() || history.timed_out.is_some())
     })
+}
+
+/// Adds what the method asks for to its trail. A plain method has none, and the inside of a step is not replayed.
+#[inline]
+pub(crate) fn trace(add: impl FnOnce(&mut Trail)) {
+    crank::with(|crank| {
+        if crank.recording.get() {
+            add(&mut crank.history.borrow_mut().trail);
+        }
+    });
 }
 
 enum Begin {

@@ -45,6 +45,7 @@ mod map;
 mod promise;
 mod reference;
 mod stored;
+mod trail;
 mod vat;
 mod wait;
 

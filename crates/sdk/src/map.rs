@@ -5,12 +5,9 @@
 
 use std::{borrow::Borrow, marker::PhantomData};
 
-use vatkeep_abi::{Handle, Key, MapId, ValueBuf};
+use vatkeep_abi::{Handle, Key, MapId, Value, ValueBuf};
 
-use crate::{
-    KeyBuf, KeyPart, KeyReader, MapKey, Stored, crank,
-    stored::{self, Unknown},
-};
+use crate::{KeyBuf, KeyPart, KeyReader, MapKey, Stored, crank, stored};
 
 /// A field of an `#[object]` whose entries are stored one by one. It is known by its field's name.
 pub struct Map<K, V> {
@@ -18,33 +15,12 @@ pub struct Map<K, V> {
     types: PhantomData<fn() -> (K, V)>,
 }
 
-/// An entry that was read in this crank, and whose unknown fields must outlast a write.
-pub(crate) struct ReadEntry {
-    map: MapId,
-    key: KeyBuf,
-    unknown: Box<Unknown>,
-}
-
-fn remember(map: MapId, key: Key<'_>, unknown: Option<Box<Unknown>>) {
-    if let Some(unknown) = unknown {
-        let entry = ReadEntry { map, key: KeyBuf::copy(key), unknown };
-        crank::with(|crank| crank.read_entries.borrow_mut().push(entry));
+/// Only old code needs to see an entry before it replaces or removes it.
+fn seen_by_old_code(map: MapId, key: &KeyBuf) -> Option<ValueBuf> {
+    if !stored::is_old_code() {
+        return None;
     }
-}
-
-fn set(map: MapId, key: &KeyBuf, store: &dyn Fn(Option<&Unknown>) -> ValueBuf) {
-    let value = crank::with(|crank| {
-        let read = crank.read_entries.borrow();
-        store(read.iter().rfind(|entry| entry.map == map && entry.key == *key).map(|entry| &*entry.unknown))
-    });
-    crank::host(|host| host.map_set(map, key.as_key(), Some(value.as_value())));
-}
-
-fn delete(map: MapId, key: &KeyBuf) {
-    crank::with(|crank| {
-        crank.read_entries.borrow_mut().retain(|entry| entry.map != map || entry.key != *key)
-    });
-    crank::host(|host| host.map_set(map, key.as_key(), None));
+    crank::host(|host| Ok(host.map_get(map, key.as_key())?.map(Value::to_buf)))
 }
 
 impl<K, V> Map<K, V> {
@@ -78,10 +54,12 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     }
 
     fn fetch(&self, key: &KeyBuf) -> Option<V> {
-        let (value, unknown) =
-            crank::host(|host| Ok(host.map_get(self.id(), key.as_key())?.map(stored::load)))?;
-        remember(self.id(), key.as_key(), unknown);
-        Some(value)
+        crank::host(|host| Ok(host.map_get(self.id(), key.as_key())?.map(stored::load)))
+    }
+
+    fn set(&mut self, key: &KeyBuf, value: &V) {
+        let record = stored::store(value, seen_by_old_code(self.id(), key).as_ref().map(ValueBuf::as_value));
+        crank::host(|host| host.map_set(self.id(), key.as_key(), Some(record.as_value())));
     }
 
     pub fn contains<Q: KeyPart + ?Sized>(&self, key: &Q) -> bool
@@ -96,7 +74,7 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     where
         K: Borrow<Q>,
     {
-        set(self.id(), &KeyBuf::of(key), &|unknown| stored::store(value, unknown));
+        self.set(&KeyBuf::of(key), value);
     }
 
     /// Changes an entry, if there is one.
@@ -107,7 +85,7 @@ impl<K: MapKey, V: Stored> Map<K, V> {
         let key = KeyBuf::of(key);
         let mut value = self.fetch(&key)?;
         let result = change(&mut value);
-        set(self.id(), &key, &|unknown| stored::store(&value, unknown));
+        self.set(&key, &value);
         Some(result)
     }
 
@@ -117,7 +95,10 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     {
         let key = KeyBuf::of(key);
         let value = self.fetch(&key)?;
-        delete(self.id(), &key);
+        if let Some(record) = seen_by_old_code(self.id(), &key) {
+            stored::note_removal::<V>(record.as_value());
+        }
+        crank::host(|host| host.map_set(self.id(), key.as_key(), None));
         Some(value)
     }
 
@@ -149,11 +130,10 @@ impl<K: MapKey, V: Stored> Iterator for Entries<'_, K, V> {
 
     fn next(&mut self) -> Option<(K, V)> {
         let map = self.map.id();
-        let (key, (value, unknown)) = crank::host(|host| {
+        let (key, value) = crank::host(|host| {
             let entry = host.map_next(map, self.from.as_key(), self.inclusive)?;
             Ok(entry.map(|entry| (KeyBuf::copy(entry.key), stored::load(entry.value))))
         })?;
-        remember(map, key.as_key(), unknown);
         (self.from, self.inclusive) = (key, false);
         Some((K::read(&mut KeyReader(self.from.as_key())), value))
     }

@@ -5,7 +5,10 @@ use std::borrow::Borrow;
 use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_abi::Settled;
 
-use crate::{Error, Ref, Result, Time, cbor, crank, history, reference::handle_type};
+use crate::{
+    Error, Ref, Result, Time, cbor, crank, history,
+    reference::{handle_type, trace_use},
+};
 
 handle_type!(
     /// A result to come. It can be awaited, stored, sent and returned; dropping it cancels nothing. If its value is
@@ -34,6 +37,7 @@ impl<T> Promise<T> {
     }
 
     fn open_with(deadline: Option<Time>) -> (Self, Resolver<T>) {
+        history::trace(|trail| _ = trail.number(deadline.map_or(0, |deadline| deadline.0)));
         history::value_step(|| {
             let (promise, resolver) = crank::host(|host| host.open(deadline.map(Time::into)));
             (Self::from_handle(promise), Resolver::from_handle(resolver))
@@ -51,6 +55,7 @@ impl<T> Promise<T> {
 impl<T: DeserializeOwned> Promise<T> {
     /// The outcome, without waiting, if the promise had settled before this crank or was refused in it.
     pub fn settled(self) -> Option<Result<T>> {
+        trace_use(self.0, 0);
         let settled = history::number_step(|| crank::host(|host| Ok(host.outcome(self.0)?.is_some().into())));
         (settled == 1).then(|| self.outcome())
     }
@@ -59,7 +64,10 @@ impl<T: DeserializeOwned> Promise<T> {
     pub(crate) fn outcome(&self) -> Result<T> {
         crank::host(|host| {
             Ok(match host.outcome(self.0)?.expect(history::DIVERGED) {
-                Settled::Fulfilled(value) => cbor::decode(value).map_err(Error::bad_result),
+                Settled::Fulfilled(value) => {
+                    history::trace(|trail| trail.meet(value.refs));
+                    cbor::decode(value).map_err(Error::bad_result)
+                }
                 Settled::Rejected(rejection) => Err(rejection.into()),
             })
         })
@@ -79,10 +87,10 @@ impl<T> Resolver<T> {
     where
         T: Serialize,
     {
-        let fulfilled = history::number_step(|| {
-            let value = cbor::encode(value.borrow());
-            crank::host(|host| host.fulfil(self.handle(), value.as_value())).into()
-        });
+        let value = cbor::encode(value.borrow());
+        history::trace(|trail| _ = trail.handles(&[self.0]).value(value.as_value()));
+        let fulfilled =
+            history::number_step(|| crank::host(|host| host.fulfil(self.handle(), value.as_value())).into());
         fulfilled == 1
     }
 
@@ -95,6 +103,7 @@ impl<T> Resolver<T> {
     pub fn reject(self, error: impl Into<Error>) -> bool {
         let error = error.into();
         let message = error.to_string();
+        history::trace(|trail| _ = trail.handles(&[self.0]).bytes(message.as_bytes()));
         history::number_step(|| crank::host(|host| host.reject(self.0, &message, error.raw_data())).into())
             == 1
     }

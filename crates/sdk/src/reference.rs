@@ -2,12 +2,12 @@
 //!
 //! A reference's type is a claim that only its object's own vat can check. It is checked before any state is lent.
 
-use std::marker::PhantomData;
+use std::{marker::PhantomData, panic::Location};
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
-use vatkeep_abi::{Handle, ValueBuf};
+use vatkeep_abi::{Handle, Value};
 
-use crate::{Arguments, Data, Error, Object, Promise, Result, crank, history, stored};
+use crate::{Arguments, Data, Error, Object, Promise, Result, cbor, crank, history, stored};
 
 /// The type of an object or value that this vat knows nothing about. It reads as any value, and writes as `null`.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize)]
@@ -91,11 +91,28 @@ handle_type!(
 );
 
 impl<T> Ref<T> {
+    /// A number by which this vat can recognise the reference later, without keeping its object alive. It may change
+    /// when the reference breaks, and a promise in an object's place has one of its own.
+    pub fn fingerprint(self) -> u64 {
+        trace_use(self.0, 0);
+        history::value_step(|| crank::host(|host| host.fingerprint(self.0)))
+    }
+
     /// Calls the `#[on_broken]` method of `watcher`, an object of this vat, once this reference breaks. The watch
     /// lasts for as long as this kernel holds the reference.
     pub fn watch<W: Object>(self, watcher: Ref<W>) {
+        history::trace(|trail| _ = trail.handles(&[self.0, watcher.0]));
         history::unit_step(|| crank::host(|host| host.watch(self.0, watcher.0)));
     }
+}
+
+fn place(at: &Location<'_>) -> u32 {
+    (at.line() << 8) ^ at.column()
+}
+
+/// `how` tells one use of the reference from another.
+pub(crate) fn trace_use(reference: Handle, how: u32) {
+    history::trace(|trail| _ = trail.handles(&[reference]).number(how.into()));
 }
 
 impl<T: Object> Ref<T> {
@@ -104,6 +121,7 @@ impl<T: Object> Ref<T> {
     pub fn new(state: T) -> Self {
         let listed = crank::with(|crank| crank.classes.iter().any(|class| class.id == T::CLASS));
         assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
+        history::trace(|trail| _ = trail.number(T::CLASS.into()).value(cbor::encode(&state).as_value()));
         Self::from_handle(history::reference_step(&mut || {
             let record = stored::store(&state, None);
             crank::host(|host| host.create(T::CLASS, record.as_value()))
@@ -112,13 +130,15 @@ impl<T: Object> Ref<T> {
 
     /// Whether this is an unrevoked `T` of this vat. Check a reference from a caller before reading or updating it.
     pub fn is_own(self) -> bool {
+        trace_use(self.0, T::CLASS);
         history::number_step(|| stored::is_own(self.0, T::CLASS).into()) == 1
     }
 
     /// Looks at an object of this vat. In an `async` method, the result is saved and `look` is skipped on replay.
     #[track_caller]
     pub fn read<R: Data>(self, look: impl Fn(&T) -> R) -> R {
-        let at = std::panic::Location::caller();
+        let at = Location::caller();
+        trace_use(self.0, place(at));
         history::value_step(|| {
             stored::read(self.0, stored::fetch(self.0, T::CLASS, T::NAME, at).as_value(), look)
         })
@@ -128,7 +148,8 @@ impl<T: Object> Ref<T> {
     /// that is why it cannot change the method's own variables.
     #[track_caller]
     pub fn update<R: Data>(self, change: impl Fn(&mut T) -> R) -> R {
-        let at = std::panic::Location::caller();
+        let at = Location::caller();
+        trace_use(self.0, place(at));
         history::value_step(|| {
             stored::update(self.0, stored::fetch(self.0, T::CLASS, T::NAME, at).as_value(), change)
         })
@@ -136,7 +157,13 @@ impl<T: Object> Ref<T> {
 
     /// Deletes an object of this vat, with its maps. Calls to it are rejected as `Revoked` from now on.
     pub fn revoke(self) {
+        trace_use(self.0, T::CLASS);
         history::unit_step(|| {
+            if stored::is_old_code() {
+                stored::note_removal::<T>(
+                    crank::host(|host| host.read(self.0).map(Value::to_buf)).as_value(),
+                );
+            }
             stored::cancel_writes(self.0);
             crank::host(|host| host.revoke(self.0));
         });
@@ -166,18 +193,20 @@ pub trait Target<T>: Copy {
     }
 }
 
-fn send(target: Handle, method: &str, args: &dyn Fn() -> ValueBuf) -> Handle {
-    history::reference_step(&mut || {
-        let args = args();
-        crank::host(|host| host.call(target, method, args.as_value()))
-    })
+fn trace_send(target: Handle, method: &str, args: Value<'_>) {
+    history::trace(|trail| _ = trail.handles(&[target]).bytes(method.as_bytes()).value(args));
+}
+
+fn send(target: Handle, method: &str, args: Value<'_>) -> Handle {
+    trace_send(target, method, args);
+    history::reference_step(&mut || crank::host(|host| host.call(target, method, args)))
 }
 
 impl<T> Target<T> for Ref<T> {
     type Sent<R> = Promise<R>;
 
     fn call<R>(self, method: &str, args: impl Arguments) -> Promise<R> {
-        Promise::from_handle(send(self.0, method, &|| args.encode()))
+        Promise::from_handle(send(self.0, method, args.encode().as_value()))
     }
 
     fn __reference(self) -> Self {
@@ -213,11 +242,9 @@ impl<T> Clone for OneWay<T> {
 
 impl<T> Copy for OneWay<T> {}
 
-fn notify(target: Handle, label: u64, method: &str, args: &dyn Fn() -> ValueBuf) -> Result<()> {
-    let refusal = history::value_step(|| {
-        let args = args();
-        crank::host(|host| host.notify(target, method, args.as_value(), label))
-    });
+fn notify(target: Handle, label: u64, method: &str, args: Value<'_>) -> Result<()> {
+    trace_send(target, method, args);
+    let refusal = history::value_step(|| crank::host(|host| host.notify(target, method, args, label)));
     refusal.map_or(Ok(()), |code| Err(Error::refused(code)))
 }
 
@@ -225,7 +252,7 @@ impl<T> Target<T> for OneWay<T> {
     type Sent<R> = Result<()>;
 
     fn call<R>(self, method: &str, args: impl Arguments) -> Result<()> {
-        notify(self.target, self.label, method, &|| args.encode())
+        notify(self.target, self.label, method, args.encode().as_value())
     }
 
     fn __reference(self) -> Ref<T> {

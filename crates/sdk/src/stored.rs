@@ -14,7 +14,10 @@ use vatkeep_abi::{Handle, Value, ValueBuf};
 
 use crate::{
     Bytes, Time,
-    cbor::{self, Decoder},
+    cbor::{
+        self, Decoder,
+        merge::{self, Original},
+    },
     crank,
 };
 
@@ -36,6 +39,7 @@ pub trait Stored: Data {
     }
 
     #[doc(hidden)]
+    #[inline(never)]
     fn load(version: u8, record: Value<'_>) -> Self {
         if version == Self::VERSION { decode(record).0 } else { Self::migrate(version, record) }
     }
@@ -71,13 +75,6 @@ pub fn unknown_version(name: &str, version: u8) -> ! {
 /// The first two bytes of a CBOR tag whose third is a version.
 const VERSION_TAG: [u8; 2] = [0xd9, 0x76];
 
-/// A record that has fields which this code does not know.
-pub(crate) struct Unknown {
-    whole: ValueBuf,
-    skipped: Vec<usize>,
-    known: ValueBuf,
-}
-
 /// Also returns where fields were passed over.
 fn decode<T: Data>(record: Value<'_>) -> (T, Vec<usize>) {
     let mut decoder = Decoder::new(record.body);
@@ -92,33 +89,66 @@ fn unreadable(name: &str, error: &cbor::Error) -> ! {
     panic!("a stored `{name}` cannot be read ({error}); a changed type needs a `version` and a `from`")
 }
 
-pub(crate) fn load<T: Stored>(record: Value<'_>) -> (T, Option<Box<Unknown>>) {
-    let (version, body) = match record.body.strip_prefix(&VERSION_TAG) {
-        Some([version, body @ ..]) => (*version, body),
-        _ => (1, record.body),
-    };
-    let record = Value { body, refs: record.refs };
-    if version != T::VERSION {
-        return (T::migrate(version, record), None);
+fn split_version(record: Value<'_>) -> (u8, Value<'_>) {
+    match record.body.strip_prefix(&VERSION_TAG) {
+        Some([version, body @ ..]) => (*version, Value { body, refs: record.refs }),
+        _ => (1, record),
     }
-    let (state, skipped) = decode(record);
-    let unknown = (!skipped.is_empty() && crank::with(|crank| crank.resumed))
-        .then(|| Box::new(Unknown { whole: record.to_buf(), skipped, known: cbor::encode_exactly(&state) }));
-    (state, unknown)
 }
 
-pub(crate) fn store<T: Stored>(state: &T, unknown: Option<&Unknown>) -> ValueBuf {
-    finish_record(cbor::encode_exactly(state), T::VERSION, unknown)
+pub(crate) fn load<T: Stored>(record: Value<'_>) -> T {
+    let (version, record) = split_version(record);
+    T::load(version, record)
 }
 
-fn finish_record(mut record: ValueBuf, version: u8, unknown: Option<&Unknown>) -> ValueBuf {
-    if let Some(Unknown { whole, skipped, known }) = unknown {
-        record = cbor::merge(whole.as_value(), skipped, known.as_value(), record.as_value());
+pub(crate) fn is_old_code() -> bool {
+    crank::with(|crank| crank.old_code)
+}
+
+/// `None` for a record of an earlier version, which newer code cannot have written. A later one traps.
+fn original<T: Stored>(record: Value<'_>) -> Option<Original> {
+    let (version, record) = split_version(record);
+    if version > T::VERSION {
+        unknown_version(std::any::type_name::<T>(), version);
     }
-    if version > 1 {
-        record.body = [&VERSION_TAG[..], &[version], &record.body].concat();
+    (version == T::VERSION).then(|| {
+        let (state, skipped) = decode::<T>(record);
+        Original { whole: record.to_buf(), skipped, known: cbor::encode_exactly(&state) }
+    })
+}
+
+/// Old code must give the record that this one `replaces`, if there is one.
+pub(crate) fn store<T: Stored>(state: &T, replaces: Option<Value<'_>>) -> ValueBuf {
+    let mut record = cbor::encode_exactly(state);
+    if is_old_code() {
+        record = keep_new_fields(record, replaces.and_then(original::<T>));
+        // A field that was kept may be one that this code knows by an alias, and has now written twice.
+        decode::<T>(record.as_value());
+    }
+    if T::VERSION > 1 {
+        record.body = [&VERSION_TAG[..], &[T::VERSION], &record.body].concat();
     }
     record
+}
+
+#[cold]
+fn keep_new_fields(record: ValueBuf, original: Option<Original>) -> ValueBuf {
+    crank::with(|crank| {
+        let moves = &mut crank.moves.borrow_mut();
+        let Some(original) = original else {
+            merge::add(record.as_value(), moves);
+            return record;
+        };
+        original.merge(record.as_value(), moves)
+    })
+}
+
+/// Old code is about to delete this record.
+#[cold]
+pub(crate) fn note_removal<T: Stored>(record: Value<'_>) {
+    if let Some(original) = original::<T>(record) {
+        crank::with(|crank| original.remove(&mut crank.moves.borrow_mut()));
+    }
 }
 
 pub(crate) fn is_own(object: Handle, class: u32) -> bool {
@@ -153,16 +183,16 @@ pub(crate) fn cancel_writes(object: Handle) {
     });
 }
 
-fn open<T: Object>(object: Handle, record: Value<'_>, writing: bool) -> (T, Option<Box<Unknown>>) {
+fn open<T: Object>(object: Handle, record: Value<'_>, writing: bool) -> T {
     lend(object, writing);
-    let (mut state, unknown) = load::<T>(record);
+    let mut state = load::<T>(record);
     state.bind(object);
-    (state, unknown)
+    state
 }
 
-fn close<T: Object>(object: Handle, record: Value<'_>, state: &T, unknown: Option<&Unknown>) {
+fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
     if take_back() {
-        let changed = store(state, unknown);
+        let changed = store(state, Some(record));
         if changed.as_value() != record {
             crank::host(|host| host.write(object, changed.as_value()));
         }
@@ -170,14 +200,14 @@ fn close<T: Object>(object: Handle, record: Value<'_>, state: &T, unknown: Optio
 }
 
 pub(crate) fn read<T: Object, R>(object: Handle, record: Value<'_>, look: impl FnOnce(&T) -> R) -> R {
-    let result = look(&open(object, record, false).0);
+    let result = look(&open(object, record, false));
     take_back();
     result
 }
 
 pub(crate) fn update<T: Object, R>(object: Handle, record: Value<'_>, change: impl FnOnce(&mut T) -> R) -> R {
-    let (mut state, unknown) = open(object, record, true);
+    let mut state = open(object, record, true);
     let result = change(&mut state);
-    close(object, record, &state, unknown.as_deref());
+    close(object, record, &state);
     result
 }

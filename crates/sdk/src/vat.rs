@@ -158,9 +158,17 @@ pub fn reply<T: Serialize>(value: &T) -> Flow {
     Flow::Returned(cbor::encode(value))
 }
 
-/// Runs an `async` method up to its first wait that is not in the history.
-pub fn drive<T: Serialize>(method: impl Future<Output = Result<T>>) -> Result<Flow> {
+fn begin_recording(head: Head<'_>) {
     crank::with(|crank| crank.recording.set(true));
+    history::trace(|trail| {
+        trail.meet(head.args.refs);
+        trail.meet(&[head.target]);
+    });
+}
+
+/// Runs an `async` method up to its first wait that is not in the history.
+pub fn drive<T: Serialize>(call: &Call<'_>, method: impl Future<Output = Result<T>>) -> Result<Flow> {
+    begin_recording(call.head);
     let polled = pin!(method).poll(&mut Context::from_waker(Waker::noop()));
     crank::with(|crank| crank.recording.set(false));
     match polled {
@@ -231,16 +239,16 @@ fn call(first: &Call<'_>) -> End {
 }
 
 pub fn run<V: Vat>(classes: &'static [Class], delivery: Delivery<'_>, host: &mut dyn Host) -> End {
-    let resumed = matches!(delivery, Delivery::Resume { .. });
+    let old_code = matches!(delivery, Delivery::Resume { old_code: true, .. });
     let null = |()| cbor::encode(&());
-    crank::enter(host, classes, resumed, || {
+    crank::enter(host, classes, old_code, || {
         let hooked = match delivery {
             Delivery::Call { target, class, state, method, args } => {
                 return call(&Call { head: Head { class, target, method, args }, record: Some(state) });
             }
-            Delivery::Resume { state, timed_out } => {
-                let (head, steps) = history::open(state);
-                history::with(|history| *history = History::resume(steps, timed_out));
+            Delivery::Resume { state, timed_out, .. } => {
+                let (head, rest) = history::open(state);
+                history::with(|history| *history = History::resume(rest, timed_out));
                 return call(&Call { head, record: None });
             }
             Delivery::Start { args } => {

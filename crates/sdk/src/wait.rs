@@ -71,17 +71,22 @@ fn verdict(promises: &[Handle], until: Until) -> Option<usize> {
 }
 
 /// `Until::First` of no promises is a sleep.
-fn poll_wait(promises: &dyn Fn() -> Vec<Handle>, until: Until, deadline: Deadline) -> Poll<usize> {
+fn poll_wait(promises: Vec<Handle>, until: Until, deadline: Deadline) -> Poll<usize> {
     assert!(crank::with(|crank| crank.recording.get()), "only an `async` method can await");
     let (replayed, timed_out) = history::with(|history| {
         history.count_await();
-        let timed_out = if history.is_replaying() { None } else { history.timed_out.take() };
+        let limit = match deadline {
+            Deadline::Never => 0,
+            Deadline::At(time) => time.0,
+            Deadline::After(span) => (Time(0) + span).0,
+        };
+        history.trail.number(until as u64).number(limit).handles(&promises);
+        let timed_out = history.reach_wait();
         (history.replay_number(), timed_out)
     });
     if let Some(verdict) = replayed {
         return Poll::Ready(verdict);
     }
-    let promises = promises();
     let ended = match timed_out {
         Some(true) => Some(TIMED_OUT),
         Some(false) if promises.is_empty() => Some(TIMED_OUT),
@@ -102,7 +107,7 @@ fn poll_wait(promises: &dyn Fn() -> Vec<Handle>, until: Until, deadline: Deadlin
 }
 
 fn poll<W: Wait>(wait: &W, deadline: Deadline) -> Poll<Result<W::Output, Elapsed>> {
-    poll_wait(&|| wait.handles(), W::UNTIL, deadline).map(|verdict| match verdict {
+    poll_wait(wait.handles(), W::UNTIL, deadline).map(|verdict| match verdict {
         TIMED_OUT => Err(Elapsed),
         _ => Ok(wait.output(verdict.checked_sub(FIRST_DECIDER))),
     })
@@ -139,7 +144,7 @@ pub fn sleep_until(time: Time) -> impl Future<Output = ()> {
 }
 
 fn sleep_for(deadline: Deadline) -> impl Future<Output = ()> {
-    std::future::poll_fn(move |_| poll_wait(&Vec::new, Until::First, deadline).map(drop))
+    std::future::poll_fn(move |_| poll_wait(Vec::new(), Until::First, deadline).map(drop))
 }
 
 impl<T: DeserializeOwned> Wait for Promise<T> {

@@ -13,3 +13,4 @@ mod network_file;
 mod operators;
 mod stuck;
 mod under_load;
+mod upgrade;

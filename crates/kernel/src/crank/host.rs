@@ -230,6 +230,18 @@ impl Host for Crank<'_> {
         Ok(matches!(self.draft.slot(handle)?, Slot::Promise(_)))
     }
 
+    fn fingerprint(&mut self, handle: Handle) -> Result<u64, Fault> {
+        self.charge(0)?;
+        let (id, import) = match *self.draft.entry(handle)? {
+            (Slot::Promise(id), _) => (id.0, None),
+            (Slot::Object(id), Change::None) if let Kind::Import(import) = self.kernel.object(id).kind => {
+                (id.0, Some(import))
+            }
+            (Slot::Object(id), _) => (id.0, None),
+        };
+        Ok(self.kernel.fingerprint(self.draft.vat, id, import))
+    }
+
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
         self.charge(0)?;
         let (id, _) = self.own(object)?;

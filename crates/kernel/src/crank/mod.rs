@@ -197,7 +197,10 @@ impl Kernel {
                 let state = Value { body: &record.body, refs: &record_refs };
                 Delivery::Call { target: handle(target), class, state, method, args: value }
             }
-            Cause::Resume { timed_out, .. } => Delivery::Resume { state: value, timed_out },
+            Cause::Resume { timed_out, .. } => {
+                let current = self.runner.codes[self.vats[draft.vat].row.code.0 as usize].0;
+                Delivery::Resume { state: value, timed_out, old_code: code != current }
+            }
             Cause::SendFailed { label, method, error } => {
                 Delivery::SendFailed { root: handle(root), label, method, error }
             }

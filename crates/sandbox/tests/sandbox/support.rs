@@ -85,6 +85,7 @@ impl Host for OneObject {
     fn create(&mut self, _: u32, _: Value<'_>) -> Result<Handle, Fault> { refused() }
     fn class_of(&mut self, _: Handle) -> Result<Option<u32>, Fault> { refused() }
     fn is_promise(&mut self, _: Handle) -> Result<bool, Fault> { refused() }
+    fn fingerprint(&mut self, _: Handle) -> Result<u64, Fault> { refused() }
     fn revoke(&mut self, _: Handle) -> Result<(), Fault> { refused() }
     fn watch(&mut self, _: Handle, _: Handle) -> Result<(), Fault> { refused() }
     fn map_get(&mut self, _: MapId, _: Key<'_>) -> Result<Option<Value<'_>>, Fault> { refused() }

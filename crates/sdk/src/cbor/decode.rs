@@ -9,7 +9,7 @@ use super::*;
 pub(crate) struct Decoder<'de> {
     rest: &'de [u8],
     depth: u32,
-    /// The length of `rest` at each value that was passed over.
+    /// The length of `rest` at each value that was passed over, or copied by a type that may yet pass it over.
     skipped: Vec<usize>,
     /// The length of `rest` at the latest map key.
     at_key: usize,
@@ -306,6 +306,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.skipped.push(self.rest.len());
         while self.eat(SOME) {}
         match (self.rest.first(), self.major()) {
             (_, UNSIGNED) => self.deserialize_u64(visitor),

@@ -6,7 +6,7 @@
 
 mod decode;
 mod encode;
-mod merge;
+pub(crate) mod merge;
 
 use std::{
     cell::{Cell, RefCell},
@@ -15,7 +15,6 @@ use std::{
 
 pub(crate) use decode::Decoder;
 pub(crate) use encode::Encoder;
-pub(crate) use merge::merge;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
 

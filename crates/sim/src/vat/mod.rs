@@ -81,7 +81,7 @@ impl Vm for NativeVm {
                 crank.enter(target, Id(class), state);
                 crank.answer_call(savepoint, method, args)
             }
-            Delivery::Resume { state, timed_out } => crank.resume(savepoint, state, Some(timed_out)),
+            Delivery::Resume { state, timed_out, .. } => crank.resume(savepoint, state, Some(timed_out)),
             Delivery::Cancel { state, .. } => crank.resume(savepoint, state, None),
             Delivery::SendFailed { label, error, .. } => {
                 let id = Id(label as u32);

@@ -215,7 +215,7 @@ fn a_call_with_one_await_saves_a_few_bytes_beyond_its_arguments() {
     let (ours, seen) = observed(&world, here);
     assert_eq!(ours.ask(theirs.reference(), 2).wait(), Ok(2));
     let arguments = vatkeep_sdk::cbor::encode(&(theirs.reference(), 2)).body.len();
-    assert_eq!(seen.get().1, arguments + 12);
+    assert_eq!(seen.get().1, arguments + 17);
 }
 
 #[test]

@@ -9,7 +9,8 @@ const MAX_REASON_BYTES: usize = 256;
 
 #[record]
 pub(super) struct Record {
-    checksum: u64,
+    /// Only ever compared, so it stays encoded.
+    legs: Bytes,
     outcome: Outcome,
     /// Every leg has been confirmed or listed as in doubt.
     closed: bool,
@@ -58,14 +59,14 @@ const KEPT: &str = "settlements are kept";
 impl Escrow {
     /// Returns the witness for a new settlement's reserves, or the status of a known one.
     pub(super) fn admit(&mut self, settlement: &Settlement) -> Result<Result<Ref<Witness>, Status>> {
-        let (id, checksum) = (&settlement.id, settlement.checksum());
+        let (id, legs) = (&settlement.id, settlement.encode_legs());
         if let Some(known) = self.settlements.get(id) {
-            ensure!(known.checksum == checksum, "the ID `{id}` was used for other accounts or amounts");
+            ensure!(known.legs == legs, "the ID `{id}` was used for other ledgers, accounts or amounts");
             return Ok(Err(known.status(id.clone())));
         }
         let (in_doubt, unconfirmed) = (Vec::new(), Vec::new());
         let record = Record {
-            checksum,
+            legs,
             outcome: Outcome::Pending,
             closed: false,
             funded: false,

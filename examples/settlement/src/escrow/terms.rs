@@ -59,10 +59,11 @@ impl Settlement {
         Ok(())
     }
 
-    /// Catches an ID that is reused by mistake, without keeping the legs for ever.
-    pub(super) fn checksum(&self) -> u64 {
-        let words = self.legs.iter().flat_map(|leg| [leg.account, leg.amount.cast_unsigned()]);
-        words.fold(1, |sum: u64, word| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
+    /// What a repeat of this ID must match. It keeps no ledger alive.
+    pub(super) fn encode_legs(&self) -> Bytes {
+        let legs: Vec<_> =
+            self.legs.iter().map(|leg| (leg.ledger.fingerprint(), leg.account, leg.amount)).collect();
+        vatkeep_sdk::cbor::encode(&legs).body.into()
     }
 }
 

@@ -18,13 +18,27 @@ fn a_swap_moves_the_money_once_and_leaves_nothing_behind() {
     assert_eq!((status.outcome, status.applied), (Outcome::Committed, true));
     assert_eq!(market.settle("rent", 250).wait(), Ok(status.clone()));
     assert_eq!(market.escrow.status("rent").wait(), Ok(Some(status)));
-    assert!(market.settle("rent", 251).wait().unwrap_err().message().contains("other accounts or amounts"));
 
     assert_eq!(market.balances(), [750, 1250]);
     assert_eq!(market.ledgers[1].summary().wait().unwrap().receipts, 2);
     market.assert_at_rest();
     world.advance(Duration::from_secs(60));
     assert_eq!([market.hub, market.banks[0], market.banks[1]].map(objects), before);
+}
+
+#[test]
+fn an_id_cannot_be_used_again_for_another_ledger_account_or_amount() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.settle("rent", 250).wait().unwrap();
+    let mut others = [250, 250, 251].map(|amount| market.swap("rent", amount));
+    others[0].legs[1].ledger = others[0].legs[0].ledger;
+    others[1].legs[1].account = 3;
+    for other in others {
+        let error = market.escrow.settle(other).wait().unwrap_err();
+        assert_eq!(error.message(), "the ID `rent` was used for other ledgers, accounts or amounts");
+    }
+    assert_eq!(market.balances(), [750, 1250]);
 }
 
 #[test]

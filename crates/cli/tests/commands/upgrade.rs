@@ -1,0 +1,93 @@
+//! Upgrading vats that are in the middle of their work.
+
+use serde_json::{Value, json};
+use vatkeep_client::Ref;
+
+use crate::example::OPENING_BALANCE;
+use crate::harness::{World, committed, eventually};
+
+/// An empty custom section makes it other code, so settlements that have begun are on old code.
+fn rebuilt_escrow() -> Vec<u8> {
+    [vatkeep_vats::ESCROW, b"\0\x01\0"].concat()
+}
+
+#[tokio::test]
+async fn an_upgrade_that_changes_a_record_type_under_10_000_holds_loses_nothing_in_a_crash() {
+    const HOLDS: i64 = 10_000;
+    let world = World::new().await;
+    let (escrow, payee) = (world.at(0), world.at(2));
+    world.quiet().await;
+    payee.put("next.wasm", vatkeep_vats::NEXT_LEDGER);
+    escrow.put("rebuilt.wasm", rebuilt_escrow());
+
+    world.network.kill(1);
+    let ids: Vec<_> = (0..HOLDS).map(|n| format!("held-{n}")).collect();
+    let (client, mut settling) = (world.network.client(0), Vec::new());
+    for batch in ids.chunks(500) {
+        for id in batch {
+            let (client, escrow, terms) = (client.clone(), world.example.escrow, world.terms(id, 1));
+            settling
+                .push(tokio::spawn(async move { client.call::<Value>(escrow, "settle", &(terms,)).await }));
+        }
+        let open = async || payee.call("ledger summary").await["open_holds"] == settling.len();
+        eventually("each had a hold at the ledger that is up", open).await;
+    }
+
+    // Wherever in the upgrade the crash falls, the vat is whole, on one code or the other.
+    let crash = async {
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        world.network.kill(2);
+    };
+    tokio::join!(payee.run("vat upgrade ledger next.wasm"), crash);
+    world.restart(2).await;
+    payee.ok("vat upgrade ledger next.wasm").await;
+    escrow.ok("vat upgrade escrow rebuilt.wasm").await;
+    world.network.kill(2);
+    world.restart(2).await;
+    let books = async || -> (Value, i64, i64) {
+        let ledger: Ref = world.example.ledgers[1];
+        world.banks[1].call(ledger, "books", &(1,)).await.unwrap()
+    };
+    let euros = |cents| json!({ "cents": cents, "currency": "EUR" });
+    assert_eq!(books().await, (euros(OPENING_BALANCE), HOLDS, 0));
+    assert_eq!(escrow.rows("vat calls escrow --stuck --all").await.len() as i64, HOLDS);
+
+    // Records are migrated as the commits reach them, and both kernels crash while that is under way.
+    world.restart(1).await;
+    eventually("commits began", async || books().await.1 < HOLDS).await;
+    for kernel in [2, 0] {
+        world.network.kill(kernel);
+    }
+    for kernel in [2, 0] {
+        world.restart(kernel).await;
+    }
+
+    for (id, settlement) in ids.iter().zip(settling) {
+        assert_eq!(settlement.await.unwrap().unwrap(), committed(id));
+    }
+    world.quiet().await;
+    assert_eq!(books().await, (euros(OPENING_BALANCE + HOLDS), 0, HOLDS));
+    assert_eq!(world.account(0).await, (-HOLDS, 0));
+    assert_eq!(escrow.rows("vat calls").await, [] as [Value; 0]);
+    assert_eq!(escrow.json("audit").await["difference_count"], 0);
+}
+
+#[tokio::test]
+async fn a_settlement_on_old_code_is_cancelled_into_the_new_code_and_refunded() {
+    let world = World::new().await;
+    let escrow = world.at(0);
+    world.quiet().await;
+    world.network.kill(2);
+    let settling = world.submit("stranded", 5);
+    eventually("it was on hold", async || world.account(0).await == (0, 5)).await;
+    escrow.put("rebuilt.wasm", rebuilt_escrow());
+    escrow.ok("vat upgrade escrow rebuilt.wasm").await;
+
+    let call = &escrow.rows("vat calls --stuck").await[0];
+    escrow.ok(format_args!("vat cancel {} --yes", call["id"])).await;
+    assert_eq!(settling.await.unwrap()["outcome"], "refunded");
+    world.restart(2).await;
+    world.quiet().await;
+    assert_eq!([world.account(0).await, world.account(1).await], [(0, 0); 2]);
+    assert_eq!(world.at(2).call("ledger summary").await["open_holds"], 0);
+}

@@ -1,0 +1,79 @@
+//! A method that takes another path on replay is stopped before it does anything.
+
+use std::cell::Cell;
+
+use vatkeep_sdk::prelude::*;
+use vatkeep_testkit::World;
+
+vat!(Till);
+
+thread_local! {
+    /// Stands in for whatever a method must not depend on.
+    static SWAPPED: Cell<bool> = const { Cell::new(false) };
+}
+
+fn order<T>(a: T, b: T) -> [T; 2] {
+    if SWAPPED.get() { [b, a] } else { [a, b] }
+}
+
+#[object]
+pub struct Till {
+    cash: u64,
+}
+
+impl Vat for Till {
+    fn start(_: Args) -> Result<Ref<Self>> {
+        Ok(Ref::new(Self { cash: 0 }))
+    }
+}
+
+#[methods]
+impl Till {
+    pub fn add(&mut self, amount: u64) -> u64 {
+        self.cash += amount;
+        self.cash
+    }
+
+    pub fn open(&self) -> Ref<Self> {
+        Ref::new(Self { cash: 0 })
+    }
+
+    pub async fn count(this: Ref<Self>, swap: String) -> Result<u64> {
+        let (given, made) = (this.open().await?, Ref::new(Self { cash: 0 }));
+        let promises = [this.open(), this.open()];
+        match swap.as_str() {
+            "targets" => _ = order(given, made).map(|till| till.add(1)),
+            "arguments" => _ = order(1, 2).map(|amount| made.add(amount)),
+            "references" => _ = order(given, this).map(|till| made.call::<()>("any", (till,))),
+            "methods" => _ = order("add", "any").map(|method| made.notify().call::<()>(method, (1,))),
+            "reads" => _ = order(given, made).map(|till| till.read(|till| till.cash)),
+            "objects" => _ = order(1, 2).map(|cash| Ref::new(Self { cash })),
+            "joins" => _ = join_all(&order(promises[0], promises[1])).await,
+            other => bail!("no such swap as {other}"),
+        }
+        sleep(Duration::from_secs(60)).await;
+        Ok(this.update(|till| till.add(1)))
+    }
+}
+
+#[test]
+fn a_replay_that_only_swaps_two_steps_traps_and_can_be_retried() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    let till = world.deploy::<Till>(kernel, "till", run, ());
+    let swaps = ["targets", "arguments", "references", "methods", "reads", "objects", "joins"];
+    for (counted, swap) in (0..).zip(swaps) {
+        let counting = till.count(swap);
+        world.run();
+        SWAPPED.set(true);
+        let error = counting.wait().unwrap_err();
+        assert!(error.message().contains("took another path on replay"), "{swap}: {error}");
+        assert_eq!(till.add(0).wait(), Ok(counted));
+
+        SWAPPED.set(false);
+        let id = world.suspended_calls(kernel)[0].id;
+        world.admin(kernel, vatkeep_testkit::admin::Command::RetryCall { id }).unwrap();
+        world.run();
+        assert_eq!(till.add(0).wait(), Ok(counted + 1), "{swap}");
+    }
+}
