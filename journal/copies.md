@@ -67,6 +67,10 @@ a named test that fails without its rule.
 A test on real processes found a third: 250 ms after a copy had been wiped and restarted, the leader still called it sound. A
 rolling restart that trusted this took a second copy down. A closed connection now clears the mark.
 
+Reading the code again found a fourth. A restored backup that founded three copies filled them before its kernel had
+booted, and then took their word that its files were genuine, so it skipped the check with its peers. It now records
+that it is a backup before it fills anyone.
+
 ## Other choices
 
 **Reads.** An empty entry for each read is the simplest barrier, but costs three syncs. It is also never a cut, so a
@@ -84,6 +88,10 @@ until both others say that they are sound.
 
 **No thread owns the core.** The kernel, the connections and the sync thread each take one lock and do their step. A
 thread that owned it would add a hop at each of the four points where a record passes through a core.
+
+**Sending a checkpoint.** Pieces were first read under that lock. Refilling a follower behind a 6-million-entry outbox
+(1.9 GB) took 4.2 s, and bystanders' p99 rose from 26 to 178 ms meanwhile, on a busy machine. Pieces are now read on the
+checkpoint thread.
 
 **Timeouts.** Heartbeats go every 100 ms and an election starts after 600 to 800 ms. A closed connection cuts that to
 100 to 300 ms, which is safe to do on a guess because of pre-vote. In simulation, from 10 ms after the fault to the next confirmed

@@ -77,7 +77,8 @@ impl Running {
         lineage: Option<Lineage>,
     ) -> Result<()> {
         self.rejoin.hear(from, &report, lineage);
-        self.vouched_for |= report.original && lineage == self.lineage;
+        self.vouched_for |=
+            self.rejoin.phase == Phase::Listening && report.original && lineage == self.lineage;
         if from == self.node.raft.leader_id {
             self.store().keep_log_from(report.keep_from);
         }

@@ -49,6 +49,11 @@ impl Running {
         Some(ticket)
     }
 
+    /// The store's files were restored or copied, and no other copy had files of its own.
+    fn is_backup(&self) -> bool {
+        self.store().is_copied() && !self.vouched_for
+    }
+
     /// Begins and ends tenures, and releases tickets.
     pub(super) fn follow_role(&mut self, context: &mut Context) {
         let raft = &self.node.raft;
@@ -57,7 +62,7 @@ impl Running {
         let config = &context.config;
         let is_founding =
             self.history.current.voters.len() == 1 && config.wanted.len() > 1 && !config.trusted;
-        let may_begin = self.tickets.is_some() || !is_founding || self.rejoin.overridden;
+        let may_begin = self.tickets.is_some() || !is_founding || self.rejoin.overridden || self.is_backup();
         let serves = leads && raft.lead_transferee.is_none() && may_begin;
         if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
             let why = if leads && !serves {
@@ -77,11 +82,7 @@ impl Running {
             context.note(format!("leading in term {term}"));
             self.tickets = Some(Tickets::new(context.tenures, term));
             let (store, tenure) = (self.store().clone(), context.tenures);
-            context.outputs.push_back(Output::Lead {
-                tenure,
-                copied: store.is_copied() && !self.vouched_for,
-                store,
-            });
+            context.outputs.push_back(Output::Lead { tenure, copied: self.is_backup(), store });
         }
         if let Some(ticket) =
             self.tickets.as_mut().and_then(|tickets| tickets.release(raft.raft_log.committed))
@@ -212,6 +213,10 @@ impl Running {
     pub(super) fn change_members(&mut self, context: &Context) {
         let (raft, config) = (&self.node.raft, &context.config);
         if raft.has_pending_conf() || raft.lead_transferee.is_some() || !raft.commit_to_current_term() {
+            return;
+        }
+        // Copies filled from a backup would not know it for one, so its kernel must record that first.
+        if self.is_backup() {
             return;
         }
         let reachable = |copy| self.links.get(&copy).is_some_and(|link| link.is_reachable(context.tick));

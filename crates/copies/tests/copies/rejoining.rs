@@ -183,3 +183,35 @@ fn a_learner_is_never_ahead_of_a_leader_that_loses_power() {
     world.power_off(1);
     world.heal();
 }
+
+#[test]
+fn a_backup_that_founds_three_copies_is_still_known_for_a_backup() {
+    let (source, mut backup) = (SimDisk::new(1), Vec::new());
+    let store = Store::open(Arc::new(source.clone()), Options::tiny()).unwrap();
+    store.append_record(numbered(0, 42));
+    store.sync().unwrap();
+    Store::backup_stopped(Arc::new(source), Options::tiny(), &mut backup).unwrap();
+    let mut world = World::empty(11, &[1, 2, 3]);
+    Store::restore(Arc::new(world.machine(2).disk.clone()), Options::tiny(), &backup[..]).unwrap();
+    world.heal();
+    assert_eq!((&world.told_copied[..], world.confirmed[0]), (&[true][..], 42));
+}
+
+#[test]
+fn copied_files_are_suspect_only_if_no_copy_has_its_own() {
+    for copied in [&[1][..], &[1, 2, 3]] {
+        let mut world = World::with_seed(12);
+        world.writing = false;
+        world.run_ms(200);
+        for &copy in copied {
+            let disk = world.machine(copy).disk.copy();
+            world.swap_disk(copy, disk);
+        }
+        copied.iter().for_each(|&copy| world.start(copy));
+        world.run_ms(3000);
+        let leader = world.leader();
+        world.core(leader).hand_over(Some(1)).unwrap();
+        world.run_until("copy 1 led", |world| world.leader() == 1);
+        assert_eq!(world.told_copied.last(), Some(&(copied.len() == 3)));
+    }
+}

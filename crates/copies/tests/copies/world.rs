@@ -28,6 +28,8 @@ pub struct World {
     pub mishaps_per_mille: u32,
     pub writing: bool,
     pub largest_message: usize,
+    /// For each tenure, whether its kernel was told that the store is a copy.
+    pub told_copied: Vec<bool>,
     in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
     messages_sent: u64,
 }
@@ -91,6 +93,7 @@ impl World {
             mishaps_per_mille: 0,
             writing: true,
             largest_message: 0,
+            told_copied: Vec::new(),
             in_flight: BTreeMap::new(),
             messages_sent: 0,
         }
@@ -274,7 +277,8 @@ impl World {
         while let Some(output) = core.next_output() {
             match (output, &mut machine.kernel) {
                 (Output::Send { to, bytes }, _) => self.send(copy, to, bytes),
-                (Output::Lead { tenure, store, .. }, kernel) => {
+                (Output::Lead { tenure, store, copied }, kernel) => {
+                    self.told_copied.push(copied);
                     *kernel = Kernel::boot(tenure, &store).map_err(|error| core.fail(tenure, error)).ok();
                 }
                 (Output::Durable { ticket }, Some(kernel)) => self.check(kernel, ticket),

@@ -57,3 +57,16 @@ fn the_log_is_kept_for_a_slow_copy_but_only_up_to_a_limit() {
     (100..2000).try_for_each(|number| dequeue(&store, number)).unwrap();
     assert!(store.stats().log_bytes_held <= 32 << 10);
 }
+
+#[test]
+fn a_large_store_that_empties_gives_its_space_back() {
+    let disk = SimDisk::new(1);
+    let (store, value) = (open(&disk).unwrap(), vec![1; 8 << 20]);
+    for number in 0..12 {
+        store.append_record(put(&key(1, number), &value, true));
+        settle(&store).unwrap();
+    }
+    assert!(disk.used_bytes() > 96 << 20);
+    (0..100).try_for_each(|number| dequeue(&store, number)).unwrap();
+    assert!(disk.used_bytes() < 65 << 20, "{} bytes", disk.used_bytes());
+}

@@ -1,0 +1,116 @@
+# Storage
+
+## What holds the checkpoint
+
+The starting design named redb, with our own checksums and packed rows, and fjall as the rival. The needs were:
+
+- no flipped bit is ever served, and opening does not read the whole store to be sure of that;
+- the simulator can stand in for the disk;
+- a backlog drains at several hundred thousand rows a second, with gets on the kernel's thread;
+- a full disk can still drain, which means knowing which writes need new space.
+
+Once rows are packed into checksummed blocks, the code that is ours already merges, splits and checks leaves. What
+redb would add is the levels above them and a free list. A checkpoint changes only in bulk, in key order, with one
+writer, so those came to about 400 of 900 lines. We built that tree, and the three rivals in `alternatives/storage`.
+
+All four have a 32 MiB cache and sync each commit. The tree's figures also include rereading and netting the log and
+zeroing its segments, which the others were not asked to do. fjall is fed through its bulk ingestion, so its own journal
+costs it nothing.
+
+Times are CPU, in µs, from one run each on an otherwise idle 8-core virtual machine with ext4.
+
+**A backlog** of 3 million calls, three rows each, filled and drained in order (`queue`):
+
+| | Tree | redb | redb, packed | fjall |
+|---|---|---|---|---|
+| Fill, a call | 0.79 | 4.34 | 0.99 | 1.92 |
+| Get, a row | 0.08 | 0.33 | 0.16 | 5.57 |
+| Drain, a call | 0.20 | 2.74 | 0.66 | 0.89 |
+| **In all, a call** | **1.2** | **8.1** | **2.1** | **19.5** |
+| Disk when full, MiB | 870 | 1,372 | 848 | 1,188 |
+| Opening when full, ms | 4.5 | 0.3 | 0.3 | 6.6 |
+| Peak memory, MiB | 76 | 70 | 72 | 262 |
+
+**A million skewed accounts.** Each of a million swaps changes two, and adds a random key (`accounts`):
+
+| | Tree | redb | redb, packed | fjall |
+|---|---|---|---|---|
+| Get an account | 1.19 | 1.60 | 2.47 | 5.13 |
+| Miss a key | 1.34 | 2.77 | 4.76 | 2.82 |
+| Checkpoint, a swap | 6.44 | 14.68 | 23.68 | 1.40 |
+| **In all, a swap** | **10.2** | **20.7** | **33.4** | **14.5** |
+| Bytes written, a swap | 5,180 | 11,068 | 12,747 | about 700 |
+| Peak memory, MiB | 49 | 49 | 57 | 108 |
+
+fjall's gets include compactions that ran meanwhile on its other threads. By the clock they took 3.25 µs in the first
+table, and 2.84 and 1.62 in the second.
+
+**Flipped bits**, 300 tries on a store of 5,000 rows (`flips`):
+
+| | Tree | redb | redb, packed | fjall |
+|---|---|---|---|---|
+| Reported | 268 | 25 | 238 | 279 |
+| Harmless | 32 | 48 | 62 | 21 |
+| Wrong answer | 0 | 227 | 0 | 0 |
+
+Packed redb gave no wrong answer here, but its own pointers and keys are unchecked when read, so it could still miss a
+block or find a stale one. The tree's checksums are in its pointers, which rules that out.
+
+**We chose the tree.** It costs least on both, once gets are counted, and gets are the part that runs on the kernel's
+one thread. Packed redb is close on a backlog, and fjall on accounts. fjall cannot run on a simulated disk, which would
+have ruled it out alone.
+
+**What it costs.** Each random key dirties a page of its own, so the tree writes about seven times fjall's bytes on
+accounts, and that grows towards two pages a swap as the table of idempotency keys grows. If the disk's bandwidth or
+wear becomes the limit, sorted runs for the few tables with random keys are the thing to try. It is also a storage
+engine of our own to keep right. Against that, tests flip a bit in every byte of a store, and run 12,000 seeded crashes.
+
+Wrong guesses:
+
+- That redb would be too slow for the simulator. In memory it opens in 40 µs and commits 20 rows in 74 µs; the tree,
+  with its log and at full size, takes 323 and 33 (`tiny`).
+- That packing would help redb everywhere. It made a backlog four times cheaper, and random updates dearer than no
+  packing at all, because each one now rebuilds a block. Our packed reader is simple, so part of that is its fault.
+- That fjall's defaults would do. With filters unpinned it had read 355 GB after 24 s of `accounts`, and we stopped it.
+- That `ru_oublock` counts bytes written. It charges a whole large folio for each page dirtied, and made the tree look
+  three times worse than it is. The figures count bytes passed to `write`.
+
+## The log
+
+**Torn or damaged?** The usual rule, that a bad last entry is a torn tail, silently drops a confirmed record if a bit
+flips in it. A marker written after each sync would tell them apart, at one more write each time. Segments are zeroed
+anyway, so we use that: a torn entry has a sector of zeros or a zero at one end, and a flipped bit makes neither. Each
+header also says which earlier entries had been synced, which catches a zeroed sector before the tail. The price is that
+a recycled segment is zeroed again, so the log is written twice.
+
+**Truncation** for Raft is an entry with an earlier index, and no write of its own. So it is atomic with the entries
+that replace the old ones.
+
+**A failed sync** leaves Linux serving pages that never reached the disk. Opening the store again would find them and
+confirm them. Rewriting the tail at each opening was the first plan, but it misses a failed zeroing of a torn tail. The
+file's cache is dropped when a sync fails, and the simulated disk does the same.
+
+**The cost of a sync** is most of the CPU at light load. One write and sync of 600 bytes, with the variants
+interleaved on a busy machine:
+
+| | Median | CPU |
+|---|---|---|
+| Buffered, file zeroed in 1 MiB writes | 231 µs | 73 µs |
+| Buffered, zeroed in 4 KiB writes | 209 µs | 54 µs |
+| `O_DIRECT` and `O_DSYNC` | 203 µs | 47 µs |
+
+Long writes make large folios, which each later sync walks. A second probe, with 1,500 bytes, found much less: 68 µs of
+CPU after 512 KiB writes, 65 after 16 KiB and 66 after 4 KiB. We zero in 16 KiB writes. We left `O_DIRECT`, because
+checkpoints and slow copies reread the log, and would then wait for the device.
+
+**Checkpoints against log syncs.** Left to its own sync, a checkpoint reaches the device in one burst, and log syncs
+queue behind it. Background writes are now handed over 512 KiB at a time. From append to durable, in ms, at 2,000
+records a second with a 16 MB checkpoint each second (`spikes`, two runs each, idle machine):
+
+| | Median | 99% | 99.9% | Most |
+|---|---|---|---|---|
+| Paced | 0.14, 0.20 | 0.88, 1.27 | 1.41, 2.14 | 1.87, 3.95 |
+| One burst | 0.15, 0.17 | 3.23, 3.52 | 4.64, 5.39 | 6.97, 8.94 |
+
+**Netting** took a third of the checkpoint thread in the main workload, in a hash table of every key in 16 MiB of log.
+Most of those rows are born and die within milliseconds. Their keys now leave the table as they die.
