@@ -1,8 +1,8 @@
 //! When to seal, when to sync, and on which thread.
 //!
-//! Nothing that a client or a peer's stream waits for ever waits for a timer: a batch ends as soon as the log is free,
-//! so batches are as small as one call on an idle kernel and grow by themselves under load. Records that no one
-//! waits for, such as a trimmed outbox, are kept back to share the next sync.
+//! Nothing that a client or a peer's stream waits for ever waits for a timer. A batch ends once the kernel has nothing
+//! more to run and the log is free, so batches are as small as one call on an idle kernel and grow by themselves under
+//! load. Records that no one waits for, such as a trimmed outbox, are kept back to share the next sync.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -10,7 +10,7 @@ use vatkeep_engine::{Record, Waiting};
 use vatkeep_store::Append;
 use vatkeep_wire::record::is_cut;
 
-/// While the log is busy, cranks gather in one record for this long. Rows that change twice in it are logged once.
+/// A batch ends after this long even if there is more to run or the log is busy.
 const LONGEST_BATCH_US: u64 = 1000;
 
 /// A kernel with nothing more to run syncs on its own thread, which saves two wake-ups, unless its recent batches
@@ -32,7 +32,7 @@ pub(crate) struct Committer {
     /// The log's ticket and the engine's number for each record that it has and that is not yet durable.
     unsynced: VecDeque<(u64, u64)>,
     durable_ticket: u64,
-    sealed_at_us: u64,
+    batch_began_us: Option<u64>,
     recent_bytes: usize,
     recent_sync_time: Duration,
 }
@@ -46,19 +46,28 @@ impl Committer {
             append_by_us: None,
             unsynced: VecDeque::new(),
             durable_ticket: 0,
-            sealed_at_us: 0,
+            batch_began_us: Some(0),
             recent_bytes: 0,
             recent_sync_time: Duration::ZERO,
         }
     }
 
-    /// If not, a sync is in progress, and its end is the time to ask again.
-    pub fn wants_seal(&self, now_us: u64) -> bool {
-        self.unsynced.is_empty() || now_us >= self.sealed_at_us + LONGEST_BATCH_US
+    /// Cranks have run, or input has been taken, since the last seal.
+    pub fn note_work(&mut self, now_us: u64) {
+        self.batch_began_us.get_or_insert(now_us);
     }
 
-    pub fn take(&mut self, record: Record, now_us: u64) {
-        self.sealed_at_us = now_us;
+    pub fn has_batch(&self) -> bool {
+        self.batch_began_us.is_some()
+    }
+
+    /// Whether to seal now. If not, ask again after more work, or when the sync in progress ends.
+    pub fn ends_batch(&mut self, now_us: u64, is_idle: bool) -> bool {
+        let is_free = is_idle && self.unsynced.is_empty();
+        self.batch_began_us.take_if(|began_us| is_free || now_us >= *began_us + LONGEST_BATCH_US).is_some()
+    }
+
+    pub fn take(&mut self, record: Record) {
         self.kept_bytes += record.bytes.len();
         if self.kept_bytes > MAX_KEPT_BYTES || is_cut(&record.bytes) {
             self.hurry();
@@ -165,7 +174,7 @@ mod tests {
 
         fn seal(&mut self, bytes: usize) -> &mut Self {
             self.2 += 1;
-            self.0.take(Record { number: self.2, bytes: vec![0; bytes] }, 0);
+            self.0.take(Record { number: self.2, bytes: vec![0; bytes] });
             self
         }
 
@@ -203,6 +212,15 @@ mod tests {
         let mut rig = Rig::new();
         rig.0.synced(0, 20 * INLINE_SYNC_TIME);
         assert_eq!(rig.seal(10).turn(0, Waiting::Someone, true), ["append"]);
+    }
+
+    #[test]
+    fn a_batch_grows_while_there_is_work_or_the_log_is_busy_but_not_for_ever() {
+        let mut rig = Rig::new();
+        assert!(!rig.0.ends_batch(1, false) && rig.0.ends_batch(2, true));
+        rig.seal(10).turn(2, Waiting::Someone, false);
+        rig.0.note_work(5);
+        assert!(!rig.0.ends_batch(6, true) && rig.0.ends_batch(5 + LONGEST_BATCH_US, false));
     }
 
     #[test]

@@ -36,8 +36,7 @@ pub(crate) struct Running {
     sockets: Sockets,
 
     unnoted: Option<Incarnation>,
-    /// There has been work since the last seal.
-    is_unsealed: bool,
+
     pub is_space_low: bool,
 }
 
@@ -50,18 +49,7 @@ impl Running {
     ) -> Self {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());
-        Self {
-            shared,
-            port,
-            tenure,
-            engine,
-            committer,
-            reader,
-            sockets,
-            unnoted,
-            is_unsealed: true,
-            is_space_low: false,
-        }
+        Self { shared, port, tenure, engine, committer, reader, sockets, unnoted, is_space_low: false }
     }
 
     pub fn take(&mut self, input: KernelInput) {
@@ -131,20 +119,19 @@ impl Running {
         Ok(())
     }
 
-    /// Runs a slice of cranks if any may be ready, and seals if the log has room.
+    /// Runs a slice of cranks if any may be ready, and seals if the batch has ended.
     pub fn turn(&mut self, may_work: bool) -> Result<()> {
         let now = self.shared.now();
         self.engine.set_time(now);
         if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us))
         {
             self.engine.work(WORK_SLICE_US);
-            self.is_unsealed = true;
+            self.committer.note_work(now.steady_us);
         }
-        if self.is_unsealed && self.committer.wants_seal(now.steady_us) {
-            self.is_unsealed = false;
-            if let Some(record) = self.engine.seal() {
-                self.committer.take(record, now.steady_us);
-            }
+        if self.committer.ends_batch(now.steady_us, !may_work || !self.engine.is_ready())
+            && let Some(record) = self.engine.seal()
+        {
+            self.committer.take(record);
         }
         if !may_work {
             self.committer.hurry();
@@ -160,7 +147,7 @@ impl Running {
     /// Whether a turn would get something done now. Work that is only waiting to be sealed waits for the log.
     pub fn is_ready(&self) -> bool {
         let is_due = || self.engine.wake_at().is_some_and(|at_us| at_us <= self.shared.now().steady_us);
-        self.engine.is_ready() || (!self.is_unsealed && is_due())
+        self.engine.is_ready() || (!self.committer.has_batch() && is_due())
     }
 
     pub fn wake_at(&self) -> Option<u64> {
@@ -169,7 +156,7 @@ impl Running {
 
     /// Everything that has run is durable.
     pub fn is_settled(&self) -> bool {
-        !self.is_unsealed && self.engine.is_synced()
+        !self.committer.has_batch() && self.engine.is_synced()
     }
 
     /// Carries out the engine's actions. Returns whether any client has a reply to write.
