@@ -114,3 +114,6 @@ records a second with a 16 MB checkpoint each second (`spikes`, two runs each, i
 
 **Netting** took a third of the checkpoint thread in the main workload, in a hash table of every key in 16 MiB of log.
 Most of those rows are born and die within milliseconds. Their keys now leave the table as they die.
+On a real log of swaps (15 MB, 268,024 changes, netted to 37,198) that costs 43 ns a change. Keeping hashes beside
+4-byte places gave 35 ns, which is under 1% of a swap, so we kept the plain map. At saturation the checkpoint thread is
+9% of all CPU: about a third is netting, a quarter is system calls, and no other part stands out.
