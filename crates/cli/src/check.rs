@@ -84,6 +84,8 @@ impl Survey {
         match &status.mode {
             Mode::Running => {}
             Mode::Fenced { by } => {
+                // The alarm that the kernel raised says the same, without the peer's name.
+                self.problems.retain(|problem| !problem.text.starts_with("fenced:"));
                 let (by, next) =
                     (operator.name(*by), "bring the newer store, or run `vatkeep incarnation new`");
                 self.add(

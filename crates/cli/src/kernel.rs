@@ -3,6 +3,7 @@
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +11,7 @@ use tracing_subscriber::filter::LevelFilter;
 use vatkeep_client::Code;
 use vatkeep_client::node::NodeCommand;
 use vatkeep_node::{Config, Dir, DirLock, Key, Member, Roster, random};
+use vatkeep_store::{RealDisk, Store};
 use vatkeep_wire::KernelId;
 
 use crate::members::print_card;
@@ -112,11 +114,14 @@ pub async fn backup(operator: &Operator, to: &Path) -> Result<()> {
             to.display()
         );
     } else {
+        ensure!(!stopped(operator).and_then(|_lock| is_empty(operator))?, "the store is empty");
         let (dir, to) = (operator.dir.clone(), to.to_owned());
         let copy = tokio::task::spawn_blocking(move || vatkeep_node::backup_stopped(&dir, &to));
         with_progress(copy, describe).await??;
     }
-    eprintln!("A backup holds the kernel's secrets, but not its key: keep key.pem and kernel.toml as well.");
+    eprintln!(
+        "A backup holds the kernel's secrets, but not its key: keep key.pem, kernel.toml and roster.toml as well."
+    );
     operator.output.done(format_args!("Backed up {} to {}.", size(bytes_in(to)), to.display()))
 }
 
@@ -138,7 +143,8 @@ impl Restore {
         let lock = stopped(operator)?;
         let store = operator.dir.store_path();
         let aside = (1..).map(|n| store.with_extension(format!("replaced-{n}"))).find(|path| !path.exists());
-        let aside = aside.filter(|_| bytes_in(&store) > 0);
+        // A store that cannot be read may still be worth something.
+        let aside = aside.filter(|_| !is_empty(operator).unwrap_or(false));
         if let Some(aside) = &aside {
             self.consent.ask(format_args!(
                 "This takes {} back to the backup, and undoes whatever it has done since.\n\
@@ -171,6 +177,12 @@ impl Restore {
     }
 }
 
+/// Of a stopped kernel's store. An empty one has files too, once a kernel has refused to start on it.
+fn is_empty(operator: &Operator) -> Result<bool> {
+    let disk = Arc::new(RealDisk::open(operator.dir.store_path())?);
+    Ok(Store::open(disk, vatkeep_store::Options::default())?.is_empty())
+}
+
 fn stopped(operator: &Operator) -> Result<DirLock> {
     operator.dir.lock().context("stop the kernel first")
 }
@@ -185,22 +197,28 @@ pub enum IncarnationVerb {
 
 impl IncarnationVerb {
     pub fn run(self, operator: &Operator) -> Result<()> {
-        stopped(operator)?;
+        let lock = stopped(operator)?;
         let Self::New(consent) = self else {
             ensure!(operator.dir.pending_incarnation().is_some(), "no new incarnation is pending");
             operator.dir.cancel_new_incarnation()?;
             return operator.output.done("The next start carries on from the store.");
         };
-        let state = match bytes_in(&operator.dir.store_path()) {
-            0 => "The store is empty, so the kernel starts with no vats.",
-            _ => "Its vats keep the state that is in the store.",
+        let state = match is_empty(operator)
+            .context("the store cannot be read; `restore` a backup, or move it away")?
+        {
+            true => {
+                "The store is EMPTY, so the kernel starts with no vats. If you have a backup, `restore` it first."
+            }
+            false => "Its vats keep the state that is in the store.",
         };
         consent.ask(format_args!(
             "This ends the present incarnation of {} for good: no store of it will be accepted again.\n\
-             {state} Every reference and promise between it and its peers breaks,\n\
+             {state}\n\
+             Every reference and promise between it and its peers breaks,\n\
              and what either side has queued for the other becomes dead letters.",
             operator.config.name
         ))?;
+        drop(lock);
         operator.dir.new_incarnation()?;
         eprintln!(
             "Once it runs, see `vatkeep broken list` and `vatkeep dead-letter list` here and at each peer."

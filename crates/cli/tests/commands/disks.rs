@@ -28,7 +28,8 @@ async fn an_empty_store_is_refused_until_the_operator_starts_a_new_incarnation()
     let stuck = strand(&world).await;
 
     bank.refuses("run", "empty").await;
-    bank.refuses("incarnation new", "--yes").await;
+    bank.refuses("incarnation new", "starts with no vats").await;
+    bank.refuses("backup nothing", "empty").await;
     bank.refuses("run", "empty").await;
     bank.ok("incarnation new --yes").await;
     world.restart(2).await;
@@ -55,6 +56,7 @@ async fn the_latest_backup_waits_for_its_peers_and_then_carries_on_unbroken() {
     bank.ok("backup latest").await;
     world.network.wipe(2).unwrap();
 
+    bank.refuses("run", "empty").await;
     bank.ok("restore latest").await;
     world.restart(2).await;
     assert_eq!(bank.until("check", "waits to be confirmed by k0").await.code, Some(2));

@@ -65,7 +65,8 @@ async fn the_store_of_an_incarnation_that_has_ended_is_refused() {
     assert!(refusal(&bank.dir(1)).await.contains("which ended when"));
 }
 
-#[tokio::test] async fn a_backup_taken_under_load_is_fenced_because_its_peer_has_seen_more() {
+#[tokio::test]
+async fn a_backup_taken_under_load_is_fenced_because_its_peer_has_seen_more() {
     let bank = Bank::open().await;
     let to = bank.network.root().join("backup");
     bank.under_load(bank.network.admin(1).node(NodeCommand::Backup { to: to.clone() })).await.unwrap();
