@@ -153,6 +153,16 @@ impl Faults {
         })
     }
 
+    /// Like [`Faults::excuses`], for a one-way message, which may be on its way long after its operation has ended.
+    pub fn excuses_message(&self, track: &Track, kernel: usize) -> bool {
+        self.state_loss && self.lost.get(&kernel).is_some_and(|loss| track.op.at <= loss.whole_from)
+    }
+
+    /// Whether `kernel` may have lost what was durable on it at `t`, in a workload that allows that.
+    pub fn may_have_lost(&self, kernel: usize, t: Micros) -> bool {
+        self.state_loss && self.lost.get(&kernel).is_some_and(|loss| t > loss.intact_until)
+    }
+
     pub fn excuses_any(&self, track: &Track) -> bool {
         track.op.kernels().any(|kernel| self.excuses(track, kernel))
     }

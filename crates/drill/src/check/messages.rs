@@ -43,14 +43,15 @@ pub fn check(run: &Run, findings: &mut Findings) {
         let (arrived, failure) = (arrivals.get(&op.id).map_or(&[][..], |it| it), failures.get(&op.id));
         let example =
             || format!("{op:?} got {:?}, arrived as {arrived:?}, failed as {failure:?}", track.answer());
-        if run.faults.excuses(track, op.origin) {
+        if run.faults.excuses_message(track, op.origin) {
             continue;
         }
         findings.require(arrived.len() <= 1, 3, "a message came twice", example);
         if let Some(failure) = failure {
             let never_ran = failure.effect == Effect::DidNotRun;
             findings.require(!never_ran || arrived.is_empty(), 3, "a message that failed had run", example);
-            let lost = failure.code == Code::PeerRestarted && run.faults.excuses(track, target.kernel);
+            let lost =
+                failure.code == Code::PeerRestarted && run.faults.excuses_message(track, target.kernel);
             findings.require(
                 lost || failure.code == Code::QueueFull,
                 4,
@@ -64,7 +65,7 @@ pub fn check(run: &Run, findings: &mut Findings) {
             }
             Some(Answer::Value(_)) => {
                 let unread = !run.ledgers.contains_key(&(target.kernel, target.ledger));
-                let fine = failure.is_some() || unread || run.faults.excuses(track, target.kernel);
+                let fine = failure.is_some() || unread || run.faults.excuses_message(track, target.kernel);
                 findings.require(fine, 3, "a saved message was lost", example);
             }
             None if track.gave_up.is_none() => {}
@@ -72,12 +73,12 @@ pub fn check(run: &Run, findings: &mut Findings) {
         }
     }
     for event in &run.others {
-        let Event::Heard { kernel, ledger, first, ids, .. } = event else { continue };
+        let Event::Heard { kernel, ledger, first, ids, t } = event else { continue };
         let Some(record) = run.ledgers.get(&(*kernel, *ledger)) else { continue };
         let kept = record.notices.iter().skip(*first).take(ids.len()).map(|notice| &notice.0).eq(ids);
         let example = || format!("messages {ids:?} at ledger {:?}", (kernel, ledger));
         findings.require(
-            kept || run.faults.may_differ(*kernel),
+            kept || run.faults.may_have_lost(*kernel, *t),
             6,
             "a client saw what was later undone",
             example,
