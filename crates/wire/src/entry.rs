@@ -6,7 +6,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatkeep_abi::{Code, REF_BODY, Rejection};
 
-use crate::{Name, Tag, reconcile::Reconcile, trace::Trace};
+use crate::{
+    Name, Tag,
+    reconcile::Reconcile,
+    trace::{Party, Trace},
+};
 
 /// An object of one of the pair's two incarnations. The tag always travels with the number, so a forged name can
 /// never be taken for the real one.
@@ -142,6 +146,13 @@ pub enum Entry<'a> {
     Ping,
     Reconcile(Reconcile),
     Trace(Trace),
+    /// A question or answer of a trace for promise cycles, between kernels that cannot reach each other. The receiver
+    /// passes it to the first of `ahead`, if it can, and adds the sender to `behind`. With none ahead it has arrived.
+    Relay {
+        ahead: Vec<Party>,
+        behind: Vec<Party>,
+        trace: Trace,
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -167,7 +178,7 @@ impl<'a> Entry<'a> {
             Self::Gone { .. } => "gone",
             Self::Ping => "ping",
             Self::Reconcile(_) => "reconcile",
-            Self::Trace(_) => "trace",
+            Self::Trace(_) | Self::Relay { .. } => "trace",
         }
     }
 }

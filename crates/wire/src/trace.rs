@@ -1,7 +1,8 @@
 //! Tracing cycles across kernels.
 //!
 //! One kernel, the tracer, asks each kernel on the path directly for its part of a graph, judges the whole, and
-//! acts only on what it owns itself. Nothing is taken at second hand, so a liar can speak only for its own holds.
+//! acts only on what it owns itself. Nothing about garbage is taken at second hand, so a liar can speak only for its
+//! own holds.
 //! A graph has numbers and edges, but no tag, class, method or body.
 
 use serde::{Deserialize, Serialize};

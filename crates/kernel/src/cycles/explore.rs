@@ -11,11 +11,11 @@ use std::{
 use siphasher::sip::SipHasher24;
 use vatkeep_abi::Until;
 use vatkeep_wire::{
-    Entry, Export,
+    Export,
     trace::{Fact, Party, Seed, Trace},
 };
 
-use super::Quarry;
+use super::{Quarry, relay::Asker};
 use crate::{
     Kernel, Lookup,
     objects::{first_map_key, key_slot},
@@ -39,7 +39,7 @@ struct Seen {
 
 pub(super) struct Session {
     /// `None` for our own trace.
-    tracer: Option<PairId>,
+    tracer: Option<Asker>,
     id: u64,
     quarry: Quarry,
     limit: usize,
@@ -56,6 +56,10 @@ pub(super) struct Session {
 }
 
 impl Session {
+    pub fn comes_by(&self, pair: PairId) -> bool {
+        self.tracer.is_some_and(|(by, _)| by == pair)
+    }
+
     #[inline]
     pub fn touch(&mut self, slot: Slot) {
         if self.seen.get_mut(&slot).is_some_and(|seen| !std::mem::replace(&mut seen.touched, true)) {
@@ -101,7 +105,7 @@ impl Kernel {
     /// Begins our part of a trace, in place of the same tracer's last one.
     pub(super) fn begin_session(
         &mut self,
-        tracer: Option<PairId>,
+        tracer: Option<Asker>,
         id: u64,
         quarry: Quarry,
         limit: usize,
@@ -125,33 +129,14 @@ impl Kernel {
         self.cycles.sessions.push(session);
     }
 
-    fn take_session(&mut self, tracer: Option<PairId>, id: u64) -> Option<Session> {
+    fn take_session(&mut self, tracer: Option<Asker>, id: u64) -> Option<Session> {
         let place =
             self.cycles.sessions.iter().position(|session| (session.tracer, session.id) == (tracer, id))?;
         Some(self.cycles.sessions.remove(place))
     }
 
-    pub(crate) fn take_trace(&mut self, pair: PairId, message: Trace) {
-        let answer = match message {
-            Trace::Explore { id, first, limit, seeds } => {
-                if first {
-                    let quarry = if matches!(seeds.first(), Some(Seed::Promise { .. })) {
-                        Quarry::Deadlock
-                    } else {
-                        Quarry::Garbage
-                    };
-                    self.begin_session(Some(pair), id, quarry, limit as usize, &[]);
-                }
-                self.explore(Some(pair), id, &seeds)
-            }
-            Trace::Confirm { id } => self.confirm(Some(pair), id),
-            answer => return self.hear_answer(self.peers[pair].party(), answer),
-        };
-        self.send(pair, &Entry::Trace(answer));
-    }
-
     /// Describes one more slice.
-    pub(super) fn explore(&mut self, tracer: Option<PairId>, id: u64, seeds: &[Seed]) -> Trace {
+    pub(super) fn explore(&mut self, tracer: Option<Asker>, id: u64, seeds: &[Seed]) -> Trace {
         let others: usize = self.cycles.sessions.iter().map(|session| session.seen.len()).sum();
         let room = others < MAX_NODES_IN_ALL && seeds.len() <= super::tracer::MAX_SEEDS;
         let Some(mut session) = self.take_session(tracer, id).filter(|_| room) else {
@@ -330,7 +315,7 @@ impl Kernel {
     }
 
     /// The second pass. It ends our part of the trace.
-    pub(super) fn confirm(&mut self, tracer: Option<PairId>, id: u64) -> Trace {
+    pub(super) fn confirm(&mut self, tracer: Option<Asker>, id: u64) -> Trace {
         let Some(session) = self.take_session(tracer, id) else { return Trace::Lost { id } };
         self.scheduler.spend_rows(session.touched.len());
         let changed = session

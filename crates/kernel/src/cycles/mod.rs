@@ -7,6 +7,7 @@
 
 mod explore;
 mod judge;
+mod relay;
 mod rounds;
 mod tracer;
 

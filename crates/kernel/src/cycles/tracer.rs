@@ -15,6 +15,7 @@ use super::{
     Quarry,
     explore::MAX_NODES,
     judge::{Fate, Graph},
+    relay::MAX_RELAYS,
     rounds::Pile,
 };
 use crate::{
@@ -28,6 +29,8 @@ const BATCH_NODES: usize = 1 << 16;
 const ANSWER_US: u64 = 5_000_000;
 /// A peer with more entries than this waiting for it would not answer in time.
 const MAX_BACKLOG: u64 = 200_000;
+/// A route shorter than this is quicker than finding out that a dial will not work.
+const SHORT_ROUTE: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
@@ -44,7 +47,9 @@ enum Part {
 }
 
 struct Member {
-    /// `None` is ourselves.
+    /// The kernels that a question passes to get to it, itself last. Empty for ourselves.
+    route: Vec<Party>,
+    /// The pair with the first of them, if that can be asked.
     pair: Option<PairId>,
     part: Part,
     seeds: Vec<Seed>,
@@ -60,6 +65,8 @@ pub(super) struct Tracer {
     graph: Graph,
     facts: usize,
     truncated: bool,
+    /// A path led to a kernel that was already being asked by way of others.
+    is_misrouted: bool,
     confirming: bool,
 }
 
@@ -105,11 +112,16 @@ impl Kernel {
             pile,
             suspects,
             limit,
-            members: [(self.own_party(), Member { pair: None, part: Part::More, seeds: Vec::new() })].into(),
+            members: [(
+                self.own_party(),
+                Member { route: Vec::new(), pair: None, part: Part::More, seeds: Vec::new() },
+            )]
+            .into(),
             sown: BTreeSet::new(),
             graph: Graph::default(),
             facts: 0,
             truncated: false,
+            is_misrouted: false,
             confirming: false,
         });
     }
@@ -133,11 +145,13 @@ impl Kernel {
         } else {
             let described = trace.members.values_mut().filter(|member| member.part == Part::Described);
             let asked = described.filter_map(|member| {
-                member.pair.inspect(|_| member.part = Part::Asked { until_us: now + ANSWER_US })
+                let pair = member.pair?;
+                member.part = Part::Asked { until_us: now + ANSWER_US };
+                Some((pair, member.route[1..].to_vec()))
             });
-            let (pairs, id): (Vec<_>, _) = (asked.collect(), trace.id);
-            for pair in pairs {
-                self.send(pair, &Entry::Trace(Trace::Confirm { id }));
+            let (asked, id): (Vec<_>, _) = (asked.collect(), trace.id);
+            for (pair, ahead) in asked {
+                self.send_trace(pair, ahead, Trace::Confirm { id });
             }
         }
         true
@@ -151,28 +165,46 @@ impl Kernel {
         let first = std::mem::replace(&mut member.part, Part::Asked { until_us }) == Part::New;
         let seeds = member.seeds.split_off(member.seeds.len().saturating_sub(MAX_SEEDS));
         if let Some(pair) = member.pair {
-            self.send(pair, &Entry::Trace(Trace::Explore { id, first, limit, seeds }));
+            let ahead = member.route[1..].to_vec();
+            self.send_trace(pair, ahead, Trace::Explore { id, first, limit, seeds });
         } else {
             let answer = self.explore(None, id, &seeds);
-            self.hear_answer(party, answer);
+            self.hear_answer(&[], answer);
         }
     }
 
     /// A new member, silent from the start if its answer could not come in time.
-    fn enlist(&mut self, party: Party, named_by: Party) -> Member {
-        let pair = self.pair_with(party, self.peers.find(named_by)).ok().filter(|pair| {
+    fn enlist(&mut self, party: Party, named_by: &Member, quarry: Quarry) -> Member {
+        let direct = self.pair_with(party, named_by.pair).ok().filter(|pair| {
             let pair = &self.peers[*pair];
             pair.outbox().entries <= if pair.link.is_some() { MAX_BACKLOG } else { 0 }
         });
-        Member { pair, part: if pair.is_some() { Part::New } else { Part::Silent }, seeds: Vec::new() }
+        let may_relay = quarry == Quarry::Deadlock && named_by.route.len() <= MAX_RELAYS;
+        let is_connected = direct.is_some_and(|pair| self.peers[pair].link.is_some());
+        let is_better = direct.is_none() || !is_connected && (1..SHORT_ROUTE).contains(&named_by.route.len());
+        let (route, pair) = if may_relay && is_better {
+            // This has it dialled, for the next trace.
+            if let Some(pair) = direct {
+                self.send(pair, &Entry::Ping);
+            }
+            ([&named_by.route[..], &[party]].concat(), named_by.pair)
+        } else {
+            (vec![party], direct)
+        };
+        Member { route, pair, part: if pair.is_some() { Part::New } else { Part::Silent }, seeds: Vec::new() }
     }
 
-    pub(super) fn hear_answer(&mut self, from: Party, answer: Trace) {
+    /// `route` leads from us to the kernel that has answered.
+    pub(super) fn hear_answer(&mut self, route: &[Party], answer: Trace) {
+        let from = route.last().copied().unwrap_or(self.own_party());
         let (Trace::Found { id, .. } | Trace::Confirmed { id, .. } | Trace::Lost { id }) = answer else {
             return;
         };
         let asked = |trace: &mut Tracer| {
-            trace.members.get(&from).is_some_and(|member| matches!(member.part, Part::Asked { .. }))
+            trace
+                .members
+                .get(&from)
+                .is_some_and(|member| member.route == route && matches!(member.part, Part::Asked { .. }))
         };
         let Some(mut trace) = self.cycles.trace.take_if(|trace| trace.id == id && asked(trace)) else {
             return;
@@ -198,12 +230,30 @@ impl Kernel {
 
     fn learn(&mut self, trace: &mut Tracer, from: Party, fact: Fact) {
         trace.truncated |= fact == Fact::Truncated;
-        if let Fact::Remote { home, seed, .. } = fact
-            && trace.sown.insert((home, seed))
-        {
-            trace.members.entry(home).or_insert_with(|| self.enlist(home, from)).seeds.push(seed);
+        match fact {
+            Fact::Is { seed, .. } if !trace.sown.contains(&(from, seed)) => return,
+            Fact::Remote { home, seed, .. } => self.sow_at(trace, home, seed, from),
+            _ => {}
         }
         trace.graph.add(from, fact);
+    }
+
+    fn sow_at(&mut self, trace: &mut Tracer, home: Party, seed: Seed, named_by: Party) {
+        // One that could not be asked may yet be, by way of another. Not about garbage: it would seem to have
+        // answered for the seeds that it missed.
+        let is_new = |member: &Member| {
+            trace.pile != Pile::Garbage && member.part == Part::Silent && member.pair.is_none()
+        };
+        if trace.members.get(&home).is_none_or(is_new) {
+            let member = self.enlist(home, &trace.members[&named_by], trace.pile.quarry());
+            trace.members.insert(home, member);
+        }
+        let (member, trusted) = (&trace.members[&home], &trace.members[&named_by].route);
+        let adds_no_relay = member.route.iter().all(|relay| *relay == home || trusted.contains(relay));
+        trace.is_misrouted |= !adds_no_relay;
+        if adds_no_relay && !is_new(member) && trace.sown.insert((home, seed)) {
+            trace.members.get_mut(&home).expect("it was enlisted").seeds.push(seed);
+        }
     }
 
     fn finish_trace(&mut self) {
@@ -248,11 +298,11 @@ impl Kernel {
 
     /// Only a promise's decider settles it, and every cycle has a suspect that some kernel decides.
     fn break_deadlocks(&mut self, trace: &Tracer, on_cycles: &BTreeMap<u64, bool>) -> bool {
-        let (before, mut is_incomplete) = (self.counters.promise_cycles, false);
-        for (party, _) in trace.members.iter().filter(|(_, member)| member.part == Part::Silent) {
-            let is_connected = self.peers.find(*party).is_some_and(|pair| self.peers[pair].link.is_some());
-            is_incomplete |= is_connected;
-            self.cycles.rounds.has_missed_a_peer |= !is_connected;
+        let (before, mut is_incomplete) = (self.counters.promise_cycles, trace.is_misrouted);
+        for member in trace.members.values().filter(|member| member.part == Part::Silent) {
+            // One that was asked may answer next time, or be reached another way.
+            is_incomplete |= member.pair.is_some() && member.route.len() == 1;
+            self.cycles.rounds.has_missed_a_peer = true;
         }
         for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
             let is_stuck = on_cycles.get(&id.0).copied();

@@ -221,7 +221,8 @@ impl Kernel {
             }
             Entry::Ping => {}
             Entry::Reconcile(message) => self.take_reconcile(pair, message),
-            Entry::Trace(message) => self.take_trace(pair, message),
+            Entry::Trace(message) => self.take_trace(pair, &[], Vec::new(), message),
+            Entry::Relay { ahead, behind, trace } => self.take_trace(pair, &ahead, behind, trace),
         }
     }
 

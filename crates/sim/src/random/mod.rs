@@ -83,6 +83,8 @@ pub fn run(world: &mut World) {
     world.tell_every_root(Task::Census);
     world.assert_tables_agree();
     world.say(format_args!("the roots let go of everything"));
+    world.spread_retirements();
+    world.complete_retirements();
     world.assert_all_is_collected();
     let differences = world.counters().get("table differences");
     assert!(differences == 0 || world.has_heard_rogue(), "tables: {differences} false alarms");
@@ -153,7 +155,6 @@ impl Run {
         self.memory.borrow_mut().is_healed = true;
         world.stage.borrow_mut().mood.calm = true;
         world.mend();
-        world.spread_retirements();
         if world.has_heard_rogue() {
             world.all_kernels().for_each(|kernel| world.order_retirement(kernel, world.rogue()));
         }

@@ -183,6 +183,11 @@ impl Babble {
             14 => Entry::Claimed { claim: number, found: self.rng.bool() },
             15 => Entry::Release { pin: number },
             16 => Entry::Gone { object: self.export(), code: self.code() },
+            20 => Entry::Relay {
+                ahead: self.some(Self::party),
+                behind: self.some(Self::party),
+                trace: self.trace(),
+            },
             17..20 => Entry::Reconcile(self.reconcile()),
             _ => Entry::Trace(self.trace()),
         }

@@ -31,14 +31,19 @@ impl World {
 
     /// The first sign of traffic: a request, a delivery, an entry or a job.
     fn first_traffic(&mut self) -> Option<String> {
+        // Until a retirement has spread, a garbage cycle through both of its kernels is traced again and again.
+        let is_tracing_in_vain = self.has_partial_retirement()
+            && self
+                .all_kernels()
+                .any(|kernel| self.status(kernel).is_some_and(|status| status.rows.suspects > 0));
         self.first_open_request().or_else(|| {
             self.all_kernels().find_map(|kernel| {
                 let Some(status) = self.status(kernel) else {
                     return Some(format!("k{kernel} is not running"));
                 };
                 let is_synced = self.peek(self.machine_of(kernel), |engine| engine.is_synced()) == Some(true);
-                let is_idle =
-                    is_synced && status.queued + status.outbox_entries == 0 && status.mode == Mode::Running;
+                let has_sent_all = is_synced && status.outbox_entries == 0 || is_tracing_in_vain;
+                let is_idle = has_sent_all && status.queued == 0 && status.mode == Mode::Running;
                 (!is_idle).then(|| format!("settling: k{kernel} is still busy: {status:?}"))
             })
         })

@@ -334,6 +334,22 @@ fn a_new_cycle_is_rejected_in_time_among_three_hundred_thousand_calls_that_right
 }
 
 #[test]
+fn a_promise_cycle_is_rejected_when_only_the_links_that_it_runs_along_are_up() {
+    for is_retired in [false, true] {
+        let (mut world, vats) = World::of::<6>(1);
+        let call = knot(&mut world, &vats, None);
+        world.run_until_quiet();
+
+        for (a, b) in (0..6).flat_map(|a| (2..5).map(move |step| (a, (a + step) % 6))) {
+            if is_retired { world.order_retirement(a, b) } else { world.cut(a, b) }
+        }
+
+        assert!(world.run_until(60_000, |world| world.outcome(call).is_some()));
+        assert!(world.counters().get("Cycle") > 0);
+    }
+}
+
+#[test]
 fn a_loop_of_waits_that_a_timer_can_end_is_no_cycle() {
     let (mut world, vats) = World::of::<3>(1);
 
