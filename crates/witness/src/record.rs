@@ -69,7 +69,10 @@ pub enum FaultKind {
     Wipe,
     EmptyCopy,
     OldCopy,
-    AllLosePower,
+    /// All three copies lose power.
+    Blackout,
+    BlackoutAndOldCopy,
+    Churn,
 }
 
 /// What a client wanted, under one idempotency key, and each line that it sent about that.

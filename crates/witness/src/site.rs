@@ -84,8 +84,9 @@ impl Site {
             for other in site.slots(slot.kernel).filter(|other| *other != slot) {
                 network.route(other, slot, site.proxy.route(any_port, addresses.copies, None, end)?);
             }
-            // Slow syncs widen the window in which something could leave early.
-            network.set_args(slot, Faults { power_loss: true, sync_delay_us: 3000, full: false }.args());
+            // Slow syncs widen the window in which something could leave early. Quick ones take another path.
+            let sync_delay_us = 3000 * u64::from(end.0 % 2);
+            network.set_args(slot, Faults { power_loss: true, sync_delay_us, full: false }.args());
             network.configure(slot, |config| {
                 config.dial_from = Some(source_ip(end));
                 configure(config);

@@ -78,6 +78,14 @@ pub async fn a_cycle_in_a_crowd(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+/// Every link that the promise waits on is up, though its decider cannot reach every kernel on the cycle.
+pub async fn a_cycle_beside_a_cut(stage: &mut Stage) -> Result<()> {
+    let _cut = stage.part(A, B).await?;
+    let knot = stage.act(A, plan(1, End::Knot(vec![C, B, C, A]))).await?;
+    stage.expect(Settling, "a cycle needs only its own links", rejection(&knot), Some(("Cycle", Ran)));
+    Ok(())
+}
+
 pub async fn a_restart(stage: &mut Stage) -> Result<()> {
     let resolves = |deadline_ms, resolve_ms| End::Open { deadline_ms, resolve_ms };
     let plans = [

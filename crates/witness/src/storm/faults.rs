@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
+use vatkeep_client::node::CopiesInfo;
 use vatkeep_kernel::admin::Mode;
 use vatkeep_local::Slot;
 use vatkeep_proxy::Ends;
@@ -42,7 +43,7 @@ pub async fn run(storm: &Storm) -> Result<Vec<Fault>> {
     let own: &[FaultKind] = match storm.options.weather {
         Weather::Crashes => &[Move, Restore],
         Weather::Losses => &[Wipe, Wipe, Wipe, Move],
-        Weather::Copies => &[EmptyCopy, OldCopy, AllLosePower],
+        Weather::Copies => &[EmptyCopy, OldCopy, Blackout, BlackoutAndOldCopy, Churn],
     };
     let (mut deck, mut faults) = (Vec::new(), Vec::new());
     while faults.len() < storm.options.faults {
@@ -82,18 +83,29 @@ async fn lose_power(site: &Site, slot: Slot) -> Result<vatkeep_proxy::Fault> {
 }
 
 async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
-    let whole = || async {
-        (site.network.status(kernel).await.ok()?.mode == Mode::Running).then_some(())?;
+    let is_sound = |copies: CopiesInfo| copies.copies.iter().all(|copy| copy.sound && copy.voter);
+    let settled = || async {
         for slot in site.slots(kernel) {
-            let copies = site.network.admin(slot).info().await.ok()?.copies;
-            let sound = |copies: vatkeep_client::node::CopiesInfo| {
-                copies.copies.iter().all(|copy| copy.sound && copy.voter)
-            };
-            copies.is_none_or(sound).then_some(())?;
+            site.network.admin(slot).info().await.ok()?.copies.is_none_or(is_sound).then_some(())?;
         }
-        Some(())
+        Some(site.network.status(kernel).await.ok()?.mode)
+            .filter(|it| !matches!(it, Mode::Unconfirmed { .. }))
     };
-    until(&format!("kernel {kernel} to be whole"), whole).await
+    let mode = until(&format!("kernel {kernel} to be whole"), settled).await?;
+    ensure!(mode == Mode::Running, "kernel {kernel} is fenced, so a peer saw something that was not durable");
+    Ok(())
+}
+
+/// Cuts the power of one copy after another, and of each again while the others are still rejoining.
+async fn churn(site: &Site, first: Slot, gap: Duration) -> Result<()> {
+    for turn in 0..6 {
+        let slot = Slot { copy: (first.copy + turn) % site.network.copies(), ..first };
+        until("a copy's disk", || async { site.disk(slot).counts().await.ok() }).await?;
+        drop(lose_power(site, slot).await?);
+        site.network.start(slot)?;
+        sleep(gap).await;
+    }
+    Ok(())
 }
 
 impl Strike {
@@ -105,7 +117,7 @@ impl Strike {
         let leader = network.ready(kernel).await?;
         let slot = self.copy.map_or(leader, |copy| Slot { kernel, copy });
         let image = network.root().join(format!("image-{kernel}-{}", now_ms()));
-        if kind == OldCopy {
+        if matches!(kind, OldCopy | BlackoutAndOldCopy) {
             site.disk(slot).save_image(&image).await?;
         }
         sleep(self.after).await;
@@ -140,7 +152,13 @@ impl Strike {
             Wipe => storm.lose(kernel).await?,
             EmptyCopy => network.wipe(slot)?,
             OldCopy => network.roll_back_disk(slot, &image)?,
-            AllLosePower => outages = try_join_all(site.slots(kernel).map(|it| lose_power(site, it))).await?,
+            Blackout | BlackoutAndOldCopy => {
+                outages = try_join_all(site.slots(kernel).map(|slot| lose_power(site, slot))).await?;
+                if kind == BlackoutAndOldCopy {
+                    network.roll_back_disk(slot, &image)?;
+                }
+            }
+            Churn => churn(site, slot, self.lasts / 4).await?,
         }
         let dead_ms = site.slots(kernel).all(|slot| network.pid(slot).is_none()).then(now_ms);
         // A full disk fails nothing until the store has used the space that it had.
@@ -153,8 +171,8 @@ impl Strike {
             Kill | Stutter | Stop | PowerLoss | Move | Restore | EmptyCopy | OldCopy => {
                 network.start(slot)?
             }
-            AllLosePower => site.slots(kernel).try_for_each(|slot| network.start(slot))?,
-            Cut | OneWayCut | Isolate | Reset | Upgrade | Audit | Wipe => {}
+            Blackout | BlackoutAndOldCopy => site.slots(kernel).try_for_each(|slot| network.start(slot))?,
+            Cut | OneWayCut | Isolate | Reset | Upgrade | Audit | Wipe | Churn => {}
         }
         until_whole(site, kernel).await?;
         Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms: now_ms() })
