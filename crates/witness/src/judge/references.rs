@@ -26,7 +26,7 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
         };
         match seen.line.deed {
             Deed::Compared { name, shelved, equal, keyed } if name == shelved => {
-                let same = (equal && keyed == Some(name)) || may_be_broken(name);
+                let same = equal && keyed == Some(name);
                 verdict.require(Identity, "one object is equal, and one key, by any route", same, example);
             }
             Deed::Compared { equal, keyed, .. } => {

@@ -112,7 +112,7 @@ pub async fn a_wiped_peer(stage: &mut Stage) -> Result<()> {
     let turned_away = || async {
         let links = stage.site.network.admin(B).links().await.ok()?;
         let error = links.into_iter().find(|link| link.id == stage.site.network.id(A))?.last_error?;
-        error.contains("incarnation").then_some(())
+        (error.contains("incarnation") || error.contains("fenced")).then_some(())
     };
     until("the old incarnation to be turned away", turned_away).await?;
     let deeds = stage.deeds(A, 4).await?;
