@@ -35,7 +35,7 @@ A suspended call is its arguments and a list of steps, and it resumes by running
 
 **An await saves no outcome.** The obvious history holds each awaited value. But the kernel already keeps a settled
 promise's outcome while anything holds it, and the history holds the promise. So an await records only how it ended,
-in two bytes, and a call with one await saves 12 bytes beyond its arguments when its method's name has three letters
+in two bytes, and a call with one await saves 17 bytes beyond its arguments when its method's name has three letters
 (`a_call_with_one_await_saves_a_few_bytes_beyond_its_arguments`).
 
 **Joins are of promises, not of futures.** The first sketch had `join_all` over `async` helpers, each with its own
@@ -68,6 +68,35 @@ with, since arguments are the one part of a suspended call that later code can r
   kernel's incarnation, and the escrow lists such a settlement as in doubt.
 
 All four were found by reading, and each has a test.
+
+## Hazards that were first only documented
+
+Three ways to a wrong answer were at first written into the manual as rules for authors. Closing them took a swap
+from about 219,000 fuel to 232,000, a suspended call from 12 bytes to 17, and the escrow's module from 243 KB to 269 KB.
+
+**A replay that swaps two steps.** Replay compared only the kind of each step, so two calls made in a `HashMap`'s
+order could get each other's results. Each step's target and arguments now go into a digest, which the resumed call
+must reach again. Handles are numbered afresh in every crank, so a reference counts by the order in which it came to
+the call. What a closure captures cannot be hashed, so the macros also refuse `HashMap` and `HashSet`.
+
+**Old code losing new fields.** It lost them when it overwrote a map entry unread, moved a struct, or read through a
+tagged enum. In a list it could even give one item another's. Overwriting was easy: read first. A move cannot be
+followed, since old code's struct has nowhere to carry the fields.
+
+| Option | Why not, or why |
+|---|---|
+| Match moved structs by likeness | A guess, and a wrong one gives one customer's field to another |
+| Trap whenever a new field would go | `pending.remove(id)` ends many a call, so one backfill would trap them all |
+| Trap if the same crank also writes such a struct | Misses a copy in one crank and its removal in the next |
+| Trap if the same call does, judged by field names | Chosen. It can trap a call that moved nothing, and that call is kept. |
+
+This needed the kernel to say that a call is on old code. Until then the SDK treated every resumed call as old, but a
+field that current code has given up looks just like one that old code has not met, and would have trapped too.
+
+**A repeated settlement ID.** The escrow compared a 64-bit checksum of accounts and amounts, so the same ID with
+another ledger was answered "committed". Numbering ledgers in a map was written first, and dropped: a key keeps its
+object alive, and a leg's ledger may be a promise or a short-lived object. `Ref::fingerprint` names a reference
+without holding it, and the legs are now compared whole.
 
 ## The codec
 
