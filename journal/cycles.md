@@ -57,7 +57,20 @@ promises with such an edge are suspects. Six million ordinary awaited calls are 
 hub with 6 million of them, acquitting cost 21% of a core after setup. Gaining a root now acquits at once, and a batch
 that finds nothing earns the long rest.
 
+**Wrong guess.** Waiters were gone through in slow rounds, oldest first. Among 300,000 calls that rightly wait, a new
+cycle was not rejected in 60 s. But the wait that closes a cycle is always a new one, so each new wait is now traced
+once, at the short rest. That list is in memory, and the rounds hurry after a restart or when a missing peer returns.
+
+**Wrong guess.** Asking everyone directly needs links that the cycle itself does not, so a promise cycle stayed while
+an unrelated link was cut. Waits are now traced through the kernels that led there. A relay could forge the answers,
+so they count only for promises reached through that relay, which it could hold up anyway. The same argument fails
+for garbage: a relay could deny an honest kernel's hold.
+
+**Wrong guess.** Depth first suits a batch, since its limit then cuts off few whole cycles. But a small dead cycle
+that pointed into 300,000 live objects spent every trace on those. A suspect that is tried alone now goes breadth first.
+
 ## Left as it is
 
-A garbage cycle with more than 262,144 objects in one kernel is never collected. Judging a graph is one step, so a
+A garbage cycle with more than 262,144 objects in one kernel is never collected, nor is one on which no kernel
+can reach all the others. Judging a graph is one step, so a
 trace near that limit pauses the kernel. The figures are in [performance](../docs/performance.md).

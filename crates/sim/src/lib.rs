@@ -8,6 +8,7 @@ mod random;
 mod runner;
 mod stage;
 mod vat;
+mod watchdog;
 mod world;
 
 pub use oracle::{Id, Vat};

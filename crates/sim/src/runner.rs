@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::ensure;
 
-use crate::{random, stage::Counters};
+use crate::{random, stage::Counters, watchdog::Watchdog};
 
 /// Run the kernels under random faults in a deterministic simulator
 #[derive(clap::Args, Clone, Debug)]
@@ -109,11 +109,12 @@ pub fn run_seed(seed: u64, copies: usize, trace: bool) -> Report {
 
 pub fn run_seeds(seeds: Range<u64>, copies: usize, threads: usize, max_failures: u64) -> Report {
     let (next, total) = (AtomicU64::new(0), Mutex::new(Report::default()));
+    let watchdog = Watchdog::start();
     let work = || {
         while let Some(seed) =
             seeds.start.checked_add(next.fetch_add(1, Relaxed)).filter(|&seed| seed < seeds.end)
         {
-            let one = run_seed(seed, copies, false);
+            let one = watchdog.watch(seed, || run_seed(seed, copies, false));
             let total = &mut *total.lock().expect("adding up cannot panic");
             total.seeds += 1;
             let briefly =
@@ -137,7 +138,7 @@ pub fn run_seeds(seeds: Range<u64>, copies: usize, threads: usize, max_failures:
 pub fn run(args: Args) -> anyhow::Result<()> {
     let began = Instant::now();
     let report = match args.seed {
-        Some(seed) => run_seed(seed, args.copies, true),
+        Some(seed) => Watchdog::start().watch(seed, || run_seed(seed, args.copies, true)),
         None => {
             let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
             run_seeds(args.seeds.clone(), args.copies, threads.get(), args.max_failures)
