@@ -170,7 +170,9 @@ pub enum Reply {
 
 #[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
 pub enum Refusal {
-    #[error("no such URL: it never existed, its lease has ended, or it was revoked long ago")]
+    #[error(
+        "no such URL: it never existed, belongs to another kernel, its lease has ended, or it was revoked long ago"
+    )]
     UnknownUrl,
     #[error("this URL was revoked")]
     UrlRevoked,

@@ -21,8 +21,10 @@ const RECENT: usize = if cfg!(test) { 256 } else { 4096 };
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
 pub(super) struct Place(u32);
 
+type Block<K, R> = Box<[Option<(K, R)>; BLOCK]>;
+
 pub(super) struct Cache<K, R> {
-    blocks: Vec<Box<[Option<(K, R)>; BLOCK]>>,
+    blocks: Vec<Block<K, R>>,
     free: Vec<Place>,
     /// Each row's hash and place.
     index: [HashTable<(NonZeroU32, Place)>; SHARDS],
