@@ -70,6 +70,9 @@ fn mirror(from: &Path, to: &Path) -> Result<()> {
         let target = to.join(entry.path().strip_prefix(from)?);
         if entry.file_type().is_dir() {
             fs::create_dir_all(target)
+        } else if entry.file_name() == "lock" && target.exists() {
+            // The store takes a touched lock file to mean that its files were copied.
+            Ok(())
         } else {
             fs::copy(entry.path(), target).map(drop)
         }?;

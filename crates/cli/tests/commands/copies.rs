@@ -1,9 +1,11 @@
 //! Changing a kernel's copies while it runs.
 
+use serde_json::Value;
 use vatkeep_client::{Address, Client};
 use vatkeep_local::{Network, Options, Slot};
 
-use crate::harness::{At, Workshop, World};
+use crate::example::OPENING_BALANCE;
+use crate::harness::{At, Workshop, World, eventually};
 
 const ALL_SOUND: &str = "3 of 3 are sound";
 
@@ -133,4 +135,43 @@ async fn three_copies_rotate_their_key_one_after_another_under_load() {
     spread_roster().await;
     world.at(2).ok("copies status --wait").await;
     load.finish(&world).await;
+}
+
+#[tokio::test]
+async fn a_statement_followed_across_a_failover_has_no_gap_and_adds_up() {
+    let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
+    let (ledger, seen) = (world.example.ledgers[1], std::cell::RefCell::new(Vec::new()));
+    let follow = async |from: usize| {
+        let page: Value = world.banks[1].call(ledger, "statement", &(from,)).await.unwrap();
+        page["rows"].as_array().unwrap().clone()
+    };
+    let read_on = async || {
+        let cursor = seen.borrow().len();
+        let rows = follow(cursor).await;
+        seen.borrow_mut().extend_from_slice(&rows);
+        rows.is_empty()
+    };
+    let load = world.load(world.network.client(0));
+    let failover = async {
+        load.flows().await;
+        let leader = world.network.ready(2).await.unwrap();
+        world.at(leader).until("status", ALL_SOUND).await;
+        world.network.wipe(leader).unwrap();
+        load.finish(&world).await;
+    };
+    tokio::select! {
+        () = failover => {}
+        _ = async { loop { read_on().await; } } => {}
+    }
+    eventually("the statement was read to its end", read_on).await;
+
+    // What the lost leader showed is what its successor has.
+    let (seen, mut again) = (seen.take(), Vec::new());
+    while again.len() < seen.len() {
+        again.extend(follow(again.len()).await);
+    }
+    assert_eq!(seen, again);
+    assert!(seen.iter().zip(1..).all(|(entry, number)| entry["number"] == number));
+    let total: i64 = seen.iter().map(|entry| entry["amount"].as_i64().unwrap()).sum();
+    assert_eq!(total, 10 * OPENING_BALANCE + world.account(1).await.0);
 }
