@@ -41,7 +41,7 @@ wiped. "Did not run" is therefore checked against lost incarnations too.
 | With 300,000 calls rightly waiting, a new promise cycle was not rejected in 60 s. Waiters were traced oldest first, with long rests. | reading, then story `a_cycle_in_a_crowd` | Fixed: new waits are traced first |
 | A promise that was already due for `Overdue` or `PeerRestarted` became `Abandoned` if its vat dropped the resolver first | reading | Fixed |
 | Reusing a settlement's ID with the same accounts and amounts at other ledgers was answered `committed` | reading | Fixed: the escrow compares fingerprints of the ledgers |
-| A promise cycle is not found while its tracer cannot reach every kernel on it directly, though every link that it waits on is up | reviewing a change to the simulator, then story `a_cycle_beside_a_cut` | Open. The story fails, and the guarantees state the limit. |
+| A promise cycle is not found while its tracer cannot reach every kernel on it directly, though every link that it waits on is up | reviewing a change to the simulator, then story `a_cycle_beside_a_cut` | Fixed: traces are relayed along the cycle. The change had hidden this by retiring a kernel everywhere before the closing checks, and was narrowed. |
 | The manual said that `first` gives the first promise to settle, and did not say that a watch keeps its watcher alive | reading | Corrected |
 
 The storms found nothing wrong with the product. Their only failures were the check's own mistakes: a new actor was

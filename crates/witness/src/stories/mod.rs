@@ -35,12 +35,9 @@ macro_rules! stories {
     };
 }
 
-const LONG: &[Story] = stories![
-    promises::a_cut_past_the_real_deadlines,
-    promises::a_cycle_in_a_crowd,
-    promises::a_cycle_beside_a_cut
-];
+const LONG: &[Story] = stories![promises::a_cut_past_the_real_deadlines, promises::a_cycle_in_a_crowd];
 const SHORT: &[Story] = stories![
+    promises::a_cycle_beside_a_cut,
     promises::a_restart,
     promises::a_terminated_vat,
     promises::a_late_trap,
