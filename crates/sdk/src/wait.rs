@@ -228,7 +228,7 @@ impl<T: DeserializeOwned> Wait for TryJoinAll<'_, T> {
 
 pub struct First<'a, T>(&'a [Promise<T>]);
 
-/// The place and outcome of the first promise to settle.
+/// Waits for any promise to settle. Gives the place and outcome of the first in the list that has by then.
 #[track_caller]
 pub fn first<T>(promises: &[Promise<T>]) -> First<'_, T> {
     assert!(!promises.is_empty(), "the first of no promises would never come");

@@ -27,6 +27,8 @@ struct Open {
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Deal {
+    /// Its ID at the escrow.
+    pub settlement: String,
     pub expires: Time,
     pub verdict: Option<Verdict>,
 }
@@ -69,17 +71,19 @@ impl Vat for Arbiter {
 #[methods]
 impl Arbiter {
     pub fn open(&mut self, this: Ref<Self>, id: String, legs: Vec<Leg>) -> Result<Parties> {
-        let mut settlement = Settlement::new(&id, legs);
+        // The escrow's other clients cannot have used this ID, so its status is never that of another settlement.
+        let mut settlement = Settlement::new(format!("{id}-{:016x}", random()), legs);
         settlement.check()?;
         ensure!(!self.deals.contains(&id), "there is already a deal `{id}`");
         let expires = now() + TERM;
         let (verdict, resolver) = Promise::open_until(expires);
         settlement.when = Some(verdict.cast());
-        let outcome = self.escrow.settle(settlement);
+        let outcome = self.escrow.settle(&settlement);
         if let Some(Err(refusal)) = outcome.settled() {
             return Err(refusal);
         }
-        self.deals.insert(&id, &Open { deal: Deal { expires, verdict: None }, resolver, outcome });
+        let deal = Deal { settlement: settlement.id, expires, verdict: None };
+        self.deals.insert(&id, &Open { deal, resolver, outcome });
         let buyer = Ref::new(Buyer { arbiter: this, id: id.clone() });
         Ok(Parties { buyer, seller: Ref::new(Seller { arbiter: this, id }), expires })
     }
@@ -143,7 +147,7 @@ impl Seller {
         self.arbiter.update(|arbiter| arbiter.decide(&self.id, Ruling::Refund, "seller", ""))
     }
 
-    pub fn status(&self) -> Promise<Option<Status>> {
-        self.arbiter.read(|arbiter| arbiter.escrow.status(&self.id))
+    pub fn status(&self) -> Result<Promise<Option<Status>>> {
+        self.arbiter.read(|arbiter| Ok(arbiter.escrow.status(arbiter.find(&self.id)?.deal.settlement)))
     }
 }

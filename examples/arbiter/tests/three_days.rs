@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use vatkeep_arbiter::*;
-use vatkeep_settlement::{Escrow, Ledger, LedgerCalls, Leg, Outcome, escrow, ledger};
+use vatkeep_settlement::{
+    Escrow, EscrowCalls, Ledger, LedgerCalls, Leg, Outcome, Settlement, escrow, ledger,
+};
 use vatkeep_testkit::{Kernel, Remote, World};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -10,6 +12,7 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 struct Sale<'w> {
     kernels: [Kernel; 3],
     banks: [Remote<'w, Ledger>; 2],
+    escrow: Remote<'w, Escrow>,
     arbiter: Remote<'w, Arbiter>,
     buyer: Remote<'w, Buyer>,
     seller: Remote<'w, Seller>,
@@ -30,6 +33,7 @@ impl<'w> Sale<'w> {
         Self {
             kernels,
             banks,
+            escrow,
             arbiter,
             buyer: world.remote(parties.buyer),
             seller: world.remote(parties.seller),
@@ -76,6 +80,19 @@ fn the_arbiter_refunds_and_the_ruling_stands() {
     assert_eq!(sale.outcome(), Outcome::Refunded);
     assert_eq!(sale.spendable(), [500, 0]);
     assert_eq!(sale.arbiter.deal("bicycle").wait().unwrap().verdict.unwrap().reason, "it has no wheels");
+}
+
+#[test]
+fn a_deal_is_not_mistaken_for_an_earlier_settlement_of_the_same_name_and_legs() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    let legs = vec![Leg::new(sale.banks[0].reference(), 1, -50), Leg::new(sale.banks[1].reference(), 1, 50)];
+    sale.escrow.settle(Settlement::new("bell", legs.clone())).wait().unwrap();
+    let seller = world.remote(sale.arbiter.open("bell", legs).wait().unwrap().seller);
+    world.run();
+
+    assert_eq!(seller.status().wait().unwrap().unwrap().outcome, Outcome::Pending);
+    assert_eq!(sale.spendable(), [200, 50]);
 }
 
 #[test]
