@@ -75,6 +75,12 @@ Wrong guesses:
 - That `ru_oublock` counts bytes written. It charges a whole large folio for each page dirtied, and made the tree look
   three times worse than it is. The figures count bytes passed to `write`.
 
+## Knowing a copied store
+
+The first mark was one file's inode number and birth time, on the belief that no copying tool keeps them. But `cp` onto
+existing files keeps both, and that is the usual way to put a copy back: a kernel restored so served a stale balance
+until it met a peer. The mark now includes the time at which the lock file last changed, which `cp` cannot set.
+
 ## The log
 
 **Torn or damaged?** The usual rule, that a bad last entry is a torn tail, silently drops a confirmed record if a bit

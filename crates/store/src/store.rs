@@ -94,8 +94,8 @@ impl Store {
             Self::erase(&*disk)?;
             return Self::open(disk, options);
         }
-        let identity = disk.identity()?;
         let tree = Tree::open(&*disk, &options)?;
+        let identity = disk.identity()?;
         let version = tree.version();
         let log = Log::open(disk.clone(), options, version.header.position, version.header.log_start)?;
         let state = match state {

@@ -9,7 +9,10 @@ use std::{
     time::UNIX_EPOCH,
 };
 
+use xxhash_rust::xxh3::xxh3_128;
+
 use super::{Disk, File};
+use crate::{store::STATE_FILE, tree::ROWS_FILE};
 
 const LOCK: &str = "lock";
 
@@ -27,6 +30,8 @@ impl RealDisk {
             fs::File::open(directory.join(".."))?.sync_all()?;
         }
         let lock = open_private(&directory.join(LOCK))?;
+        // Its time of change is part of the disk's identity, so that must survive power loss.
+        lock.sync_all()?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { directory, lock: Arc::new(lock) }),
             Err(TryLockError::Error(error)) => Err(error),
@@ -60,12 +65,17 @@ impl Disk for RealDisk {
         Ok(names)
     }
 
-    /// The inode number and birth time of `state`: no copying tool keeps either. The device number is left out,
-    /// because it can change at a reboot.
+    /// Files copied to a new place have new inodes and birth times. Files copied over the old ones do not, but that
+    /// touches the lock file, which nothing else writes. The device number is left out: it can change at a reboot.
     fn identity(&self) -> io::Result<u128> {
-        let metadata = fs::metadata(self.directory.join(crate::store::STATE_FILE))?;
-        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(u128::from(metadata.ino()) << 64 | u128::from(born.unwrap_or_default().as_nanos() as u64) | 1)
+        let lock = self.lock.metadata()?;
+        let mut marks = vec![lock.ctime() as u64, lock.ctime_nsec() as u64];
+        for name in [STATE_FILE, ROWS_FILE] {
+            let metadata = fs::metadata(self.directory.join(name))?;
+            let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+            marks.extend([metadata.ino(), born.unwrap_or_default().as_nanos() as u64]);
+        }
+        Ok(xxh3_128(&marks.into_iter().flat_map(u64::to_le_bytes).collect::<Vec<_>>()) | 1)
     }
 }
 

@@ -70,13 +70,21 @@ fn real_files_that_were_copied_are_known_for_a_copy_and_moved_ones_are_not() {
     settle(&store).unwrap();
     drop(store);
 
-    std::fs::create_dir(root.path().join("copied")).unwrap();
-    for file in std::fs::read_dir(root.path().join("first")).unwrap().map(Result::unwrap) {
-        std::fs::copy(file.path(), root.path().join("copied").join(file.file_name())).unwrap();
-    }
+    let copy = |from, to| {
+        std::fs::create_dir_all(root.path().join(to)).unwrap();
+        for file in std::fs::read_dir(root.path().join(from)).unwrap().map(Result::unwrap) {
+            std::fs::copy(file.path(), root.path().join(to).join(file.file_name())).unwrap();
+        }
+    };
+    copy("first", "copied");
     std::fs::rename(root.path().join("first"), root.path().join("moved")).unwrap();
     assert!(open("copied").unwrap().is_copied());
     assert!(!open("moved").unwrap().is_copied());
+
+    // File times come from a clock that ticks every few milliseconds.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    copy("copied", "moved");
+    assert!(open("moved").unwrap().is_copied());
 }
 
 #[test]
