@@ -60,8 +60,9 @@ kernel that is busy with something else. Limits of 0.5 and 2 ms could not be tol
 
 The trace showed syncs that released nothing: a ledger taking a receipt and a drop, and a trimmed outbox. Such records
 are now kept back until something does wait, or for 20 ms if an acknowledgement is behind them and 1 s if nothing is.
-The aim is 600 kernels on one disk, where syncs are the scarce thing. On a pair and in `main.toml` it made no difference
-that could be measured (`idle_ratio` 1.48 without it; CPU 50.7 s without, 51.6 and 52.9 s with), since a busy kernel's
+The aim is 600 kernels on one disk, where syncs are the scarce thing. Twelve kernels sharing 100 swaps a second for
+10 s made 10,038 log syncs with it and 13,087 without, set-up included. On a pair and in `main.toml` it made no
+difference that could be measured (`idle_ratio` 1.48 without it; CPU 50.7 s without, 51.6 and 52.9 s with), since a busy kernel's
 next awaited record is never far off.
 
 ## The writer thread
