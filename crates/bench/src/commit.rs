@@ -50,8 +50,11 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let flow = async || Flow::new(&rig, &roots[0], &roots[1], 128).await;
 
     let lone = flow().await?;
-    let (lone_ms, probe_ms) =
-        probe::medians(rig.network.root(), 1, args.lone, async || lone.ask().await).await?;
+    let ask = || {
+        let lone = lone.clone();
+        async move { lone.ask().await }
+    };
+    let (lone_ms, probe_ms) = probe::medians(rig.network.root(), 1, args.lone, ask).await?;
     lone.check().await?;
     report.figure("lone_p50_ms", lone_ms);
     report.figure("probe_p50_ms", probe_ms);

@@ -79,19 +79,25 @@ fn start(dir: &Path, visits: u32) -> io::Result<TcpStream> {
 }
 
 /// The median milliseconds of `operation` alone, and of a probe with `2 * visits + 1` syncs and one more hop.
-pub async fn medians(
+///
+/// Each operation is timed inside a task of its own. Timed from here, it would also pay for waking a worker thread
+/// and then this one, which the probe's client does not.
+pub async fn medians<F: Future<Output = Result<()>> + Send + 'static>(
     dir: &Path,
     visits: u32,
     trips: u32,
-    mut operation: impl AsyncFnMut() -> Result<()>,
+    mut operation: impl FnMut() -> F,
 ) -> Result<(f64, f64)> {
     let mut probe = start(dir, visits)?;
     let (mut real, mut bare) = (Vec::new(), Vec::new());
     for _ in 0..trips.div_ceil(TURN) {
         for _ in 0..TURN {
-            let start = Instant::now();
-            operation().await?;
-            real.push(ms_since(start));
+            let operation = operation();
+            let timed = async move {
+                let start = Instant::now();
+                operation.await.map(|()| ms_since(start))
+            };
+            real.push(tokio::spawn(timed).await??);
             // What follows an answer, such as receipts and drops, must not be in the next operation's way.
             tokio::time::sleep(std::time::Duration::from_millis(1)).await;
         }

@@ -53,7 +53,10 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     rig.quiet(all.clone()).await?;
 
     let mut rng = SmallRng::seed_from_u64(0);
-    let swap = async || bank.settle(&bank.draw(&mut rng, 1), Busy::Retry).await.map(drop);
+    let swap = || {
+        let (bank, deal) = (bank.clone(), bank.draw(&mut rng, 1));
+        async move { bank.settle(&deal, Busy::Retry).await.map(drop) }
+    };
     let (lone_ms, probe_ms) = probe::medians(rig.network.root(), 2, args.lone, swap).await?;
     report.figure("lone_p50_ms", lone_ms);
     report.figure("probe_p50_ms", probe_ms);

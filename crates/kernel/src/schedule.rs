@@ -20,7 +20,7 @@ const STEP_NS: u64 = 300;
 /// What it costs a job to handle one row.
 pub(crate) const ROW_NS: u64 = 400;
 /// How many cached rows are swept for each microsecond of other work.
-const SWEPT_PER_US: u64 = 8;
+const SWEPT_PER_US: u64 = 16;
 /// Several times what a peer needs to take a drop.
 const REST_PER_DROP_US: u64 = 4;
 
@@ -36,14 +36,16 @@ pub(crate) enum Source {
     Recount,
 }
 
-/// Peers and vats move between `Short`, `Long` and `Bulk` by how much they have waiting.
+/// Peers and vats move between `Short`, `Long` and `Behind` by how much they have waiting.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 enum Class {
     Short,
     Clients,
     Long,
-    /// Also any source whose last step overran its turn.
-    Bulk,
+    /// Only peers.
+    Behind,
+    /// Any source whose last step overran its turn.
+    Costly,
     /// Peers that have yet to clear what built up before they connected. By backlog alone, a peer with live traffic
     /// that once fell behind would join hundreds of these, and never again get the share that it needs to leave.
     CatchingUp,
@@ -51,26 +53,27 @@ enum Class {
 }
 
 impl Class {
-    const COUNT: usize = 6;
+    const COUNT: usize = 7;
 
     fn of(source: Source, waiting_entries: u64, debt_ns: u64) -> Self {
         match source {
             Source::Clients => Self::Clients,
             Source::Released | Source::Jobs | Source::Cycles | Source::Recount => Self::Background,
             Source::Timers => Self::Long,
-            _ if debt_ns >= TURN_NS || waiting_entries >= 8192 => Self::Bulk,
+            _ if debt_ns >= TURN_NS => Self::Costly,
+            Source::Peer(_) if waiting_entries >= 4096 => Self::Behind,
             _ if waiting_entries >= 256 => Self::Long,
             _ => Self::Short,
         }
     }
 
-    /// Admitting a call is the cheap part of it. With an equal share, clients would begin more than peers could
-    /// finish, and overload would pile up in outboxes instead of being refused.
-    /// Old backlogs and jobs are no part of that, so they must not gain on clients by it.
+    /// Admitting a call is the cheap part of it, so with equal shares clients can begin more than peers can finish.
+    /// A peer that has fallen far behind therefore gets more time, and the excess waits among the clients, where
+    /// it is refused. Until then nothing is gained by making clients wait.
     fn price(self) -> u64 {
         match self {
-            Self::Short | Self::Long | Self::Bulk => 1,
-            Self::Clients | Self::CatchingUp => 4,
+            Self::Behind => 1,
+            Self::Short | Self::Clients | Self::Long | Self::Costly | Self::CatchingUp => 4,
             Self::Background => 8,
         }
     }
@@ -98,6 +101,8 @@ pub(crate) struct Scheduler {
     accounts: Lookup<Source, Account>,
     /// The estimated cost of everything since boot.
     pub spent_ns: u64,
+    /// `spent_ns` when the cache last had its chance to be swept.
+    swept_at_ns: u64,
     /// When jobs and collection may go on. A mass drop rests, so that it never fills a stream ahead of calls.
     sweeping_at_us: u64,
 }
@@ -140,8 +145,13 @@ impl Scheduler {
 impl Kernel {
     /// Runs cranks and jobs for about `budget_us` of estimated work. Returns whether more is ready.
     pub fn work(&mut self, budget_us: u64) -> bool {
+        // One large step can overrun the budget many times over, and fills the cache in proportion.
+        let spent_ns = self.scheduler.spent_ns;
+        let last_us = (spent_ns - std::mem::replace(&mut self.scheduler.swept_at_ns, spent_ns)) / 1000;
         if self.sweep_is_due() {
-            self.sweep_cache(budget_us.saturating_mul(SWEPT_PER_US).clamp(1024, 1 << 20) as usize);
+            self.sweep_cache(
+                budget_us.max(last_us).saturating_mul(SWEPT_PER_US).clamp(1024, 1 << 20) as usize
+            );
         }
         if !self.is_running() || self.is_stalled() {
             return self.sweep_is_due();
