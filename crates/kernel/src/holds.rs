@@ -138,6 +138,7 @@ impl Kernel {
     fn collect_promise(&mut self, id: PromiseId) {
         let promise = self.db.promises.remove(&id).expect("it was just examined");
         self.release_all(promise.slots(), By::Node);
+        self.forget_relay(promise.relay);
     }
 
     fn collect_object(&mut self, id: ObjectId) {

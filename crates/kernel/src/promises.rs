@@ -56,7 +56,7 @@ impl Kernel {
         };
         self.db.promises.create_new(
             id,
-            Promise { holds: Holds::default(), state: PromiseState::Pending(pending), origin: None },
+            Promise { holds: Holds::default(), state: PromiseState::Pending(pending), relay: None },
         );
         self.meta.open_promises += 1;
     }
@@ -243,7 +243,7 @@ impl Kernel {
         self.forward_queue(id, pending.queued_calls);
 
         if let Some(listener) = pending.listener {
-            self.notify(id, listener, &outcome);
+            self.notify(listener, &outcome);
         }
         if pending.more_listeners > 0 && self.notify_more(id) {
             self.hold(id, By::Root);
@@ -266,12 +266,12 @@ impl Kernel {
         self.scheduler.spend_rows(keys.len());
         for key in &keys {
             self.db.listeners.remove(key);
-            self.notify(id, key.1, &outcome);
+            self.notify(key.1, &outcome);
         }
         keys.len() == self.limits.slice_rows
     }
 
-    fn notify(&mut self, id: PromiseId, listener: Listener, outcome: &Rc<Outcome>) {
+    fn notify(&mut self, listener: Listener, outcome: &Rc<Outcome>) {
         match listener {
             Listener::Call(call) => self.poke_call(call, outcome.is_err()),
             Listener::Follower(follower) => {
@@ -283,12 +283,8 @@ impl Kernel {
                     self.consequences.push_back(Consequence::Settle(held_back, Rc::new(Ok(value))));
                 }
             }
-            Listener::Result(pair, number) => {
-                self.send_resolution(pair, Question::Result(number), id, outcome)
-            }
-            Listener::Passed(pair, number) => {
-                self.send_resolution(pair, Question::Passed(number), id, outcome)
-            }
+            Listener::Result(pair, number) => self.send_resolution(pair, Question::Result(number), outcome),
+            Listener::Passed(pair, number) => self.send_resolution(pair, Question::Passed(number), outcome),
         }
     }
 

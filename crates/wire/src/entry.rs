@@ -29,8 +29,21 @@ pub struct Export {
 pub enum Question {
     /// The result of a call. The asker chose the number.
     Result(u64),
-    /// A promise passed in a value. The decider chose the number, afresh for each message.
+    /// A promise passed in a value. The decider chose the number, and keeps it while the promise is pending.
     Passed(u64),
+}
+
+/// A promise whose outcome the sender will relay as [`Question::Passed`] of `number`. The other fields let the
+/// receiver use a promise that it has already, so that promises which hold each other are not copied without end.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Passed {
+    pub number: u64,
+    /// The promise that was passed first, however many kernels have relayed it since. Only its own kernel acts on this.
+    pub origin: Name,
+    /// How many kernels have relayed it, the sender included.
+    pub hops: u8,
+    /// The sender gives the same alias to mentions that it holds to be one promise.
+    pub alias: Tag,
 }
 
 /// A reference in a value.
@@ -42,12 +55,11 @@ pub enum Reference {
     Yours(Export),
     /// A third kernel's object, or any reference that has broken and left the sender's tables. The sender holds it
     /// until the receiver sends [`Entry::Release`] with this pin.
-    Third { name: Name, pin: u64 },
-    /// A promise whose outcome the sender will relay as [`Question::Passed`] of `number`. `origin` names the promise
-    /// that was passed first, however many kernels have relayed it since. Only that one's kernel acts on the name: it
-    /// uses its own promise in place of the relay. Otherwise promises of two kernels that are fulfilled with each
-    /// other would unroll for ever.
-    Promise { number: u64, origin: Name },
+    Third {
+        name: Name,
+        pin: u64,
+    },
+    Promise(Passed),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ pub mod record;
 mod session;
 pub mod trace;
 
-pub use entry::{Entry, Export, Payload, Question, Receipt, Reference, ReplyTo, Target};
+pub use entry::{Entry, Export, Passed, Payload, Question, Receipt, Reference, ReplyTo, Target};
 pub use ids::{Incarnation, KernelId, Name, ParseIdError, Tag, Token};
 pub use session::{Ack, Batch, Hello, Mark};
 

@@ -287,6 +287,9 @@ impl Kernel {
         self.cycles.alone = chosen.filter(|_| trace.truncated && trace.limit < MAX_NODES);
         for (&number, _) in fates.iter().filter(|(_, fate)| **fate == Fate::Garbage) {
             let is_promise = self.db.promises.get(&PromiseId(number)).is_some();
+            if is_promise {
+                self.disown_promise(PromiseId(number));
+            }
             self.cycles.condemned.push(if is_promise {
                 PromiseId(number).into()
             } else {

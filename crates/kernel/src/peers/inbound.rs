@@ -7,9 +7,7 @@ use std::rc::Rc;
 
 use bytes::Buf;
 use vatkeep_abi::{Code, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_TEXT_BYTES, Rejection};
-use vatkeep_wire::{
-    self as wire, Batch, Entry, KernelId, Name, Payload, Question, Reference, Target, record,
-};
+use vatkeep_wire::{self as wire, Batch, Entry, KernelId, Payload, Question, Reference, Target, record};
 
 use crate::{
     Kernel, LinkError,
@@ -17,8 +15,7 @@ use crate::{
     route::Way,
     schedule::Source,
     state::{
-        Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, PromiseId, ReplyTo, Slot, Timer,
-        VatId,
+        Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, PromiseId, ReplyTo, Slot, VatId,
     },
 };
 
@@ -27,8 +24,6 @@ const FORWARDED: VatId = VatId(u32::MAX);
 
 /// A call that has been passed from promise to promise this often waits for its target to settle.
 const MAX_HOPS: u8 = 8;
-/// How long a promise may take to go round a ring of kernels and still be known again.
-const RETURN_MS: u64 = 10_000;
 
 fn require(holds: bool, complaint: &'static str) -> Result<(), &'static str> {
     if holds { Ok(()) } else { Err(complaint) }
@@ -155,7 +150,7 @@ impl Kernel {
                     Err(error) => return check_rejection(error),
                 };
                 check_payload(value)?;
-                let to_promise = value.is_reference() && matches!(value.refs[0], Reference::Promise { .. });
+                let to_promise = value.is_reference() && matches!(value.refs[0], Reference::Promise(_));
                 require(!to_promise, "it resolved a promise to a promise")
             }
             Entry::Finish(question) => {
@@ -245,8 +240,7 @@ impl Kernel {
             wire::ReplyTo::Result(number) => {
                 let result = self.new_promise(Decider::Queued, None);
                 self.listen(result, Listener::Result(pair, number));
-                self.db.answers.create((pair, Question::Result(number)), result);
-                self.hold(result, By::Root);
+                self.add_answer(pair, Question::Result(number), result);
                 ReplyTo::Promise(result)
             }
             wire::ReplyTo::OneWay(wire::Receipt { vat, label, proof }) => {
@@ -335,43 +329,20 @@ impl Kernel {
                 id.into()
             }
             Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
-            Reference::Promise { number, origin } => self.passed_promise(pair, number, origin).into(),
+            Reference::Promise(passed) => self.take_passed(pair, passed).into(),
         });
         Message { slots: slots.collect(), body: payload.body.into() }
     }
 
-    /// A promise of ours that has come back is itself. Its relay is still made, to take the peer's resolution.
-    fn passed_promise(&mut self, pair: PairId, number: u64, origin: Name) -> PromiseId {
-        let own = Some(PromiseId(origin.number)).filter(|own| {
-            origin.home == self.identity.id
-                && origin == self.promise_name(*own)
-                && self.db.promises.get(own).is_some()
-        });
-        if let Some(own) = own {
-            self.cycles.touch(own.into());
-        }
-        if let Some(id) = self.db.passed.get(&(pair, number)) {
-            return own.unwrap_or(*id);
-        }
-        let id = self.new_promise(
-            Decider::Peer { pair, question: Question::Passed(number), entry: 0, pipelined: false },
-            None,
-        );
-        self.pair_mut(pair).row.awaited += 1;
-        self.db.passed.create((pair, number), id);
+    pub(super) fn add_answer(&mut self, pair: PairId, question: Question, id: PromiseId) {
+        self.db.answers.create((pair, question), id);
+        self.pair_mut(pair).row.held += 1;
         self.hold(id, By::Root);
-        if origin.home != self.identity.id {
-            self.db.promises.get_mut(&id).expect("it was just made").origin = Some(Box::new(origin));
-        } else if own.is_none() {
-            // Ours has been collected, so this takes its place, and is kept in case it is going round.
-            self.hold(id, By::Root);
-            self.expire_after(RETURN_MS, Timer::Release(id));
-        }
-        own.unwrap_or(id)
     }
 
     pub(super) fn forget_answer(&mut self, pair: PairId, question: Question) {
         if let Some(id) = self.db.answers.remove(&(pair, question)) {
+            self.pair_mut(pair).row.held -= 1;
             self.unlisten(id, Listener::peer(pair, question));
             self.release(id, By::Root);
         }
@@ -379,12 +350,14 @@ impl Kernel {
 
     pub(super) fn forget_passed(&mut self, pair: PairId, number: u64) {
         if let Some(id) = self.db.passed.remove(&(pair, number)) {
+            self.pair_mut(pair).row.held -= 1;
             self.release(id, By::Root);
         }
     }
 
     pub(super) fn unpin(&mut self, pair: PairId, pin: u64) {
         if let Some(id) = self.db.pins.remove(&(pair, pin)) {
+            self.pair_mut(pair).row.held -= 1;
             self.release(id, By::Root);
         }
     }

@@ -8,6 +8,7 @@ mod handshake;
 mod inbound;
 mod outbound;
 mod outbox;
+mod passing;
 mod reconcile;
 mod repair;
 mod strays;
@@ -245,6 +246,7 @@ impl Kernel {
             exports: Default::default(),
             awaited: 0,
             claims: 0,
+            held: 0,
             overdrafts: Vec::new(),
         }));
         self.pair_mut(id);
@@ -298,7 +300,7 @@ impl Kernel {
             let unanswered = row.awaited > 0 || row.claims > 0 || checks.is_waiting();
             if row.sent > row.acknowledged || unanswered || row.standing != Standing::Live {
                 Want::Owed
-            } else if row.imports.rows > 0 || row.exports.rows > 0 {
+            } else if row.imports.rows > 0 || row.exports.rows > 0 || row.held > 0 {
                 Want::Table
             } else {
                 Want::Nothing

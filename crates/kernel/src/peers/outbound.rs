@@ -7,16 +7,16 @@ use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference, Ta
 use crate::{
     Kernel, Lookup,
     holds::By,
-    state::{Call, Decider, Kind, Listener, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot},
+    state::{Call, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot},
 };
 
 /// What must follow an entry because of the references in it.
 #[derive(Default)]
-struct Sequel {
+pub(super) struct Sequel {
     /// The number that each promise was passed under.
-    passed: Lookup<PromiseId, u64>,
+    pub passed: Lookup<PromiseId, u64>,
     /// Those of them that had settled already.
-    settled: Vec<(u64, PromiseId)>,
+    pub settled: Vec<(u64, PromiseId)>,
     gone: Vec<(Export, Code)>,
 }
 
@@ -60,16 +60,10 @@ impl Kernel {
         self.send_sequel(pair, sequel);
     }
 
-    pub(crate) fn send_resolution(
-        &mut self,
-        pair: PairId,
-        question: Question,
-        id: PromiseId,
-        outcome: &Outcome,
-    ) {
+    pub(crate) fn send_resolution(&mut self, pair: PairId, question: Question, outcome: &Outcome) {
         if !self.peers[pair].has_ended() {
             let mut sequel = Sequel::default();
-            self.resolve_question(pair, question, id, outcome, false, &mut sequel);
+            self.resolve_question(pair, question, outcome, false, &mut sequel);
             self.send_sequel(pair, sequel);
         }
     }
@@ -78,14 +72,13 @@ impl Kernel {
         &mut self,
         pair: PairId,
         question: Question,
-        id: PromiseId,
         outcome: &Outcome,
         keep: bool,
         sequel: &mut Sequel,
     ) {
         let takes_calls = outcome.as_ref().is_ok_and(|value| value.as_reference().is_some());
-        if !takes_calls && self.db.answers.remove(&(pair, question)).is_some() {
-            self.release(id, By::Root);
+        if !takes_calls {
+            self.forget_answer(pair, question);
         }
         let outcome = outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone);
         self.send(pair, &Entry::Resolve { question, outcome, keep });
@@ -96,7 +89,7 @@ impl Kernel {
         let mut next = 0;
         while let Some(&(number, id)) = sequel.settled.get(next) {
             let outcome = self.outcome(id).expect("it had settled").clone();
-            self.resolve_question(pair, Question::Passed(number), id, &outcome, true, &mut sequel);
+            self.resolve_question(pair, Question::Passed(number), &outcome, true, &mut sequel);
             next += 1;
         }
         for (number, _) in sequel.settled {
@@ -112,12 +105,7 @@ impl Kernel {
         self.scheduler.spend_rows(message.slots.len());
         let refs = message.slots.iter().map(|slot| match *slot {
             Slot::Object(id) => self.pass_object(pair, id, sequel),
-            Slot::Promise(id) => {
-                let relayed =
-                    self.db.promises.get(&id).and_then(|promise| promise.origin.as_deref().copied());
-                let origin = relayed.unwrap_or_else(|| self.promise_name(id));
-                Reference::Promise { number: self.pass_promise(pair, id, sequel), origin }
-            }
+            Slot::Promise(id) => Reference::Promise(self.pass_promise(pair, id, sequel)),
         });
         Payload { body: &message.body, refs: refs.collect::<SmallVec<_>>() }
     }
@@ -139,24 +127,9 @@ impl Kernel {
         };
         let pin = self.next_id();
         self.db.pins.create((pair, pin), id);
+        self.pair_mut(pair).row.held += 1;
         self.hold(id, By::Root);
         self.counters.handoffs += 1;
         Reference::Third { name, pin }
-    }
-
-    fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> u64 {
-        if let Some(number) = sequel.passed.get(&id) {
-            return *number;
-        }
-        let number = self.next_id();
-        sequel.passed.insert(id, number);
-        self.db.answers.create((pair, Question::Passed(number)), id);
-        self.hold(id, By::Root);
-        if self.pending(id).is_some() {
-            self.listen(id, Listener::Passed(pair, number));
-        } else {
-            sequel.settled.push((number, id));
-        }
-        number
     }
 }

@@ -114,4 +114,6 @@ tables! {
     /// Broken references that are in no peer table, by name and by ID.
     37 strays: vatkeep_wire::Name => ObjectId, ordered false;
     38 stray_names: ObjectId => Stray, ordered false;
+    /// Promises that a peer has passed, by the alias that it gave, for as long as anything holds them.
+    39 relays: (PairId, [u8; 16]) => PromiseId, ordered false;
 }

@@ -138,8 +138,16 @@ key_via!(Name, |name: Name| (name.home, name.incarnation.0, name.number, name.ta
 pub(crate) struct Promise {
     pub holds: Holds,
     pub state: PromiseState,
-    /// Another kernel's promise that this one relays.
-    pub origin: Option<Box<Name>>,
+    pub relay: Option<Box<Relay>>,
+}
+
+/// Where a promise that a peer passed came from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Relay {
+    pub origin: Name,
+    pub hops: u8,
+    /// Its row among the relays.
+    pub key: Option<(PairId, Tag)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -385,6 +393,8 @@ pub(crate) struct PairRow {
     pub awaited: u64,
     /// Our claims that the peer has not answered.
     pub claims: u64,
+    /// Answers, passed promises and pins, all of which only the peer or its end can let go.
+    pub held: u64,
     /// What each vat has sent past the limit since the outbox last had room.
     pub overdrafts: Vec<(VatId, Load)>,
 }

@@ -6,6 +6,9 @@
 
 use super::{Oracle, model::*};
 
+/// An observer that knows of facts before they are durable, for what may have happened inside any kernel.
+pub const ALL_SEEING: Option<usize> = Some(usize::MAX);
+
 #[derive(Debug)]
 pub enum Fact {
     Sent(Id),
@@ -44,7 +47,9 @@ impl Oracle {
 
     /// Whether a vat in the kernel `observer`, or with `None` a client, may know of this fact yet.
     pub(super) fn is_visible(&self, stamp: Stamp, observer: Option<usize>) -> bool {
-        observer == Some(stamp.kernel) || stamp.index < self.kernels[stamp.kernel].journal.durable_facts
+        observer == ALL_SEEING
+            || observer == Some(stamp.kernel)
+            || stamp.index < self.kernels[stamp.kernel].journal.durable_facts
     }
 
     /// The point to give [`Oracle::abort`] if the crank that is starting does not commit.

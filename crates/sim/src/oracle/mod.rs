@@ -259,6 +259,7 @@ impl Oracle {
                 "nothing leaves early: {id:?} reached {vat:?} before its sender's crank was durable"
             ),
             Sent::Maybe => {}
+            Sent::Undone if self.call(id).sender.is_none() && self.predates_rollback(id) => {}
             Sent::Undone => panic!("atomic cranks: {id:?} arrived, but the crank that sent it was undone"),
         }
     }

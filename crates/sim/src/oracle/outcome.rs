@@ -2,7 +2,11 @@
 
 use vatkeep_abi::{Code, Effect, Until};
 
-use super::{Oracle, journal::Fact, model::*};
+use super::{
+    Oracle,
+    journal::{ALL_SEEING, Fact},
+    model::*,
+};
 
 impl Oracle {
     /// The decisions of a promise that `observer` may know of.
@@ -130,7 +134,11 @@ impl Oracle {
                     |delivery: Delivered| self.doomed.contains(&self.object(delivery.object).vat);
                 let terminated = code == Code::VatTerminated && call.delivery.is_some_and(suspended_in);
                 let undelivered = self.may_be_delivered(call) || self.predates_rollback(id);
-                (undecided || following) && terminated
+                let is_retry = promise
+                    .decision
+                    .zip(call.delivery)
+                    .is_some_and(|((decided, _), delivery)| decided.index < delivery.stamp.index);
+                (undecided || following || is_retry) && terminated
                     || undelivered && (refused || self.may_miss(call, code))
             }
         }
@@ -157,15 +165,6 @@ impl Oracle {
         if call.target.kind == Kind::Object {
             return self.may_break(target, code);
         }
-        let everywhere = |is: &dyn Fn(Id) -> bool| {
-            (0..self.kernels.len()).any(|kernel| {
-                self.may_end(
-                    target,
-                    Some(kernel),
-                    |end| matches!(end, Decision::Object(object) if is(object)),
-                )
-            })
-        };
         match code {
             Code::BadTarget => {
                 let fulfilled = self.object_of(target, None).is_some();
@@ -178,11 +177,18 @@ impl Oracle {
             Code::Cycle => false,
             // It followed its target to an incarnation that has ended, or that never was.
             Code::NoSuchObject | Code::PeerRestarted { state_lost: true } | Code::PeerRetired
-                if self.chain(target, None).iter().any(|&link| self.may_reject(link, None, code)) =>
+                if self
+                    .chain(target, ALL_SEEING)
+                    .iter()
+                    .any(|&link| self.may_reject(link, ALL_SEEING, code)) =>
             {
                 true
             }
-            _ => everywhere(&|object| self.may_break(object, code)),
+            _ => self.may_end(
+                target,
+                ALL_SEEING,
+                |end| matches!(end, Decision::Object(object) if self.may_break(object, code)),
+            ),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use vatkeep_abi::{Code, Effect, REF_BODY, Rejection};
 use vatkeep_wire::{
-    Entry, Export, Incarnation, Name, Payload, Question, Receipt, Reference, ReplyTo, Tag, Target,
+    Entry, Export, Incarnation, Name, Passed, Payload, Question, Receipt, Reference, ReplyTo, Tag, Target,
     reconcile::{Digest, Reconcile, Scope},
     trace::{Fact, Party, Seed, Trace},
 };
@@ -79,7 +79,12 @@ impl Babble {
                 let (Party { id: home, incarnation }, Export { number, tag }) = (self.party(), self.export());
                 Reference::Third { name: Name { home, incarnation, number, tag }, pin: self.number() }
             }
-            _ => Reference::Promise { number: self.number(), origin: self.name },
+            _ => Reference::Promise(Passed {
+                number: self.number(),
+                origin: self.name,
+                hops: self.number() as u8,
+                alias: Tag([self.rng.u8(..4); 16]),
+            }),
         }
     }
 

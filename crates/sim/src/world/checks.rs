@@ -144,6 +144,7 @@ impl World {
         for url in self.operator.pinned.clone() {
             self.submit(url.kernel, Request::Revoke(url.token), |_, _, _| {});
         }
+        self.run_until_quiet();
         self.tell_every_root(clear);
         self.run_until_collected();
         self.assert_tables_agree();

@@ -77,6 +77,10 @@ impl World {
             self.depose_leader(kernel, position);
             let oracle = &mut self.stage.borrow_mut().oracle;
             oracle.recovered(kernel, position, std::mem::take(&mut self.machines[machine].may_be_old));
+            // A copy cannot know whether it is the whole history, so it rightly doubts what it has sent.
+            if start == Start::Copied {
+                oracle.lose_state(kernel);
+            }
             if is_starting && self.operator.has_run(kernel) {
                 oracle.lose_state(kernel);
                 if position > 0 {

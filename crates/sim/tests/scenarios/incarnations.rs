@@ -233,6 +233,25 @@ fn messages_for_an_ended_incarnation_are_reported_and_kept_as_dead_letters() {
 }
 
 #[test]
+fn a_kernel_that_only_holds_something_for_a_peer_learns_that_the_peer_has_ended() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let (object, c_root) = (world.share_object(a, b), world.introduce(c, b));
+    world.cut(a.kernel, c.kernel);
+    give(&mut world, b, c_root, object);
+    [object, c_root].into_iter().for_each(|id| world.forget(b, id));
+    world.run_for_ms(5000);
+    assert_eq!(world.rows(b.kernel).in_flight, 1);
+
+    world.wipe(c.kernel);
+    world.heal();
+    world.start(c.kernel);
+    world.run_for_ms(120_000);
+
+    assert_eq!(world.rows(b.kernel).in_flight, 0);
+    world.assert_all_is_collected();
+}
+
+#[test]
 fn retiring_a_peer_reports_its_messages_and_refuses_it_for_good() {
     let (mut world, [a, b]) = World::of(1);
     let (at_b, at_a) = (world.share_object(b, a), world.share_object(a, b));

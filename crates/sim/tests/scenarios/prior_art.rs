@@ -307,6 +307,39 @@ fn promises_of_different_kernels_fulfilled_with_each_other_cause_finite_traffic(
 }
 
 #[test]
+fn promises_of_five_kernels_that_all_hold_each_other_are_not_copied_along_every_path() {
+    let (mut world, vats) = World::with_setup::<5>(1, Setup { trace: false, ..Setup::default() });
+    let promises =
+        Vec::from_iter((0..15).map(|nth| (vats[nth % 5], open(&mut world, vats[nth % 5], Some(DAY_S)))));
+    for (&(owner, promise), holder) in
+        promises.iter().flat_map(|promise| vats.map(|holder| (promise, holder)))
+    {
+        let root = world.introduce(holder, owner);
+        give(&mut world, owner, root, promise);
+    }
+    world.run_until_quiet();
+    vats.iter().for_each(|vat| world.isolate(vat.kernel));
+    for &(owner, promise) in &promises {
+        let all = promises.clone();
+        world.crank(owner, move |vat| {
+            let (resolver, all) =
+                (vat.resolver(promise), Vec::from_iter(all.iter().map(|(_, id)| vat.get(*id))));
+            vat.resolve(resolver, Some(Answer::Value(all)));
+        });
+    }
+
+    world.heal();
+    world.run_until(5000, |world| {
+        let entries = world.counters().get("entries received");
+        assert!(entries < 300_000, "they are being copied along every path");
+        false
+    });
+
+    world.run_until_settled();
+    world.assert_all_is_collected();
+}
+
+#[test]
 fn a_call_to_promises_that_follow_each_other_does_not_go_round_for_ever() {
     for kernels in [2, 3] {
         let (mut world, vats) = World::of::<3>(1);

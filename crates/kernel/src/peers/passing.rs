@@ -1,0 +1,111 @@
+//! Passing a promise to a peer, and knowing one again when it arrives.
+//!
+//! A passed promise is relayed, and so is each promise in its value. If every mention made a new relay, promises that
+//! hold each other would be copied along every path between them, or for ever round a ring. So a mention becomes a
+//! promise that we have already whenever that cannot let one member speak for another:
+//!
+//! - one of our own that has come back, which we know by its signed name;
+//! - one that the same peer has passed before, which we know by the alias that the peer gave it.
+//!
+//! That leaves one relay for each chain of kernels. Past [`EXACT_HOPS`] the alias is the origin's, so long chains merge.
+
+use vatkeep_wire::{Name, Passed, Question, Tag};
+
+use super::outbound::Sequel;
+use crate::{
+    Kernel,
+    holds::By,
+    state::{Decider, Listener, PairId, Promise, PromiseId, Relay, Timer},
+};
+
+/// A promise that has passed through more kernels than this between its origin and its receiver may be taken for
+/// another relay of the same origin that is as long.
+const EXACT_HOPS: u8 = 1;
+/// How long a promise may take to go round a ring of kernels and still be known again.
+const RETURN_MS: u64 = 10_000;
+
+impl Kernel {
+    pub(super) fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> Passed {
+        let own_name = self.promise_name(id);
+        let relay = self.db.promises.get(&id).and_then(|promise| promise.relay.as_deref().copied());
+        let (origin, hops) =
+            relay.map_or((own_name, 0), |relay| (relay.origin, relay.hops.saturating_add(1)));
+        let alias = if hops > EXACT_HOPS { origin.tag } else { own_name.tag };
+        // One bit keeps the two kinds apart, since a liar chooses the origin of what it passes.
+        let alias = Tag((u128::from_le_bytes(alias.0) & !1 | u128::from(hops > EXACT_HOPS)).to_le_bytes());
+        Passed { number: self.owe_promise(pair, id, sequel), origin, hops, alias }
+    }
+
+    /// The number under which we will resolve it. A pending promise needs only one, however often it is passed.
+    fn owe_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> u64 {
+        if let Some(number) = sequel.passed.get(&id) {
+            return *number;
+        }
+        let is_pending = self.pending(id).is_some();
+        if is_pending && self.db.answers.get(&(pair, Question::Passed(id.0))).is_some() {
+            return id.0;
+        }
+        let number = if is_pending { id.0 } else { self.next_id() };
+        sequel.passed.insert(id, number);
+        self.add_answer(pair, Question::Passed(number), id);
+        if is_pending {
+            self.listen(id, Listener::Passed(pair, number));
+        } else {
+            sequel.settled.push((number, id));
+        }
+        number
+    }
+
+    /// Each number gets a promise, to take the peer's resolution, even if one that we have stands in for it.
+    pub(super) fn take_passed(&mut self, pair: PairId, passed: Passed) -> PromiseId {
+        let Passed { number, origin, hops, alias } = passed;
+        let known = self.own_promise(origin).or_else(|| self.db.relays.get(&(pair, alias.0)).copied());
+        if let Some(known) = known {
+            self.cycles.touch(known.into());
+        }
+        if let Some(id) = self.db.passed.get(&(pair, number)) {
+            return known.unwrap_or(*id);
+        }
+        let question = Question::Passed(number);
+        let id = self.new_promise(Decider::Peer { pair, question, entry: 0, pipelined: false }, None);
+        let row = &mut self.pair_mut(pair).row;
+        (row.awaited, row.held) = (row.awaited + 1, row.held + 1);
+        self.db.passed.create((pair, number), id);
+        self.hold(id, By::Root);
+        if let Some(known) = known {
+            return known;
+        }
+        self.db.relays.create((pair, alias.0), id);
+        self.promise_mut(id).relay = Some(Box::new(Relay { origin, hops, key: Some((pair, alias)) }));
+        if hops > EXACT_HOPS || origin.home == self.identity.id {
+            // It may be going round a ring in which no one keeps it.
+            self.hold(id, By::Root);
+            self.expire_after(RETURN_MS, Timer::Release(id));
+        }
+        id
+    }
+
+    fn promise_mut(&mut self, id: PromiseId) -> &mut Promise {
+        self.db.promises.get_mut(&id).expect("the caller has it")
+    }
+
+    fn own_promise(&mut self, origin: Name) -> Option<PromiseId> {
+        let id = PromiseId(origin.number);
+        let is_ours = origin.home == self.identity.id && origin == self.promise_name(id);
+        let is_known = |promise: &Promise| promise.relay.is_none();
+        (is_ours && self.db.promises.get(&id).is_some_and(is_known)).then_some(id)
+    }
+
+    pub(crate) fn forget_relay(&mut self, relay: Option<Box<Relay>>) {
+        if let Some((pair, alias)) = relay.and_then(|relay| relay.key) {
+            self.db.relays.remove(&(pair, alias.0));
+        }
+    }
+
+    /// The promise is garbage and is about to be emptied, so no mention may bring it back.
+    pub(crate) fn disown_promise(&mut self, id: PromiseId) {
+        let unknown = Box::new(Relay { origin: self.promise_name(id), hops: 0, key: None });
+        let relay = self.promise_mut(id).relay.replace(unknown);
+        self.forget_relay(relay);
+    }
+}
