@@ -15,6 +15,7 @@ use crate::{
 
 /// How many epochs' volume may wait for a checkpoint.
 const STALL_EPOCHS: usize = 5;
+const JOB_EPOCHS: usize = 2;
 /// A kernel that has been quiet this long cuts early, to give back memory and log space.
 const IDLE_CUT_US: u64 = 3_000_000;
 /// An epoch smaller than this share of the usual one is not worth an idle cut.
@@ -51,6 +52,10 @@ impl Log {
     /// Logged bytes count for half: most are of rows that have died again, and cost only replay time.
     fn volume(&self) -> usize {
         (self.logged_bytes / 2).max(self.backing.pinned_bytes.get())
+    }
+
+    fn uncovered_bytes(&self) -> usize {
+        self.uncovered.iter().map(|(_, volume)| volume).sum()
     }
 
     pub fn note_record(&mut self, bytes: usize, cut: bool) {
@@ -138,8 +143,12 @@ impl Kernel {
 
     /// Checkpoints are too far behind. `work` does nothing, and requests wait or are refused, until the next one.
     pub fn is_stalled(&self) -> bool {
-        let waiting: usize = self.log.uncovered.iter().map(|(_, volume)| volume).sum();
-        waiting >= STALL_EPOCHS * self.limits.checkpoint_bytes
+        self.log.uncovered_bytes() >= STALL_EPOCHS * self.limits.checkpoint_bytes
+    }
+
+    /// Jobs can change rows faster than checkpoints take them, so they wait well before everything else would.
+    pub(crate) fn jobs_must_wait(&self) -> bool {
+        self.log.uncovered_bytes() >= JOB_EPOCHS * self.limits.checkpoint_bytes
     }
 
     pub(crate) fn sweep_is_due(&self) -> bool {

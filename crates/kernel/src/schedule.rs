@@ -173,10 +173,11 @@ impl Kernel {
     fn wake_sources(&mut self) {
         self.wake_rested_vats();
         let now = self.clock.now.steady_us;
+        let may_sweep = self.scheduler.sweeping_at_us <= now && !self.jobs_must_wait();
         for (source, ready) in [
             (Source::Timers, self.next_timer_us().is_some_and(|due| due <= now)),
-            (Source::Released, !self.db.released.is_empty() && self.scheduler.sweeping_at_us <= now),
-            (Source::Jobs, !self.db.jobs.is_empty() && self.scheduler.sweeping_at_us <= now),
+            (Source::Released, !self.db.released.is_empty() && may_sweep),
+            (Source::Jobs, !self.db.jobs.is_empty() && may_sweep),
             (Source::Cycles, self.next_trace_us().is_some_and(|due| due <= now)),
         ] {
             if ready {
@@ -229,6 +230,7 @@ impl Kernel {
             Source::Vat(vat) => self.run_next_task(vat),
             Source::Clients => self.take_request(),
             Source::Timers => self.fire_timers(),
+            Source::Released | Source::Jobs if self.jobs_must_wait() => false,
             Source::Released => self.collect_stored(),
             Source::Jobs => self.advance_job(),
             Source::Cycles => self.advance_trace(),
@@ -240,7 +242,7 @@ impl Kernel {
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
         let upkeep = [self.sweep_is_due().then_some(now), self.idle_cut_at(), self.peers.trim_at];
-        let sweeping = !self.db.jobs.is_empty() || !self.db.released.is_empty();
+        let sweeping = !(self.db.jobs.is_empty() && self.db.released.is_empty() || self.jobs_must_wait());
         let ready = if self.scheduler.is_idle() {
             sweeping.then_some(self.scheduler.sweeping_at_us)
         } else {
