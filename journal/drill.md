@@ -68,7 +68,7 @@ list of notices instead. What it saw must still be there at the end, which also 
 An `open_promise` is held for seconds by design, and is 3% of `faults.toml`, so no p99 could hold if its wait ran from
 its arrival. Like a `long_hold`'s, it runs from the release.
 
-## Many machines with no agent
+## Many machines with no controller
 
 Machines must exchange first references, which only a kernel's own operator can make. Deriving them from the seed would
 have meant a way to fix a kernel's secrets. Each machine posts them on a read-only board instead. The same board says
@@ -82,7 +82,7 @@ driver and the tests on one box cover most of it.
 | A call pipelined on a promise that lost state had rejected failed as plain `BadTarget`, so the cause was lost (`lost-disks.toml`, first run) | The kernel's; the rejection now names it |
 | A reference whose home had been wiped, handed over twice, arrived as two unequal objects (random workload 21) | The kernel's; it now keeps its identity |
 | A wiped kernel could not be linked again while another was fenced (random workloads 11 and 16) | The drill's |
-| `faults.toml` seed 6 ended with one entry in five outboxes | The drill's: it had caught the cycle collector's probes. The first fix looked again for 3 s, which a second reader showed would also excuse a real call sent late. It now looks once and leaves out only probes. |
+| `faults.toml` seed 6 ended with one entry in five outboxes | The drill's: it had caught the cycle collector's probes. The first fix looked again for 3 s, which would also have excused a real call sent late. It now looks once and leaves out only probes. |
 | The planted bug "honour a stale drop" went unnoticed | The drill's: the target kept a churn's objects alive itself, so deleting their export cost nothing. Now only the caller holds them. |
 
 The hand-written workloads found one of these five, and 25 random ones with overlapping faults found two more in a
