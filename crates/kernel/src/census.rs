@@ -1,4 +1,4 @@
-//! Views and damage for simulators and benchmarks that hold a [`Kernel`] in their own process. No command or
+//! Damage, for simulators and benchmarks that hold a [`Kernel`] in their own process. No command or
 //! request reaches anything here.
 
 use vatkeep_wire::{Export, KernelId, Tag};
@@ -7,15 +7,6 @@ use crate::{
     Kernel,
     state::{ExportRow, Kind, ObjectId, PairId},
 };
-
-/// One row of the objects table.
-#[derive(Clone, PartialEq, Eq, Debug)]
-pub enum Counted {
-    Local { id: u64, vat: String, body: Vec<u8> },
-    Import { id: u64, home: KernelId, number: u64, broken: bool },
-    Resolver { id: u64 },
-    Broken { id: u64 },
-}
 
 /// A difference between a peer table and its opposite. Each keeps the table's own digest true, so a reconnect finds it.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -31,28 +22,6 @@ pub enum Plant {
 }
 
 impl Kernel {
-    /// Every object, all at once.
-    pub fn census(&mut self) -> Vec<Counted> {
-        let mut all = Vec::new();
-        self.db.objects.slice(&ObjectId(0), usize::MAX, |&ObjectId(id), object| {
-            all.push(match &object.kind {
-                Kind::Local(local) => Counted::Local {
-                    id,
-                    vat: self.vats[local.vat].row.name.clone(),
-                    body: local.state.body.to_vec(),
-                },
-                Kind::Import(import) => {
-                    let pair = &self.peers[import.pair];
-                    let broken = import.gone.is_some() || pair.has_ended();
-                    Counted::Import { id, home: pair.row.peer, number: import.export.number, broken }
-                }
-                Kind::Resolver { .. } => Counted::Resolver { id },
-                Kind::Broken(_) => Counted::Broken { id },
-            });
-        });
-        all
-    }
-
     /// Damages one row of the tables with `peer`. Returns false if there is nothing to damage.
     pub fn plant_difference(&mut self, peer: KernelId, plant: Plant) -> bool {
         let planted = self.peers.live(peer).and_then(|pair| self.plant(pair, plant));
