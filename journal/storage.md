@@ -118,6 +118,10 @@ records a second with a 16 MB checkpoint each second (`spikes`, two runs each, i
 | Paced | 0.14, 0.20 | 0.88, 1.27 | 1.41, 2.14 | 1.87, 3.95 |
 | One burst | 0.15, 0.17 | 3.23, 3.52 | 4.64, 5.39 | 6.97, 8.94 |
 
+**Space for a small store.** The reconnection storm with three copies has 903 stores, and took over 40 GB. One of them
+had 3 MB of rows, 45 MB of log in 8 MiB segments, and a 32 MB reserve sized by both. Segments are now 4 MiB, and the
+reserve follows the rows alone. An idle store still keeps its spare segments.
+
 **Netting** took a third of the checkpoint thread in the main workload, in a hash table of every key in 16 MiB of log.
 Most of those rows are born and die within milliseconds. Their keys now leave the table as they die.
 On a real log of swaps (15 MB, 268,024 changes, netted to 37,198) that costs 43 ns a change. Keeping hashes beside

@@ -94,7 +94,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             first_segment_bytes: 256 << 10,
-            segment_bytes: 8 << 20,
+            segment_bytes: 4 << 20,
             page_bytes: 4096,
             cache_bytes: 32 << 20,
             net_bytes: 36 << 20,

@@ -213,9 +213,9 @@ impl Store {
             let moved = unless_full(self.checkpoint())?;
             unless_full(self.0.log.prepare_segments().map(|()| false))?;
             if !short.get() {
-                unless_full(
-                    self.0.reserve.fill(self.stats().disk_bytes, self.is_space_low()).map(|()| false),
-                )?;
+                let rows_bytes =
+                    self.0.counters.rows_file_bytes.load(Relaxed) + self.0.options.first_segment_bytes;
+                unless_full(self.0.reserve.fill(rows_bytes, self.is_space_low()).map(|()| false))?;
             }
             self.0.space_low.store(short.get(), Relaxed);
             Ok(moved)
