@@ -101,3 +101,22 @@ record, over 100 seeds each:
 |---|---|---|---|
 | Silent | 638 ms | 720 ms | 1,364 ms (the only one over 750 ms) |
 | Hangs up | 158 ms | 224 ms | 282 ms |
+
+On real processes, in one run of `lost-machines.toml`, a new leader was running 0.12 to 0.17 s after its predecessor was
+killed, and 0.65 to 0.8 s after a pause or a power cut. Those are read from the logs, on a busy machine.
+
+## One copy beside three
+
+`vatkeep-lab bench settle --copies N --overload-s 0 --seconds 8`, in turn, three times each. Other work kept the
+machine at two to three times its 32 cores, so only the CPU figure is steady.
+
+| | One copy | Three copies |
+|---|---|---|
+| Swaps a second | 16,990, 20,541, 16,949 | 17,529, 18,795, 18,402 |
+| Swaps a core-second, over every copy | 6,535, 5,847, 5,811 | 3,691, 3,676, 3,690 |
+| A lone swap's median wait, ms | 7.5, 8.5, 5.8 | 8.5, 8.2, 7.4 |
+
+An earlier pair of runs at half that load gave 17,193 and 12,561 a second (73%), with waits of 3.9 and 4.7 ms.
+
+Three copies cost about 1.6 times the CPU, not three times, because followers run no vats. An idle copy uses 0.3% of a
+core, on 20 ticks and 10 heartbeats a second; that is three times what an idle kernel is allowed, and was not cut.

@@ -23,8 +23,8 @@ use self::{
 };
 use crate::{Disk, Error, Options, Result};
 
-/// Used files beyond this many spare segments give their space back.
-const MOST_SPARES: usize = 6;
+/// Used files give their space back once there are spares for the largest checkpoint, and this many more.
+const EXTRA_SPARES: u64 = 4;
 const KEPT_BUFFER_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -292,13 +292,14 @@ impl Log {
     /// Recycles finished segments, and adds files only if those leave too few spares.
     pub fn prepare_segments(&self) -> Result<()> {
         let files = &mut *self.files.lock();
+        let most_spares = self.options.net_bytes / self.options.segment_bytes + EXTRA_SPARES;
         loop {
             let mut state = self.state.lock();
             let finished = state.has_finished_segment().then(|| state.written.pop_front()).flatten();
             let (spares, least) = (state.spares.len(), state.least_spares(&self.options));
             drop(state);
             match finished {
-                Some(segment) if spares >= MOST_SPARES => {
+                Some(segment) if spares as u64 >= most_spares => {
                     segment.home.file.truncate(0)?;
                     segment.home.file.sync()?;
                     files.unused.insert(0, segment.home.clone());
