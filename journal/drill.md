@@ -75,6 +75,36 @@ have meant a way to fix a kernel's secrets. Each machine posts them on a read-on
 "I have drained", which is better than agreeing on times: one box is simply the case with no neighbours, so there is one
 driver and the tests on one box cover most of it.
 
+## Where `main.toml`'s slowest 1% went
+
+The baseline kept up with the load, with a median of 15 ms and a p99 of 335 to 797. `scripts/profile-drill` was written to
+find out why. All figures here are from an otherwise idle machine with 32 cores.
+
+The first guess was checkpoints or syncs, since those make spikes. But the p99 was 100 to 560 ms in *every* second, and
+after the start no kernel went 40 ms without finishing an operation. So some operations were being passed over while
+others ran. Kernel 0's thread was 87% busy, its sync thread 7% and its checkpoint thread 5%. The second guess, the
+gateway's read loop, was wrong too: a trace in the node put the wait inside the kernel.
+
+Two policies together caused it. A kernel with nothing ready synced on its own thread, which uses up a busy thread's
+slack without showing as CPU time. And the scheduler charged clients four times what it charged peers, so a thread that
+was never idle starved its own clients. Eight seconds of load, two runs of each, in ms:
+
+| Policy | p50 | p99 | Kernels' CPU s |
+|---|---|---|---|
+| Both | 18.9, 15.4 | 307, 252 | 53, 52 |
+| Clients charged like peers | 21.4, 18.0 | 343, 356 | 51, 51 |
+| No sync on the kernel's thread | 9.4, 8.7 | 176, 355 | 66, 65 |
+| Both changes | 8.6, 8.6 | 65, 72 | 65, 66 |
+| Slices of 1,000 µs in place of 200 | 16.6, 18.0 | 416, 495 | 50, 50 |
+
+Neither change alone moved the p99, which is why trying one switch at a time had missed it. Now a kernel syncs on its
+own thread only while its batches are small, and clients pay more only while a peer is behind.
+
+What is left is mostly plain cost. With both changes the p99 of an ordinary second was 16 to 36 ms (one in eight came
+near 100), the same for every origin, with kernel 0's thread 89% busy; its profile is flat. A swap takes five syncs and six hops, each behind such a
+thread. The first second of load is worse, near 80 ms, with every kernel slow for its first 30 to 60 ms; why was not found.
+The drill does not pause between setup and load to hide that.
+
 ## What it found
 
 | Finding | Whose fault |
@@ -84,6 +114,7 @@ driver and the tests on one box cover most of it.
 | A wiped kernel could not be linked again while another was fenced (random workloads 11 and 16) | The drill's |
 | `faults.toml` seed 6 ended with one entry in five outboxes | The drill's: it had caught the cycle collector's probes. The first fix looked again for 3 s, which would also have excused a real call sent late. It now looks once and leaves out only probes. |
 | The planted bug "honour a stale drop" went unnoticed | The drill's: the target kept a churn's objects alive itself, so deleting their export cost nothing. Now only the caller holds them. |
+| A notice was called lost that had been saved before a backup, delivered after it, and rolled back with that disk (random workloads 50, 57 and 63) | The checker's: it took the end of the operation for the message's arrival |
 
-The hand-written workloads found one of these five, and 25 random ones with overlapping faults found two more in a
-minute and a half. The other two came from repeating seeds and from planting a bug.
+The hand-written workloads found one of these six, and small random ones with overlapping faults found three. The other
+two came from repeating seeds and from planting a bug.

@@ -43,15 +43,15 @@ pub fn check(run: &Run, findings: &mut Findings) {
         let (arrived, failure) = (arrivals.get(&op.id).map_or(&[][..], |it| it), failures.get(&op.id));
         let example =
             || format!("{op:?} got {:?}, arrived as {arrived:?}, failed as {failure:?}", track.answer());
-        if run.faults.excuses_message(track, op.origin) {
+        if run.faults.excuses(track, op.origin) {
             continue;
         }
+        let may_be_lost = op.kernels().any(|kernel| run.faults.excuses_message(track, kernel));
         findings.require(arrived.len() <= 1, 3, "a message came twice", example);
         if let Some(failure) = failure {
             let never_ran = failure.effect == Effect::DidNotRun;
             findings.require(!never_ran || arrived.is_empty(), 3, "a message that failed had run", example);
-            let lost =
-                failure.code == Code::PeerRestarted && run.faults.excuses_message(track, target.kernel);
+            let lost = failure.code == Code::PeerRestarted && may_be_lost;
             findings.require(
                 lost || failure.code == Code::QueueFull,
                 4,
@@ -65,7 +65,7 @@ pub fn check(run: &Run, findings: &mut Findings) {
             }
             Some(Answer::Value(_)) => {
                 let unread = !run.ledgers.contains_key(&(target.kernel, target.ledger));
-                let fine = failure.is_some() || unread || run.faults.excuses_message(track, target.kernel);
+                let fine = failure.is_some() || unread || may_be_lost;
                 findings.require(fine, 3, "a saved message was lost", example);
             }
             None if track.gave_up.is_none() => {}
