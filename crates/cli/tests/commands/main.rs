@@ -8,6 +8,7 @@ mod bad_input;
 mod copies;
 mod disks;
 mod docs;
+mod fixtures;
 mod local;
 mod network_file;
 mod operators;

@@ -1,0 +1,84 @@
+//! Every version opens what every earlier one stored. `scripts/make-fixture` wrote these networks.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use vatkeep_client::Ref;
+use vatkeep_local::{Network, Options};
+use vatkeep_node::{Key, Roster};
+
+use crate::example::Example;
+use crate::harness::{World, committed};
+
+/// Each archive, and how many copies its kernels have.
+fn archives() -> Vec<(usize, PathBuf)> {
+    let all = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").read_dir().unwrap();
+    let copies = |path: &Path| path.to_str()?.strip_suffix(".tar.gz")?.rsplit('-').next()?.parse().ok();
+    let found: Vec<_> =
+        all.map(|entry| entry.unwrap().path()).map(|path| (copies(&path).unwrap(), path)).collect();
+    assert!(found.len() >= 2);
+    found
+}
+
+/// The archived network with new keys, not yet started.
+fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
+    let scratch = tempfile::tempdir().unwrap();
+    assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(&scratch).status().unwrap().success());
+    let root = scratch.path().join("net");
+    let network = Network::create(Options { copies, dir: Some(root.clone()), ..World::options() }).unwrap();
+
+    let keys = [(); 3].map(|()| Key::generate());
+    let mut roster = Roster::load(&root.join("roster.toml")).unwrap();
+    roster.members.iter_mut().zip(&keys).for_each(|(member, key)| member.keys = vec![key.public()]);
+    roster.save(&root.join("roster.toml")).unwrap();
+    for slot in network.slots() {
+        keys[slot.kernel].save(&network.dir(slot).join("key.pem")).unwrap();
+    }
+
+    let variables = std::fs::read_to_string(root.join("example.env")).unwrap();
+    let url = |name: &str| -> Ref {
+        variables
+            .lines()
+            .find_map(|line| line.strip_prefix(&format!("export {name}=")))
+            .unwrap()
+            .parse()
+            .unwrap()
+    };
+    let (ledgers, tellers) = (["LEDGER_A", "LEDGER_B"].map(url), ["TELLER_A", "TELLER_B"].map(url));
+    (World::of(network, Example { escrow: url("ESCROW"), ledgers, tellers }), scratch)
+}
+
+#[tokio::test]
+async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() {
+    for (copies, archive) in archives() {
+        let (world, _scratch) = unpack(&archive, copies);
+        world.network.start_all().await.unwrap();
+        let client = world.network.client(0);
+        for id in ["checkpointed", "logged", "stranded"] {
+            let outcome: Value = client.await_outcome(world.example.escrow, id).await.unwrap();
+            assert_eq!(outcome, committed(id), "{}", archive.display());
+        }
+        world.settle("new", 100).await;
+        assert_eq!((world.account(0).await, world.account(1).await), ((-152, 0), (152, 0)));
+        for kernel in 0..3 {
+            let report = world.network.operator(kernel).await.unwrap().audit(None, true).await.unwrap();
+            assert_eq!(report.differences, [] as [String; 0]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
+    for (copies, archive) in archives() {
+        let (world, _scratch) = unpack(&archive, copies);
+        for slot in world.network.slots().into_iter().filter(|slot| slot.kernel == 1) {
+            world.network.wipe(slot).unwrap();
+        }
+        world.at(1).ok("restore k1.backup").await;
+        world.at(1).ok("incarnation new --yes").await;
+        world.network.start_all().await.unwrap();
+        assert_eq!(world.account(0).await, (-5, 0), "{}", archive.display());
+    }
+}
