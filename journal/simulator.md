@@ -91,6 +91,10 @@ durable, but Raft may still drop the end of that log, or bring back entries that
 history, so the simulator now boots a leader's kernel once its log is committed. A real node boots at once, and the
 drill covers that.
 
+Two more seeds in 100,000 failed a check that asked too much: that all traffic stop within 60 s of healing. In one, a
+pin waited for the once-a-minute check of an idle link. In the other the collector was still at work, one row a slice
+over a slow link. Promises and messages keep the 60 s, and upkeep now has 120 s more.
+
 ## Do the checks bite?
 
 The planted bugs, each over the first 300 seeds:

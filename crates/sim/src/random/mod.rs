@@ -160,6 +160,11 @@ impl Run {
         }
         world.run_until_content(60_000, |world| {
             self.tend(world);
+            world.first_owed()
+        });
+        // A link that carries no promise is checked only once a minute, and tiny slices make the collector slow.
+        world.run_until_content(120_000, |world| {
+            self.tend(world);
             world.first_unsettled()
         });
         if world.stage.borrow().oracle.has_lost_state() {

@@ -55,6 +55,21 @@ impl World {
         self.run_until_content(PATIENCE_MS, Self::first_traffic);
     }
 
+    /// The first thing that the contract's 60 s apply to: a request, a promise or a message. Upkeep is not one.
+    pub(crate) fn first_owed(&mut self) -> Option<String> {
+        let open = self.first_open_request().or_else(|| {
+            self.all_kernels().find_map(|kernel| {
+                let Some(status) = self.status(kernel) else {
+                    return Some(format!("k{kernel} is not running"));
+                };
+                let open = status.rows.open_promises + status.rows.suspended_calls + status.queued;
+                (open > 0 || status.mode != Mode::Running)
+                    .then(|| format!("settling: k{kernel} still has {status:?}"))
+            })
+        });
+        open.or_else(|| self.stage.borrow().oracle.first_debt())
+    }
+
     pub(crate) fn first_unsettled(&mut self) -> Option<String> {
         let open = self.first_traffic().or_else(|| {
             self.all_kernels().find_map(|kernel| {
