@@ -28,6 +28,10 @@ kernel is down, any connection on the machine may take it. So ports come from 10
 range. Parallel tests still have to keep apart, and lock files would need a shared directory and an owner. A block of 64
 TCP ports instead belongs to whoever has bound the UDP port with its first number, which the system releases on any exit.
 
+Starting children from several threads has one more trap. Until a child has begun, it shares every open file, so a lock
+that another thread closes in that moment stays held. A test that locked a directory twice failed 61 times in 150 for
+this reason, and never once locks were released explicitly. For the same reason a port is probed without listening on it.
+
 ## A roster for each kernel is quadratic
 
 A thousand rosters of a thousand members is a million entries to write and sync. All kernels share one file and one

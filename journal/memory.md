@@ -63,3 +63,9 @@ core for 4 s, if it has worked since the last one. An idle kernel sets no timer 
 
 The program's own pages add 15 to 21 MiB to the resident size, and all the kernels on a machine share them. Counting
 those, the one kernel that compiles a module for the others still idles at about 36 MiB, over the 32.
+
+## Link-time optimisation
+
+Thin LTO with one codegen unit was about 5% faster. With it, building the workspace's tests from nothing took 56
+CPU-minutes, which is half an hour on two cores before any test runs, so the release profile leaves it off. To have it:
+`CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 cargo build --release`.

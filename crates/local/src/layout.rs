@@ -9,7 +9,7 @@
 //! The roster is written last, so a directory that has one holds a whole network.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
+use std::fs::DirBuilder;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
@@ -18,7 +18,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use vatkeep_node::{Config, Copies, CopyMember, Dir, Key, Member, Roster, random};
+use vatkeep_node::{Config, Copies, CopyMember, Dir, DirLock, Key, Member, Roster, random};
 use vatkeep_wire::KernelId;
 
 use crate::{Options, Ports, Slot, Spread};
@@ -43,7 +43,7 @@ pub struct Layout {
     spread: Option<Spread>,
     /// Addresses that the shared roster does not have yet.
     advertised: Mutex<BTreeMap<Slot, SocketAddr>>,
-    _lock: File,
+    _lock: DirLock,
     _temporary: Option<TempDir>,
 }
 
@@ -60,10 +60,10 @@ impl Layout {
             None => TempDir::with_prefix("vatkeep-").map(|dir| (dir.path().to_owned(), Some(dir)))?,
         };
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&root);
-        let lock = made
-            .and_then(|()| File::open(&root))
-            .with_context(|| format!("cannot make {}", root.display()))?;
-        lock.try_lock().map_err(|_| anyhow!("the network in {} is already running", root.display()))?;
+        made.with_context(|| format!("cannot make {}", root.display()))?;
+        let lock = Dir::new(&root)
+            .lock()
+            .map_err(|_| anyhow!("the network in {} is already running", root.display()))?;
 
         let mut layout = Self {
             root,

@@ -4,10 +4,11 @@
 //! A block of them belongs to whoever has bound the UDP port with the block's first number, which keeps parallel
 //! tests apart and lasts exactly as long as the owner's process.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 
 const PORTS: Range<u16> = 10_240..32_768;
 const BLOCK: u16 = 64;
@@ -22,8 +23,8 @@ pub struct Ports {
 impl Ports {
     pub fn take(&mut self) -> Result<SocketAddr> {
         loop {
-            let free = |address: &SocketAddr| TcpListener::bind(address).is_ok();
-            if let Some(address) = self.unused.by_ref().map(loopback).find(free) {
+            if let Some(address) = self.unused.by_ref().map(loopback).find(|address| probe(*address).is_ok())
+            {
                 return Ok(address);
             }
             let (first, claim) = (self.unused.end.max(PORTS.start)..PORTS.end)
@@ -34,6 +35,14 @@ impl Ports {
             self.unused = first..first + BLOCK;
         }
     }
+}
+
+/// It must not listen: a child that another thread is starting shares the socket for a moment, and would block the
+/// real listener.
+fn probe(address: SocketAddr) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)
 }
 
 fn loopback(port: u16) -> SocketAddr {

@@ -29,7 +29,14 @@ pub struct Dir(PathBuf);
 
 /// No kernel runs in the directory while this is held, other than its holder's.
 pub struct DirLock {
-    _directory: File,
+    directory: File,
+}
+
+impl Drop for DirLock {
+    /// Closing is not enough: a child that another thread is starting shares the file until it has begun.
+    fn drop(&mut self) {
+        let _ = self.directory.unlock();
+    }
 }
 
 impl Dir {
@@ -111,7 +118,7 @@ impl Dir {
     pub fn lock(&self) -> Result<DirLock> {
         let directory = File::open(&self.0).with_context(|| format!("cannot open {}", self.0.display()))?;
         match directory.try_lock() {
-            Ok(()) => Ok(DirLock { _directory: directory }),
+            Ok(()) => Ok(DirLock { directory }),
             Err(TryLockError::WouldBlock) => {
                 bail!(
                     "the store in {} is already open: another process is running this kernel",
