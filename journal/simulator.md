@@ -133,9 +133,30 @@ The two about traces mattered, since they free live objects. They survived becau
 tracer's own questions queue behind the traffic that they are about. With rings of three and one slow link, seeds catch
 the first, and a new scenario catches the second. Scenarios assert the next two. Nothing catches the last.
 
+## The full runs
+
+Seeds 0 to 99,999 pass with one copy, and with three, on 20 machines. The run just before, which differed only in the
+check on upkeep above, counted these with one copy:
+
+| Path | Times |
+|---|---|
+| Cranks | 315,675,001 |
+| Faults | 1,134,094 |
+| Handoffs | 8,312,227 |
+| Stale drops | 1,134,594 |
+| Claims that crossed a drop | 290,654 |
+| Torn tails | 26,762 |
+| Fences | 9,783 |
+| Flipped bits detected | 3,206 |
+| Objects collected from cycles | 23,321,290 |
+| Promises rejected as `Cycle` | 1,338,279 |
+
+The last two kernel bugs each showed in only a few seeds of 100,000, and seeds 0 to 9,999 passed with both in place.
+
 ## Fuzzing
 
 Five minutes each, on one core, found nothing: 10 million runs of `frame`, 171 million of `entry`, 18 million of
-`value` and 2 million of `log`. A decoder that accepts an entry is only the first line, so the lying member also sent
+`value` and 2 million of `log`. Nor did 90 s each with AddressSanitizer, after the last change to the formats.
+A decoder that accepts an entry is only the first line, so the lying member also sent
 live kernels 1.5 million batches of well-formed nonsense, answering their traces and comparisons with the right IDs.
 None made a kernel panic, or left a row behind once the liar was retired.
