@@ -31,6 +31,16 @@ shortest on this connection. A fixed length would refuse clients all through the
 whole client queue would let one silently cut peer stall everyone. With this the ratio measured 0.84 and 1.06, and
 0.32 in a run with a disk stall; admitted calls' p99 fell from 9.6 s to between 1.2 and 2.5 s.
 
+**Catching up.** Classes by backlog failed with 300 peers draining at once; [backlog](backlog.md) has the story. Peers
+that connect with a backlog now have a class of their own until they have cleared it, and a peer or client pays for two
+of a vat's tasks, not one.
+
+**The price, again.** Pricing clients at four against every peer parked the busiest kernel's own clients in
+`main.toml`: p99 was about 280 ms. Now only a peer with 4,096 entries waiting gains on clients. With that and a change
+to which thread syncs, p99 was 70 ms. The overload ratio did not move (0.78 before; 0.74 to 0.84 after), and is a miss.
+Jobs and collection cost twice what clients do, and stop while two epochs wait for a checkpoint. That last rule was a
+guess at the cause of a 6 s spike in one sweep on a busy machine; its own effect was not measured.
+
 ## Who runs the vat
 
 If a peer's entries were only moved to vats' queues, a fast peer would overflow them and calls would be rejected for

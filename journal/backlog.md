@@ -1,0 +1,52 @@
+# Six million calls behind a cut
+
+## What is measured, and how
+
+Each call in `bench backlog` is awaited by a suspended call of its own, and the receiver refuses any that is out of
+order. One join over a thousand calls would have been far cheaper, and would not have been the problem.
+
+- *Bytes needed* is measured, not computed: a thirtieth of the backlog first drains with no cut, behind a refusing
+  proxy so that nothing is left in a socket. That gives 186 bytes a call, both ways, with TLS.
+- The ten cuts are resets, which lose what is in flight, and `settle_s` includes them.
+- A cut link still carries about 110 KB of TLS hellos from redialling, and no entries.
+
+## The design held for one peer
+
+Continuations, promises and outbox chunks are all rows, so the first run of the full size already had 234 MiB, 303
+bytes an entry and a restart of 0.06 s. No other layout was built. Two figures missed.
+
+| Change | Before | After |
+|---|---|---|
+| Largest window 8 MiB to 4. The receiver is the bottleneck, so the window is always full and each reset loses all of it. | `wire_ratio` 1.109 | 1.068 |
+| Batches grow for up to 1 ms while there is work, with other changes of the same half hour | `settle_s` 75.9 | 63.9 |
+
+Both `settle_s` are on an idle Zen 3 machine, where that is still a miss of the 60 s. On 8-core machines it is 31 to
+36 s. The sender's thread is saturated and its profile is flat: of the process's CPU, the vat's code takes 18%, the
+checkpoint thread 10%, the sync thread 9%, socket writes 8%, and no function over 4%. The bystanders and the 5,000 new
+calls a second share that thread. Each resolution rereads a promise and a continuation from the store, one at a time,
+although they come in key order; reading ahead is the next thing to try.
+
+Ten resets cost a fixed 70 to 80 MB, so `wire_ratio` misses on any backlog much under 6 million.
+
+## It did not hold for 300 peers
+
+8 million calls over 300 peers had not settled after about 180 s. With 2 million it took 41.5 s, and bystanders waited
+31 s. The profile was flat, but `status` once a second showed the cause: the vat's queue sat at 8,192 for half a minute.
+
+1. A peer paid for running one of the vat's tasks for each that it added. So a queue, once there, never shrank, and
+   every task in it was written to the log and read back. The vat's own turn could have cleared it, but had one share
+   in 301, except above 8,192, where it changed class. Now a peer pays for two.
+2. Classes by backlog put the bystanders' two peers among the 300 after one hiccup. There they got less than they
+   needed, and never left. What tells them apart is not how long their backlog is, but that it did not build up before
+   they connected. Peers that are catching up now have their own class.
+
+Together, on the same busy machine: 15.1 s, and bystanders' p99 0.54 s. The full 8 million over 300 peers then took
+63.6 s on 8 cores shared with the 300, and 106 s on a busy machine, at 314 to 325 MiB and with bystanders' p99 of 1.6 to
+4.2 s. All three are still misses, and that size has not been profiled.
+
+## An unexplained failure
+
+The first 20-minute run met a really full disk for over three minutes, near its end. A call made then had no answer
+about 100 s after space came back, and the benchmark gave up. Its logs were not kept. A drill that fills the disk
+until the reserve is gone recovers at once, and the disk was still overloaded at the time, so this may be nothing; but
+it was not reproduced with a large outbox.
