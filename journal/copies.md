@@ -107,16 +107,17 @@ killed, and 0.65 to 0.8 s after a pause or a power cut. Those are read from the 
 
 ## One copy beside three
 
-`vatkeep-lab bench settle --copies N --overload-s 0 --seconds 8`, in turn, three times each. Other work kept the
-machine at two to three times its 32 cores, so only the CPU figure is steady.
+`vatkeep-lab bench settle` and `pair` on an idle 32-core machine at b838a7d, with every copy on one disk. One copy was
+run three times, and three copies once.
 
 | | One copy | Three copies |
 |---|---|---|
-| Swaps a second | 16,990, 20,541, 16,949 | 17,529, 18,795, 18,402 |
-| Swaps a core-second, over every copy | 6,535, 5,847, 5,811 | 3,691, 3,676, 3,690 |
-| A lone swap's median wait, ms | 7.5, 8.5, 5.8 | 8.5, 8.2, 7.4 |
+| Swaps a second | 12,287 to 13,066 | 10,818 (86%) |
+| Swaps a core-second, over every copy | 3,646 to 3,858 | 2,212 |
+| A lone swap's median wait, ms | 2.55 to 2.75 | 4.88 |
+| Calls a second on one pair | 94,000 to 119,000 | 104,000 |
 
-An earlier pair of runs at half that load gave 17,193 and 12,561 a second (73%), with waits of 3.9 and 4.7 ms.
+Four pairs of runs on a busy machine kept 73% to 109% of the swaps a second, which mostly shows its noise.
 
-Three copies cost about 1.6 times the CPU, not three times, because followers run no vats. An idle copy uses 0.3% of a
+Three copies cost about 1.7 times the CPU, not three times, because followers run no vats. An idle copy uses 0.3% of a
 core, on 20 ticks and 10 heartbeats a second; that is three times what an idle kernel is allowed, and was not cut.

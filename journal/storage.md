@@ -122,6 +122,13 @@ records a second with a 16 MB checkpoint each second (`spikes`, two runs each, i
 had 3 MB of rows, 45 MB of log in 8 MiB segments, and a 32 MB reserve sized by both. Segments are now 4 MiB, and the
 reserve follows the rows alone. An idle store still keeps its spare segments.
 
+**A real full disk.** A benchmark whose disk had really filled was still stuck 100 s after space came back, which no
+simulated fault had shown. We filled small ext4 and tmpfs file systems under `bench backlog`, at start-up, under load and
+on and off. The store took calls again within a second each time. The stall was a retry storm: calls pile up in the
+client while they are refused, and each was retried every 200 ms. After 30 s full at 2,000 swaps a second, the kernel
+refused about 100,000 requests a second and ran 8,000 cranks. The fill took 87 s, against 47 s with 50 swaps a second,
+and 57 s when the client backed off to 5 s. Clients that do not back off can still do this to a kernel.
+
 **Netting** took a third of the checkpoint thread in the main workload, in a hash table of every key in 16 MiB of log.
 Most of those rows are born and die within milliseconds. Their keys now leave the table as they die.
 On a real log of swaps (15 MB, 268,024 changes, netted to 37,198) that costs 43 ns a change. Keeping hashes beside
