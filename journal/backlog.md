@@ -26,7 +26,7 @@ checkpoint thread 10%, the sync thread 9%, socket writes 8%, and no function ove
 calls a second share that thread. Each resolution rereads a promise and a continuation from the store, one at a time,
 although they come in key order; reading ahead is the next thing to try.
 
-Ten resets cost a fixed 70 to 80 MB, so `wire_ratio` misses on any backlog much under 6 million.
+Ten resets cost 50 to 85 MB, whatever the size, so `wire_ratio` misses on any backlog much under 6 million.
 
 ## It did not hold for 300 peers
 

@@ -18,7 +18,7 @@ did to everyone else, and in one regression.
 These are p99s, and only the last row is free of noise. It is still a miss: the target is twice the calm figure.
 
 Classes alone did little for the audit, because a pair's calls wait behind that pair's comparison, which waits behind
-those of all the other pairs. Staggering cost no time (3.6 s against 3.3). Peers that are away all start at once, so
+those of all the other pairs. The staggered audit still takes only 2 to 4 s. Peers that are away all start at once, so
 that none of them holds a place.
 
 The repairs' 1.9 s had no long turn and no stall behind it, which a log of every turn over 4 ms showed. The search
