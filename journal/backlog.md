@@ -49,4 +49,4 @@ Together, on the same busy machine: 15.1 s, and bystanders' p99 0.54 s. The full
 The first 20-minute run met a really full disk for over three minutes, near its end. A call made then had no answer
 about 100 s after space came back, and the benchmark gave up. Its logs were not kept. A drill that fills the disk
 until the reserve is gone recovers at once, and the disk was still overloaded at the time, so this may be nothing; but
-it was not reproduced with a large outbox.
+it was not reproduced with a large outbox. A second 20-minute run, with no full disk, was right throughout.
