@@ -1,6 +1,7 @@
 //! `init`, `run`, `backup`, `restore` and `incarnation`: the life of a kernel's directory.
 
 use std::fs::{self, DirBuilder};
+use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -94,8 +95,12 @@ pub async fn stop(operator: &Operator) -> Result<()> {
         Err(error) if error.code != Code::Interrupted => return Err(error.into()),
         _ => {}
     }
+    // The store's threads may hold it open a moment longer than the directory.
+    let store_is_open = || {
+        RealDisk::open(operator.dir.store_path()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
     let gone = async {
-        while operator.dir.lock().is_err() {
+        while operator.dir.lock().is_err() || store_is_open() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
