@@ -42,11 +42,12 @@ wiped. "Did not run" is therefore checked against lost incarnations too.
 | A promise that was already due for `Overdue` or `PeerRestarted` became `Abandoned` if its vat dropped the resolver first | reading | Fixed |
 | Reusing a settlement's ID with the same accounts and amounts at other ledgers was answered `committed` | reading | Fixed: the escrow compares fingerprints of the ledgers |
 | A promise cycle is not found while its tracer cannot reach every kernel on it directly, though every link that it waits on is up | reviewing a change to the simulator, then story `a_cycle_beside_a_cut` | Fixed: traces are relayed along the cycle. The change had hidden this by retiring a kernel everywhere before the closing checks, and was narrowed. |
+| An arbiter's deal whose ID had already been used at the escrow showed its seller that other settlement as funded | reading | Fixed: each deal has a settlement ID that no one else can take |
 | The manual said that `first` gives the first promise to settle, and did not say that a watch keeps its watcher alive | reading | Corrected |
 
-The storms found nothing wrong with the product. Their only failures were the check's own mistakes: a new actor was
-called before it had met the others, and an "old incarnation" was imaged while it still ran, so it was fenced instead of
-refused.
+The storms found nothing wrong with the product. Two early failures were the check's own mistakes: a new actor was
+called before it had met the others, and a story imaged an "old incarnation" while it still ran, so that it was fenced
+instead of refused.
 
 One wrong guess: the judge at first excused unequal references after a lost disk. Once the kernel kept the names of
 broken references, the excuse was removed, and the storms still passed.
@@ -54,7 +55,8 @@ broken references, the excuse was removed, and the storms still passed.
 ## Can it fail?
 
 `tests/witness/doctored.rs` makes one change at a time to the record of a sound run, and requires a named claim to
-break. Each bug in `planted/` was also built into the kernels, at e280834, and run with `storm crashes --strikes 30`.
+break. Each bug in `planted/` was also built into the kernels and run with `storm crashes --strikes 30`: the two about
+syncs at dcac732, and the rest at e280834.
 
 | Planted bug | Caught as |
 |---|---|
@@ -62,7 +64,14 @@ break. Each bug in `planted/` was also built into the kernels, at e280834, and r
 | skip a rollback | 3,817 lines from cranks that had failed |
 | honour a stale drop | 138 of 8,397 passed references reached nothing |
 | skip the second pass | garbage was left; no live object was seen to be lost |
-| release before sync; acknowledge before sync | the storm could not finish, since a kernel never came back into service |
+| release before sync; acknowledge before sync | a kernel that had lost no disk was fenced |
 | discard on giving up | the storm could not finish; in `a_cut_past_the_real_deadlines`, a call never settled |
 
-The last three were caught by a wait of 60 s running out, and not by a claim about the record.
+The last three stop the storm before there is a record to judge.
+
+## Results
+
+While the product was still changing, 74 storms of 40 faults each held, at 400 or 600 requests a second. Three more, all
+`storm copies --seed 44`, did not finish. Two said that the machine's disk was full. The third ran minutes later, and its
+reason was lost with the rest of its output, so it is unexplained. That seed then held 8 times, and 15 other seeds of
+that storm held.
