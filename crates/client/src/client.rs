@@ -13,6 +13,9 @@ use crate::{Address, Connection, Reply, Request, Trust, leader::Leader};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(5);
 const LAST_BACKOFF: Duration = Duration::from_millis(200);
+/// Calls pile up while a kernel refuses them. At the shorter limit, refusing their retries would take nearly all of
+/// its time afterwards, and the pile would hardly shrink.
+const LAST_BUSY_BACKOFF: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -178,9 +181,10 @@ impl Client {
             if !error.retry || (tries.doubted && !repeatable) {
                 return Err(error);
             }
+            backoff = backoff.min(if error.code == Code::Busy { LAST_BUSY_BACKOFF } else { LAST_BACKOFF });
             tries.last = Some(error);
             sleep(backoff.mul_f64(0.5 + fastrand::f64())).await;
-            backoff = LAST_BACKOFF.min(backoff * 2);
+            backoff *= 2;
         }
     }
 }
