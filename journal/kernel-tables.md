@@ -36,6 +36,8 @@ so 12 million objects need 512 KiB and not a map of them all; only buckets that 
 
 ## Making it faster
 
+Of the alternatives above, only the index of maps was measured; the rest were rejected on paper.
+
 The profile of a swap is flat, and its largest items are cache misses: looking up rows 20 to 25%, allocating 4 to 5%,
 `memmove` 3%. Measurements are `bench settle` (settlements per core-second) and `bench pair` on 8-core virtual
 machines, where two runs of one program differ by up to 30%.
