@@ -32,7 +32,8 @@ Each column was a fresh machine of the same kind.
 `pair` is worse in the last column, on the caller's side, and whether that is the commit or the machine is not known:
 Cap'n Proto varied by 37% between those same three runs. Throughput for each core did not improve at all. What improved
 was the tail: `main.toml`'s p99 went from 335 to 797 ms at the [baseline](baseline.md) to between 30 and 344, and its median from 15 ms
-to 8.3, for 152 CPU seconds against 127. Those were not run side by side.
+to 8.3, for 155 CPU seconds against 127. The baseline's entry has the runs side by side, in which `pair` was better
+in all three and `settle` in two.
 
 ## The profile behind the miss on swaps a core
 
