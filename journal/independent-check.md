@@ -75,3 +75,14 @@ While the product was still changing, 74 storms of 40 faults each held, at 400 o
 `storm copies --seed 44`, did not finish. Two said that the machine's disk was full. The third ran minutes later, and its
 reason was lost with the rest of its output, so it is unexplained. That seed then held 8 times, and 15 other seeds of
 that storm held.
+
+The last runs were of the whole check, `cargo run --release -p vatkeep-witness -- --seed N`, which tests 115 claims.
+Each took four minutes on a shared 32-core machine, and each passed all 17 stories and all three storms.
+
+| Commit | Seed | Faults | Requests | Checks in `crashes` | in `losses` | in `copies` | Broken |
+|---|---|---|---|---|---|---|---|
+| 09a20e6 | 1 | 120 | 64,093 | 553,582 | 464,486 | 576,231 | 0 |
+| 09a20e6 | 2 | 120 | 67,569 | 582,495 | 474,929 | 616,340 | 0 |
+| 09a20e6 | 3 | 120 | 61,488 | 546,012 | 454,547 | 585,541 | 0 |
+| 43bef05 | 4 | 120 | 62,115 | 546,230 | 385,405 | 612,111 | 0 |
+| 43bef05 | 5 | 120 | 64,566 | 524,398 | 470,999 | 634,076 | 0 |
