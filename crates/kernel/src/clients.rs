@@ -251,7 +251,7 @@ impl Kernel {
         if let Some((key, call)) = key {
             self.db.outcomes.create(key, Recorded { call, outcome: Err(result) });
         }
-        Ok(Verdict::Run(result, way, Call { method, args, reply: ReplyTo::Promise(result) }))
+        Ok(Verdict::Run(result, way, Call { method: method.into(), args, reply: ReplyTo::Promise(result) }))
     }
 
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, rc::Rc};
 
-use vatkeep_wire::record::{self, Change};
+use vatkeep_wire::record;
 
 use crate::{
     Kernel, Sealed,
@@ -32,7 +32,6 @@ pub(crate) struct Log {
     last_cut_was_idle: bool,
     /// The table and the place in it that a sweep has reached.
     sweep: Option<(usize, usize)>,
-    scratch: Vec<u8>,
 }
 
 impl Log {
@@ -45,7 +44,6 @@ impl Log {
             last_record_bytes: 0,
             last_cut_was_idle: false,
             sweep: None,
-            scratch: Vec::new(),
         }
     }
 
@@ -97,21 +95,15 @@ impl Kernel {
 
     fn write_record(&mut self, idle_cut: bool) -> Vec<u8> {
         let log = &mut self.log;
-        let mut writer = record::Writer::with_capacity(log.last_record_bytes.min(1 << 20) + 512);
+        let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
         let mut tables = self.db.all();
         self.meta.position += 1;
         self.meta.epoch = log.backing.epoch.get();
         self.meta.uptime_ms = self.clock.uptime_ms();
         self.meta.rows.iter_mut().zip(&mut tables).for_each(|(rows, table)| *rows = *table.rows_mut());
         // First, so that replay meets an unknown format before any row in that format.
-        log.scratch.clear();
-        record::append(&mut log.scratch, &self.meta);
-        writer.push(Change::Put { key: META_KEY, value: &log.scratch });
-        for table in tables {
-            table.log(&mut writer, &mut log.scratch);
-        }
-        log.scratch.clear();
-        log.scratch.shrink_to(1 << 16);
+        writer.put(false, |key| key.extend_from_slice(META_KEY), &self.meta);
+        tables.into_iter().for_each(|table| table.log(&mut writer));
         log.backing.changed.set(false);
 
         let bytes = writer.size_bytes();

@@ -7,6 +7,9 @@
 //! kernel relies on that to forget rows that are born and die between two cuts.
 
 const CUT: u8 = 1;
+const PUT: u8 = 0;
+const CREATE: u8 = 1;
+const DELETE: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Change<'a> {
@@ -42,15 +45,34 @@ impl Writer {
 
     pub fn push(&mut self, change: Change<'_>) {
         let (operation, key, value) = match change {
-            Change::Put { key, value } => (0, key, Some(value)),
-            Change::Create { key, value } => (1, key, Some(value)),
-            Change::Delete { key } => (2, key, None),
+            Change::Put { key, value } => (PUT, key, Some(value)),
+            Change::Create { key, value } => (CREATE, key, Some(value)),
+            Change::Delete { key } => (DELETE, key, None),
         };
         self.0.push(operation);
         put_sized(&mut self.0, key);
         if let Some(value) = value {
             put_sized(&mut self.0, value);
         }
+    }
+
+    /// Adds a put, or if `is_new` a create, that is encoded in place. Returns the value's length.
+    #[inline]
+    pub fn put<T: serde::Serialize>(
+        &mut self,
+        is_new: bool,
+        key: impl FnOnce(&mut Vec<u8>),
+        value: &T,
+    ) -> usize {
+        self.0.push(if is_new { CREATE } else { PUT });
+        write_sized(&mut self.0, key);
+        write_sized(&mut self.0, |out| append(out, value))
+    }
+
+    #[inline]
+    pub fn delete(&mut self, key: impl FnOnce(&mut Vec<u8>)) {
+        self.0.push(DELETE);
+        write_sized(&mut self.0, key);
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -84,9 +106,9 @@ pub fn changes(record: &[u8]) -> impl Iterator<Item = Result<Change<'_>, Malform
 fn take_change<'a>(operation: u8, rest: &mut &'a [u8]) -> Result<Change<'a>, Malformed> {
     let key = take_sized(rest)?;
     match operation {
-        0 => Ok(Change::Put { key, value: take_sized(rest)? }),
-        1 => Ok(Change::Create { key, value: take_sized(rest)? }),
-        2 => Ok(Change::Delete { key }),
+        PUT => Ok(Change::Put { key, value: take_sized(rest)? }),
+        CREATE => Ok(Change::Create { key, value: take_sized(rest)? }),
+        DELETE => Ok(Change::Delete { key }),
         _ => Err(Malformed),
     }
 }
@@ -95,6 +117,29 @@ fn take_change<'a>(operation: u8, rest: &mut &'a [u8]) -> Result<Change<'a>, Mal
 #[inline]
 pub fn put_sized(buffer: &mut Vec<u8>, bytes: &[u8]) {
     append(buffer, serde_bytes::Bytes::new(bytes));
+}
+
+/// Like [`put_sized`], of whatever `write` appends. Returns the length of that.
+#[inline]
+pub fn write_sized(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+    let at = buffer.len();
+    buffer.push(0);
+    write(buffer);
+    let length = buffer.len() - at - 1;
+    if length < 0x80 {
+        buffer[at] = length as u8;
+    } else {
+        widen_length(buffer, at, length);
+    }
+    length
+}
+
+fn widen_length(buffer: &mut Vec<u8>, at: usize, length: usize) {
+    let mut varint = [0; 10];
+    let varint = postcard::to_slice(&length, &mut varint).expect("a varint has at most 10 bytes");
+    buffer.extend_from_slice(&varint[1..]);
+    buffer.copy_within(at + 1..at + 1 + length, at + varint.len());
+    buffer[at..at + varint.len()].copy_from_slice(varint);
 }
 
 /// Takes what [`put_sized`] wrote from the front of `rest`.

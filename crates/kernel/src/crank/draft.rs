@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
+use smol_str::SmolStr;
 use vatkeep_abi::{
     Code, End, Fault, Handle, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES, MAX_STATE_REFS,
     Rejection, Time, Until, Value,
@@ -75,7 +76,7 @@ pub(super) enum Ending {
         promises: SmallVec<[PromiseId; 2]>,
         until: Until,
         deadline: Option<Time>,
-        label: String,
+        label: SmolStr,
     },
 }
 
@@ -119,7 +120,10 @@ impl Draft {
         }
         self.handles.clear();
         self.index.clear();
-        self.maps.clear();
+        // Clearing an empty one would free the node that the next crank needs.
+        if !self.maps.is_empty() {
+            self.maps.clear();
+        }
         self.acts.clear();
         self.resolved.clear();
         self.queued.clear();
@@ -189,7 +193,10 @@ impl Draft {
                 "a value has {bytes} bytes and {refs} references; the limits are {max_bytes} and {max_refs}"
             )));
         }
-        let slots = value.refs.iter().map(|handle| self.slot(*handle)).collect::<Result<_, _>>()?;
+        let mut slots = SmallVec::with_capacity(refs);
+        for handle in value.refs {
+            slots.push(self.slot(*handle)?);
+        }
         Ok(Message { body: value.body.into(), slots })
     }
 
@@ -216,14 +223,14 @@ impl Draft {
             (End::Wait { .. }, Cause::Start { .. } | Cause::Upgrade { .. }) => {
                 Err(End::Trap("the first crank of a vat's code cannot wait".to_owned()))
             }
-            (End::Wait { state, promises, until, deadline, mut label }, _) => {
+            (End::Wait { state, promises, until, deadline, label }, _) => {
                 let state =
                     self.message_within(state.as_value(), MAX_STATE_BYTES, MAX_STATE_REFS).map_err(trap)?;
                 let promises = promises.into_iter().map(|handle| self.promise(handle));
                 let mut promises = promises.collect::<Result<SmallVec<_>, _>>().map_err(trap)?;
                 promises.sort_unstable();
                 promises.dedup();
-                label.truncate(label.floor_char_boundary(MAX_METHOD_BYTES));
+                let label = label[..label.floor_char_boundary(MAX_METHOD_BYTES)].into();
                 Ok(Ending::Wait { state, promises, until, deadline, label })
             }
             (end, _) => Err(end),

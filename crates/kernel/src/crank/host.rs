@@ -156,7 +156,7 @@ impl Crank<'_> {
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
             return fault(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes"));
         }
-        Ok(Call { method: method.to_owned(), args: self.take(args)?, reply: ReplyTo::Nobody })
+        Ok(Call { method: method.into(), args: self.take(args)?, reply: ReplyTo::Nobody })
     }
 
     fn resolve(&mut self, resolver: Handle, outcome: Outcome) -> Result<bool, Fault> {

@@ -77,7 +77,7 @@ impl Kernel {
                     || CallInfo {
                         id: id.0,
                         vat: row.name.clone(),
-                        label: call.label.clone(),
+                        label: call.label.to_string(),
                         old_code,
                         waits_on: call.promises.iter().take(100).map(|promise| promise.0).collect(),
                         deadline: call.deadline,
@@ -158,7 +158,7 @@ impl Kernel {
             Decider::Suspended(call_id) => {
                 let call = self.db.suspended.get(&call_id)?;
                 (info.vat, info.deadline) = (Some(self.vats[call.vat].row.name.clone()), call.deadline);
-                let label = call.label.clone();
+                let label = call.label.to_string();
                 awaited.extend(call.promises.iter().take(MAX_PAGE_ROWS));
                 awaited.retain(|id| self.pending(*id).is_some());
                 let first = awaited

@@ -247,7 +247,7 @@ impl Kernel {
                 ReplyTo::OneWay { pair: Some((pair, proof)), vat, label }
             }
         };
-        let call = Call { method: method.to_owned(), args: self.message(pair, args), reply };
+        let call = Call { method: method.into(), args: self.message(pair, args), reply };
         let mut way = target.map_or_else(Way::Broken, |target| self.way(target));
         if let Way::Peer(_, _, Slot::Promise(promise)) = way
             && hops >= MAX_HOPS
@@ -310,7 +310,7 @@ impl Kernel {
         let flush = self.new_promise(Decider::Queued, None);
         self.listen(flush, Listener::Embargo(id));
         // It goes ahead of any calls that wait here, since those wait for it.
-        let call = Call { method: String::new(), args: Message::null(), reply: ReplyTo::Promise(flush) };
+        let call = Call { method: "".into(), args: Message::null(), reply: ReplyTo::Promise(flush) };
         self.send_call(pair, Target::Promise(question), id.into(), &call, 0);
         self.hold(object, By::Root);
         self.set_decider(id, Decider::Embargo(object));

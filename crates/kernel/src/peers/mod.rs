@@ -152,7 +152,6 @@ pub(crate) struct Peers {
     pub drained: u64,
     /// The pair that the last search for an object's exports found one in.
     last_exporter: PairId,
-    scratch: Vec<u8>,
 }
 
 impl Index<PairId> for Peers {

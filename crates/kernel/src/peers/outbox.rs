@@ -31,13 +31,10 @@ impl Kernel {
         if self.peers[id].has_ended() {
             return 0;
         }
-        let mut scratch = std::mem::take(&mut self.peers.scratch);
-        scratch.clear();
-        record::append(&mut scratch, entry);
-        assert!(scratch.len() + 2 * CHUNK_BYTES <= Batch::MAX_BYTES, "limits on values keep entries short");
         let pair = self.pair_mut(id);
         let before = pair.tail.len();
-        record::put_sized(&mut pair.tail, &scratch);
+        let length = record::write_sized(&mut pair.tail, |out| record::append(out, entry));
+        assert!(length + 2 * CHUNK_BYTES <= Batch::MAX_BYTES, "limits on values keep entries short");
         let bytes = (pair.tail.len() - before) as u64;
         pair.tail_count += 1;
         pair.row.sent += 1;
@@ -48,9 +45,6 @@ impl Kernel {
         }
         self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
         self.scheduler.spent_ns += 100 + bytes / 4;
-        if scratch.len() <= CHUNK_BYTES {
-            self.peers.scratch = scratch;
-        }
         number
     }
 

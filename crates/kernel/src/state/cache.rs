@@ -1,22 +1,23 @@
 //! Where a table keeps its rows in memory.
 //!
 //! Rows sit in numbered places, and the place freed last is used first. Short-lived rows therefore keep to a few
-//! warm cache lines however many others are held. A new row is found through a small array of recent ones, and enters
-//! the large hash index only if it is still alive when a newer row needs its entry there.
+//! warm cache lines however many others are held. A new row with a serial number is found through a ring that those
+//! numbers go round in order, and enters the large hash index only if it is still alive when a newer row needs its
+//! entry there.
 
-use std::{
-    hash::{BuildHasher, Hash},
-    num::NonZeroU32,
-};
+use std::{hash::BuildHasher, num::NonZeroU32};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
+use super::Key;
+
 /// Places are allocated in blocks, and the index is split, so that growing is never a long pause.
 const BLOCK: usize = 64;
 const SHARDS: usize = 16;
-/// The array of recent rows is this long once the index is large enough to miss the processor's caches.
-const RECENT: usize = if cfg!(test) { 256 } else { 4096 };
+/// The ring grows with the table, up to this length. Several tables draw on one counter, so each fills it thinly.
+const RING_PER_PLACE: usize = 4;
+const MAX_RING: usize = if cfg!(test) { 512 } else { 16_384 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
 pub(super) struct Place(u32);
@@ -28,8 +29,10 @@ pub(super) struct Cache<K, R> {
     free: Vec<Place>,
     /// Each row's hash and place.
     index: [HashTable<(NonZeroU32, Place)>; SHARDS],
-    /// The same for recent rows, at their hash modulo the length, which is a power of two.
-    recent: Vec<Option<(NonZeroU32, Place)>>,
+    /// The same for recent rows, at their serial number modulo the length, which is a power of two.
+    ring: Vec<Option<(NonZeroU32, Place)>>,
+    /// How many of a serial number's low bits are always zero.
+    serial_shift: u32,
     hasher: FixedState,
     /// The place found last. A step usually uses one row several times running.
     last: Place,
@@ -46,13 +49,14 @@ fn shard_of(hash: NonZeroU32) -> usize {
     (hash.get() >> 21) as usize % SHARDS
 }
 
-impl<K: Hash + Eq, R> Cache<K, R> {
-    pub fn new(hasher: FixedState) -> Self {
+impl<K: Key, R> Cache<K, R> {
+    pub fn new(hasher: FixedState, serial_shift: u32) -> Self {
         Self {
             blocks: Vec::new(),
             free: Vec::new(),
             index: Default::default(),
-            recent: vec![None; 2],
+            ring: vec![None],
+            serial_shift,
             hasher,
             last: Place(0),
         }
@@ -82,6 +86,17 @@ impl<K: Hash + Eq, R> Cache<K, R> {
         Some((key, row))
     }
 
+    /// The place must be taken.
+    #[inline]
+    pub fn row(&self, place: Place) -> &R {
+        &self.at(place).expect("the place is taken").1
+    }
+
+    #[inline]
+    pub fn row_mut(&mut self, place: Place) -> &mut R {
+        self.at_mut(place).expect("the place is taken").1
+    }
+
     #[inline]
     fn holds(&self, place: Place, key: &K) -> bool {
         self.at(place).is_some_and(|(held, _)| held == key)
@@ -91,13 +106,13 @@ impl<K: Hash + Eq, R> Cache<K, R> {
     pub fn search(&self, key: &K) -> Option<Place> {
         let hash = self.hash(key);
         let matches = |entry: &(NonZeroU32, Place)| entry.0 == hash && self.holds(entry.1, key);
-        let recent = self.recent[self.recent_slot(hash)].filter(matches);
+        let recent = self.ring_slot(key).and_then(|slot| self.ring[slot]).filter(matches);
         recent.or_else(|| self.index[shard_of(hash)].find(widen(hash), matches).copied()).map(|entry| entry.1)
     }
 
     #[inline]
-    fn recent_slot(&self, hash: NonZeroU32) -> usize {
-        hash.get() as usize & (self.recent.len() - 1)
+    fn ring_slot(&self, key: &K) -> Option<usize> {
+        Some((key.serial()? >> self.serial_shift) as usize & (self.ring.len() - 1))
     }
 
     fn add_to_index(&mut self, entry: (NonZeroU32, Place)) {
@@ -120,8 +135,8 @@ impl<K: Hash + Eq, R> Cache<K, R> {
             self.grow();
         }
         let (place, hash) = (self.free.pop().expect("there is room"), self.hash(&key));
-        let slot = self.recent_slot(hash);
-        if let Some(older) = self.recent[slot].replace((hash, place)) {
+        let entry = (hash, place);
+        if let Some(older) = self.ring_slot(&key).map_or(Some(entry), |slot| self.ring[slot].replace(entry)) {
             self.add_to_index(older);
         }
         self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK] = Some((key, row));
@@ -131,27 +146,28 @@ impl<K: Hash + Eq, R> Cache<K, R> {
 
     #[cold]
     fn grow(&mut self) {
-        if self.places() == RECENT / 4 {
-            for entry in std::mem::replace(&mut self.recent, vec![None; RECENT]).into_iter().flatten() {
-                self.add_to_index(entry);
-            }
-        }
         let first = self.places() as u32;
         self.free.extend((first..first + BLOCK as u32).rev().map(Place));
         self.blocks.push(Box::new(std::array::from_fn(|_| None)));
+        let length = (self.places() * RING_PER_PLACE).next_power_of_two().min(MAX_RING);
+        if length > self.ring.len() {
+            for entry in std::mem::replace(&mut self.ring, vec![None; length]).into_iter().flatten() {
+                self.add_to_index(entry);
+            }
+        }
     }
 
+    /// The place must be taken.
     #[inline]
-    pub fn remove(&mut self, place: Place) {
-        let Some((key, _)) = self.at(place) else { return };
-        let hash = self.hash(key);
-        self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK] = None;
-        let slot = self.recent_slot(hash);
-        if self.recent[slot].take_if(|entry| entry.1 == place).is_none() {
+    pub fn remove(&mut self, place: Place) -> R {
+        let (key, _) = self.at(place).expect("the place is taken");
+        let (slot, hash) = (self.ring_slot(key), self.hash(key));
+        if slot.and_then(|slot| self.ring[slot].take_if(|entry| entry.1 == place)).is_none() {
             let entry = self.index[shard_of(hash)].find_entry(widen(hash), |entry| entry.1 == place);
-            entry.ok().expect("every row is recent or in the index").remove();
+            entry.ok().expect("every row is in the ring or the index").remove();
         }
         self.free.push(place);
+        self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK].take().expect("the place is taken").1
     }
 
     /// The places numbered in `range`, taken or not.
@@ -159,9 +175,12 @@ impl<K: Hash + Eq, R> Cache<K, R> {
         (range.start as u32..range.end.min(self.places()) as u32).map(Place)
     }
 
-    /// Gives back the memory of free places. Every row moves.
-    pub fn compact(&mut self) {
-        let old = std::mem::replace(self, Self::new(self.hasher.clone()));
+    /// Gives back the memory of free places if nearly all are free, or if `eager` and half are. Every row moves.
+    pub fn compact_if_sparse(&mut self, eager: bool) {
+        if self.len() * if eager { 2 } else { 64 } >= self.places() || self.places() <= 256 {
+            return;
+        }
+        let old = std::mem::replace(self, Self::new(self.hasher.clone(), self.serial_shift));
         for (key, row) in old.blocks.into_iter().flat_map(|block| *block).flatten() {
             self.insert(key, row);
         }

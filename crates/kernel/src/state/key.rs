@@ -8,6 +8,19 @@ use vatkeep_wire::{Export, KernelId, Question, Tag, Token};
 pub(crate) trait Key: Clone + Ord + Hash + 'static {
     fn write(&self, out: &mut Vec<u8>);
     fn read(bytes: &mut &[u8]) -> Option<Self>;
+
+    /// The part of the key that a counter gave, if there is one. Rows that are made together have close numbers,
+    /// and are mostly used and deleted together too.
+    #[inline]
+    fn serial(&self) -> Option<u64> {
+        None
+    }
+
+    /// The same key with another serial number.
+    #[inline]
+    fn with_serial(&self, _: u64) -> Self {
+        self.clone()
+    }
 }
 
 /// Bytes of any length. They can only end a key.
@@ -35,6 +48,28 @@ impl<const N: usize> Key for [u8; N] {
     }
 }
 
+impl Key for u64 {
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        self.to_be_bytes().write(out);
+    }
+
+    #[inline]
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Key::read(bytes).map(Self::from_be_bytes)
+    }
+
+    #[inline]
+    fn serial(&self) -> Option<u64> {
+        Some(*self)
+    }
+
+    #[inline]
+    fn with_serial(&self, serial: u64) -> Self {
+        serial
+    }
+}
+
 /// Makes a type a key by way of another key that sorts the same.
 macro_rules! key_via {
     ($type:ty, $into:expr, $from:expr) => {
@@ -48,6 +83,16 @@ macro_rules! key_via {
             fn read(bytes: &mut &[u8]) -> Option<Self> {
                 $crate::state::Key::read(bytes).map($from)
             }
+
+            #[inline]
+            fn serial(&self) -> Option<u64> {
+                $crate::state::Key::serial(&($into)(*self))
+            }
+
+            #[inline]
+            fn with_serial(&self, serial: u64) -> Self {
+                ($from)($crate::state::Key::with_serial(&($into)(*self), serial))
+            }
         }
     };
 }
@@ -55,7 +100,6 @@ pub(crate) use key_via;
 
 key_via!(u8, u8::to_be_bytes, u8::from_be_bytes);
 key_via!(u32, u32::to_be_bytes, u32::from_be_bytes);
-key_via!(u64, u64::to_be_bytes, u64::from_be_bytes);
 key_via!(KernelId, |id: KernelId| id.0, KernelId);
 key_via!(Token, |token: Token| token.0, Token);
 key_via!(Export, |export: Export| (export.number, export.tag.0), |(number, tag)| Export {
@@ -72,7 +116,7 @@ key_via!(
 );
 
 macro_rules! tuple_key {
-    ($($part:ident $index:tt),+) => {
+    ($($part:ident $index:tt),+; $last:tt) => {
         impl<$($part: Key),+> Key for ($($part,)+) {
             #[inline]
             fn write(&self, out: &mut Vec<u8>) {
@@ -83,10 +127,22 @@ macro_rules! tuple_key {
             fn read(bytes: &mut &[u8]) -> Option<Self> {
                 Some(($($part::read(bytes)?,)+))
             }
+
+            #[inline]
+            fn serial(&self) -> Option<u64> {
+                self.$last.serial()
+            }
+
+            #[inline]
+            fn with_serial(&self, serial: u64) -> Self {
+                let mut key = self.clone();
+                key.$last = self.$last.with_serial(serial);
+                key
+            }
         }
     };
 }
 
-tuple_key!(A 0, B 1);
-tuple_key!(A 0, B 1, C 2);
-tuple_key!(A 0, B 1, C 2, D 3);
+tuple_key!(A 0, B 1; 1);
+tuple_key!(A 0, B 1, C 2; 2);
+tuple_key!(A 0, B 1, C 2, D 3; 3);

@@ -3,6 +3,7 @@
 //! A row's key is its table's tag, then the key's parts, big-endian. Its value is postcard. Tag 0 is [`Meta`].
 
 mod cache;
+mod graves;
 mod ids;
 mod key;
 mod rows;

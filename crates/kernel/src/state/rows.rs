@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use smol_str::SmolStr;
 use vatkeep_abi::{Code, NULL_BODY, REF_BODY, Rejection, Time, Until};
 use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Question, Tag, Token, reconcile::Digest};
 
@@ -271,7 +272,7 @@ pub(crate) enum ReplyTo {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Call {
-    pub method: String,
+    pub method: SmolStr,
     pub args: Message,
     pub reply: ReplyTo,
 }
@@ -288,7 +289,7 @@ pub(crate) enum Task {
 pub(crate) struct Suspended {
     pub vat: VatId,
     pub code: CodeNo,
-    pub label: String,
+    pub label: SmolStr,
     pub reply: ReplyTo,
     pub state: Message,
     pub promises: SmallVec<[PromiseId; 2]>,

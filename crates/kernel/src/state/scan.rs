@@ -89,15 +89,15 @@ impl<K: Key, V: Row> Table<K, V> {
         let checkpointed = self.backing.checkpointed.get();
         let keys = self.cache.range(0..usize::MAX).filter_map(|place| {
             let (key, row) = self.cache.at_mut(place)?;
-            row.indexed = row.value.is_some() && (row.changed || row.written > checkpointed);
+            row.indexed = row.changed || row.written > checkpointed;
             row.indexed.then(|| key.clone())
         });
         self.index = Some(keys.collect());
     }
 
     fn merge(&self, start: &K, mut visit: impl FnMut(&K, &V) -> bool) {
-        let cached = |key: &K| Some(self.cache.at(self.cache.search(key)?)?.1.value.as_ref());
-        let indexed = |key: &K| cached(key).flatten().expect("indexed rows are live and in memory");
+        let cached = |key: &K| Some(&self.cache.row(self.cache.search(key)?).value);
+        let indexed = |key: &K| cached(key).expect("indexed rows are live and in memory");
         let mut recent = self.index.as_ref().expect("the index was built").range(start..).peekable();
         let mut going = true;
         let mut start_bytes = self.backing.key_buffer.borrow_mut();
@@ -113,9 +113,8 @@ impl<K: Key, V: Row> Table<K, V> {
             recent.next_if(|recent| **recent == key);
             going = going
                 && match cached(&key) {
-                    Some(Some(value)) => visit(&key, value),
-                    Some(None) => true,
-                    None => visit(&key, &decode(value)),
+                    Some(value) => visit(&key, value),
+                    None => self.graves.hides(&key) || visit(&key, &decode(value)),
                 };
             going
         });

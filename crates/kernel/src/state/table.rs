@@ -2,7 +2,7 @@
 //!
 //! An epoch is the stretch of log up to and including a cut. A row written in an epoch stays in memory until a
 //! checkpoint covers that epoch, so whatever is not in memory is the same in every checkpoint that the storage may
-//! show. A row that is born and dies in one batch is never logged; in one epoch, it leaves no tombstone.
+//! show. A row that is born and dies in one batch is never logged; in one epoch, it leaves no grave.
 
 use std::{
     cell::{Cell, RefCell},
@@ -17,11 +17,14 @@ use vatkeep_wire::record::{self, Change};
 use super::{
     Key,
     cache::{Cache, Place},
+    graves::{Grave, Graves},
 };
 use crate::Storage;
 
 /// Roughly what a row costs in memory beyond its encoding.
 const ROW_OVERHEAD_BYTES: usize = 128;
+/// The same for a deleted one, here and while a checkpoint takes it.
+const GRAVE_BYTES: usize = 96;
 
 pub(crate) trait Row: Clone + Serialize + DeserializeOwned + 'static {}
 impl<T: Clone + Serialize + DeserializeOwned + 'static> Row for T {}
@@ -59,8 +62,7 @@ impl Backing {
 }
 
 pub(super) struct Cached<V> {
-    /// `None` is a row known to be absent.
-    pub value: Option<V>,
+    pub value: V,
     /// The epoch of its last write.
     pub written: u32,
     /// The epoch in which it was created, if no checkpoint can have an earlier row with its key.
@@ -75,7 +77,7 @@ pub(super) struct Cached<V> {
 }
 
 impl<V> Cached<V> {
-    fn new(value: Option<V>) -> Self {
+    fn new(value: V) -> Self {
         Self {
             value,
             written: 0,
@@ -101,6 +103,7 @@ pub(crate) struct Table<K, V> {
     pub(super) tag: u8,
     pub(super) backing: Rc<Backing>,
     pub(super) cache: Cache<K, Cached<V>>,
+    pub(super) graves: Graves<K>,
     /// Rows to log. A place may have been freed or reused since, so only a row's own flag counts.
     changed: Vec<Place>,
     pub(super) rows: u64,
@@ -113,7 +116,7 @@ pub(crate) struct Table<K, V> {
     ordered: bool,
     /// How many more sweeps the index outlasts, unless there is another scan.
     pub(super) index_lease: u8,
-    /// A range with no live row, so that a table used as a queue does not rescan its tombstones.
+    /// A range with no live row, so that a table used as a queue does not rescan its graves.
     pub(super) gap: Option<(K, K)>,
     pub(super) frozen: Option<Frozen<K, V>>,
 }
@@ -127,7 +130,8 @@ impl<K: Key, V: Row> Table<K, V> {
         Self {
             tag,
             backing: backing.clone(),
-            cache: Cache::new(backing.hasher.clone()),
+            cache: Cache::new(backing.hasher.clone(), 0),
+            graves: Graves::new(backing.hasher.clone()),
             changed: Vec::new(),
             rows: 0,
             cached_rows: 0,
@@ -151,32 +155,41 @@ impl<K: Key, V: Row> Table<K, V> {
     #[inline]
     pub fn get(&mut self, key: &K) -> Option<&V> {
         let place = self.locate(key)?;
-        self.row(place).value.as_ref()
+        Some(&self.cache.row(place).value)
     }
 
     /// The row will be logged whether or not the caller changes it.
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let place = self.locate(key).filter(|place| self.row(*place).value.is_some())?;
-        self.write(place).value.as_mut()
+        let place = self.locate(key)?;
+        if !self.cache.row(place).changed || self.frozen.is_some() {
+            self.begin_change(place);
+        }
+        Some(&mut self.cache.row_mut(place).value)
     }
 
     /// Adds a row that the caller knows to be absent, without reading the storage.
     #[inline]
     pub fn create(&mut self, key: K, value: V) {
-        let tombstone = self.cache.search(&key);
-        self.add(key, value, tombstone);
+        assert!(self.cache.search(&key).is_none(), "a created row was absent");
+        self.create_absent(key, value);
     }
 
-    /// Adds a row whose key has never been used, which saves looking for its tombstone.
+    #[inline]
+    fn create_absent(&mut self, key: K, value: V) {
+        let grave = self.graves.exhume(&key);
+        self.add(key, value, grave);
+    }
+
+    /// Adds a row whose key has never been used, which saves looking for its grave.
     #[inline]
     pub fn create_new(&mut self, key: K, value: V) {
-        debug_assert!(self.cache.search(&key).is_none());
-        self.add(key, value, None);
+        debug_assert!(self.cache.search(&key).is_none() && !self.graves.hides(&key));
+        self.add(key, value, Grave::default());
     }
 
     #[inline]
-    fn add(&mut self, key: K, value: V, tombstone: Option<Place>) {
+    fn add(&mut self, key: K, value: V, grave: Grave) {
         self.rows += 1;
         self.cached_rows += 1;
         self.absent = None;
@@ -186,10 +199,19 @@ impl<K: Key, V: Row> Table<K, V> {
         {
             upto.clone_from(&key);
         }
-        let place = tombstone.unwrap_or_else(|| self.cache.insert(key, Cached::new(None)));
-        let row = self.write(place);
-        assert!(row.value.is_none(), "a created row was absent");
-        row.value = Some(value);
+        save_frozen(&mut self.frozen, &key, None);
+        if let Some(index) = &mut self.index {
+            index.insert(key.clone());
+        }
+        let row = Cached {
+            born: if grave.stored { 0 } else { self.backing.epoch.get() },
+            changed: true,
+            unlogged: !grave.stored && !grave.unlogged,
+            indexed: self.index.is_some(),
+            ..Cached::new(value)
+        };
+        self.changed.push(self.cache.insert(key, row));
+        self.backing.changed.set(true);
     }
 
     /// Returns the row that it replaces.
@@ -197,39 +219,38 @@ impl<K: Key, V: Row> Table<K, V> {
         if let Some(old) = self.get_mut(&key) {
             return Some(std::mem::replace(old, value));
         }
-        self.create(key, value);
+        self.create_absent(key, value);
         None
     }
 
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let place = self.locate(key).filter(|place| self.row(*place).value.is_some())?;
-        let row = self.change(place);
-        let (value, unlogged) = (row.value.take(), row.unlogged);
-        if std::mem::take(&mut row.indexed)
+        let place = self.locate(key)?;
+        let (row, epoch) = (self.cache.row(place), self.backing.epoch.get());
+        save_frozen(&mut self.frozen, key, Some(&row.value));
+        if row.written == epoch {
+            self.backing.pinned_bytes.update(|pinned| pinned.saturating_sub(row.weight as usize));
+        }
+        if !row.unlogged {
+            self.graves.bury(key, Grave { stored: row.born != epoch, unlogged: true }, epoch);
+        }
+        if row.indexed
             && let Some(index) = &mut self.index
         {
             index.remove(key);
         }
-        if unlogged {
-            self.cache.remove(place);
-        }
+        self.backing.changed.set(true);
         self.rows -= 1;
         self.cached_rows -= 1;
-        value
+        Some(self.cache.remove(place).value)
     }
 
-    #[inline]
-    fn row(&mut self, place: Place) -> &mut Cached<V> {
-        self.cache.at_mut(place).expect("the place was just found").1
-    }
-
-    /// Brings a row into memory. One that is absent may have no place.
+    /// Brings a row into memory, if there is one.
     #[inline]
     fn locate(&mut self, key: &K) -> Option<Place> {
         match self.cache.find(key) {
             Some(place) => {
-                self.row(place).used = true;
+                self.cache.row_mut(place).used = true;
                 Some(place)
             }
             None if self.cached_rows == self.rows => None,
@@ -240,60 +261,47 @@ impl<K: Key, V: Row> Table<K, V> {
     #[inline(never)]
     fn load(&mut self, key: &K) -> Option<Place> {
         // A write usually follows a read of the same key.
-        if self.absent.as_ref() == Some(key) {
+        if self.absent.as_ref() == Some(key) || self.graves.hides(key) {
             return None;
         }
-        let Some(value) = load(&self.backing, self.tag, key) else {
-            self.absent = Some(key.clone());
-            return None;
-        };
-        self.cached_rows += 1;
-        Some(self.cache.insert(key.clone(), Cached::new(Some(value))))
+        let (backing, cache, mut place) = (&*self.backing, &mut self.cache, None);
+        let mut buffer = backing.key_buffer.borrow_mut();
+        write_key(&mut buffer, self.tag, key);
+        backing.storage.borrow_mut().get(&buffer, &mut |bytes| {
+            backing.loaded_bytes.update(|loaded| loaded + bytes.len() + ROW_OVERHEAD_BYTES);
+            place = Some(cache.insert(key.clone(), Cached::new(decode(bytes))));
+        });
+        match place {
+            Some(_) => self.cached_rows += 1,
+            None => self.absent = Some(key.clone()),
+        }
+        place
     }
 
     /// Notes that a row is about to change.
-    #[inline]
-    fn change(&mut self, place: Place) -> &mut Cached<V> {
+    fn begin_change(&mut self, place: Place) {
         let (key, row) = self.cache.at_mut(place).expect("the place was just found");
-        if let Some(frozen) = &mut self.frozen
-            && *key >= frozen.cursor
-        {
-            frozen.saved.entry(key.clone()).or_insert_with(|| row.value.clone());
-        }
-        if !row.changed {
-            if row.value.is_none() && row.written <= self.backing.checkpointed.get() {
-                row.born = self.backing.epoch.get();
-                row.unlogged = true;
-            }
-            row.changed = true;
-            self.changed.push(place);
-            self.backing.changed.set(true);
-        }
-        row
-    }
-
-    /// Notes that a row is about to change, and will be live.
-    #[inline]
-    fn write(&mut self, place: Place) -> &mut Cached<V> {
+        save_frozen(&mut self.frozen, key, Some(&row.value));
         if let Some(index) = &mut self.index
-            && let Some((key, row)) = self.cache.at_mut(place)
             && !std::mem::replace(&mut row.indexed, true)
         {
             index.insert(key.clone());
         }
-        self.change(place)
+        if !std::mem::replace(&mut row.changed, true) {
+            self.changed.push(place);
+            self.backing.changed.set(true);
+        }
     }
 }
 
-fn load<K: Key, V: Row>(backing: &Backing, tag: u8, key: &K) -> Option<V> {
-    let mut buffer = backing.key_buffer.borrow_mut();
-    write_key(&mut buffer, tag, key);
-    let mut value = None;
-    backing.storage.borrow_mut().get(&buffer, &mut |bytes| {
-        backing.loaded_bytes.update(|loaded| loaded + bytes.len() + ROW_OVERHEAD_BYTES);
-        value = Some(decode(bytes));
-    });
-    value
+/// Keeps what a row was before its first change, if a reader of the frozen table has yet to reach it.
+#[inline]
+fn save_frozen<K: Key, V: Row>(frozen: &mut Option<Frozen<K, V>>, key: &K, value: Option<&V>) {
+    if let Some(frozen) = frozen
+        && *key >= frozen.cursor
+    {
+        frozen.saved.entry(key.clone()).or_insert_with(|| value.cloned());
+    }
 }
 
 #[inline]
@@ -307,7 +315,7 @@ pub(super) fn write_key<K: Key>(buffer: &mut Vec<u8>, tag: u8, key: &K) {
 pub(crate) trait AnyTable {
     fn rows_mut(&mut self) -> &mut u64;
     /// Logs the rows changed since the last call.
-    fn log(&mut self, record: &mut record::Writer, scratch: &mut Vec<u8>);
+    fn log(&mut self, record: &mut record::Writer);
     /// Applies a logged change, whose key starts with this table's tag. Returns `None` if it is malformed.
     fn replay(&mut self, change: Change<'_>) -> Option<()>;
     /// Looks at `count` places from `from` on, and lets go of their checkpointed rows: those not used since the last
@@ -320,47 +328,31 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         &mut self.rows
     }
 
-    fn log(&mut self, record: &mut record::Writer, scratch: &mut Vec<u8>) {
-        if self.changed.is_empty() {
+    fn log(&mut self, record: &mut record::Writer) {
+        if self.changed.is_empty() && !self.graves.has_changes() {
             return;
         }
-        let backing = &*self.backing;
-        let epoch = backing.epoch.get();
-        let mut key_bytes = backing.key_buffer.borrow_mut();
-        let mut pinned = backing.pinned_bytes.get();
+        let (epoch, mut pinned) = (self.backing.epoch.get(), self.backing.pinned_bytes.get());
+        let tagged = |key: &K, out: &mut Vec<u8>| {
+            out.push(self.tag);
+            key.write(out);
+        };
         for place in self.changed.drain(..) {
-            let Some((key, row)) = self.cache.at_mut(place) else { continue };
-            if !std::mem::take(&mut row.changed) {
-                continue;
-            }
-            write_key(&mut key_bytes, self.tag, key);
-            let key = &key_bytes[..];
-            scratch.clear();
-            if let Some(value) = &row.value {
-                record::append(scratch, value);
-                let value = &scratch[..];
-                record.push(if row.unlogged {
-                    Change::Create { key, value }
-                } else {
-                    Change::Put { key, value }
-                });
-            } else {
-                record.push(Change::Delete { key });
-            }
+            let Some((key, row)) = self.cache.at_mut(place).filter(|(_, row)| row.changed) else { continue };
+            let bytes = record.put(row.unlogged, |out| tagged(key, out), &row.value);
             if row.written == epoch {
                 pinned = pinned.saturating_sub(row.weight as usize);
             }
-            if row.value.is_none() && row.born == epoch {
-                self.cache.remove(place);
-                continue;
-            }
-            row.unlogged = false;
-            row.written = epoch;
-            row.weight = (scratch.len() + ROW_OVERHEAD_BYTES) as u32;
+            (row.changed, row.unlogged, row.written) = (false, false, epoch);
+            row.weight = (bytes + ROW_OVERHEAD_BYTES) as u32;
             pinned += row.weight as usize;
         }
+        self.graves.take_unlogged(|key, stored| {
+            record.delete(|out| tagged(key, out));
+            pinned += if stored { GRAVE_BYTES } else { 0 };
+        });
         self.changed.shrink_to(4096);
-        backing.pinned_bytes.set(pinned);
+        self.backing.pinned_bytes.set(pinned);
     }
 
     fn replay(&mut self, change: Change<'_>) -> Option<()> {
@@ -372,25 +364,19 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         };
         let key = K::read(&mut key.get(1..)?)?;
         let epoch = self.backing.epoch.get();
-        let place = self.cache.search(&key).unwrap_or_else(|| {
-            let born = if matches!(change, Change::Create { .. }) { epoch } else { 0 };
-            self.cache.insert(key.clone(), Cached { born, ..Cached::new(None) })
-        });
-        let (_, row) = self.cache.at_mut(place)?;
-        self.cached_rows = self.cached_rows + u64::from(value.is_some()) - u64::from(row.value.is_some());
-        row.value = value;
-        row.written = epoch;
-        if let Some(index) = &mut self.index {
-            row.indexed = row.value.is_some();
-            if row.indexed {
-                index.insert(key)
-            } else {
-                index.remove(&key)
-            };
-        }
-        if row.value.is_none() && row.born == epoch {
-            self.cache.remove(place);
-        }
+        let born = self.cache.search(&key).map(|place| self.cache.remove(place).born);
+        self.cached_rows = self.cached_rows + u64::from(value.is_some()) - u64::from(born.is_some());
+        let Some(value) = value else {
+            if born != Some(epoch) {
+                self.graves.bury(&key, Grave { stored: true, unlogged: false }, epoch);
+            }
+            self.index.as_mut().map(|index| index.remove(&key));
+            return Some(());
+        };
+        let is_new = !self.graves.exhume(&key).stored && matches!(change, Change::Create { .. });
+        let born = born.unwrap_or(if is_new { epoch } else { 0 });
+        let indexed = self.index.as_mut().map(|index| index.insert(key.clone())).is_some();
+        self.cache.insert(key, Cached { born, written: epoch, indexed, ..Cached::new(value) });
         Some(())
     }
 
@@ -411,15 +397,14 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             {
                 index.remove(key);
             }
-            if !std::mem::take(&mut row.used) || all || row.value.is_none() {
-                self.cached_rows -= u64::from(row.value.is_some());
+            if !std::mem::take(&mut row.used) || all {
+                self.cached_rows -= 1;
                 self.cache.remove(place);
             }
         }
-        let sparse = self.cache.len() * if all { 2 } else { 64 } < places && places > 256;
-        if from + count >= places && sparse && self.changed.is_empty() {
-            self.cache.compact();
+        if from + count >= places && self.changed.is_empty() {
+            self.cache.compact_if_sparse(all);
         }
-        places
+        places.max(self.graves.sweep(from..from + count, checkpointed, all))
     }
 }

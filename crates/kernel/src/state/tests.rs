@@ -43,7 +43,7 @@ impl Rig {
 
     fn seal(&mut self, cut: bool) -> usize {
         let mut writer = record::Writer::with_capacity(0);
-        self.table.log(&mut writer, &mut Vec::new());
+        self.table.log(&mut writer);
         self.log.push(writer.finish(cut));
         self.backing.epoch.update(|epoch| epoch + u32::from(cut));
         record::changes(self.log.last().unwrap()).count()
@@ -129,5 +129,24 @@ fn a_row_that_dies_in_its_batch_is_never_logged_and_in_its_epoch_leaves_nothing_
     assert_eq!(rig.seal(false), 1);
     rig.table.remove(&2);
     assert_eq!(rig.seal(false), 1);
-    assert_eq!(rig.table.cache.len(), 0);
+    assert_eq!((rig.table.cache.len(), rig.table.graves.plots()), (0, 0));
+}
+
+#[test]
+fn draining_stored_rows_in_order_keeps_one_row_and_a_bit_for_each_in_memory() {
+    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, false);
+    (0..6400).for_each(|key| rig.table.create(key, key));
+    rig.seal(true);
+    rig.checkpoint();
+    let mut rig = Rig::open(rig.rows, rig.covered, rig.log, 6400, false);
+
+    (0..6399).for_each(|key| assert_eq!(rig.table.remove(&key), Some(key)));
+    assert_eq!((rig.table.cache.places(), rig.table.graves.plots()), (64, 100));
+    assert_eq!((rig.table.get(&6398).copied(), rig.table.get(&6399).copied()), (None, Some(6399)));
+
+    assert_eq!(rig.seal(true), 6399);
+    rig.checkpoint();
+    rig.backing.checkpointed.set(rig.covered);
+    rig.table.sweep(0, 1000, false);
+    assert_eq!((rig.table.graves.plots(), rig.table.get(&6398).copied()), (0, None));
 }
