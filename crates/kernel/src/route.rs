@@ -4,7 +4,7 @@
 //! for room first; calls that are only moving on always have room.
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{Entry, Receipt, Target};
+use vatkeep_wire::{Entry, Question, Receipt, Target};
 
 use crate::{
     Kernel,
@@ -158,6 +158,7 @@ impl Kernel {
             ReplyTo::OneWay { pair: Some((pair, proof)), vat, label } => {
                 self.send(pair, &Entry::Failed { receipt: Receipt { vat, label, proof }, method, error });
             }
+            ReplyTo::Asker(pair, number) => self.send_resolution(pair, Question::Result(number), &Err(error)),
             ReplyTo::Nobody => {}
         }
     }

@@ -239,10 +239,14 @@ impl Kernel {
             .fits(entries, limits.vat_queue_bytes.saturating_add(limits.vat_overdraft_bytes))
     }
 
+    pub(crate) fn runs_at_once(&self, way: Way) -> bool {
+        matches!(way, Way::Vat(id, _) if self.vats[id].queue().entries == 0 && self.is_brisk(id))
+    }
+
     /// Takes in a call from a peer or client, and runs it at once if nothing is ahead of it.
     pub(crate) fn admit(&mut self, way: Way, call: Call) {
         match way {
-            Way::Vat(id, target) if self.vats[id].queue().entries == 0 && self.is_brisk(id) => {
+            Way::Vat(id, target) if self.runs_at_once(way) => {
                 self.run_task(id, Task::Call { target, call });
             }
             // A flush is never refused, since its answer must come after the calls ahead of it.

@@ -1,6 +1,7 @@
 //! Committing a crank's draft to the tables. The draft has been checked, so nothing here can fail.
 
 use vatkeep_abi::Code;
+use vatkeep_wire::Question;
 
 use super::draft::{Act, Change, Draft, Ending, Queue};
 use crate::{
@@ -33,7 +34,15 @@ impl Kernel {
         for id in revoked {
             self.break_object(id, Code::Revoked);
         }
+        let is_final = matches!(&ending, Ending::Return(value) if value.as_reference().is_none());
+        let reply = match reply {
+            ReplyTo::Asker(pair, number) if !is_final => ReplyTo::Promise(self.owe_result(pair, number)),
+            reply => reply,
+        };
         match (ending, reply) {
+            (Ending::Return(value), ReplyTo::Asker(pair, number)) => {
+                self.send_resolution(pair, Question::Result(number), &Ok(value))
+            }
             (Ending::Return(value), ReplyTo::Promise(result)) => self.fulfil(result, value),
             (Ending::Return(_), _) => {}
             (Ending::Started(root), _) => {

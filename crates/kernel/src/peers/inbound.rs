@@ -236,19 +236,18 @@ impl Kernel {
                 self.db.answers.get(&(pair, question)).map(|id| (*id).into()).ok_or(Code::BadTarget)
             }
         };
+        let args = self.message(pair, args);
+        let mut way = target.map_or_else(Way::Broken, |target| self.way(target));
         let reply = match reply {
-            wire::ReplyTo::Result(number) => {
-                let result = self.new_promise(Decider::Queued, None);
-                self.listen(result, Listener::Result(pair, number));
-                self.add_answer(pair, Question::Result(number), result);
-                ReplyTo::Promise(result)
+            wire::ReplyTo::Result(number) if self.runs_at_once(way) && !method.is_empty() => {
+                ReplyTo::Asker(pair, number)
             }
+            wire::ReplyTo::Result(number) => ReplyTo::Promise(self.owe_result(pair, number)),
             wire::ReplyTo::OneWay(wire::Receipt { vat, label, proof }) => {
                 ReplyTo::OneWay { pair: Some((pair, proof)), vat, label }
             }
         };
-        let call = Call { method: method.into(), args: self.message(pair, args), reply };
-        let mut way = target.map_or_else(Way::Broken, |target| self.way(target));
+        let call = Call { method: method.into(), args, reply };
         if let Way::Peer(_, _, Slot::Promise(promise)) = way
             && hops >= MAX_HOPS
         {
@@ -272,6 +271,14 @@ impl Kernel {
             }
             _ => self.admit(way, call),
         }
+    }
+
+    /// Makes the promise for a peer's call, which the peer may send further calls to.
+    pub(crate) fn owe_result(&mut self, pair: PairId, number: u64) -> PromiseId {
+        let result = self.new_promise(Decider::Queued, None);
+        self.listen(result, Listener::Result(pair, number));
+        self.add_answer(pair, Question::Result(number), result);
+        result
     }
 
     fn take_resolution(

@@ -49,7 +49,7 @@ impl Kernel {
             ReplyTo::OneWay { pair: None, vat, label } => {
                 wire::ReplyTo::OneWay(self.receipt(pair, vat, label))
             }
-            ReplyTo::OneWay { .. } | ReplyTo::Nobody => {
+            ReplyTo::OneWay { .. } | ReplyTo::Nobody | ReplyTo::Asker(..) => {
                 unreachable!("only calls with a result are forwarded")
             }
         };

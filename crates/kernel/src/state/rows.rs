@@ -268,6 +268,9 @@ pub(crate) enum ReplyTo {
     },
     /// Its result has been rejected already.
     Nobody,
+    /// A peer, under its number for the result. Only a call that runs as it arrives has this, so it is never stored,
+    /// and most such calls end without a promise having been made for them.
+    Asker(PairId, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
