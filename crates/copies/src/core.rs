@@ -61,6 +61,7 @@ pub struct Job {
     store: Store,
     mark: u64,
     reading: Option<Reading>,
+    has_traffic: bool,
 }
 
 #[must_use]
@@ -70,6 +71,11 @@ pub struct Done {
 }
 
 impl Job {
+    /// It reads a piece of a checkpoint, which would take the disk and the network from records that someone awaits.
+    pub fn competes_with_traffic(&self) -> bool {
+        self.reading.is_some() && self.has_traffic
+    }
+
     pub fn run(mut self) -> Done {
         let result = match (self.lane, &mut self.reading) {
             (Lane::Sync, _) => self.store.sync().map(|_| false),
@@ -179,6 +185,14 @@ impl Core {
         self.step(|running, context| running.receive(context, bytes));
     }
 
+    /// Part of a long message from this copy has arrived, which shows that it is alive.
+    pub fn arriving(&mut self, copy: u64) {
+        self.step(|running, context| {
+            running.arriving(context, copy);
+            Ok(())
+        });
+    }
+
     /// The connection to a copy has closed. If that copy led, an election need not wait out the whole timeout.
     pub fn lost(&mut self, copy: u64) {
         self.step(|running, _| {
@@ -222,6 +236,7 @@ impl Core {
     pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
         let running = self.running.as_ref().filter(|_| self.has_job(lane))?;
         let (store, mark, mut reading) = (running.store().clone(), running.sync_mark(), None);
+        let has_traffic = running.has_steady_traffic();
         if lane == Lane::Maintain {
             if self.pieces_since_maintenance < PIECES_PER_MAINTENANCE || !self.wants_maintenance(running) {
                 reading = self.running.as_mut()?.next_reading(&self.context);
@@ -230,7 +245,7 @@ impl Core {
                 if reading.is_some() { self.pieces_since_maintenance + 1 } else { 0 };
         }
         self.busy[lane as usize] = true;
-        Some(Job { lane, opening: self.openings, store, mark, reading })
+        Some(Job { lane, opening: self.openings, store, mark, reading, has_traffic })
     }
 
     pub fn finish(&mut self, Done { job, result }: Done) {

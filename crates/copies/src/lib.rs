@@ -23,7 +23,7 @@ use vatkeep_store::Store;
 
 pub use crate::{
     core::{Core, Done, Job, Lane},
-    runtime::{Copies, Sender},
+    runtime::{Copies, Post},
     status::{CopyStatus, Role, Status},
 };
 
@@ -38,7 +38,7 @@ pub struct Config {
     pub may_found: bool,
     /// This process has had the store open until now, so the store cannot have gone back in time.
     pub trusted: bool,
-    /// The leader sends a heartbeat every two ticks. A follower stands for election after 12 to 16 without one.
+    /// The leader sends a heartbeat every two ticks. A follower stands after 12 without one, or 8 under traffic.
     pub tick_us: u64,
     /// About how much one message carries, of log or of checkpoint.
     pub message_bytes: usize,
@@ -77,5 +77,8 @@ pub enum Output {
 }
 
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
-    postcard::to_stdvec(value).expect("our types all have a postcard encoding").into()
+    // Measuring first saves copying a record again each time that the buffer grows.
+    let encoded = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
+    encoded.expect("our types all have a postcard encoding").into()
 }

@@ -4,6 +4,7 @@
 //! other message waits for the entries before it to be synced, except a heartbeat's answer, which vouches for none,
 //! so that a slow disk causes no election.
 
+mod electing;
 mod hearing;
 mod leading;
 mod reporting;
@@ -35,8 +36,6 @@ const HEARTBEAT_TICKS: usize = 2;
 /// For this long after a heartbeat a follower ignores candidates, and a leader that hears no one steps down.
 const LEASE_TICKS: usize = 11;
 const ELECTION_TICKS: usize = 12;
-/// The last tick before an election is longer by up to this many.
-const JITTER_TICKS: u64 = 4;
 const REPORT_TICKS: u64 = 10;
 /// A disk that finishes no sync for this long has hung.
 const HUNG_TICKS: u64 = 40;
@@ -58,6 +57,7 @@ pub(crate) struct Running {
     session: u64,
     links: BTreeMap<u64, Link>,
     rejoin: Rejoin,
+    watch: electing::Watch,
     /// The real store is damaged, and this one is a stand-in.
     damaged: bool,
     may_erase: bool,
@@ -131,6 +131,7 @@ impl Running {
             session: context.rng.u64(1..),
             links: BTreeMap::new(),
             rejoin: Rejoin::new(context.config.trusted && lineage.is_some()),
+            watch: Default::default(),
             damaged,
             may_erase: false,
             vouched_for: false,
@@ -187,12 +188,8 @@ impl Running {
             self.try_to_finish_listening(context)?;
             return Ok(0);
         }
-        // A copy that may not stand still ticks, so that its lease on the old leader runs out.
-        let raft = &mut self.node.raft;
-        let may_stand = self.rejoin.phase == Phase::Joined && self.unsynced.is_empty();
-        if raft.state != StateRole::Leader && !may_stand {
-            raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS - 2);
-        }
+        self.watch_leader(context);
+        let raft = &self.node.raft;
         let is_behind = raft.state != StateRole::Leader || raft.raft_log.committed > raft.raft_log.persisted;
         self.stalled_ticks += u64::from(is_behind && !self.unsynced.is_empty());
         self.node.tick();
@@ -202,25 +199,7 @@ impl Running {
             self.tick_as_leader(context);
         }
         let stands_next = !self.leads() && self.node.raft.election_elapsed == ELECTION_TICKS - 1;
-        Ok(if stands_next { context.rng.u64(..=JITTER_TICKS * context.config.tick_us) } else { 0 })
-    }
-
-    /// Ends the lease, and stands in two ticks unless a leader is heard. That is safe to do on a guess: no term
-    /// changes unless a second copy has lost the leader too.
-    fn hurry_election(&mut self) {
-        let raft = &mut self.node.raft;
-        if raft.state == StateRole::Follower {
-            raft.leader_id = raft::INVALID_ID;
-            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS - 2);
-        }
-    }
-
-    /// The copy may have restarted, so it counts as sound only once it reports again.
-    pub fn suspect(&mut self, copy: u64) {
-        self.links.entry(copy).and_modify(|link| link.report = None);
-        if self.node.raft.leader_id == copy {
-            self.hurry_election();
-        }
+        Ok(if stands_next { context.rng.u64(..=context.config.tick_us) } else { 0 })
     }
 
     /// Does all that Raft has asked for, and tells the owner what has changed.

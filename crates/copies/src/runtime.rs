@@ -1,23 +1,34 @@
 //! A [`Core`] on three threads: one syncs, one checkpoints, and one keeps time.
 //!
-//! No thread owns the core. Whoever has something for it (the kernel, a connection, a finished sync) takes the lock
-//! and passes on the outputs before letting go, which keeps them in order and costs no hop between threads.
+//! No thread owns the core. Whoever has something for it (a connection, a finished sync, an idle kernel) takes the
+//! lock and queues the outputs before letting go, which keeps them in order and costs no hop between threads. Sockets
+//! are written after that. A busy kernel takes no lock and writes no socket: it leaves its records in an inbox.
 
 use std::{
     hash::{BuildHasher, RandomState},
-    sync::Arc,
-    thread::JoinHandle,
+    sync::{Arc, OnceLock},
+    thread::{self, JoinHandle, Thread},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::Mutex;
 use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Tenure, spawn};
 
 use crate::{Config, Core, Lane, Output, Status};
 
-/// Queues a message for the copy with this number. It may drop the message, and must not block.
-pub type Sender = Arc<dyn Fn(u64, Bytes) + Send + Sync>;
+/// While the kernel has traffic, each piece of a checkpoint is followed by a rest this many times as long as it took.
+const REST_PER_PIECE: u32 = 3;
+
+/// A copy's way out. None of these may wait for a socket or a disk: heartbeats would wait too.
+pub trait Post: Send + Sync {
+    /// Queues a message for the copy with this number, or drops it. It is called under the core's lock.
+    fn queue(&self, to: u64, message: Bytes);
+    /// Starts to send what is queued for that copy.
+    fn flush(&self, to: u64);
+    /// For the operator's log.
+    fn note(&self, text: String);
+}
 
 /// Dropping it waits for the disk work in progress.
 pub struct Copies {
@@ -27,10 +38,16 @@ pub struct Copies {
 
 struct Shared {
     state: Mutex<State>,
-    work: [Condvar; 2],
-    clock: Condvar,
+    inbox: Mutex<Inbox>,
+    threads: OnceLock<Threads>,
     events: Events,
-    send: Sender,
+    post: Arc<dyn Post>,
+}
+
+struct Threads {
+    sync: Thread,
+    maintain: Thread,
+    clock: Thread,
 }
 
 struct State {
@@ -39,32 +56,48 @@ struct State {
     last_sync_time: Duration,
 }
 
+/// What the kernel has asked for and the core has yet to see. It is emptied only under the core's lock.
+#[derive(Default)]
+struct Inbox {
+    /// Each is a tenure and its records. No records make a barrier.
+    appends: Vec<(u64, Vec<Vec<u8>>)>,
+    /// Otherwise the sync thread empties the inbox, since it would have to be woken for these records anyway.
+    is_syncing: bool,
+}
+
 impl Copies {
-    /// `events` and `send` are called under a lock, so they must only queue.
+    /// `events` is called under a lock, so it must only queue.
     pub fn start(
         disk: Arc<dyn Disk>,
         options: Options,
         config: Config,
         events: Events,
-        send: Sender,
+        post: Arc<dyn Post>,
     ) -> Self {
         let began = Instant::now();
         let core = Some(Core::new(disk, options, config, RandomState::new().hash_one(0), 0));
         let state = Mutex::new(State { core, last_sync_time: Duration::ZERO });
         let shared =
-            Arc::new(Shared { state, work: Default::default(), clock: Condvar::new(), events, send });
+            Arc::new(Shared { state, inbox: Mutex::default(), threads: OnceLock::new(), events, post });
         let [for_sync, for_checkpoints, for_clock] = [(); 3].map(|()| shared.clone());
-        let threads = vec![
-            spawn("sync", move || for_sync.work(Lane::Sync)),
-            spawn("checkpoint", move || for_checkpoints.work(Lane::Maintain)),
+        let threads = [
+            spawn("sync", move || for_sync.sync()),
+            spawn("checkpoint", move || for_checkpoints.maintain()),
             spawn("copies-clock", move || for_clock.keep_time(began)),
         ];
-        Self { shared, threads }
+        let [sync, maintain, clock] = threads.each_ref().map(|handle| handle.thread().clone());
+        shared.threads.get_or_init(|| Threads { sync, maintain, clock });
+        Self { shared, threads: threads.into() }
     }
 
     /// It may wait for the disk.
     pub fn receive(&self, bytes: &[u8]) {
         self.shared.with(|core| core.receive(bytes));
+    }
+
+    /// See [`Core::arriving`].
+    pub fn arriving(&self, copy: u64) {
+        self.shared.with(|core| core.arriving(copy));
     }
 
     /// See [`Core::lost`].
@@ -95,78 +128,118 @@ impl Copies {
 impl Drop for Copies {
     fn drop(&mut self) {
         self.shared.state.lock().core = None;
-        for signal in self.shared.work.iter().chain([&self.shared.clock]) {
-            signal.notify_one();
-        }
-        for thread in self.threads.drain(..) {
-            thread.join().expect("a panic in the thread aborts the process");
+        for handle in self.threads.drain(..) {
+            handle.thread().unpark();
+            handle.join().expect("a panic in the thread aborts the process");
         }
     }
 }
 
 impl Shared {
+    /// Returns `None` once the core has stopped.
     fn with<T>(self: &Arc<Self>, step: impl FnOnce(&mut Core) -> T) -> Option<T> {
-        let state = &mut *self.state.lock();
-        let value = step(state.core.as_mut()?);
-        self.pass_on(state);
+        let mut state = self.state.lock();
+        let sync_time = state.last_sync_time;
+        let core = state.core.as_mut()?;
+        let value = step(core);
+        let addressed = self.pass_on(core, sync_time);
+        let has_job = [Lane::Sync, Lane::Maintain].map(|lane| core.has_job(lane));
+        drop(state);
+        addressed.into_iter().for_each(|copy| self.post.flush(copy));
+        let Threads { sync, maintain, .. } = self.threads.wait();
+        [sync, maintain].into_iter().zip(has_job).filter(|it| it.1).for_each(|it| it.0.unpark());
         Some(value)
     }
 
-    fn pass_on(self: &Arc<Self>, state: &mut State) {
-        let Some(core) = &mut state.core else { return };
-        for lane in [Lane::Sync, Lane::Maintain].into_iter().filter(|&lane| core.has_job(lane)) {
-            self.work[lane as usize].notify_one();
-        }
+    /// Returns the copies for which messages were queued.
+    fn pass_on(self: &Arc<Self>, core: &mut Core, sync_time: Duration) -> Vec<u64> {
+        let mut addressed = Vec::new();
         while let Some(output) = core.next_output() {
             match output {
-                Output::Send { to, bytes } => (self.send)(to, bytes),
-                Output::Note(text) => tracing::info!("{text}"),
+                Output::Send { to, bytes } => {
+                    self.post.queue(to, bytes);
+                    if !addressed.contains(&to) {
+                        addressed.push(to);
+                    }
+                }
+                Output::Note(text) => self.post.note(text),
                 Output::Lead { tenure, store, copied } => {
-                    let log = Box::new(LeaderLog {
-                        shared: self.clone(),
-                        tenure,
-                        staged: Vec::new(),
-                        last_ticket: 0,
-                    });
-                    (self.events)(Event::Lead(Tenure { store, copied, log }));
+                    let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
+                    (self.events)(Event::Lead(Tenure { store, copied, log: Box::new(log) }));
                 }
-                Output::Durable { ticket } => {
-                    (self.events)(Event::Durable { ticket, sync_time: state.last_sync_time })
-                }
+                Output::Durable { ticket } => (self.events)(Event::Durable { ticket, sync_time }),
                 Output::Checkpointed => (self.events)(Event::Checkpointed),
                 Output::SpaceLow(low) => (self.events)(Event::SpaceLow(low)),
                 Output::Stopped { why } => (self.events)(Event::Stopped { why, fatal: false }),
                 Output::Follow { leader } => (self.events)(Event::Follow { leader }),
             }
         }
+        addressed
     }
 
-    fn work(self: Arc<Self>, lane: Lane) {
-        let mut state = self.state.lock();
-        while let Some(core) = &mut state.core {
-            let Some(job) = core.take_job(lane) else {
-                self.work[lane as usize].wait(&mut state);
+    fn empty_inbox(&self, core: &mut Core) {
+        let appends = std::mem::take(&mut self.inbox.lock().appends);
+        for (tenure, records) in appends {
+            if records.is_empty() {
+                core.barrier(tenure)
+            } else {
+                core.append_all(tenure, records)
+            };
+        }
+    }
+
+    /// Wakes a thread that is free to empty the inbox, if there is anything in it after `change`.
+    fn change_inbox(&self, change: impl FnOnce(&mut Inbox)) {
+        let mut inbox = self.inbox.lock();
+        change(&mut inbox);
+        let Threads { sync, clock, .. } = self.threads.wait();
+        let free = (!inbox.appends.is_empty()).then_some(if inbox.is_syncing { clock } else { sync });
+        drop(inbox);
+        free.inspect(|thread| thread.unpark());
+    }
+
+    fn sync(self: Arc<Self>) {
+        let take_job = |core: &mut Core| {
+            self.empty_inbox(core);
+            core.take_job(Lane::Sync)
+        };
+        while let Some(job) = self.with(take_job) {
+            let Some(job) = job else {
+                thread::park();
                 continue;
             };
+            self.change_inbox(|inbox| inbox.is_syncing = true);
             let began = Instant::now();
-            let done = MutexGuard::unlocked(&mut state, || job.run());
-            if lane == Lane::Sync {
-                state.last_sync_time = began.elapsed();
+            let done = job.run();
+            self.inbox.lock().is_syncing = false;
+            self.state.lock().last_sync_time = began.elapsed();
+            self.with(|core| core.finish(done));
+        }
+    }
+
+    fn maintain(self: Arc<Self>) {
+        while let Some(job) = self.with(|core| core.take_job(Lane::Maintain)) {
+            let Some(job) = job else {
+                thread::park();
+                continue;
+            };
+            let (began, rests) = (Instant::now(), job.competes_with_traffic());
+            let done = job.run();
+            self.with(|core| core.finish(done));
+            if rests {
+                thread::sleep(began.elapsed() * REST_PER_PIECE);
             }
-            if let Some(core) = &mut state.core {
-                core.finish(done);
-            }
-            self.pass_on(&mut state);
         }
     }
 
     fn keep_time(self: Arc<Self>, began: Instant) {
-        let mut state = self.state.lock();
-        while let Some(core) = &mut state.core {
+        let tick = |core: &mut Core| {
+            self.empty_inbox(core);
             core.tick(began.elapsed().as_micros() as u64);
-            let wake_at = began + Duration::from_micros(core.wake_at());
-            self.pass_on(&mut state);
-            self.clock.wait_until(&mut state, wake_at);
+            Duration::from_micros(core.wake_at())
+        };
+        while let Some(wake_at) = self.with(tick) {
+            thread::park_timeout(wake_at.saturating_sub(began.elapsed()));
         }
     }
 }
@@ -176,6 +249,14 @@ struct LeaderLog {
     tenure: u64,
     staged: Vec<Vec<u8>>,
     last_ticket: u64,
+}
+
+impl LeaderLog {
+    /// Committing the staged records proves as much as a round of heartbeats, so a barrier is needed only without any.
+    fn take_staged(&mut self) -> (u64, Vec<Vec<u8>>) {
+        self.last_ticket += u64::from(self.staged.is_empty());
+        (self.tenure, std::mem::take(&mut self.staged))
+    }
 }
 
 impl Append for LeaderLog {
@@ -190,14 +271,17 @@ impl Append for LeaderLog {
         self.barrier()
     }
 
-    /// Committing the staged records proves as much as a round of heartbeats.
+    fn append_here(&mut self, record: Vec<u8>) -> u64 {
+        self.stage(record);
+        let staged = self.take_staged();
+        self.shared.inbox.lock().appends.push(staged);
+        self.shared.with(|core| self.shared.empty_inbox(core));
+        self.last_ticket
+    }
+
     fn barrier(&mut self) -> u64 {
-        if self.staged.is_empty() {
-            self.last_ticket += 1;
-            self.shared.with(|core| core.barrier(self.tenure));
-        } else {
-            self.shared.with(|core| core.append_all(self.tenure, self.staged.drain(..)));
-        }
+        let staged = self.take_staged();
+        self.shared.change_inbox(|inbox| inbox.appends.push(staged));
         self.last_ticket
     }
 

@@ -10,7 +10,7 @@ use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_store::{Reader, Store};
 use vatkeep_wire::{Incarnation, KernelId};
 
-use crate::{Config, carrier::Outlets, random, shared::Shared};
+use crate::{Config, outlets::Outlets, random, shared::Shared};
 
 /// The checkpoint as the kernel reads it. A read that fails unwinds to [`unless_unreadable`].
 struct Rows(Reader);

@@ -3,14 +3,13 @@
 //! Each copy dials every other and only writes on that connection, so dials never cross. A connection starts with
 //! [`PREFACE`] and the two copies' numbers; then each message is a kind, a length and its bytes. Integers
 //! are little-endian.
-//! A sender writes to the socket itself, without blocking, so a record crosses no thread on its way out.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, HashMap},
     future::poll_fn,
     io::{self, ErrorKind},
     sync::{Arc, Mutex},
-    task::{Poll, Waker},
+    task::Waker,
     time::Duration,
 };
 
@@ -27,87 +26,28 @@ use vatkeep_copies::Copies;
 use crate::{
     CopyMember, PublicKey,
     connect::{Connection, Connector, Stream, accept_forever, listen},
+    outlets::{MODULE, RAFT},
     pipe::Pipe,
     shared::{Shared, lock},
 };
 
 const PREFACE: [u8; 8] = *b"vatkc\n\x01\x00";
-/// Messages are dropped while this much is waiting for one copy.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
 const MAX_MESSAGE_BYTES: u32 = 1 << 30;
-/// The newest modules that the leader has run are sent on each new connection, up to this much.
-const KEPT_MODULE_BYTES: usize = 16 << 20;
-const RAFT: u8 = 0;
-/// A module to compile now. Followers run no vats, and a failover would otherwise wait for the compiler.
-const MODULE: u8 = 1;
+/// The copy is told each time that this much of a longer message has come.
+const SIGN_OF_LIFE_BYTES: usize = 128 << 10;
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
 /// A connection whose bytes go unacknowledged for this long is replaced, rather than left to TCP's backoff.
 const STALL_MS: u32 = 2000;
 
-/// The connections to the other copies, by number.
-#[derive(Clone, Default)]
-pub(crate) struct Outlets {
-    by_number: Arc<Mutex<BTreeMap<u64, Outlet>>>,
-    modules: Arc<Mutex<VecDeque<Vec<u8>>>>,
-}
-
-#[derive(Default)]
-struct Outlet {
-    /// `None` once the copy has left the config. It is then served only until its connection ends.
-    address: Option<String>,
-    open: Option<Pipe>,
-}
-
-impl Outlet {
-    fn send(&mut self, kind: u8, message: &[u8]) {
-        let Some(open) = &mut self.open else { return };
-        let is_blocked = open.is_pending();
-        if open.queued_bytes() < MAX_QUEUED_BYTES {
-            open.push(&[kind]);
-            open.push(&u32::try_from(message.len()).expect("a record is far smaller").to_le_bytes());
-            open.push(message);
-        }
-        if !is_blocked && matches!(open.flush(), Poll::Ready(Err(_))) {
-            open.waker.wake_by_ref();
-        }
-    }
-}
-
-impl Outlets {
-    pub fn send(&self, to: u64, message: &[u8]) {
-        if let Some(outlet) = lock(&self.by_number).get_mut(&to) {
-            outlet.send(RAFT, message);
-        }
-    }
-
-    /// Has the other copies compile a module that the leader is about to run.
-    pub fn share_module(&self, module: &[u8]) {
-        let mut modules = lock(&self.modules);
-        if modules.iter().all(|kept| kept != module) {
-            lock(&self.by_number).values_mut().for_each(|outlet| outlet.send(MODULE, module));
-            modules.push_back(module.to_vec());
-            while modules.iter().map(Vec::len).sum::<usize>() > KEPT_MODULE_BYTES {
-                modules.pop_front();
-            }
-        }
-    }
-
-    fn set(&self, to: u64, open: Option<Pipe>) {
-        let modules = lock(&self.modules);
-        if let Some(outlet) = lock(&self.by_number).get_mut(&to) {
-            outlet.open = open;
-            modules.iter().for_each(|module| outlet.send(MODULE, module));
-        }
-    }
-}
-
 #[derive(Clone)]
 struct Ends {
     shared: Arc<Shared>,
     copies: Arc<Copies>,
-    outlets: Outlets,
+    /// Of each copy that is being dialled. It is `None` once the copy has left the config, and that copy is then served
+    /// only until its connection ends.
+    addresses: Arc<Mutex<BTreeMap<u64, Option<String>>>>,
     this: u64,
     home: Handle,
 }
@@ -121,7 +61,6 @@ pub(crate) struct Carrier {
 
 impl Carrier {
     pub fn start(shared: Arc<Shared>, config: &crate::Copies, copies: Arc<Copies>) -> Result<Self> {
-        let outlets = shared.outlets.clone();
         let _side = shared.side.enter();
         let listener = listen(config.listen)
             .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
@@ -130,7 +69,7 @@ impl Carrier {
         let ends = Ends {
             shared: shared.clone(),
             copies,
-            outlets,
+            addresses: Arc::default(),
             this: config.this,
             home: runtime.handle().clone(),
         };
@@ -152,13 +91,12 @@ impl Carrier {
     }
 
     pub fn set_members(&self, members: &[CopyMember]) {
-        let mut outlets = lock(&self.ends.outlets.by_number);
-        outlets.values_mut().for_each(|outlet| outlet.address = None);
+        let mut addresses = lock(&self.ends.addresses);
+        addresses.values_mut().for_each(|address| *address = None);
         for member in members.iter().filter(|member| member.number != self.ends.this) {
-            if !outlets.contains_key(&member.number) {
+            if addresses.insert(member.number, Some(member.address.clone())).is_none() {
                 self.ends.home.spawn(self.ends.clone().keep_dialling(member.number));
             }
-            outlets.entry(member.number).or_default().address = Some(member.address.clone());
         }
     }
 }
@@ -166,7 +104,8 @@ impl Carrier {
 impl Drop for Carrier {
     fn drop(&mut self) {
         self.accepting.abort();
-        lock(&self.ends.outlets.by_number).clear();
+        lock(&self.ends.addresses).clear();
+        self.ends.shared.outlets.close_all();
         self.runtime.take().expect("dropped once").shutdown_background();
     }
 }
@@ -186,10 +125,10 @@ impl Ends {
     }
 
     fn address_or_forget(&self, to: u64) -> Option<String> {
-        let mut outlets = lock(&self.outlets.by_number);
-        let address = outlets.get(&to)?.address.clone();
+        let mut addresses = lock(&self.addresses);
+        let address = addresses.get(&to)?.clone();
         if address.is_none() {
-            outlets.remove(&to);
+            addresses.remove(&to);
         }
         address
     }
@@ -200,24 +139,12 @@ impl Ends {
         let _ = rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), STALL_MS);
         let mut pipe = Pipe::new(stream, Waker::noop().clone());
         pipe.push(&[PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat());
-        self.outlets.set(to, Some(pipe));
-        let ended = poll_fn(|context| {
-            let mut outlets = lock(&self.outlets.by_number);
-            let Some(open) = outlets.get_mut(&to).and_then(|outlet| outlet.open.as_mut()) else {
-                return Poll::Ready(());
-            };
-            open.waker.clone_from(context.waker());
-            match open.flush() {
-                Poll::Ready(Err(_)) => Poll::Ready(()),
-                // The other end sends nothing, so anything to read means that it has gone.
-                _ => open.read(|_| {}).map(drop),
-            }
-        });
+        let outlet = self.shared.outlets.open(to, pipe);
         tokio::select! {
-            () = ended => {}
+            () = poll_fn(|context| outlet.poll_ended(context)) => {}
             () = self.withdrawn(key) => {}
         }
-        self.outlets.set(to, None);
+        self.shared.outlets.close(to);
     }
 
     /// Ends once the roster does not list `key` for this kernel.
@@ -237,7 +164,7 @@ impl Ends {
             tokio::select! {
                 biased;
                 () = self.withdrawn(key) => {}
-                _ = self.read_messages(&mut stream) => {}
+                _ = self.read_messages(from, &mut stream) => {}
             }
             self.copies.lost(from);
         });
@@ -255,7 +182,7 @@ impl Ends {
         Ok(from)
     }
 
-    async fn read_messages(&self, stream: &mut Stream) -> io::Result<()> {
+    async fn read_messages(&self, from: u64, stream: &mut Stream) -> io::Result<()> {
         let mut message = Vec::new();
         loop {
             let (kind, length) = (stream.read_u8().await?, stream.read_u32_le().await?);
@@ -263,7 +190,12 @@ impl Ends {
                 return Err(ErrorKind::InvalidData.into());
             }
             message.resize(length as usize, 0);
-            stream.read_exact(&mut message).await?;
+            for (nth, part) in message.chunks_mut(SIGN_OF_LIFE_BYTES).enumerate() {
+                if nth > 0 {
+                    self.copies.arriving(from);
+                }
+                stream.read_exact(part).await?;
+            }
             match kind {
                 RAFT => self.copies.receive(&message),
                 MODULE => {

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
+use tokio::runtime::Handle;
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
 use vatkeep_copies::{Copies, Role};
 use vatkeep_store::{Disk, Events, Options, Solo};
@@ -10,6 +12,7 @@ use vatkeep_store::{Disk, Events, Options, Solo};
 use crate::{
     carrier::Carrier,
     mailbox::Input,
+    outlets::Outlets,
     shared::{Shared, lock},
 };
 
@@ -17,6 +20,26 @@ use crate::{
 pub(crate) enum Keeper {
     Alone { _solo: Solo },
     WithCopies { carrier: Carrier, copies: Arc<Copies> },
+}
+
+struct Post {
+    outlets: Outlets,
+    side: Handle,
+}
+
+impl vatkeep_copies::Post for Post {
+    fn queue(&self, to: u64, message: Bytes) {
+        self.outlets.queue(to, message);
+    }
+
+    fn flush(&self, to: u64) {
+        self.outlets.flush(to);
+    }
+
+    /// The log may be a file on a busy disk, where one write can take longer than an election timeout.
+    fn note(&self, text: String) {
+        self.side.spawn(async move { tracing::info!("{text}") });
+    }
 }
 
 impl Keeper {
@@ -39,9 +62,8 @@ impl Keeper {
             trusted: was_alone,
             ..vatkeep_copies::Config::new(config.this, numbers)
         };
-        let sender = shared.outlets.clone();
-        let send: vatkeep_copies::Sender = Arc::new(move |to, message| sender.send(to, &message));
-        let copies = Arc::new(Copies::start(disk, Options::default(), settings, events, send));
+        let post = Arc::new(Post { outlets: shared.outlets.clone(), side: shared.side.clone() });
+        let copies = Arc::new(Copies::start(disk, Options::default(), settings, events, post));
         lock(&shared.figures).copies = Arc::downgrade(&copies);
         Ok(Self::WithCopies { carrier: Carrier::start(shared.clone(), &config, copies.clone())?, copies })
     }

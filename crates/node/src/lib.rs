@@ -16,6 +16,7 @@ mod key;
 mod logs;
 mod mailbox;
 mod memory;
+mod outlets;
 mod pipe;
 mod process;
 mod queries;

@@ -18,10 +18,10 @@ use vatkeep_sandbox::Compiler;
 
 use crate::{
     Config, Copies, Dir, Members, Roster,
-    carrier::Outlets,
     connect::Connector,
     figures::Figures,
     mailbox::{Input, KernelInput, Mailbox},
+    outlets::Outlets,
 };
 
 /// How long something that happened once stays among the alarms, and how many such there may be.

@@ -55,6 +55,7 @@ impl Running {
     fn hear_raft(&mut self, from: u64, this: u64, message: RaftMessage) {
         let Some(message) = message.open(from, this) else { return };
         let allowed = match message.msg_type {
+            MessageType::MsgRequestPreVote if self.outranks(&message) => false,
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.rejoin.may_vote_for(Position { index: message.index, term: message.log_term })
             }

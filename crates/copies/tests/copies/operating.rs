@@ -53,6 +53,52 @@ fn a_silent_leader_is_mostly_replaced_within_a_second_and_one_that_hangs_up_soon
 }
 
 #[test]
+fn a_leader_that_goes_silent_under_traffic_is_replaced_sooner_and_the_vote_is_never_split() {
+    let mut times = Vec::new();
+    for seed in 0..100 {
+        let mut world = World::with_seed(seed);
+        world.run_ms(500 + seed);
+        let (leader, term) = (world.leader(), world.status(1).term);
+        world.power_off(leader);
+        world.run_ms(10);
+        times.push(world.confirm_more());
+        assert_eq!(world.status(world.leader()).term, term + 1);
+    }
+    times.sort();
+    println!("failover in ms: {times:?}");
+    assert!(times[99] < 550);
+}
+
+#[test]
+fn a_leader_that_stalls_briefly_keeps_the_lead_and_an_idle_one_may_stall_for_longer() {
+    for (writing, stall_ms) in [(true, 300), (false, 440)] {
+        let mut world = World::with_seed(12);
+        let (leader, term) = (world.leader(), world.status(1).term);
+        world.writing = writing;
+        for round in 0..50 {
+            world.run_ms(400 + round * 2);
+            world.machine(leader).paused = true;
+            world.run_ms(stall_ms);
+            world.machine(leader).paused = false;
+        }
+        assert_eq!((world.leader(), world.status(leader).term), (leader, term));
+    }
+}
+
+#[test]
+fn a_record_that_takes_seconds_to_reach_the_followers_causes_no_election() {
+    let mut world = World::with_seed(13);
+    let (leader, followers, term) = (world.leader(), world.followers(), world.status(1).term);
+    world.cuts.extend(followers.map(|copy| (leader, copy)));
+    for _ in 0..100 {
+        world.run_ms(30);
+        followers.into_iter().for_each(|copy| world.core(copy).arriving(leader));
+    }
+    world.heal();
+    assert_eq!((world.leader(), world.status(leader).term), (leader, term));
+}
+
+#[test]
 fn a_slow_disk_a_flapping_follower_and_false_alarms_cause_no_election() {
     let mut world = World::with_seed(2);
     let (leader, [flapping, slow], term) = (world.leader(), world.followers(), world.status(1).term);

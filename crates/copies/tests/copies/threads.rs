@@ -1,14 +1,26 @@
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use vatkeep_copies::{Config, Copies};
+use vatkeep_copies::{Config, Copies, Post};
 use vatkeep_store::{Event, Options, SimDisk};
 
-use crate::world::numbered;
+use crate::world::{Kernel, numbered};
 
 enum Mail {
     Message(u64, Bytes),
     Event(u64, Event),
+}
+
+struct Postbox(mpsc::Sender<Mail>);
+
+impl Post for Postbox {
+    fn queue(&self, to: u64, message: Bytes) {
+        _ = self.0.send(Mail::Message(to, message));
+    }
+
+    fn flush(&self, _: u64) {}
+
+    fn note(&self, _: String) {}
 }
 
 #[test]
@@ -18,27 +30,27 @@ fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
         let config = Config { may_found: this == 1, ..Config::new(this, vec![1, 2, 3]) };
         let (events, messages) = (post.clone(), post.clone());
         let events = Arc::new(move |event| _ = events.send(Mail::Event(this, event)));
-        let send = Arc::new(move |to, bytes| _ = messages.send(Mail::Message(to, bytes)));
-        Some(Copies::start(Arc::new(SimDisk::new(this)), Options::tiny(), config, events, send))
+        Some(Copies::start(
+            Arc::new(SimDisk::new(this)),
+            Options::tiny(),
+            config,
+            events,
+            Arc::new(Postbox(messages)),
+        ))
     });
     let (mut stopped, mut last_ticket) = (None, 0);
     for mail in &mail {
         match mail {
             Mail::Message(to, bytes) => copies[to as usize - 1].iter().for_each(|copy| copy.receive(&bytes)),
             Mail::Event(_, Event::Lead(mut tenure)) if stopped.is_none() => {
-                (0..99).for_each(|number| _ = tenure.log.stage(numbered(number, 7)));
+                (0..97).for_each(|number| _ = tenure.log.stage(numbered(number, 7)));
+                tenure.log.append(numbered(97, 7));
+                tenure.log.append_here(numbered(98, 7));
                 assert_eq!(tenure.log.append(numbered(99, 7)), 100);
                 last_ticket = tenure.log.barrier();
             }
             Mail::Event(_, Event::Lead(tenure)) => {
-                let (reader, tail) = tenure.store.recover();
-                let mut rows = 0;
-                let mut count = |_: &[u8], _: &[u8]| {
-                    rows += 1;
-                    true
-                };
-                reader.scan(&[], &mut count).unwrap();
-                return assert_eq!(rows + tail.count(), 100);
+                return assert_eq!(Kernel::boot(0, &tenure.store).unwrap().history, [7; 100]);
             }
             Mail::Event(copy, Event::Durable { ticket, .. }) if ticket == last_ticket => stopped = Some(copy),
             Mail::Event(..) => {}

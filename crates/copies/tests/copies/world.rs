@@ -45,16 +45,16 @@ pub struct Machine {
     kernel: Option<Kernel>,
 }
 
-struct Kernel {
+pub struct Kernel {
     tenure: u64,
     reader: Reader,
-    history: Vec<u64>,
+    pub history: Vec<u64>,
     /// A ticket, the history's length at it, and how much had been confirmed by then.
     waiting: VecDeque<(u64, usize, usize)>,
 }
 
 impl Kernel {
-    fn boot(tenure: u64, store: &Store) -> Result<Self> {
+    pub fn boot(tenure: u64, store: &Store) -> Result<Self> {
         let (reader, tail) = store.recover();
         let mut history = Vec::new();
         let mut take = |key: &[u8], value: &[u8]| {
