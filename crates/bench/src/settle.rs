@@ -126,8 +126,8 @@ async fn soak(args: &Args, rig: &Rig, bank: &Arc<Bank>, rate: f64, report: &mut 
 
 async fn overload(args: &Args, bank: &Arc<Bank>, rate: f64, report: &mut Report) -> Result<()> {
     let warm_up = args.overload_s / 5;
-    let arrivals = bank.arrivals(2.0 * rate, Busy::GiveUp)?;
     let start = Instant::now() + warm_up;
+    let arrivals = bank.arrivals(2.0 * rate, Busy::GiveUp)?;
     let timed = start..start + args.overload_s;
     sleep(warm_up + args.overload_s).await;
     let swaps = arrivals.stop().await?;
@@ -137,9 +137,9 @@ async fn overload(args: &Args, bank: &Arc<Bank>, rate: f64, report: &mut Report)
     let kept_per_s = ends.filter(|end| timed.contains(end)).count() as f64 / args.overload_s.as_secs_f64();
     report.at_least("overload_throughput_ratio", kept_per_s / rate, 0.9);
     report.figure("overload_refused_pct", 100.0 * (1.0 - accepted.len() as f64 / swaps.len() as f64));
-    report.figure(
-        "overload_accepted_p99_ms",
-        Waits::from_iter(accepted.iter().map(|swap| swap.1)).percentile(99.0),
-    );
+    let waits_from =
+        |from: Instant| Waits::from_iter(accepted.iter().filter(|swap| swap.0 >= from).map(|swap| swap.1));
+    report.figure("overload_accepted_p99_ms", waits_from(start - warm_up).percentile(99.0));
+    report.figure("overload_second_half_p99_ms", waits_from(start + args.overload_s / 2).percentile(99.0));
     Ok(())
 }

@@ -74,7 +74,7 @@ pub struct Limits {
     pub vat_queue_bytes: u64,
     /// Calls waiting for one promise.
     pub promise_queue_entries: u32,
-    /// Clients' calls that are waiting for their vat's first crank, for each vat.
+    /// Clients' calls that are waiting for their turn. Under lasting overload far fewer are kept.
     pub client_queue_entries: u64,
     /// Clients' requests that have no reply yet.
     pub open_requests: usize,
@@ -110,7 +110,7 @@ impl Default for Limits {
             vat_queue_entries: 100_000,
             vat_queue_bytes: 256 << 20,
             promise_queue_entries: 1024,
-            client_queue_entries: 4096,
+            client_queue_entries: 32_768,
             open_requests: 200_000,
             crank_fuel: 50_000_000,
             fuel_per_byte: 200,

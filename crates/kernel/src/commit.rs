@@ -89,6 +89,7 @@ impl Kernel {
             self.save_pairs();
             self.write_record(idle_cut)
         });
+        self.scheduler.sealed();
         let peers = self.announce_to_peers();
         Sealed { record, outputs: std::mem::take(&mut self.outputs), peers }
     }

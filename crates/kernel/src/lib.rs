@@ -35,6 +35,7 @@ use std::collections::VecDeque;
 
 pub use api::*;
 pub use boot::Recovery;
+pub use schedule::Pace;
 use vatkeep_abi::Time;
 
 use crate::state::{Identity, Meta, Slot, Tables};

@@ -36,14 +36,13 @@ pub(crate) enum Source {
     Recount,
 }
 
-/// Peers and vats move between `Short`, `Long` and `Behind` by how much they have waiting.
+/// Peers and vats move between `Short`, `Long` and `Bulk` by how much they have waiting.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 enum Class {
     Short,
     Clients,
     Long,
-    /// Only peers.
-    Behind,
+    Bulk,
     /// Any source whose last step overran its turn.
     Costly,
     /// Peers that have yet to clear what built up before they connected. By backlog alone, a peer with live traffic
@@ -54,6 +53,8 @@ enum Class {
 
 impl Class {
     const COUNT: usize = 7;
+    /// Those whose work is worth keeping a batch open for.
+    const LIVE: [Self; 3] = [Self::Short, Self::Clients, Self::Long];
 
     fn of(source: Source, waiting_entries: u64, debt_ns: u64) -> Self {
         match source {
@@ -61,22 +62,33 @@ impl Class {
             Source::Released | Source::Jobs | Source::Cycles | Source::Recount => Self::Background,
             Source::Timers => Self::Long,
             _ if debt_ns >= TURN_NS => Self::Costly,
-            Source::Peer(_) if waiting_entries >= 4096 => Self::Behind,
-            _ if waiting_entries >= 256 => Self::Long,
-            _ => Self::Short,
+            _ if waiting_entries < 256 => Self::Short,
+            Source::Peer(_) if waiting_entries < 4096 => Self::Long,
+            _ => Self::Bulk,
         }
     }
 
-    /// Admitting a call is the cheap part of it, so with equal shares clients can begin more than peers can finish.
-    /// A peer that has fallen far behind therefore gets more time, and the excess waits among the clients, where
-    /// it is refused. Until then nothing is gained by making clients wait.
-    fn price(self) -> u64 {
+    /// Admitting a call is the cheap part of it, so with an equal share clients would begin more than the kernel can
+    /// finish. A crowd of them therefore gets little more than the time that no one else wants.
+    fn price(self, clients_are_a_crowd: bool) -> u64 {
         match self {
-            Self::Behind => 1,
-            Self::Short | Self::Clients | Self::Long | Self::Costly | Self::CatchingUp => 4,
-            Self::Background => 8,
+            Self::Clients if clients_are_a_crowd => 16,
+            Self::Short | Self::Clients => 1,
+            Self::Long | Self::Bulk => 2,
+            Self::Costly | Self::CatchingUp | Self::Background => 4,
         }
     }
+}
+
+/// How soon the batch should be sealed, while the kernel still has work.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Pace {
+    /// Someone with a short queue has been served, and only backlogs and jobs are left.
+    Now,
+    /// Such a one has been served, and others may be in a moment.
+    Soon,
+    /// Everyone that was served is in a long queue anyway, which larger batches clear sooner.
+    Later,
 }
 
 struct Account {
@@ -101,6 +113,8 @@ pub(crate) struct Scheduler {
     accounts: Lookup<Source, Account>,
     /// The estimated cost of everything since boot.
     pub spent_ns: u64,
+    /// The batch holds the work of someone with a short queue.
+    has_prompt_work: bool,
     /// `spent_ns` when the cache last had its chance to be swept.
     swept_at_ns: u64,
     /// When jobs and collection may go on. A mass drop rests, so that it never fills a stream ahead of calls.
@@ -137,13 +151,30 @@ impl Scheduler {
         self.queues.iter().all(|queue| queue.ready.is_empty())
     }
 
+    fn has_live_work(&self) -> bool {
+        Class::LIVE.iter().any(|&class| !self.queues[class as usize].ready.is_empty())
+    }
+
+    pub fn sealed(&mut self) {
+        self.has_prompt_work = false;
+    }
+
     pub fn spend_rows(&mut self, rows: usize) {
         self.spent_ns += rows as u64 * ROW_NS;
     }
 }
 
 impl Kernel {
-    /// Runs cranks and jobs for about `budget_us` of estimated work. Returns whether more is ready.
+    pub fn pace(&self) -> Pace {
+        match (self.scheduler.has_prompt_work, self.scheduler.has_live_work()) {
+            (true, false) => Pace::Now,
+            (true, true) if !self.clients_are_queueing() => Pace::Soon,
+            _ => Pace::Later,
+        }
+    }
+
+    /// Runs cranks and jobs for about `budget_us` of estimated work, or until the [`Pace`] turns to `Now`. Returns
+    /// whether more is ready.
     pub fn work(&mut self, budget_us: u64) -> bool {
         // One large step can overrun the budget many times over, and fills the cache in proportion.
         let spent_ns = self.scheduler.spent_ns;
@@ -161,9 +192,12 @@ impl Kernel {
         while self.scheduler.spent_ns < limit
             && let Some(source) = self.scheduler.next()
         {
+            let was_live = Class::LIVE.contains(&self.scheduler.accounts[&source].class);
             self.take_turn(source);
             if self.scheduler.is_idle() {
                 self.wake_sources();
+            } else if was_live && self.pace() == Pace::Now {
+                break;
             }
         }
         !self.scheduler.is_idle() || self.sweep_is_due()
@@ -208,15 +242,18 @@ impl Kernel {
             Source::Vat(vat) => self.vats[vat].queue().entries,
             _ => 0,
         };
+        let is_crowd = self.clients_are_a_crowd();
         let scheduler = &mut self.scheduler;
         let spent_ns = scheduler.spent_ns - start;
         let account = scheduler.accounts.get_mut(&source).expect("a ready source has an account");
-        scheduler.queues[account.class as usize].charged_ns += spent_ns * account.class.price();
+        scheduler.queues[account.class as usize].charged_ns += spent_ns * account.class.price(is_crowd);
         account.debt_ns = (debt + spent_ns).saturating_sub(TURN_NS);
         // Paying off a debt, or finding nothing to do, says nothing about the next step.
         if steps > 0 && (account.class != Class::CatchingUp || waiting_entries < CAUGHT_UP_ENTRIES) {
             account.class = Class::of(source, waiting_entries, account.debt_ns);
         }
+        let is_prompt = account.class == Class::Short || account.class == Class::Clients && !is_crowd;
+        scheduler.has_prompt_work |= is_prompt && steps > 0;
         account.ready = false;
         if more {
             scheduler.wake(source);

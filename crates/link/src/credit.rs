@@ -3,6 +3,9 @@
 //! Every peer has a small base window. A busy peer borrows more from one [`Pool`], and hands it back when it goes
 //! idle. Credit is never withdrawn, so what is lent counts against the pool until it is spent *and* the kernel has
 //! taken the entries. Shares never exceed the pool; entries too large for a share may borrow as much again.
+//!
+//! A reset loses whatever the kernel has not taken, so a window is no wider than it must be to keep the kernel fed:
+//! it doubles when the kernel runs dry while the sender has more, and narrows while a queue stands.
 
 use vatkeep_wire::Batch;
 
@@ -30,6 +33,15 @@ pub(crate) struct Inflow {
     needed_limit: u64,
     has_backlog: bool,
     was_streaming: bool,
+    /// What the link would like, if the pool allows.
+    wanted_bytes: u64,
+    /// How much the kernel had taken when that was last judged, and at the last tick.
+    taken_at_judging: u64,
+    taken_at_tick: u64,
+    taken: u64,
+    /// The least that the kernel has had waiting since each.
+    least_waiting_bytes: u64,
+    has_run_dry: bool,
     /// This link's part of the pool's two counts.
     borrowed_bytes: u64,
     counted_busy: bool,
@@ -44,6 +56,12 @@ impl Inflow {
             needed_limit: 0,
             has_backlog: false,
             was_streaming: false,
+            wanted_bytes: settings.base_window_bytes,
+            taken_at_judging: 0,
+            taken_at_tick: 0,
+            taken: 0,
+            least_waiting_bytes: u64::MAX,
+            has_run_dry: true,
             borrowed_bytes: 0,
             counted_busy: false,
         }
@@ -80,6 +98,32 @@ impl Inflow {
     pub fn tick(&mut self, settings: &Settings) {
         self.was_streaming = self.spent - self.spent_at_tick >= settings.base_window_bytes / 2;
         self.spent_at_tick = self.spent;
+        let taken_bytes = self.taken - std::mem::replace(&mut self.taken_at_tick, self.taken);
+        if !std::mem::replace(&mut self.has_run_dry, self.taken == self.spent) {
+            // The kernel is the bottleneck, and has no use for more than it takes in a tick.
+            self.wanted_bytes =
+                self.wanted_bytes.min(taken_bytes.max(settings.base_window_bytes.div_ceil(8)));
+        }
+    }
+
+    fn judge_window(&mut self, inbox_bytes: u64, settings: &Settings) {
+        let base = settings.base_window_bytes;
+        self.taken = self.spent.saturating_sub(inbox_bytes).max(self.taken);
+        self.has_run_dry |= inbox_bytes == 0;
+        self.least_waiting_bytes = self.least_waiting_bytes.min(inbox_bytes);
+        let since_bytes = self.taken - self.taken_at_judging;
+        self.wanted_bytes = match (inbox_bytes, self.has_backlog) {
+            (0, false) => self.wanted_bytes.max(base),
+            (0, true) if since_bytes >= self.wanted_bytes / 2 => {
+                (2 * self.wanted_bytes).min(settings.max_window_bytes)
+            }
+            _ if since_bytes >= 2 * self.wanted_bytes => {
+                let spare_bytes = (self.least_waiting_bytes / 2).min(self.wanted_bytes.saturating_sub(base));
+                self.wanted_bytes - spare_bytes
+            }
+            _ => return,
+        };
+        (self.taken_at_judging, self.least_waiting_bytes) = (self.taken, u64::MAX);
     }
 
     /// Whether `grant` may have something to do though nothing has arrived.
@@ -99,12 +143,14 @@ impl Inflow {
             let free = settings.pool_bytes.saturating_sub(pool.lent_bytes);
             window = (base + free.min(settings.pool_bytes / pool.busy_links)).min(settings.max_window_bytes);
         }
+        self.judge_window(inbox_bytes, settings);
+        window = window.min(self.wanted_bytes);
         let mut limit = taken + window;
         let is_blocked = self.needed_limit > self.limit;
         if is_blocked && inbox_bytes == 0 && pool.lent_bytes < 2 * settings.pool_bytes {
             limit = limit.max(self.needed_limit);
         }
-        let is_due = limit >= self.limit + window / 4 || (is_blocked && limit >= self.needed_limit);
+        let is_due = limit >= self.limit + window.div_ceil(4) || (is_blocked && limit >= self.needed_limit);
         if is_due {
             self.limit = limit;
         }

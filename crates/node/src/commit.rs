@@ -7,11 +7,14 @@
 use std::{collections::VecDeque, time::Duration};
 
 use vatkeep_engine::{Record, Waiting};
+use vatkeep_kernel::Pace;
 use vatkeep_store::Append;
 use vatkeep_wire::record::is_cut;
 
-/// A batch ends after this long even if there is more to run or the log is busy.
+/// A batch ends after this long even if there is more to run or the log is busy, or after the second if all that it
+/// served are in long queues.
 const LONGEST_BATCH_US: u64 = 1000;
+const LONGEST_BULK_BATCH_US: u64 = 3000;
 
 /// A kernel with nothing more to run syncs on its own thread, which saves two wake-ups, unless its recent batches
 /// have been larger or its disk slower than this. Then more input is likely during the sync, and worth running at once.
@@ -62,9 +65,10 @@ impl Committer {
     }
 
     /// Whether to seal now. If not, ask again after more work, or when the sync in progress ends.
-    pub fn ends_batch(&mut self, now_us: u64, is_idle: bool) -> bool {
-        let is_free = is_idle && self.unsynced.is_empty();
-        self.batch_began_us.take_if(|began_us| is_free || now_us >= *began_us + LONGEST_BATCH_US).is_some()
+    pub fn ends_batch(&mut self, now_us: u64, pace: Pace) -> bool {
+        let is_free = pace == Pace::Now && self.unsynced.is_empty();
+        let longest_us = if pace == Pace::Later { LONGEST_BULK_BATCH_US } else { LONGEST_BATCH_US };
+        self.batch_began_us.take_if(|began_us| is_free || now_us >= *began_us + longest_us).is_some()
     }
 
     pub fn take(&mut self, record: Record) {
@@ -217,10 +221,11 @@ mod tests {
     #[test]
     fn a_batch_grows_while_there_is_work_or_the_log_is_busy_but_not_for_ever() {
         let mut rig = Rig::new();
-        assert!(!rig.0.ends_batch(1, false) && rig.0.ends_batch(2, true));
+        assert!(!rig.0.ends_batch(1, Pace::Soon) && rig.0.ends_batch(2, Pace::Now));
         rig.seal(10).turn(2, Waiting::Someone, false);
         rig.0.note_work(5);
-        assert!(!rig.0.ends_batch(6, true) && rig.0.ends_batch(5 + LONGEST_BATCH_US, false));
+        assert!(!rig.0.ends_batch(6, Pace::Now) && !rig.0.ends_batch(5 + LONGEST_BATCH_US, Pace::Later));
+        assert!(rig.0.ends_batch(5 + LONGEST_BATCH_US, Pace::Soon));
     }
 
     #[test]

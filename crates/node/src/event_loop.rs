@@ -68,7 +68,7 @@ impl EventLoop {
     pub async fn run(mut self) -> Result<()> {
         let mut timer = pin!(sleep(Duration::ZERO));
         let turned = Arc::new(Notify::new());
-        spawn_local(memory::give_back_when_quiet(turned.clone()));
+        spawn_local(memory::give_back(turned.clone(), self.shared.side.clone()));
         while !self.has_stopped() {
             turned.notify_one();
             let has_work = self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready);

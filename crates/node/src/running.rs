@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use vatkeep_engine::{Action, Closing, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
-    LinkError, Refusal, Reply, Request, RequestId,
+    LinkError, Pace, Refusal, Reply, Request, RequestId,
     admin::{AdminError, Command},
 };
 use vatkeep_store::Reader;
@@ -23,8 +23,12 @@ use crate::{
     sockets::Sockets,
 };
 
-/// How long cranks run between two looks at the sockets.
+/// How long cranks run between two looks at the sockets. It is longer if the last look was long, so that clients who
+/// send without pause, and are refused, cannot take the thread from the cranks.
 const WORK_SLICE_US: u64 = 80;
+const BULK_SLICE_US: u64 = 200;
+const SLICE_PER_LOOK: u64 = 3;
+const LONGEST_SLICE_US: u64 = 4000;
 
 pub(crate) struct Running {
     shared: Arc<Shared>,
@@ -34,9 +38,9 @@ pub(crate) struct Running {
     pub committer: Committer,
     reader: Reader,
     sockets: Sockets,
-
     unnoted: Option<Incarnation>,
-
+    /// When the last turn ended, if it left work.
+    busy_since_us: Option<u64>,
     pub is_space_low: bool,
 }
 
@@ -49,7 +53,18 @@ impl Running {
     ) -> Self {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());
-        Self { shared, port, tenure, engine, committer, reader, sockets, unnoted, is_space_low: false }
+        Self {
+            shared,
+            port,
+            tenure,
+            engine,
+            committer,
+            reader,
+            sockets,
+            unnoted,
+            busy_since_us: None,
+            is_space_low: false,
+        }
     }
 
     pub fn take(&mut self, input: KernelInput) {
@@ -122,13 +137,17 @@ impl Running {
     /// Runs a slice of cranks if any may be ready, and seals if the batch has ended.
     pub fn turn(&mut self, may_work: bool) -> Result<()> {
         let now = self.shared.now();
+        let look_us = self.busy_since_us.map_or(0, |since_us| now.steady_us - since_us);
         self.engine.set_time(now);
         if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us))
         {
-            self.engine.work(WORK_SLICE_US);
+            let least_us =
+                if self.engine.kernel().clients_are_queueing() { BULK_SLICE_US } else { WORK_SLICE_US };
+            self.engine.work((SLICE_PER_LOOK * look_us).clamp(least_us, LONGEST_SLICE_US));
             self.committer.note_work(now.steady_us);
         }
-        if self.committer.ends_batch(now.steady_us, !may_work || !self.engine.is_ready())
+        let pace = if may_work && self.engine.is_ready() { self.engine.kernel().pace() } else { Pace::Now };
+        if self.committer.ends_batch(now.steady_us, pace)
             && let Some(record) = self.engine.seal()
         {
             self.committer.take(record);
@@ -141,6 +160,7 @@ impl Running {
             |number| self.engine.waiting_for(number),
             !self.engine.is_ready(),
         );
+        self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()
     }
 

@@ -129,8 +129,8 @@ impl Crank<'_> {
                 (!self.kernel.vat_has_room(vat, load, VAT_QUEUE_SHARE)).then_some(Code::QueueFull)
             }
             Queue::Outbox(pair)
-                if self.kernel.peers[pair].is_overloaded()
-                    && draft.new_result.is_some_and(|result| self.kernel.clients.awaits(result)) =>
+                if draft.new_result.is_some_and(|result| self.kernel.clients.awaits(result))
+                    && self.kernel.is_peer_swamped(pair) =>
             {
                 Some(Code::OutboxFull)
             }

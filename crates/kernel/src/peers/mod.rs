@@ -28,9 +28,6 @@ use crate::{
     state::{Load, PairId, PairRow, PeerRow, Standing},
 };
 
-/// How far an outbox may grow, while its peer is connected, before clients' calls that would add to it are refused.
-const OVERLOAD_ENTRIES: u64 = 16_384;
-
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
     /// The next entry to hand out, and the key of the chunk that holds it.
@@ -66,9 +63,9 @@ pub(crate) struct Pair {
 }
 
 impl Pair {
-    /// Whether a connected peer is falling behind. One that is draining an old backlog is not, however long that is.
-    pub fn is_overloaded(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| self.outbox().entries > link.shortest_outbox + OVERLOAD_ENTRIES)
+    /// How far a connected peer has fallen behind. One that is draining an old backlog has not, however long that is.
+    pub fn outbox_growth(&self) -> u64 {
+        self.link.as_ref().map_or(0, |link| self.outbox().entries.saturating_sub(link.shortest_outbox))
     }
 
     /// Roughly how many entries are waiting, both ways. Ours count since each may bring back a resolution.

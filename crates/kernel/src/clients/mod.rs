@@ -3,7 +3,10 @@
 //! A request waits in memory for its turn, and nothing of it is stored until then. A key is recorded in the same
 //! step that admits its call, so a call runs at most once for each key, and a refusal leaves no record.
 
-use std::collections::{BTreeMap, VecDeque};
+mod door;
+mod pressure;
+
+use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 use vatkeep_abi::{Effect, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
@@ -15,20 +18,15 @@ use crate::{
     admin::Mode,
     holds::By,
     route::{Way, undeliverable},
-    schedule::Source,
     state::{
         Call, Decider, Load, Message, Outcome, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail,
         Timer, Url,
     },
 };
 
-/// The most bytes of arguments that may wait for their turn.
-const QUEUE_BYTES: usize = 64 << 20;
-
 #[derive(Default)]
 pub(crate) struct Clients {
-    queue: VecDeque<(RequestId, Request)>,
-    queued_bytes: usize,
+    door: door::Door,
     /// Each request that is owed a reply, and the promise that it waits for, if it has got that far.
     open: BTreeMap<RequestId, Option<PromiseId>>,
     waiting: Lookup<PromiseId, SmallVec<[RequestId; 1]>>,
@@ -45,10 +43,6 @@ enum Verdict {
     Reply(Reply),
     Wait(PromiseId),
     Run(PromiseId, Way, Call),
-}
-
-fn size_bytes(request: &Request) -> usize {
-    if let Request::Call { args, .. } = request { args.body.len() + 16 * args.refs.len() } else { 0 }
 }
 
 fn outcome_key(target: Token, key: &str) -> Result<OutcomeKey, Refusal> {
@@ -76,12 +70,10 @@ impl Kernel {
             return self.command(id, *command);
         }
         self.clients.open.insert(id, None);
-        if let Some(refusal) = self.unavailable().or_else(|| self.overload(&request)) {
-            return self.reply(id, Reply::Refused(refusal));
+        match self.unavailable() {
+            Some(refusal) => self.reply(id, Reply::Refused(refusal)),
+            None => self.queue_request(id, request),
         }
-        self.clients.queued_bytes += size_bytes(&request);
-        self.clients.queue.push_back((id, request));
-        self.scheduler.wake(Source::Clients);
     }
 
     /// The client has gone. Its call carries on.
@@ -112,19 +104,6 @@ impl Kernel {
         }))
     }
 
-    fn overload(&mut self, request: &Request) -> Option<Refusal> {
-        let Clients { queue, queued_bytes, open, .. } = &self.clients;
-        if open.len().max(queue.len()) > self.limits.open_requests {
-            return Some(Refusal::Busy("too many requests are open".to_owned()));
-        }
-        let Request::Call { target, key, .. } = request else { return None };
-        let full = queue.len() as u64 >= self.limits.client_queue_entries || *queued_bytes > QUEUE_BYTES;
-        // A repeat of a known call is not new work, and must not be told that nothing ran.
-        let key = key.as_deref().filter(|_| full).and_then(|key| outcome_key(*target, key).ok());
-        let known = key.is_some_and(|key| self.db.outcomes.get(&key).is_some());
-        (full && !known).then(|| Refusal::Busy("too many calls are waiting for their turn".to_owned()))
-    }
-
     fn reply(&mut self, id: RequestId, reply: Reply) {
         if self.clients.open.remove(&id).is_some() {
             self.counters.requests_refused += u64::from(matches!(reply, Reply::Refused(_)));
@@ -142,28 +121,18 @@ impl Kernel {
         }));
     }
 
-    pub(crate) fn take_request(&mut self) -> bool {
-        let Some((id, request)) = self.clients.queue.pop_front() else { return false };
-        self.clients.queued_bytes -= size_bytes(&request);
-        self.scheduler.spent_ns += 1000;
-        self.vats.last_queued = None;
-        match self.judge(request) {
-            Err(refusal) => self.reply(id, Reply::Refused(refusal)),
-            Ok(Verdict::Reply(reply)) => self.reply(id, reply),
-            Ok(Verdict::Wait(promise)) => self.wait_for(id, promise),
-            Ok(Verdict::Run(promise, way, call)) => {
-                self.wait_for(id, promise);
-                self.admit(way, call);
-                self.pay_for_queued();
-            }
-        }
-        true
+    fn reply_to_all(&mut self, ids: &[RequestId], reply: Reply) {
+        let Some((&last, others)) = ids.split_last() else { return };
+        others.iter().for_each(|&id| self.reply(id, reply.clone()));
+        self.reply(last, reply);
     }
 
-    fn wait_for(&mut self, id: RequestId, promise: PromiseId) {
-        if let Some(awaited) = self.clients.open.get_mut(&id) {
-            *awaited = Some(promise);
-            self.clients.waiting.entry(promise).or_default().push(id);
+    fn wait_for(&mut self, ids: &[RequestId], promise: PromiseId) {
+        for id in ids {
+            if let Some(awaited) = self.clients.open.get_mut(id) {
+                *awaited = Some(promise);
+                self.clients.waiting.entry(promise).or_default().push(*id);
+            }
         }
     }
 
@@ -256,11 +225,12 @@ impl Kernel {
 
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.
     pub(crate) fn answer_clients(&mut self, promise: PromiseId, key: Option<OutcomeKey>, outcome: &Outcome) {
-        let mut waiting =
+        let waiting =
             if self.clients.waiting.is_empty() { None } else { self.clients.waiting.remove(&promise) };
         if waiting.is_none() && key.is_none() {
             return;
         }
+        self.clients.door.call_ended();
         let reply = match (outcome, key) {
             (Err(error), Some(key)) if error.code.is_backpressure() && error.effect == Effect::DidNotRun => {
                 self.db.outcomes.remove(&key);
@@ -276,9 +246,7 @@ impl Kernel {
                 Reply::Outcome(outcome)
             }
         };
-        let Some(last) = waiting.as_mut().and_then(SmallVec::pop) else { return };
-        waiting.into_iter().flatten().for_each(|id| self.reply(id, reply.clone()));
-        self.reply(last, reply);
+        self.reply_to_all(&waiting.unwrap_or_default(), reply);
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {
