@@ -12,6 +12,7 @@
 
 mod backup;
 mod disk;
+mod keys;
 mod log;
 mod net;
 mod reserve;

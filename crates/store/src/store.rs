@@ -20,7 +20,7 @@ use vatkeep_wire::record::{self, Change};
 use crate::{
     Disk, Entry, Error, Kind, Options, Position, Reader, Result, Tail,
     log::{Cursor, Entries, Log},
-    net::net,
+    net::Net,
     reserve::Reserve,
     tree::{Draft, Latest, ROWS_FILE, Tree, Version, View},
     twin::Twin,
@@ -231,13 +231,17 @@ impl Store {
         let Rows { tree, arriving: None } = &mut *self.0.rows.lock() else { return Ok(false) };
         let header = tree.version().header.clone();
         let Some((entries, log_start)) = self.0.log.next_cut(header.position.index) else { return Ok(false) };
-        let entries = entries.collect::<Result<Vec<Entry>>>()?;
-        let of_kind = |kind| entries.iter().filter(move |entry| entry.kind == kind);
-        let members =
-            of_kind(Kind::Members).next_back().map_or(header.members, |entry| entry.data.to_vec().into());
-        let position = entries.last().expect("the cut is one of them").position;
+        let (mut net, mut position, mut members) = (Net::default(), header.position, header.members);
+        for entry in entries {
+            let entry = entry?;
+            position = entry.position;
+            match entry.kind {
+                Kind::Record => net.add(&entry.data)?,
+                Kind::Members => members = entry.data.to_vec().into(),
+            }
+        }
         let mut draft = tree.draft()?;
-        draft.apply(&net(of_kind(Kind::Record).map(|entry| &entry.data[..]))?)?;
+        draft.apply(&net.edits())?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
         self.publish(tree, draft, position, log_start, members, trim)?;
@@ -383,7 +387,8 @@ impl Store {
     pub fn install_chunk(&self, chunk: &[u8]) -> Result<()> {
         let rows = &mut *self.0.rows.lock();
         let draft = rows.arriving.as_mut().expect("an install has begun");
-        self.guard(|| draft.apply(&net([chunk].into_iter())?))
+        let mut net = Net::default();
+        self.guard(|| net.add(chunk).and_then(|()| draft.apply(&net.edits())))
     }
 
     pub fn cancel_install(&self) {

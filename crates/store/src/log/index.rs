@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{Result, disk::read_vec};
 
-const READ_BYTES: u64 = 1 << 20;
+const READ_BYTES: u64 = 128 << 10;
 
 #[derive(Clone)]
 pub(super) enum Place {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ROWS_FILE;
-use crate::{Error, File, Result, disk::read_vec};
+use crate::{Error, File, Result, disk::read_vec, keys::compare};
 
 pub(super) const BLOCK_HEADER_BYTES: usize = 6;
 
@@ -76,12 +76,6 @@ impl<'a> Row<'a> {
     }
 }
 
-/// What is left of a key after the common prefix is mostly a byte or two, for which `memcmp` is all overhead.
-#[inline]
-fn compare(left: &[u8], right: &[u8]) -> Ordering {
-    left.iter().cmp(right)
-}
-
 pub(super) struct Block {
     bytes: Vec<u8>,
     count: usize,
@@ -103,34 +97,65 @@ impl Block {
     }
 
     #[inline]
+    fn prefix(&self) -> &[u8] {
+        &self.bytes[BLOCK_HEADER_BYTES..self.ends_at]
+    }
+
+    /// The row's varint, and where its key starts.
+    #[inline]
+    fn tag(&self, nth: usize) -> (usize, usize) {
+        let start = if nth == 0 { self.ends_at + 4 * self.count } else { self.end(nth - 1) };
+        match self.bytes[start] {
+            tag @ ..0x80 => (tag.into(), start + 1),
+            _ => self.long_tag(start),
+        }
+    }
+
+    #[cold]
+    fn long_tag(&self, start: usize) -> (usize, usize) {
+        let (tag, rest) = postcard::take_from_bytes(&self.bytes[start..]).expect("it passed its checksum");
+        (tag, self.bytes.len() - rest.len())
+    }
+
+    #[inline]
+    fn end(&self, nth: usize) -> usize {
+        word(&self.bytes, self.ends_at + 4 * nth)
+    }
+
+    #[inline]
     pub fn row(&self, nth: usize) -> Row<'_> {
-        let start = if nth == 0 {
-            self.ends_at + 4 * self.count
-        } else {
-            word(&self.bytes, self.ends_at + 4 * nth - 4)
-        };
-        let row = &self.bytes[start..word(&self.bytes, self.ends_at + 4 * nth)];
-        let (tag, rest) = match row {
-            [tag @ ..0x80, rest @ ..] => (usize::from(*tag), rest),
-            _ => postcard::take_from_bytes(row).expect("the block passed its checksum"),
-        };
-        let (suffix, value) = rest.split_at(tag / 2);
-        Row { prefix: &self.bytes[BLOCK_HEADER_BYTES..self.ends_at], suffix, value, indirect: tag % 2 == 1 }
+        let (tag, start) = self.tag(nth);
+        let (suffix, value) = self.bytes[start..self.end(nth)].split_at(tag / 2);
+        Row { prefix: self.prefix(), suffix, value, indirect: tag % 2 == 1 }
     }
 
     /// The row with this key, or else where it would go.
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        let prefix = &self.bytes[BLOCK_HEADER_BYTES..self.ends_at];
-        let Some(rest) = key.strip_prefix(prefix) else {
-            return Err(if key < prefix { 0 } else { self.count });
+        self.search_by(key, None)
+    }
+
+    /// The same, and quicker if the answer is `guess` or the row before.
+    #[inline]
+    pub fn search_near(&self, key: &[u8], guess: usize) -> Result<usize, usize> {
+        self.search_by(key, Some(guess))
+    }
+
+    #[inline(always)]
+    fn search_by(&self, key: &[u8], guess: Option<usize>) -> Result<usize, usize> {
+        let (start, rest) = key.split_at(self.prefix().len().min(key.len()));
+        let (mut low, mut high) = match compare(start, self.prefix()) {
+            Ordering::Less => return Err(0),
+            Ordering::Equal => (0, self.count),
+            Ordering::Greater => return Err(self.count),
         };
-        let (mut low, mut high) = (0, self.count);
+        let mut guesses = guess.into_iter().flat_map(|guess| [guess, guess.wrapping_sub(1)]);
         while low < high {
-            let middle = (low + high) / 2;
-            match compare(self.row(middle).suffix, rest) {
-                Ordering::Less => low = middle + 1,
-                Ordering::Equal => return Ok(middle),
-                Ordering::Greater => high = middle,
+            let nth = guesses.find(|nth| (low..high).contains(nth)).unwrap_or(low + (high - low) / 2);
+            let (tag, start) = self.tag(nth);
+            match compare(&self.bytes[start..][..tag / 2], rest) {
+                Ordering::Less => low = nth + 1,
+                Ordering::Equal => return Ok(nth),
+                Ordering::Greater => high = nth,
             }
         }
         Err(low)

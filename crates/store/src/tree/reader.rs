@@ -8,7 +8,10 @@ use super::{
     Latest, Version,
     block::{Block, Pointer},
 };
-use crate::{File, Result};
+use crate::{File, Result, keys::compare};
+
+/// How many places in one table are followed at once. All of a kernel's maps share a table, and most are appended to.
+const FINGERS: usize = 8;
 
 /// The rows of one checkpoint. Clones share the view, so one can move it while a kernel owns another.
 ///
@@ -49,19 +52,35 @@ impl Reader {
 pub(crate) struct View {
     version: Arc<Version>,
     cache: Cache,
-    /// For each table, by its keys' first byte, the leaf that was last read.
-    fingers: Vec<Finger>,
+    /// For each table, by its keys' first byte, the leaves that were last read.
+    fingers: Vec<Fingers>,
 }
 
+/// The one used last comes first. A new one starts half-way down, so that random reads do not push out the rest.
+type Fingers = Vec<Box<Finger>>;
+
 /// A leaf, and the keys that would be in it: from `low`, and before `high` if there is a later leaf.
-#[derive(Default)]
 struct Finger {
-    leaf: Option<Rc<Block>>,
+    leaf: Rc<Block>,
     low: Vec<u8>,
     high: Vec<u8>,
     is_last: bool,
-    /// The row after the one last found.
+    /// The row after the key last looked for.
     next: usize,
+}
+
+impl Finger {
+    #[inline]
+    fn covers(&self, key: &[u8]) -> bool {
+        compare(&self.low, key).is_le() && (self.is_last || compare(key, &self.high).is_lt())
+    }
+
+    #[inline]
+    fn find(&mut self, key: &[u8]) -> Result<usize, usize> {
+        let found = self.leaf.search_near(key, self.next);
+        self.next = found.map_or_else(|place| place, |nth| nth + 1);
+        found
+    }
 }
 
 impl View {
@@ -74,27 +93,17 @@ impl View {
     }
 
     fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<()> {
-        let Some(table) = self.seek(key)? else { return Ok(()) };
-        let Finger { leaf: Some(leaf), next, .. } = &mut self.fingers[table] else {
-            unreachable!("`seek` set it")
-        };
-        let guessed = *next < leaf.count() && leaf.row(*next).compare(key).is_eq();
-        if let Ok(nth) = if guessed { Ok(*next) } else { leaf.search(key) } {
-            *next = nth + 1;
-            with_value(&*self.version.file, leaf, nth, found)?;
-        }
-        Ok(())
+        let Some((finger, file)) = self.seek(key)? else { return Ok(()) };
+        finger.find(key).map_or(Ok(()), |nth| with_value(file, &finger.leaf, nth, found))
     }
 
     pub fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
         let mut key = from.to_vec();
-        while let Some(table) = self.seek(&key)? {
-            let finger = &self.fingers[table];
-            let leaf = finger.leaf.as_ref().expect("`seek` set it");
-            let (Ok(first) | Err(first)) = leaf.search(&key);
-            for nth in first..leaf.count() {
-                leaf.row(nth).copy_key(&mut key);
-                if !with_value(&*self.version.file, leaf, nth, |value| visit(&key, value))? {
+        while let Some((finger, file)) = self.seek(&key)? {
+            let (Ok(first) | Err(first)) = finger.find(&key);
+            for nth in first..finger.leaf.count() {
+                finger.leaf.row(nth).copy_key(&mut key);
+                if !with_value(file, &finger.leaf, nth, |value| visit(&key, value))? {
                     return Ok(());
                 }
             }
@@ -106,35 +115,64 @@ impl View {
         Ok(())
     }
 
-    /// Points the finger of the key's table at the key's leaf. `None` if the tree is empty.
+    /// A finger at the key's leaf. `None` if the tree is empty.
     #[inline]
-    fn seek(&mut self, key: &[u8]) -> Result<Option<usize>> {
+    fn seek(&mut self, key: &[u8]) -> Result<Option<(&mut Finger, &dyn File)>> {
         let Some(root) = self.version.header.root else { return Ok(None) };
         let table = usize::from(key.first().copied().unwrap_or(0));
         if table >= self.fingers.len() {
-            self.fingers.resize_with(table + 1, Finger::default);
+            self.fingers.resize_with(table + 1, Fingers::new);
         }
-        let finger = &mut self.fingers[table];
-        if finger.leaf.is_some() && *finger.low <= *key && (finger.is_last || *key < *finger.high) {
-            return Ok(Some(table));
-        }
-        (finger.leaf, finger.is_last, finger.next) = (None, true, 0);
-        finger.low.clear();
-        let mut block = self.cache.read(&*self.version.file, root)?;
-        while block.level() > 0 {
-            let nth = block.child_for(key);
-            if nth > 0 {
-                block.row(nth).copy_key(&mut finger.low);
+        let (fingers, file) = (&mut self.fingers[table], &*self.version.file);
+        let place = match fingers.iter().position(|finger| finger.covers(key)) {
+            Some(place) => {
+                (0..place).rev().for_each(|earlier| fingers.swap(earlier, earlier + 1));
+                0
             }
-            if nth + 1 < block.count() {
-                block.row(nth + 1).copy_key(&mut finger.high);
-                finger.is_last = false;
-            }
-            block = self.cache.read(&*self.version.file, block.child(nth))?;
-        }
-        finger.leaf = Some(block);
-        Ok(Some(table))
+            None => descend(&mut self.cache, file, root, key, fingers)?,
+        };
+        Ok(Some((&mut fingers[place], file)))
     }
+}
+
+/// Adds a finger at the key's leaf, and returns its place.
+fn descend(
+    cache: &mut Cache,
+    file: &dyn File,
+    root: Pointer,
+    key: &[u8],
+    fingers: &mut Fingers,
+) -> Result<usize> {
+    let mut block = cache.read(file, root)?;
+    let is_full = fingers.len() == FINGERS;
+    let mut finger = fingers.pop_if(|_| is_full).unwrap_or_else(|| {
+        Box::new(Finger { leaf: block.clone(), low: Vec::new(), high: Vec::new(), is_last: true, next: 0 })
+    });
+    (finger.is_last, finger.next) = (true, 0);
+    finger.low.clear();
+    let mut behind = None;
+    while block.level() > 0 {
+        let nth = block.child_for(key);
+        if nth > 0 {
+            block.row(nth).copy_key(&mut finger.low);
+        }
+        if nth + 1 < block.count() {
+            block.row(nth + 1).copy_key(&mut finger.high);
+            finger.is_last = false;
+        }
+        if block.level() == 1 {
+            behind = fingers.iter().position(|old| !old.is_last && compare(&old.high, &finger.low).is_eq());
+        }
+        // A leaf that is reached in key order is seldom wanted again, and a backlog would flush the cache.
+        block = match behind {
+            Some(_) => cache.read_once(file, block.child(nth))?,
+            None => cache.read(file, block.child(nth))?,
+        };
+    }
+    finger.leaf = block;
+    let place = behind.unwrap_or(fingers.len().min(FINGERS / 2));
+    fingers.insert(place, finger);
+    Ok(place)
 }
 
 #[inline]
@@ -156,6 +194,13 @@ struct Cache {
 }
 
 impl Cache {
+    fn read_once(&self, file: &dyn File, pointer: Pointer) -> Result<Rc<Block>> {
+        match self.young.get(&pointer).or_else(|| self.old.get(&pointer)) {
+            Some(block) => Ok(block.clone()),
+            None => Block::read(file, pointer).map(Rc::new),
+        }
+    }
+
     fn read(&mut self, file: &dyn File, pointer: Pointer) -> Result<Rc<Block>> {
         if let Some(block) = self.young.get(&pointer) {
             return Ok(block.clone());
