@@ -40,7 +40,7 @@ pub struct Record {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
 pub enum Waiting {
     NoOne,
-    /// Only acknowledgements and log lines.
+    /// Only acknowledgements, entries that tidy a peer's tables, and log lines.
     Bookkeeping,
     /// A client, or a peer's stream.
     Someone,

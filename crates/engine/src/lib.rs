@@ -145,14 +145,17 @@ impl Engine {
 
     /// Who is waiting for record `number` or a later one.
     pub fn waiting_for(&self, number: u64) -> Waiting {
+        let is_urgent = |conn, entry| {
+            self.sessions.get(&conn).is_some_and(|session| entry <= self.kernel.last_urgent(session.peer))
+        };
         let mut waiting = Waiting::NoOne;
         for held in self.gate.held_from(number) {
             match held {
-                Held::Message(Message::Ack(_)) | Held::Output(Output::Log { .. }) => {
-                    waiting = Waiting::Bookkeeping
-                }
+                Held::Message(_, Message::Ack(_)) | Held::Output(Output::Log { .. }) => {}
+                Held::Message(conn, Message::Batch { batch, .. }) if !is_urgent(conn, batch.first) => {}
                 _ => return Waiting::Someone,
             }
+            waiting = Waiting::Bookkeeping;
         }
         waiting
     }

@@ -31,7 +31,7 @@ pub enum Message {
 /// A look at something that has not passed.
 #[derive(Debug)]
 pub enum Held<'a, T> {
-    Message(&'a Message),
+    Message(ConnId, &'a Message),
     Output(&'a T),
 }
 
@@ -95,7 +95,7 @@ impl<T> Gate<T> {
     pub fn held_from(&self, number: u64) -> impl Iterator<Item = Held<'_, T>> {
         let messages = self.messages.iter().rev().take_while(move |(waits_for, _)| *waits_for >= number);
         let outputs = self.outputs.iter().rev().take_while(move |(waits_for, _)| *waits_for >= number);
-        let messages = messages.map(|(_, (_, message))| Held::Message(message));
+        let messages = messages.map(|(_, (conn, message))| Held::Message(*conn, message));
         messages.chain(outputs.map(|(_, output)| Held::Output(output)))
     }
 

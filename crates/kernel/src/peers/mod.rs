@@ -55,6 +55,7 @@ pub(crate) struct Pair {
     /// The newest entries, not yet made into a chunk.
     tail: Vec<u8>,
     tail_count: u32,
+    last_urgent: u64,
     /// An acknowledgement that has not been applied to the outbox yet.
     heard: Option<Ack>,
     /// How many unknown incarnations the peer has named since boot.
@@ -76,6 +77,7 @@ impl Pair {
 
     fn new(row: PairRow) -> Self {
         Self {
+            last_urgent: row.sent,
             row,
             link: None,
             changed: false,

@@ -40,6 +40,9 @@ impl Kernel {
         pair.row.sent += 1;
         pair.row.outbox_bytes += bytes;
         let number = pair.row.sent;
+        if !matches!(entry, Entry::Finish(_) | Entry::Forget(_)) {
+            pair.last_urgent = number;
+        }
         if pair.tail.len() >= CHUNK_BYTES {
             self.close_chunk(id);
         }
@@ -107,6 +110,11 @@ impl Kernel {
     /// How many entries this connection has not yet been given.
     pub fn backlog(&self, peer: KernelId) -> u64 {
         self.peers.link(peer).map_or(0, |link| link.sealed.map_or(0, |sealed| sealed + 1 - link.next))
+    }
+
+    /// The newest entry for this peer that someone may be waiting for. Those after it only tidy its tables.
+    pub fn last_urgent(&self, peer: KernelId) -> u64 {
+        self.peers.live(peer).map_or(0, |id| self.peers[id].last_urgent)
     }
 
     /// The next entries for this connection: about `room_bytes`, or one larger chunk. Call it straight after `seal`.
