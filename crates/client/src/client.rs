@@ -1,7 +1,8 @@
 //! Calls that are retried, under one idempotency key, until their outcome is known.
 //!
 //! An error says "did not run" only if that holds for every try: once one try is in doubt, so is any later failure
-//! that is not the call's own outcome.
+//! that is not the call's own outcome. So is the loss of a peer, which may have been the only witness to a first try
+//! that the kernel's disk has forgotten.
 
 use std::{sync::Arc, time::Duration};
 
@@ -158,12 +159,16 @@ impl Client {
                 )
             }),
         };
-        Err(if (tries.doubted || tries.waiting) && !error.is_outcome() { error.in_doubt() } else { error })
+        let may_be_forgotten = !request.is_look_up()
+            && error.effect == Effect::DidNotRun
+            && matches!(error.code, Code::PeerRestarted | Code::PeerRetired);
+        let is_unsure = (tries.doubted || tries.waiting) && (may_be_forgotten || !error.is_outcome());
+        Err(if is_unsure { error.in_doubt() } else { error })
     }
 
     async fn retry(&self, request: &Request, tries: &mut Tries) -> Result<Reply, Error> {
         let repeatable = !matches!(request, Request::Call { key: None, .. });
-        let mut backoff = FIRST_BACKOFF;
+        let mut backoff = Backoff(FIRST_BACKOFF);
         loop {
             let error = match self.connection().await {
                 Ok(connection) => {
@@ -181,11 +186,21 @@ impl Client {
             if !error.retry || (tries.doubted && !repeatable) {
                 return Err(error);
             }
-            backoff = backoff.min(if error.code == Code::Busy { LAST_BUSY_BACKOFF } else { LAST_BACKOFF });
+            let pause = backoff.after(error.code);
             tries.last = Some(error);
-            sleep(backoff.mul_f64(0.5 + fastrand::f64())).await;
-            backoff *= 2;
+            sleep(pause).await;
         }
+    }
+}
+
+struct Backoff(Duration);
+
+impl Backoff {
+    /// How long to wait after a try that failed with `code`.
+    fn after(&mut self, code: Code) -> Duration {
+        let pause = self.0.min(if code == Code::Busy { LAST_BUSY_BACKOFF } else { LAST_BACKOFF });
+        self.0 = 2 * pause;
+        pause.mul_f64(0.5 + fastrand::f64())
     }
 }
 
@@ -195,4 +210,21 @@ struct Tries {
     /// A try has been sent and not answered.
     waiting: bool,
     last: Option<Error>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_kernel_is_asked_seldom_and_one_that_is_failing_over_is_asked_soon() {
+        let (mut backoff, mut waited, mut tries) = (Backoff(FIRST_BACKOFF), Duration::ZERO, 0);
+        while waited < Duration::from_secs(60) {
+            waited += backoff.after(Code::Busy);
+            tries += 1;
+        }
+
+        assert!((15..=35).contains(&tries), "{tries} tries in a minute");
+        assert!(backoff.after(Code::NotLeader) <= Duration::from_millis(300));
+    }
 }

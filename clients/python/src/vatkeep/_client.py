@@ -22,6 +22,8 @@ _WAIT_S = 1.0
 _OVERRUN_S = 2.0
 _FIRST_BACKOFF_S = 0.005
 _LAST_BACKOFF_S = 0.2
+# Calls pile up while a kernel refuses them, and refusing quick retries would take nearly all of its time.
+_LAST_BUSY_BACKOFF_S = 5.0
 _MAX_REQUEST_BYTES = 4 << 20
 
 
@@ -110,6 +112,7 @@ class Client:
     ) -> Any:
         deadline = time.monotonic() + (math.inf if self.timeout_s is None else self.timeout_s)
         doubted = verb == "GET"
+        may_be_forgotten = False
         backoff_s = _FIRST_BACKOFF_S
         while True:
             wait_s = round(max(0.0, min(_WAIT_S, deadline - time.monotonic())), 3)
@@ -133,12 +136,21 @@ class Client:
             error = answer["error"]
             code, effect, message = error["code"], Effect(error["effect"]), error["message"]
             if status == 422:
+                # The lost peer may have been the only witness to a try that the kernel's disk has forgotten.
+                if (
+                    may_be_forgotten
+                    and effect is Effect.DID_NOT_RUN
+                    and code in ("PeerRestarted", "PeerRetired")
+                ):
+                    effect = Effect.IN_DOUBT
                 raise Rejected(code, effect, message, key, error.get("data"), error.get("state_lost"))
             doubted |= effect is not Effect.DID_NOT_RUN
+            may_be_forgotten = doubted and verb == "POST"
             if not error["retry"] or time.monotonic() >= deadline:
                 raise _unanswered(code, message, key, doubted)
-            time.sleep(backoff_s * random.uniform(0.5, 1.5))
-            backoff_s = min(2 * backoff_s, _LAST_BACKOFF_S)
+            backoff_s = min(backoff_s, _LAST_BUSY_BACKOFF_S if code == "Busy" else _LAST_BACKOFF_S)
+            time.sleep(max(0.0, min(backoff_s * random.uniform(0.5, 1.5), deadline - time.monotonic())))
+            backoff_s *= 2
 
 
 def _unanswered(code: str, message: str, key: str | None, doubted: bool) -> Error:

@@ -1,0 +1,51 @@
+"""How the client retries, against scripted answers and a clock that only sleeping moves."""
+
+import time
+from collections.abc import Iterable
+from itertools import repeat
+
+import pytest
+
+from vatkeep import Client, Effect, Error, Ref, Refused, Rejected
+from vatkeep._transport import Answer, Transport
+
+
+def failure(status: int, code: str, effect: Effect = Effect.DID_NOT_RUN) -> Answer:
+    return Answer(
+        status, {"error": {"code": code, "effect": effect.value, "message": "", "retry": status != 422}}
+    )
+
+
+def call_until_it_fails(patch: pytest.MonkeyPatch, answers: Iterable[Answer]) -> tuple[Error, list[float]]:
+    """Returns the error, and each pause between two tries."""
+    pauses: list[float] = []
+    script = iter(answers)
+    patch.setattr(time, "sleep", pauses.append)
+    patch.setattr(time, "monotonic", lambda: sum(pauses))
+    patch.setattr(Transport, "exchange", lambda *_: next(script))
+    with pytest.raises(Error) as raised:
+        Client(["127.0.0.1:1"], timeout_s=60).call(Ref("0" * 32), "pay")
+    return raised.value, pauses
+
+
+def test_a_busy_kernel_is_asked_seldom_and_never_past_the_time_limit(monkeypatch: pytest.MonkeyPatch) -> None:
+    error, pauses = call_until_it_fails(monkeypatch, repeat(failure(429, "Busy")))
+    assert isinstance(error, Refused)
+    assert 15 <= len(pauses) <= 36
+    assert sum(pauses) == pytest.approx(60)
+
+
+def test_a_kernel_that_is_failing_over_is_asked_soon(monkeypatch: pytest.MonkeyPatch) -> None:
+    answers = [failure(429, "Busy")] * 11 + [failure(503, "Unavailable"), failure(422, "Threw")]
+    _, pauses = call_until_it_fails(monkeypatch, answers)
+    assert pauses[-1] <= 0.3 < pauses[-2]
+
+
+@pytest.mark.parametrize("first_try", [Effect.DID_NOT_RUN, Effect.IN_DOUBT])
+def test_a_lost_peer_is_in_doubt_if_an_earlier_try_was(
+    monkeypatch: pytest.MonkeyPatch, first_try: Effect
+) -> None:
+    answers = [failure(503, "Interrupted", first_try), failure(422, "PeerRestarted")]
+    error, _ = call_until_it_fails(monkeypatch, answers)
+    assert isinstance(error, Rejected)
+    assert error.effect is first_try
