@@ -26,7 +26,7 @@ impl By {
 
 impl Object {
     /// Whether it may hold anything, here or at its home, besides its vat's root, which is on no garbage cycle.
-    fn has_edges(&self, vats: &Vats) -> bool {
+    pub(crate) fn has_edges(&self, vats: &Vats) -> bool {
         match &self.kind {
             Kind::Local(local) => {
                 local.maps_hold
@@ -62,8 +62,8 @@ impl Kernel {
         let holds = self.holds_mut(slot).expect("only what exists is held");
         holds.all += 1;
         holds.rooted += u32::from(by == By::Root);
-        if by == By::Root && std::mem::take(&mut holds.suspect) {
-            self.db.suspects.remove(&slot);
+        if by == By::Root && holds.suspect {
+            self.acquit(slot);
         }
     }
 
@@ -111,14 +111,16 @@ impl Kernel {
 
     fn examine(&mut self, slot: Slot) {
         let found = match slot {
-            Slot::Object(id) => {
-                self.db.objects.get(&id).map(|object| (object.holds, object.has_edges(&self.vats)))
-            }
+            Slot::Object(id) => self
+                .db
+                .objects
+                .get(&id)
+                .map(|object| (object.holds, object.has_edges(&self.vats), object.watched)),
             Slot::Promise(id) => (self.db.promises.get(&id))
                 .filter(|promise| matches!(promise.state, PromiseState::Settled(_)))
-                .map(|promise| (promise.holds, !promise.slots().is_empty())),
+                .map(|promise| (promise.holds, !promise.slots().is_empty(), false)),
         };
-        let Some((holds, has_edges)) = found else { return };
+        let Some((holds, has_edges, is_watched)) = found else { return };
         if holds.all > 0 {
             if holds.rooted == 0 && has_edges && !holds.suspect {
                 self.suspect(slot);
@@ -127,10 +129,10 @@ impl Kernel {
         }
         self.cycles.touch(slot);
         if holds.suspect {
-            self.db.suspects.remove(&slot);
+            self.acquit(slot);
         }
         match slot {
-            Slot::Object(id) => self.collect_object(id),
+            Slot::Object(id) => self.collect_object(id, is_watched),
             Slot::Promise(id) => self.collect_promise(id),
         }
     }
@@ -141,12 +143,14 @@ impl Kernel {
         self.forget_relay(promise.relay);
     }
 
-    fn collect_object(&mut self, id: ObjectId) {
+    fn collect_object(&mut self, id: ObjectId, is_watched: bool) {
+        if is_watched && self.end_watches(id, None, self.limits.slice_rows) {
+            // It is examined again in a later slice, until no watch is left.
+            self.db.released.put(id.into(), ());
+            return;
+        }
         let object = self.db.objects.remove(&id).expect("it was just examined");
         self.counters.objects_collected += 1;
-        if object.watched {
-            self.end_watches(id, None, usize::MAX);
-        }
         self.dismantle(id, object.kind);
     }
 }

@@ -1,8 +1,8 @@
 //! Tracing cycles across kernels.
 //!
-//! One kernel, the tracer, asks each kernel on the path directly for its part of a graph, judges the whole, and
-//! acts only on what it owns itself. Nothing about garbage is taken at second hand, so a liar can speak only for its
-//! own holds.
+//! One kernel, the tracer, asks each kernel on the path for its part of a graph, judges the whole, and acts only on
+//! what it owns itself. An answer that comes by way of other kernels counts only where those could have brought about
+//! the same result without lying.
 //! A graph has numbers and edges, but no tag, class, method or body.
 
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,9 @@ pub enum Fact {
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub enum Trace {
-    /// The first pass. `first` begins a trace and ends the tracer's previous one. Each gets one `Found` or `Lost`.
+    /// The first pass. `first` begins a trace and ends the tracer's previous one of that kind, by that route.
+    /// Each gets one `Found` or `Lost`. A `limit` up to 2^18 counts nodes. A greater one counts facts, and asks for
+    /// everything that the receiver's own roots do not reach.
     Explore { id: u64, first: bool, limit: u32, seeds: Vec<Seed> },
     /// With `more`, the tracer asks again.
     Found { id: u64, facts: Vec<Fact>, more: bool },

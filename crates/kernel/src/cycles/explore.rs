@@ -15,19 +15,22 @@ use vatkeep_wire::{
     trace::{Fact, Party, Seed, Trace},
 };
 
-use super::{Quarry, relay::Asker};
+use super::{Quarry, Reach, relay::Asker, rooted::Rooted};
 use crate::{
     Kernel, Lookup,
     objects::{first_map_key, key_slot},
     state::{Decider, Kind, MapKey, ObjectId, PairId, PromiseId, PromiseState, Slot, Stage},
 };
 
-/// The most nodes that one trace may explore in one kernel, and that all traces together may.
-pub(super) const MAX_NODES: usize = 1 << 18;
+/// The most nodes that all traces together may explore in one kernel, whole ones apart.
 const MAX_NODES_IN_ALL: usize = 1 << 19;
+/// How many other kernels' whole traces we take part in at once.
+const MAX_WHOLE_SESSIONS: usize = 2;
 /// Room for more nodes each time that a path comes back from another kernel, however much was explored meanwhile.
 const SPARE_NODES: usize = 1024;
-const SESSION_US: u64 = 30_000_000;
+pub(super) const SESSION_US: u64 = 30_000_000;
+/// As many as fit in one entry.
+const MAX_CHANGED: usize = 1 << 18;
 /// How many facts one slice holds for each row of a job's slice.
 const FACTS_PER_ROW: usize = 8;
 
@@ -42,14 +45,21 @@ pub(super) struct Session {
     tracer: Option<Asker>,
     id: u64,
     quarry: Quarry,
+    reach: Reach,
+    /// How many nodes it may explore.
     limit: usize,
+    /// Only a whole trace marks what our roots reach.
+    rooted: Option<Rooted>,
+    /// What its answers have come to, by [`weight`].
+    said: usize,
     pub expires_us: u64,
     seen: Lookup<Slot, Seen>,
     touched: Vec<Slot>,
     /// Nodes yet to be described. A batch takes the newest first, so that its limit cuts off few whole cycles. A
     /// suspect that is tried alone takes the nearest first, so that nothing large beside its cycle uses up the limit.
     frontier: VecDeque<Slot>,
-    is_alone: bool,
+    /// The nodes at which a whole trace came in.
+    entrances: Vec<Slot>,
     /// Where to go on in large maps, which come last for the same reason.
     maps: Vec<MapKey>,
     holders: BTreeSet<PairId>,
@@ -57,7 +67,15 @@ pub(super) struct Session {
 
 impl Session {
     pub fn comes_by(&self, pair: PairId) -> bool {
-        self.tracer.is_some_and(|(by, _)| by == pair)
+        self.tracer.as_ref().is_some_and(|asker| asker.pair == pair)
+    }
+
+    pub fn has_promise(&self, id: PromiseId) -> bool {
+        self.seen.contains_key(&id.into())
+    }
+
+    fn is_whole(&self) -> bool {
+        matches!(self.reach, Reach::Whole { .. })
     }
 
     #[inline]
@@ -90,6 +108,11 @@ impl Session {
     }
 }
 
+/// What an answer counts for against a whole trace's limit. One with no facts has taken work too.
+pub(super) fn weight(facts: &[Fact]) -> usize {
+    facts.len() + 256
+}
+
 /// Shows that a seed came from a holder of the name, without being the name.
 fn proof(name: Export, trace: u64) -> u64 {
     let mut hasher = SipHasher24::new_with_key(&name.tag.0);
@@ -102,79 +125,120 @@ impl Kernel {
         Party { id: self.identity.id, incarnation: self.identity.incarnation }
     }
 
-    /// Begins our part of a trace, in place of the same tracer's last one.
+    /// Begins our part of a trace, in place of the same tracer's last one for that quarry.
     pub(super) fn begin_session(
         &mut self,
         tracer: Option<Asker>,
         id: u64,
         quarry: Quarry,
-        limit: usize,
+        reach: Reach,
         starts: &[Slot],
     ) {
-        self.cycles.sessions.retain(|session| session.tracer != tracer);
+        let sessions = &mut self.cycles.sessions;
+        sessions.retain(|session| (&session.tracer, session.quarry) != (&tracer, quarry));
+        let is_whole = matches!(reach, Reach::Whole { .. });
+        let whole = sessions.iter().filter(|session| session.is_whole() && session.tracer.is_some());
+        if is_whole && tracer.is_some() && whole.count() == MAX_WHOLE_SESSIONS {
+            return;
+        }
         let mut session = Session {
             tracer,
             id,
             quarry,
-            limit: limit.min(MAX_NODES),
+            reach,
+            limit: reach.nodes(),
+            rooted: is_whole.then(Rooted::new),
+            said: 0,
             expires_us: self.clock.now.steady_us + SESSION_US,
             seen: Lookup::default(),
             touched: Vec::new(),
             frontier: VecDeque::new(),
-            is_alone: limit >= MAX_NODES,
+            entrances: Vec::new(),
             maps: Vec::new(),
             holders: BTreeSet::new(),
         };
         starts.iter().for_each(|slot| session.reach(*slot, &mut Vec::new()));
-        self.cycles.sessions.push(session);
+        sessions.push(session);
     }
 
-    fn take_session(&mut self, tracer: Option<Asker>, id: u64) -> Option<Session> {
-        let place =
-            self.cycles.sessions.iter().position(|session| (session.tracer, session.id) == (tracer, id))?;
+    pub(super) fn take_session(&mut self, tracer: Option<&Asker>, id: u64) -> Option<Session> {
+        let is_it = |session: &Session| (session.tracer.as_ref(), session.id) == (tracer, id);
+        let place = self.cycles.sessions.iter().position(is_it)?;
         Some(self.cycles.sessions.remove(place))
     }
 
     /// Describes one more slice.
-    pub(super) fn explore(&mut self, tracer: Option<Asker>, id: u64, seeds: &[Seed]) -> Trace {
-        let others: usize = self.cycles.sessions.iter().map(|session| session.seen.len()).sum();
-        let room = others < MAX_NODES_IN_ALL && seeds.len() <= super::tracer::MAX_SEEDS;
+    pub(super) fn explore(&mut self, tracer: Option<&Asker>, id: u64, seeds: &[Seed]) -> Trace {
+        let bounded = self.cycles.sessions.iter().filter(|session| !session.is_whole());
+        let nodes: usize = bounded.map(|session| session.seen.len()).sum();
+        let room = nodes < MAX_NODES_IN_ALL && seeds.len() <= super::tracer::MAX_SEEDS;
         let Some(mut session) = self.take_session(tracer, id).filter(|_| room) else {
             return Trace::Lost { id };
         };
-        let (mut facts, limit) = (Vec::new(), FACTS_PER_ROW * self.limits.slice_rows);
+        let mut facts = Vec::new();
         if !seeds.is_empty() {
-            session.limit =
-                session.limit.max((session.seen.len() + SPARE_NODES).min(MAX_NODES + MAX_NODES / 4));
+            let most = Reach::Alone.nodes() + Reach::Alone.nodes() / 4;
+            session.limit = session.limit.max((session.seen.len() + SPARE_NODES).min(most));
         }
         for seed in seeds {
             if let Some(slot) = self.sow(*seed, &session) {
                 facts.push(Fact::Is { seed: *seed, node: slot.number() });
                 session.reach(slot, &mut facts);
+                if session.is_whole() {
+                    session.entrances.push(slot);
+                }
             }
         }
-        let end = facts.len() + limit;
+        let rows = FACTS_PER_ROW * self.limits.slice_rows;
+        match session.rooted.as_mut().filter(|rooted| !rooted.is_done()) {
+            Some(rooted) => self.mark_rooted(rooted, rows),
+            None => self.describe_slice(&mut session, rows, &mut facts),
+        }
+        self.scheduler.spend_rows(facts.len());
+        session.said += weight(&facts);
+        if !self.stays_within_reach(&mut session) {
+            return Trace::Lost { id };
+        }
+        let more = !session.maps.is_empty() || !session.frontier.is_empty();
+        session.expires_us = self.clock.now.steady_us + SESSION_US;
+        self.cycles.sessions.push(session);
+        Trace::Found { id, facts, more }
+    }
+
+    /// If our part is more than a whole trace's tracer can take, we take its place: what it came in by is suspected.
+    fn stays_within_reach(&mut self, session: &mut Session) -> bool {
+        let Reach::Whole { facts: limit } = session.reach else { return true };
+        self.cycles.largest_part = self.cycles.largest_part.max(session.said);
+        if session.tracer.is_none() {
+            return true;
+        }
+        if let Some(rooted) = session.rooted.as_mut().filter(|_| session.said > limit / 2) {
+            rooted.stop();
+        }
+        if session.said > limit {
+            self.released.append(&mut session.entrances);
+        }
+        session.said <= limit
+    }
+
+    fn describe_slice(&mut self, session: &mut Session, count: usize, facts: &mut Vec<Fact>) {
+        let end = facts.len() + count;
         while facts.len() < end {
-            let next =
-                if session.is_alone { session.frontier.pop_front() } else { session.frontier.pop_back() };
+            let next = match session.reach {
+                Reach::Alone => session.frontier.pop_front(),
+                Reach::Batch | Reach::Whole { .. } => session.frontier.pop_back(),
+            };
             match (next, session.quarry) {
-                (Some(slot), Quarry::Garbage) => self.describe_holder_node(&mut session, slot, &mut facts),
-                (Some(Slot::Promise(id)), Quarry::Deadlock) => {
-                    self.describe_wait(&mut session, id, &mut facts)
-                }
+                (Some(slot), Quarry::Garbage) => self.describe_holder_node(session, slot, facts),
+                (Some(Slot::Promise(id)), Quarry::Deadlock) => self.describe_wait(session, id, facts),
                 _ => {
                     if let Some(from) = session.maps.pop() {
-                        self.describe_maps(&mut session, from, &mut facts);
+                        self.describe_maps(session, from, facts);
                     }
                     break;
                 }
             }
         }
-        self.scheduler.spend_rows(facts.len());
-        let more = !session.maps.is_empty() || !session.frontier.is_empty();
-        session.expires_us = self.clock.now.steady_us + SESSION_US;
-        self.cycles.sessions.push(session);
-        Trace::Found { id, facts, more }
     }
 
     fn sow(&mut self, seed: Seed, session: &Session) -> Option<Slot> {
@@ -202,7 +266,7 @@ impl Kernel {
     }
 
     fn describe_holder_node(&mut self, session: &mut Session, slot: Slot, facts: &mut Vec<Fact>) {
-        if self.is_anchored(slot) {
+        if self.is_anchored(slot) || session.rooted.as_ref().is_some_and(|rooted| rooted.has(slot)) {
             return session.anchor(slot, facts);
         }
         let node = slot.number();
@@ -315,16 +379,20 @@ impl Kernel {
     }
 
     /// The second pass. It ends our part of the trace.
-    pub(super) fn confirm(&mut self, tracer: Option<Asker>, id: u64) -> Trace {
-        let Some(session) = self.take_session(tracer, id) else { return Trace::Lost { id } };
+    pub(super) fn confirm(&mut self, tracer: Option<&Asker>, id: u64) -> Trace {
+        self.take_session(tracer, id).map_or(Trace::Lost { id }, |session| self.changes(&session))
+    }
+
+    pub(super) fn changes(&mut self, session: &Session) -> Trace {
         self.scheduler.spend_rows(session.touched.len());
-        let changed = session
-            .touched
-            .into_iter()
-            .filter(|slot| !(session.seen[slot].anchored && self.is_anchored(*slot)));
-        let changed = changed.map(Slot::number).collect();
+        let touched = session.touched.iter().copied();
+        let changed = touched.filter(|slot| !(session.seen[slot].anchored && self.is_anchored(*slot)));
+        let changed: Vec<_> = changed.map(Slot::number).collect();
+        if changed.len() > MAX_CHANGED && session.tracer.is_some() {
+            return Trace::Lost { id: session.id };
+        }
         let received =
             session.holders.iter().map(|pair| (self.peers[*pair].party(), self.peers[*pair].row.received));
-        Trace::Confirmed { id, changed, received: received.collect() }
+        Trace::Confirmed { id: session.id, changed, received: received.collect() }
     }
 }

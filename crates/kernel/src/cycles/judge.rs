@@ -1,4 +1,4 @@
-//! Judging a trace's graph. Each kernel is believed only about its own nodes.
+//! Judging a trace's graph. Each member is believed only about its own nodes.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,7 @@ use petgraph::{
 };
 use vatkeep_wire::trace::{Fact, Party, Seed};
 
+use super::members::{Members, Place, US};
 use crate::Lookup;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -30,7 +31,7 @@ enum Shape {
 }
 
 struct Node {
-    party: Party,
+    member: Place,
     number: u64,
     shape: Shape,
     /// Edges into it from its own kernel.
@@ -49,87 +50,78 @@ struct Remote {
 #[derive(Default)]
 pub(super) struct Graph {
     graph: DiGraph<Node, ()>,
-    indices: Lookup<(Party, u64), NodeIndex>,
-    seeds: Lookup<(Party, Seed), NodeIndex>,
+    indices: Lookup<(Place, u64), NodeIndex>,
+    seeds: Lookup<(Place, Seed), NodeIndex>,
     remotes: Vec<Remote>,
     /// A node, its importer and its last mention.
     exports: Vec<(NodeIndex, Party, u64)>,
-    /// For each kernel that made the second pass, how far it had taken its importers' streams.
-    confirmed: BTreeMap<Party, BTreeMap<Party, u64>>,
+    /// For each member that made the second pass, how far it had taken its importers' streams.
+    confirmed: BTreeMap<Place, BTreeMap<Party, u64>>,
 }
 
 impl Graph {
-    fn node(&mut self, party: Party, number: u64) -> NodeIndex {
+    fn node(&mut self, member: Place, number: u64) -> NodeIndex {
         let new = || {
             self.graph.add_node(Node {
-                party,
+                member,
                 number,
                 shape: Shape::default(),
                 local_holds: 0,
                 changed: false,
             })
         };
-        *self.indices.entry((party, number)).or_insert_with(new)
+        *self.indices.entry((member, number)).or_insert_with(new)
     }
 
-    fn shape(&mut self, party: Party, number: u64, shape: Shape) {
-        let node = self.node(party, number);
+    fn shape(&mut self, member: Place, number: u64, shape: Shape) {
+        let node = self.node(member, number);
         self.graph[node].shape = shape;
     }
 
-    pub fn add(&mut self, party: Party, fact: Fact) {
+    pub fn add(&mut self, member: Place, fact: Fact) {
         match fact {
             Fact::Is { seed, node } => {
-                let node = self.node(party, node);
-                self.seeds.insert((party, seed), node);
+                let node = self.node(member, node);
+                self.seeds.insert((member, seed), node);
             }
-            Fact::Held { node, holds } => self.shape(party, node, Shape::Held(holds)),
-            Fact::Anchored { node } => self.shape(party, node, Shape::Anchored),
-            Fact::Waits { node, any } => self.shape(party, node, Shape::Waits { any }),
+            Fact::Held { node, holds } => self.shape(member, node, Shape::Held(holds)),
+            Fact::Anchored { node } => self.shape(member, node, Shape::Anchored),
+            Fact::Waits { node, any } => self.shape(member, node, Shape::Waits { any }),
             Fact::Edge { from, to } => {
-                let (from, to) = (self.node(party, from), self.node(party, to));
+                let (from, to) = (self.node(member, from), self.node(member, to));
                 self.graph.add_edge(from, to, ());
                 self.graph[to].local_holds += 1;
             }
             Fact::Exported { node, holder, mention } => {
-                let node = self.node(party, node);
+                let node = self.node(member, node);
                 self.exports.push((node, holder, mention));
             }
-            // A kernel can speak only of what is owed to itself.
-            Fact::Remote { seed: Seed::Promise { asker, .. }, .. } if asker != party => {}
             Fact::Remote { node, home, seed, sent, received } => {
-                let node = self.node(party, node);
+                let node = self.node(member, node);
                 self.remotes.push(Remote { node, home, seed, sent, received });
             }
             Fact::Truncated => {}
         }
     }
 
-    pub fn confirm(&mut self, party: Party, changed: &[u64], received: Vec<(Party, u64)>) {
+    pub fn confirm(&mut self, member: Place, changed: &[u64], received: Vec<(Party, u64)>) {
         for number in changed {
-            if let Some(node) = self.indices.get(&(party, *number)) {
+            if let Some(node) = self.indices.get(&(member, *number)) {
                 self.graph[*node].changed = true;
             }
         }
-        self.confirmed.insert(party, received.into_iter().collect());
+        self.confirmed.insert(member, received.into_iter().collect());
     }
 
     /// Whether the node may not be as it was described.
     fn is_doubtful(&self, node: NodeIndex) -> bool {
         let node = &self.graph[node];
-        node.changed || node.shape == Shape::Undescribed || !self.confirmed.contains_key(&node.party)
+        node.changed || node.shape == Shape::Undescribed || !self.confirmed.contains_key(&node.member)
     }
 
-    /// Adds the edges between kernels. Returns each remote's far end, where its home named one.
-    fn join(&mut self) -> Vec<Option<NodeIndex>> {
-        let ends: Vec<_> =
-            self.remotes.iter().map(|remote| self.seeds.get(&(remote.home, remote.seed)).copied()).collect();
-        for (remote, end) in self.remotes.iter().zip(&ends) {
-            if let Some(end) = end {
-                self.graph.add_edge(remote.node, *end, ());
-            }
-        }
-        ends
+    /// The node that a remote stands for, as this member of its home has it.
+    fn end(&self, remote: &Remote, home: Place) -> Option<NodeIndex> {
+        self.seeds.get(&(home, remote.seed)).copied()
     }
 
     /// Marks everything that can be reached from `starts` in one direction.
@@ -143,16 +135,27 @@ impl Graph {
         reached
     }
 
-    /// The fate of each of `us`'s nodes.
-    pub fn judge_garbage(mut self, us: Party) -> BTreeMap<u64, Fate> {
-        let ends = self.join();
+    /// The number and fate of each of our own nodes, in order.
+    pub fn judge_garbage(mut self, members: &Members) -> Vec<(u64, Fate)> {
         let mut doubts: Vec<_> = self.graph.node_indices().filter(|node| self.is_doubtful(*node)).collect();
         let mut importers = Lookup::default();
-        for (remote, end) in self.remotes.iter().zip(ends) {
-            match end {
-                Some(end) => drop(importers.insert((end, self.graph[remote.node].party), remote)),
-                None if !self.confirmed.contains_key(&remote.home) => doubts.push(remote.node),
-                None => {}
+        for remote in &self.remotes {
+            let member = self.graph[remote.node].member;
+            let holder = members.all[member].party;
+            let home = members.spokesman(member, remote.home);
+            if home.is_none_or(|home| self.end(remote, home).is_none() && !self.confirmed.contains_key(&home))
+            {
+                doubts.push(remote.node);
+            }
+            for &home in members.of(remote.home) {
+                let Some(end) = self.end(remote, home) else { continue };
+                let spokesman = members.spokesman(home, holder);
+                if spokesman.is_none_or(|spokesman| spokesman == member) {
+                    self.graph.add_edge(remote.node, end, ());
+                }
+                if spokesman == Some(member) {
+                    importers.insert((end, holder), remote);
+                }
             }
         }
         let held_from_outside =
@@ -165,7 +168,7 @@ impl Graph {
                 continue;
             };
             // A reference may be in flight from the home, or a use of it to the home.
-            let taken = self.confirmed.get(&self.graph[node].party).and_then(|taken| taken.get(&holder));
+            let taken = self.confirmed.get(&self.graph[node].member).and_then(|taken| taken.get(&holder));
             if mention > remote.received || taken.is_none_or(|taken| *taken < remote.sent) {
                 doubts.extend([node, remote.node]);
             }
@@ -174,18 +177,28 @@ impl Graph {
         // What a doubtful node leads to may be alive. What leads to one may be on a cycle that we have not seen whole.
         let (maybe_alive, maybe_on_cycle) =
             (self.spread(&doubts, Direction::Outgoing), self.spread(&doubts, Direction::Incoming));
+        // Where a kernel has answered twice, a cycle may run through one copy and its doubt lie in the other.
+        let is_split = self.confirmed.keys().any(|place| members.all[*place].route.len() > 1);
+        let is_unsure = is_split && (!doubts.is_empty() || self.confirmed.len() < members.all.len());
         let fate = |index: usize| match (alive[index], maybe_alive[index], maybe_on_cycle[index]) {
-            (true, _, false) => Fate::Alive,
+            (true, _, false) if !is_unsure => Fate::Alive,
             (false, false, _) => Fate::Garbage,
             _ => Fate::Doubtful,
         };
-        let ours = self.graph.node_indices().filter(|node| self.graph[*node].party == us);
-        ours.map(|node| (self.graph[node].number, fate(node.index()))).collect()
+        let ours = self.graph.node_indices().filter(|node| self.graph[*node].member == US);
+        let mut fates: Vec<_> = ours.map(|node| (self.graph[node].number, fate(node.index()))).collect();
+        fates.sort_unstable_by_key(|(number, _)| *number);
+        fates
     }
 
-    /// Each of `us`'s promises that is on a cycle, and whether it could not settle even if all outside the cycle did.
-    pub fn deadlocked(mut self, us: Party) -> BTreeMap<u64, bool> {
-        self.join();
+    /// Each of our own promises that is on a cycle, and whether it could not settle even if all outside the cycle did.
+    pub fn deadlocked(mut self, members: &Members) -> BTreeMap<u64, bool> {
+        for remote in &self.remotes {
+            let home = members.spokesman(self.graph[remote.node].member, remote.home);
+            if let Some(end) = home.and_then(|home| self.end(remote, home)) {
+                self.graph.add_edge(remote.node, end, ());
+            }
+        }
         let mut component = vec![0; self.graph.node_count()];
         for (number, nodes) in kosaraju_scc(&self.graph).into_iter().enumerate() {
             nodes.into_iter().for_each(|node| component[node.index()] = number);
@@ -218,7 +231,7 @@ impl Graph {
         }
         let is_on_cycle = |node| self.graph.neighbors(node).any(|other| together(node, other));
         let ours =
-            self.graph.node_indices().filter(|node| self.graph[*node].party == us && is_on_cycle(*node));
+            self.graph.node_indices().filter(|node| self.graph[*node].member == US && is_on_cycle(*node));
         ours.map(|node| (self.graph[node].number, needed[node.index()] > 0)).collect()
     }
 }

@@ -7,7 +7,9 @@
 
 mod explore;
 mod judge;
+mod members;
 mod relay;
+mod rooted;
 mod rounds;
 mod tracer;
 
@@ -20,15 +22,53 @@ enum Quarry {
     Deadlock,
 }
 
+/// How far a trace goes in each kernel. A suspect that one leaves undecided for lack of room is tried with the next.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+enum Reach {
+    Batch,
+    /// One suspect.
+    Alone,
+    /// One suspect, and all that it leads to and no local root does. The tracer takes this many facts from each peer.
+    Whole {
+        facts: usize,
+    },
+}
+
+impl Reach {
+    fn nodes(self) -> usize {
+        match self {
+            Self::Batch => 1 << 16,
+            Self::Alone => 1 << 18,
+            Self::Whole { .. } => usize::MAX,
+        }
+    }
+
+    /// As a question states it.
+    fn limit(self) -> u32 {
+        let limit = if let Self::Whole { facts } = self { facts } else { self.nodes() };
+        limit.try_into().unwrap_or(u32::MAX)
+    }
+}
+
+impl From<u32> for Reach {
+    fn from(limit: u32) -> Self {
+        let mut bounded = [Self::Batch, Self::Alone].into_iter();
+        bounded.find(|reach| limit <= reach.limit()).unwrap_or(Self::Whole { facts: limit as usize })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Cycles {
-    /// Our parts of traces: at most one for each tracer.
+    /// Our parts of traces: at most one for each tracer, route and quarry.
     sessions: Vec<explore::Session>,
-    /// The trace that we are running.
-    trace: Option<tracer::Tracer>,
+    /// The traces that we are running, one for each quarry, so that a long search for garbage holds up no promise.
+    traces: [Option<tracer::Tracer>; 2],
     rounds: rounds::Rounds,
-    /// A suspect whose batch was too large to explore, to be tried alone.
-    alone: Option<Slot>,
+    /// A suspect to try again, with a longer reach.
+    retry: Option<(Slot, Reach)>,
+    /// The most that we have said in one whole trace. No peer can raise it past what our own store holds, so it
+    /// bounds what we take from each of them.
+    largest_part: usize,
     /// Our objects and promises that were found to be garbage, and have yet to be emptied.
     condemned: Vec<Slot>,
 }
@@ -50,7 +90,7 @@ impl Kernel {
         self.db.suspects.create(slot, self.clock.uptime_ms());
     }
 
-    fn acquit(&mut self, slot: Slot) {
+    pub(crate) fn acquit(&mut self, slot: Slot) {
         if self.db.suspects.remove(&slot).is_some() {
             self.holds_mut(slot).expect("a suspect exists").suspect = false;
         }
@@ -66,26 +106,26 @@ impl Kernel {
 
     pub(crate) fn next_trace_us(&self) -> Option<u64> {
         let cycles = &self.cycles;
-        let own = match &cycles.trace {
-            _ if !cycles.condemned.is_empty() => Some(0),
-            Some(trace) => Some(trace.due_us()),
-            None => self.next_pile().map(|(due_us, _)| due_us),
-        };
-        own.into_iter().chain(cycles.sessions.iter().map(|session| session.expires_us)).min()
+        let own = [(!cycles.condemned.is_empty()).then_some(0), self.next_pile().map(|(due_us, _)| due_us)];
+        let running = cycles.traces.iter().flatten().map(tracer::Tracer::due_us);
+        let sessions = cycles.sessions.iter().map(|session| session.expires_us);
+        own.into_iter().flatten().chain(running).chain(sessions).min()
     }
 
     pub(crate) fn advance_trace(&mut self) -> bool {
         let now = self.clock.now.steady_us;
         self.cycles.sessions.retain(|session| session.expires_us > now);
-        if !self.cycles.condemned.is_empty() {
-            self.empty_condemned();
+        if self.advance_tracer(Quarry::Deadlock) {
             return true;
         }
-        if self.cycles.trace.is_some() {
-            return self.advance_tracer();
+        if let Some((_, pile)) = self.next_pile().filter(|(due_us, _)| *due_us <= now) {
+            self.begin_trace(pile);
+        } else if self.cycles.condemned.is_empty() {
+            return self.advance_tracer(Quarry::Garbage);
+        } else {
+            self.empty_condemned();
         }
-        let due = self.next_pile().filter(|(due_us, _)| *due_us <= now);
-        due.map(|(_, pile)| self.begin_trace(pile)).is_some()
+        true
     }
 
     /// Breaks our own part of a garbage cycle. Ordinary counting and drops do the rest.

@@ -1,8 +1,7 @@
 //! Carrying a trace's questions and answers, directly or through other kernels.
 //!
-//! A promise cycle needs only the links that it runs along, so a tracer that cannot reach a kernel asks by way of
-//! those that led to it. They could forge its answers, so it is believed only about promises that are reached through
-//! them, which they could hold up anyway. Traces for garbage are never relayed.
+//! A cycle needs only the links that it runs along, so neither does its trace. [`super::members`] says how far a
+//! relayed answer is believed.
 
 use vatkeep_wire::{
     Entry,
@@ -16,13 +15,25 @@ use crate::{
 };
 
 pub(super) const MAX_RELAYS: usize = 64;
-/// How many other kernels' traces one peer may relay to us at once.
-const MAX_RELAYED_SESSIONS: usize = 16;
+/// How many traces one peer may relay to us at once.
+const MAX_RELAYED_SESSIONS: usize = 64;
+/// A peer with more entries than this waiting for it would not answer in time.
+const MAX_BACKLOG: u64 = 200_000;
 
-/// The pair that a trace's questions come by and, if that peer only relays them, the kernel that asks.
-pub(super) type Asker = (PairId, Option<Party>);
+/// The way back to a tracer: the pair that its questions come by, and the kernels beyond that, itself last.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Asker {
+    pub pair: PairId,
+    pub beyond: Vec<Party>,
+}
 
 impl Kernel {
+    /// Whether an answer could come in time. A peer that is away is sent one entry, which has it dialled.
+    pub(super) fn can_ask(&self, pair: PairId) -> bool {
+        let pair = &self.peers[pair];
+        pair.outbox().entries <= if pair.link.is_some() { MAX_BACKLOG } else { 0 }
+    }
+
     /// Sends to the pair's peer, which passes it on along `ahead`.
     pub(super) fn send_trace(&mut self, pair: PairId, ahead: Vec<Party>, trace: Trace) {
         match ahead.is_empty() {
@@ -36,35 +47,41 @@ impl Kernel {
         if ahead.len() + behind.len() > MAX_RELAYS {
             return;
         }
-        if let Some((next, ahead)) = ahead.split_first() {
-            let load = Load { entries: 1, bytes: 0 };
-            let is_open = |onward: &PairId| {
-                self.peers[*onward].link.is_some() && self.outbox_has_room(*onward, load, load)
-            };
-            if let Some(onward) = self.peers.find(*next).filter(is_open) {
-                behind.push(self.peers[pair].party());
-                self.send(onward, &Entry::Relay { ahead: ahead.to_vec(), behind, trace });
-            }
-            return;
+        if !ahead.is_empty() {
+            return self.relay(pair, ahead, behind, trace);
         }
-        let asker = (pair, behind.first().copied());
         behind.reverse();
+        let asker = Asker { pair, beyond: behind };
         let answer = match trace {
             Trace::Explore { id, first, limit, seeds } => {
-                let is_for_promises = matches!(seeds.first(), Some(Seed::Promise { .. }));
                 let relayed = self.cycles.sessions.iter().filter(|session| session.comes_by(pair)).count();
-                if first && (behind.is_empty() || is_for_promises && relayed < MAX_RELAYED_SESSIONS) {
+                if first && (asker.beyond.is_empty() || relayed < MAX_RELAYED_SESSIONS) {
+                    let is_for_promises = matches!(seeds.first(), Some(Seed::Promise { .. }));
                     let quarry = if is_for_promises { Quarry::Deadlock } else { Quarry::Garbage };
-                    self.begin_session(Some(asker), id, quarry, limit as usize, &[]);
+                    self.begin_session(Some(asker.clone()), id, quarry, limit.into(), &[]);
                 }
-                self.explore(Some(asker), id, &seeds)
+                self.explore(Some(&asker), id, &seeds)
             }
-            Trace::Confirm { id } => self.confirm(Some(asker), id),
+            Trace::Confirm { id } => self.confirm(Some(&asker), id),
             answer => {
-                behind.insert(0, self.peers[pair].party());
-                return self.hear_answer(&behind, answer);
+                let route = [&[self.peers[pair].party()][..], &asker.beyond].concat();
+                return self.hear_answer(&route, answer);
             }
         };
-        self.send_trace(pair, behind, answer);
+        self.send_trace(pair, asker.beyond, answer);
+    }
+
+    fn relay(&mut self, pair: PairId, ahead: &[Party], mut behind: Vec<Party>, trace: Trace) {
+        let load = Load { entries: 1, bytes: 0 };
+        let is_open = |onward: &PairId| self.can_ask(*onward) && self.outbox_has_room(*onward, load, load);
+        if let Some(onward) = self.peers.find(ahead[0]).filter(is_open) {
+            behind.push(self.peers[pair].party());
+            self.send(onward, &Entry::Relay { ahead: ahead[1..].to_vec(), behind, trace });
+        } else if let Trace::Explore { id, .. } | Trace::Confirm { id } = trace {
+            // Answered for the kernel that cannot be reached, so that the tracer does not wait for it.
+            behind.reverse();
+            let unreached = ahead.iter().rev().copied().collect();
+            self.send(pair, &Entry::Relay { ahead: behind, behind: unreached, trace: Trace::Lost { id } });
+        }
     }
 }

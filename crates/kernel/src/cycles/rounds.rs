@@ -21,6 +21,10 @@ const MAX_NEW_WAITS: usize = 1 << 19;
 /// The round that is under way, and one whole one.
 const HURRIED_ROUNDS: u8 = 2;
 
+pub(super) fn rest_us(rows: usize, is_short: bool) -> u64 {
+    rows as u64 * ROW_NS * if is_short { SHORT_REST } else { LONG_REST } / 1000
+}
+
 /// Where a trace's suspects come from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Pile {
@@ -42,6 +46,8 @@ pub(super) struct Rounds {
     /// Each with the time from which it is old enough to trace.
     new_waits: VecDeque<(u64, PromiseId)>,
     hurried_rounds: u8,
+    /// When a whole trace may next begin. They rest apart, so that one does not hold up the batches for hours.
+    pub whole_due_us: u64,
     /// A trace of waiters has gone without a peer that was away.
     pub has_missed_a_peer: bool,
 }
@@ -53,6 +59,7 @@ impl Default for Rounds {
             cursors: [Slot::FIRST; 3],
             new_waits: VecDeque::new(),
             hurried_rounds: HURRIED_ROUNDS,
+            whole_due_us: 0,
             has_missed_a_peer: false,
         }
     }
@@ -77,16 +84,16 @@ impl Kernel {
         }
     }
 
-    /// The pile that is due first, and when.
+    /// The pile that is due first, and when, of those whose last trace is over.
     pub(super) fn next_pile(&self) -> Option<(u64, Pile)> {
         let Rounds { due_us, new_waits, .. } = &self.cycles.rounds;
         let piles = [
             (new_waits.front().map(|(ripe_us, _)| *ripe_us), Pile::NewWaits),
             ((!self.db.waiters.is_empty()).then_some(0), Pile::Waiters),
-            ((!self.db.suspects.is_empty()).then_some(0), Pile::Garbage),
+            ((!self.db.suspects.is_empty() && self.cycles.condemned.is_empty()).then_some(0), Pile::Garbage),
         ];
-        let due =
-            piles.into_iter().filter_map(|(ripe_us, pile)| Some((ripe_us?.max(due_us[pile as usize]), pile)));
+        let free = piles.into_iter().filter(|(_, pile)| self.cycles.traces[pile.quarry() as usize].is_none());
+        let due = free.filter_map(|(ripe_us, pile)| Some((ripe_us?.max(due_us[pile as usize]), pile)));
         due.min_by_key(|(at_us, _)| *at_us)
     }
 
@@ -117,7 +124,7 @@ impl Kernel {
             next.is_some()
         };
         let rest_us = match has_more {
-            true => SHORT_REST * ROW_NS * limit as u64 / 1000,
+            true => rest_us(limit, true),
             false => wait_ms.saturating_mul(1000).max(1000),
         };
         rounds.due_us[pile as usize] = now_us.saturating_add(rest_us);
@@ -129,9 +136,7 @@ impl Kernel {
     pub(super) fn rest_pile(&mut self, pile: Pile, rows: usize, was_fruitful: bool) {
         let rounds = &mut self.cycles.rounds;
         let is_urgent = pile == Pile::NewWaits || pile == Pile::Waiters && rounds.hurried_rounds > 0;
-        let rest_us =
-            rows as u64 * ROW_NS * if was_fruitful || is_urgent { SHORT_REST } else { LONG_REST } / 1000;
         let due_us = &mut rounds.due_us[pile as usize];
-        *due_us = (*due_us).max(self.clock.now.steady_us + rest_us);
+        *due_us = (*due_us).max(self.clock.now.steady_us + rest_us(rows, was_fruitful || is_urgent));
     }
 }

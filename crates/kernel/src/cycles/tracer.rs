@@ -6,74 +6,39 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{
-    Entry,
-    trace::{Fact, Party, Seed, Trace},
-};
+use vatkeep_wire::trace::{Fact, Party, Seed, Trace};
 
 use super::{
-    Quarry,
-    explore::MAX_NODES,
+    Quarry, Reach,
+    explore::{SESSION_US, Session, weight},
     judge::{Fate, Graph},
-    relay::MAX_RELAYS,
-    rounds::Pile,
+    members::{Member, Members, Part, Place, US},
+    rounds::{Pile, rest_us},
 };
 use crate::{
     Kernel,
-    state::{Decider, PairId, PromiseId, Slot},
+    state::{Decider, ObjectId, PairId, PromiseId, Slot},
 };
 
 pub(super) const MAX_SEEDS: usize = 4096;
+/// The most that a trace takes in all or, if it is whole, the least that it takes from each peer.
 const MAX_FACTS: usize = 1 << 21;
-const BATCH_NODES: usize = 1 << 16;
 const ANSWER_US: u64 = 5_000_000;
-/// A peer with more entries than this waiting for it would not answer in time.
-const MAX_BACKLOG: u64 = 200_000;
-/// A route shorter than this is quicker than finding out that a dial will not work.
-const SHORT_ROUTE: usize = 16;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Part {
-    /// Not asked yet.
-    New,
-    /// Has more to describe.
-    More,
-    Asked {
-        until_us: u64,
-    },
-    Described,
-    Confirmed,
-    Silent,
-}
-
-struct Member {
-    /// The kernels that a question passes to get to it, itself last. Empty for ourselves.
-    route: Vec<Party>,
-    /// The pair with the first of them, if that can be asked.
-    pair: Option<PairId>,
-    part: Part,
-    seeds: Vec<Seed>,
-}
 
 pub(super) struct Tracer {
     id: u64,
     pile: Pile,
     suspects: Vec<Slot>,
-    limit: usize,
-    members: BTreeMap<Party, Member>,
-    sown: BTreeSet<(Party, Seed)>,
+    reach: Reach,
+    members: Members,
+    /// A member, and a kernel that it exports to.
+    holders: BTreeSet<(Place, Party)>,
     graph: Graph,
     facts: usize,
+    /// What has come by each pair, if the trace is whole.
+    taken: BTreeMap<PairId, usize>,
     truncated: bool,
-    /// A path led to a kernel that was already being asked by way of others.
-    is_misrouted: bool,
     confirming: bool,
-}
-
-impl Member {
-    fn needs_asking(&self) -> bool {
-        matches!(self.part, Part::New | Part::More) || self.part == Part::Described && !self.seeds.is_empty()
-    }
 }
 
 impl Tracer {
@@ -83,15 +48,35 @@ impl Tracer {
             Part::Asked { until_us } => Some(until_us),
             _ => member.needs_asking().then_some(0),
         };
-        self.members.values().filter_map(until).min().unwrap_or(0)
+        self.members.all.iter().filter_map(until).min().unwrap_or(0)
+    }
+
+    /// An older kernel keeps one session for routes that end alike, and must not take two members for one. It relays
+    /// no trace for garbage, whose seeds need a single ID.
+    fn id_at(&self, place: Place) -> u64 {
+        if self.pile == Pile::Garbage { self.id } else { self.id.wrapping_add(place as u64) }
+    }
+
+    fn has_room_for(&mut self, place: Place, facts: &[Fact]) -> bool {
+        match (self.reach, self.members.all[place].pair) {
+            (Reach::Whole { .. }, None) => true,
+            (Reach::Whole { facts: limit }, Some(pair)) => {
+                let taken = self.taken.entry(pair).or_default();
+                *taken += weight(facts);
+                *taken <= 2 * limit
+            }
+            _ => self.facts + facts.len() < MAX_FACTS,
+        }
     }
 }
 
 impl Kernel {
     pub(super) fn begin_trace(&mut self, pile: Pile) {
         let quarry = pile.quarry();
-        let alone = self.cycles.alone.take_if(|_| quarry == Quarry::Garbage);
-        let mut suspects = alone.map_or_else(|| self.next_suspects(pile), |slot| vec![slot]);
+        let (mut suspects, reach) = match self.cycles.retry.take_if(|_| quarry == Quarry::Garbage) {
+            Some((slot, reach)) => (vec![slot], reach),
+            None => (self.next_suspects(pile), Reach::Batch),
+        };
         let looked_at = suspects.len();
         if quarry == Quarry::Garbage {
             suspects.retain(|slot| {
@@ -105,118 +90,110 @@ impl Kernel {
             // Acquitting on sight finds no garbage either.
             return self.rest_pile(pile, looked_at, false);
         }
-        let (id, limit) = (self.secrets.random(), if alone.is_some() { MAX_NODES } else { BATCH_NODES });
-        self.begin_session(None, id, quarry, limit, &suspects);
-        self.cycles.trace = Some(Tracer {
+        let id = self.secrets.random();
+        self.begin_session(None, id, quarry, reach, &suspects);
+        self.cycles.traces[quarry as usize] = Some(Tracer {
             id,
             pile,
             suspects,
-            limit,
-            members: [(
-                self.own_party(),
-                Member { route: Vec::new(), pair: None, part: Part::More, seeds: Vec::new() },
-            )]
-            .into(),
-            sown: BTreeSet::new(),
+            reach,
+            members: Members::new(self.own_party()),
+            holders: BTreeSet::new(),
             graph: Graph::default(),
             facts: 0,
+            taken: BTreeMap::new(),
             truncated: false,
-            is_misrouted: false,
             confirming: false,
         });
     }
 
-    pub(super) fn advance_tracer(&mut self) -> bool {
+    /// Returns false if there is no such trace, or it is waiting for answers.
+    pub(super) fn advance_tracer(&mut self, quarry: Quarry) -> bool {
         let now = self.clock.now.steady_us;
-        let trace = self.cycles.trace.as_mut().expect("the caller checked");
-        for member in trace.members.values_mut() {
-            if matches!(member.part, Part::Asked { until_us } if until_us <= now) {
-                member.part = Part::Silent;
-            }
+        let Some(mut trace) = self.cycles.traces[quarry as usize].take() else { return false };
+        for member in &mut trace.members.all {
+            member.part = match member.part {
+                Part::Asked { until_us } if until_us <= now => Part::Silent,
+                // It would forget the trace while it waited for the others.
+                Part::Described { at_us } if !trace.confirming && at_us + SESSION_US / 2 <= now => Part::More,
+                part => part,
+            };
         }
+        let members = &trace.members.all;
+        let is_waiting = members.iter().any(|member| matches!(member.part, Part::Asked { .. }));
         // Peers first, so that they work while we do.
-        let askable = trace.members.iter().filter(|(_, member)| member.needs_asking());
-        if let Some((&party, _)) = askable.max_by_key(|(_, member)| member.pair) {
-            self.ask(party);
-        } else if trace.members.values().any(|member| matches!(member.part, Part::Asked { .. })) {
-            return false;
-        } else if std::mem::replace(&mut trace.confirming, true) {
-            self.finish_trace();
-        } else {
-            let described = trace.members.values_mut().filter(|member| member.part == Part::Described);
-            let asked = described.filter_map(|member| {
-                let pair = member.pair?;
-                member.part = Part::Asked { until_us: now + ANSWER_US };
-                Some((pair, member.route[1..].to_vec()))
-            });
-            let (asked, id): (Vec<_>, _) = (asked.collect(), trace.id);
-            for (pair, ahead) in asked {
-                self.send_trace(pair, ahead, Trace::Confirm { id });
+        let next = members.iter().rposition(Member::needs_asking).filter(|_| !trace.confirming);
+        match next {
+            Some(place) => self.ask(&mut trace, place),
+            None if is_waiting => {}
+            None if trace.confirming => {
+                self.finish_trace(trace);
+                return true;
             }
+            None => self.end_first_pass(&mut trace),
         }
-        true
+        self.cycles.traces[quarry as usize] = Some(trace);
+        next.is_some() || !is_waiting
     }
 
-    fn ask(&mut self, party: Party) {
+    fn ask(&mut self, trace: &mut Tracer, place: Place) {
         let until_us = self.clock.now.steady_us + ANSWER_US;
-        let trace = self.cycles.trace.as_mut().expect("a trace is running");
-        let (id, limit) = (trace.id, trace.limit as u32);
-        let member = trace.members.get_mut(&party).expect("it is a member");
+        let (id, limit, member) = (trace.id_at(place), trace.reach.limit(), &mut trace.members.all[place]);
         let first = std::mem::replace(&mut member.part, Part::Asked { until_us }) == Part::New;
-        let seeds = member.seeds.split_off(member.seeds.len().saturating_sub(MAX_SEEDS));
+        let seeds = member.unsent.split_off(member.unsent.len().saturating_sub(MAX_SEEDS));
         if let Some(pair) = member.pair {
-            let ahead = member.route[1..].to_vec();
-            self.send_trace(pair, ahead, Trace::Explore { id, first, limit, seeds });
+            self.send_trace(pair, member.route[1..].to_vec(), Trace::Explore { id, first, limit, seeds });
         } else {
             let answer = self.explore(None, id, &seeds);
-            self.hear_answer(&[], answer);
+            self.take_answer(trace, US, answer);
         }
     }
 
-    /// A new member, silent from the start if its answer could not come in time.
-    fn enlist(&mut self, party: Party, named_by: &Member, quarry: Quarry) -> Member {
-        let direct = self.pair_with(party, named_by.pair).ok().filter(|pair| {
-            let pair = &self.peers[*pair];
-            pair.outbox().entries <= if pair.link.is_some() { MAX_BACKLOG } else { 0 }
-        });
-        let may_relay = quarry == Quarry::Deadlock && named_by.route.len() <= MAX_RELAYS;
-        let is_connected = direct.is_some_and(|pair| self.peers[pair].link.is_some());
-        let is_better = direct.is_none() || !is_connected && (1..SHORT_ROUTE).contains(&named_by.route.len());
-        let (route, pair) = if may_relay && is_better {
-            // This has it dialled, for the next trace.
-            if let Some(pair) = direct {
-                self.send(pair, &Entry::Ping);
+    /// Begins the second pass, unless a holder on the path has yet to be asked by a route that can be believed.
+    fn end_first_pass(&mut self, trace: &mut Tracer) {
+        for &(member, holder) in &trace.holders {
+            if !trace.members.of(holder).is_empty() {
+                self.enlist(&mut trace.members, member, holder, Quarry::Garbage);
             }
-            ([&named_by.route[..], &[party]].concat(), named_by.pair)
-        } else {
-            (vec![party], direct)
-        };
-        Member { route, pair, part: if pair.is_some() { Part::New } else { Part::Silent }, seeds: Vec::new() }
+        }
+        trace.confirming = !trace.members.all.iter().any(Member::needs_asking);
+        for place in (0..trace.members.all.len()).filter(|_| trace.confirming) {
+            let (id, member) = (trace.id_at(place), &mut trace.members.all[place]);
+            if let (Part::Described { .. }, Some(pair)) = (member.part, member.pair) {
+                member.part = Part::Asked { until_us: self.clock.now.steady_us + ANSWER_US };
+                self.send_trace(pair, member.route[1..].to_vec(), Trace::Confirm { id });
+            }
+        }
     }
 
     /// `route` leads from us to the kernel that has answered.
     pub(super) fn hear_answer(&mut self, route: &[Party], answer: Trace) {
-        let from = route.last().copied().unwrap_or(self.own_party());
         let (Trace::Found { id, .. } | Trace::Confirmed { id, .. } | Trace::Lost { id }) = answer else {
             return;
         };
-        let asked = |trace: &mut Tracer| {
-            trace
-                .members
-                .get(&from)
-                .is_some_and(|member| member.route == route && matches!(member.part, Part::Asked { .. }))
-        };
-        let Some(mut trace) = self.cycles.trace.take_if(|trace| trace.id == id && asked(trace)) else {
-            return;
-        };
-        let part = match answer {
-            Trace::Found { facts, more, .. }
-                if !trace.confirming && trace.facts + facts.len() < MAX_FACTS =>
-            {
+        let asked = self.cycles.traces.iter().enumerate().find_map(|(quarry, trace)| {
+            let trace = trace.as_ref()?;
+            let place = trace.members.at_end_of(route).filter(|place| trace.id_at(*place) == id)?;
+            matches!(trace.members.all[place].part, Part::Asked { .. }).then_some((quarry, place))
+        });
+        if let Some((quarry, place)) = asked {
+            let mut trace = self.cycles.traces[quarry].take().expect("it was just found");
+            self.take_answer(&mut trace, place, answer);
+            self.cycles.traces[quarry] = Some(trace);
+        }
+    }
+
+    fn take_answer(&mut self, trace: &mut Tracer, from: Place, answer: Trace) {
+        trace.members.all[from].part = match answer {
+            Trace::Found { facts, .. } if trace.confirming || !trace.has_room_for(from, &facts) => {
+                trace.truncated = true;
+                Part::Silent
+            }
+            Trace::Found { facts, more, .. } => {
                 trace.facts += facts.len() + self.limits.slice_rows;
                 self.scheduler.spend_rows(facts.len() / 2);
-                facts.into_iter().for_each(|fact| self.learn(&mut trace, from, fact));
-                if more { Part::More } else { Part::Described }
+                facts.into_iter().for_each(|fact| self.learn(trace, from, fact));
+                if more { Part::More } else { Part::Described { at_us: self.clock.now.steady_us } }
             }
             Trace::Confirmed { changed, received, .. } if trace.confirming => {
                 trace.graph.confirm(from, &changed, received);
@@ -224,85 +201,91 @@ impl Kernel {
             }
             _ => Part::Silent,
         };
-        trace.members.get_mut(&from).expect("it was asked").part = part;
-        self.cycles.trace = Some(trace);
     }
 
-    fn learn(&mut self, trace: &mut Tracer, from: Party, fact: Fact) {
-        trace.truncated |= fact == Fact::Truncated;
+    fn learn(&mut self, trace: &mut Tracer, from: Place, fact: Fact) {
+        let (quarry, members) = (trace.pile.quarry(), &mut trace.members);
         match fact {
-            Fact::Is { seed, .. } if !trace.sown.contains(&(from, seed)) => return,
-            Fact::Remote { home, seed, .. } => self.sow_at(trace, home, seed, from),
+            Fact::Truncated => trace.truncated = true,
+            Fact::Is { seed, .. } if !members.all[from].sown.contains(&seed) => return,
+            Fact::Exported { holder, .. } if quarry == Quarry::Garbage => {
+                _ = trace.holders.insert((from, holder))
+            }
+            // A kernel can speak only of what is owed to itself.
+            Fact::Remote { seed: Seed::Promise { asker, .. }, .. } if asker != members.all[from].party => {
+                return;
+            }
+            Fact::Remote { home, seed, .. } => match (self.enlist(members, from, home, quarry), quarry) {
+                (_, Quarry::Garbage) => members.sow_everywhere(home, seed),
+                (Some(place), Quarry::Deadlock) => members.all[place].sow(seed),
+                (None, Quarry::Deadlock) => {}
+            },
             _ => {}
         }
         trace.graph.add(from, fact);
     }
 
-    fn sow_at(&mut self, trace: &mut Tracer, home: Party, seed: Seed, named_by: Party) {
-        // One that could not be asked may yet be, by way of another. Not about garbage: it would seem to have
-        // answered for the seeds that it missed.
-        let is_new = |member: &Member| {
-            trace.pile != Pile::Garbage && member.part == Part::Silent && member.pair.is_none()
-        };
-        if trace.members.get(&home).is_none_or(is_new) {
-            let member = self.enlist(home, &trace.members[&named_by], trace.pile.quarry());
-            trace.members.insert(home, member);
-        }
-        let (member, trusted) = (&trace.members[&home], &trace.members[&named_by].route);
-        let adds_no_relay = member.route.iter().all(|relay| *relay == home || trusted.contains(relay));
-        trace.is_misrouted |= !adds_no_relay;
-        if adds_no_relay && !is_new(member) && trace.sown.insert((home, seed)) {
-            trace.members.get_mut(&home).expect("it was enlisted").seeds.push(seed);
-        }
-    }
-
-    fn finish_trace(&mut self) {
-        let mut trace = self.cycles.trace.take().expect("a trace is running");
-        let us = self.own_party();
+    fn finish_trace(&mut self, mut trace: Tracer) {
         // Our own second pass comes last, in the step that acts on it.
-        if let Trace::Confirmed { changed, received, .. } = self.confirm(None, trace.id) {
-            trace.graph.confirm(us, &changed, received);
+        let session = self.take_session(None, trace.id);
+        if let Some(session) = session.as_ref().filter(|_| trace.members.all[US].part != Part::Silent) {
+            let answer = self.changes(session);
+            self.take_answer(&mut trace, US, answer);
         }
         self.scheduler.spend_rows(trace.facts / 2);
         let graph = std::mem::take(&mut trace.graph);
         let fruitful = match trace.pile.quarry() {
-            Quarry::Garbage => self.condemn(&trace, &graph.judge_garbage(us)),
-            Quarry::Deadlock => self.break_deadlocks(&trace, &graph.deadlocked(us)),
+            Quarry::Garbage => {
+                session.is_some_and(|ours| self.condemn(&trace, &ours, &graph.judge_garbage(&trace.members)))
+            }
+            Quarry::Deadlock => self.break_deadlocks(&trace, &graph.deadlocked(&trace.members)),
         };
-        self.rest_pile(trace.pile, trace.facts, fruitful);
+        let is_whole = matches!(trace.reach, Reach::Whole { .. });
+        if is_whole {
+            self.cycles.rounds.whole_due_us = self.clock.now.steady_us + rest_us(trace.facts, fruitful);
+        }
+        self.rest_pile(trace.pile, trace.facts, fruitful || is_whole);
     }
 
-    fn condemn(&mut self, trace: &Tracer, fates: &BTreeMap<u64, Fate>) -> bool {
+    fn condemn(&mut self, trace: &Tracer, ours: &Session, fates: &[(u64, Fate)]) -> bool {
         let mut undecided = Vec::new();
         for slot in &trace.suspects {
-            match fates.get(&slot.number()) {
-                Some(Fate::Alive) => self.acquit(*slot),
-                Some(Fate::Garbage) => {}
-                Some(Fate::Doubtful) | None => undecided.push(*slot),
+            let found = fates.binary_search_by_key(&slot.number(), |(number, _)| *number);
+            match found.map_or(Fate::Doubtful, |index| fates[index].1) {
+                Fate::Alive => self.acquit(*slot),
+                Fate::Garbage => {}
+                Fate::Doubtful => undecided.push(*slot),
             }
         }
         self.counters.cycle_traces_cancelled += u64::from(!undecided.is_empty());
-        // At random, so that one which is too large even alone does not take every turn.
+        // At random, so that one which is never decided does not take every turn.
         let chosen = undecided.get(trace.id as usize % undecided.len().max(1)).copied();
-        self.cycles.alone = chosen.filter(|_| trace.truncated && trace.limit < MAX_NODES);
-        for (&number, _) in fates.iter().filter(|(_, fate)| **fate == Fate::Garbage) {
-            let is_promise = self.db.promises.get(&PromiseId(number)).is_some();
-            if is_promise {
+        self.cycles.retry = chosen.filter(|_| trace.truncated).zip(self.longer_reach(trace.reach));
+        for &(number, _) in fates.iter().filter(|(_, fate)| *fate == Fate::Garbage) {
+            if ours.has_promise(PromiseId(number)) {
                 self.disown_promise(PromiseId(number));
-            }
-            self.cycles.condemned.push(if is_promise {
-                PromiseId(number).into()
+                self.cycles.condemned.push(PromiseId(number).into());
             } else {
-                crate::state::ObjectId(number).into()
-            });
+                self.cycles.condemned.push(ObjectId(number).into());
+            }
         }
         !self.cycles.condemned.is_empty()
     }
 
+    fn longer_reach(&self, reach: Reach) -> Option<Reach> {
+        match reach {
+            Reach::Batch => Some(Reach::Alone),
+            Reach::Alone if self.cycles.rounds.whole_due_us <= self.clock.now.steady_us => {
+                Some(Reach::Whole { facts: MAX_FACTS.max(2 * self.cycles.largest_part) })
+            }
+            Reach::Alone | Reach::Whole { .. } => None,
+        }
+    }
+
     /// Only a promise's decider settles it, and every cycle has a suspect that some kernel decides.
     fn break_deadlocks(&mut self, trace: &Tracer, on_cycles: &BTreeMap<u64, bool>) -> bool {
-        let (before, mut is_incomplete) = (self.counters.promise_cycles, trace.is_misrouted);
-        for member in trace.members.values().filter(|member| member.part == Part::Silent) {
+        let (before, mut is_incomplete) = (self.counters.promise_cycles, false);
+        for member in trace.members.all.iter().filter(|member| member.part == Part::Silent) {
             // One that was asked may answer next time, or be reached another way.
             is_incomplete |= member.pair.is_some() && member.route.len() == 1;
             self.cycles.rounds.has_missed_a_peer = true;

@@ -4,8 +4,8 @@ use vatkeep_abi::Until;
 
 use crate::*;
 
-/// Makes a ring of objects, one in each vat. Only the first vat keeps its own, which is returned.
-fn ring(world: &mut World, vats: &[Vat]) -> Id {
+/// Makes a ring of objects, one in each vat, which keeps it.
+fn held_ring(world: &mut World, vats: &[Vat]) -> Vec<Id> {
     let objects: Vec<Id> = vats.iter().map(|&vat| create(world, vat)).collect();
     for (place, &vat) in vats.iter().enumerate() {
         let before = (place + vats.len() - 1) % vats.len();
@@ -19,6 +19,12 @@ fn ring(world: &mut World, vats: &[Vat]) -> Id {
         world.run_until_settled();
         world.forget(vat, call);
     }
+    objects
+}
+
+/// Only the first vat keeps its object, which is returned.
+fn ring(world: &mut World, vats: &[Vat]) -> Id {
+    let objects = held_ring(world, vats);
     (1..vats.len()).for_each(|place| world.forget(vats[place], objects[place]));
     objects[0]
 }
@@ -89,6 +95,98 @@ fn a_ring_of_two_hundred_thousand_lives_while_it_is_held_and_is_then_collected()
     world.forget(a, first);
 
     run_until_objects_are(&mut world, 2);
+}
+
+/// Puts a chain of 300,000 objects between `head`, which the vat keeps, and what that holds. Each also holds `head`.
+fn lengthen(world: &mut World, vat: Vat, head: Id) {
+    for _ in 0..30 {
+        world.crank(vat, move |vat| {
+            let head = vat.get(head);
+            let next = vat.held_by(head)[0];
+            let newest = (0..10_000).fold(next, |next, _| vat.create(&[next, head]));
+            vat.hold(head, &[newest]);
+        });
+    }
+}
+
+#[test]
+fn a_cycle_that_is_too_large_for_one_trace_in_each_of_its_kernels_lives_while_held_and_is_then_collected() {
+    let (mut world, vats @ [a, b]) = large_world();
+    let heads = held_ring(&mut world, &vats);
+    lengthen(&mut world, a, heads[0]);
+    lengthen(&mut world, b, heads[1]);
+    world.forget(b, heads[1]);
+    world.run_for_ms(600_000);
+    assert_eq!(objects(&mut world), 600_004);
+
+    world.forget(a, heads[0]);
+
+    run_until_objects_are(&mut world, 2);
+}
+
+#[test]
+fn a_cycle_with_more_references_in_a_peer_than_the_tracer_takes_is_collected_by_that_peer() {
+    let (mut world, vats @ [a, b]) = large_world();
+    let heads = held_ring(&mut world, &vats);
+    let head = heads[1];
+    for _ in 0..25 {
+        world.crank(b, move |vat| {
+            let head = vat.get(head);
+            let next = vat.held_by(head)[0];
+            let newest = (0..20).fold(next, |next, _| vat.create(&[next; 5000]));
+            vat.hold(head, &[newest]);
+        });
+    }
+    world.forget(b, head);
+    world.run_for_ms(60_000);
+    assert_eq!(objects(&mut world), 504);
+
+    world.forget(a, heads[0]);
+
+    run_until_objects_are(&mut world, 2);
+}
+
+#[test]
+fn an_object_that_leads_into_a_peers_large_live_structure_is_cleared_of_suspicion() {
+    let (mut world, vats @ [a, b]) = large_world();
+    let heads = held_ring(&mut world, &vats);
+    let head = heads[1];
+    lengthen(&mut world, b, head);
+    world.crank(b, move |vat| {
+        let held = vat.get(head);
+        let owner = vat.create(&[held]);
+        vat.keep(owner);
+        vat.forget(head);
+    });
+
+    world.forget(a, heads[0]);
+
+    world.run_until_content(600_000, |world| (world.rows(a.kernel).suspects > 0).then(|| "suspected".into()));
+    assert_eq!(objects(&mut world), 300_005);
+}
+
+/// Cuts or retires every link but those between neighbours on a ring of all the kernels.
+fn part_all_but_neighbours(world: &mut World, is_retired: bool) {
+    let count = world.all_kernels().len();
+    for (a, b) in (0..count).flat_map(|a| (2..count - 1).map(move |step| (a, (a + step) % count))) {
+        if is_retired { world.order_retirement(a, b) } else { world.cut(a, b) }
+    }
+}
+
+#[test]
+fn a_cycle_whose_kernels_reach_only_their_neighbours_lives_while_held_and_is_then_collected() {
+    for (is_retired, holder) in [(false, 0), (false, 3), (true, 0), (true, 3)] {
+        let (mut world, vats) = World::of::<6>(1);
+        let ring = held_ring(&mut world, &vats);
+        part_all_but_neighbours(&mut world, is_retired);
+        (0..6).filter(|place| *place != holder).for_each(|place| world.forget(vats[place], ring[place]));
+        world.run_for_ms(600_000);
+        assert_eq!(objects(&mut world), 12);
+
+        world.forget(vats[holder], ring[holder]);
+
+        run_until_objects_are(&mut world, 6);
+    }
 }
 
 #[test]
@@ -340,9 +438,21 @@ fn a_promise_cycle_is_rejected_when_only_the_links_that_it_runs_along_are_up() {
         let call = knot(&mut world, &vats, None);
         world.run_until_quiet();
 
-        for (a, b) in (0..6).flat_map(|a| (2..5).map(move |step| (a, (a + step) % 6))) {
-            if is_retired { world.order_retirement(a, b) } else { world.cut(a, b) }
-        }
+        part_all_but_neighbours(&mut world, is_retired);
+
+        assert!(world.run_until(60_000, |world| world.outcome(call).is_some()));
+        assert!(world.counters().get("Cycle") > 0);
+    }
+}
+
+#[test]
+fn a_promise_cycle_that_enters_an_unreachable_kernel_from_two_neighbours_is_rejected() {
+    for is_retired in [false, true] {
+        let (mut world, [a, b, c, d]) = World::of(1);
+        let call = knot(&mut world, &[a, b, c, b, a, d, c, d, a], None);
+        world.run_until_quiet();
+
+        part_all_but_neighbours(&mut world, is_retired);
 
         assert!(world.run_until(60_000, |world| world.outcome(call).is_some()));
         assert!(world.counters().get("Cycle") > 0);

@@ -226,6 +226,25 @@ fn a_suspended_call_that_traps_is_rejected_as_having_run_and_kept_for_an_operato
 }
 
 #[test]
+fn the_watches_on_a_collected_object_end_a_slice_at_a_time() {
+    let (mut world, [a, b]) = with_limits(|limits| limits.slice_rows = 10);
+    let target = world.share_object(b, a);
+    world.crank(a, move |vat| {
+        let target = vat.get(target);
+        (0..20_000).for_each(|_| vat.watch(target));
+    });
+    world.run_until_quiet();
+
+    world.forget(a, target);
+    let imports_at_first = world.rows(a.kernel).imports;
+    world.run_for_ms(10_000);
+
+    assert_eq!((imports_at_first, world.rows(a.kernel).imports), (2, 1));
+    assert_eq!(world.breaks(), []);
+    world.assert_all_is_collected();
+}
+
+#[test]
 fn a_failed_one_way_send_and_a_broken_reference_are_reported_to_their_vat() {
     let (mut world, [a, b]) = World::of(1);
     let object = world.share_object(b, a);

@@ -1,0 +1,165 @@
+//! Whom a trace asks, and by which route.
+//!
+//! A kernel that cannot be reached is asked by way of the member that named it. Each kernel on that route could forge
+//! the answer, so it counts only for members whose own routes have those kernels too. One kernel may therefore be
+//! several members, each with its own copy of its part of the graph.
+//!
+//! That gives a relay no new power. A promise is followed forwards, so the relay is one that it waits on, and could
+//! hold it up anyway. An object's holders are followed backwards, so the relay holds it for them, and could drop it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatkeep_wire::{
+    Entry,
+    trace::{Party, Seed},
+};
+
+use super::{Quarry, relay::MAX_RELAYS};
+use crate::{Kernel, state::PairId};
+
+/// A member's place in its trace.
+pub(super) type Place = usize;
+pub(super) const US: Place = 0;
+
+const MAX_MEMBERS: usize = 4096;
+/// A route shorter than this is quicker than finding out that a dial will not work.
+const SHORT_ROUTE: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Part {
+    /// Not asked yet.
+    New,
+    /// Has more to describe.
+    More,
+    Asked {
+        until_us: u64,
+    },
+    Described {
+        at_us: u64,
+    },
+    Confirmed,
+    Silent,
+}
+
+pub(super) struct Member {
+    pub party: Party,
+    /// The kernels that a question passes to get to it, itself last. Empty for ourselves.
+    pub route: Vec<Party>,
+    /// The pair with the first of them, if that can be asked.
+    pub pair: Option<PairId>,
+    pub part: Part,
+    pub sown: BTreeSet<Seed>,
+    /// Those of them that it has not been sent.
+    pub unsent: Vec<Seed>,
+}
+
+impl Member {
+    fn new(party: Party, route: Vec<Party>, pair: Option<PairId>, part: Part) -> Self {
+        Self { party, route, pair, part, sown: BTreeSet::new(), unsent: Vec::new() }
+    }
+
+    pub fn needs_asking(&self) -> bool {
+        match self.part {
+            Part::New | Part::More => true,
+            Part::Described { .. } => !self.unsent.is_empty(),
+            Part::Asked { .. } | Part::Confirmed | Part::Silent => false,
+        }
+    }
+
+    pub fn sow(&mut self, seed: Seed) {
+        if self.sown.insert(seed) {
+            self.unsent.push(seed);
+        }
+    }
+
+    fn may_answer_to(&self, other: &Self) -> bool {
+        let can_be_asked = self.pair.is_some() || self.route.is_empty();
+        can_be_asked && self.route.iter().all(|relay| *relay == self.party || other.route.contains(relay))
+    }
+}
+
+pub(super) struct Members {
+    pub all: Vec<Member>,
+    by_party: BTreeMap<Party, Vec<Place>>,
+    /// Which member speaks for a kernel that another member has named.
+    spokesmen: BTreeMap<(Place, Party), Place>,
+}
+
+impl Members {
+    pub fn new(us: Party) -> Self {
+        let all = vec![Member::new(us, Vec::new(), None, Part::More)];
+        Self { all, by_party: [(us, vec![US])].into(), spokesmen: BTreeMap::new() }
+    }
+
+    pub fn of(&self, party: Party) -> &[Place] {
+        self.by_party.get(&party).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn at_end_of(&self, route: &[Party]) -> Option<Place> {
+        self.of(*route.last()?).iter().copied().find(|place| self.all[*place].route == route)
+    }
+
+    pub fn spokesman(&self, named_by: Place, party: Party) -> Option<Place> {
+        self.spokesmen.get(&(named_by, party)).copied()
+    }
+
+    /// Every member of a kernel is asked about all its objects, since any of them may turn out to be the one believed.
+    pub fn sow_everywhere(&mut self, party: Party, seed: Seed) {
+        self.by_party.get(&party).into_iter().flatten().for_each(|place| self.all[*place].sow(seed));
+    }
+
+    fn add(&mut self, mut member: Member, quarry: Quarry) -> Option<Place> {
+        if self.all.len() == MAX_MEMBERS {
+            return None;
+        }
+        if let (Some(first), Quarry::Garbage) = (self.of(member.party).first(), quarry) {
+            self.all[*first].sown.iter().for_each(|seed| member.sow(*seed));
+        }
+        self.by_party.entry(member.party).or_default().push(self.all.len());
+        self.all.push(member);
+        Some(self.all.len() - 1)
+    }
+}
+
+impl Kernel {
+    /// The member that speaks for `party` to the one that named it, which is added if there is none.
+    pub(super) fn enlist(
+        &mut self,
+        members: &mut Members,
+        named_by: Place,
+        party: Party,
+        quarry: Quarry,
+    ) -> Option<Place> {
+        if let Some(place) = members.spokesman(named_by, party) {
+            return Some(place);
+        }
+        let namer = &members.all[named_by];
+        let place = match members.of(party).iter().find(|place| members.all[**place].may_answer_to(namer)) {
+            Some(place) => *place,
+            None => {
+                let member = self.find_route(party, namer, quarry);
+                members.at_end_of(&member.route).or_else(|| members.add(member, quarry))?
+            }
+        };
+        members.spokesmen.insert((named_by, party), place);
+        Some(place)
+    }
+
+    /// A new member, silent from the start if its answer could not come in time.
+    fn find_route(&mut self, party: Party, named_by: &Member, quarry: Quarry) -> Member {
+        let direct = self.pair_with(party, named_by.pair).ok().filter(|pair| self.can_ask(*pair));
+        let is_connected = direct.is_some_and(|pair| self.peers[pair].link.is_some());
+        let is_quicker =
+            quarry == Quarry::Deadlock && !is_connected && (1..SHORT_ROUTE).contains(&named_by.route.len());
+        let (route, pair) = if (direct.is_none() || is_quicker) && named_by.route.len() <= MAX_RELAYS {
+            // This has it dialled, for the next trace.
+            if let Some(pair) = direct {
+                self.send(pair, &Entry::Ping);
+            }
+            ([&named_by.route[..], &[party]].concat(), named_by.pair)
+        } else {
+            (vec![party], direct)
+        };
+        Member::new(party, route, pair, if pair.is_some() { Part::New } else { Part::Silent })
+    }
+}

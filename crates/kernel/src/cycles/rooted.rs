@@ -1,0 +1,120 @@
+//! Marking, in slices, what this kernel's own roots reach. A whole trace need not describe any of that.
+//!
+//! Nothing is watched meanwhile. A node that is missed is described like any other. One that is marked and then dies
+//! was let go after the trace began, and that made a suspect which this trace will not acquit.
+
+use crate::{
+    Kernel, Lookup,
+    objects::{first_map_key, key_slot},
+    state::{Kind, MapKey, ObjectId, PromiseId, Slot},
+};
+
+enum Visit {
+    Node(Slot),
+    Maps(Box<MapKey>),
+}
+
+pub(super) struct Rooted {
+    /// A bit for each node, in words of 64 consecutive numbers.
+    marks: Lookup<u64, u64>,
+    /// Where the search for nodes that roots hold has got to.
+    cursor: Option<Slot>,
+    stack: Vec<Visit>,
+}
+
+impl Rooted {
+    pub fn new() -> Self {
+        Self { marks: Lookup::default(), cursor: Some(Slot::FIRST), stack: Vec::new() }
+    }
+
+    pub fn has(&self, slot: Slot) -> bool {
+        self.marks.get(&(slot.number() / 64)).is_some_and(|word| word >> (slot.number() % 64) & 1 == 1)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.cursor.is_none() && self.stack.is_empty()
+    }
+
+    /// Keeps the marks made so far.
+    pub fn stop(&mut self) {
+        (self.cursor, self.stack) = (None, Vec::new());
+    }
+
+    fn mark(&mut self, slot: Slot) {
+        if !self.has(slot) {
+            *self.marks.entry(slot.number() / 64).or_default() |= 1 << (slot.number() % 64);
+            self.stack.push(Visit::Node(slot));
+        }
+    }
+}
+
+impl Kernel {
+    /// Looks at about `rows` more rows.
+    pub(super) fn mark_rooted(&mut self, rooted: &mut Rooted, rows: usize) {
+        let mut done = 0;
+        while done < rows && !rooted.is_done() {
+            done += match rooted.stack.pop() {
+                Some(Visit::Node(slot)) => self.mark_held(rooted, slot),
+                Some(Visit::Maps(from)) => self.mark_maps(rooted, &from, rows - done),
+                None => self.find_rooted(rooted, rows - done),
+            };
+        }
+        self.scheduler.spend_rows(done);
+    }
+
+    fn find_rooted(&mut self, rooted: &mut Rooted, rows: usize) -> usize {
+        let vats = &self.vats;
+        rooted.cursor = match rooted.cursor.expect("the search is not over") {
+            Slot::Object(from) => {
+                let next = self.db.objects.slice(&from, rows, |id, object| {
+                    // All that a vat's root holds is rooted itself.
+                    let is_inner = matches!(&object.kind, Kind::Local(local) if !local.root);
+                    if object.holds.rooted > 0 && is_inner && object.has_edges(vats) {
+                        rooted.mark((*id).into());
+                    }
+                });
+                Some(next.map_or(PromiseId(0).into(), Slot::from))
+            }
+            Slot::Promise(from) => (self.db.promises)
+                .slice(&from, rows, |id, promise| {
+                    if promise.holds.rooted > 0 && !promise.slots().is_empty() {
+                        rooted.mark((*id).into());
+                    }
+                })
+                .map(Slot::from),
+        };
+        rows
+    }
+
+    fn mark_held(&mut self, rooted: &mut Rooted, slot: Slot) -> usize {
+        let held = match slot {
+            Slot::Promise(id) => self.db.promises.get(&id).map_or(&[][..], |promise| promise.slots()),
+            Slot::Object(id) => match self.db.objects.get(&id).map(|object| &object.kind) {
+                Some(Kind::Local(local)) if !local.root => {
+                    rooted.stack.extend(local.maps_hold.then(|| Visit::Maps(first_map_key(id).into())));
+                    &local.state.slots
+                }
+                _ => &[][..],
+            },
+        };
+        held.iter().for_each(|held| rooted.mark(*held));
+        1 + held.len() / 16
+    }
+
+    fn mark_maps(&mut self, rooted: &mut Rooted, from: &MapKey, rows: usize) -> usize {
+        let (owner, below, mut done): (ObjectId, _, _) = (from.0, rooted.stack.len(), 0);
+        self.db.maps.scan(from, |key, value| {
+            if key.0 == owner && done >= rows {
+                // Under what this slice found, so that the stack stays short.
+                rooted.stack.insert(below, Visit::Maps(key.clone().into()));
+            }
+            let goes_on = key.0 == owner && done < rows;
+            if goes_on {
+                done += 1 + value.slots.len() / 16;
+                value.slots.iter().copied().chain(key_slot(key)).for_each(|held| rooted.mark(held));
+            }
+            goes_on
+        });
+        done.max(1)
+    }
+}
