@@ -30,7 +30,13 @@ pub fn difference(network: &Network, kernel: usize, peer: usize) -> Result<()> {
     let (reader, tail) = store.recover();
     let sandbox = Sandbox::new(Compiler::new(None).map_err(|error| anyhow!(error))?);
     let now = Now { wall: Time(time_in(Default::default())), steady_us: 0 };
-    let boot = Boot { id: network.id(kernel), now, entropy: rand::random(), start: Start::Resume };
+    let boot = Boot {
+        id: network.id(kernel),
+        now,
+        entropy: rand::random(),
+        key: rand::random(),
+        start: Start::Resume,
+    };
     let mut recovery = Recovery::new(Box::new(Rows(reader)), Box::new(sandbox), Limits::default(), boot);
     for record in tail {
         recovery.replay(&record?)?;

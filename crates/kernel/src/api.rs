@@ -31,6 +31,8 @@ pub struct Boot {
     pub now: Now,
     /// Fresh and secret.
     pub entropy: [u8; 32],
+    /// A secret that is kept apart from the store, so that an incarnation can recognise a later one's marks.
+    pub key: [u8; 32],
     pub start: Start,
 }
 

@@ -48,7 +48,7 @@ impl Recovery {
     pub fn new(mut storage: Box<dyn Storage>, vm: Box<dyn Vm>, limits: Limits, boot: Boot) -> Self {
         let meta = stored_meta(&mut *storage);
         let checkpointed = meta.as_ref().map_or(0, |meta| meta.epoch);
-        let mut secrets = Secrets::new(&boot.entropy);
+        let mut secrets = Secrets::new(&boot.entropy, boot.key);
         let backing = Backing::new(storage, checkpointed, secrets.random());
         Self { db: Tables::new(&backing), log: Log::new(backing), vm, limits, boot, secrets, meta }
     }
@@ -78,7 +78,7 @@ impl Recovery {
         for (table, rows) in db.all().into_iter().zip(&meta.rows) {
             *table.rows_mut() = *rows;
         }
-        let identity = match (db.identity.get(&0), boot.start) {
+        let mut identity = match (db.identity.get(&0), boot.start) {
             (Some(identity), _) if identity.id != boot.id => return Err(BootError::WrongKernel(identity.id)),
             (Some(identity), _) => identity.clone(),
             (None, Start::NewIncarnation { .. }) => Identity {
@@ -89,8 +89,12 @@ impl Recovery {
             },
             (None, _) => return Err(BootError::Empty),
         };
+        if let Start::NewIncarnation { after } = boot.start {
+            let earlier = identity.incarnation.max(after).0.max(boot.now.wall.0);
+            identity.incarnation = Incarnation(earlier.saturating_add(1));
+        }
         db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));
-        let branch = Branch { id: secrets.random(), start: meta.position };
+        let branch = Branch { id: secrets.new_branch(&identity), start: meta.position };
         secrets.branches.push(branch);
         db.branches.create(secrets.branch(), branch);
 
@@ -99,6 +103,7 @@ impl Recovery {
             runner: crate::crank::Runner::new(vm, &mut db),
             limits,
             identity,
+            last_id_at_boot: meta.last_id,
             meta,
             db,
             log,
@@ -127,9 +132,7 @@ impl Kernel {
             Start::Resume => {}
             Start::Copied if matches!(self.identity.mode, Mode::Fenced { .. }) => {}
             Start::Copied => self.await_confirmation(),
-            Start::NewIncarnation { after } => {
-                let earlier = self.identity.incarnation.max(after).0.max(self.wall().0);
-                self.identity.incarnation = Incarnation(earlier.saturating_add(1));
+            Start::NewIncarnation { .. } => {
                 self.set_mode(Mode::Running);
                 self.end_every_pair(Code::PeerRestarted { state_lost: true });
                 self.record_action(format!("begin incarnation {}", self.identity.incarnation));

@@ -45,6 +45,7 @@ pub struct Kernel {
     limits: Limits,
     identity: Identity,
     meta: Meta,
+    last_id_at_boot: u64,
     db: Tables,
     log: commit::Log,
     secrets: secrets::Secrets,

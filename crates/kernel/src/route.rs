@@ -143,6 +143,13 @@ impl Kernel {
                     continue; // It waited on itself, and has been reported as not run.
                 }
                 self.set_decider(result, Decider::Queued);
+                if result.0 <= self.last_id_at_boot
+                    && let way = self.way(id.into())
+                    && let Some(error) = self.doubt_old_call(way)
+                {
+                    self.reject_later(result, error);
+                    continue;
+                }
             }
             self.route(id.into(), call);
         }

@@ -3,26 +3,31 @@
 use std::hash::Hasher;
 
 use siphasher::sip128::{Hasher128, SipHasher24};
-use vatkeep_wire::{Export, Mark, Name, Receipt, Tag};
+use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Receipt, Tag};
 
 use crate::{
     ClientValue, Kernel,
-    state::{Branch, Import, ObjectId, PairId, PromiseId, VatId},
+    state::{Branch, Identity, Import, ObjectId, PairId, PromiseId, VatId},
 };
+
+/// The bits of a branch's number that vouch for its incarnation; the rest are random. Each peer has one guess a boot.
+const VOUCHER: u64 = (1 << 24) - 1;
 
 pub(crate) struct Secrets {
     /// Keyed by this boot's entropy, so that no two branches of history draw the same numbers.
     random: SipHasher24,
     drawn: u64,
+    /// Shared by every incarnation that runs with the same key.
+    lasting_key: [u8; 32],
     /// Every boot so far. The last is this one.
     pub branches: Vec<Branch>,
 }
 
 impl Secrets {
-    pub fn new(entropy: &[u8; 32]) -> Self {
+    pub fn new(entropy: &[u8; 32], lasting_key: [u8; 32]) -> Self {
         let key = blake3::derive_key("vatkeep random numbers", entropy);
         let random = SipHasher24::new_with_key(key.first_chunk().expect("32 bytes hold 16"));
-        Self { random, drawn: 0, branches: Vec::new() }
+        Self { random, drawn: 0, lasting_key, branches: Vec::new() }
     }
 
     pub fn random_bytes(&mut self) -> [u8; 16] {
@@ -32,6 +37,19 @@ impl Secrets {
 
     pub fn random(&mut self) -> u64 {
         u128::from_le_bytes(self.random_bytes()) as u64
+    }
+
+    pub fn new_branch(&mut self, identity: &Identity) -> u64 {
+        let random = self.random();
+        self.vouched(random, identity.id, identity.incarnation)
+    }
+
+    /// `branch`, with the voucher that this incarnation of ours would have given it.
+    pub fn vouched(&self, branch: u64, id: KernelId, incarnation: Incarnation) -> u64 {
+        let text = [id.0, incarnation.0.to_le_bytes(), (branch & !VOUCHER).to_le_bytes()];
+        let hash = blake3::keyed_hash(&self.lasting_key, text.as_flattened());
+        branch & !VOUCHER
+            | u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes hold 8")) & VOUCHER
     }
 
     /// The index of this boot's branch.

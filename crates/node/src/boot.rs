@@ -77,7 +77,8 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
         sandbox: Sandbox::new(shared.compiler.clone()),
         copies: has_copies.then(|| shared.outlets.clone()),
     };
-    let start_as = |start| recover(config, runner(), shared.now(), store, start, &roster);
+    let key = shared.members().lasting_secret;
+    let start_as = |start| recover(config, runner(), shared.now(), store, start, key, &roster);
     let recovered = match start_as(start) {
         // Copies lose nothing that was committed, so a leader with no rows belongs to a kernel that has never run.
         Err(BootError::Empty) if is_pending || has_copies => start_as(afresh),
@@ -109,7 +110,7 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
 pub(crate) fn check(config: &Config, store: &Store) -> Result<()> {
     let compiler = Compiler::new(None).map_err(|error| anyhow!(error))?;
     let runner = Runner { sandbox: Sandbox::new(compiler), copies: None };
-    unless_unreadable(|| recover(config, runner, Now::default(), store, Start::Copied, &[]))??;
+    unless_unreadable(|| recover(config, runner, Now::default(), store, Start::Copied, random(), &[]))??;
     Ok(())
 }
 
@@ -119,11 +120,12 @@ fn recover(
     now: Now,
     store: &Store,
     start: Start,
+    key: [u8; 32],
     roster: &[KernelId],
 ) -> Result<(Kernel, Reader), BootError> {
     let (reader, tail) = store.recover();
 
-    let boot = Boot { id: config.id, now, entropy: random(), start };
+    let boot = Boot { id: config.id, now, entropy: random(), key, start };
     let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(runner), config.limits, boot);
     for record in tail {
         recovery.replay(&record.unwrap_or_else(unwind))?;

@@ -116,6 +116,11 @@ impl Key {
         self.public
     }
 
+    /// A secret that reveals nothing of the key, by which one incarnation of its kernel knows another.
+    pub(crate) fn lasting_secret(&self) -> [u8; 32] {
+        blake3::derive_key("vatkeep incarnations", &self.pkcs8)
+    }
+
     pub(crate) fn signer(&self) -> Arc<dyn SigningKey> {
         self.signer.clone()
     }

@@ -28,6 +28,7 @@ use crate::{ClientTls, Key, PublicKey, Roster, files};
 pub struct Members {
     roster: Roster,
     our_key: PublicKey,
+    pub(crate) lasting_secret: [u8; 32],
     pins: Arc<Pins>,
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
@@ -60,7 +61,14 @@ impl Members {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Self { roster, our_key: key.public(), pins, client: Arc::new(client), server: Arc::new(server) }
+        Self {
+            roster,
+            our_key: key.public(),
+            lasting_secret: key.lasting_secret(),
+            pins,
+            client: Arc::new(client),
+            server: Arc::new(server),
+        }
     }
 
     pub fn roster(&self) -> &Roster {

@@ -123,7 +123,7 @@ impl Network {
         self.boots += 1;
         let mut entropy = [0; 32];
         entropy[..8].copy_from_slice(&self.boots.to_le_bytes());
-        let boot = Boot { id: kernel.id(), now: self.now(), entropy, start };
+        let boot = Boot { id: kernel.id(), now: self.now(), entropy, key: [0; 32], start };
         let disk = self.members[kernel.0].disk.clone();
         let mut recovery =
             Recovery::new(Box::new(Checkpoint(disk.clone())), self.programs.vm(), self.limits, boot);

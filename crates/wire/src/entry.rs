@@ -40,7 +40,7 @@ pub struct Passed {
     pub number: u64,
     /// The promise that was passed first, however many kernels have relayed it since. Only its own kernel acts on this.
     pub origin: Name,
-    /// How many kernels have relayed it, the sender included.
+    /// How many kernels have relayed it in the value of another passed promise, the sender included.
     pub hops: u8,
     /// The sender gives the same alias to mentions that it holds to be one promise.
     pub alias: Tag,
@@ -158,7 +158,7 @@ pub enum Entry<'a> {
     Ping,
     Reconcile(Reconcile),
     Trace(Trace),
-    /// A question or answer of a trace for promise cycles, between kernels that cannot reach each other. The receiver
+    /// A question or answer of a trace, between kernels that cannot reach each other. The receiver
     /// passes it to the first of `ahead`, if it can, and adds the sender to `behind`. With none ahead it has arrived.
     Relay {
         ahead: Vec<Party>,

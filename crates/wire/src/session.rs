@@ -11,7 +11,7 @@ use crate::{Incarnation, Tag};
 /// back or copied, and fences itself.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Mark {
-    /// Each boot starts a branch with a random number.
+    /// Each boot starts a branch. Its number is random, but for a part by which earlier incarnations know it.
     pub branch: u64,
     /// How many records the sender had committed.
     pub position: u64,

@@ -71,7 +71,7 @@ impl World {
     pub fn new(options: Options) -> Self {
         let members = [0, 1].map(|index| {
             let start = Start::NewIncarnation { after: Incarnation(0) };
-            let boot = Boot { id: IDS[index], now: now(0), entropy: [index as u8; 32], start };
+            let boot = Boot { id: IDS[index], now: now(0), entropy: [index as u8; 32], key: [0; 32], start };
             let roster = [IDS[1 - index]];
             let recovery = Recovery::new(Box::new(NoCheckpoint), Box::new(Echo), Limits::default(), boot);
             let kernel = recovery.boot(&roster).unwrap();

@@ -21,7 +21,9 @@ impl PairRow {
     /// The error for our entry `number`, or with zero for a promise that the peer passed, once the pair has ended.
     pub(crate) fn loss(&self, number: u64) -> Rejection {
         let Standing::Ended(code) = self.standing else { unreachable!("only an ended pair loses anything") };
-        let effect = if number > self.left { Effect::DidNotRun } else { Effect::InDoubt };
+        // An incarnation that turned out never to have existed has run nothing.
+        let never_left = number > self.left || number > 0 && code == Code::NoSuchObject;
+        let effect = if never_left { Effect::DidNotRun } else { Effect::InDoubt };
         let cause = broken(code).message;
         Rejection::new(
             code,

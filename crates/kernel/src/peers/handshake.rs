@@ -1,10 +1,10 @@
 //! Handshakes: meeting incarnations, resuming streams, and noticing stores that went back in time.
 //!
 //! A handshake is checked in full before it changes anything, except that true evidence of our own rollback fences
-//! us at once. Only our own mark is such evidence, so no peer's lie can fence us for longer than one boot.
+//! us at once. Only our own mark is such evidence, so no one peer's lie can fence us.
 
 use vatkeep_abi::Code;
-use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, trace::Party};
+use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, trace::Party};
 
 use super::Link;
 use crate::{
@@ -96,7 +96,7 @@ impl Kernel {
             return violation("its hello names no incarnation");
         }
         if theirs.knows > self.identity.incarnation {
-            self.hear_of_successor(peer, theirs.knows);
+            self.hear_of_successor(peer, theirs.knows, theirs.mark);
             return Err(LinkError::Superseded(theirs.knows));
         }
         let knows_us = theirs.knows == self.identity.incarnation;
@@ -133,9 +133,9 @@ impl Kernel {
         Ok(received)
     }
 
-    /// A peer says that our incarnation has ended, which it cannot prove. We stop if a second one agrees, or if we
-    /// have no other to ask. That fence is not saved, so a restart undoes what a lie has done.
-    fn hear_of_successor(&mut self, peer: KernelId, later: Incarnation) {
+    /// A peer says that our incarnation has ended. We stop if it shows a mark that the later one made with our key,
+    /// or, since the key may have been replaced, if a second peer agrees. That fence is not saved.
+    fn hear_of_successor(&mut self, peer: KernelId, later: Incarnation, mark: Option<Mark>) {
         if !self.peers.superseded_by.insert(peer) {
             return;
         }
@@ -144,8 +144,8 @@ impl Kernel {
              bring the newer store or start a new incarnation",
             self.identity.incarnation
         ));
-        let met = self.peers.by_id.iter().filter(|(_, other)| other.live.is_some()).map(|(id, _)| *id);
-        if self.peers.superseded_by.len() > 1 || met.eq([peer]) {
+        let is_ours = |mark: Mark| mark.branch == self.secrets.vouched(mark.branch, self.identity.id, later);
+        if mark.is_some_and(is_ours) || self.peers.superseded_by.len() > 1 {
             self.identity.mode = Mode::Fenced { by: peer };
             self.fence(peer);
         }
@@ -255,11 +255,6 @@ impl Kernel {
     }
 
     pub(crate) fn await_confirmation(&mut self) {
-        // The original may have sent anything that the copy holds.
-        for id in self.peers.by_id.values().flat_map(super::Peer::pairs).collect::<Vec<_>>() {
-            let row = &mut self.pair_mut(id).row;
-            row.left = row.sent;
-        }
         let known = self.peers.by_id.iter().filter(|(_, peer)| peer.pairs().next().is_some());
         let waiting_for: Vec<_> = known.map(|(id, _)| *id).collect();
         self.set_mode(if waiting_for.is_empty() { Mode::Running } else { Mode::Unconfirmed { waiting_for } });

@@ -290,6 +290,7 @@ impl Kernel {
     ) {
         let id = self.asked(pair, question).expect("the entry was checked");
         let outcome = outcome.map(|payload| self.message(pair, &payload));
+        let outcome = outcome.map_err(|error| self.doubt_answer(id, error));
         let object = outcome.as_ref().ok().and_then(Message::as_reference);
         let pipelined = matches!(self.decider(id), Some(Decider::Peer { pipelined: true, .. }));
         match object {

@@ -3,6 +3,7 @@
 //! A peer has at most one live pair, and only its own handshake makes one. A pair that has ended never carries
 //! anything again, so nothing meant for one incarnation can reach another.
 
+mod doubt;
 mod ending;
 mod handshake;
 mod inbound;
@@ -193,7 +194,8 @@ impl Kernel {
         });
         self.db.pairs.slice(&PairId(0), usize::MAX, |id, row| {
             let mut pair = Pair::new(row.clone());
-            if std::mem::take(&mut pair.row.open) {
+            // If the disk was rolled back, a history that it has lost may have sent any of them.
+            if std::mem::take(&mut pair.row.open) || !pair.has_ended() {
                 pair.row.left = pair.row.sent;
             }
             let peer = peers.by_id.entry(row.peer).or_default();
@@ -295,10 +297,10 @@ impl Kernel {
         }
         let want = |id: PairId| {
             let Pair { row, checks, .. } = &self.peers[id];
-            let unanswered = row.awaited > 0 || row.claims > 0 || checks.is_waiting();
+            let unanswered = row.awaited > 0 || row.claims > 0 || row.held > 0 || checks.is_waiting();
             if row.sent > row.acknowledged || unanswered || row.standing != Standing::Live {
                 Want::Owed
-            } else if row.imports.rows > 0 || row.exports.rows > 0 || row.held > 0 {
+            } else if row.imports.rows > 0 || row.exports.rows > 0 {
                 Want::Table
             } else {
                 Want::Nothing

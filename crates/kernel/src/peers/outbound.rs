@@ -17,6 +17,8 @@ pub(super) struct Sequel {
     pub passed: Lookup<PromiseId, u64>,
     /// Those of them that had settled already.
     pub settled: Vec<(u64, PromiseId)>,
+    /// The entry resolves a passed promise, so the promises in it are passed although no program has sent them.
+    pub is_nested: bool,
     gone: Vec<(Export, Code)>,
 }
 
@@ -80,6 +82,7 @@ impl Kernel {
         if !takes_calls {
             self.forget_answer(pair, question);
         }
+        sequel.is_nested = matches!(question, Question::Passed(_));
         let outcome = outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone);
         self.send(pair, &Entry::Resolve { question, outcome, keep });
         self.counters.resolutions_sent += 1;

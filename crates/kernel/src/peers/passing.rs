@@ -7,7 +7,9 @@
 //! - one of our own that has come back, which we know by its signed name;
 //! - one that the same peer has passed before, which we know by the alias that the peer gave it.
 //!
-//! That leaves one relay for each chain of kernels. Past [`EXACT_HOPS`] the alias is the origin's, so long chains merge.
+//! That leaves one relay for each chain of kernels. A program pays for each mention that it sends, but a promise in the
+//! value of another passed promise travels by itself, along exponentially many chains. Only such a nested mention, past
+//! [`EXACT_HOPS`], takes the origin's name as its alias, so that those chains merge.
 
 use vatkeep_wire::{Name, Passed, Question, Tag};
 
@@ -18,8 +20,8 @@ use crate::{
     state::{Decider, Listener, PairId, Promise, PromiseId, Relay, Timer},
 };
 
-/// A promise that has passed through more kernels than this between its origin and its receiver may be taken for
-/// another relay of the same origin that is as long.
+/// A promise that more kernels than this have relayed in nested mentions may be taken for another such relay of the
+/// same origin.
 const EXACT_HOPS: u8 = 1;
 /// How long a promise may take to go round a ring of kernels and still be known again.
 const RETURN_MS: u64 = 10_000;
@@ -28,11 +30,13 @@ impl Kernel {
     pub(super) fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> Passed {
         let own_name = self.promise_name(id);
         let relay = self.db.promises.get(&id).and_then(|promise| promise.relay.as_deref().copied());
-        let (origin, hops) =
-            relay.map_or((own_name, 0), |relay| (relay.origin, relay.hops.saturating_add(1)));
-        let alias = if hops > EXACT_HOPS { origin.tag } else { own_name.tag };
+        let (origin, hops) = relay.map_or((own_name, 0), |relay| {
+            (relay.origin, relay.hops.saturating_add(sequel.is_nested.into()))
+        });
+        let merges = sequel.is_nested && hops > EXACT_HOPS;
+        let alias = if merges { origin.tag } else { own_name.tag };
         // One bit keeps the two kinds apart, since a liar chooses the origin of what it passes.
-        let alias = Tag((u128::from_le_bytes(alias.0) & !1 | u128::from(hops > EXACT_HOPS)).to_le_bytes());
+        let alias = Tag((u128::from_le_bytes(alias.0) & !1 | u128::from(merges)).to_le_bytes());
         Passed { number: self.owe_promise(pair, id, sequel), origin, hops, alias }
     }
 

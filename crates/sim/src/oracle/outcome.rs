@@ -86,23 +86,22 @@ impl Oracle {
         let Origin::Call(call) = &self.promise(id).origin else { return };
         let ran = call.delivery.is_some_and(|delivery| delivery.committed);
         let right = match effect {
+            // An old disk takes a client's retry for a first try. Only the client knows better.
+            Effect::DidNotRun if self.is_loss(Seen::Rejected(code, effect)) && call.sender.is_some() => !ran,
             // An old disk forgets what it forwarded or ran, and rightly refuses a call that reaches it again.
-            Effect::DidNotRun => {
-                !ran || self.may_run_twice(id)
-                    || self.ran_on_old_disk(id)
-                    || self.has_no_witness(id, call, code)
-            }
+            Effect::DidNotRun => !ran || self.may_run_twice(id) || self.ran_on_old_disk(id),
             Effect::Ran => ran || call.ran_in_lost_history,
-            Effect::InDoubt => self.has_lost_state(),
+            Effect::InDoubt => self.has_lost_state() || self.led_to_a_forged_loss(call, code),
         };
         assert!(right, "marks: {id:?} was rejected as {code:?} ({effect}), but the truth is {call:?}");
     }
 
-    /// An old disk forgets what it sent, and the one peer that could have told it has lost its own store.
-    fn has_no_witness(&self, id: Id, call: &Call, code: Code) -> bool {
-        let has_lost = |vat: Vat| self.kernels[vat.kernel].has_lost_state;
-        let is_loss = self.is_loss(Seen::Rejected(code, Effect::DidNotRun));
-        is_loss && self.predates_rollback(id) && call.sender.is_some_and(has_lost)
+    /// A forged name of an earlier incarnation looks just like one that was lost.
+    fn led_to_a_forged_loss(&self, call: &Call, code: Code) -> bool {
+        let is_forged = |end| matches!(end, Decision::Object(id) if self.object(id).vat.kernel == usize::MAX);
+        code == Code::PeerRestarted { state_lost: true }
+            && call.target.kind == Kind::Promise
+            && self.may_end(call.target.id, ALL_SEEING, is_forged)
     }
 
     fn ran_on_old_disk(&self, id: Id) -> bool {

@@ -83,7 +83,6 @@ pub fn run(world: &mut World) {
     world.tell_every_root(Task::Census);
     world.assert_tables_agree();
     world.say(format_args!("the roots let go of everything"));
-    world.spread_retirements();
     world.complete_retirements();
     world.assert_all_is_collected();
     let differences = world.counters().get("table differences");
@@ -159,11 +158,6 @@ impl Run {
             world.all_kernels().for_each(|kernel| world.order_retirement(kernel, world.rogue()));
         }
         world.run_until_content(60_000, |world| {
-            self.tend(world);
-            world.first_owed()
-        });
-        // A link that carries no promise is checked only once a minute, and tiny slices make the collector slow.
-        world.run_until_content(120_000, |world| {
             self.tend(world);
             world.first_unsettled()
         });

@@ -31,18 +31,13 @@ impl World {
 
     /// The first sign of traffic: a request, a delivery, an entry or a job.
     fn first_traffic(&mut self) -> Option<String> {
-        // Until a retirement has spread, a garbage cycle through both of its kernels is traced again and again.
-        let is_tracing_in_vain = self.has_partial_retirement()
-            && self
-                .all_kernels()
-                .any(|kernel| self.status(kernel).is_some_and(|status| status.rows.suspects > 0));
         self.first_open_request().or_else(|| {
             self.all_kernels().find_map(|kernel| {
                 let Some(status) = self.status(kernel) else {
                     return Some(format!("k{kernel} is not running"));
                 };
                 let is_synced = self.peek(self.machine_of(kernel), |engine| engine.is_synced()) == Some(true);
-                let has_sent_all = is_synced && status.outbox_entries == 0 || is_tracing_in_vain;
+                let has_sent_all = is_synced && status.outbox_entries == 0;
                 let is_idle = has_sent_all && status.queued == 0 && status.mode == Mode::Running;
                 (!is_idle).then(|| format!("settling: k{kernel} is still busy: {status:?}"))
             })
@@ -53,21 +48,6 @@ impl World {
     pub fn run_until_quiet(&mut self) {
         self.run_for_ms(1);
         self.run_until_content(PATIENCE_MS, Self::first_traffic);
-    }
-
-    /// The first thing that the contract's 60 s apply to: a request, a promise or a message. Upkeep is not one.
-    pub(crate) fn first_owed(&mut self) -> Option<String> {
-        let open = self.first_open_request().or_else(|| {
-            self.all_kernels().find_map(|kernel| {
-                let Some(status) = self.status(kernel) else {
-                    return Some(format!("k{kernel} is not running"));
-                };
-                let open = status.rows.open_promises + status.rows.suspended_calls + status.queued;
-                (open > 0 || status.mode != Mode::Running)
-                    .then(|| format!("settling: k{kernel} still has {status:?}"))
-            })
-        });
-        open.or_else(|| self.stage.borrow().oracle.first_debt())
     }
 
     pub(crate) fn first_unsettled(&mut self) -> Option<String> {

@@ -209,25 +209,6 @@ impl World {
         self.operator.has_heard_rogue
     }
 
-    /// Parts everyone from each kernel that anyone has retired. The collector asks each kernel directly, so it
-    /// cannot see a garbage cycle through two that live on and will never speak again.
-    pub(crate) fn spread_retirements(&mut self) {
-        while self.has_partial_retirement() {
-            self.operator.retired.extend(self.missing_retirements());
-        }
-    }
-
-    pub(super) fn has_partial_retirement(&self) -> bool {
-        !self.missing_retirements().is_empty()
-    }
-
-    fn missing_retirements(&self) -> Vec<(usize, usize)> {
-        let retired = &self.operator.retired;
-        let gone = retired.iter().map(|&(a, b)| a.max(b)).filter(|&gone| gone != self.rogue());
-        let pairs = gone.flat_map(|gone| self.all_kernels().map(move |other| (other, gone)));
-        pairs.filter(|pair| pair.0 != pair.1 && !retired.contains(pair)).collect()
-    }
-
     /// Has each side of a retirement retire the other, also if a lost disk has made it forget.
     pub(crate) fn complete_retirements(&mut self) {
         for (a, b) in self.operator.retired.clone() {

@@ -73,6 +73,17 @@ impl World {
 
     /// Has the rogue connect, greet properly and send `frames`, then `trailer`.
     pub fn speak_as_rogue(&mut self, kernel: usize, frames: &[Frame], trailer: &[u8]) {
+        self.greet_as_rogue(kernel, |hello| hello, frames, trailer);
+    }
+
+    /// Likewise, but with what `change` makes of a proper hello.
+    pub fn greet_as_rogue(
+        &mut self,
+        kernel: usize,
+        change: impl FnOnce(Hello) -> Hello,
+        frames: &[Frame],
+        trailer: &[u8],
+    ) {
         let Some((machine, status)) = self.leader_of(kernel).zip(self.status(kernel)) else { return };
         if self.machines[machine].is_paused {
             return;
@@ -84,7 +95,7 @@ impl World {
         let received =
             received.max(self.machines[machine].leader.as_ref().map_or(0, |leader| leader.rogue.last));
         let (incarnation, knows) = (Incarnation(1), status.incarnation);
-        let hello = Hello { incarnation, knows, received, acknowledged, mark: None, probe: false };
+        let hello = change(Hello { incarnation, knows, received, acknowledged, mark: None, probe: false });
         let serial = Serial { boot: self.rng.u64(..), number: 1 };
         let mut bytes = PREFACE.to_vec();
         Frame::Greeting(Greeting { hello, serial, window_bytes: 1 << 20 }).encode(&mut bytes);
@@ -107,21 +118,45 @@ impl World {
         forged: &[Name],
         task: Task,
     ) -> (Vec<u8>, Vec<Id>) {
-        let oracle = &mut self.stage.borrow_mut().oracle;
-        let phantoms = Vec::from_iter(forged.iter().map(|_| oracle.create_phantom()));
-        let id = oracle.send(None, Label::new(target, Kind::Object), method, true);
-        let labels = phantoms.iter().map(|&id| Label::new(id, Kind::Object)).collect();
-        let body = vat::Payload { number: id.0, task, labels, padding: 0 }.encode();
-        let refs =
-            forged.iter().zip(&phantoms).map(|(&name, pin)| Reference::Third { name, pin: pin.0.into() });
+        let phantoms = Vec::from_iter(forged.iter().map(|_| self.stage.borrow_mut().oracle.create_phantom()));
+        let refs = forged.iter().zip(&phantoms);
+        let refs = refs.map(|(&name, &id)| (Reference::Third { name, pin: id.0.into() }, id));
+        (self.rogue_call_with(target, name, method, &Vec::from_iter(refs), task), phantoms)
+    }
+
+    /// The same call with any references, each with the ID by which the vat is to know it.
+    pub fn rogue_call_with(
+        &mut self,
+        target: Id,
+        name: Name,
+        method: &'static str,
+        refs: &[(Reference, Id)],
+        task: Task,
+    ) -> Vec<u8> {
+        let id = self.stage.borrow_mut().oracle.send(None, Label::new(target, Kind::Object), method, true);
+        let labels = refs.iter().map(|&(reference, id)| {
+            Label::new(
+                id,
+                if matches!(reference, Reference::Promise(_)) { Kind::Promise } else { Kind::Object },
+            )
+        });
+        let body = vat::Payload { number: id.0, task, labels: labels.collect(), padding: 0 }.encode();
         let (args, reply) = (
-            Payload { body: &body, refs: refs.collect() },
+            Payload { body: &body, refs: refs.iter().map(|(reference, _)| *reference).collect() },
             ReplyTo::OneWay(Receipt { vat: 0, label: 0, proof: [0; 8] }),
         );
-        (
-            encode(&Entry::Call { target: Target::Object(export_of(name)), method, args, reply, hops: 0 }),
-            phantoms,
-        )
+        encode(&Entry::Call { target: Target::Object(export_of(name)), method, args, reply, hops: 0 })
+    }
+
+    /// The references in the calls that a kernel has sent to the rogue.
+    pub fn given_to_rogue(&self, kernel: usize) -> Vec<Reference> {
+        let ears = self.machines[self.machine_of(kernel)].leader.iter().map(|leader| &leader.rogue);
+        let refs =
+            ears.flat_map(|ears| ears.entries.values()).filter_map(|bytes| match Entry::decode(bytes)? {
+                Entry::Call { args, .. } => Some(args.refs),
+                _ => None,
+            });
+        refs.flatten().collect()
     }
 
     /// `real` with a wrong tag, and perhaps with another home or incarnation as well.

@@ -73,6 +73,88 @@ fn an_old_disk_is_fenced_by_a_peer_that_has_since_begun_a_new_incarnation() {
     assert_eq!((world.outcome(call), world.deliveries(object)), (None, vec!["pay"]));
 }
 
+/// Images the sender, lets `meanwhile` happen, and then loses both that history and the only peer that saw it.
+fn lose_history_and_its_witness(
+    world: &mut World,
+    sender: Vat,
+    witness: Vat,
+    meanwhile: impl FnOnce(&mut World),
+) {
+    let old = world.image(sender.kernel).expect("it is running");
+    meanwhile(world);
+    world.wipe(witness.kernel);
+    world.restore(sender.kernel, &old, Restore::Unnoticed);
+    world.heal();
+    [sender, witness].iter().for_each(|vat| world.start(vat.kernel));
+    world.run_for_ms(10_000);
+}
+
+/// Lets what `a` has for `b` get there, and no answer come back.
+fn deliver_unanswered(world: &mut World, a: Vat, b: Vat, object: Id, count: usize) {
+    world.join(a.kernel, b.kernel);
+    assert!(world.run_until(60_000, |world| world.deliveries(object).len() == count));
+    world.cut(a.kernel, b.kernel);
+}
+
+#[test]
+fn sends_that_only_a_lost_history_let_out_are_in_doubt_when_their_peer_is_wiped() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    world.cut(a.kernel, b.kernel);
+    world.run_for_ms(120_000);
+    let sends = [world.send(a, object, "pay", &[], Task::Nothing), world.notify(a, object, "tell")];
+
+    lose_history_and_its_witness(&mut world, a, b, |world| deliver_unanswered(world, a, b, object, 2));
+
+    assert_eq!(sends.map(|send| world.outcome(send)), [rejected(STATE_LOST, Effect::InDoubt); 2]);
+    assert!(dead_letters(&mut world, a.kernel).iter().all(|letter| letter.error.effect == Effect::InDoubt));
+}
+
+#[test]
+fn a_call_that_waited_for_a_promise_which_a_lost_history_resolved_is_in_doubt_when_its_peer_is_wiped() {
+    for is_wiped_first in [false, true] {
+        let (mut world, [a, b]) = World::of(1);
+        let (object, promise) = (world.share_object(b, a), open(&mut world, a, Some(DAY_S)));
+        let call = world.send(a, promise, "pay", &[], Task::Nothing);
+        world.cut(a.kernel, b.kernel);
+        let old = world.image(a.kernel).expect("it is running");
+        fulfil(&mut world, a, promise, Some(object));
+        deliver_unanswered(&mut world, a, b, object, 1);
+        world.wipe(b.kernel);
+        world.restore(a.kernel, &old, Restore::Unnoticed);
+        [a, b].iter().for_each(|vat| world.start(vat.kernel));
+
+        if is_wiped_first {
+            world.heal();
+            world.run_for_ms(120_000);
+        }
+        fulfil(&mut world, a, promise, Some(object));
+        world.heal();
+        world.run_for_ms(10_000);
+
+        assert_eq!(world.outcome(call), rejected(STATE_LOST, Effect::InDoubt));
+    }
+}
+
+#[test]
+fn a_call_that_a_lost_history_passed_on_is_in_doubt_when_its_last_kernel_is_wiped() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let object = world.share_object(b, a);
+    let (result, promise) = await_open_promise(&mut world, c, a, Some(DAY_S));
+    world.cut(a.kernel, b.kernel);
+    world.run_for_ms(20_000);
+    world.cut_one_way(a.kernel, c.kernel);
+    fulfil(&mut world, a, promise, Some(object));
+    let mut call = None;
+
+    lose_history_and_its_witness(&mut world, a, b, |world| {
+        call = Some(world.send(c, result, "pay", &[], Task::Nothing));
+        deliver_unanswered(world, a, b, object, 1);
+    });
+
+    assert_eq!(world.outcome(call.expect("it was sent")), rejected(STATE_LOST, Effect::InDoubt));
+}
+
 #[test]
 fn a_backup_answers_no_one_until_every_peer_has_confirmed_it() {
     let (mut world, [a, b, c]) = World::of(1);
@@ -189,6 +271,24 @@ fn an_ended_incarnation_that_returns_is_refused_and_stops() {
     assert_eq!((world.deliveries(object), world.deliveries(successor)), (vec![], vec!["meanwhile"]));
     assert!(world.alarms(b.kernel).iter().any(|alarm| alarm.contains("refuses this store's earlier one")));
     world.assert_tables_agree();
+}
+
+#[test]
+fn an_ended_incarnation_stops_for_the_first_of_its_peers_that_shows_its_successors_mark() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let _ = [a, c].map(|peer| world.share_object(peer, b));
+    let ended = world.image(b.kernel).expect("it is running");
+    world.wipe(b.kernel);
+    world.start(b.kernel);
+    let b = world.deploy(b.kernel);
+    let successor = world.share_object(b, a);
+
+    world.kill(c.kernel);
+    world.kill(b.kernel);
+    world.notify(a, successor, "meanwhile");
+    let ended_mode = world.with_twin(b.kernel, &ended, |world| world.run_for_ms(10_000));
+
+    assert_eq!(ended_mode, Mode::Fenced { by: kernel_id(a.kernel) });
 }
 
 #[test]

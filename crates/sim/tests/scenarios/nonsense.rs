@@ -1,7 +1,7 @@
 //! A member that lies or babbles loses its connection, and harms nothing.
 
-use vatkeep_sim::batch;
-use vatkeep_wire::{Entry, Incarnation, Name, Receipt};
+use vatkeep_sim::{batch, kernel_id};
+use vatkeep_wire::{Entry, Hello, Incarnation, Mark, Name, Passed, Receipt, Reference, Tag};
 
 use crate::*;
 
@@ -100,6 +100,55 @@ fn a_member_cannot_report_the_failure_of_a_send_that_it_was_not_sent() {
     world.run_for_ms(100);
 
     assert_eq!((world.outcome(send), world.counters().get("violations")), (None, 1));
+}
+
+#[test]
+fn a_kernels_only_peer_cannot_fence_it_by_inventing_a_later_incarnation() {
+    for branch in [None, Some(1)] {
+        let (mut world, [a]) = World::of(1);
+        world.speak_as_rogue(a.kernel, &[], &[]);
+        world.run_for_ms(100);
+
+        let mark = branch.map(|branch| Mark { branch, position: 1, proof: Tag([1; 16]) });
+        let lie = |hello: Hello| Hello { knows: Incarnation(hello.knows.0 + 1), mark, ..hello };
+        world.greet_as_rogue(a.kernel, lie, &[], &[]);
+        world.run_for_ms(100);
+
+        assert!(world.alarms(a.kernel).iter().any(|alarm| alarm.contains("knows incarnation")));
+        assert!(!world.is_fenced(a.kernel));
+        create(&mut world, a);
+    }
+}
+
+#[test]
+fn a_holder_of_a_promise_cannot_pass_its_own_off_as_one_that_programs_hand_along_a_long_chain() {
+    let (mut world, vats @ [a, .., d, e]) = World::of::<5>(1);
+    let [real, fake] = [(); 2].map(|()| open(&mut world, a, Some(DAY_S)));
+    let ((a_root, a_name), (d_root, d_name)) = (name_of_root(&mut world, a), name_of_root(&mut world, d));
+    let share = world.script(move |vat| {
+        let real = vat.get(real);
+        vat.notify(vat.args[0], "take", &[real], Task::Nothing);
+        Finish::DONE
+    });
+    let own = Name { home: kernel_id(world.rogue()), incarnation: Incarnation(1), ..a_name };
+    let (ask, _) = world.rogue_call(a_root, a_name, "share", &[own], share);
+    world.speak_as_rogue(a.kernel, &[batch(1, &[ask])], &[]);
+    world.run_for_ms(100);
+    let [Reference::Promise(held)] = world.given_to_rogue(a.kernel)[..] else {
+        panic!("it holds no promise")
+    };
+
+    let (forgery, keep) = (Reference::Promise(Passed { hops: 9, ..held }), world.keeping());
+    let lie = world.rogue_call_with(d_root, d_name, "take", &[(forgery, fake)], keep);
+    world.speak_as_rogue(d.kernel, &[batch(1, &[lie])], &[]);
+    let steps = [(d, e, fake)].into_iter().chain(vats.windows(2).map(|pair| (pair[0], pair[1], real)));
+    for (giver, taker, promise) in steps {
+        let root = world.introduce(taker, giver);
+        give(&mut world, giver, root, promise);
+        world.run_for_ms(100);
+    }
+
+    assert!(!world.crank(e, move |vat| vat.get(real).is(vat.get(fake))));
 }
 
 #[test]

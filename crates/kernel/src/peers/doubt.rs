@@ -1,0 +1,46 @@
+//! When a call that met a lost peer is in doubt, although no entry that we know of carried it there.
+//!
+//! A kernel cannot tell a restart from a disk that was rolled back, and the one peer that could have told it is the
+//! one that is lost. So a call that was in any kernel's hands before a boot may have run, in a history that is gone.
+
+use vatkeep_abi::{Code, Effect, Rejection};
+
+use crate::{
+    Kernel,
+    route::Way,
+    state::{Decider, PromiseId},
+};
+
+fn is_loss(code: Code) -> bool {
+    matches!(code, Code::PeerRestarted { state_lost: true } | Code::PeerRetired)
+}
+
+impl Kernel {
+    /// A call that has waited for a promise since before this boot is about to go this way. Returns its rejection,
+    /// if the way ends at a lost peer.
+    pub(crate) fn doubt_old_call(&mut self, way: Way) -> Option<Rejection> {
+        match way {
+            Way::Peer(pair, ..) => {
+                let row = &mut self.pair_mut(pair).row;
+                row.left = row.left.max(row.sent + 1);
+                None
+            }
+            Way::Broken(code) if is_loss(code) => {
+                Some(Rejection { effect: Effect::InDoubt, ..crate::objects::broken(code) })
+            }
+            Way::Vat(..) | Way::Behind(_) | Way::Broken(_) => None,
+        }
+    }
+
+    /// The peer may have passed the call on before, if an earlier connection carried it too.
+    pub(super) fn doubt_answer(&mut self, id: PromiseId, mut error: Rejection) -> Rejection {
+        if let Some(&Decider::Peer { pair, entry: entry @ 1.., .. }) = self.decider(id)
+            && entry <= self.peers[pair].row.left
+            && is_loss(error.code)
+            && error.effect == Effect::DidNotRun
+        {
+            error.effect = Effect::InDoubt;
+        }
+        error
+    }
+}
