@@ -39,28 +39,54 @@ pub trait File: Send + Sync {
         write_zeros(self, self.size()?, size)
     }
 
-    /// Pushes writes towards the disk, so that a later `sync` is no burst. It promises nothing.
+    /// Waits while the disk takes the writes so far, so that a later `sync` is no burst. It promises nothing.
     fn write_back(&self) -> io::Result<()> {
         Ok(())
     }
 }
 
 /// How much a background job writes before it waits for the disk. A log sync queues behind at most this much.
-pub(crate) const WRITE_BACK_BYTES: usize = 512 << 10;
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
+/// A disk takes about as long over a separate write, however short, as over this many bytes.
+const REQUEST_BYTES: usize = 16 << 10;
 
-pub(crate) fn write_zeros(file: &(impl File + ?Sized), from: u64, to: u64) -> io::Result<()> {
-    // Linux caches a long write as one large folio, and each later sync of a few bytes in it walks all of it.
-    const PIECE: u64 = 16 << 10;
-    let mut at = from;
-    while at < to {
-        let end = (at + 1).next_multiple_of(PIECE).min(to);
-        file.write_at(at, &[0; PIECE as usize][..(end - at) as usize])?;
-        if end.is_multiple_of(WRITE_BACK_BYTES as u64) {
+/// Hands background writes to the disk a piece at a time.
+pub(crate) struct Pace {
+    piece_bytes: usize,
+    unsent_bytes: usize,
+}
+
+impl Pace {
+    /// A job that has fallen behind hands over `haste` pieces at once, so that a distant disk can keep up.
+    pub fn new(haste: usize) -> Self {
+        Self { piece_bytes: haste.max(1) * PIECE_BYTES, unsent_bytes: 0 }
+    }
+
+    pub fn write(&mut self, file: &(impl File + ?Sized), offset: u64, bytes: &[u8]) -> io::Result<()> {
+        file.write_at(offset, bytes)?;
+        self.unsent_bytes += bytes.len().max(REQUEST_BYTES);
+        if self.unsent_bytes >= self.piece_bytes {
+            self.unsent_bytes = 0;
             file.write_back()?;
         }
-        at = end;
+        Ok(())
     }
-    Ok(())
+
+    pub fn write_zeros(&mut self, file: &(impl File + ?Sized), from: u64, to: u64) -> io::Result<()> {
+        // Linux caches a long write as one large folio, and each later sync of a few bytes in it walks all of it.
+        static ZEROS: [u8; 16 << 10] = [0; _];
+        let mut at = from;
+        while at < to {
+            let end = (at + 1).next_multiple_of(ZEROS.len() as u64).min(to);
+            self.write(file, at, &ZEROS[..(end - at) as usize])?;
+            at = end;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn write_zeros(file: &(impl File + ?Sized), from: u64, to: u64) -> io::Result<()> {
+    Pace::new(1).write_zeros(file, from, to)
 }
 
 pub(crate) fn is_zero(bytes: &[u8]) -> bool {

@@ -21,7 +21,7 @@ use self::{
     index::{Index, Place, Slot},
     segment::{LABEL_BYTES, LogFile, Segment},
 };
-use crate::{Disk, Error, Options, Result};
+use crate::{Disk, Error, Options, Result, disk::Pace};
 
 /// Used files give their space back once there are spares for the largest checkpoint, and this many more.
 const EXTRA_SPARES: u64 = 4;
@@ -76,6 +76,8 @@ struct State {
     spares: VecDeque<Arc<Segment>>,
     /// The checkpoint needs no segment before this one.
     start_serial: u64,
+    /// The checkpoint covers every entry that holds anything, so the kernel has gone idle.
+    is_idle: bool,
 }
 
 struct Writer {
@@ -97,7 +99,7 @@ impl Log {
                 return Err(Error::Damaged("there is a log but no checkpoint".into()));
             }
         }
-        LogFile::open(disk, 0)?.prepare(0, options)?;
+        LogFile::open(disk, 0)?.prepare(0, options, Pace::new(1))?;
         Ok(Cursor { serial: 0, offset: LABEL_BYTES, number: 0 })
     }
 
@@ -116,6 +118,7 @@ impl Log {
             spares: written.split_off((end.serial - start.serial) as usize + 1),
             written,
             start_serial: start.serial,
+            is_idle: false,
         };
         let writer = Mutex::new(Writer { end, buffer: Vec::new() });
         Ok(Self { disk, options, state: Mutex::new(state), writer, files: Mutex::new(files), was_torn: torn })
@@ -135,6 +138,7 @@ impl Log {
             cut: entry.kind == Kind::Record && record::is_cut(&entry.data),
             place: Place::Memory(entry.data.clone()),
         };
+        state.is_idle &= entry.data.is_empty();
         state.index.push(index, slot);
         state.next_number += 1;
         state.unwritten.push(entry);
@@ -243,6 +247,11 @@ impl Log {
         self.state.lock().ready_cuts().next().is_some()
     }
 
+    /// Background writes go faster for each further cut that waits for a checkpoint.
+    pub fn pace(&self) -> Pace {
+        Pace::new(self.state.lock().ready_cuts().count())
+    }
+
     /// The entries for the checkpoint after the one at `after`, and where the log goes on from them.
     pub fn next_cut(&self, after: u64) -> Option<(Entries, Cursor)> {
         let state = self.state.lock();
@@ -263,6 +272,8 @@ impl Log {
     pub fn trim(&self, index: u64, start: Cursor, most_kept_bytes: u64) {
         let state = &mut *self.state.lock();
         state.start_serial = start.serial;
+        let mut later = state.index.slots.iter().skip((index - state.index.base.index) as usize);
+        state.is_idle = later.all(|slot| slot.data_bytes == 0);
         state.index.cuts.retain(|&cut| cut > index);
         while state.index.base.index < index
             && (state.index.base.index + 1 < state.keep_from || state.index.held_bytes > most_kept_bytes)
@@ -289,19 +300,27 @@ impl Log {
         state.spares.len() < state.least_spares(&self.options) || state.has_finished_segment()
     }
 
-    /// Recycles finished segments, and adds files only if those leave too few spares.
-    pub fn prepare_segments(&self) -> Result<()> {
+    /// Recycles finished segments, and adds files only if those leave too few spares. An idle log keeps spares of
+    /// about `idle_bytes`.
+    pub fn prepare_segments(&self, idle_bytes: u64) -> Result<()> {
         let files = &mut *self.files.lock();
-        let most_spares = self.options.net_bytes / self.options.segment_bytes + EXTRA_SPARES;
+        let busy_spares = self.options.net_bytes / self.options.segment_bytes + EXTRA_SPARES;
         loop {
             let mut state = self.state.lock();
-            let finished = state.has_finished_segment().then(|| state.written.pop_front()).flatten();
-            let (spares, least) = (state.spares.len(), state.least_spares(&self.options));
+            let least = state.least_spares(&self.options);
+            let idle_spares = if state.is_idle { idle_bytes / self.options.segment_bytes } else { u64::MAX };
+            let most = least.max(idle_spares.min(busy_spares) as usize);
+            let finished = if state.spares.len() > most {
+                files.next_serial -= 1;
+                state.spares.pop_back()
+            } else {
+                state.has_finished_segment().then(|| state.written.pop_front()).flatten()
+            };
+            let spares = state.spares.len();
             drop(state);
             match finished {
-                Some(segment) if spares as u64 >= most_spares => {
-                    segment.home.file.truncate(0)?;
-                    segment.home.file.sync()?;
+                Some(segment) if spares >= most => {
+                    segment.home.empty()?;
                     files.unused.insert(0, segment.home.clone());
                     continue;
                 }
@@ -314,8 +333,11 @@ impl Log {
                 // The longest needs the least new space.
                 None => files.unused.sort_by_cached_key(|home| home.file.size().unwrap_or(0)),
             }
-            let spare =
-                files.unused.last().expect("one was just added").prepare(files.next_serial, &self.options)?;
+            let spare = files.unused.last().expect("one was just added").prepare(
+                files.next_serial,
+                &self.options,
+                self.pace(),
+            )?;
             files.unused.pop();
             files.next_serial += 1;
             self.state.lock().spares.push_back(Arc::new(spare));
@@ -339,7 +361,8 @@ impl State {
     }
 
     fn least_spares(&self, options: &Options) -> usize {
-        if self.current().room_bytes < options.segment_bytes { 1 } else { 2 }
+        let is_busy = !self.is_idle && self.written.len() > 1;
+        if is_busy && self.current().room_bytes >= options.segment_bytes { 2 } else { 1 }
     }
 
     fn has_finished_segment(&self) -> bool {

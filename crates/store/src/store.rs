@@ -209,12 +209,17 @@ impl Store {
                 }
                 result => result,
             };
-            unless_full(self.0.log.prepare_segments().map(|()| false))?;
+            let rows_bytes = || self.0.counters.rows_file_bytes.load(Relaxed);
+            let prepare_segments = || {
+                // Only a large store can have much to drain. Space given back to a full disk may never return.
+                let idle_bytes = if short.get() || self.is_space_low() { u64::MAX } else { rows_bytes() };
+                unless_full(self.0.log.prepare_segments(idle_bytes).map(|()| false))
+            };
+            prepare_segments()?;
             let moved = unless_full(self.checkpoint())?;
-            unless_full(self.0.log.prepare_segments().map(|()| false))?;
+            prepare_segments()?;
             if !short.get() {
-                let rows_bytes =
-                    self.0.counters.rows_file_bytes.load(Relaxed) + self.0.options.first_segment_bytes;
+                let rows_bytes = rows_bytes() + self.0.options.first_segment_bytes;
                 unless_full(self.0.reserve.fill(rows_bytes, self.is_space_low()).map(|()| false))?;
             }
             self.0.space_low.store(short.get(), Relaxed);
@@ -240,7 +245,7 @@ impl Store {
                 Kind::Members => members = entry.data.to_vec().into(),
             }
         }
-        let mut draft = tree.draft()?;
+        let mut draft = tree.draft(self.0.log.pace())?;
         draft.apply(&net.edits())?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);

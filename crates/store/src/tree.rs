@@ -27,6 +27,7 @@ use self::{
 pub(crate) use self::{draft::Draft, reader::View};
 use crate::{
     Disk, Error, File, Options, Position, Result,
+    disk::Pace,
     log::{Cursor, Log},
     twin::{TWIN_BYTES, Twin},
 };
@@ -112,7 +113,7 @@ impl Tree {
     }
 
     /// Starts from the latest version's rows. Only one draft may exist at a time.
-    pub fn draft(&mut self) -> Result<Draft> {
+    pub fn draft(&mut self, pace: Pace) -> Result<Draft> {
         while let Some((_, pages)) = self.retired.pop_front_if(|(version, _)| version.strong_count() == 0) {
             self.space.give(pages);
         }
@@ -121,14 +122,14 @@ impl Tree {
         if file.size()? > 2 * self.file_bytes() + (1 << 26) {
             file.truncate(self.file_bytes() + (1 << 26))?;
         }
-        let mut draft = Draft::new(file.clone(), header.page_bytes, header.root, self.space.clone());
+        let mut draft = Draft::new(file.clone(), header.page_bytes, header.root, self.space.clone(), pace);
         draft.freed.extend(header.free_list_extent());
         Ok(draft)
     }
 
     /// Starts from no rows.
     pub fn empty_draft(&mut self) -> Result<Draft> {
-        let mut draft = self.draft()?;
+        let mut draft = self.draft(Pace::new(1))?;
         draft.root = None;
         draft.freed = self.space_once_unread(&self.space, &[]).used(self.version().header.first_page());
         Ok(draft)

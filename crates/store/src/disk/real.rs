@@ -116,8 +116,9 @@ impl File for RealFile {
     #[cfg(target_os = "linux")]
     fn write_back(&self) -> io::Result<()> {
         use std::os::fd::AsRawFd;
-        // Waiting first and starting after leaves one piece in flight while the caller makes the next.
-        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
         if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
             return Ok(());

@@ -31,6 +31,8 @@ struct State {
     full: bool,
     capacity: Option<u64>,
     refused_writes: u64,
+    reads: u64,
+    longest_burst: u64,
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +40,7 @@ struct Contents {
     seen: Vec<u8>,
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
+    unsent_writes: u64,
 }
 
 impl Contents {
@@ -84,6 +87,8 @@ impl SimDisk {
             full: false,
             capacity: None,
             refused_writes: 0,
+            reads: 0,
+            longest_burst: 0,
         })))
     }
 
@@ -178,6 +183,15 @@ impl SimDisk {
         self.0.lock().refused_writes
     }
 
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
+    }
+
+    /// The most writes that one file has gathered before it was synced or written back.
+    pub fn longest_burst(&self) -> u64 {
+        self.0.lock().longest_burst
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
     }
@@ -238,7 +252,8 @@ impl SimFile {
 
 impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let state = self.begin(0)?;
+        let mut state = self.begin(0)?;
+        state.reads += 1;
         let bytes = state.files[self.file].seen.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -258,6 +273,8 @@ impl File for SimFile {
             file.seen[start..end].copy_from_slice(&bytes[..end - start]);
             file.dirty_sectors.extend(start.min(size) / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES));
         }
+        file.unsent_writes += 1;
+        state.longest_burst = state.longest_burst.max(file.unsent_writes);
         state.refused_writes += u64::from(refused);
         if refused { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
@@ -279,6 +296,12 @@ impl File for SimFile {
             return Err(io::Error::other("the simulated sync failed"));
         }
         file.persist(file.seen.len(), |_| true);
+        file.unsent_writes = 0;
+        Ok(())
+    }
+
+    fn write_back(&self) -> io::Result<()> {
+        self.begin(0)?.files[self.file].unsent_writes = 0;
         Ok(())
     }
 }

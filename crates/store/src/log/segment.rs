@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Disk, Error, File, Options, Result, disk::write_zeros};
+use crate::{Disk, Error, File, Options, Result, disk::Pace};
 
 const PREFIX: &str = "log.";
 pub(super) const LABEL_BYTES: u64 = 24;
@@ -53,15 +53,15 @@ impl LogFile {
     }
 
     /// On a full disk, a file that cannot grow to the usual size is used as it is.
-    pub fn prepare(&self, serial: u64, options: &Options) -> Result<Segment> {
+    pub fn prepare(&self, serial: u64, options: &Options, mut pace: Pace) -> Result<Segment> {
         let file = &*self.file;
         let wanted = (options.first_segment_bytes << serial.min(20)).min(options.segment_bytes);
         if file.size()? > 2 * options.segment_bytes {
             file.truncate(options.segment_bytes)?;
         }
         let size = file.size()?;
-        write_zeros(file, LABEL_BYTES, size)?;
-        match write_zeros(file, size, wanted).map_err(Error::from) {
+        pace.write_zeros(file, LABEL_BYTES, size)?;
+        match pace.write_zeros(file, size, wanted).map_err(Error::from) {
             Err(error) if error.is_disk_full() && size >= options.first_segment_bytes => {
                 file.truncate(size)?
             }
@@ -74,6 +74,11 @@ impl LogFile {
         let unknown = |error: std::io::Error| std::io::Error::other(error);
         file.write_at(0, &label).and_then(|()| file.sync()).map_err(unknown)?;
         Ok(Segment { home: self.clone(), serial, room_bytes: file.size()?, salt: options.salt })
+    }
+
+    /// Gives the file's space back. A label that may be left could be given out again, so a failure is no shortage.
+    pub fn empty(&self) -> Result<()> {
+        Ok(self.file.truncate(0).and_then(|()| self.file.sync()).map_err(std::io::Error::other)?)
     }
 
     pub fn damaged(&self, offset: u64, what: &str) -> Error {

@@ -12,7 +12,11 @@ use super::{
     block::{Block, Packer, Pointer, Row},
     space::{Extent, Space},
 };
-use crate::{File, Result, disk::WRITE_BACK_BYTES, net::Edit};
+use crate::{
+    File, Result,
+    disk::{PIECE_BYTES, Pace},
+    net::Edit,
+};
 
 /// Values longer than this many pages are kept outside their leaves, so that their neighbours stay cheap.
 const INLINE_PAGES: usize = 2;
@@ -30,11 +34,17 @@ pub(crate) struct Draft {
     /// Neighbouring pages, gathered into one write.
     run: Vec<u8>,
     run_offset: u64,
-    unflushed_bytes: usize,
+    pace: Pace,
 }
 
 impl Draft {
-    pub(super) fn new(file: Arc<dyn File>, page_bytes: u32, root: Option<Pointer>, space: Space) -> Self {
+    pub(super) fn new(
+        file: Arc<dyn File>,
+        page_bytes: u32,
+        root: Option<Pointer>,
+        space: Space,
+        pace: Pace,
+    ) -> Self {
         Self {
             root,
             space,
@@ -46,7 +56,7 @@ impl Draft {
             block: Vec::new(),
             run: Vec::new(),
             run_offset: 0,
-            unflushed_bytes: 0,
+            pace,
         }
     }
 
@@ -192,7 +202,7 @@ impl Draft {
     pub(super) fn write(&mut self, bytes: &[u8]) -> Result<Pointer> {
         let pages = bytes.len().div_ceil(self.page_bytes);
         let offset = self.space.take(pages as u64) * self.page_bytes as u64;
-        if offset != self.run_offset + self.run.len() as u64 || self.run.len() >= WRITE_BACK_BYTES {
+        if offset != self.run_offset + self.run.len() as u64 || self.run.len() >= PIECE_BYTES {
             self.write_run()?;
             self.run_offset = offset;
         }
@@ -208,15 +218,10 @@ impl Draft {
     }
 
     pub(super) fn write_run(&mut self) -> Result<()> {
-        for piece in self.run.chunks(WRITE_BACK_BYTES) {
-            self.file.write_at(self.run_offset, piece)?;
+        for piece in self.run.chunks(PIECE_BYTES) {
+            self.pace.write(&*self.file, self.run_offset, piece)?;
             self.run_offset += piece.len() as u64;
             self.written_bytes += piece.len() as u64;
-            self.unflushed_bytes += piece.len();
-            if self.unflushed_bytes >= WRITE_BACK_BYTES {
-                self.unflushed_bytes = 0;
-                self.file.write_back()?;
-            }
         }
         self.run.clear();
         Ok(())

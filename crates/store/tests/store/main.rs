@@ -1,4 +1,5 @@
 mod backup;
+mod costs;
 mod crashes;
 mod damage;
 mod model;

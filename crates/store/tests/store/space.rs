@@ -70,3 +70,33 @@ fn a_large_store_that_empties_gives_its_space_back() {
     (0..100).try_for_each(|number| dequeue(&store, number)).unwrap();
     assert!(disk.used_bytes() < 65 << 20, "{} bytes", disk.used_bytes());
 }
+
+#[test]
+fn a_small_store_that_goes_idle_after_a_burst_gives_its_log_back_whenever_power_is_lost() {
+    let original = SimDisk::new(1);
+    let store = open(&original).unwrap();
+    for number in 0..300 {
+        store.append_record(put(b"key", &[number as u8; 1000], number % 50 == 40));
+        store.commit(store.sync().unwrap());
+        if number % 50 != 40 {
+            store.maintain().unwrap();
+        }
+    }
+    store.append_record(put(b"key", b"last", true));
+    store.sync().unwrap();
+    assert!(original.used_bytes() > 60_000);
+    for step in 0.. {
+        let disk = original.image();
+        let store = open(&disk).unwrap();
+        disk.crash_after(step);
+        let finished = settle(&store).is_ok();
+        assert!(!finished || disk.used_bytes() < 45_000, "{} bytes", disk.used_bytes());
+        disk.power_loss();
+        assert_eq!(recovered(&open(&disk).unwrap()).unwrap()[&b"key"[..]], b"last");
+        let (_, rows) = filled(&disk, step, 100);
+        assert!(recovered(&open(&disk).unwrap()).unwrap() == rows);
+        if finished {
+            break;
+        }
+    }
+}
