@@ -41,6 +41,7 @@ pub fn run(delivery_bytes: usize, crank: impl FnOnce(Delivery<'_>, &mut dyn Host
 }
 
 /// The latest time there is must still be a deadline.
+#[inline]
 fn raw_deadline(deadline: Option<Time>) -> u64 {
     deadline.map_or(NONE, |time| time.0.min(NONE - 1))
 }
@@ -68,7 +69,6 @@ fn take(words: &mut Vec<u32>, bytes: usize) {
 #[inline]
 fn ask(words: &mut Vec<u32>, import: impl FnOnce(*mut u32, usize) -> usize) -> Option<Reader<'_>> {
     words.clear();
-    words.reserve(FIRST_REPLY_WORDS);
     let room_bytes = words.capacity() * 4;
     match import(words.as_mut_ptr(), room_bytes) {
         0 => return None,
@@ -87,8 +87,8 @@ pub struct WasmHost {
 }
 
 impl WasmHost {
-    pub const fn new() -> Self {
-        Self { reply: Vec::new(), rejection: None }
+    pub fn new() -> Self {
+        Self { reply: Vec::with_capacity(FIRST_REPLY_WORDS), rejection: None }
     }
 }
 

@@ -166,8 +166,9 @@ impl<'a> Reader<'a> {
         unsafe { slice::from_raw_parts(words.as_ptr().cast(), len) }
     }
 
+    #[inline]
     fn text(&mut self) -> &'a str {
-        str::from_utf8(self.bytes()).expect("the sandbox writes UTF-8")
+        crate::text(self.bytes()).expect("the sandbox writes UTF-8")
     }
 
     #[inline]

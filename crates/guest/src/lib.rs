@@ -21,6 +21,18 @@ use vatkeep_abi::{Delivery, End, Host};
 /// A vat's code: it runs one crank.
 pub type Crank = fn(Delivery<'_>, &mut dyn Host) -> End;
 
+/// [`str::from_utf8`], but much quicker for ASCII.
+#[inline(never)]
+pub fn text(bytes: &[u8]) -> Option<&str> {
+    let (words, rest) = bytes.as_chunks();
+    let bits = words.iter().fold(0, |bits, word| bits | u32::from_le_bytes(*word));
+    if rest.iter().fold(bits, |bits, &byte| bits | u32::from(byte)) & 0x8080_8080 == 0 {
+        // SAFETY: ASCII is UTF-8.
+        return Some(unsafe { str::from_utf8_unchecked(bytes) });
+    }
+    str::from_utf8(bytes).ok()
+}
+
 /// Makes a [`Crank`] the module's entry point, and installs the allocator and panic hook that go with it.
 /// On targets other than `wasm32` it only checks the function's type.
 ///

@@ -55,6 +55,9 @@ pub fn check(module: &[u8]) -> Result<Types, String> {
             ));
         }
     }
+    if types.function_count() as usize == types.core_imports().into_iter().flatten().count() {
+        return Err("the module has no code".into());
+    }
     if types.memory_count() != 1 {
         return Err("the module has no memory".into());
     }

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use vatkeep_abi::CodeId;
-use wasmtime::{Config, Engine, InstancePre, Linker, Module};
+use wasmtime::{Config, Engine, InstancePre, Linker, Module, ProfilingStrategy};
 
 use crate::cache::Cache;
 use crate::instance::{State, initial_image};
 use crate::memory::Image;
-use crate::{MAX_STACK_BYTES, barrier, check, imports};
+use crate::{MAX_STACK_BYTES, check, imports, rewrite};
 
 #[derive(Clone)]
 pub(crate) struct Compiled {
@@ -35,7 +35,6 @@ impl Compiler {
     pub fn new(cache_dir: Option<PathBuf>) -> Result<Self, String> {
         let mut config = Config::new();
         config
-            .consume_fuel(true)
             .max_wasm_stack(MAX_STACK_BYTES)
             .cranelift_nan_canonicalization(true)
             .memory_may_move(false)
@@ -44,6 +43,9 @@ impl Compiler {
             .table_lazy_init(false)
             .wasm_backtrace_max_frames(None)
             .generate_address_map(false);
+        if std::env::var_os("VATKEEP_PERF_MAP").is_some() {
+            config.profiler(ProfilingStrategy::PerfMap);
+        }
         let linker = Engine::new(&config)
             .and_then(|engine| imports::linker(&engine))
             .map_err(|error| format!("cannot start wasmtime: {error:#}"))?;
@@ -61,7 +63,7 @@ impl Compiler {
         if let Some(compiled) = self.ready().get(&code) {
             return Ok(compiled.clone());
         }
-        let instrumented = barrier::instrument(module, check::check(module)?.as_ref())?;
+        let instrumented = rewrite::instrument(module, check::check(module)?.as_ref())?;
         let Shared { linker, cache, .. } = &*self.0;
         let native = match cache {
             Some(cache) => cache.get_or_compile(linker.engine(), &instrumented),

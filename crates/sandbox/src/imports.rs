@@ -10,7 +10,7 @@ use vatkeep_guest::layout::{CODES, LEVELS, NONE, UNTILS, Writer, failure, place}
 use wasmtime::{Caller, Engine, Linker, Result};
 
 use crate::check::IMPORT_MODULE;
-use crate::instance::{State, Stop};
+use crate::instance::{State, Stop, parts};
 use crate::memory::mark;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
@@ -22,22 +22,26 @@ struct Args<'a> {
     bytes_read: u64,
 }
 
+#[cold]
 fn misuse(what: &str) -> Fault {
     Fault(format!("the vat gave the host {what}"))
 }
 
 impl<'a> Args<'a> {
+    #[inline]
     fn slice(&self, at: u32, len: usize) -> Result<&'a [u8], Fault> {
         let bytes = self.memory.get(at as usize..).and_then(|rest| rest.get(..len));
         bytes.ok_or_else(|| misuse("an address outside its memory"))
     }
 
+    #[inline]
     fn word(&self, at: u32, index: usize) -> Result<u32, Fault> {
         let words = self.slice(at, 4 * index + 4)?;
         Ok(u32::from_le_bytes(*words.last_chunk().expect("there is at least a word")))
     }
 
     /// The span whose two words start at word `index` of `at`.
+    #[inline]
     fn span(&mut self, at: u32, index: usize, item_bytes: usize) -> Result<&'a [u8], Fault> {
         let bytes = self.slice(self.word(at, index)?, self.word(at, index + 1)? as usize * item_bytes)?;
         self.bytes_read += bytes.len() as u64;
@@ -86,12 +90,15 @@ fn deadline(time: u64) -> Option<Time> {
     (time != NONE).then_some(Time(time))
 }
 
+#[cold]
 fn trap(fault: Fault) -> Stop {
     Stop(End::Trap(fault.0))
 }
 
+#[inline]
 fn charge(state: &mut State, fuel: u64) -> Result<()> {
-    state.host_fuel = state.host_fuel.checked_sub(fuel).ok_or(Stop(End::OutOfFuel))?;
+    let Some(left) = state.host_fuel.checked_sub(fuel) else { return Err(Stop(End::OutOfFuel).into()) };
+    state.host_fuel = left;
     Ok(())
 }
 
@@ -102,8 +109,7 @@ fn serve<T>(
     vat: &mut Vat<'_>,
     body: impl FnOnce(&mut Args<'_>, &mut State) -> Result<T, Fault>,
 ) -> Result<T> {
-    let (memory, _) = vat.data().memories.expect("the instance is complete");
-    let (memory, state) = memory.data_and_store_mut(vat);
+    let (memory, _, state) = parts(vat);
     let mut args = Args { memory, bytes_read: 0 };
     let result = body(&mut args, state).map_err(trap)?;
     charge(state, CALL_FUEL + args.bytes_read)?;
@@ -146,14 +152,13 @@ fn ask(
 
 /// A reply is given once, and has been paid for.
 fn take(mut vat: Vat<'_>, to: u32) -> Result<()> {
-    let (memory, cards) = vat.data().memories.expect("the instance is complete");
-    let (memory, state) = memory.data_and_store_mut(&mut vat);
+    let (memory, cards, state) = parts(&mut vat);
     let range = to as usize..to as usize + state.reply.len();
     let room = memory.get_mut(range.clone()).ok_or_else(|| trap(misuse("an address outside its memory")))?;
     room.copy_from_slice(&state.reply);
     state.reply.clear();
-    mark(cards.data_mut(&mut vat), range);
-    charge(vat.data_mut(), CALL_FUEL)
+    mark(cards, range);
+    charge(state, CALL_FUEL)
 }
 
 pub fn linker(engine: &Engine) -> Result<Linker<State>> {

@@ -1,22 +1,25 @@
 //! One instance of a module, which runs crank after crank.
 //!
-//! Between cranks its memory, cards and globals are those of a new instance. WebAssembly cannot shrink a memory,
+//! Between cranks its memory and cards are those of a new instance. WebAssembly cannot shrink a memory,
 //! and a later crank could tell that it had grown, so an instance that grew is thrown away instead.
 
-use std::ptr::NonNull;
+use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::{error, fmt, mem};
 
 use vatkeep_abi::{Delivery, End, Host};
 use vatkeep_guest::layout::Writer;
-use wasmtime::{Global, InstancePre, Memory, ResourceLimiter, Store, Trap, TypedFunc, Val};
+use wasmtime::{
+    AsContextMut, Global, InstancePre, Memory, ResourceLimiter, Store, StoreContextMut, Trap, TypedFunc,
+};
 
 use crate::MAX_MEMORY_BYTES;
-use crate::barrier::{CARDS_EXPORT, MEMORY_EXPORT};
-use crate::check::ENTRY;
 use crate::compiler::Compiled;
 use crate::memory::Image;
+use crate::rewrite::{CARDS_EXPORT, CRANK_EXPORT, FUEL_EXPORT, MEMORY_EXPORT};
 
+/// Leaves the meter room for a refund.
+const MAX_FUEL: u64 = 1 << 62;
 const MAX_TABLE_ELEMENTS: usize = 1 << 16;
 /// A reply buffer larger than this is not kept for the next crank.
 const KEPT_REPLY_BYTES: usize = 256 << 10;
@@ -29,10 +32,12 @@ pub struct State {
     /// Set only while [`Instance::crank`] is borrowing the host.
     host: Option<HostPointer>,
     /// The vat's memory and the cards.
-    pub memories: Option<(Memory, Memory)>,
+    memories: Option<[Memory; 2]>,
+    /// Where they are, which is slow to ask wasmtime. `None` once the memory may have grown.
+    places: Option<Places>,
     /// The delivery or reply that `take` gives.
     pub reply: Vec<u8>,
-    /// What is left for calls to the host. They are counted apart from wasmtime's fuel, which is slower to reach.
+    /// What is left for calls to the host. They are counted apart from the code's own fuel.
     pub host_fuel: u64,
     pub end: Option<End>,
 }
@@ -41,6 +46,32 @@ struct HostPointer(NonNull<dyn Host>);
 
 // SAFETY: wasmtime wants a store's data to be `Send`. The pointer is there only within one call on one thread.
 unsafe impl Send for HostPointer {}
+
+#[derive(Clone, Copy)]
+struct Places([*mut [u8]; 2]);
+
+// SAFETY: they point into the store that holds them.
+unsafe impl Send for Places {}
+
+/// The vat's memory, the cards and the state.
+#[inline]
+pub fn parts(store: &mut impl AsContextMut<Data = State>) -> (&mut [u8], &mut [u8], &mut State) {
+    let mut store = store.as_context_mut();
+    let Places([memory, cards]) = store.data().places.unwrap_or_else(|| locate(&mut store));
+    let state: *mut State = store.data_mut();
+    // SAFETY: the three are apart, and all belong to the store, which is borrowed for as long as they are. A memory
+    // never moves, and the limiter forgets its place before it grows.
+    unsafe { (&mut *memory, &mut *cards, &mut *state) }
+}
+
+#[cold]
+fn locate(store: &mut StoreContextMut<'_, State>) -> Places {
+    let memories = store.data().memories.expect("the instance is complete");
+    let place =
+        |memory: Memory| ptr::slice_from_raw_parts_mut(memory.data_ptr(&store), memory.data_size(&store));
+    let places = Places(memories.map(place));
+    *store.data_mut().places.insert(places)
+}
 
 impl State {
     pub fn host(&mut self) -> (&mut dyn Host, &mut Vec<u8>) {
@@ -64,6 +95,7 @@ impl error::Error for Stop {}
 
 impl ResourceLimiter for State {
     fn memory_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+        self.places = None;
         if desired > MAX_MEMORY_BYTES { Err(Stop(End::OutOfMemory).into()) } else { Ok(true) }
     }
 
@@ -78,21 +110,17 @@ impl ResourceLimiter for State {
 
 pub struct Instance {
     store: Store<State>,
-    entry: TypedFunc<u32, ()>,
-    memory: Memory,
-    cards: Memory,
+    entry: TypedFunc<(u32, i64), i64>,
+    fuel: Global,
     initial_bytes: usize,
-    globals: Vec<(Global, Val)>,
     image: Arc<Image>,
 }
 
 fn instantiate(linked: &InstancePre<State>) -> wasmtime::Result<(Store<State>, wasmtime::Instance, Memory)> {
     let mut store = Store::new(linked.module().engine(), State::default());
     store.limiter(|state| state);
-    // wasmtime initialises memory and tables with compiled code, which uses fuel.
-    store.set_fuel(u64::MAX)?;
     let instance = linked.instantiate(&mut store)?;
-    let memory = instance.get_memory(&mut store, MEMORY_EXPORT).expect("the barrier exports the memory");
+    let memory = instance.get_memory(&mut store, MEMORY_EXPORT).expect("it was added");
     Ok((store, instance, memory))
 }
 
@@ -105,16 +133,12 @@ pub fn initial_image(linked: &InstancePre<State>) -> wasmtime::Result<Image> {
 impl Instance {
     pub fn new(compiled: &Compiled) -> wasmtime::Result<Box<Self>> {
         let (mut store, instance, memory) = instantiate(&compiled.linked)?;
-        let cards = instance.get_memory(&mut store, CARDS_EXPORT).expect("the barrier exports the cards");
-        store.data_mut().memories = Some((memory, cards));
-        let globals: Vec<_> =
-            instance.exports(&mut store).filter_map(|export| export.into_global()).collect();
+        let cards = instance.get_memory(&mut store, CARDS_EXPORT).expect("it was added");
+        store.data_mut().memories = Some([memory, cards]);
         Ok(Box::new(Self {
-            entry: instance.get_typed_func(&mut store, ENTRY)?,
-            memory,
-            cards,
+            entry: instance.get_typed_func(&mut store, CRANK_EXPORT)?,
+            fuel: instance.get_global(&mut store, FUEL_EXPORT).expect("it was added"),
             initial_bytes: memory.data_size(&store),
-            globals: globals.into_iter().map(|global| (global, global.get(&mut store))).collect(),
             image: compiled.image.clone(),
             store,
         }))
@@ -122,7 +146,7 @@ impl Instance {
 
     /// If this unwinds, the instance must be dropped.
     pub fn crank(&mut self, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
-        self.store.set_fuel(fuel).expect("fuel is on");
+        let fuel = fuel.min(MAX_FUEL);
         let state = self.store.data_mut();
         state.reply.clear();
         Writer(&mut state.reply).delivery(delivery);
@@ -133,26 +157,27 @@ impl Instance {
             unsafe { mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(NonNull::from(host)) };
         state.host = Some(HostPointer(host));
 
-        let result = self.entry.call(&mut self.store, delivery_bytes);
+        let result = self.entry.call(&mut self.store, (delivery_bytes, fuel as i64));
 
-        let code_fuel = fuel - self.store.get_fuel().expect("fuel is on");
-        let grown_bytes = self.memory.data_size(&self.store) - self.initial_bytes;
-        let state = self.store.data_mut();
+        let left = result.as_ref().copied().unwrap_or_else(|_| self.fuel.get(&mut self.store).unwrap_i64());
+        let code_fuel = fuel.saturating_sub_signed(left);
+        let (memory, _, state) = parts(&mut self.store);
+        let grown_bytes = memory.len() - self.initial_bytes;
         state.host = None;
         let used = code_fuel.saturating_add(fuel - state.host_fuel);
         let charged = fuel.min(used.saturating_add((grown_bytes / GROWN_BYTES_PER_FUEL) as u64));
         match (result.map_err(|error| error.downcast::<Stop>()), state.end.take()) {
-            (Ok(()), _) if used >= fuel => (End::OutOfFuel, fuel),
-            (Ok(()), Some(end)) => (end, charged),
-            (Ok(()), None) => (End::Trap("the vat returned without ending its crank".into()), charged),
+            _ if left < 0 => (End::OutOfFuel, fuel),
+            (Ok(_), _) if used >= fuel => (End::OutOfFuel, fuel),
+            (Ok(_), Some(end)) => (end, charged),
+            (Ok(_), None) => (End::Trap("the vat returned without ending its crank".into()), charged),
             (Err(Ok(Stop(End::OutOfFuel))), _) => (End::OutOfFuel, fuel),
             (Err(Ok(Stop(end))), _) => (end, charged),
             (Err(Err(error)), announced) => match (error.downcast_ref(), announced) {
                 // A panic reports itself and then aborts.
                 (Some(Trap::UnreachableCodeReached), Some(end @ End::Trap(_))) => (end, charged),
                 (Some(Trap::UnreachableCodeReached), _) => (End::Trap("the vat aborted".into()), charged),
-                // Other traps lose the count of the function that they were in, so assume the worst.
-                (Some(Trap::OutOfFuel), _) => (End::OutOfFuel, fuel),
+                // Other traps come before the meter has been paid, so assume the worst.
                 (Some(Trap::StackOverflow), _) => (End::Trap("the vat overflowed its stack".into()), fuel),
                 (Some(Trap::MemoryOutOfBounds), _) => {
                     (End::Trap("the vat overflowed its stack, or reached outside its memory".into()), fuel)
@@ -164,16 +189,11 @@ impl Instance {
 
     /// Gives the instance back as new, unless its memory has grown.
     pub fn reset(mut self: Box<Self>) -> Option<Box<Self>> {
-        if self.memory.data_size(&self.store) != self.initial_bytes {
+        let (memory, cards, state) = parts(&mut self.store);
+        if memory.len() != self.initial_bytes {
             return None;
         }
-        for (global, initial) in &self.globals {
-            global.set(&mut self.store, *initial).expect("it is mutable, and the value is its own");
-        }
-        let cards: *mut [u8] = self.cards.data_mut(&mut self.store);
-        let (memory, state) = self.memory.data_and_store_mut(&mut self.store);
-        // SAFETY: the two memories do not overlap, and nothing can move or reach either while the store is borrowed.
-        self.image.restore(memory, unsafe { &mut *cards });
+        self.image.restore(memory, cards);
         state.reply.clear();
         state.reply.shrink_to(KEPT_REPLY_BYTES);
         Some(self)

@@ -7,13 +7,13 @@
 //! A [`Compiler`] is shared between threads. A [`Sandbox`] belongs to one kernel's thread, which needs
 //! [`MAX_STACK_BYTES`] of stack on top of its own.
 
-mod barrier;
 mod cache;
 mod check;
 mod compiler;
 mod imports;
 mod instance;
 mod memory;
+mod rewrite;
 
 pub use compiler::Compiler;
 

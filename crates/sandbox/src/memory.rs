@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::barrier::{CARD_BYTES, SPILL_BYTES};
+use crate::rewrite::{CARD_BYTES, SPILL_BYTES};
 
 /// A module's initial memory: zeros, but for one stretch.
 pub struct Image {

@@ -5,13 +5,13 @@ use vatkeep_abi::{Handle, NULL_BODY, Value, ValueBuf};
 
 use crate::{
     Error, Result,
-    cbor::{self, Decoder, Encoder},
+    cbor::{self, Encoder},
     crank,
 };
 
 /// Reads arguments in order.
 pub struct Args<'a> {
-    decoder: Decoder<'a>,
+    body: &'a [u8],
     refs: &'a [Handle],
     /// `None` for an array of unstated length.
     left: Option<usize>,
@@ -24,44 +24,40 @@ impl<'a> Args<'a> {
         Self::read(args, true)
     }
 
+    #[inline(always)]
     pub(crate) fn read(args: Value<'a>, from_message: bool) -> Result<Self> {
-        let body = if args.body.is_empty() || args.body == NULL_BODY { b"\x80" } else { args.body };
-        let mut decoder = Decoder::new(body);
-        let left = decoder.list().map_err(|error| Error::bad_arguments(format!("arguments: {error}")))?;
-        Ok(Self { decoder, refs: args.refs, left, from_message })
+        let (left, body) = cbor::open_list(args.body)
+            .map_err(|error| Error::bad_arguments(format!("arguments: {error}")))?;
+        Ok(Self { body, refs: args.refs, left, from_message })
     }
 
     /// The next argument. `name` is for the caller's error message. An `Option` may be left out.
+    #[inline]
     pub fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<T> {
-        let present = self.begin();
-        let argument = self.decoder.read(self.refs);
-        crank::with(|crank| crank.reading_message.set(false));
-        argument.map_err(|error| bad_argument(name, present, &error))
+        let present = cbor::has_next(&mut self.body, &mut self.left);
+        if !present {
+            self.body = NULL_BODY;
+        }
+        let argument = crank::reading(self.from_message, || cbor::take(&mut self.body, self.refs, 1));
+        argument.map_err(|error| bad_argument(name, present, error))
     }
 
     /// Fails if the caller gave more arguments than have been taken.
+    #[inline(always)]
     pub fn finish(mut self) -> Result<()> {
-        if self.decoder.has_next(&mut self.left) {
-            Err(Error::bad_arguments("too many arguments".to_owned()))
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Moves to the next argument, or to a `null` in its place, and returns whether there was one.
-    #[inline(never)]
-    fn begin(&mut self) -> bool {
-        crank::with(|crank| crank.reading_message.set(self.from_message));
-        let present = self.decoder.has_next(&mut self.left);
-        if !present {
-            self.decoder = Decoder::new(NULL_BODY);
-        }
-        present
+        if cbor::has_next(&mut self.body, &mut self.left) { Err(too_many()) } else { Ok(()) }
     }
 }
 
 #[cold]
-fn bad_argument(name: &str, present: bool, error: &cbor::Error) -> Error {
+#[inline(never)]
+fn too_many() -> Error {
+    Error::bad_arguments("too many arguments".to_owned())
+}
+
+#[cold]
+#[inline(never)]
+fn bad_argument(name: &str, present: bool, error: cbor::Error) -> Error {
     Error::bad_arguments(if present {
         format!("argument `{name}`: {error}")
     } else {

@@ -23,8 +23,6 @@ pub(crate) struct Crank<'a> {
     pub old_code: bool,
     /// Whether effects go through `history`: in an `async` method, but not inside one of its steps.
     pub recording: Cell<bool>,
-    /// A message's arguments are being read.
-    pub reading_message: Cell<bool>,
     pub history: RefCell<History>,
     /// Objects whose state has been lent out, and whether for writing.
     pub lent: RefCell<Vec<(Handle, bool)>>,
@@ -34,6 +32,8 @@ pub(crate) struct Crank<'a> {
 
 thread_local! {
     static CURRENT: Cell<*const Crank<'static>> = const { Cell::new(ptr::null()) };
+    /// A message's arguments are being read.
+    static READING_MESSAGE: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(crate) fn enter<R>(
@@ -53,13 +53,18 @@ pub(crate) fn enter<R>(
         classes,
         old_code,
         recording: Cell::new(false),
-        reading_message: Cell::new(false),
         history: RefCell::default(),
         lent: RefCell::default(),
         moves: RefCell::default(),
     };
-    let _restore = Restore(CURRENT.replace(ptr::from_ref(&crank).cast()));
-    body()
+    let restore = Restore(CURRENT.replace(ptr::from_ref(&crank).cast()));
+    let end = body();
+    drop(restore);
+    if cfg!(target_arch = "wasm32") {
+        // The sandbox is about to reset the heap.
+        std::mem::forget(crank);
+    }
+    end
 }
 
 #[inline]
@@ -73,9 +78,20 @@ pub(crate) fn with<R>(act: impl FnOnce(&Crank<'_>) -> R) -> R {
 /// Awaiting an object would trap, perhaps half-way through a call, so a caller that passes one for a promise is
 /// refused at once.
 pub(crate) fn may_be_promise(handle: Handle) -> bool {
-    CURRENT.get().is_null()
-        || !with(|crank| crank.reading_message.get())
-        || host(|host| host.is_promise(handle))
+    !READING_MESSAGE.get() || host(|host| host.is_promise(handle))
+}
+
+#[inline(always)]
+pub(crate) fn reading<R>(message: bool, read: impl FnOnce() -> R) -> R {
+    struct Done;
+    impl Drop for Done {
+        fn drop(&mut self) {
+            READING_MESSAGE.set(false);
+        }
+    }
+    READING_MESSAGE.set(message);
+    let _done = Done;
+    read()
 }
 
 /// Uses the host, and traps if it was misused.

@@ -96,6 +96,8 @@ impl Error {
         &self.0.data
     }
 
+    #[cold]
+    #[inline(never)]
     pub(crate) fn into_end(self) -> End {
         match self.0.origin {
             Origin::Arguments => End::BadArguments(self.0.message),

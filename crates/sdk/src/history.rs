@@ -54,12 +54,23 @@ pub(crate) struct History {
     pub trail: Trail,
     /// The trail's digest at that wait.
     expected: u32,
-    pub stop: Option<Stop>,
+    stop: Option<Stop>,
 }
 
 impl History {
+    /// Begins the history of a call, or of the method that a tail call names, unless that is being resumed.
+    pub fn begin(&mut self, head: &Head<'_>) {
+        if self.timed_out.is_none() {
+            self.steps = ValueBuf { body: Vec::with_capacity(128), refs: Vec::with_capacity(16) };
+            (self.body_at, self.refs_at, self.awaits) = (0, 0, 0);
+        }
+        self.trail.clear();
+        self.trail.meet(head.args.refs);
+        self.trail.meet(&[head.target]);
+    }
+
     /// `rest` is what [`open`] leaves.
-    pub fn resume(rest: Value<'_>, timed_out: bool) -> Self {
+    pub fn resume(&mut self, rest: Value<'_>, timed_out: bool) {
         let (expected, body) = rest.body.split_first_chunk().expect("this code saved a trail");
         let mut at = 0;
         if let moves @ [_, ..] = take_bytes(body, &mut at) {
@@ -67,8 +78,8 @@ impl History {
                 cbor::decode(Value { body: moves, refs: &[] }).unwrap_or_else(|error| unreadable(&error));
             crank::with(|crank| crank.moves.replace(moves));
         }
-        let steps = Value { body: &body[at..], refs: rest.refs }.to_buf();
-        Self { steps, timed_out: Some(timed_out), expected: u32::from_le_bytes(*expected), ..Self::default() }
+        self.steps = ValueBuf { body: with_room(&body[at..], 64), refs: with_room(rest.refs, 8) };
+        (self.timed_out, self.expected) = (Some(timed_out), u32::from_le_bytes(*expected));
     }
 
     /// If replay has come to the wait that suspended the call, whether that timed out.
@@ -78,19 +89,24 @@ impl History {
         timed_out
     }
 
-    pub fn save(&self, head: Head<'_>) -> ValueBuf {
+    pub fn save(&self, head: &Head<'_>) -> ValueBuf {
         let mut body =
             Vec::with_capacity(32 + head.method.len() + head.args.body.len() + self.steps.body.len());
-        body.push(FORMAT);
-        body.extend_from_slice(&head.class.to_le_bytes());
+        let [a, b, c, d] = head.class.to_le_bytes();
+        body.extend_from_slice(&[FORMAT, a, b, c, d]);
         put_bytes(&mut body, head.method.as_bytes());
         put_number(&mut body, head.args.refs.len());
         put_bytes(&mut body, head.args.body);
         body.extend_from_slice(&self.trail.digest().to_le_bytes());
-        let moves = crank::with(|crank| crank.moves.take());
-        put_bytes(&mut body, &if moves.is_empty() { Vec::new() } else { cbor::encode(&moves).body });
+        crank::with(|crank| match &*crank.moves.borrow() {
+            moves if moves.is_empty() => body.push(0),
+            moves => put_bytes(&mut body, &cbor::encode(moves).body),
+        });
         body.extend_from_slice(&self.steps.body);
-        ValueBuf { body, refs: [head.args.refs, &[head.target], &self.steps.refs].concat() }
+        let mut refs = with_room(head.args.refs, 1 + self.steps.refs.len());
+        refs.push(head.target);
+        refs.extend_from_slice(&self.steps.refs);
+        ValueBuf { body, refs }
     }
 
     fn is_replaying(&self) -> bool {
@@ -100,6 +116,11 @@ impl History {
     pub fn stop(&mut self, stop: Stop) {
         assert!(self.stop.is_none(), "a method can wait for one thing at a time; use the SDK's joins");
         self.stop = Some(stop);
+    }
+
+    pub fn take_stop(&mut self) -> Stop {
+        assert!(self.timed_out.is_none(), "{}", DIVERGED);
+        self.stop.take().expect("a method can await only the SDK's promises, joins and sleeps")
     }
 
     pub fn count_await(&mut self) {
@@ -141,6 +162,7 @@ impl History {
         Value { body: take_bytes(&self.steps.body, &mut self.body_at), refs: &self.steps.refs[refs] }
     }
 
+    #[inline(always)]
     fn record(&mut self, kind: u8, value: Value<'_>) {
         self.steps.body.push(kind);
         if kind == VALUE {
@@ -157,18 +179,27 @@ pub(crate) const DIVERGED: &str = "this call took another path on replay; \
     between awaits, it may depend only on its arguments and on what the SDK returns";
 
 /// Splits what [`History::save`] made into its head and the rest.
+#[inline]
 pub(crate) fn open(state: Value<'_>) -> (Head<'_>, Value<'_>) {
     let Some((&[FORMAT, a, b, c, d], body)) = state.body.split_first_chunk() else {
         panic!("this call was suspended by a later version of the SDK")
     };
     let mut at = 0;
-    let method = str::from_utf8(take_bytes(body, &mut at)).expect("a method's name is text");
+    let method = vatkeep_guest::text(take_bytes(body, &mut at)).expect("a method's name is text");
     let count = take_number(body, &mut at);
     let args = Value { body: take_bytes(body, &mut at), refs: &state.refs[..count] };
     let head = Head { class: u32::from_le_bytes([a, b, c, d]), target: state.refs[count], method, args };
     (head, Value { body: &body[at..], refs: &state.refs[count + 1..] })
 }
 
+#[inline(always)]
+fn with_room<T: Copy>(items: &[T], more: usize) -> Vec<T> {
+    let mut copy = Vec::with_capacity(items.len() + more);
+    copy.extend_from_slice(items);
+    copy
+}
+
+#[inline]
 fn put_number(body: &mut Vec<u8>, mut number: usize) {
     while number >= 0x80 {
         body.push(number as u8 | 0x80);
@@ -229,6 +260,7 @@ enum Begin {
     Record,
 }
 
+#[inline]
 fn begin(kind: u8) -> Begin {
     crank::with(|crank| {
         if !crank.recording.get() {
@@ -242,11 +274,17 @@ fn begin(kind: u8) -> Begin {
     })
 }
 
+#[inline(always)]
 fn end(kind: u8, value: Value<'_>) {
     crank::with(|crank| {
         crank.history.borrow_mut().record(kind, value);
         crank.recording.set(true);
     });
+}
+
+#[inline(never)]
+fn end_with_value(value: ValueBuf) {
+    end(VALUE, value.as_value());
 }
 
 /// A step with no result.
@@ -298,7 +336,7 @@ pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
     }
     let result = act();
     if matches!(begun, Begin::Record) {
-        end(VALUE, cbor::encode_exactly(&result).as_value());
+        end_with_value(cbor::encode_exactly(&result));
     }
     result
 }

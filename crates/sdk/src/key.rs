@@ -52,10 +52,11 @@ pub trait MapKey: KeyPart {
 impl KeyPart for u64 {
     fn write(&self, key: &mut KeyBuf) {
         let len = 8 - self.leading_zeros() / 8;
-        key.bytes.push(len as u8);
-        for place in (0..len).rev() {
-            key.bytes.push((self >> (8 * place)) as u8);
-        }
+        // A copy of fixed length is two stores.
+        let (mut bytes, end) = ([len as u8; 9], key.bytes.len() + 1 + len as usize);
+        bytes[1..].copy_from_slice(&self.unbounded_shl(64 - 8 * len).to_be_bytes());
+        key.bytes.extend_from_slice(&bytes);
+        key.bytes.truncate(end);
     }
 }
 
@@ -94,7 +95,12 @@ through_u64! {
 /// Ends with 0. Within it, 0 and 1 become 1 1 and 1 2.
 impl KeyPart for [u8] {
     fn write(&self, key: &mut KeyBuf) {
-        if self.iter().all(|&byte| byte > 1) {
+        const ONES: u64 = u64::MAX / 255;
+        let all_over_one = |word: u64| word.wrapping_sub(2 * ONES) & !word & (128 * ONES) == 0;
+        let (words, rest) = self.as_chunks();
+        if words.iter().all(|word| all_over_one(u64::from_le_bytes(*word)))
+            && rest.iter().all(|&byte| byte > 1)
+        {
             key.bytes.extend_from_slice(self);
         } else {
             for &byte in self {
@@ -194,6 +200,10 @@ mod tests {
         assert_sorted_and_readable(&[i64::MIN, -256, -1, 0, 1, i64::MAX]);
         let pairs =
             [("", 9), ("\0", 0), ("\0\0", 0), ("\u{1}", 0), ("a", 1), ("a", 300), ("a\0", 0), ("ab", 0)];
+        for escaped in [0, 1] {
+            let long = (0..20).map(|place| [&[2; 20][..place], &[escaped], &[2; 20][place..]].concat());
+            assert_sorted_and_readable(&long.map(Bytes::from).collect::<Vec<_>>());
+        }
         assert_sorted_and_readable(&pairs.map(|(text, number): (_, u32)| (text.to_owned(), number)));
     }
 }

@@ -16,6 +16,7 @@ pub struct Map<K, V> {
 }
 
 /// Only old code needs to see an entry before it replaces or removes it.
+#[inline(always)]
 fn seen_by_old_code(map: MapId, key: &KeyBuf) -> Option<ValueBuf> {
     if !stored::is_old_code() {
         return None;

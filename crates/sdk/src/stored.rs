@@ -41,7 +41,10 @@ pub trait Stored: Data {
     #[doc(hidden)]
     #[inline(never)]
     fn load(version: u8, record: Value<'_>) -> Self {
-        if version == Self::VERSION { decode(record).0 } else { Self::migrate(version, record) }
+        if version != Self::VERSION {
+            return Self::migrate(version, record);
+        }
+        cbor::decode(record).unwrap_or_else(|error| unreadable(std::any::type_name::<Self>(), &error))
     }
 }
 
@@ -75,7 +78,8 @@ pub fn unknown_version(name: &str, version: u8) -> ! {
 /// The first two bytes of a CBOR tag whose third is a version.
 const VERSION_TAG: [u8; 2] = [0xd9, 0x76];
 
-/// Also returns where fields were passed over.
+/// For old code. Also returns where fields were passed over.
+#[cold]
 fn decode<T: Data>(record: Value<'_>) -> (T, Vec<usize>) {
     let mut decoder = Decoder::new(record.body);
     match decoder.read(record.refs) {
@@ -101,6 +105,7 @@ pub(crate) fn load<T: Stored>(record: Value<'_>) -> T {
     T::load(version, record)
 }
 
+#[inline(always)]
 pub(crate) fn is_old_code() -> bool {
     crank::with(|crank| crank.old_code)
 }
@@ -165,6 +170,9 @@ fn lend(object: Handle, writing: bool) {
         let mut lent = crank.lent.borrow_mut();
         let clash = lent.iter().any(|&(other, written)| other == object && (writing || written));
         assert!(!clash, "this object is already in use further up the stack; use `self` instead");
+        if lent.capacity() == 0 {
+            *lent = Vec::with_capacity(4);
+        }
         lent.push((object, writing));
     });
 }
@@ -190,10 +198,16 @@ fn open<T: Object>(object: Handle, record: Value<'_>, writing: bool) -> T {
     state
 }
 
+/// WebAssembly's `memcmp` takes a byte at a time.
+fn is_same(a: &[u8], b: &[u8]) -> bool {
+    let ((a_words, a_rest), (b_words, b_rest)) = (a.as_chunks::<8>(), b.as_chunks::<8>());
+    a.len() == b.len() && a_words.iter().zip(b_words).all(|(a, b)| a == b) && a_rest == b_rest
+}
+
 fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
     if take_back() {
         let changed = store(state, Some(record));
-        if changed.as_value() != record {
+        if !is_same(&changed.body, record.body) || changed.refs != record.refs {
             crank::host(|host| host.write(object, changed.as_value()));
         }
     }

@@ -22,18 +22,29 @@ pub(crate) struct Trail {
 }
 
 impl Trail {
+    /// Starts again, with room for the references of most calls.
+    pub fn clear(&mut self) {
+        *self = Self { digest: 0, places: Vec::from([0; 16]), met: 0 };
+    }
+
     /// These references have come to the call.
     pub fn meet(&mut self, handles: &[Handle]) {
         for handle in handles {
             let index = handle.0 as usize;
             if index >= self.places.len() {
-                self.places.resize(index + 16, 0);
+                self.grow(index);
             }
-            self.met += 1;
+            self.met = self.met.wrapping_add(1);
             if self.places[index] == 0 {
                 self.places[index] = self.met;
             }
         }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn grow(&mut self, index: usize) {
+        self.places.resize(index + 16, 0);
     }
 
     #[inline]
@@ -48,7 +59,11 @@ impl Trail {
         for word in words {
             self.number(u64::from_le_bytes(*word));
         }
-        self.number(rest.iter().fold(1, |word, &byte| word << 8 | u64::from(byte)))
+        let last = match bytes.last_chunk() {
+            Some(last) => u64::from_le_bytes(*last),
+            None => rest.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        self.number(last).number(bytes.len() as u64)
     }
 
     pub fn handles(&mut self, handles: &[Handle]) -> &mut Self {

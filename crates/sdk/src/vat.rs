@@ -83,6 +83,7 @@ impl<'a> Call<'a> {
         Ref::from_handle(self.head.target)
     }
 
+    #[inline(always)]
     pub fn args(&self) -> Result<Args<'a>> {
         Args::read(self.head.args, self.is_message())
     }
@@ -158,17 +159,16 @@ pub fn reply<T: Serialize>(value: &T) -> Flow {
     Flow::Returned(cbor::encode(value))
 }
 
-fn begin_recording(head: Head<'_>) {
-    crank::with(|crank| crank.recording.set(true));
-    history::trace(|trail| {
-        trail.meet(head.args.refs);
-        trail.meet(&[head.target]);
+fn begin_recording(head: &Head<'_>) {
+    crank::with(|crank| {
+        crank.recording.set(true);
+        crank.history.borrow_mut().begin(head);
     });
 }
 
 /// Runs an `async` method up to its first wait that is not in the history.
 pub fn drive<T: Serialize>(call: &Call<'_>, method: impl Future<Output = Result<T>>) -> Result<Flow> {
-    begin_recording(call.head);
+    begin_recording(&call.head);
     let polled = pin!(method).poll(&mut Context::from_waker(Waker::noop()));
     crank::with(|crank| crank.recording.set(false));
     match polled {
@@ -201,80 +201,88 @@ fn find(class: u32) -> Option<&'static Class> {
 
 const REMOVED: &str = "this object's type is no longer in the vat's code";
 
-/// Returns the tail call that comes next, unless the crank is over.
-fn call_once(call: &Call<'_>) -> Result<Stop, End> {
-    let method = call.head.method;
-    let class = find(call.head.class).ok_or_else(|| End::NoSuchMethod(REMOVED.to_owned()))?;
-    match (class.dispatch)(call).map_err(Error::into_end)? {
-        Flow::Returned(value) => Err(End::Return(value)),
-        Flow::NoSuchMethod => Err(End::NoSuchMethod(format!(
-            "{} has no method `{method}`; it has {}",
-            class.name, class.methods
-        ))),
-        Flow::Stopped => {
-            let mut history = history::with(std::mem::take);
-            assert!(history.timed_out.is_none(), "{}", history::DIVERGED);
-            match history.stop.take().expect("a method can await only the SDK's promises, joins and sleeps") {
-                Stop::Wait { promises, until, deadline } => {
-                    let label = [class.name, ".", method].concat();
-                    Err(End::Wait { state: history.save(call.head), promises, until, deadline, label })
-                }
-                tail => Ok(tail),
+/// Runs the method, and then each tail call that follows from it.
+fn call(first: &Call<'_>) -> End {
+    let (mut next, mut tail_args);
+    let mut call = first;
+    loop {
+        let Some(class) = find(call.head.class) else { return End::NoSuchMethod(REMOVED.to_owned()) };
+        match (class.dispatch)(call) {
+            Ok(Flow::Returned(value)) => return End::Return(value),
+            Ok(Flow::Stopped) => {}
+            Ok(Flow::NoSuchMethod) => return no_such_method(class, call.head.method),
+            Err(error) => return error.into_end(),
+        }
+        match history::with(History::take_stop) {
+            Stop::Wait { promises, until, deadline } => {
+                let state = history::with(|history| history.save(&call.head));
+                let mut label = String::with_capacity(class.name.len() + 1 + call.head.method.len());
+                label.push_str(class.name);
+                label.push('.');
+                label.push_str(call.head.method);
+                return End::Wait { state, promises, until, deadline, label };
+            }
+            Stop::Tail { class, target, method, args } => {
+                tail_args = args;
+                next =
+                    Call { head: Head { class, target, method, args: tail_args.as_value() }, record: None };
+                call = &next;
             }
         }
     }
 }
 
-fn call(first: &Call<'_>) -> End {
-    let mut next = call_once(first);
-    loop {
-        next = match next {
-            Ok(Stop::Tail { class, target, method, args }) => {
-                call_once(&Call { head: Head { class, target, method, args: args.as_value() }, record: None })
-            }
-            Ok(Stop::Wait { .. }) => unreachable!("a wait ends the crank"),
-            Err(end) => return end,
-        };
-    }
+#[cold]
+#[inline(never)]
+fn no_such_method(class: &Class, method: &str) -> End {
+    End::NoSuchMethod(format!("{} has no method `{method}`; it has {}", class.name, class.methods))
 }
 
+#[inline]
 pub fn run<V: Vat>(classes: &'static [Class], delivery: Delivery<'_>, host: &mut dyn Host) -> End {
     let old_code = matches!(delivery, Delivery::Resume { old_code: true, .. });
-    let null = |()| cbor::encode(&());
     crank::enter(host, classes, old_code, || {
-        let hooked = match delivery {
+        call(&match delivery {
             Delivery::Call { target, class, state, method, args } => {
-                return call(&Call { head: Head { class, target, method, args }, record: Some(state) });
+                Call { head: Head { class, target, method, args }, record: Some(state) }
             }
             Delivery::Resume { state, timed_out, .. } => {
                 let (head, rest) = history::open(state);
-                history::with(|history| *history = History::resume(rest, timed_out));
-                return call(&Call { head, record: None });
+                history::with(|history| history.resume(rest, timed_out));
+                Call { head, record: None }
             }
-            Delivery::Start { args } => {
-                Args::new(args).and_then(V::start).map(|root| ValueBuf::reference(root.handle()))
-            }
-            Delivery::Upgrade { root, args } => {
-                let root = Ref::<V>::from_handle(root);
-                assert!(root.is_own(), "the vat's root is not a `{}`; is this the right module?", V::NAME);
-                root.read(|_| ());
-                Args::new(args).and_then(|args| V::upgrade(root, args)).map(null)
-            }
-            Delivery::SendFailed { root, label, method, error } => {
-                let failure = SendFailure { label, method: method.to_owned(), error: error.into() };
-                V::send_failed(Ref::from_handle(root), failure).map(null)
-            }
-            Delivery::Broken { watcher, class, target, error } => {
-                (find(class).expect(REMOVED).broken)(watcher, Ref::from_handle(target), error.into())
-                    .map(null)
-            }
-            Delivery::Cancel { root, state } => {
-                let (Head { target, method, args, .. }, _) = history::open(state);
-                let call =
-                    Args::new(args).map(|args| Cancelled { target: Ref::from_handle(target), method, args });
-                call.and_then(|call| V::cancel(Ref::from_handle(root), call)).map(|reply| reply.0)
-            }
-        };
-        hooked.map_or_else(Error::into_end, End::Return)
+            _ => return hook::<V>(delivery).map_or_else(Error::into_end, End::Return),
+        })
     })
+}
+
+#[cold]
+#[inline(never)]
+fn hook<V: Vat>(delivery: Delivery<'_>) -> Result<ValueBuf> {
+    let null = |()| cbor::encode(&());
+    match delivery {
+        Delivery::Call { .. } | Delivery::Resume { .. } => unreachable!("these go to methods"),
+        Delivery::Start { args } => {
+            Args::new(args).and_then(V::start).map(|root| ValueBuf::reference(root.handle()))
+        }
+        Delivery::Upgrade { root, args } => {
+            let root = Ref::<V>::from_handle(root);
+            assert!(root.is_own(), "the vat's root is not a `{}`; is this the right module?", V::NAME);
+            root.read(|_| ());
+            Args::new(args).and_then(|args| V::upgrade(root, args)).map(null)
+        }
+        Delivery::SendFailed { root, label, method, error } => {
+            let failure = SendFailure { label, method: method.to_owned(), error: error.into() };
+            V::send_failed(Ref::from_handle(root), failure).map(null)
+        }
+        Delivery::Broken { watcher, class, target, error } => {
+            (find(class).expect(REMOVED).broken)(watcher, Ref::from_handle(target), error.into()).map(null)
+        }
+        Delivery::Cancel { root, state } => {
+            let (Head { target, method, args, .. }, _) = history::open(state);
+            let call =
+                Args::new(args).map(|args| Cancelled { target: Ref::from_handle(target), method, args });
+            call.and_then(|call| V::cancel(Ref::from_handle(root), call)).map(|reply| reply.0)
+        }
+    }
 }

@@ -1,5 +1,5 @@
 //! The time and fuel of each crank of a swap, host calls included: `cargo bench -p vatkeep-settlement`.
-//! `ESCROW_WASM` and `LEDGER_WASM` name other builds to measure.
+//! `ESCROW_WASM` and `LEDGER_WASM` name other builds to measure. After `--`, a number of legs measures only that.
 
 use std::{cell::RefCell, collections::BTreeMap, env, fs, rc::Rc, time::Instant};
 
@@ -51,7 +51,7 @@ fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledg
     let logged =
         || [hub, east, west].map(|kernel| world.status(kernel).counters.record_bytes).iter().sum::<u64>();
     let logged_before = logged();
-    let count = 40_000 / legs;
+    let count = 100_000 / legs;
     for n in 0..count {
         let legs = (0..legs).map(|leg| Leg {
             memo: Some(Bytes::from([1; 128])),
@@ -86,6 +86,9 @@ fn main() {
     let samples = Samples::default();
     let [escrow, ledger] = [("ESCROW_WASM", vatkeep_vats::ESCROW), ("LEDGER_WASM", vatkeep_vats::LEDGER)]
         .map(|(variable, built)| env::var(variable).map_or(built.to_vec(), |path| fs::read(path).unwrap()));
+    if let Some(legs) = env::args().find_map(|argument| argument.parse().ok()) {
+        return measure("WebAssembly", &samples, legs, &escrow[..], &ledger[..]);
+    }
     for legs in [2, 100, 1000] {
         measure("WebAssembly", &samples, legs, &escrow[..], &ledger[..]);
     }

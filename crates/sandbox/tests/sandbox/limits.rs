@@ -23,6 +23,15 @@ fn every_kind_of_endless_loop_runs_out_of_fuel() {
 }
 
 #[test]
+fn calls_with_no_loop_run_out_of_fuel_too() {
+    let doubling: String =
+        (0..60).map(|n| format!("(func $f{n} (call $f{0}) (call $f{0}))", n + 1)).collect();
+    for fields in [format!("{doubling} (func $f60)"), "(func $f0 (return_call $f0))".to_owned()] {
+        assert_eq!(Vat::new(&fields, "(call $f0)").run(0), (End::OutOfFuel, FUEL));
+    }
+}
+
+#[test]
 fn memory_stops_at_its_limit() {
     let mut vat =
         Vat::new("", "(drop (memory.grow (local.get $choice))) (call $finish (i32.const 0) (i32.const 0))");

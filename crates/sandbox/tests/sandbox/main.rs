@@ -3,5 +3,6 @@
 mod cache;
 mod limits;
 mod reset;
+mod rewriting;
 mod support;
 mod wrong_modules;

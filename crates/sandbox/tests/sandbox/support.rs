@@ -21,7 +21,7 @@ pub fn module(fields: &str, body: &str) -> Vec<u8> {
                 (i32.store (i32.const 4) (local.get $length))
                 (i64.store (i32.const 8) (i64.const 0))
                 (call $end_return (i32.const 0)))
-            (func (export "vatkeep_crank_v1") (param i32) (local $choice i32)
+            (func (export "vatkeep_crank_v1") (param i32) (local $choice i32) (local i32 i32 i32)
                 (call $take (i32.const 128))
                 (local.set $choice (i32.load (i32.const 136)))
                 {body}))"#

@@ -16,7 +16,7 @@ pub(crate) struct Decoder<'de> {
 }
 
 #[cold]
-fn malformed() -> Error {
+pub(super) fn malformed() -> Error {
     Error::new(format_args!("malformed CBOR"))
 }
 
@@ -27,15 +27,15 @@ fn out_of_range() -> Error {
 
 impl<'de> Decoder<'de> {
     pub fn new(body: &'de [u8]) -> Self {
-        Self { rest: body, depth: 0, skipped: Vec::new(), at_key: 0 }
+        Self::within(body, 0)
+    }
+
+    pub(super) fn within(body: &'de [u8], depth: u32) -> Self {
+        Self { rest: body, depth, skipped: Vec::new(), at_key: 0 }
     }
 
     pub fn read<T: DeserializeOwned>(&mut self, refs: &[Handle]) -> Result<T, Error> {
         reading(refs, || T::deserialize(self))
-    }
-
-    pub fn end(&self) -> Result<(), Error> {
-        if self.rest.is_empty() { Ok(()) } else { Err(malformed()) }
     }
 
     pub fn into_skipped(self) -> Vec<usize> {
@@ -123,19 +123,12 @@ impl<'de> Decoder<'de> {
 
     #[inline(never)]
     fn string(&mut self, major: u8, what: &str) -> Result<&'de [u8], Error> {
-        if let [first, rest @ ..] = self.rest
-            && let len @ ..24 = first ^ major
-            && let Some((string, rest)) = rest.split_at_checked(len.into())
-        {
-            self.rest = rest;
-            return Ok(string);
-        }
         let len = self.length(major, what)?;
         self.rest.split_off(..len).ok_or_else(malformed)
     }
 
     fn text(&mut self) -> Result<&'de str, Error> {
-        str::from_utf8(self.string(TEXT, "text")?).map_err(|_| malformed())
+        text(self.string(TEXT, "text")?).ok_or_else(malformed)
     }
 
     /// JSON has only text keys, so a key may be an integer in decimal.
@@ -220,23 +213,10 @@ impl<'de> Decoder<'de> {
         if self.has_next(&mut left) { Err(Error::new(format_args!("too many items"))) } else { Ok(()) }
     }
 
-    pub fn list(&mut self) -> Result<Option<usize>, Error> {
-        self.open(LIST, "a list")
-    }
-
     /// Moves to the next item of an open list or map.
     #[inline]
-    pub fn has_next(&mut self, left: &mut Option<usize>) -> bool {
-        match left {
-            Some(0) => return false,
-            Some(count) => *count -= 1,
-            None if self.eat(BREAK) => {
-                *left = Some(0);
-                return false;
-            }
-            None => {}
-        }
-        true
+    pub(super) fn has_next(&mut self, left: &mut Option<usize>) -> bool {
+        has_next(&mut self.rest, left)
     }
 
     /// The place of the next value in the table, if it is a reference.
@@ -283,27 +263,10 @@ impl<'de> Decoder<'de> {
     }
 }
 
-macro_rules! alike {
-    ($($($method:ident($($extra:ty),*))+ => $same:ident;)+) => {$($(
-        #[inline]
-        fn $method<V: Visitor<'de>>(self, $(_: $extra,)* visitor: V) -> Result<V::Value, Error> {
-            self.$same(visitor)
-        }
-    )+)+};
-}
-
 impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     type Error = Error;
 
-    alike! {
-        deserialize_u8() deserialize_u16() deserialize_u32() => deserialize_u64;
-        deserialize_i8() deserialize_i16() deserialize_i32() => deserialize_i64;
-        deserialize_f32() => deserialize_f64;
-        deserialize_char() deserialize_string() => deserialize_str;
-        deserialize_byte_buf() => deserialize_bytes;
-        deserialize_unit_struct(&str) => deserialize_unit;
-        deserialize_tuple(usize) deserialize_tuple_struct(&str, usize) => deserialize_seq;
-    }
+    alike!();
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.skipped.push(self.rest.len());

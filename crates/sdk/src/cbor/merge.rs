@@ -195,7 +195,6 @@ fn sources<'a>(known: &[Tree<'a>], changed: &[Tree<'a>]) -> Vec<Option<usize>> {
 
 struct Writer<'m> {
     encoder: Encoder,
-    refs: Vec<Handle>,
     moves: &'m mut Moves,
 }
 
@@ -209,8 +208,7 @@ impl Writer<'_> {
             Tree::Atom(bytes) => self.encoder.raw(bytes),
             Tree::Reference(handle) => {
                 self.encoder.raw(REF_PREFIX);
-                self.encoder.head(UNSIGNED, self.refs.len() as u64);
-                self.refs.push(*handle);
+                self.encoder.place(*handle);
             }
             Tree::List(items) | Tree::Map(items) => {
                 let (major, per_item) = if matches!(tree, Tree::Map(_)) { (MAP, 2) } else { (LIST, 1) };
@@ -287,10 +285,10 @@ impl Original {
             whole.align(&known) || known == changed || !whole.has_unknown(),
             "this old code cannot tell where a record's new fields belong; cancel the call"
         );
-        let mut writer = Writer { encoder: Encoder::new(), refs: Vec::new(), moves };
+        let mut writer = Writer { encoder: Encoder::new(), moves };
         writer.merge(if whole.has_unknown() { &whole } else { &known }, &known, &changed);
         writer.moves.note_removed(&whole);
-        ValueBuf { body: writer.encoder.into_body(), refs: writer.refs }
+        writer.encoder.into_value()
     }
 
     pub fn remove(&self, moves: &mut Moves) {

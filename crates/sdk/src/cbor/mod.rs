@@ -4,19 +4,39 @@
 //! `None` are `null`. A reference is `{"$ref": n}`, and `n` is always looked up in the table of the value being
 //! read, so no body can name a reference that did not come with it.
 
+/// The methods of a deserializer that read the same form as another.
+macro_rules! alike {
+    () => {
+        alike! {
+            deserialize_u8() deserialize_u16() deserialize_u32() => deserialize_u64;
+            deserialize_i8() deserialize_i16() deserialize_i32() => deserialize_i64;
+            deserialize_f32() => deserialize_f64;
+            deserialize_char() deserialize_string() => deserialize_str;
+            deserialize_byte_buf() => deserialize_bytes;
+            deserialize_unit_struct(&str) => deserialize_unit;
+            deserialize_tuple(usize) deserialize_tuple_struct(&str, usize) => deserialize_seq;
+        }
+    };
+    ($($($method:ident($($extra:ty),*))+ => $same:ident;)+) => {$($(
+        #[inline(always)]
+        fn $method<V: Visitor<'de>>(self, $(_: $extra,)* visitor: V) -> Result<V::Value, Self::Error> {
+            self.$same(visitor)
+        }
+    )+)+};
+}
+
 mod decode;
 mod encode;
 pub(crate) mod merge;
+mod quick;
 
-use std::{
-    cell::{Cell, RefCell},
-    fmt,
-};
+use std::{cell::Cell, fmt};
 
 pub(crate) use decode::Decoder;
 pub(crate) use encode::Encoder;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
+use vatkeep_guest::text;
 
 /// The deepest nesting of lists and maps that is read.
 pub const MAX_DEPTH: u32 = 64;
@@ -56,17 +76,69 @@ pub(crate) fn encode_exactly<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
 }
 
 pub fn decode<T: de::DeserializeOwned>(value: Value<'_>) -> Result<T, Error> {
-    let mut decoder = Decoder::new(value.body);
-    let decoded = decoder.read(value.refs)?;
-    decoder.end().map(|()| decoded)
+    let mut body = value.body;
+    let decoded = take(&mut body, value.refs, 0)?;
+    if body.is_empty() { Ok(decoded) } else { Err(decode::malformed()) }
+}
+
+/// Reads a value off the front of `body`, which is within `depth` lists or maps.
+#[inline(always)]
+pub(crate) fn take<T: de::DeserializeOwned>(
+    body: &mut &[u8],
+    refs: &[Handle],
+    depth: u32,
+) -> Result<T, Error> {
+    #[cold]
+    #[inline(never)]
+    fn carefully<T: de::DeserializeOwned>(body: &mut &[u8], refs: &[Handle], depth: u32) -> Result<T, Error> {
+        let mut decoder = Decoder::within(body, depth);
+        let value = decoder.read(refs);
+        *body = decoder.rest();
+        value
+    }
+    let mut rest = *body;
+    let Some(value) = reading(refs, || quick::read(&mut rest, depth)) else {
+        return carefully(body, refs, depth);
+    };
+    *body = rest;
+    Ok(value)
+}
+
+/// The length of the list that `body` is, if that is stated, and its items. Nothing and `null` are empty lists.
+#[inline(always)]
+pub(crate) fn open_list(body: &[u8]) -> Result<(Option<usize>, &[u8]), Error> {
+    #[cold]
+    fn carefully(body: &[u8]) -> Result<(Option<usize>, &[u8]), Error> {
+        let mut decoder = Decoder::new(if matches!(body, [] | [NULL]) { &[LIST] } else { body });
+        Ok((decoder.open(LIST, "a list")?, decoder.rest()))
+    }
+    match body.split_first().map(|(first, items)| (usize::from(first ^ LIST), items)) {
+        Some((len @ ..24, items)) if len <= items.len() => Ok((Some(len), items)),
+        _ => carefully(body),
+    }
+}
+
+/// Moves to the next item of an open list or map.
+#[inline(always)]
+pub(crate) fn has_next(items: &mut &[u8], left: &mut Option<usize>) -> bool {
+    match (&mut *left, *items) {
+        (Some(0), _) => return false,
+        (Some(count), _) => *count -= 1,
+        (None, [BREAK, rest @ ..]) => {
+            (*items, *left) = (rest, Some(0));
+            return false;
+        }
+        (None, _) => {}
+    }
+    true
 }
 
 thread_local! {
     /// The references of the value being read. Serde has no way to pass them down.
     static READING: Cell<*const [Handle]> = const { Cell::new(&[]) };
-    static WRITING: RefCell<Vec<Handle>> = const { RefCell::new(Vec::new()) };
 }
 
+#[inline(always)]
 fn reading<R>(refs: &[Handle], read: impl FnOnce() -> R) -> R {
     struct Restore(*const [Handle]);
     impl Drop for Restore {
@@ -81,14 +153,20 @@ fn reading<R>(refs: &[Handle], read: impl FnOnce() -> R) -> R {
 /// The encoder and decoder know this name, and take a short cut.
 const REF_STRUCT: &str = REF_KEY;
 
+#[inline(always)]
 pub(crate) fn write_reference<S: Serializer>(handle: Handle, to: S) -> Result<S::Ok, S::Error> {
-    let place = WRITING.with_borrow_mut(|refs| {
-        refs.push(handle);
-        refs.len() as u32 - 1
-    });
-    to.serialize_newtype_variant(REF_STRUCT, 0, REF_KEY, &place)
+    /// The encoder takes the variant's number for a handle, and writes its place in the table.
+    struct Place(Handle);
+    impl Serialize for Place {
+        #[inline(always)]
+        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            to.serialize_unit_variant(REF_STRUCT, self.0.0, "")
+        }
+    }
+    to.serialize_newtype_variant(REF_STRUCT, 0, REF_KEY, &Place(handle))
 }
 
+#[inline(always)]
 pub(crate) fn read_reference<'de, D: Deserializer<'de>>(from: D) -> Result<Handle, D::Error> {
     struct Place;
     impl<'de> de::Visitor<'de> for Place {

@@ -1,0 +1,131 @@
+//! Counts fuel: one for each instruction that does something, and one for each byte of a bulk write.
+//!
+//! Most instructions cost nothing to count. At each point in a function, the work done since the last payment is the
+//! same by every path, so it is known here and the code need not add it up. That is the *debt*. The first branch to
+//! a label sets the debt there, and any other that comes with a different one pays or is refunded the difference.
+//! The count is exact when the crank returns. A trip round a loop and a return from a function must each pay, and
+//! each payment checks that there is fuel left.
+
+use wasm_encoder::{BlockType, InstructionSink};
+use wasmparser::Operator;
+
+use super::{Effect, Outline, Scratch, Step};
+
+/// Bounds what runs between two checks.
+const MAX_DEBT: i64 = 4096;
+/// Each function on the stack may owe this much, which is not counted if the crank is cut short.
+const MAX_DEBT_AT_CALL: i64 = 256;
+const MAX_UNCHECKED_BULK_BYTES: u32 = 512;
+
+struct Label {
+    /// `None` until something branches to it.
+    debt: Option<i64>,
+    is_loop: bool,
+    /// A conditional branch to it can pay on its way there, so that the other way is free. That is no gain for a
+    /// loop, and would need a block type for a label that takes values.
+    pays_if_taken: bool,
+}
+
+pub struct Meter<'a> {
+    outline: &'a Outline,
+    scratch: Scratch,
+    /// The global that holds what is left.
+    fuel: u32,
+    debt: i64,
+    labels: Vec<Label>,
+}
+
+impl<'a> Meter<'a> {
+    pub(super) fn new(outline: &'a Outline, scratch: Scratch, fuel: u32) -> Self {
+        let function = Label { debt: Some(0), is_loop: false, pays_if_taken: false };
+        Self { outline, scratch, fuel, debt: 0, labels: vec![function] }
+    }
+
+    /// Writes what goes before the instruction. Returns true if that takes its place.
+    pub(super) fn before(&mut self, step: &Step<'_>, code: &mut InstructionSink<'_>) -> bool {
+        use Operator::*;
+        let is_free = matches!(
+            step.operator,
+            Nop | Drop | Block { .. } | Loop { .. } | Else | End | Return | Unreachable
+        );
+        self.debt += i64::from(!is_free);
+        match step.effect {
+            Effect::Bulk(Some(length @ ..=MAX_UNCHECKED_BULK_BYTES)) => self.debt += i64::from(length),
+            Effect::Bulk(_) => {
+                let length = self.scratch.length();
+                code.local_tee(length).global_get(self.fuel).local_get(length).i64_extend_i32_u();
+                self.subtract_and_check(code);
+            }
+            _ => {}
+        }
+        if self.debt > MAX_DEBT {
+            self.settle(0, code);
+        }
+        match *step.operator {
+            Block { blockty } | If { blockty } | Loop { blockty } => {
+                let (is_block, is_loop) =
+                    (matches!(step.operator, Block { .. }), matches!(step.operator, Loop { .. }));
+                // All the labels of a table must agree.
+                let in_table = self.outline.blocks[&step.place].in_table;
+                if in_table && !is_block {
+                    self.settle(0, code);
+                }
+                self.labels.push(Label {
+                    debt: if is_block { in_table.then_some(0) } else { Some(self.debt) },
+                    is_loop,
+                    pays_if_taken: !is_loop && blockty == wasmparser::BlockType::Empty,
+                });
+            }
+            Else => self.arrive(0, code),
+            End => {
+                if !self.label(0).is_loop {
+                    self.arrive(0, code);
+                }
+                self.labels.pop();
+            }
+            Br { relative_depth } => self.arrive(relative_depth, code),
+            BrIf { relative_depth } => {
+                let debt = self.debt;
+                let label = self.label(relative_depth);
+                if label.pays_if_taken && label.debt.is_some_and(|due| due != debt) {
+                    code.if_(BlockType::Empty);
+                    self.arrive(relative_depth, code);
+                    code.br(relative_depth + 1).end();
+                    self.debt = debt;
+                    return true;
+                }
+                self.arrive(relative_depth, code);
+            }
+            BrTable { .. } | Return | ReturnCall { .. } | ReturnCallIndirect { .. } => self.settle(0, code),
+            Call { .. } | CallIndirect { .. } | Unreachable if self.debt > MAX_DEBT_AT_CALL => {
+                self.settle(0, code);
+            }
+            _ => {}
+        }
+        false
+    }
+
+    fn label(&mut self, depth: u32) -> &mut Label {
+        self.labels.iter_mut().nth_back(depth as usize).expect("the module is valid")
+    }
+
+    fn arrive(&mut self, depth: u32, code: &mut InstructionSink<'_>) {
+        let debt = self.debt;
+        let due = *self.label(depth).debt.get_or_insert(debt);
+        self.settle(due, code);
+    }
+
+    /// Pays, or takes back, enough to leave this debt.
+    fn settle(&mut self, debt: i64, code: &mut InstructionSink<'_>) {
+        match std::mem::replace(&mut self.debt, debt) - debt {
+            0 => {}
+            refund @ ..0 => _ = code.global_get(self.fuel).i64_const(-refund).i64_add().global_set(self.fuel),
+            payment => self.subtract_and_check(code.global_get(self.fuel).i64_const(payment)),
+        }
+    }
+
+    fn subtract_and_check(&self, code: &mut InstructionSink<'_>) {
+        code.i64_sub().global_set(self.fuel);
+        code.global_get(self.fuel).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+    }
+}
