@@ -50,7 +50,8 @@ fn a_module_has_no_way_to_keep_state_that_the_reset_would_miss() {
         ("(func $first) (start $first)", "", "start function"),
         ("(memory $second 1)", "", "a vat may use"),
         ("", "(i32.store8 1 (i32.const 0) (i32.const 0))", "a vat may use"),
-        ("", "(local.set 2 (i32.const 0))", "a vat may use"),
+        ("", "(local.set 5 (i32.const 0))", "a vat may use"),
+        ("", "(global.set 0 (i64.const 0))", "a vat may use"),
         ("", "(i32.atomic.store (i32.const 0) (i32.const 1))", "a vat may use"),
         (&"(global (mut i32) (i32.const 0))".repeat(65), "", "mutable globals"),
     ] {
