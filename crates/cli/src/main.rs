@@ -33,7 +33,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use vatkeep_client::{Code, Effect};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Durable, exactly-once object calls between independent kernels.
 #[derive(Parser)]

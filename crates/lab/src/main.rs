@@ -8,7 +8,7 @@ use clap::Parser;
 
 /// The same as `vatkeep`'s, so that the lab's kernels measure what is shipped.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Tests and measures Vatkeep.
 #[derive(Parser)]

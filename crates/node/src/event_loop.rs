@@ -11,8 +11,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use tokio::{
-    sync::Notify,
-    task::{spawn_local, yield_now},
+    task::yield_now,
     time::{Instant, Sleep, sleep},
 };
 use vatkeep_copies::Copies;
@@ -26,7 +25,6 @@ use crate::{
     keeper::Keeper,
     logs::VatLogs,
     mailbox::Input,
-    memory,
     queries::View,
     running::Running,
     shared::{Condition, Shared, lock},
@@ -67,10 +65,7 @@ impl EventLoop {
 
     pub async fn run(mut self) -> Result<()> {
         let mut timer = pin!(sleep(Duration::ZERO));
-        let turned = Arc::new(Notify::new());
-        spawn_local(memory::give_back(turned.clone(), self.shared.side.clone()));
         while !self.has_stopped() {
-            turned.notify_one();
             let has_work = self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready);
             if has_work || !self.inputs.is_empty() {
                 yield_now().await;

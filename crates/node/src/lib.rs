@@ -15,7 +15,6 @@ mod keeper;
 mod key;
 mod logs;
 mod mailbox;
-mod memory;
 mod outlets;
 mod pipe;
 mod process;

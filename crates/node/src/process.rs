@@ -1,5 +1,6 @@
-//! Starting and stopping. A process has four threads: the kernel's (cranks, peers' sockets and the gateway), the side
-//! thread (handshakes and signals), and the store's two. Copies add two more. Compiling and backups borrow another while they run.
+//! Starting and stopping. A process has five threads: the kernel's (cranks, peers' sockets and the gateway), the side
+//! thread (handshakes and signals), the store's two and the allocator's. Copies add two more. Compiling and backups
+//! borrow another while they run.
 
 use std::{
     sync::{Arc, Mutex},
@@ -39,6 +40,7 @@ pub fn run(dir: &Dir) -> Result<()> {
 pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
     let _only_process = dir.lock()?;
     raise_file_limit();
+    give_back_memory_in_background();
     let side = Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("side")
@@ -54,6 +56,15 @@ pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
     });
     side.shutdown_background();
     ended
+}
+
+/// jemalloc otherwise returns freed pages in the course of later allocations. That would hold up cranks after each
+/// checkpoint, and a kernel that fell idle would stay at its peak. The thread sleeps while nothing has been freed.
+fn give_back_memory_in_background() {
+    use tikv_jemalloc_ctl::{background_thread, max_background_threads};
+    if let Err(error) = max_background_threads::write(1).and_then(|()| background_thread::write(true)) {
+        tracing::warn!("cannot start the thread that gives back memory: {error}");
+    }
 }
 
 /// A hub needs more than the usual soft limit of 1,024 files.
