@@ -176,7 +176,7 @@ impl Rig {
         Ok(s_since(start))
     }
 
-    /// Wipes a follower's store, and returns the seconds until it is sound again.
+    /// Takes away a follower's store, and returns the seconds until it is sound again.
     pub async fn refill_a_follower(&self, kernel: usize) -> Result<f64> {
         let leader = self.network.ready(kernel).await?;
         let follower = self.slots(kernel).find(|&slot| slot != leader).context("there is one copy")?;
@@ -187,12 +187,22 @@ impl Rig {
         };
         until("all three copies are sound", async || Ok(sound().await? == 3)).await?;
         self.network.kill(follower);
-        std::fs::remove_dir_all(self.network.store_dir(follower))?;
+        // Deleting it would stall the disk that the other two copies share here, which a lost machine does not.
+        std::fs::rename(self.network.store_dir(follower), self.network.dir(follower).join("lost"))?;
         until("the follower is missed", async || Ok(sound().await? == 2)).await?;
         let start = Instant::now();
         self.network.start(follower)?;
         until("the follower is refilled", async || Ok(sound().await? == 3)).await?;
         Ok(s_since(start))
+    }
+
+    /// How many elections these kernels have held since each had its first leader.
+    pub async fn elections(&self, kernels: Range<usize>) -> Result<u64> {
+        let mut elections = 0;
+        for kernel in kernels {
+            elections += self.admin(kernel).await?.info().await?.copies.map_or(0, |copies| copies.term - 1);
+        }
+        Ok(elections)
     }
 
     /// Over every copy of these kernels.

@@ -118,11 +118,18 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     bystanders.gap().await;
     storm.check_references().await?;
 
+    // The sweep starts every peer afresh.
+    let peers_elections = rig.elections(storm.peers.clone()).await?;
     let start = storm.sweep().await?;
     report.at_most("sweep_s", s_since(start), 45.0);
     bystanders.watched("sweep", start);
 
     bystanders.finish(report).await?;
+    if rig.network.copies() > 1 {
+        // The hub's restart needed one.
+        let elections = peers_elections + rig.elections(0..rig.network.kernels()).await? - 1;
+        report.at_most("needless_elections", elections as f64, 0.0);
+    }
     report.at_most("max_rss_mib", rig.peak_rss_mib(0..1), 512.0);
     report.figure("peer_max_rss_mib", rig.peak_rss_mib(storm.peers.clone()));
     rig.check_tables().await

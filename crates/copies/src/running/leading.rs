@@ -9,7 +9,7 @@ use raft::{
 };
 use vatkeep_store::Error;
 
-use super::{LEASE_TICKS, Running};
+use super::{LEASE_TICKS, Running, WINDOW_MESSAGES};
 use crate::{
     Output,
     core::Context,
@@ -21,6 +21,13 @@ use crate::{
 
 /// The log is kept for a copy that has been silent for up to this long, so that a restart needs no checkpoint.
 const KEEP_LOG_TICKS: u64 = 200;
+const LAGGING_WINDOW_MESSAGES: usize = 2;
+
+/// A copy that is more than a tick behind, as of the last tick.
+pub(super) struct Laggard {
+    matched: u64,
+    window: usize,
+}
 
 impl Running {
     pub fn is_in(&self, tenure: u64) -> bool {
@@ -127,6 +134,7 @@ impl Running {
             }
         }
         self.keep_log(context);
+        self.pace_laggards(context);
         self.change_members(context);
         let config = &context.config;
         let is_unwanted = !config.wanted.contains(&config.this) && config.wanted.len() >= 3;
@@ -136,6 +144,29 @@ impl Running {
             let _ = self.hand_over(context, None);
         }
         self.committed_at_last_tick = self.node.raft.raft_log.committed;
+    }
+
+    /// A whole window of old entries would hold up new ones, at this copy's lock and on the network. So a copy that
+    /// lags gets a small window, which grows in each tick that it fails to go twice as fast as the log.
+    fn pace_laggards(&mut self, context: &Context) {
+        let raft = &mut self.node.raft;
+        let added = raft.raft_log.committed.saturating_sub(self.committed_at_last_tick);
+        let before = std::mem::take(&mut self.laggards);
+        let copies: Vec<_> = raft.prs().iter().map(|(&copy, it)| (copy, it.matched, it.state)).collect();
+        for (copy, matched, state) in copies {
+            let mut window = WINDOW_MESSAGES;
+            if matched < self.committed_at_last_tick {
+                let answers = self
+                    .links
+                    .get(&copy)
+                    .is_some_and(|link| link.heard_within(LEASE_TICKS as u64, context.tick));
+                let last = before.get(&copy).filter(|_| answers && state == ProgressState::Replicate);
+                let grown = |last: &Laggard| last.window + usize::from(matched < last.matched + 2 * added);
+                window = last.map_or(LAGGING_WINDOW_MESSAGES, grown).min(window);
+                self.laggards.insert(copy, Laggard { matched, window });
+            }
+            raft.adjust_max_inflight_msgs(copy, window);
+        }
     }
 
     fn keep_log(&mut self, context: &Context) {

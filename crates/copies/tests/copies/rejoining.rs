@@ -104,6 +104,25 @@ fn an_empty_copy_is_sent_a_checkpoint_in_small_pieces_while_traffic_runs() {
     world.confirm_more();
 }
 
+#[test]
+fn a_copy_that_lags_is_sent_a_little_at_a_time_but_enough_to_catch_up_from_far_away() {
+    for (delay_us, most_bytes) in [(2000, 4000), (150_000, usize::MAX)] {
+        let mut world = World::with_seed(13);
+        world.kept_log_bytes = 1 << 20;
+        (1..=3).for_each(|copy| world.kill(copy));
+        world.heal();
+        let (leader, [lagging, _]) = (world.leader(), world.followers());
+        world.isolate(lagging);
+        world.run_ms(8000);
+        (world.cuts, world.largest_burst, world.delay_us) = (Vec::new(), 0, delay_us);
+        world.run_until("it had caught up", |world| {
+            world.status(leader).copies[lagging as usize - 1].behind == Some(0)
+        });
+        assert!(world.largest_burst < most_bytes, "{}", world.largest_burst);
+        assert_eq!(world.status(lagging).checkpoints_received, 0);
+    }
+}
+
 fn damage(world: &mut World, copy: u64) {
     world.kill(copy);
     [20, 4116].into_iter().for_each(|offset| world.machine(copy).disk.flip_bit_at("rows", offset, 0));

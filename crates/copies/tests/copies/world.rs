@@ -28,6 +28,10 @@ pub struct World {
     pub mishaps_per_mille: u32,
     pub writing: bool,
     pub largest_message: usize,
+    /// The most bytes that a copy has sent in one step.
+    pub largest_burst: usize,
+    pub delay_us: u64,
+    pub kept_log_bytes: u64,
     /// For each tenure, whether its kernel was told that the store is a copy.
     pub told_copied: Vec<bool>,
     in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
@@ -93,6 +97,9 @@ impl World {
             mishaps_per_mille: 0,
             writing: true,
             largest_message: 0,
+            largest_burst: 0,
+            delay_us: STEP_US,
+            kept_log_bytes: 4096,
             told_copied: Vec::new(),
             in_flight: BTreeMap::new(),
             messages_sent: 0,
@@ -136,7 +143,7 @@ impl World {
     pub fn start_with(&mut self, copy: u64, change: impl FnOnce(&mut Config)) {
         let mut config = Config { message_bytes: 1024, ..Config::new(copy, self.wanted.clone()) };
         change(&mut config);
-        let options = Options { kept_log_bytes: 4096, ..Options::tiny() };
+        let options = Options { kept_log_bytes: self.kept_log_bytes, ..Options::tiny() };
         let (seed, now_us, machine) = (self.rng.u64(..), self.now_us, self.machine(copy));
         machine.core = Some(Core::new(Arc::new(machine.disk.clone()), options, config, seed, now_us));
     }
@@ -274,9 +281,14 @@ impl World {
                     core.take_job(lane).map(|job| (self.now_us + self.rng.u64(..=2 * machine.sync_us), job));
             }
         }
+        let mut burst = 0;
         while let Some(output) = core.next_output() {
             match (output, &mut machine.kernel) {
-                (Output::Send { to, bytes }, _) => self.send(copy, to, bytes),
+                (Output::Send { to, bytes }, _) => {
+                    burst += bytes.len();
+                    self.largest_burst = self.largest_burst.max(burst);
+                    self.send(copy, to, bytes)
+                }
                 (Output::Lead { tenure, store, copied }, kernel) => {
                     self.told_copied.push(copied);
                     *kernel = Kernel::boot(tenure, &store).map_err(|error| core.fail(tenure, error)).ok();
@@ -300,7 +312,7 @@ impl World {
 
     fn send(&mut self, from: u64, to: u64, bytes: Bytes) {
         self.largest_message = self.largest_message.max(bytes.len());
-        let prompt = (self.rng.u32(..1000) >= self.mishaps_per_mille).then_some(STEP_US);
+        let prompt = (self.rng.u32(..1000) >= self.mishaps_per_mille).then_some(self.delay_us);
         let late = (self.rng.u32(..1000) < self.mishaps_per_mille).then(|| self.rng.u64(..3_000_000));
         for delay_us in prompt.into_iter().chain(late) {
             self.messages_sent += 1;
