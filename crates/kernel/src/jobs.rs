@@ -1,4 +1,4 @@
-//! Large jobs, stored so that they resume after a restart, and advanced in turn one slice at a time.
+//! Large jobs, stored so that they resume after a restart, and advanced in turn a few rows at a time.
 
 use crate::{
     Kernel,
@@ -7,17 +7,27 @@ use crate::{
     state::{Job, Work},
 };
 
+/// A job keeps its place for this many steps, so that it reads on from where it was while that is still at hand.
+const STEPS_IN_A_ROW: u64 = 64;
+
 impl Kernel {
+    /// How many rows a step may change. Nothing interrupts a step, and every hop of every call may wait behind one.
+    pub(crate) fn step_rows(&self) -> usize {
+        self.limits.slice_rows.div_ceil(8)
+    }
+
     pub(crate) fn add_job(&mut self, work: Work) {
         let id = self.next_id();
         self.db.jobs.create(id, Job { work, rows_done: 0 });
     }
 
     pub(crate) fn advance_job(&mut self) -> bool {
-        // A job moves to the back of the table after each slice.
         let Some(id) = self.db.jobs.keys(&0, 1, |_| true).pop() else { return false };
         let Job { work, rows_done } = self.db.jobs.remove(&id).expect("it was just listed");
-        let limit = self.limits.slice_rows;
+        let limit = match work {
+            Work::Maps { .. } | Work::Watchers(..) | Work::EndPair { .. } | Work::Reindex { .. } => self.step_rows(),
+            Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
+        };
         self.scheduler.spend_rows(limit / 4);
         let rest = match work {
             Work::Maps { owner, rooted } => self.clear_maps(owner, rooted, limit).then_some(work),
@@ -41,8 +51,9 @@ impl Kernel {
             Work::Reindex { began, from } => self.reindex(began, from),
         };
         if let Some(work) = rest {
-            let id = self.next_id();
-            self.db.jobs.create(id, Job { work, rows_done: rows_done + limit as u64 });
+            let (rows_done, turn_rows) = (rows_done + limit as u64, STEPS_IN_A_ROW * self.step_rows() as u64);
+            let id = if rows_done % turn_rows < limit as u64 { self.next_id() } else { id };
+            self.db.jobs.create(id, Job { work, rows_done });
         }
         true
     }

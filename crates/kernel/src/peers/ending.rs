@@ -75,7 +75,7 @@ impl Kernel {
 
     /// Sweeps one slice. Returns what is left to do.
     pub(crate) fn sweep_ended(&mut self, pair: PairId, step: EndStep, from: u64) -> Option<Work> {
-        let limit = self.limits.slice_rows;
+        let limit = self.step_rows();
         let again = |count: usize| (count == limit).then_some(0);
         let (resume, next_step) = match step {
             EndStep::Promises => (self.reject_lost_promises(pair, from), EndStep::Outbox),
@@ -127,8 +127,8 @@ impl Kernel {
         if self.peers[pair].row.awaited == 0 {
             return None;
         }
-        let mut lost = BTreeMap::<PairId, Vec<(PromiseId, u64)>>::new();
-        let next = self.db.promises.slice(&PromiseId(from), self.limits.slice_rows, |id, promise| {
+        let (mut lost, limit) = (BTreeMap::<PairId, Vec<(PromiseId, u64)>>::new(), self.step_rows());
+        let next = self.db.promises.slice(&PromiseId(from), limit, |id, promise| {
             if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, entry, .. }, .. }) =
                 promise.state
                 && self.peers[pair].has_ended()
@@ -183,11 +183,11 @@ impl Kernel {
 
     fn fire_lost_watches(&mut self, pair: PairId, from: u64) -> Option<u64> {
         let mut targets = Vec::new();
-        let start = (ObjectId(from), ObjectId(0));
+        let (start, limit) = ((ObjectId(from), ObjectId(0)), self.step_rows());
         let more = self
             .db
             .watches
-            .slice(&start, self.limits.slice_rows, |(target, _), ()| targets.push(*target))
+            .slice(&start, limit, |(target, _), ()| targets.push(*target))
             .is_some();
         targets.dedup();
         for target in &targets {
@@ -201,7 +201,7 @@ impl Kernel {
     }
 
     fn sweep_exports(&mut self, pair: PairId, from: u64) -> Option<u64> {
-        let names = self.read_exports(pair, from, u64::MAX, self.limits.slice_rows);
+        let names = self.read_exports(pair, from, u64::MAX, self.step_rows());
         names.iter().for_each(|name| self.remove_export(pair, *name));
         self.list_breaks(pair, BreakKind::Export, names.iter().map(|name| name.number).collect());
         names.last().map(|last| last.number)
@@ -209,12 +209,14 @@ impl Kernel {
 
     /// The objects stay, broken, for as long as vats hold them.
     fn sweep_imports(&mut self, pair: PairId, from: u64) -> Option<u64> {
-        let start = (pair, Export { number: from, tag: Tag::default() });
-        let keys = self.db.imports.keys(&start, self.limits.slice_rows, |key| key.0 == pair);
+        let (start, limit) = ((pair, Export { number: from, tag: Tag::default() }), self.step_rows());
+        let keys = self.db.imports.keys(&start, limit, |key| key.0 == pair);
         let locals =
             keys.iter().filter_map(|(_, export)| self.set_adrift(pair, *export)).map(|id| id.0).collect();
         self.list_breaks(pair, BreakKind::Import, locals);
-        self.peers.unswept.retain(|other| *other != pair || !keys.is_empty());
+        if keys.is_empty() {
+ self.peers.unswept.retain(|other| *other != pair);
+}
         keys.last().map(|(_, last)| last.number)
     }
 }

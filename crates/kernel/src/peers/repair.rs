@@ -94,11 +94,11 @@ impl Kernel {
 
     /// Searches one slice of the objects for imports that have lost their rows. After that, drops what it did not find.
     pub(crate) fn reindex(&mut self, began: u64, from: Option<ObjectId>) -> Option<Work> {
-        let limit = self.limits.slice_rows;
+        let limit = self.step_rows();
         if let Some(from) = from {
-            self.scheduler.spend_rows(2 * limit);
+            self.scheduler.spend_rows(4 * limit);
             let mut imports = Vec::new();
-            let from = self.db.objects.slice(&from, 4 * limit, |id, object| {
+            let from = self.db.objects.slice(&from, 16 * limit, |id, object| {
                 if let Kind::Import(Import { pair, export, .. }) = object.kind {
                     imports.push((*id, pair, export));
                 }
