@@ -15,6 +15,8 @@ use vatkeep_wire::record::is_cut;
 /// served are in long queues.
 const LONGEST_BATCH_US: u64 = 1000;
 const LONGEST_BULK_BATCH_US: u64 = 3000;
+/// Each batch costs a kernel tens of microseconds, which one that has a backlog to clear cannot pay at any rate.
+const SHORTEST_BUSY_BATCH_US: u64 = 400;
 
 /// A kernel with nothing more to run syncs on its own thread, which saves two wake-ups, unless its recent batches
 /// have been larger or its disk slower than this. Then more input is likely during the sync, and worth running at once.
@@ -65,10 +67,15 @@ impl Committer {
     }
 
     /// Whether to seal now. If not, ask again after more work, or when the sync in progress ends.
-    pub fn ends_batch(&mut self, now_us: u64, pace: Pace) -> bool {
-        let is_free = pace == Pace::Now && self.unsynced.is_empty();
-        let longest_us = if pace == Pace::Later { LONGEST_BULK_BATCH_US } else { LONGEST_BATCH_US };
-        self.batch_began_us.take_if(|began_us| is_free || now_us >= *began_us + longest_us).is_some()
+    /// `pace` is `None` if the kernel has nothing more to run.
+    pub fn ends_batch(&mut self, now_us: u64, pace: Option<Pace>) -> bool {
+        let length_us = match pace {
+            None if self.unsynced.is_empty() => 0,
+            Some(Pace::Now) if self.unsynced.is_empty() => SHORTEST_BUSY_BATCH_US,
+            Some(Pace::Later) => LONGEST_BULK_BATCH_US,
+            _ => LONGEST_BATCH_US,
+        };
+        self.batch_began_us.take_if(|began_us| now_us >= *began_us + length_us).is_some()
     }
 
     pub fn take(&mut self, record: Record) {
@@ -221,11 +228,18 @@ mod tests {
     #[test]
     fn a_batch_grows_while_there_is_work_or_the_log_is_busy_but_not_for_ever() {
         let mut rig = Rig::new();
-        assert!(!rig.0.ends_batch(1, Pace::Soon) && rig.0.ends_batch(2, Pace::Now));
+        assert!(!rig.0.ends_batch(1, Some(Pace::Soon)) && rig.0.ends_batch(2, None));
         rig.seal(10).turn(2, Waiting::Someone, false);
         rig.0.note_work(5);
-        assert!(!rig.0.ends_batch(6, Pace::Now) && !rig.0.ends_batch(5 + LONGEST_BATCH_US, Pace::Later));
-        assert!(rig.0.ends_batch(5 + LONGEST_BATCH_US, Pace::Soon));
+        assert!(!rig.0.ends_batch(6, None) && rig.0.ends_batch(5 + LONGEST_BATCH_US, Some(Pace::Soon)));
+    }
+
+    #[test]
+    fn a_backlog_makes_batches_longer_only_while_no_one_else_is_served() {
+        let length_us = |pace| (0..).find(|&now_us| Rig::new().0.ends_batch(now_us, Some(pace))).unwrap();
+        assert!(
+            length_us(Pace::Now) < length_us(Pace::Soon) && length_us(Pace::Soon) < length_us(Pace::Later)
+        );
     }
 
     #[test]

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use vatkeep_engine::{Action, Closing, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
-    LinkError, Pace, Refusal, Reply, Request, RequestId,
+    LinkError, Refusal, Reply, Request, RequestId,
     admin::{AdminError, Command},
 };
 use vatkeep_store::Reader;
@@ -146,7 +146,7 @@ impl Running {
             self.engine.work((SLICE_PER_LOOK * look_us).clamp(least_us, LONGEST_SLICE_US));
             self.committer.note_work(now.steady_us);
         }
-        let pace = if may_work && self.engine.is_ready() { self.engine.kernel().pace() } else { Pace::Now };
+        let pace = (may_work && self.engine.is_ready()).then(|| self.engine.kernel().pace());
         if self.committer.ends_batch(now.steady_us, pace)
             && let Some(record) = self.engine.seal()
         {

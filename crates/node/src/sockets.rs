@@ -1,6 +1,6 @@
 //! The engine's connections and dials, as real sockets. The loop polls each socket itself, so a frame goes from the
-//! socket to the kernel, and back, with no task or thread between. The exception is a kernel with cranks waiting and
-//! much to write: it leaves the system calls to the writer thread.
+//! socket to the kernel, and back, with no task or thread between. The exception is a kernel with cranks waiting:
+//! it leaves the system calls to the writer thread.
 
 use std::{
     cell::LazyCell,
@@ -29,9 +29,6 @@ use crate::{
 const SLICE_BYTES: usize = 256 << 10;
 /// How long a closing connection has to deliver its goodbye.
 const LINGER: Duration = Duration::from_secs(1);
-/// Waking the writer costs about one write, so it is worth it from this many, or this many bytes.
-const HANDED_WRITES: usize = 3;
-const HANDED_BYTES: usize = 16 << 10;
 
 struct Socket {
     member: KernelId,
@@ -85,7 +82,6 @@ pub(crate) struct Sockets {
     open: HashMap<ConnId, Socket>,
     /// Those with bytes queued since the last `flush`.
     unflushed: Lines,
-    unflushed_bytes: usize,
     writer: LazyCell<Option<mpsc::Sender<Lines>>>,
     attempts: HashMap<KernelId, Attempts>,
     /// The last trouble logged for each peer that has not connected since, so a retry does not repeat it.
@@ -98,7 +94,6 @@ impl Sockets {
             shared,
             open: HashMap::default(),
             unflushed: Vec::new(),
-            unflushed_bytes: 0,
             writer: LazyCell::new(start_writer),
             attempts: HashMap::default(),
             troubles: BTreeMap::new(),
@@ -190,14 +185,11 @@ impl Sockets {
         line.has_more = bytes < outbound.len();
         engine.wrote(conn, bytes);
         self.unflushed.push(socket.line.clone());
-        self.unflushed_bytes += bytes;
     }
 
     pub fn flush(&mut self, is_busy: bool) {
-        let is_much = std::mem::take(&mut self.unflushed_bytes) >= HANDED_BYTES
-            || self.unflushed.len() >= HANDED_WRITES;
         if is_busy
-            && is_much
+            && !self.unflushed.is_empty()
             && let Some(writer) = &*self.writer
         {
             writer.send(std::mem::take(&mut self.unflushed)).expect("the writer outlives its sender");

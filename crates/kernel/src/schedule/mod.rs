@@ -6,6 +6,9 @@
 //! Time is first shared between [`Class`]es, and only then between the sources of each. Otherwise 300 peers with
 //! backlogs would leave 1% for the three sources of an unrelated settlement.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 
 use crate::{
@@ -14,7 +17,12 @@ use crate::{
 };
 
 const TURN_NS: u64 = 40_000;
-const CAUGHT_UP_ENTRIES: u64 = 32;
+/// A source with a backlog takes turn after turn of its class's for this long. Passing among 300 peers at every turn
+/// would make each batch log, acknowledge and grant credit to dozens of them.
+const BULK_RUN_NS: u64 = 1_000_000;
+/// A peer that connects with this much waiting is catching up, until it has sent all that it has and is owed little.
+const BEHIND_ENTRIES: u64 = 32;
+const CAUGHT_UP_ENTRIES: u64 = 1024;
 /// What any step costs, besides its cranks and rows.
 const STEP_NS: u64 = 300;
 /// What it costs a job to handle one row.
@@ -98,11 +106,22 @@ struct Account {
     class: Class,
 }
 
+/// What a source did in a turn, and what it has left.
+struct Turn {
+    spent_ns: u64,
+    has_worked: bool,
+    has_more: bool,
+    waiting_entries: u64,
+    inbound_entries: u64,
+}
+
 #[derive(Default)]
 struct Queue {
     ready: VecDeque<Source>,
     /// What the class has been charged. The one that has been charged least goes next.
     charged_ns: u64,
+    /// What the source at the front has spent since it got there.
+    run_ns: u64,
 }
 
 #[derive(Default)]
@@ -134,7 +153,7 @@ impl Scheduler {
 
     /// A peer has connected with this much waiting.
     pub fn connected(&mut self, pair: PairId, waiting_entries: u64) {
-        if waiting_entries >= CAUGHT_UP_ENTRIES {
+        if waiting_entries >= BEHIND_ENTRIES {
             let new = Account { ready: false, debt_ns: 0, class: Class::CatchingUp };
             self.accounts.entry(Source::Peer(pair)).or_insert(new).class = Class::CatchingUp;
         }
@@ -147,12 +166,41 @@ impl Scheduler {
         queue.ready.pop_front()
     }
 
+    fn end_turn(&mut self, source: Source, turn: Turn, clients_are_a_crowd: bool) {
+        let account = self.accounts.get_mut(&source).expect("a ready source has an account");
+        let (class, queue) = (account.class, &mut self.queues[account.class as usize]);
+        queue.charged_ns += turn.spent_ns * class.price(clients_are_a_crowd);
+        queue.run_ns += turn.spent_ns;
+        account.debt_ns = (account.debt_ns + turn.spent_ns).saturating_sub(TURN_NS);
+        let is_catching_up = class == Class::CatchingUp
+            && (turn.inbound_entries > 0 || turn.waiting_entries >= CAUGHT_UP_ENTRIES);
+        // Paying off a debt, or finding nothing to do, says nothing about the next step.
+        if turn.has_worked && !is_catching_up {
+            account.class = Class::of(source, turn.waiting_entries, account.debt_ns);
+            self.has_prompt_work |=
+                account.class == Class::Short || account.class == Class::Clients && !clients_are_a_crowd;
+        }
+        let has_backlog = matches!(class, Class::Bulk | Class::CatchingUp) && account.class == class;
+        if turn.has_more && has_backlog && queue.run_ns < BULK_RUN_NS {
+            return queue.ready.push_front(source);
+        }
+        (queue.run_ns, account.ready) = (0, false);
+        if turn.has_more {
+            self.wake(source);
+        }
+    }
+
     fn is_idle(&self) -> bool {
         self.queues.iter().all(|queue| queue.ready.is_empty())
     }
 
-    fn has_live_work(&self) -> bool {
-        Class::LIVE.iter().any(|&class| !self.queues[class as usize].ready.is_empty())
+    fn pace(&self, clients_are_queueing: bool) -> Pace {
+        let has_live_work = Class::LIVE.iter().any(|&class| !self.queues[class as usize].ready.is_empty());
+        match (self.has_prompt_work, has_live_work) {
+            (true, false) => Pace::Now,
+            (true, true) if !clients_are_queueing => Pace::Soon,
+            _ => Pace::Later,
+        }
     }
 
     pub fn sealed(&mut self) {
@@ -166,11 +214,7 @@ impl Scheduler {
 
 impl Kernel {
     pub fn pace(&self) -> Pace {
-        match (self.scheduler.has_prompt_work, self.scheduler.has_live_work()) {
-            (true, false) => Pace::Now,
-            (true, true) if !self.clients_are_queueing() => Pace::Soon,
-            _ => Pace::Later,
-        }
+        self.scheduler.pace(self.clients_are_queueing())
     }
 
     /// Runs cranks and jobs for about `budget_us` of estimated work, or until the [`Pace`] turns to `Now`. Returns
@@ -237,27 +281,14 @@ impl Kernel {
             }
             self.scheduler.spent_ns += STEP_NS;
         }
-        let waiting_entries = match source {
-            Source::Peer(pair) => self.peers[pair].waiting_entries(),
-            Source::Vat(vat) => self.vats[vat].queue().entries,
-            _ => 0,
+        let (waiting_entries, inbound_entries) = match source {
+            Source::Peer(pair) => (self.peers[pair].waiting_entries(), self.peers[pair].inbound_entries()),
+            Source::Vat(vat) => (self.vats[vat].queue().entries, 0),
+            _ => (0, 0),
         };
-        let is_crowd = self.clients_are_a_crowd();
-        let scheduler = &mut self.scheduler;
-        let spent_ns = scheduler.spent_ns - start;
-        let account = scheduler.accounts.get_mut(&source).expect("a ready source has an account");
-        scheduler.queues[account.class as usize].charged_ns += spent_ns * account.class.price(is_crowd);
-        account.debt_ns = (debt + spent_ns).saturating_sub(TURN_NS);
-        // Paying off a debt, or finding nothing to do, says nothing about the next step.
-        if steps > 0 && (account.class != Class::CatchingUp || waiting_entries < CAUGHT_UP_ENTRIES) {
-            account.class = Class::of(source, waiting_entries, account.debt_ns);
-        }
-        let is_prompt = account.class == Class::Short || account.class == Class::Clients && !is_crowd;
-        scheduler.has_prompt_work |= is_prompt && steps > 0;
-        account.ready = false;
-        if more {
-            scheduler.wake(source);
-        }
+        let (spent_ns, is_crowd) = (self.scheduler.spent_ns - start, self.clients_are_a_crowd());
+        let turn = Turn { spent_ns, has_worked: steps > 0, has_more: more, waiting_entries, inbound_entries };
+        self.scheduler.end_turn(source, turn, is_crowd);
     }
 
     /// Returns false if the source had nothing to do.
