@@ -142,4 +142,7 @@ pub trait Vm {
 
     /// Runs one crank. Returns its end and the fuel that it used.
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64);
+
+    /// Takes back the end of a crank that committed, so that its buffers can serve the next.
+    fn recycle(&mut self, _end: End) {}
 }

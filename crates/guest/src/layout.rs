@@ -67,6 +67,7 @@ pub fn place<T: PartialEq>(list: &[T], item: T) -> u32 {
 pub struct Writer<'a>(pub &'a mut Vec<u8>);
 
 impl Writer<'_> {
+    #[inline]
     fn word(&mut self, word: u32) -> &mut Self {
         self.0.extend_from_slice(&word.to_le_bytes());
         self
@@ -77,6 +78,7 @@ impl Writer<'_> {
         self
     }
 
+    #[inline]
     fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
         self.word(bytes.len() as u32);
         let end = self.0.len() + bytes.len().next_multiple_of(4);
@@ -86,6 +88,7 @@ impl Writer<'_> {
         self
     }
 
+    #[inline]
     pub fn value(&mut self, value: Value<'_>) -> &mut Self {
         self.bytes(value.body).word(value.refs.len() as u32);
         for handle in value.refs {
@@ -104,6 +107,7 @@ impl Writer<'_> {
         self.bytes(entry.key.bytes).value(entry.value)
     }
 
+    #[inline]
     pub fn settled(&mut self, settled: Settled<'_>) -> &mut Self {
         match settled {
             Settled::Fulfilled(value) => self.word(0).value(value),

@@ -31,6 +31,10 @@ impl Vm for Runner {
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         self.sandbox.run(code, fuel, delivery, host)
     }
+
+    fn recycle(&mut self, end: End) {
+        self.sandbox.recycle(end);
+    }
 }
 
 fn unwind<T>(error: vatkeep_store::Error) -> T {

@@ -1,6 +1,6 @@
 //! Compiled code on disk, shared by the kernels of one machine.
 //!
-//! A file is named by a hash of the instrumented module and of everything in wasmtime that affects its code. It
+//! A file is named by a hash of the module, of the rewriter, and of everything in wasmtime that affects its code. It
 //! holds a checksum, keyed by that name, and then the code. One that is torn, damaged or misplaced is compiled
 //! again, so nothing here needs a sync. The files are native code, so no other user may be able to write them.
 
@@ -12,7 +12,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use wasmtime::{Engine, Module};
+use vatkeep_abi::CodeId;
+use wasmtime::Engine;
+
+use crate::rewrite;
 
 /// The kernel that holds a file's lock may have been paused, so no one waits for it for ever.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
@@ -29,28 +32,31 @@ impl Cache {
     }
 
     /// A cache that cannot be read or written, as on a full disk, costs only time.
-    pub fn get_or_compile(&self, engine: &Engine, module: &[u8]) -> wasmtime::Result<Module> {
+    pub fn get_or_compile(
+        &self,
+        engine: &Engine,
+        code: CodeId,
+        compile: impl FnOnce() -> Result<Vec<u8>, String>,
+    ) -> Result<Vec<u8>, String> {
         let mut settings = DefaultHasher::new();
-        engine.precompile_compatibility_hash().hash(&mut settings);
-        let name = blake3::Hasher::new().update(&settings.finish().to_le_bytes()).update(module).finalize();
+        (engine.precompile_compatibility_hash(), rewrite::VERSION).hash(&mut settings);
+        let name = blake3::Hasher::new().update(&settings.finish().to_le_bytes()).update(&code.0).finalize();
         let path = self.dir.join(name.to_hex().as_str());
         let warn =
             |error: &io::Error| tracing::warn!("cannot use {} in the code cache: {error}", path.display());
 
         let file = match self.find(&path, &name).inspect_err(warn) {
-            // SAFETY: the checksum shows that these are the bytes that `serialize` gave below.
-            Ok(Found::Code(code)) => return unsafe { Module::deserialize(engine, code) },
+            Ok(Found::Code(code)) => return Ok(code),
             Ok(Found::Missing(file)) => Some(file),
             Err(_) => None,
         };
-        let compiled = Module::from_binary(engine, module)?;
+        let code = compile()?;
         if let Some(file) = file {
-            let code = compiled.serialize()?;
             let contents = [blake3::keyed_hash(name.as_bytes(), &code).as_bytes(), &code[..]].concat();
             let written = file.write_all_at(&contents, 0).and_then(|()| file.set_len(contents.len() as u64));
             written.unwrap_or_else(|error| warn(&error));
         }
-        Ok(compiled)
+        Ok(code)
     }
 
     /// Of many kernels that start at once, one compiles and the others wait for it here.
@@ -71,7 +77,8 @@ impl Cache {
             if let Some((checksum, code)) = contents.split_first_chunk::<32>()
                 && blake3::keyed_hash(name.as_bytes(), code) == *checksum
             {
-                return Ok(Found::Code(code.to_vec()));
+                contents.drain(..checksum.len());
+                return Ok(Found::Code(contents));
             }
             if locked {
                 return Ok(Found::Missing(file));

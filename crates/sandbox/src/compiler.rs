@@ -63,13 +63,23 @@ impl Compiler {
         if let Some(compiled) = self.ready().get(&code) {
             return Ok(compiled.clone());
         }
-        let instrumented = rewrite::instrument(module, check::check(module)?.as_ref())?;
+        let types = check::check(module)?;
         let Shared { linker, cache, .. } = &*self.0;
-        let native = match cache {
-            Some(cache) => cache.get_or_compile(linker.engine(), &instrumented),
-            None => Module::from_binary(linker.engine(), &instrumented),
+        let engine = linker.engine();
+        let compile = || {
+            let rewritten = rewrite::instrument(module, types.as_ref())?;
+            // An engine that has compiled keeps several MiB of buffers for as long as it lasts.
+            Engine::new(engine.config())
+                .and_then(|compiler| compiler.precompile_module(&rewritten))
+                .map_err(|error| format!("the module does not compile: {error:#}"))
         };
-        let native = native.map_err(|error| format!("the module does not compile: {error:#}"))?;
+        let native = match cache {
+            Some(cache) => cache.get_or_compile(engine, code, compile),
+            None => compile(),
+        }?;
+        // SAFETY: these are the bytes that `precompile_module` gave, here or, by their checksum, for the cache.
+        let native = unsafe { Module::deserialize(engine, native) }
+            .map_err(|error| format!("the module's code cannot be loaded: {error:#}"))?;
         let linked = linker
             .instantiate_pre(&native)
             .map_err(|error| format!("the module needs a host function that this kernel lacks: {error:#}"))?;

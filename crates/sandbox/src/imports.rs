@@ -3,14 +3,14 @@
 //! Every argument is hostile: addresses, lengths, text and enums are checked here, and handles and sizes by the
 //! host. A bad one ends the crank as a trap. Every write to the vat's memory marks its cards.
 
-use std::slice;
+use std::{mem, slice};
 
-use vatkeep_abi::{End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Time, Value};
+use vatkeep_abi::{End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Time, Value, ValueBuf};
 use vatkeep_guest::layout::{CODES, LEVELS, NONE, UNTILS, Writer, failure, place};
 use wasmtime::{Caller, Engine, Linker, Result};
 
 use crate::check::IMPORT_MODULE;
-use crate::instance::{State, Stop, parts};
+use crate::instance::{Spare, State, Stop, parts};
 use crate::memory::mark;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
@@ -23,46 +23,50 @@ struct Args<'a> {
 }
 
 #[cold]
+#[inline(never)]
 fn misuse(what: &str) -> Fault {
     Fault(format!("the vat gave the host {what}"))
 }
 
+const OUTSIDE: &str = "an address outside its memory";
+
 impl<'a> Args<'a> {
-    #[inline]
+    #[inline(always)]
     fn slice(&self, at: u32, len: usize) -> Result<&'a [u8], Fault> {
-        let bytes = self.memory.get(at as usize..).and_then(|rest| rest.get(..len));
-        bytes.ok_or_else(|| misuse("an address outside its memory"))
+        self.memory.get(at as usize..at as usize + len).ok_or_else(|| misuse(OUTSIDE))
     }
 
-    #[inline]
-    fn word(&self, at: u32, index: usize) -> Result<u32, Fault> {
-        let words = self.slice(at, 4 * index + 4)?;
-        Ok(u32::from_le_bytes(*words.last_chunk().expect("there is at least a word")))
+    #[inline(always)]
+    fn words<const N: usize>(&self, at: u32) -> Result<[u32; N], Fault> {
+        let (words, _) = self.slice(at, 4 * N)?.as_chunks();
+        Ok(std::array::from_fn(|index| u32::from_le_bytes(words[index])))
     }
 
-    /// The span whose two words start at word `index` of `at`.
-    #[inline]
-    fn span(&mut self, at: u32, index: usize, item_bytes: usize) -> Result<&'a [u8], Fault> {
-        let bytes = self.slice(self.word(at, index)?, self.word(at, index + 1)? as usize * item_bytes)?;
+    #[inline(always)]
+    fn span(&mut self, [at, count]: [u32; 2], item_bytes: usize) -> Result<&'a [u8], Fault> {
+        let bytes = self.slice(at, count as usize * item_bytes)?;
         self.bytes_read += bytes.len() as u64;
         Ok(bytes)
     }
 
+    #[inline(always)]
     fn bytes(&mut self, at: u32) -> Result<&'a [u8], Fault> {
-        self.span(at, 0, 1)
+        self.span(self.words(at)?, 1)
     }
 
+    #[inline(always)]
     fn text(&mut self, at: u32) -> Result<&'a str, Fault> {
-        str::from_utf8(self.bytes(at)?).map_err(|_| misuse("text that is not UTF-8"))
+        vatkeep_guest::text(self.bytes(at)?).ok_or_else(|| misuse("text that is not UTF-8"))
     }
 
-    fn short_text(&mut self, at: u32) -> Result<String, Fault> {
+    fn short_text(&mut self, at: u32) -> Result<&'a str, Fault> {
         let text = self.text(at)?;
-        Ok(text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned())
+        Ok(&text[..text.floor_char_boundary(MAX_TEXT_BYTES)])
     }
 
-    fn handles(&mut self, at: u32, index: usize) -> Result<&'a [Handle], Fault> {
-        let bytes = self.span(at, index, 4)?;
+    #[inline(always)]
+    fn handles(&mut self, span: [u32; 2]) -> Result<&'a [Handle], Fault> {
+        let bytes = self.span(span, 4)?;
         let first = bytes.as_ptr().cast::<Handle>();
         if !first.is_aligned() {
             return Err(misuse("handles that are not aligned"));
@@ -71,15 +75,28 @@ impl<'a> Args<'a> {
         Ok(unsafe { slice::from_raw_parts(first, bytes.len() / 4) })
     }
 
+    #[inline(always)]
     fn value(&mut self, at: u32) -> Result<Value<'a>, Fault> {
-        Ok(Value { body: self.bytes(at)?, refs: self.handles(at, 2)? })
+        let [body, bytes, refs, count] = self.words(at)?;
+        Ok(Value { body: self.span([body, bytes], 1)?, refs: self.handles([refs, count])? })
     }
 
+    #[inline(always)]
     fn key(&mut self, at: u32) -> Result<(MapId, Key<'a>), Fault> {
-        let map = MapId { owner: Handle(self.word(at, 0)?), number: self.word(at, 1)? };
-        let object = (self.word(at, 3)? == 0).then_some(Handle(self.word(at, 2)?));
-        Ok((map, Key { object, bytes: self.span(at, 4, 1)? }))
+        let [owner, number, object, object_high, bytes, count] = self.words(at)?;
+        let object = (object_high == 0).then_some(Handle(object));
+        Ok((MapId { owner: Handle(owner), number }, Key { object, bytes: self.span([bytes, count], 1)? }))
     }
+}
+
+/// A copy of `from`, in the buffer that `spare` had.
+fn refill<T: ToOwned<Owned: Default> + ?Sized>(spare: &mut T::Owned, from: &T) -> T::Owned {
+    from.clone_into(spare);
+    mem::take(spare)
+}
+
+fn refill_value(spare: &mut ValueBuf, from: Value<'_>) -> ValueBuf {
+    ValueBuf { body: refill(&mut spare.body, from.body), refs: refill(&mut spare.refs, from.refs) }
 }
 
 fn listed<T: Copy>(list: &[T], place: u32) -> Result<T, Fault> {
@@ -125,8 +142,8 @@ fn act<T>(
 }
 
 #[inline]
-fn end(mut vat: Vat<'_>, body: impl FnOnce(&mut Args<'_>) -> Result<End, Fault>) -> Result<()> {
-    serve(&mut vat, |args, state| body(args).map(|end| state.end = Some(end)))
+fn end(mut vat: Vat<'_>, body: impl FnOnce(&mut Args<'_>, &mut Spare) -> Result<End, Fault>) -> Result<()> {
+    serve(&mut vat, |args, state| body(args, &mut state.spare).map(|end| state.end = Some(end)))
 }
 
 /// Serves an import that has a reply. Returns the reply's length, and writes it at `to` if it fits.
@@ -154,7 +171,7 @@ fn ask(
 fn take(mut vat: Vat<'_>, to: u32) -> Result<()> {
     let (memory, cards, state) = parts(&mut vat);
     let range = to as usize..to as usize + state.reply.len();
-    let room = memory.get_mut(range.clone()).ok_or_else(|| trap(misuse("an address outside its memory")))?;
+    let room = memory.get_mut(range.clone()).ok_or_else(|| trap(misuse(OUTSIDE)))?;
     room.copy_from_slice(&state.reply);
     state.reply.clear();
     mark(cards, range);
@@ -235,18 +252,20 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
             Ok(())
         });
 
-        end_return(value: u32) => end(|args| Ok(End::Return(args.value(value)?.to_buf())));
-        end_wait(state: u32, promises: u32, until: u32, time: u64, label: u32) => end(|args| {
+        end_return(value: u32) => end(|args, spare| {
+            Ok(End::Return(refill_value(&mut spare.value, args.value(value)?)))
+        });
+        end_wait(state: u32, promises: u32, until: u32, time: u64, label: u32) => end(|args, spare| {
             Ok(End::Wait {
-                state: args.value(state)?.to_buf(),
-                promises: args.handles(promises, 0)?.to_vec(),
+                state: refill_value(&mut spare.value, args.value(state)?),
+                promises: refill(&mut spare.promises, args.handles(args.words(promises)?)?),
                 until: listed(&UNTILS, until)?,
                 deadline: deadline(time),
-                label: args.short_text(label)?,
+                label: refill(&mut spare.label, args.short_text(label)?),
             })
         });
-        end_failed(kind: u32, message: u32, data: u32) => end(|args| {
-            let message = args.short_text(message)?;
+        end_failed(kind: u32, message: u32, data: u32) => end(|args, _| {
+            let message = args.short_text(message)?.to_owned();
             Ok(match kind {
                 failure::THROW => End::Throw { message, data: args.bytes(data)?.to_vec() },
                 failure::NO_SUCH_METHOD => End::NoSuchMethod(message),

@@ -7,7 +7,7 @@ use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::{error, fmt, mem};
 
-use vatkeep_abi::{Delivery, End, Host};
+use vatkeep_abi::{Delivery, End, Handle, Host, ValueBuf};
 use vatkeep_guest::layout::Writer;
 use wasmtime::{
     AsContextMut, Global, InstancePre, Memory, ResourceLimiter, Store, StoreContextMut, Trap, TypedFunc,
@@ -23,6 +23,7 @@ const MAX_FUEL: u64 = 1 << 62;
 const MAX_TABLE_ELEMENTS: usize = 1 << 16;
 /// A reply buffer larger than this is not kept for the next crank.
 const KEPT_REPLY_BYTES: usize = 256 << 10;
+const KEPT_END_BYTES: usize = 16 << 10;
 /// About what it costs to fault in a page of new memory and give it back.
 const GROWN_BYTES_PER_FUEL: usize = 2;
 
@@ -40,6 +41,30 @@ pub struct State {
     /// What is left for calls to the host. They are counted apart from the code's own fuel.
     pub host_fuel: u64,
     pub end: Option<End>,
+    pub spare: Spare,
+}
+
+/// Buffers for the end of a crank.
+#[derive(Default)]
+pub struct Spare {
+    pub value: ValueBuf,
+    pub promises: Vec<Handle>,
+    pub label: String,
+}
+
+impl Spare {
+    pub fn keep(&mut self, end: End) {
+        let is_small = |value: &ValueBuf| value.body.len() + 4 * value.refs.len() <= KEPT_END_BYTES;
+        match end {
+            End::Return(value) if is_small(&value) => self.value = value,
+            End::Wait { state, promises, label, .. }
+                if is_small(&state) && 4 * promises.len() <= KEPT_END_BYTES =>
+            {
+                *self = Self { value: state, promises, label };
+            }
+            _ => {}
+        }
+    }
 }
 
 struct HostPointer(NonNull<dyn Host>);
@@ -145,13 +170,20 @@ impl Instance {
     }
 
     /// If this unwinds, the instance must be dropped.
-    pub fn crank(&mut self, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+    pub fn crank(
+        &mut self,
+        fuel: u64,
+        delivery: Delivery<'_>,
+        host: &mut dyn Host,
+        spare: &mut Spare,
+    ) -> (End, u64) {
         let fuel = fuel.min(MAX_FUEL);
         let state = self.store.data_mut();
         state.reply.clear();
         Writer(&mut state.reply).delivery(delivery);
         let delivery_bytes = state.reply.len() as u32;
         state.host_fuel = fuel;
+        mem::swap(&mut state.spare, spare);
         // SAFETY: this changes only the lifetime, and the pointer is cleared or dropped before the borrow ends.
         let host =
             unsafe { mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(NonNull::from(host)) };
@@ -164,6 +196,7 @@ impl Instance {
         let (memory, _, state) = parts(&mut self.store);
         let grown_bytes = memory.len() - self.initial_bytes;
         state.host = None;
+        mem::swap(&mut state.spare, spare);
         let used = code_fuel.saturating_add(fuel - state.host_fuel);
         let charged = fuel.min(used.saturating_add((grown_bytes / GROWN_BYTES_PER_FUEL) as u64));
         match (result.map_err(|error| error.downcast::<Stop>()), state.end.take()) {

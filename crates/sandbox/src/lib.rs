@@ -21,7 +21,7 @@ use foldhash::HashMap;
 use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
 
 use crate::compiler::Compiled;
-use crate::instance::Instance;
+use crate::instance::{Instance, Spare};
 
 /// The most bytes in a module.
 pub const MAX_MODULE_BYTES: usize = 8 << 20;
@@ -39,6 +39,7 @@ const MAX_INSTANCES: usize = 256;
 pub struct Sandbox {
     compiler: Compiler,
     modules: HashMap<CodeId, Loaded>,
+    spare: Spare,
 }
 
 struct Loaded {
@@ -49,7 +50,7 @@ struct Loaded {
 
 impl Sandbox {
     pub fn new(compiler: Compiler) -> Self {
-        Self { compiler, modules: HashMap::default() }
+        Self { compiler, modules: HashMap::default(), spare: Spare::default() }
     }
 }
 
@@ -73,8 +74,12 @@ impl Vm for Sandbox {
                 return (End::OutOfMemory, 0);
             }
         };
-        let outcome = instance.crank(fuel, delivery, host);
+        let outcome = instance.crank(fuel, delivery, host, &mut self.spare);
         loaded.instance = instance.reset();
         outcome
+    }
+
+    fn recycle(&mut self, end: End) {
+        self.spare.keep(end);
     }
 }

@@ -18,30 +18,19 @@ impl Image {
         Self { start: first * CARD_BYTES, bytes: fresh[first * CARD_BYTES..end * CARD_BYTES].to_vec() }
     }
 
-    /// Restores whatever is marked, and clears the marks. Memory is whole pages, so its cards are whole groups.
+    /// Restores whatever is marked, and clears the marks.
     pub fn restore(&self, memory: &mut [u8], cards: &mut [u8]) {
-        let mut run = 0..0;
-        let (groups, _) = cards[..memory.len() / CARD_BYTES].as_chunks_mut::<128>();
-        for (group_index, group) in groups.iter_mut().enumerate() {
-            if group.iter().fold(0, |any, card| any | card) == 0 {
-                continue;
+        let cards = &mut cards[..memory.len() / CARD_BYTES];
+        let mut end = 0;
+        while let Some(gap) = memchr::memchr(1, &cards[end..]) {
+            let first = end + gap;
+            end = first;
+            while let Some(card @ 1) = cards.get_mut(end) {
+                *card = 0;
+                end += 1;
             }
-            for (word_index, word) in group.as_chunks::<8>().0.iter().enumerate() {
-                // A card is 0 or 1, so each set bit is one card.
-                let mut marks = u64::from_le_bytes(*word);
-                while marks != 0 {
-                    let card = group_index * 128 + word_index * 8 + marks.trailing_zeros() as usize / 8;
-                    marks &= marks - 1;
-                    if card * CARD_BYTES > run.end {
-                        self.restore_range(memory, run.clone());
-                        run.start = card * CARD_BYTES;
-                    }
-                    run.end = memory.len().min((card + 1) * CARD_BYTES + SPILL_BYTES);
-                }
-            }
-            group.fill(0);
+            self.restore_range(memory, first * CARD_BYTES..memory.len().min(end * CARD_BYTES + SPILL_BYTES));
         }
-        self.restore_range(memory, run);
     }
 
     fn restore_range(&self, memory: &mut [u8], range: Range<usize>) {
@@ -57,7 +46,11 @@ impl Image {
     }
 }
 
-/// Marks a write of the host's, which is within memory.
+/// Marks a write of the host's, which is within memory. A card's spill covers the next.
+#[inline]
 pub fn mark(cards: &mut [u8], written: Range<usize>) {
-    cards[written.start / CARD_BYTES..written.end.div_ceil(CARD_BYTES)].fill(1);
+    match &mut cards[written.start / CARD_BYTES..written.end.div_ceil(CARD_BYTES)] {
+        [card] | [card, _] => *card = 1,
+        cards => cards.fill(1),
+    }
 }

@@ -38,6 +38,10 @@ impl Vm for Timed {
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         sample(&self.1, delivery, || self.0.run(code, fuel, delivery, host))
     }
+
+    fn recycle(&mut self, end: End) {
+        self.0.recycle(end);
+    }
 }
 
 fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledger: impl Program + Clone) {

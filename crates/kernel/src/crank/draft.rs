@@ -210,7 +210,7 @@ impl Draft {
     }
 
     /// Checks how the crank ended. An error is the end to roll it back with.
-    pub fn conclude(&mut self, kernel: &Kernel, cause: Cause<'_>, end: End) -> Result<Ending, End> {
+    pub fn conclude(&mut self, kernel: &Kernel, cause: Cause<'_>, end: &End) -> Result<Ending, End> {
         let trap = |fault: Fault| End::Trap(fault.0);
         if self.bytes > kernel.limits.crank_bytes {
             return Err(trap(too_many_bytes(kernel.limits.crank_bytes)));
@@ -226,14 +226,14 @@ impl Draft {
             (End::Wait { state, promises, until, deadline, label }, _) => {
                 let state =
                     self.message_within(state.as_value(), MAX_STATE_BYTES, MAX_STATE_REFS).map_err(trap)?;
-                let promises = promises.into_iter().map(|handle| self.promise(handle));
+                let promises = promises.iter().map(|handle| self.promise(*handle));
                 let mut promises = promises.collect::<Result<SmallVec<_>, _>>().map_err(trap)?;
                 promises.sort_unstable();
                 promises.dedup();
                 let label = label[..label.floor_char_boundary(MAX_METHOD_BYTES)].into();
-                Ok(Ending::Wait { state, promises, until, deadline, label })
+                Ok(Ending::Wait { state, promises, until: *until, deadline: *deadline, label })
             }
-            (end, _) => Err(end),
+            (end, _) => Err(end.clone()),
         }
     }
 

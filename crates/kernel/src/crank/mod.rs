@@ -157,8 +157,9 @@ impl Kernel {
         self.impose_rest(vat, rest_ns / 1000);
         self.vats[vat].note_crank(cost_ns + rest_ns);
 
-        let result = match draft.conclude(self, cause, end) {
+        let result = match draft.conclude(self, cause, &end) {
             Ok(ending) => {
+                self.runner.vm.as_mut().expect("the crank is over").recycle(end);
                 self.apply(&mut draft, code, ending, reply);
                 Ok(())
             }

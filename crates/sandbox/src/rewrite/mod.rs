@@ -22,6 +22,25 @@ use self::{barrier::Barrier, meter::Meter};
 use crate::MAX_MEMORY_BYTES;
 use crate::check::{ENTRY, PAGE_BYTES};
 
+/// A hash of the source that decides what a module becomes, so no one can forget to change it.
+pub const VERSION: u64 = {
+    let files: [&[u8]; _] = [
+        include_bytes!("mod.rs"),
+        include_bytes!("barrier.rs"),
+        include_bytes!("copy.rs"),
+        include_bytes!("meter.rs"),
+    ];
+    let (mut hash, mut file) = (MAX_MEMORY_BYTES as u64, 0);
+    while file < files.len() {
+        let mut source = files[file];
+        while let [byte, rest @ ..] = source {
+            (hash, source) = ((hash ^ *byte as u64).wrapping_mul(0x100_0000_01b3), rest);
+        }
+        file += 1;
+    }
+    hash
+};
+
 /// Memory given beyond what the module asks for, so that only a large crank has to grow it.
 const HEADROOM_BYTES: usize = 1 << 20;
 
