@@ -22,6 +22,7 @@ impl Engine {
         if !self.roster.contains(&peer) {
             return None;
         }
+        let links = self.options.links.among(self.peers.len());
         let state = self.peers.entry(peer).or_default();
         if side == Side::Dialled && (state.live.is_some() || state.dialled.is_some()) {
             return None;
@@ -31,15 +32,16 @@ impl Engine {
         state.conns.push(conn);
         let mut spare = state.conns.iter().filter(|&&other| Some(other) != state.live);
         let oldest = spare.next().copied().filter(|_| spare.count() >= MAX_SPARE_CONNECTIONS);
+        let link = Link::new(self.now_us, links);
         let stage = match side {
             Side::Accepted => Stage::Accepted,
             Side::Dialled => {
                 state.dialled = Some(conn);
                 self.dialler.engage(peer);
-                Stage::Dialled(self.greet(conn, peer))
+                Stage::Dialled(self.greet(conn, peer, link.base_window_bytes()))
             }
         };
-        self.sessions.insert(conn, Session::new(peer, Link::new(self.now_us, self.options.links), stage));
+        self.sessions.insert(conn, Session::new(peer, link, stage));
         self.touch(conn);
         if let Some(oldest) = oldest {
             self.close(oldest, Closing::Replaced);
@@ -66,10 +68,9 @@ impl Engine {
         }
     }
 
-    fn greet(&mut self, conn: ConnId, peer: KernelId) -> Hello {
+    fn greet(&mut self, conn: ConnId, peer: KernelId, window_bytes: u64) -> Hello {
         let hello = self.kernel_mut().greet(peer);
         self.serial.number += 1;
-        let window_bytes = self.options.links.base_window_bytes;
         self.unsealed.push((conn, Message::Greeting(Greeting { hello, serial: self.serial, window_bytes })));
         hello
     }
@@ -83,7 +84,7 @@ impl Engine {
                 return Err(Closing::Replaced);
             }
             // The greeting goes out even if the kernel refuses: it is how a rolled-back peer finds that out.
-            _ => self.greet(conn, peer),
+            _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes()),
         };
         self.kernel_mut().connect(peer, ours, theirs.hello).map_err(Closing::Kernel)?;
 

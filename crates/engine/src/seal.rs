@@ -4,10 +4,15 @@
 use vatkeep_kernel::Output;
 use vatkeep_link::{ConnId, Message};
 
-use crate::{Action, Closing, Engine, Record, sessions::Stage};
+use crate::{
+    Action, Closing, Engine, Record,
+    sessions::{Session, Stage},
+};
 
-/// One seal reads at most this many full batches from all outboxes, so that draining them never holds up cranks.
-const BATCHES_PER_SEAL: u64 = 4;
+/// One seal reads at most this many full batches from all long outboxes, so that draining them never holds up cranks.
+const BATCHES_PER_SEAL: u64 = 2;
+/// A peer with no more than this waiting is served at every seal, however many backlogs are ahead of it.
+const SHORT_ENTRIES: u64 = 256;
 
 impl Engine {
     /// Ends the batch. Call it after [`Engine::work`].
@@ -71,14 +76,19 @@ impl Engine {
     /// Those that the budget does not reach keep their place at the front.
     fn serve_visits(&mut self) {
         let mut budget_bytes = BATCHES_PER_SEAL * self.options.links.batch_bytes;
+        let mut passed_over = 0;
         for _ in 0..self.visits.len() {
-            if budget_bytes == 0 {
-                self.is_ready = true;
-                break;
+            let conn = self.visits[passed_over];
+            let is_long =
+                |session: &Session| session.has_backlog || self.kernel.backlog(session.peer) > SHORT_ENTRIES;
+            if budget_bytes == 0 && self.sessions.get(&conn).is_some_and(is_long) {
+                passed_over += 1;
+            } else {
+                self.visits.remove(passed_over);
+                budget_bytes = budget_bytes.saturating_sub(self.serve(conn));
             }
-            let conn = self.visits.pop_front().expect("counted above");
-            budget_bytes = budget_bytes.saturating_sub(self.serve(conn));
         }
+        self.is_ready |= passed_over > 0;
     }
 
     /// Grants credit and reads one batch from the outbox. Returns that batch's size.

@@ -25,7 +25,9 @@ impl Kernel {
         let Some(id) = self.db.jobs.keys(&0, 1, |_| true).pop() else { return false };
         let Job { work, rows_done } = self.db.jobs.remove(&id).expect("it was just listed");
         let limit = match work {
-            Work::Maps { .. } | Work::Watchers(..) | Work::EndPair { .. } | Work::Reindex { .. } => self.step_rows(),
+            Work::Maps { .. } | Work::Watchers(..) | Work::EndPair { .. } | Work::Reindex { .. } => {
+                self.step_rows()
+            }
             Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
         };
         self.scheduler.spend_rows(limit / 4);

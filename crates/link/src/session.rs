@@ -71,6 +71,11 @@ impl Link {
         }
     }
 
+    /// What our greeting must offer.
+    pub fn base_window_bytes(&self) -> u64 {
+        self.settings.base_window_bytes
+    }
+
     /// Takes bytes from `input` up to the next event; `None` once it has taken them all.
     pub fn receive(&mut self, now_us: u64, input: &mut &[u8]) -> Result<Option<Event>, Violation> {
         if !input.is_empty() {

@@ -62,6 +62,12 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// For a link of a kernel that has met this many peers. Hundreds of base windows would together hold seconds of
+    /// its work, all lost if the links are reset, so past 64 peers they narrow, down to a quarter.
+    pub fn among(self, peers: usize) -> Self {
+        Self { base_window_bytes: self.base_window_bytes * 64 / peers.clamp(64, 256) as u64, ..self }
+    }
+
     /// The first key whose value cannot work, and why.
     pub fn check(&self) -> Result<(), (&'static str, String)> {
         const YEAR_MS: u64 = 365 * 86_400_000;

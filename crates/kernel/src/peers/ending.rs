@@ -184,11 +184,7 @@ impl Kernel {
     fn fire_lost_watches(&mut self, pair: PairId, from: u64) -> Option<u64> {
         let mut targets = Vec::new();
         let (start, limit) = ((ObjectId(from), ObjectId(0)), self.step_rows());
-        let more = self
-            .db
-            .watches
-            .slice(&start, limit, |(target, _), ()| targets.push(*target))
-            .is_some();
+        let more = self.db.watches.slice(&start, limit, |(target, _), ()| targets.push(*target)).is_some();
         targets.dedup();
         for target in &targets {
             if matches!(self.object(*target).kind, Kind::Import(import) if import.pair == pair)
@@ -215,8 +211,8 @@ impl Kernel {
             keys.iter().filter_map(|(_, export)| self.set_adrift(pair, *export)).map(|id| id.0).collect();
         self.list_breaks(pair, BreakKind::Import, locals);
         if keys.is_empty() {
- self.peers.unswept.retain(|other| *other != pair);
-}
+            self.peers.unswept.retain(|other| *other != pair);
+        }
         keys.last().map(|(_, last)| last.number)
     }
 }

@@ -117,23 +117,34 @@ impl Kernel {
         self.peers.live(peer).map_or(0, |id| self.peers[id].last_urgent)
     }
 
-    /// The next entries for this connection: about `room_bytes`, or one larger chunk. Call it straight after `seal`.
+    /// The next entries for this connection: about `room_bytes`, or one larger entry. Call it straight after `seal`.
     pub fn outgoing(&mut self, peer: KernelId, room_bytes: usize) -> Option<Batch> {
         let id = self.peers.live(peer)?;
         let link = self.peers[id].link.as_mut()?;
         let (first, sealed) = (link.next, link.sealed?);
-        let (mut parts, mut bytes) = (smallvec::SmallVec::<[Bytes; 1]>::new(), 0);
+        let (mut parts, mut room_bytes) =
+            (smallvec::SmallVec::<[Bytes; 1]>::new(), room_bytes.min(Batch::MAX_BYTES));
         while link.next <= sealed {
             let chunk =
                 self.db.outbox.get(&(id, link.next_chunk)).expect("unacknowledged entries are stored");
-            let entries = chunk.entries.slice_ref(skip_entries(&chunk.entries, link.next - link.next_chunk));
-            bytes += entries.len();
-            if !parts.is_empty() && bytes > room_bytes.min(Batch::MAX_BYTES) {
+            let entries = skip_entries(&chunk.entries, link.next - link.next_chunk);
+            if entries.len() > room_bytes && !parts.is_empty() {
                 break;
             }
-            parts.push(entries);
-            link.next_chunk += u64::from(chunk.count);
-            link.next = link.next_chunk;
+            let (mut rest, end) = (entries, link.next_chunk + u64::from(chunk.count));
+            if entries.len() <= room_bytes {
+                (rest, link.next) = (&[], end);
+            }
+            while !rest.is_empty()
+                && (link.next == first || entries.len() - skip_entries(rest, 1).len() <= room_bytes)
+            {
+                (rest, link.next) = (skip_entries(rest, 1), link.next + 1);
+            }
+            parts.push(chunk.entries.slice_ref(&entries[..entries.len() - rest.len()]));
+            if link.next < end {
+                break;
+            }
+            (link.next_chunk, room_bytes) = (end, room_bytes.saturating_sub(entries.len()));
         }
         let count = (link.next - first) as u32;
         let entries = if parts.len() > 1 { parts.concat().into() } else { parts.pop()? };

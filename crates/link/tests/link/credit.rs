@@ -40,6 +40,19 @@ fn the_window_opens_wide_enough_for_a_long_link() {
 }
 
 #[test]
+fn a_receiver_that_is_the_bottleneck_is_kept_fed_and_holds_little() {
+    for round_trip_ms in [2, 40] {
+        let (mut pair, mut pool) = (Pair::new(round_trip_ms), Pool::default());
+        (pair.near.backlog, pair.far.takes_entries) = (u64::MAX, 100);
+        pair.run(1000, &mut pool);
+        let (before, round_trip_bytes) = (pair.far.taken, (round_trip_ms + 2) * 100 * pair.near.entry_bytes);
+        let held = run_hub(std::slice::from_mut(&mut pair), &mut pool, 2000);
+        assert!(pair.far.taken - before > 190_000, "{}", pair.far.taken - before);
+        assert!(held < 2 * round_trip_bytes, "{held}");
+    }
+}
+
+#[test]
 fn three_hundred_floods_fit_in_the_pool_and_all_finish() {
     let settings = Settings::default();
     let (mut pairs, mut pool) = (hub(300, 180, 5000), Pool::default());

@@ -35,10 +35,12 @@ pub struct End {
     /// Entries not yet read from the outbox.
     pub backlog: u64,
     sent: u64,
-    /// The sizes and last numbers of batches that have arrived and have not been taken.
+    /// The bytes and entries left of batches that have arrived and have not been taken.
     inbox: VecDeque<(u64, u64)>,
     pub taken: u64,
     pub is_taking: bool,
+    /// The most that it takes each millisecond.
+    pub takes_entries: u64,
     /// What this end sends is lost.
     pub is_cut: bool,
     pub writes: u64,
@@ -60,6 +62,7 @@ impl End {
             inbox: VecDeque::new(),
             taken: 0,
             is_taking: true,
+            takes_entries: u64::MAX,
             is_cut: false,
             writes: 0,
             wire: VecDeque::new(),
@@ -79,16 +82,20 @@ impl End {
             while let Some(event) = self.link.receive(now_ms * 1000, &mut input).expect("the peer is honest")
             {
                 if let Event::Batch { batch, .. } = event {
-                    self.inbox
-                        .push_back((batch.entries.len() as u64, batch.first + u64::from(batch.count) - 1));
+                    self.inbox.push_back((batch.entries.len() as u64, u64::from(batch.count)));
                 }
             }
         }
-        if self.is_taking
-            && let Some((_, last)) = self.inbox.drain(..).next_back()
+        let mut allowed = if self.is_taking { self.takes_entries } else { 0 };
+        while allowed > 0
+            && let Some((bytes, entries)) = self.inbox.pop_front()
         {
-            self.taken = last;
-            offer(&mut self.link, Message::Ack(Ack { received: last, mark: MARK }));
+            let taken = entries.min(allowed);
+            (self.taken, allowed) = (self.taken + taken, allowed - taken);
+            if taken < entries {
+                self.inbox.push_front((bytes / entries * (entries - taken), entries - taken));
+            }
+            offer(&mut self.link, Message::Ack(Ack { received: self.taken, mark: MARK }));
         }
         if let Some(credit) = self.link.grant(self.inbox_bytes(), pool) {
             offer(&mut self.link, credit);
