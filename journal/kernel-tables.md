@@ -52,6 +52,40 @@ machines, where two runs of one program differ by up to 30%.
 The second change gains about 6% on the main job and was slower in four of six `pair` runs, where 2,048 calls in
 flight push rows out of the recent array anyway. We kept it for the main job.
 
+## Graves, and a ring by serial number
+
+In a backlog's drain, 12% of the kernel's thread went on rows that were already dead. Each resolution read a promise and
+a continuation, deleted both, and left two whole rows behind as tombstones. Those were pushed into the large index, and
+swept out of it again after the checkpoint, with a cache miss each time.
+
+A deleted row now gives up its place at once, so the next row lands on a warm line. What is kept is two bits, in a plot
+that 64 neighbouring serial numbers share. The array of recent rows became a ring that serial numbers go round in
+order, so that rows made together are found together. Keys with no serial number, such as a vat's map keys, skip the
+ring: the search that showed them absent has just warmed their place in the index. Rows are also encoded straight
+into the record, method names sit inside their rows, and a peer's call that ends as it arrives gets no promise.
+
+These were measured on a busy Zen 5 with the two programs *running at the same time*, so that both meet the same noise.
+Runs then differ by about 5%, where runs in turn differed by 30%.
+
+| Figure | Before | After |
+|---|---|---|
+| Adding to the index, removing and sweeping, as a share of the drain's thread | 6.8% | about 1% |
+| Sealing, as a share of `settle`'s thread | 8.2% | 5.1% |
+| `pair`, the caller's CPU, µs a call (graves and ring alone) | 6.84, 7.02 | 6.87, 6.05 |
+| `settle`, per core-second (the same) | 7,087, 6,600, 6,778 | 6,947, 6,895, 6,873 |
+
+So it is a gain for the drain, and close to nothing for swaps, whose rows are mostly in vats' maps.
+
+**What did not help.** Sealing is 8 to 10% of a saturated thread, so it had three more tries.
+
+| Guess | Change | Result |
+|---|---|---|
+| Short varints pay for a call to `memcpy` | Push up to five bytes one at a time | No better: 9.1% against 6.3%, in separate runs |
+| The record's buffer is cold, as another thread had it last | Encode into one reused buffer, then copy | 10.4 and 10.5% against 10.7 and 10.5% |
+| The rows are cold again by the end of a long batch | [Prefetch](alternatives/prefetch-rows.patch) six rows ahead, and the next free place | 8.3 and 8.0% against 10.6 and 10.2%; swaps a core-second +2% and −1% |
+
+The third guess was right, but the gain could not be seen from outside, and it needs another dependency. It is not kept.
+
 **Wrong guesses.** We budgeted 5 µs a crank from the trials' figures, which were taken in a loop with warm caches. In
 a running network the same crank costs 15 to 25 µs: the escrow's code, the ledger's, TLS and the system's network
 stack take turns in one 1 MiB cache, and a row written at the reserve has left it by the commit. We also expected the

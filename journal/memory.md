@@ -46,26 +46,42 @@ cache less. Two rounds on each of two quiet machines, at a later commit:
 
 No difference in speed stands out from the spread. An earlier run of this comparison used a stale build in which all four
 were mimalloc, and on the busy machine they still differed by 15%, which is a fair warning about single runs. glibc and
-jemalloc do take about 25 MiB less. mimalloc stays because the long runs were made with it and it behaves the same under
-any C library; glibc is the first thing to try if memory becomes the limit.
+jemalloc do take about 25 MiB less. mimalloc stayed at first, because the long runs had been made with it.
+
+Then memory did become the limit: a backlog over 300 peers took 314 MiB against 256. mimalloc's purging also turned out to
+stop cranks for 10 ms after each checkpoint. So the four were compared again, this time all running at once on a busy Zen 5,
+so that they met the same noise.
+
+| Allocator | `settle`, per core-second | Peak MiB | `backlog --calls 1200000`, `settle_s` | Peak MiB |
+|---|---|---|---|---|
+| mimalloc | 5,392 / 5,835 / 5,745 | 171 to 185 | 8.7 / 13.6 / 10.7 | 167 to 174 |
+| mimalloc behind the cache | 5,697 / 6,447 / 5,974 | 180 to 198 | 9.2 / 11.9 / 11.9 | 181 to 197 |
+| glibc | 4,975 / 5,784 / 5,668 | 131 to 160 | | |
+| **jemalloc** | 6,030 / 5,936 / 5,833 | 147 to 154 | 8.3 / 13.0 / 11.7 | 136 to 138 |
+
+Five more rounds of `settle` put jemalloc 1% ahead of mimalloc, so its speed is the same or a little better. It takes
+30 MiB less, and it has a thread of its own for purging. It was chosen for those two. The price is that building needs `make`.
+
+Huge pages were tried again in the same way, with purging off: 5,712 / 5,075 / 5,334 against 5,512 / 5,271 / 6,103, and
+50 MiB more.
 
 ## Giving memory back
 
-What the measurements did turn up is that mimalloc purges only in the course of later allocations. A kernel that stops
-working stays at its peak for good. The kernel thread now forces a collection once the process has used under 1% of a
-core for 4 s, if it has worked since the last one. An idle kernel sets no timer for this.
-
-| Anonymous memory, MiB, once idle | Before | After |
-|---|---|---|
-| After opening 200,000 accounts | 65.6 | 23.1 |
-| After compiling two modules | 18.4 | 14.9 |
-| With both modules found in the cache | 7.3 | 5.5 |
-
-The program's own pages add 15 to 21 MiB to the resident size, and all the kernels on a machine share them. Counting
-those, the one kernel that compiles a module for the others still idles at about 36 MiB, over the 32.
+What the measurements did turn up is that an allocator purges only in the course of later allocations. A kernel that stops
+working stays at its peak for good: 65.6 MiB after opening 200,000 accounts, where 23.1 were needed. For mimalloc we
+wrote a task that watched the process's CPU time and forced a collection (`alternatives/memory/mimalloc-purging.rs`).
+jemalloc's background thread does the same over ten seconds, and sleeps while nothing has been freed: an idle kernel
+made no context switch in 10 s.
 
 ## Link-time optimisation
 
-Thin LTO with one codegen unit was about 5% faster. With it, building the workspace's tests from nothing took 56
-CPU-minutes, which is half an hour on two cores before any test runs, so the release profile leaves it off. To have it:
-`CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 cargo build --release`.
+Thin LTO with one codegen unit first looked about 5% faster, in runs that differed by more than that. Run at the same time
+as the plain build, five times, nothing was left of it:
+
+| Build | `settle`, per core-second | Mean |
+|---|---|---|
+| Plain | 5,717 / 6,581 / 5,391 / 5,232 / 4,696 | 5,523 |
+| One codegen unit for our own crates | 5,538 / 6,388 / 6,202 / 4,849 / 4,873 | 5,570 |
+| Fat LTO and one codegen unit | 5,927 / 6,641 / 5,451 / 5,246 / 4,752 | 5,603 |
+
+With LTO, building the workspace's tests from nothing takes 56 CPU-minutes, so the release profile leaves it off.
