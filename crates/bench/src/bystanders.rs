@@ -8,6 +8,7 @@ use anyhow::Result;
 use tokio::time::sleep;
 
 use crate::bank::{Arrivals, Bank, Busy};
+use crate::probe::Beside;
 use crate::report::Report;
 use crate::rig::Rig;
 use crate::waits::{Waits, seconds};
@@ -24,11 +25,15 @@ pub struct Args {
     /// How long to watch the bystanders before anything happens.
     #[arg(long, default_value = "5", value_parser = seconds)]
     calm_s: Duration,
+    /// Also time a bare probe of a swap's syncs and hops, to show what the machine adds. It loads the disk a little.
+    #[arg(long)]
+    probe: bool,
 }
 
 pub struct Bystanders {
     pub bank: Arc<Bank>,
     arrivals: Arrivals,
+    probe: Option<Beside>,
     calm: Range<Instant>,
     events: Vec<(&'static str, Range<Instant>)>,
 }
@@ -39,10 +44,11 @@ impl Bystanders {
         let kernels = rig.network.kernels();
         let bank = Bank::open(rig, 0..1, kernels - KERNELS..kernels, 10_000, 0).await?;
         let arrivals = bank.arrivals(args.bystanders.into(), Busy::Retry)?;
+        let probe = args.probe.then(|| Beside::start(rig.network.root())).transpose()?;
         sleep(args.calm_s / 5).await;
         let start = Instant::now();
         sleep(args.calm_s).await;
-        Ok(Self { bank, arrivals, calm: start..Instant::now(), events: Vec::new() })
+        Ok(Self { bank, arrivals, probe, calm: start..Instant::now(), events: Vec::new() })
     }
 
     /// Counts the swaps due from `start` until now as bystanders of this event.
@@ -59,10 +65,12 @@ impl Bystanders {
     /// The ratio and the extra wait are those of the worst event.
     pub async fn finish(self, report: &mut Report) -> Result<()> {
         let swaps = self.arrivals.stop().await?;
-        let p99 = |span: &Range<Instant>| {
-            Waits::from_iter(swaps.iter().filter(|(due, _)| span.contains(due)).map(|swap| swap.1))
-                .percentile(99.0)
-        };
+        if let Some(trips) = self.probe.map(Beside::stop) {
+            for (event, span) in [("calm", self.calm.clone())].iter().chain(&self.events) {
+                report.figure(&format!("probe_{event}_p99_ms"), p99_within(&trips, span));
+            }
+        }
+        let p99 = |span| p99_within(&swaps, span);
         let calm = p99(&self.calm);
         report.figure("bystander_calm_p99_ms", calm);
         let mut worst = f64::NAN;
@@ -75,4 +83,8 @@ impl Bystanders {
         report.judged("bystander_ratio", worst / calm, met, "at most 2, or 5 ms extra");
         self.bank.check().await
     }
+}
+
+fn p99_within(waits: &[(Instant, f64)], span: &Range<Instant>) -> f64 {
+    Waits::from_iter(waits.iter().filter(|(due, _)| span.contains(due)).map(|wait| wait.1)).percentile(99.0)
 }

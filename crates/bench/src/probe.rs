@@ -8,8 +8,9 @@ use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::mpsc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
@@ -99,15 +100,45 @@ pub async fn medians<F: Future<Output = Result<()>> + Send + 'static>(
             };
             real.push(tokio::spawn(timed).await??);
             // What follows an answer, such as receipts and drops, must not be in the next operation's way.
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
         }
         for _ in 0..TURN {
             let start = Instant::now();
             send(&mut probe)?;
             probe.read_exact(&mut [0; MESSAGE_BYTES])?;
             bare.push(ms_since(start));
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }
     Ok((Waits::from_iter(real).percentile(50.0), Waits::from_iter(bare).percentile(50.0)))
+}
+
+/// A swap's probe, made a hundred times a second beside a benchmark. What slows it is the machine, not a kernel.
+pub struct Beside(mpsc::Receiver<(Instant, f64)>);
+
+impl Beside {
+    pub fn start(dir: &Path) -> Result<Self> {
+        let (mut probe, (trips, received)) = (start(dir, 2)?, mpsc::channel());
+        thread::spawn(move || -> Result<()> {
+            let mut due = Instant::now();
+            loop {
+                due += Duration::from_millis(10);
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                send(&mut probe)?;
+                probe.read_exact(&mut [0; MESSAGE_BYTES])?;
+                trips.send((due, ms_since(due)))?;
+                // Trips that fell due meanwhile would have waited until now at least, and not for each other.
+                while due + Duration::from_millis(10) < Instant::now() {
+                    due += Duration::from_millis(10);
+                    trips.send((due, ms_since(due)))?;
+                }
+            }
+        });
+        Ok(Self(received))
+    }
+
+    /// When each trip was due, and its wait in milliseconds.
+    pub fn stop(self) -> Vec<(Instant, f64)> {
+        self.0.try_iter().collect()
+    }
 }

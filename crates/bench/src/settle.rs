@@ -41,6 +41,9 @@ pub struct Args {
     /// How long to offer half the saturated rate.
     #[arg(long, default_value = "0", value_parser = seconds)]
     soak_s: Duration,
+    /// Time a bare probe beside the soak, to show what the machine adds. It loads the disk a little.
+    #[arg(long)]
+    probe: bool,
 }
 
 pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
@@ -110,6 +113,7 @@ async fn saturate(args: &Args, rig: &Rig, bank: &Arc<Bank>, report: &mut Report)
 
 async fn soak(args: &Args, rig: &Rig, bank: &Arc<Bank>, rate: f64, report: &mut Report) -> Result<()> {
     let arrivals = bank.arrivals(rate, Busy::GiveUp)?;
+    let probe = args.probe.then(|| probe::Beside::start(rig.network.root())).transpose()?;
     let mut levels = Levels::default();
     for _ in 0..60 {
         sleep(args.soak_s / 60).await;
@@ -120,6 +124,9 @@ async fn soak(args: &Args, rig: &Rig, bank: &Arc<Bank>, rate: f64, report: &mut 
     report.figure("soak_p50_ms", waits.percentile(50.0));
     report.figure("soak_p99_ms", waits.percentile(99.0));
     report.at_most("soak_p999_ms", waits.percentile(99.9), 20.0);
+    if let Some(trips) = probe.map(probe::Beside::stop) {
+        report.figure("probe_p999_ms", Waits::from_iter(trips.iter().map(|trip| trip.1)).percentile(99.9));
+    }
     levels.report(report);
     Ok(())
 }

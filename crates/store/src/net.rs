@@ -46,7 +46,7 @@ impl Net {
             let start = edits.len();
             let rows = rows.iter().filter(|row| !row.is_cancelled());
             edits.extend(rows.map(|row| (row.key(bytes), row.value(bytes))));
-            edits[start..].sort_unstable_by(|left, right| compare(left.0, right.0));
+            edits[start..].sort_by(|left, right| compare(left.0, right.0));
         }
         edits
     }
@@ -61,8 +61,8 @@ struct Table {
     waste_bytes: usize,
     /// Some key has not been higher than all before it. Until then, `places` is not needed.
     mixed: bool,
-    /// The rows that are not cancelled.
-    places: HashTable<u32>,
+    /// The hash and number of each row that is not cancelled.
+    places: HashTable<(u32, u32)>,
     hasher: RandomState,
 }
 
@@ -126,15 +126,16 @@ impl Table {
             self.index();
         }
         let Self { rows, bytes, places, waste_bytes, .. } = self;
-        let is_it = |&place: &u32| compare(rows[place as usize].key(bytes), key).is_eq();
-        let place = match places.entry(widen(hash), is_it, |&place| widen(rows[place as usize].hash)) {
+        let is_it =
+            |&(its, place): &(u32, u32)| its == hash && compare(rows[place as usize].key(bytes), key).is_eq();
+        let place = match places.entry(widen(hash), is_it, |place| widen(place.0)) {
             Found::Occupied(place) => place,
             Found::Vacant(place) => {
-                place.insert(rows.len() as u32);
+                place.insert((hash, rows.len() as u32));
                 return rows.push(Row::store(bytes, key, value, hash, created));
             }
         };
-        let row = &mut rows[*place.get() as usize];
+        let row = &mut rows[place.get().1 as usize];
         match value {
             None if row.created => {
                 row.deleted = true;
@@ -171,11 +172,10 @@ impl Table {
 
     #[cold]
     fn index(&mut self) {
-        let hash = |&place: &u32| widen(self.rows[place as usize].hash);
         self.places.clear();
-        self.places.reserve(self.rows.len(), hash);
-        for place in 0..self.rows.len() as u32 {
-            self.places.insert_unique(hash(&place), place, hash);
+        self.places.reserve(self.rows.len(), |place| widen(place.0));
+        for (row, place) in self.rows.iter().zip(0..) {
+            self.places.insert_unique(widen(row.hash), (row.hash, place), |place| widen(place.0));
         }
     }
 }

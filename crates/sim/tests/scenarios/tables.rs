@@ -97,3 +97,51 @@ fn a_healthy_busy_pair_raises_no_alarm_however_often_it_is_audited_or_reconnects
     assert!(world.counters().get("tables confirmed") >= 100);
     assert_eq!((world.alarms(a.kernel), world.alarms(b.kernel)), (vec![], vec![]));
 }
+
+#[test]
+fn an_audit_takes_eight_connected_peers_at_a_time_and_those_that_are_away_hold_no_place() {
+    let (mut world, [hub, peers @ ..]) = World::of::<25>(1);
+    for peer in peers {
+        world.share_object(hub, peer);
+    }
+    world.run_until_quiet();
+    let (away, connected) = peers.split_at(12);
+    away.iter().for_each(|peer| world.kill(peer.kernel));
+    world.run_until(60_000, |world| {
+        away.iter().all(|peer| !world.peer(hub.kernel, peer.kernel).unwrap().connected)
+    });
+    let sent = |world: &mut World, peer: &Vat| world.peer(hub.kernel, peer.kernel).unwrap().sent;
+    let before: Vec<_> = connected.iter().map(|peer| sent(&mut world, peer)).collect();
+
+    connected.iter().for_each(|peer| world.cut_one_way(peer.kernel, hub.kernel));
+    world.command(hub.kernel, Command::Audit { peer: None, recount: false }, |_, _| {});
+    world.run_for_ms(100);
+    let begun = |world: &mut World| {
+        connected.iter().zip(&before).filter(|(peer, before)| sent(world, peer) > **before).count()
+    };
+    assert_eq!(begun(&mut world), 8);
+
+    connected.iter().for_each(|peer| world.join(peer.kernel, hub.kernel));
+    assert!(world.run_until(60_000, |world| begun(world) == connected.len()));
+}
+
+#[test]
+fn the_tables_of_an_ended_pair_are_swept_a_few_rows_at_a_time() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 1, ..Setup::default() });
+    let (root, keep) = (world.introduce(a, b), world.keeping());
+    world.crank(b, move |vat| {
+        let (root, objects) = (vat.get(root), [(); 1000].map(|()| vat.create(&[])));
+        vat.notify(root, "take", &objects, keep);
+    });
+    world.run_until_quiet();
+
+    world.order_retirement(a.kernel, b.kernel);
+    let (mut left, mut most_at_once) = (world.rows(a.kernel).imports, 0);
+    assert!(left >= 1000);
+    world.run_until(60_000, |world| {
+        let now = world.rows(a.kernel).imports;
+        most_at_once = most_at_once.max(std::mem::replace(&mut left, now) - now);
+        left == 0
+    });
+    assert!(left == 0 && most_at_once <= 64, "{left} are left, and {most_at_once} went at once");
+}
