@@ -2,6 +2,8 @@
 //!
 //! Every stored reference is one hold. A value in transit within a step holds nothing: whatever a step makes or
 //! lets go of is only looked at when the step ends, so it may be picked up again before that.
+//!
+//! A count that wrapped would free a live object, so counts are checked whatever the build's profile.
 
 use crate::{
     Kernel,
@@ -60,7 +62,7 @@ impl Kernel {
         let slot = slot.into();
         self.cycles.touch(slot);
         let holds = self.holds_mut(slot).expect("only what exists is held");
-        holds.all += 1;
+        holds.all = holds.all.strict_add(1);
         holds.rooted += u32::from(by == By::Root);
         if by == By::Root && holds.suspect {
             self.acquit(slot);
@@ -71,8 +73,8 @@ impl Kernel {
         let slot = slot.into();
         self.cycles.touch(slot);
         let holds = self.holds_mut(slot).expect("what is held exists");
-        holds.all -= 1;
-        holds.rooted -= u32::from(by == By::Root);
+        holds.all = holds.all.strict_sub(1);
+        holds.rooted = holds.rooted.strict_sub(u32::from(by == By::Root));
         if holds.rooted == 0 {
             self.released.push(slot);
         }

@@ -1,6 +1,8 @@
 //! The attribute macros of `vatkeep-sdk`. Import them from there.
 
+mod captures;
 mod methods;
+mod names;
 mod state;
 
 use proc_macro::TokenStream;

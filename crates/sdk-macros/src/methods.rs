@@ -47,8 +47,8 @@ fn replace_self(tokens: TokenStream, object: &Type) -> TokenStream {
     tokens.into_iter().map(replace).collect()
 }
 
-/// A hash table's order would differ on replay. The SDK traps when that changes a call's steps, but it cannot see
-/// into closures, and the compiler can say so much sooner.
+/// A hash table's order would differ on replay. The SDK traps when that changes a call's steps, but the compiler
+/// can say so much sooner.
 pub fn refuse_hashing(tokens: TokenStream) -> Result<()> {
     tokens.into_iter().try_for_each(|tree| match tree {
         TokenTree::Ident(word) if word == "HashMap" || word == "HashSet" => Err(Error::new(
@@ -270,6 +270,9 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
         let hook =
             function.attrs.extract_if(.., |attribute| attribute.path().is_ident("on_broken")).count() > 0;
         functions.push((function.clone(), hook));
+        if function.sig.asyncness.is_some() {
+            crate::captures::trace(function);
+        }
     }
     let (mut methods, mut broken) = (Vec::new(), Vec::new());
     for (function, hook) in &functions {

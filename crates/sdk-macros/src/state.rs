@@ -4,6 +4,8 @@ use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
 
+use crate::names;
+
 #[derive(Default)]
 struct Options {
     name: Option<LitStr>,
@@ -52,6 +54,8 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
             }
         }
     });
+    let (fields, label) = (names::of_item(item)?, format!("v{version}"));
+    let earlier = options.from.as_ref().map(names::of_type);
     let (generics, arguments, _) = item.generics.split_for_impl();
     Ok(quote! {
         #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize)]
@@ -61,6 +65,15 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
         impl #generics ::vatkeep_sdk::Stored for #name #arguments where Self: ::vatkeep_sdk::Data {
             const VERSION: u8 = #version;
             #migrate
+
+            #[allow(unused)]
+            fn describe(names: &mut ::vatkeep_sdk::__private::Names) {
+                use ::vatkeep_sdk::__private::DescribeHeld as _;
+                names.record(::core::any::type_name::<Self>(), |names| {
+                    names.within(#label, |names| { #fields });
+                    #earlier
+                });
+            }
         }
     })
 }
@@ -99,9 +112,14 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
             return Err(Error::new_spanned(name, "an object is a struct with braces and no type parameters"));
         }
     };
-    let (mut maps, mut numbers) = (Vec::new(), Vec::new());
+    let (mut maps, mut numbers, mut described) = (Vec::new(), Vec::new(), Vec::new());
     for field in fields {
-        let Some(number) = map_name(field)?.map(|name| hash(&name)) else { continue };
+        let Some(stored_name) = map_name(field)? else { continue };
+        let (number, entries) = (hash(&stored_name), names::of_type(&field.ty));
+        if stored_name.is_empty() {
+            return Err(Error::new_spanned(field, "a map's name cannot be empty"));
+        }
+        described.push(quote!(names.field(#stored_name, |names| { #entries });));
         if numbers.contains(&number) {
             return Err(Error::new_spanned(field, "this map has the same number as another; rename it"));
         }
@@ -121,6 +139,13 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
 
             fn bind(&mut self, _owner: ::vatkeep_sdk::abi::Handle) {
                 #(self.#maps.bind(_owner, #numbers);)*
+            }
+
+            #[allow(unused)]
+            fn describe_all(names: &mut ::vatkeep_sdk::__private::Names) {
+                use ::vatkeep_sdk::__private::DescribeHeld as _;
+                <Self as ::vatkeep_sdk::Stored>::describe(names);
+                names.within("maps", |names| { #(#described)* });
             }
         }
     })

@@ -42,6 +42,7 @@ mod error;
 mod history;
 mod key;
 mod map;
+mod names;
 mod promise;
 mod reference;
 mod stored;
@@ -84,7 +85,9 @@ pub mod __private {
 
     pub use crate::{
         crank::log,
+        names::{DescribeHeld, Held, Names},
         stored::unknown_version,
+        trail::{Capture, TraceCapture},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run, tail},
     };
 }

@@ -136,7 +136,7 @@ impl<T: Object> Ref<T> {
 
     /// Looks at an object of this vat. In an `async` method, the result is saved and `look` is skipped on replay.
     #[track_caller]
-    pub fn read<R: Data>(self, look: impl Fn(&T) -> R) -> R {
+    pub fn read<R: Data>(self, look: impl Fn(&T) -> R + Sync) -> R {
         let at = Location::caller();
         trace_use(self.0, place(at));
         history::value_step(|| {
@@ -145,9 +145,16 @@ impl<T: Object> Ref<T> {
     }
 
     /// Changes an object of this vat. In an `async` method, the result is saved and `change` is skipped on replay;
-    /// that is why it cannot change the method's own variables.
+    /// that is why it cannot change the method's own variables, even through a `Cell`:
+    ///
+    /// ```compile_fail,E0277
+    /// # fn step<T: vatkeep_sdk::Object>(this: vatkeep_sdk::Ref<T>) {
+    /// let paid = std::cell::Cell::new(false);
+    /// this.update(|_| paid.set(true));
+    /// # }
+    /// ```
     #[track_caller]
-    pub fn update<R: Data>(self, change: impl Fn(&mut T) -> R) -> R {
+    pub fn update<R: Data>(self, change: impl Fn(&mut T) -> R + Sync) -> R {
         let at = Location::caller();
         trace_use(self.0, place(at));
         history::value_step(|| {

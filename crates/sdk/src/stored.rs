@@ -19,6 +19,7 @@ use crate::{
         merge::{self, Original},
     },
     crank,
+    names::Names,
 };
 
 /// Anything that can be an argument, a result or a field.
@@ -31,6 +32,9 @@ impl<T: Serialize + DeserializeOwned> Data for T {}
 pub trait Stored: Data {
     #[doc(hidden)]
     const VERSION: u8 = 1;
+
+    #[doc(hidden)]
+    fn describe(_: &mut Names) {}
 
     /// Reads a record of any other version.
     #[doc(hidden)]
@@ -68,6 +72,9 @@ pub trait Object: Stored {
     /// Tells the object's maps whose they are.
     #[doc(hidden)]
     fn bind(&mut self, owner: Handle);
+    /// Its maps too.
+    #[doc(hidden)]
+    fn describe_all(names: &mut Names);
 }
 
 #[cold]

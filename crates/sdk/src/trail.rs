@@ -4,14 +4,30 @@
 //! call: as an argument, in a step's result or in an awaited value. The digest guards against mistakes, not malice:
 //! only a vat's own code can choose another path.
 //!
-//! It cannot see what a closure captures, so the macros refuse the usual cause of another path:
+//! The macros refuse the usual cause of another path outright:
 //!
 //! ```compile_fail
 //! #[vatkeep_sdk::record]
 //! struct Prices(std::collections::HashMap<String, u64>);
 //! ```
 
+use serde::Serialize;
 use vatkeep_abi::{Handle, Value};
+
+/// A variable that a step's closure captures. It goes into the trail if it is data; method lookup chooses.
+pub struct Capture<'a, T: ?Sized>(pub &'a T);
+
+pub trait TraceCapture {
+    fn trace(&self) {}
+}
+
+impl<T: ?Sized> TraceCapture for Capture<'_, T> {}
+
+impl<T: Serialize + ?Sized> TraceCapture for &Capture<'_, T> {
+    fn trace(&self) {
+        crate::history::trace(|trail| _ = trail.value(crate::cbor::encode_exactly(self.0).as_value()));
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Trail {

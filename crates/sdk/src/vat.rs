@@ -14,6 +14,7 @@ use vatkeep_abi::{Delivery, End, Handle, Host, Value, ValueBuf};
 use crate::{
     Args, Arguments, Error, Object, Ref, Result, cbor, crank,
     history::{self, Head, History, Stop},
+    names::{self, Names},
     stored,
 };
 
@@ -123,7 +124,8 @@ pub trait Methods: Object {
 /// One type of object.
 pub struct Class {
     pub(crate) id: u32,
-    name: &'static str,
+    pub(crate) name: &'static str,
+    pub(crate) describe: fn(&mut Names),
     methods: &'static str,
     dispatch: fn(&Call<'_>) -> Result<Flow>,
     broken: fn(Handle, Ref, Error) -> Result<()>,
@@ -134,6 +136,7 @@ impl Class {
         Self {
             id: T::CLASS,
             name: T::NAME,
+            describe: T::describe_all,
             methods: T::NAMES,
             dispatch: T::dispatch,
             broken: |this, target, error| T::broken(Ref::from_handle(this), target, error),
@@ -263,12 +266,14 @@ fn hook<V: Vat>(delivery: Delivery<'_>) -> Result<ValueBuf> {
     match delivery {
         Delivery::Call { .. } | Delivery::Resume { .. } => unreachable!("these go to methods"),
         Delivery::Start { args } => {
-            Args::new(args).and_then(V::start).map(|root| ValueBuf::reference(root.handle()))
+            let root = Args::new(args).and_then(V::start)?.handle();
+            names::save(root).map(|()| ValueBuf::reference(root))
         }
         Delivery::Upgrade { root, args } => {
             let root = Ref::<V>::from_handle(root);
             assert!(root.is_own(), "the vat's root is not a `{}`; is this the right module?", V::NAME);
             root.read(|_| ());
+            names::save(root.handle())?;
             Args::new(args).and_then(|args| V::upgrade(root, args)).map(null)
         }
         Delivery::SendFailed { root, label, method, error } => {

@@ -3,6 +3,7 @@
 mod fingerprints;
 mod new_fields;
 mod objects;
+mod renames;
 mod replay;
 mod upgrades;
 mod waiting;

@@ -54,12 +54,12 @@ impl Account {
     /// Ends a reserved amount, and returns the balance.
     pub fn end(&mut self, amount: i64, decision: Decision) -> i64 {
         if amount < 0 {
-            self.held += amount;
+            self.held = self.held.strict_add(amount);
         } else {
-            self.incoming -= amount;
+            self.incoming = self.incoming.strict_sub(amount);
         }
         if decision == Decision::Commit {
-            self.balance += amount;
+            self.balance = self.balance.strict_add(amount);
         }
         self.balance
     }
