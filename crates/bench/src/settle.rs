@@ -38,6 +38,11 @@ pub struct Args {
     /// How long to offer twice the saturated rate.
     #[arg(long, default_value = "5", value_parser = seconds)]
     overload_s: Duration,
+    /// How long to keep `--flood-window` swaps in flight, from clients that try again at once when refused.
+    #[arg(long, default_value = "0", value_parser = seconds)]
+    flood_s: Duration,
+    #[arg(long, default_value_t = 150_000)]
+    flood_window: u32,
     /// How long to offer half the saturated rate.
     #[arg(long, default_value = "0", value_parser = seconds)]
     soak_s: Duration,
@@ -71,6 +76,10 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     if !args.overload_s.is_zero() {
         overload(args, &bank, rate, report).await?;
     }
+    if !args.flood_s.is_zero() {
+        let (swaps, seconds, _) = hold(&rig, &bank, args.flood_window, args.flood_s, Busy::GiveUp).await?;
+        report.figure("flood_throughput_ratio", swaps / seconds / rate);
+    }
     report.figure("max_rss_mib", rig.peak_rss_mib(all));
     bank.check().await?;
     rig.check_tables().await
@@ -78,37 +87,48 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
 
 /// Returns the swaps a second.
 async fn saturate(args: &Args, rig: &Rig, bank: &Arc<Bank>, report: &mut Report) -> Result<f64> {
-    let warm_up = args.seconds / 5;
-    let end = Instant::now() + warm_up + args.seconds;
-    let (settled, window) = (Arc::new(AtomicU64::new(0)), args.window as usize);
-    let clients: Vec<_> = (0..args.window)
+    let (swaps, seconds, cpu_s) = hold(rig, bank, args.window, args.seconds, Busy::Retry).await?;
+    report.figure("settlements_per_s", swaps / seconds);
+    report.figure("cores", cpu_s / seconds);
+    report.at_least("settlements_per_core_s", swaps / cpu_s, 8000.0);
+    ensure!(swaps > 0.0, "no swap ended in {seconds:.1} s");
+    Ok(swaps / seconds)
+}
+
+/// Keeps `window` swaps in flight. Returns how many ended after a warm-up, in how many seconds, and the kernels' CPU.
+async fn hold(
+    rig: &Rig,
+    bank: &Arc<Bank>,
+    window: u32,
+    time: Duration,
+    busy: Busy,
+) -> Result<(f64, f64, f64)> {
+    let warm_up = time / 5;
+    let end = Instant::now() + warm_up + time;
+    let settled = Arc::new(AtomicU64::new(0));
+    let clients: Vec<_> = (0..window)
         .map(|seed| {
             let (bank, settled) = (bank.clone(), settled.clone());
             async move {
                 let mut rng = SmallRng::seed_from_u64(seed.into());
                 while Instant::now() < end {
-                    ensure!(bank.settle(&bank.draw(&mut rng, 1), Busy::Retry).await?, "a kernel stayed busy");
-                    settled.fetch_add(1, Relaxed);
+                    let is_settled = bank.settle(&bank.draw(&mut rng, 1), busy).await?;
+                    ensure!(is_settled || busy == Busy::GiveUp, "a kernel stayed busy");
+                    settled.fetch_add(is_settled.into(), Relaxed);
                 }
                 Ok(())
             }
         })
         .collect();
-    let running = tokio::spawn(together(window, clients));
+    let running = tokio::spawn(together(window as usize, clients));
 
-    let cpu_s = || rig.cpu_s(0..args.kernels.into());
+    let cpu_s = || rig.cpu_s(0..rig.network.kernels());
     sleep(warm_up).await;
     let (start, swaps_before, cpu_before) = (Instant::now(), settled.load(Relaxed), cpu_s());
-    sleep(args.seconds).await;
-    let (seconds, swaps, cpu_s) =
-        (s_since(start), settled.load(Relaxed) - swaps_before, cpu_s() - cpu_before);
+    sleep(time).await;
+    let held = ((settled.load(Relaxed) - swaps_before) as f64, s_since(start), cpu_s() - cpu_before);
     running.await??;
-
-    report.figure("settlements_per_s", swaps as f64 / seconds);
-    report.figure("cores", cpu_s / seconds);
-    report.at_least("settlements_per_core_s", swaps as f64 / cpu_s, 8000.0);
-    ensure!(swaps > 0, "no swap ended in {seconds:.1} s");
-    Ok(swaps as f64 / seconds)
+    Ok(held)
 }
 
 async fn soak(args: &Args, rig: &Rig, bank: &Arc<Bank>, rate: f64, report: &mut Report) -> Result<()> {

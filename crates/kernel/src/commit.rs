@@ -85,6 +85,7 @@ impl Kernel {
             self.trim_outboxes();
         }
         let record = (self.log.has_changes() || idle_cut).then(|| {
+            self.time_outcomes();
             self.save_vats();
             self.save_pairs();
             self.write_record(idle_cut)

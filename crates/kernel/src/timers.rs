@@ -12,7 +12,7 @@ use crate::{
 
 /// The wall clock may jump while the kernel sleeps, so it looks at least this often while a deadline is set.
 const WALL_CHECK_MS: u64 = 10_000;
-const TIMERS_PER_STEP: usize = 32;
+const TIMERS_PER_STEP: usize = 16;
 
 pub(crate) struct Clock {
     pub now: Now,
@@ -102,6 +102,10 @@ impl Kernel {
                 Timer::Lease(token) => self.end_lease(token),
                 Timer::Release(promise) => self.release(promise, crate::holds::By::Root),
                 Timer::Outcome(key) => drop(self.db.outcomes.remove(&key)),
+                Timer::Outcomes(keys) => {
+                    self.scheduler.spend_rows(2 * keys.len());
+                    keys.iter().for_each(|key| drop(self.db.outcomes.remove(key)));
+                }
             }
         }
         fired

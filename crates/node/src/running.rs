@@ -23,12 +23,12 @@ use crate::{
     sockets::Sockets,
 };
 
-/// How long cranks run between two looks at the sockets. It is longer if the last look was long, so that clients who
-/// send without pause, and are refused, cannot take the thread from the cranks.
+/// How long cranks run between two looks at the sockets.
 const WORK_SLICE_US: u64 = 80;
-const BULK_SLICE_US: u64 = 200;
+/// While clients are queueing, a slice is several times as long as the last look, within these bounds. So those who
+/// send without pause, and are refused, cannot take the thread from the cranks.
 const SLICE_PER_LOOK: u64 = 3;
-const LONGEST_SLICE_US: u64 = 4000;
+const QUEUEING_SLICE_US: (u64, u64) = (200, 4000);
 
 pub(crate) struct Running {
     shared: Arc<Shared>,
@@ -137,13 +137,10 @@ impl Running {
     /// Runs a slice of cranks if any may be ready, and seals if the batch has ended.
     pub fn turn(&mut self, may_work: bool) -> Result<()> {
         let now = self.shared.now();
-        let look_us = self.busy_since_us.map_or(0, |since_us| now.steady_us - since_us);
         self.engine.set_time(now);
         if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us))
         {
-            let least_us =
-                if self.engine.kernel().clients_are_queueing() { BULK_SLICE_US } else { WORK_SLICE_US };
-            self.engine.work((SLICE_PER_LOOK * look_us).clamp(least_us, LONGEST_SLICE_US));
+            self.engine.work(self.slice_us(now.steady_us));
             self.committer.note_work(now.steady_us);
         }
         let pace = (may_work && self.engine.is_ready()).then(|| self.engine.kernel().pace());
@@ -162,6 +159,15 @@ impl Running {
         );
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()
+    }
+
+    fn slice_us(&self, now_us: u64) -> u64 {
+        match self.busy_since_us.filter(|_| self.engine.kernel().clients_are_queueing()) {
+            Some(since_us) => {
+                (SLICE_PER_LOOK * (now_us - since_us)).clamp(QUEUEING_SLICE_US.0, QUEUEING_SLICE_US.1)
+            }
+            None => WORK_SLICE_US,
+        }
     }
 
     /// Whether a turn would get something done now. Work that is only waiting to be sealed waits for the log.

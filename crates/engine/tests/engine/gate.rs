@@ -1,7 +1,7 @@
 use vatkeep_engine::{Options, Waiting};
 use vatkeep_kernel::{Request, admin::Command};
 
-use crate::support::World;
+use crate::support::{World, no_arguments};
 
 fn status() -> Request {
     Request::Admin(Box::new(Command::Status))
@@ -90,4 +90,20 @@ fn the_driver_is_told_when_no_one_waits_for_a_record() {
     );
     world.request(0, status());
     assert_eq!(world.members[0].engine.waiting_for(next), Waiting::Someone);
+}
+
+#[test]
+fn an_entry_that_only_tidies_the_peers_tables_does_not_ask_for_a_sync() {
+    let mut world = World::connected();
+    let (wire, target) = (world.last_wire(), world.members[0].url);
+    let id = world.request(
+        0,
+        Request::Call { target, method: "make".into(), args: no_arguments(), key: Some("key".into()) },
+    );
+    world.members[0].engine.cancel_request(id);
+    world.carry(wire, 0);
+    world.members[0].is_syncing = false;
+    let next = world.members[0].records.len() as u64 + 1;
+    world.carry(wire, 1);
+    assert_eq!(world.members[0].engine.waiting_for(next), Waiting::Bookkeeping);
 }

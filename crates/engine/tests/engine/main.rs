@@ -1,3 +1,4 @@
+mod clients;
 mod dialling;
 mod gate;
 mod support;

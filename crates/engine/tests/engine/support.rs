@@ -19,7 +19,7 @@ impl Storage for NoCheckpoint {
     fn scan(&mut self, _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {}
 }
 
-/// Its root answers every call with `null`.
+/// Its root answers `make` with a new object, and every other call with `null`.
 struct Echo;
 
 impl Vm for Echo {
@@ -30,7 +30,9 @@ impl Vm for Echo {
     fn run(&mut self, _: CodeId, _: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         let null = Value { body: NULL_BODY, refs: &[] };
         match delivery {
-            Delivery::Start { .. } => (End::Return(ValueBuf::reference(host.create(0, null).unwrap())), 1),
+            Delivery::Start { .. } | Delivery::Call { method: "make", .. } => {
+                (End::Return(ValueBuf::reference(host.create(0, null).unwrap())), 1)
+            }
             _ => (End::Return(null.to_buf()), 1),
         }
     }
@@ -45,7 +47,9 @@ pub struct Member {
     pub closings: Vec<Closing>,
     pub give_ups: u32,
     /// The other engine's end of the object that this one calls.
-    url: Token,
+    pub url: Token,
+    /// The root of its own vat.
+    pub own_url: Token,
 }
 
 pub struct World {
@@ -58,11 +62,11 @@ pub struct World {
     requests: u64,
 }
 
-fn now(ms: u64) -> Now {
+pub fn now(ms: u64) -> Now {
     Now { wall: Time(1_000_000 + ms), steady_us: ms * 1000 }
 }
 
-fn no_arguments() -> ClientValue {
+pub fn no_arguments() -> ClientValue {
     ClientValue { body: vec![0x80], refs: Vec::new() }
 }
 
@@ -84,12 +88,14 @@ impl World {
                 closings: Vec::new(),
                 give_ups: 0,
                 url: Token::default(),
+                own_url: Token::default(),
             }
         });
         let mut world = Self { members, wires: Vec::new(), is_reachable: false, now_ms: 0, requests: 0 };
         for home in [0, 1] {
             let deploy = Command::Deploy { vat: "echo".into(), module: vec![0], args: no_arguments() };
             let Answer::Url(url) = world.command(home, deploy) else { panic!("no URL") };
+            world.members[home].own_url = url;
             let Answer::Name(name) = world.command(home, Command::Share { url }) else { panic!("no name") };
             let Answer::Url(url) = world.command(1 - home, Command::Import { name }) else {
                 panic!("no URL")
@@ -107,9 +113,15 @@ impl World {
     }
 
     pub fn request(&mut self, member: usize, request: Request) -> RequestId {
+        let id = self.queue(member, request);
+        self.turn(member);
+        id
+    }
+
+    /// Like `request`, but the kernel does no work yet.
+    pub fn queue(&mut self, member: usize, request: Request) -> RequestId {
         self.requests += 1;
         self.members[member].engine.request(RequestId(self.requests), request);
-        self.turn(member);
         RequestId(self.requests)
     }
 

@@ -111,6 +111,10 @@ impl Kernel {
         if let Some(place) = key.as_ref().and_then(|key| door.places.get(key)) {
             let original = &mut door.queue[(place - door.taken) as usize];
             if is_same_call(&original.request, &request) {
+                if original.ids.len() == original.ids.capacity() {
+                    original.ids.retain(|id| self.clients.open.contains_key(id));
+                    original.ids.reserve(original.ids.len());
+                }
                 return original.ids.push(id);
             }
             key = None;
@@ -136,8 +140,7 @@ impl Kernel {
             && key_of(request).is_none_or(|key| self.db.outcomes.get(&key).is_none())
     }
 
-    /// Overload is refused at the head of the queue. That drops the calls that have waited longest, and a client that
-    /// tries again at once can do so only as often as the queue turns over.
+    /// Overload is refused at the head of the queue, so that the calls which have waited longest are the ones to go.
     pub(crate) fn take_request(&mut self) -> bool {
         let door = &mut self.clients.door;
         let Some(Waiting { ids, request, .. }) = door.pop() else { return false };

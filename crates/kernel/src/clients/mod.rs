@@ -6,8 +6,6 @@
 mod door;
 mod pressure;
 
-use std::collections::BTreeMap;
-
 use smallvec::SmallVec;
 use vatkeep_abi::{Effect, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::Token;
@@ -24,12 +22,17 @@ use crate::{
     },
 };
 
+/// How many outcomes may share the timer that forgets them.
+const OUTCOMES_PER_TIMER: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct Clients {
     door: door::Door,
     /// Each request that is owed a reply, and the promise that it waits for, if it has got that far.
-    open: BTreeMap<RequestId, Option<PromiseId>>,
+    open: Lookup<RequestId, Option<PromiseId>>,
     waiting: Lookup<PromiseId, SmallVec<[RequestId; 1]>>,
+    /// Outcomes of this batch that have no timer yet.
+    untimed: Vec<OutcomeKey>,
 }
 
 impl Clients {
@@ -113,7 +116,9 @@ impl Kernel {
 
     /// The kernel has been fenced. Calls that it had admitted may have run, which the refusal says.
     pub(crate) fn refuse_open_requests(&mut self) {
-        let Clients { open, .. } = std::mem::take(&mut self.clients);
+        self.time_outcomes();
+        let mut open = Vec::from_iter(std::mem::take(&mut self.clients).open);
+        open.sort_unstable_by_key(|(id, _)| *id);
         let refusal = self.unavailable().expect("the kernel is not running");
         self.outputs.extend(open.into_iter().map(|(id, promise)| {
             let doubt = || Refusal::InDoubt(format!("{refusal}; the call had been admitted and is in doubt"));
@@ -241,12 +246,25 @@ impl Kernel {
                 if let Some(key) = key {
                     self.db.outcomes.get_mut(&key).expect("an open call's key is recorded").outcome =
                         Ok(outcome.clone());
-                    self.expire_after(self.limits.outcome_retention_ms, Timer::Outcome(key));
+                    self.clients.untimed.push(key);
+                    if self.clients.untimed.len() == OUTCOMES_PER_TIMER {
+                        self.time_outcomes();
+                    }
                 }
                 Reply::Outcome(outcome)
             }
         };
         self.reply_to_all(&waiting.unwrap_or_default(), reply);
+    }
+
+    /// Must come before each record is written, or an outcome in it might be kept for ever.
+    pub(crate) fn time_outcomes(&mut self) {
+        let timer = match self.clients.untimed.len() {
+            0 => return,
+            1 => Timer::Outcome(self.clients.untimed.remove(0)),
+            _ => Timer::Outcomes(self.clients.untimed.drain(..).collect()),
+        };
+        self.expire_after(self.limits.outcome_retention_ms, timer);
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {

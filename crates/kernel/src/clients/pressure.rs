@@ -6,6 +6,8 @@ const LONGEST_GAP_US: u64 = 25_000;
 /// A queue is overloaded once it has grown at this many checks in a row, and holds this much work.
 const GROWTHS: u32 = 4;
 const OVERLOADED_US: u64 = 500_000;
+/// So is one that holds as much and has hardly shrunk in this many checks: its clients add a call for each that ends.
+const STANDING_CHECKS: u32 = 12;
 /// It is then kept to this much work, until there has been nothing to refuse for `RELIEF_US`.
 const KEPT_US: u64 = 100_000;
 const RELIEF_US: u64 = 500_000;
@@ -22,6 +24,8 @@ pub(super) struct Pressure {
     served_at_check: u64,
     length_at_check: u64,
     growths: u32,
+    /// Checks for which the queue has been long, and its length and `served` at the first of them.
+    standing: (u32, u64, u64),
     kept_entries: u64,
     overloaded_until_us: u64,
 }
@@ -31,6 +35,7 @@ impl Pressure {
     pub fn refuses(&mut self, now_us: u64, length: u64, served: u64) -> bool {
         if length <= SHORT_ENTRIES {
             (self.busy_us, self.growths, self.served_at_check, self.length_at_check) = (0, 0, served, 0);
+            self.standing = Default::default();
             return false;
         }
         if std::mem::replace(&mut self.served, served) != served {
@@ -52,10 +57,21 @@ impl Pressure {
         let served_in = |us: u64| served * us / busy_us;
         let has_grown = length > std::mem::replace(&mut self.length_at_check, length);
         self.growths = if has_grown { self.growths + 1 } else { 0 };
+        let is_long = length > served_in(OVERLOADED_US);
+        let (checks, first_length, first_served) = self.standing;
+        let has_stood =
+            checks == STANDING_CHECKS && length + (self.served - first_served) / 32 > first_length;
+        self.standing = match checks {
+            _ if !is_long => Default::default(),
+            0 | STANDING_CHECKS => (1, length, self.served),
+            // The burst was still arriving.
+            _ if length > first_length + first_length / 8 => (1, length, self.served),
+            _ => (checks + 1, first_length, first_served),
+        };
         if now_us < self.overloaded_until_us {
             // Never lower: the limit itself may be what slowed the service, as it would over a long round trip.
             self.kept_entries = self.kept_entries.max(served_in(KEPT_US));
-        } else if self.growths >= GROWTHS && length > served_in(OVERLOADED_US) {
+        } else if is_long && (self.growths >= GROWTHS || has_stood) {
             (self.kept_entries, self.overloaded_until_us) = (served_in(KEPT_US), now_us + RELIEF_US);
         }
     }
@@ -112,6 +128,14 @@ mod tests {
         queue.run(3000, 20, 10);
         assert!((900..1100).contains(&queue.length), "{}", queue.length);
         assert_eq!(queue.served, 10 * queue.now_ms);
+    }
+
+    #[test]
+    fn a_long_queue_that_neither_grows_nor_shrinks_is_cut_too() {
+        let mut queue = Queue::default();
+        assert_eq!(queue.run(100, 200, 10) + queue.run(2000, 10, 10), 0);
+        queue.run(8000, 10, 10);
+        assert!(queue.length < 1100, "{}", queue.length);
     }
 
     #[test]

@@ -316,6 +316,7 @@ pub(crate) enum Timer {
     Outcome(OutcomeKey),
     /// Lets go of a promise that was kept in case it came back.
     Release(PromiseId),
+    Outcomes(Box<[OutcomeKey]>),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -1,0 +1,106 @@
+//! Clients who come faster than the kernel, or than its peer, can serve them.
+
+use vatkeep_kernel::{Limits, Refusal, Reply, Request, RequestId};
+use vatkeep_wire::Token;
+
+use crate::support::{World, no_arguments, now};
+
+fn call(target: Token, method: &str, key: impl ToString) -> Request {
+    Request::Call { target, method: method.into(), args: no_arguments(), key: Some(key.to_string()) }
+}
+
+impl World {
+    /// Member 0 does no work for this long.
+    fn stall(&mut self, ms: u64) {
+        self.now_ms += ms;
+        self.members[0].engine.set_time(now(self.now_ms));
+    }
+
+    fn queue_own(&mut self, method: &str, key: impl ToString) -> RequestId {
+        self.queue(0, call(self.members[0].own_url, method, key))
+    }
+
+    fn cranks(&mut self, member: usize) -> u64 {
+        self.members[member].engine.kernel_mut().status().counters.cranks
+    }
+
+    fn refusal(&self, id: RequestId) -> Option<&Refusal> {
+        if let Some(Reply::Refused(refusal)) = self.members[0].replies.get(&id) {
+            Some(refusal)
+        } else {
+            None
+        }
+    }
+}
+
+#[test]
+fn repeats_of_waiting_calls_take_no_place_and_share_their_answers() {
+    let mut world = World::connected();
+    let (calls, before) = (Limits::default().client_queue_entries / 3, world.cranks(0));
+    let mut tries = Vec::new();
+    for _ in 0..5 {
+        tries.extend((0..calls).map(|key| world.queue_own("echo", key)));
+        world.stall(300);
+    }
+    world.turn(0);
+    assert!(tries.iter().all(|&id| world.is_fulfilled(0, id)));
+    assert_eq!(world.cranks(0) - before, calls);
+}
+
+#[test]
+fn a_repeat_with_another_method_or_behind_a_revocation_does_not_share_the_answer() {
+    let mut world = World::connected();
+    world.queue_own("echo", "slow");
+    world.stall(300);
+    let (first, other) = (world.queue_own("echo", "key"), world.queue_own("other", "key"));
+    world.queue(0, Request::Revoke(world.members[0].own_url));
+    let late = world.queue_own("echo", "key");
+    world.turn(0);
+    assert!(world.is_fulfilled(0, first));
+    assert_eq!(
+        (world.refusal(other), world.refusal(late)),
+        (Some(&Refusal::KeyReused), Some(&Refusal::UrlRevoked))
+    );
+}
+
+#[test]
+fn overload_refuses_new_calls_and_never_the_repeat_of_one_that_ran() {
+    let mut world = World::connected();
+    world.queue_own("echo", "ran");
+    world.turn(0);
+    let (mut calls, mut repeats) = (Vec::new(), Vec::new());
+    for ms in 0..2000 {
+        calls.extend((0..20).map(|number| world.queue_own("echo", ms * 20 + number)));
+        repeats.push(world.queue_own("echo", "ran"));
+        world.stall(1);
+        let served = world.cranks(0) + 10;
+        while world.cranks(0) < served && world.members[0].engine.work(1) {}
+    }
+    world.turn(0);
+    let refused = calls.iter().filter(|&&id| matches!(world.refusal(id), Some(Refusal::Busy(_)))).count();
+    assert!(refused > 1000 && repeats.iter().all(|&id| world.is_fulfilled(0, id)), "{refused}");
+}
+
+#[test]
+fn the_outcomes_of_one_batch_share_timers_and_are_all_forgotten_in_time() {
+    let mut world = World::connected();
+    let timers = |world: &mut World| world.members[0].engine.kernel_mut().status().rows.timers;
+    let before = timers(&mut world);
+    (0..41).for_each(|key| _ = world.queue_own("echo", key));
+    world.turn(0);
+    assert_eq!(timers(&mut world) - before, 3);
+
+    let kept = |world: &mut World| {
+        world.turn(0);
+        let target = world.members[0].own_url;
+        let asks = Vec::from_iter(
+            (0..41)
+                .map(|key| world.request(0, Request::Outcome { target, key: key.to_string(), wait: false })),
+        );
+        asks.into_iter().filter(|&id| world.is_fulfilled(0, id)).count()
+    };
+    world.stall(Limits::default().outcome_retention_ms - 1);
+    assert_eq!(kept(&mut world), 41);
+    world.stall(1);
+    assert_eq!(kept(&mut world), 0);
+}
