@@ -85,3 +85,17 @@ fn a_rolled_back_disk_has_the_old_bytes_and_no_newer_file() {
     assert_eq!(fs::read_to_string(store.join("log")).unwrap(), "old");
     assert!(!store.join("extra").exists());
 }
+
+#[test]
+fn a_rolled_back_disk_keeps_its_lock_file_whether_or_not_the_image_has_one() {
+    let network = Network::create(of_shells("exec sleep 600", 1)).unwrap();
+    let (lock, image) = (network.store_dir(0).join("lock"), network.root().join("image"));
+    for name in ["lock", "log"] {
+        fs::create_dir(&image).unwrap();
+        fs::write(image.join(name), "old").unwrap();
+        fs::write(&lock, "untouched").unwrap();
+        network.roll_back_disk(0, &image).unwrap();
+        assert_eq!(fs::read_to_string(&lock).unwrap(), "untouched");
+        fs::remove_dir_all(&image).unwrap();
+    }
+}

@@ -5,7 +5,7 @@ use vatkeep_abi::{MAX_BODY_BYTES, MAX_REFS};
 use vatkeep_client::{Bytes, Code, Effect, Json, Ref};
 use vatkeep_wire::Token;
 
-use crate::world::{Object, World};
+use crate::world::{Object, Probe, World};
 
 fn forged(real: Ref) -> Ref {
     let mut bytes = real.0.0;
@@ -65,7 +65,7 @@ async fn each_mistake_is_named_over_http_and_on_a_stream_and_changes_nothing() {
         }
     }
     assert_eq!(world.rows(0).await, before);
-    assert_eq!((probe.add(0).await, probe.call("kept", ()).await), (0, Value::Null));
+    assert_eq!((probe.add(0).await, probe.answer("kept", ()).await), (0, Value::Null));
 }
 
 #[tokio::test]
@@ -97,7 +97,7 @@ async fn a_mebibyte_and_ten_thousand_references_go_to_another_kernel_and_back() 
     let (near, far) = (&world.probes[0], world.introduce(&world.probes[1], 0).await);
     let mut refs = Vec::new();
     for _ in 0..10 {
-        refs.extend(near.call::<Vec<Ref>>("make_many", (1000,)).await);
+        refs.extend(near.answer::<Vec<Ref>>("make_many", (1000,)).await);
     }
     let mut random = fastrand::Rng::with_seed(1);
     let bytes = Bytes((0..1 << 20).map(|_| random.u8(..)).collect());
@@ -108,6 +108,6 @@ async fn a_mebibyte_and_ten_thousand_references_go_to_another_kernel_and_back() 
     assert!(echoed["result"]["bytes"] == json!(bytes));
     let returned: Vec<Ref> = serde_json::from_value(echoed["result"]["refs"].clone()).unwrap();
     assert_eq!(returned.len(), 10_000);
-    let pairs = refs.iter().zip(&returned).map(|pair| near.call::<bool>("same", pair));
+    let pairs = refs.iter().zip(&returned).map(|pair| near.answer::<bool>("same", pair));
     assert!(futures::future::join_all(pairs).await.into_iter().all(|same| same));
 }

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use vatkeep_client::{Code, Effect, Json, Ref, Reply, Request};
 
-use crate::world::{Object, World, eventually};
+use crate::world::{Object, Probe, World, eventually};
 
 fn request(target: &Object, method: &str, args: impl Serialize, key: &str) -> Request {
     Request::call(target.url, method, Json::of(&args).unwrap(), Some(key.into()))
@@ -24,7 +24,7 @@ async fn integers_and_text_come_back_from_another_kernel_unchanged() {
     let text = "\u{feff}{\"$ref\": 0}\r\n\0😀".to_owned();
     let sample =
         Sample { unsigned: u128::MAX, signed: i128::MIN, by_number: [(u64::MAX, text.clone())].into(), text };
-    assert_eq!(far.call::<Sample>("echo", (&sample,)).await, sample);
+    assert_eq!(far.answer::<Sample>("echo", (&sample,)).await, sample);
 
     let thrown = far.client.call::<()>(far.url, "add_then_throw", &("no",)).await.unwrap_err();
     assert_eq!(thrown.data.unwrap().decode(), Ok(u128::MAX));
@@ -81,7 +81,7 @@ async fn an_open_call_is_pending_and_can_be_awaited_across_a_crash() {
     let release = async {
         world.restart(0).await;
         assert_eq!(probe.client.outcome::<String>(probe.url, "k").await, Ok(None));
-        assert!(probe.call::<bool>("release", ("done",)).await);
+        assert!(probe.answer::<bool>("release", ("done",)).await);
     };
     let (outcome, ()) = tokio::join!(probe.client.await_outcome::<String>(probe.url, "k"), release);
     assert_eq!(outcome.unwrap(), "done");
@@ -91,9 +91,9 @@ async fn an_open_call_is_pending_and_can_be_awaited_across_a_crash() {
 async fn a_promise_in_another_kernels_result_is_a_url_that_can_be_awaited() {
     let world = World::new(2).await;
     let far = world.introduce(&world.probes[1], 0).await;
-    let (ticket,): (Ref,) = far.call("ticket", ()).await;
+    let (ticket,): (Ref,) = far.answer("ticket", ()).await;
     assert_eq!(far.client.promise::<String>(ticket).await, Ok(None));
-    world.probes[1].call::<bool>("release", ("done",)).await;
+    world.probes[1].answer::<bool>("release", ("done",)).await;
     assert_eq!(far.client.await_promise::<String>(ticket).await.unwrap(), "done");
     assert_eq!(far.client.promise::<String>(far.url).await.unwrap_err().code, Code::BadRequest);
 }

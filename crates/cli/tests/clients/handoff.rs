@@ -4,7 +4,7 @@ use vatkeep_client::{Code, Effect, Ref};
 use vatkeep_kernel::admin::Command;
 use vatkeep_wire::{Name, Tag};
 
-use crate::world::{Object, World, eventually};
+use crate::world::{Object, Probe, World, eventually};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -38,8 +38,8 @@ async fn a_reference_passed_on_equals_the_one_from_its_home_and_outlives_the_giv
     assert_eq!((handed.add(1).await, object.add(1).await), (1, 2));
     world.probes[A].run("keep", (object.url,)).await;
     let home = world.introduce(&world.probes[A], C).await;
-    assert!(c.call::<bool>("same", (handed.url, home.get("kept").await.url)).await);
-    assert!(home.call::<bool>("owns", (handed.url,)).await, "sent back, it is the home's own object");
+    assert!(c.answer::<bool>("same", (handed.url, home.get("kept").await.url)).await);
+    assert!(home.answer::<bool>("owns", (handed.url,)).await, "sent back, it is the home's own object");
 
     world.restart(B).await;
     world.assert_tables_agree().await;
@@ -103,9 +103,9 @@ async fn a_reference_is_the_same_map_key_by_another_route_and_after_a_restart() 
     let object = world.object_kept_at_b().await;
     let c = &world.probes[C];
     world.give(B, C).await;
-    assert_eq!(c.call::<u64>("visit", (c.get("kept").await.url,)).await, 1);
+    assert_eq!(c.answer::<u64>("visit", (c.get("kept").await.url,)).await, 1);
     world.restart(C).await;
-    assert_eq!(c.call::<u64>("visit", (world.introduce(&object, C).await.url,)).await, 2);
+    assert_eq!(c.answer::<u64>("visit", (world.introduce(&object, C).await.url,)).await, 2);
 }
 
 #[tokio::test]
@@ -117,7 +117,7 @@ async fn a_forged_name_that_is_passed_on_never_equals_or_reaches_the_real_object
     world.give(B, C).await;
 
     let (real, forged) = (world.introduce(&world.probes[A], C).await, world.probes[C].get("kept").await);
-    assert!(!world.probes[C].call::<bool>("same", (real.url, forged.url)).await);
+    assert!(!world.probes[C].answer::<bool>("same", (real.url, forged.url)).await);
     assert_eq!(forged.failure("add", (1,)).await, (Code::NoSuchObject, Effect::DidNotRun));
     assert_eq!(real.add(0).await, 0);
     world.assert_tables_agree().await;

@@ -8,8 +8,9 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-use vatkeep_client::{Client, Code, Effect, Json, Ref};
+use vatkeep_client::{Code, Effect, Json, Ref};
 use vatkeep_kernel::admin::RowCounts;
+pub use vatkeep_local::Object;
 use vatkeep_local::{Network, Options, Program};
 
 /// Only a stuck test waits this long.
@@ -20,38 +21,41 @@ pub struct World {
     pub probes: Vec<Object>,
 }
 
-/// A URL, and a client of the kernel that gave it.
-#[derive(Clone)]
-pub struct Object {
-    pub kernel: usize,
-    pub client: Client,
-    pub url: Ref,
-}
-
-impl Object {
-    pub async fn call<R: DeserializeOwned>(&self, method: &str, args: impl Serialize) -> R {
-        self.client.call(self.url, method, &args).await.unwrap_or_else(|error| panic!("{method}: {error}"))
-    }
-
-    pub async fn run(&self, method: &str, args: impl Serialize) {
-        self.call::<()>(method, args).await;
-    }
+/// Calls whose answers a test is sure of.
+pub trait Probe {
+    async fn answer<R: DeserializeOwned>(&self, method: &str, args: impl Serialize) -> R;
 
     /// Calls a method that returns a reference.
-    pub async fn get(&self, method: &str) -> Object {
-        Object { url: self.call(method, ()).await, ..self.clone() }
+    async fn get(&self, method: &str) -> Object;
+
+    async fn failure(&self, method: &str, args: impl Serialize) -> (Code, Effect);
+
+    async fn revoke(&self);
+
+    async fn run(&self, method: &str, args: impl Serialize) {
+        self.answer::<()>(method, args).await;
     }
 
-    pub async fn add(&self, amount: u64) -> u64 {
-        self.call("add", (amount,)).await
+    async fn add(&self, amount: u64) -> u64 {
+        self.answer("add", (amount,)).await
+    }
+}
+
+impl Probe for Object {
+    async fn answer<R: DeserializeOwned>(&self, method: &str, args: impl Serialize) -> R {
+        self.call(method, args).await.unwrap()
     }
 
-    pub async fn failure(&self, method: &str, args: impl Serialize) -> (Code, Effect) {
+    async fn get(&self, method: &str) -> Object {
+        Object { url: self.answer(method, ()).await, ..self.clone() }
+    }
+
+    async fn failure(&self, method: &str, args: impl Serialize) -> (Code, Effect) {
         let error = self.client.call::<Json>(self.url, method, &args).await.expect_err(method);
         (error.code, error.effect)
     }
 
-    pub async fn revoke(&self) {
+    async fn revoke(&self) {
         self.client.revoke(self.url).await.unwrap();
     }
 }

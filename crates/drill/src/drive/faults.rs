@@ -259,8 +259,6 @@ async fn take_down(site: &Site, fault: &Fault, slot: Slot, until_s: f64) -> Resu
                     image(site, slot).exists(),
                     "{slot} has no backup; give the `backup` copy = \"all\""
                 );
-                // An image of the store's own files lacks its lock. Replacing that would tell it that it is a copy.
-                std::fs::write(image(site, slot).join("lock"), "")?;
                 network.roll_back_disk(slot, &image(site, slot))?;
             }
             _ => {}

@@ -2,4 +2,5 @@ mod credit;
 mod frames;
 mod gate;
 mod heartbeats;
+mod released;
 mod support;
