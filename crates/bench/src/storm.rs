@@ -37,6 +37,10 @@ pub struct Args {
     /// How many tables get a planted difference.
     #[arg(long, default_value_t = 30)]
     planted: usize,
+    /// How many peers keep calling the hub during the repairs, if more than those with a planted difference. Hundreds
+    /// saturate a disk that they share with it.
+    #[arg(long, default_value_t = 0)]
+    callers: usize,
     /// How long to watch the idle hub's CPU.
     #[arg(long, default_value = "10", value_parser = seconds)]
     idle_s: Duration,
@@ -106,7 +110,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     ensure!(storm.differences(0..storm.peers.end).await? == 0, "healthy tables were said to differ");
 
     if args.planted > 0 && rig.network.copies() == 1 {
-        let start = storm.repair(args.planted.min(storm.peers.len())).await?;
+        let start = storm.repair(args.planted.min(storm.peers.len()), args.callers).await?;
         report.figure("repair_s", s_since(start));
         bystanders.watched("repair", start);
         storm.audit().await?;
@@ -197,14 +201,15 @@ impl Storm {
             until("half are back", async || Ok(2 * answered.load(Relaxed) >= self.spokes.len())).await?;
             self.rig.proxy.reset(end(HUB), ends(self.peers.clone()));
             // A peer that is owed nothing would dial again only slowly.
-            self.call_all().await?;
+            self.call_from(usize::MAX).await?;
         }
         asking.await??;
         Ok((start, s_since(start)))
     }
 
-    async fn call_all(&self) -> Result<()> {
-        let asks = self.spokes.iter().cloned().map(|spoke| async move { spoke.flow.ask().await });
+    /// One call from each of the first so many peers, all at once.
+    async fn call_from(&self, peers: usize) -> Result<()> {
+        let asks = self.spokes.iter().take(peers).cloned().map(|spoke| async move { spoke.flow.ask().await });
         together(self.spokes.len(), asks).await.map(drop)
     }
 
@@ -241,7 +246,7 @@ impl Storm {
     }
 
     /// Damages the stores of some peers. Returns, once each difference is repaired, when the links came back.
-    async fn repair(&self, tables: usize) -> Result<Instant> {
+    async fn repair(&self, tables: usize, callers: usize) -> Result<Instant> {
         let (down, damaged) = (self.take_down(), 1..1 + tables);
         for peer in damaged.clone() {
             self.rig.network.stop(peer).await?;
@@ -250,8 +255,9 @@ impl Storm {
         }
         let start = Instant::now();
         drop(down);
+        self.call_from(usize::MAX).await?;
         until("every planted difference is found and repaired", async || {
-            self.call_all().await?;
+            self.call_from(callers.max(tables)).await?;
             let hub = self.hub_peers().await?;
             for peer in damaged.clone() {
                 let id = self.rig.network.id(peer);
