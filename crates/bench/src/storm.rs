@@ -37,10 +37,10 @@ pub struct Args {
     /// How many tables get a planted difference.
     #[arg(long, default_value_t = 30)]
     planted: usize,
-    /// How many peers keep calling the hub during the repairs, if more than those with a planted difference. Hundreds
-    /// saturate a disk that they share with it.
-    #[arg(long, default_value_t = 0)]
-    callers: usize,
+    /// How many peers keep calling the hub during the repairs, if not all. Hundreds saturate a disk that they share
+    /// with it.
+    #[arg(long)]
+    callers: Option<usize>,
     /// How long to watch the idle hub's CPU.
     #[arg(long, default_value = "10", value_parser = seconds)]
     idle_s: Duration,
@@ -246,7 +246,7 @@ impl Storm {
     }
 
     /// Damages the stores of some peers. Returns, once each difference is repaired, when the links came back.
-    async fn repair(&self, tables: usize, callers: usize) -> Result<Instant> {
+    async fn repair(&self, tables: usize, callers: Option<usize>) -> Result<Instant> {
         let (down, damaged) = (self.take_down(), 1..1 + tables);
         for peer in damaged.clone() {
             self.rig.network.stop(peer).await?;
@@ -255,9 +255,8 @@ impl Storm {
         }
         let start = Instant::now();
         drop(down);
-        self.call_from(usize::MAX).await?;
         until("every planted difference is found and repaired", async || {
-            self.call_from(callers.max(tables)).await?;
+            self.call_from(callers.unwrap_or(usize::MAX).max(tables)).await?;
             let hub = self.hub_peers().await?;
             for peer in damaged.clone() {
                 let id = self.rig.network.id(peer);

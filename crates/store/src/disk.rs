@@ -57,9 +57,9 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    /// A job that has fallen behind hands over `haste` pieces at once, so that a distant disk can keep up.
-    pub fn new(haste: usize) -> Self {
-        Self { piece_bytes: haste.max(1) * PIECE_BYTES, unsent_bytes: 0 }
+    /// Pieces double for each checkpoint that the store is behind, so that a distant disk can keep up.
+    pub fn new(behind: usize) -> Self {
+        Self { piece_bytes: PIECE_BYTES << behind.min(4), unsent_bytes: 0 }
     }
 
     pub fn write(&mut self, file: &(impl File + ?Sized), offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -86,7 +86,7 @@ impl Pace {
 }
 
 pub(crate) fn write_zeros(file: &(impl File + ?Sized), from: u64, to: u64) -> io::Result<()> {
-    Pace::new(1).write_zeros(file, from, to)
+    Pace::new(0).write_zeros(file, from, to)
 }
 
 pub(crate) fn is_zero(bytes: &[u8]) -> bool {

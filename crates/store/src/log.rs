@@ -99,7 +99,7 @@ impl Log {
                 return Err(Error::Damaged("there is a log but no checkpoint".into()));
             }
         }
-        LogFile::open(disk, 0)?.prepare(0, options, Pace::new(1))?;
+        LogFile::open(disk, 0)?.prepare(0, options, Pace::new(0))?;
         Ok(Cursor { serial: 0, offset: LABEL_BYTES, number: 0 })
     }
 
@@ -249,7 +249,7 @@ impl Log {
 
     /// Background writes go faster for each further cut that waits for a checkpoint.
     pub fn pace(&self) -> Pace {
-        Pace::new(self.state.lock().ready_cuts().count())
+        Pace::new(self.state.lock().ready_cuts().skip(1).count())
     }
 
     /// The entries for the checkpoint after the one at `after`, and where the log goes on from them.

@@ -129,7 +129,7 @@ impl Tree {
 
     /// Starts from no rows.
     pub fn empty_draft(&mut self) -> Result<Draft> {
-        let mut draft = self.draft(Pace::new(1))?;
+        let mut draft = self.draft(Pace::new(0))?;
         draft.root = None;
         draft.freed = self.space_once_unread(&self.space, &[]).used(self.version().header.first_page());
         Ok(draft)
