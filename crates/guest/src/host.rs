@@ -15,13 +15,13 @@ const FIRST_REPLY_WORDS: usize = 128;
 
 /// Runs one crank. Nothing is dropped, since the sandbox is about to reset the heap.
 #[inline]
-pub fn run(delivery_bytes: usize, crank: impl FnOnce(Delivery<'_>, &mut dyn Host) -> End) {
+pub fn run(delivery_bytes: usize, crank: impl FnOnce(Delivery<'_>, &mut WasmHost) -> End) {
     panic::set_hook(Box::new(report_panic));
     let mut words = ManuallyDrop::new(Vec::new());
     take(&mut words, delivery_bytes);
     let mut rejection = ManuallyDrop::new(None);
     let mut host = ManuallyDrop::new(WasmHost::new());
-    let end = ManuallyDrop::new(crank(Reader(&words).delivery(&mut rejection), &mut *host));
+    let end = ManuallyDrop::new(crank(Reader(&words).delivery(&mut rejection), &mut host));
     match &*end {
         End::Return(value) => imports::end_return(&raw(value.as_value())),
         End::Wait { state, promises, until, deadline, label } => imports::end_wait(
@@ -93,59 +93,72 @@ impl WasmHost {
 }
 
 impl Host for WasmHost {
+    #[inline]
     fn now(&mut self) -> Time {
         Time(imports::now())
     }
 
+    #[inline]
     fn incarnation(&mut self) -> u64 {
         imports::incarnation()
     }
 
+    #[inline]
     fn random(&mut self) -> u64 {
         imports::random()
     }
 
+    #[inline]
     fn log(&mut self, level: Level, text: &str) {
         imports::log_line(place(&LEVELS, level), &span(text.as_bytes()));
     }
 
+    #[inline]
     fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault> {
         Ok(imports::create(class, &raw(state)))
     }
 
+    #[inline]
     fn class_of(&mut self, handle: Handle) -> Result<Option<u32>, Fault> {
         Ok(imports::class_of(handle).try_into().ok())
     }
 
+    #[inline]
     fn is_promise(&mut self, handle: Handle) -> Result<bool, Fault> {
         Ok(imports::is_promise(handle) != 0)
     }
 
+    #[inline]
     fn fingerprint(&mut self, handle: Handle) -> Result<u64, Fault> {
         Ok(imports::fingerprint(handle))
     }
 
+    #[inline]
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
         let reply = ask(&mut self.reply, |at, room| unsafe { imports::read(object, at, room) });
         Ok(reply.expect("a read always has a reply").value())
     }
 
+    #[inline]
     fn write(&mut self, object: Handle, state: Value<'_>) -> Result<(), Fault> {
         imports::write(object, &raw(state));
         Ok(())
     }
 
+    #[inline]
     fn revoke(&mut self, object: Handle) -> Result<(), Fault> {
         imports::revoke(object);
         Ok(())
     }
 
+    #[inline]
     fn watch(&mut self, target: Handle, watcher: Handle) -> Result<(), Fault> {
         imports::watch(target, watcher);
         Ok(())
     }
 
+    #[inline]
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
         let reply =
@@ -153,6 +166,7 @@ impl Host for WasmHost {
         Ok(reply.map(|mut reply| reply.value()))
     }
 
+    #[inline]
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {
         match value {
             Some(value) => imports::map_set(&raw_key(map, key), &raw(value)),
@@ -161,6 +175,7 @@ impl Host for WasmHost {
         Ok(())
     }
 
+    #[inline]
     fn map_next(
         &mut self,
         map: MapId,
@@ -173,10 +188,12 @@ impl Host for WasmHost {
         Ok(ask(&mut self.reply, import).map(|mut reply| reply.entry()))
     }
 
+    #[inline]
     fn call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Handle, Fault> {
         Ok(imports::call(target, &span(method.as_bytes()), &raw(args)))
     }
 
+    #[inline]
     fn notify(
         &mut self,
         target: Handle,
@@ -188,19 +205,23 @@ impl Host for WasmHost {
         Ok((code != NONE).then(|| CODES[code as usize]))
     }
 
+    #[inline]
     fn open(&mut self, deadline: Option<Time>) -> Result<(Handle, Handle), Fault> {
         let pair = imports::open(raw_deadline(deadline));
         Ok((Handle(pair as u32), Handle((pair >> 32) as u32)))
     }
 
+    #[inline]
     fn fulfil(&mut self, resolver: Handle, value: Value<'_>) -> Result<bool, Fault> {
         Ok(imports::fulfil(resolver, &raw(value)) != 0)
     }
 
+    #[inline]
     fn reject(&mut self, resolver: Handle, message: &str, data: &[u8]) -> Result<bool, Fault> {
         Ok(imports::reject(resolver, &span(message.as_bytes()), &span(data)) != 0)
     }
 
+    #[inline]
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
         let reply = ask(&mut self.reply, |at, room| unsafe { imports::outcome(promise, at, room) });

@@ -18,6 +18,12 @@ pub use {heap::Allocator, host::WasmHost, host::run};
 
 use vatkeep_abi::{Delivery, End, Host};
 
+/// The host of a crank. A module has only the one, and so calls it directly.
+#[cfg(target_arch = "wasm32")]
+pub type AnyHost<'a> = WasmHost;
+#[cfg(not(target_arch = "wasm32"))]
+pub type AnyHost<'a> = dyn Host + 'a;
+
 /// A vat's code: it runs one crank.
 pub type Crank = fn(Delivery<'_>, &mut dyn Host) -> End;
 
@@ -31,6 +37,36 @@ pub fn text(bytes: &[u8]) -> Option<&str> {
         return Some(unsafe { str::from_utf8_unchecked(bytes) });
     }
     str::from_utf8(bytes).ok()
+}
+
+/// The `memcmp` that Rust would link takes a byte at a time.
+///
+/// # Safety
+/// Each of `a` and `b` points to `len` bytes.
+#[doc(hidden)]
+#[inline(always)]
+pub unsafe fn compare(a: *const u8, b: *const u8, len: usize) -> i32 {
+    let mut at = 0;
+    // SAFETY: every read is within the first `len` bytes. Volatile ones cannot be made into a call of `memcmp`.
+    unsafe {
+        let word = |side: *const u8, at| side.add(at).cast::<u64>().read_unaligned();
+        while len.unchecked_sub(at) >= 8 {
+            let difference = word(a, at) ^ word(b, at);
+            if difference != 0 {
+                at = at.unchecked_add(difference.trailing_zeros() as usize / 8);
+                break;
+            }
+            at = at.unchecked_add(8);
+        }
+        while at < len {
+            let difference = i32::from(a.add(at).read_volatile()) - i32::from(b.add(at).read_volatile());
+            if difference != 0 {
+                return difference;
+            }
+            at = at.unchecked_add(1);
+        }
+    }
+    0
 }
 
 /// Makes a [`Crank`] the module's entry point, and installs the allocator and panic hook that go with it.
@@ -57,9 +93,31 @@ macro_rules! entry {
             static ALLOCATOR: $crate::Allocator = $crate::Allocator::new();
 
             #[unsafe(no_mangle)]
+            unsafe extern "C" fn memcmp(a: *const u8, b: *const u8, len: usize) -> i32 {
+                // SAFETY: that is what a caller of `memcmp` promises.
+                unsafe { $crate::compare(a, b, len) }
+            }
+
+            #[unsafe(no_mangle)]
             extern "C" fn vatkeep_crank_v1(delivery_bytes: usize) {
-                $crate::run(delivery_bytes, $crank)
+                $crate::run(delivery_bytes, |delivery, host| $crank(delivery, host))
             }
         };
     };
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn bytes_compare_by_their_first_difference() {
+        for (len, place) in (0..20).flat_map(|len| (0..20).map(move |place| (len, place))) {
+            let (mut a, mut b) = ([7; 21], [7; 21]);
+            (a[place], b[place + 1]) = (200, 200);
+            for (a, b) in [(a, b), (b, a)] {
+                // SAFETY: both are longer than `len`.
+                let order = unsafe { super::compare(a.as_ptr(), b.as_ptr(), len) }.cmp(&0);
+                assert_eq!(order, a[..len].cmp(&b[..len]));
+            }
+        }
+    }
 }

@@ -1,14 +1,15 @@
 //! The running crank, which every other module reaches without being handed it.
 //!
-//! A [`Crank`] lives on the stack of [`enter`], and is reachable only until that returns or unwinds. Nothing else
-//! in the SDK outlives a crank, so a vat behaves the same natively as in a sandbox that resets its memory.
+//! Nothing in the SDK outlives a crank, so a vat behaves the same natively as in a sandbox that resets its memory.
 
 use std::{
     cell::{Cell, RefCell},
-    fmt, ptr,
+    fmt, mem,
+    ptr::NonNull,
 };
 
 use vatkeep_abi::{Fault, Handle, Host, Level};
+use vatkeep_guest::AnyHost;
 
 use crate::{
     cbor::merge::Moves,
@@ -16,11 +17,12 @@ use crate::{
     vat::Class,
 };
 
-pub(crate) struct Crank<'a> {
-    host: RefCell<&'a mut dyn Host>,
-    pub classes: &'static [Class],
+pub(crate) struct Crank {
+    /// Only while [`enter`] is borrowing it.
+    host: RefCell<Option<NonNull<AnyHost<'static>>>>,
+    pub classes: Cell<&'static [Class]>,
     /// The vat has been upgraded since this call began, so records may have fields that it must keep without knowing.
-    pub old_code: bool,
+    pub old_code: Cell<bool>,
     /// Whether effects go through `history`: in an `async` method, but not inside one of its steps.
     pub recording: Cell<bool>,
     pub history: RefCell<History>,
@@ -31,48 +33,59 @@ pub(crate) struct Crank<'a> {
 }
 
 thread_local! {
-    static CURRENT: Cell<*const Crank<'static>> = const { Cell::new(ptr::null()) };
+    /// In WebAssembly this is a plain static, which costs nothing to set up or to find.
+    static CURRENT: Crank = const {
+        Crank {
+            host: RefCell::new(None),
+            classes: Cell::new(&[]),
+            old_code: Cell::new(false),
+            recording: Cell::new(false),
+            history: RefCell::new(History::EMPTY),
+            lent: RefCell::new(Vec::new()),
+            moves: RefCell::new(Moves::NONE),
+        }
+    };
     /// A message's arguments are being read.
     static READING_MESSAGE: Cell<bool> = const { Cell::new(false) };
 }
 
+#[inline(always)]
 pub(crate) fn enter<R>(
-    host: &mut dyn Host,
+    host: &mut AnyHost<'_>,
     classes: &'static [Class],
     old_code: bool,
     body: impl FnOnce() -> R,
 ) -> R {
-    struct Restore(*const Crank<'static>);
-    impl Drop for Restore {
+    struct Leave;
+    impl Drop for Leave {
         fn drop(&mut self) {
-            CURRENT.set(self.0);
+            // The sandbox is about to do this.
+            if cfg!(not(target_arch = "wasm32")) {
+                with(|Crank { host, classes, old_code, recording, history, lent, moves }| {
+                    _ = (host.take(), classes.take(), old_code.take(), recording.take());
+                    _ = (history.replace(History::EMPTY), lent.take(), moves.replace(Moves::NONE));
+                });
+            }
         }
     }
-    let crank = Crank {
-        host: RefCell::new(host),
-        classes,
-        old_code,
-        recording: Cell::new(false),
-        history: RefCell::default(),
-        lent: RefCell::default(),
-        moves: RefCell::default(),
-    };
-    let restore = Restore(CURRENT.replace(ptr::from_ref(&crank).cast()));
-    let end = body();
-    drop(restore);
-    if cfg!(target_arch = "wasm32") {
-        // The sandbox is about to reset the heap.
-        std::mem::forget(crank);
-    }
-    end
+    // SAFETY: this changes only the lifetime, and the pointer is gone before the borrow ends.
+    let host = unsafe { mem::transmute::<NonNull<AnyHost<'_>>, NonNull<AnyHost<'static>>>(host.into()) };
+    with(|crank| {
+        assert!(crank.host.borrow().is_none(), "cranks do not nest");
+        crank.host.replace(Some(host));
+        crank.classes.set(classes);
+        crank.old_code.set(old_code);
+    });
+    let _leave = Leave;
+    body()
 }
 
-#[inline]
-pub(crate) fn with<R>(act: impl FnOnce(&Crank<'_>) -> R) -> R {
-    let crank = CURRENT.get();
-    assert!(!crank.is_null(), "the Vatkeep SDK works only inside a vat; in tests, use vatkeep-testkit");
-    // SAFETY: `enter` is further up this thread's stack, so its crank is alive, and `act` cannot keep the borrow.
-    act(unsafe { &*crank })
+#[inline(always)]
+pub(crate) fn with<R>(act: impl FnOnce(&Crank) -> R) -> R {
+    let crank = CURRENT.with(|crank| NonNull::from(crank));
+    // SAFETY: it lasts as long as this thread, and `act` cannot keep the borrow. Given to `LocalKey::with`, `act`
+    // would often not be inlined.
+    act(unsafe { crank.as_ref() })
 }
 
 /// Awaiting an object would trap, perhaps half-way through a call, so a caller that passes one for a promise is
@@ -94,10 +107,16 @@ pub(crate) fn reading<R>(message: bool, read: impl FnOnce() -> R) -> R {
     read()
 }
 
-/// Uses the host, and traps if it was misused.
-#[inline]
+/// Uses the host, and traps if it was misused. Once this is inlined, a module's calls to its host are direct.
+#[inline(always)]
 pub(crate) fn host<R>(act: impl FnOnce(&mut dyn Host) -> Result<R, Fault>) -> R {
-    with(|crank| act(&mut **crank.host.borrow_mut())).unwrap_or_else(|fault| trap(fault))
+    with(|crank| {
+        let mut host = crank.host.borrow_mut();
+        let host =
+            host.as_mut().expect("the Vatkeep SDK works only inside a vat; in tests, use vatkeep-testkit");
+        // SAFETY: `enter` is further up this thread's stack with the exclusive borrow, and the cell lends it once.
+        act(unsafe { host.as_mut() }).unwrap_or_else(|fault| trap(fault))
+    })
 }
 
 #[cold]
@@ -108,6 +127,9 @@ fn trap(fault: Fault) -> ! {
 pub fn log(level: Level, line: fmt::Arguments<'_>) {
     if !history::is_replaying() {
         let line = line.to_string();
-        with(|crank| crank.host.borrow_mut().log(level, &line));
+        host(|host| {
+            host.log(level, &line);
+            Ok(())
+        });
     }
 }

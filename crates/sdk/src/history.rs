@@ -42,7 +42,6 @@ pub(crate) enum Stop {
     Tail { class: u32, target: Handle, method: &'static str, args: ValueBuf },
 }
 
-#[derive(Default)]
 pub(crate) struct History {
     steps: ValueBuf,
     /// How far replay has come. While recording, the ends of `steps`.
@@ -58,6 +57,17 @@ pub(crate) struct History {
 }
 
 impl History {
+    pub const EMPTY: Self = Self {
+        steps: ValueBuf { body: Vec::new(), refs: Vec::new() },
+        body_at: 0,
+        refs_at: 0,
+        awaits: 0,
+        timed_out: None,
+        trail: Trail::EMPTY,
+        expected: 0,
+        stop: None,
+    };
+
     /// Begins the history of a call, or of the method that a tail call names, unless that is being resumed.
     pub fn begin(&mut self, head: &Head<'_>) {
         if self.timed_out.is_none() {
@@ -232,6 +242,7 @@ fn take_bytes<'a>(body: &'a [u8], at: &mut usize) -> &'a [u8] {
     &body[*at - len..*at]
 }
 
+#[inline(always)]
 pub(crate) fn with<R>(act: impl FnOnce(&mut History) -> R) -> R {
     crank::with(|crank| act(&mut crank.history.borrow_mut()))
 }

@@ -81,7 +81,7 @@ pub mod prelude {
 /// What the macros expand to.
 #[doc(hidden)]
 pub mod __private {
-    pub use vatkeep_guest::entry;
+    pub use vatkeep_guest::{AnyHost, entry};
 
     pub use crate::{
         crank::log,
@@ -97,7 +97,7 @@ pub mod __private {
 macro_rules! vat {
     ($root:ty $(, $object:ty)* $(,)?) => {
         /// Runs one crank of this vat.
-        pub fn run(delivery: $crate::abi::Delivery<'_>, host: &mut dyn $crate::abi::Host) -> $crate::abi::End {
+        pub fn run(delivery: $crate::abi::Delivery<'_>, host: &mut $crate::__private::AnyHost<'_>) -> $crate::abi::End {
             use $crate::__private::Class;
             const CLASSES: &[Class] = &[Class::of::<$root>() $(, Class::of::<$object>())*];
             const _: () = assert!(

@@ -72,7 +72,7 @@ fn only_in<'a>(these: &'a [u8], those: &[u8]) -> Vec<(&'a [u8], &'a [u8])> {
 /// Saves this code's names, unless one of them seems to take the place of one that the last code had.
 pub(crate) fn save(root: Handle) -> Result<()> {
     let mut names = Names::default();
-    for class in crank::with(|crank| crank.classes) {
+    for class in crank::with(|crank| crank.classes.get()) {
         names.within(class.name, class.describe);
     }
     let (map, new) = (MapId { owner: root, number: HIDDEN_MAP }, names.lines.as_bytes());

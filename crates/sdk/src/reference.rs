@@ -119,7 +119,7 @@ impl<T: Object> Ref<T> {
     /// Makes an object of this vat.
     #[track_caller]
     pub fn new(state: T) -> Self {
-        let listed = crank::with(|crank| crank.classes.iter().any(|class| class.id == T::CLASS));
+        let listed = crank::host(|_| Ok(crate::vat::find(T::CLASS).is_some()));
         assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
         history::trace(|trail| _ = trail.number(T::CLASS.into()).value(cbor::encode(&state).as_value()));
         Self::from_handle(history::reference_step(&mut || {

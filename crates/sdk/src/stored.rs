@@ -114,7 +114,7 @@ pub(crate) fn load<T: Stored>(record: Value<'_>) -> T {
 
 #[inline(always)]
 pub(crate) fn is_old_code() -> bool {
-    crank::with(|crank| crank.old_code)
+    crank::with(|crank| crank.old_code.get())
 }
 
 /// `None` for a record of an earlier version, which newer code cannot have written. A later one traps.
@@ -205,16 +205,10 @@ fn open<T: Object>(object: Handle, record: Value<'_>, writing: bool) -> T {
     state
 }
 
-/// WebAssembly's `memcmp` takes a byte at a time.
-fn is_same(a: &[u8], b: &[u8]) -> bool {
-    let ((a_words, a_rest), (b_words, b_rest)) = (a.as_chunks::<8>(), b.as_chunks::<8>());
-    a.len() == b.len() && a_words.iter().zip(b_words).all(|(a, b)| a == b) && a_rest == b_rest
-}
-
 fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
     if take_back() {
         let changed = store(state, Some(record));
-        if !is_same(&changed.body, record.body) || changed.refs != record.refs {
+        if changed.as_value() != record {
             crank::host(|host| host.write(object, changed.as_value()));
         }
     }

@@ -29,7 +29,6 @@ impl<T: Serialize + ?Sized> TraceCapture for &Capture<'_, T> {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Trail {
     digest: u64,
     /// By handle. 0 for one that has not come to the call.
@@ -38,6 +37,8 @@ pub(crate) struct Trail {
 }
 
 impl Trail {
+    pub const EMPTY: Self = Self { digest: 0, places: Vec::new(), met: 0 };
+
     /// Starts again, with room for the references of most calls.
     pub fn clear(&mut self) {
         *self = Self { digest: 0, places: Vec::from([0; 16]), met: 0 };

@@ -9,7 +9,8 @@ use std::{
 };
 
 use serde::Serialize;
-use vatkeep_abi::{Delivery, End, Handle, Host, Value, ValueBuf};
+use vatkeep_abi::{Delivery, End, Handle, Value, ValueBuf};
+use vatkeep_guest::AnyHost;
 
 use crate::{
     Args, Arguments, Error, Object, Ref, Result, cbor, crank,
@@ -123,7 +124,7 @@ pub trait Methods: Object {
 
 /// One type of object.
 pub struct Class {
-    pub(crate) id: u32,
+    id: u32,
     pub(crate) name: &'static str,
     pub(crate) describe: fn(&mut Names),
     methods: &'static str,
@@ -198,8 +199,9 @@ fn stop_for_tail(target: Handle, class: u32, method: &'static str, args: ValueBu
     history::with(|history| history.stop(Stop::Tail { class, target, method, args }));
 }
 
-fn find(class: u32) -> Option<&'static Class> {
-    crank::with(|crank| crank.classes.iter().find(|other| other.id == class))
+#[inline]
+pub(crate) fn find(class: u32) -> Option<&'static Class> {
+    crank::with(|crank| crank.classes.get().iter().find(|other| other.id == class))
 }
 
 const REMOVED: &str = "this object's type is no longer in the vat's code";
@@ -242,7 +244,7 @@ fn no_such_method(class: &Class, method: &str) -> End {
 }
 
 #[inline]
-pub fn run<V: Vat>(classes: &'static [Class], delivery: Delivery<'_>, host: &mut dyn Host) -> End {
+pub fn run<V: Vat>(classes: &'static [Class], delivery: Delivery<'_>, host: &mut AnyHost<'_>) -> End {
     let old_code = matches!(delivery, Delivery::Resume { old_code: true, .. });
     crank::enter(host, classes, old_code, || {
         call(&match delivery {

@@ -17,7 +17,7 @@ pub const SPILL_BYTES: usize = CARD_BYTES + 16;
 
 /// These keep the time to rewrite a function in proportion to its length.
 const MAX_KNOWN_MARKS: usize = 16;
-const MAX_KNOWN_OPERANDS: usize = 16;
+const MAX_KNOWN_OPERANDS: usize = 32;
 
 /// The present value of a local, or 0 for `None`, plus a constant. The sum wraps.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,25 +1,29 @@
 //! A function that stands in for `memory.copy`, which is a call out of the module unless its length is a constant.
 //! Nearly all of a vat's copies are of a few bytes.
 
-use wasm_encoder::{BlockType, Function, InstructionSink, MemArg};
+use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, ValType};
 
 const TO: u32 = 0;
 const FROM: u32 = 1;
 const LENGTH: u32 = 2;
+/// Where the pieces at the far end start.
+const TO_END: u32 = 3;
+const FROM_END: u32 = 4;
 
 /// It is rewritten like the module's own functions.
 pub fn function() -> Function {
-    let mut function = Function::new([]);
+    let mut function = Function::new([(2, ValType::I32)]);
     let mut code = function.instructions();
     let longer_than = |code: &mut InstructionSink<'_>, bytes| {
         code.local_get(LENGTH).i32_const(bytes).i32_gt_u().if_(BlockType::Empty);
     };
-    longer_than(&mut code, 15);
-    longer_than(&mut code, 32);
-    longer_than(&mut code, 64);
+    for bytes in [15, 32, 64, 128, 192] {
+        longer_than(&mut code, bytes);
+    }
     code.local_get(TO).local_get(FROM).local_get(LENGTH).memory_copy(0, 0).return_().end();
-    copy_ends(&mut code, 16, 2).end();
-    copy_ends(&mut code, 16, 1).end();
+    for count in [6, 4, 2, 1] {
+        copy_ends(&mut code, 16, count).end();
+    }
     for width in [8, 4, 2, 1] {
         longer_than(&mut code, width - 1);
         copy_ends(&mut code, width, 1).end();
@@ -36,13 +40,11 @@ fn copy_ends<'a, 'b>(
 ) -> &'a mut InstructionSink<'b> {
     let pieces = || [false, true].into_iter().flat_map(|at_end| (0..count).map(move |piece| (at_end, piece)));
     let at = |piece: i32| MemArg { offset: (piece * width) as u64, align: 0, memory_index: 0 };
+    for (start, end) in [(TO, TO_END), (FROM, FROM_END)] {
+        code.local_get(start).local_get(LENGTH).i32_add().i32_const(count * width).i32_sub().local_set(end);
+    }
     for (at_end, piece) in pieces() {
-        for side in [TO, FROM] {
-            code.local_get(side);
-            if at_end {
-                code.local_get(LENGTH).i32_add().i32_const(count * width).i32_sub();
-            }
-        }
+        code.local_get(if at_end { TO_END } else { TO }).local_get(if at_end { FROM_END } else { FROM });
         match width {
             1 => code.i32_load8_u(at(piece)),
             2 => code.i32_load16_u(at(piece)),

@@ -106,17 +106,17 @@ fn random_code_writes_and_costs_what_it_did_before_and_leaves_nothing() {
 
 #[test]
 fn a_copy_of_any_short_length_and_overlap_is_right() {
-    let data: Vec<u8> = (0..=255).collect();
+    let data: Vec<u8> = (0..600).map(|place| (place % 251) as u8).collect();
     let text: String = data.iter().map(|byte| format!("\\{byte:02x}")).collect();
     let mut vat = Vat::new(
         &format!(r#"(data (i32.const 1024) "{text}")"#),
         "(memory.copy (i32.add (i32.const 1024) (i32.shr_u (local.get $choice) (i32.const 8)))
-             (i32.const 1104) (i32.and (local.get $choice) (i32.const 255)))
-         (call $finish (i32.const 1024) (i32.const 256))",
+             (i32.const 1224) (i32.and (local.get $choice) (i32.const 255)))
+         (call $finish (i32.const 1024) (i32.const 600))",
     );
-    for (to, length) in (0..160).flat_map(|to| (0..80).map(move |length| (to, length))) {
+    for (to, length) in (0..400).step_by(3).flat_map(|to| (0..200).map(move |length| (to, length))) {
         let mut expected = data.clone();
-        expected.copy_within(80..80 + length, to);
+        expected.copy_within(200..200 + length, to);
         assert_eq!(vat.returned((to << 8 | length) as u32), expected, "{length} bytes to {to}");
     }
 }

@@ -9,7 +9,7 @@ use super::*;
 /// What a call has done on old code, as hashes of field names. Deleting a struct that has new fields is in order,
 /// and so is writing any struct. But a call that does both, to fields of one name, may have moved the struct and left
 /// its new fields behind. Nothing else links the two: they may be cranks apart, in either order.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Moves {
     /// The known fields of each struct that was removed with unknown ones.
     removed: Vec<u32>,
@@ -17,6 +17,8 @@ pub(crate) struct Moves {
 }
 
 impl Moves {
+    pub const NONE: Self = Self { removed: Vec::new(), written: Vec::new() };
+
     pub fn is_empty(&self) -> bool {
         self.removed.is_empty() && self.written.is_empty()
     }
@@ -24,7 +26,8 @@ impl Moves {
     fn note(&mut self, name: &[u8], removed: bool) {
         let (ours, others) =
             if removed { (&mut self.removed, &self.written) } else { (&mut self.written, &self.removed) };
-        let hash = crate::trail::Trail::default().bytes(name).digest();
+        let mut trail = crate::trail::Trail::EMPTY;
+        let hash = trail.bytes(name).digest();
         if others.binary_search(&hash).is_ok() {
             let name: Box<str> = decode(Value { body: name, refs: &[] }).unwrap_or_default();
             panic!(
