@@ -243,13 +243,9 @@ impl Log {
             .collect()
     }
 
-    pub fn has_cut_ready(&self) -> bool {
-        self.state.lock().ready_cuts().next().is_some()
-    }
-
-    /// Background writes go faster for each further cut that waits for a checkpoint.
-    pub fn pace(&self) -> Pace {
-        Pace::new(self.state.lock().ready_cuts().skip(1).count())
+    /// How many cuts wait for a checkpoint.
+    pub fn ready_cuts(&self) -> usize {
+        self.state.lock().ready_cuts().count()
     }
 
     /// The entries for the checkpoint after the one at `after`, and where the log goes on from them.
@@ -336,7 +332,7 @@ impl Log {
             let spare = files.unused.last().expect("one was just added").prepare(
                 files.next_serial,
                 &self.options,
-                self.pace(),
+                Pace::new(self.ready_cuts()),
             )?;
             files.unused.pop();
             files.next_serial += 1;

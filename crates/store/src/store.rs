@@ -19,6 +19,7 @@ use vatkeep_wire::record::{self, Change};
 
 use crate::{
     Disk, Entry, Error, Kind, Options, Position, Reader, Result, Tail,
+    disk::Pace,
     log::{Cursor, Entries, Log},
     net::Net,
     reserve::Reserve,
@@ -194,7 +195,7 @@ impl Store {
 
     /// While space is low this stays true, so pause between tries.
     pub fn needs_maintenance(&self) -> bool {
-        self.is_space_low() || self.0.log.wants_segment() || self.0.log.has_cut_ready()
+        self.is_space_low() || self.0.log.wants_segment() || self.0.log.ready_cuts() > 0
     }
 
     /// One round of background work: at most one checkpoint, then segments and the reserve. Returns whether there
@@ -245,7 +246,7 @@ impl Store {
                 Kind::Members => members = entry.data.to_vec().into(),
             }
         }
-        let mut draft = tree.draft(self.0.log.pace())?;
+        let mut draft = tree.draft(Pace::new(self.0.log.ready_cuts() - 1))?;
         draft.apply(&net.edits())?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
