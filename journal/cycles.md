@@ -63,14 +63,60 @@ once, at the short rest. That list is in memory, and the rounds hurry after a re
 
 **Wrong guess.** Asking everyone directly needs links that the cycle itself does not, so a promise cycle stayed while
 an unrelated link was cut. Waits are now traced through the kernels that led there. A relay could forge the answers,
-so they count only for promises reached through that relay, which it could hold up anyway. The same argument fails
-for garbage: a relay could deny an honest kernel's hold.
+so they count only for promises reached through that relay, which it could hold up anyway. We thought that the same
+argument failed for garbage; see below.
 
 **Wrong guess.** Depth first suits a batch, since its limit then cuts off few whole cycles. But a small dead cycle
 that pointed into 300,000 live objects spent every trace on those. A suspect that is tried alone now goes breadth first.
 
+## One kernel, several routes
+
+Two scenarios failed. On a square of kernels with both diagonals cut, a promise cycle that entered the far corner from
+each side was never rejected. On a ring of six that reach only their neighbours, a garbage cycle was never collected,
+and if the other links have been retired that is for good. The simulator had hidden the second by spreading each
+retirement to all kernels before its last check.
+
+A trace had one member for each kernel, so the first route to it won. Believing that route for promises that the other
+one led to would let its relay forge a `Cycle`. Now a member is a kernel *and a route*, with its own session and its own
+copy of the graph. A cycle closes at the tracer, so it is still a cycle when its middle is unrolled.
+
+**Wrong guess.** We held that garbage could never be relayed, since a relay can deny an honest kernel's hold. That is so
+for the route by which the trace went *forwards*. But liveness flows backwards, from holders. If the tracer's object is
+held by D, and D's by C, then D can already kill the tracer's object by dropping it, so it gains nothing by forging C's
+answer. The forward members now only find the seeds, and each export is explained by a member that was reached through
+its home. On a ring that asks every kernel twice. The simulator no longer spreads retirements.
+
+A relay that cannot pass a question on now says so. Otherwise each batch would wait 5 s for every kernel that is down.
+
+## Cycles of any size
+
+A cycle was kept if it had over 262,144 objects in one kernel. A scenario showed a second limit that no page stated:
+500 objects with 2.5 million references between them overran the tracer's count of facts, and were kept too.
+
+| Option | Verdict |
+|---|---|
+| Double the limit until the trace fits | A member can invent facts without end, so it could fill the tracer's memory. And a large *live* structure would be loaded whole each time that its head was let go |
+| Fold each object with one holder into that holder | Constant memory for rings and trees, but not for a doubly linked list. It only moves the limit |
+| Keep the graph in tables on disk | Bounded memory, but every node goes through the log and to three copies, and each use of any object must look itself up there |
+| Mark what local roots reach, then describe all the rest | Built |
+
+The first three were worked through on paper. The marks are a bit for each object, and need no barrier: a missed node is
+just described. A stale mark could acquit a suspect wrongly, but not the one made by the last release, since any trace
+that may acquit that one began marking after it.
+
+That leaves how much to take from a peer. The tracer takes twice the most that it has ever had to say itself, which no
+liar can raise past its own store. A peer with more to say suspects the objects that the trace came in by, so the job
+moves to the kernel with the largest part.
+
+Garbage and promises now have a tracer each, since reading a hub's every object must not use up a promise's 60 s.
+
+A ring of a million, in the simulator: collected about 135 simulated seconds after it was let go, most of them rests
+after the two smaller traces. The whole trace took 3.5 million facts and raised the process's peak by about 250 MiB.
+Judging it was one step of 89 ms, against 22 ms at the old limit (one run, on a busy machine).
+
 ## Left as it is
 
-A garbage cycle with more than 262,144 objects in one kernel is never collected, nor is one on which no kernel
-can reach all the others. Judging a graph is one step, so a
-trace near that limit pauses the kernel. The figures are in [performance](../docs/performance.md).
+Judging a graph is one step, and a whole trace holds its graph in memory. A live structure of many objects has as many
+suspects, and the slow round through them can keep other garbage waiting for hours. A member that answers each question
+just in time, and always has more to say, can hold up a tracer for as long. The collector's other figures are in
+[performance](../docs/performance.md).

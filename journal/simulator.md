@@ -61,7 +61,7 @@ simulator's own mistakes, such as taking every failure of a resumed call for a t
 | A mass drop filled the stream ahead of other calls | A bystander waited 85 ms of a 213 ms job that dropped 500,000 references | Jobs rest 4 µs for each drop that joins a long outbox; the wait is now under a tenth of the job |
 | A disk is rolled back unnoticed, and its peer begins a new incarnation before they meet. The old disk told its vat *did not run* of a call that had run | 1 seed in 5,000 | A hello hands back the mark of a pair that has ended, so the old disk is fenced |
 | A small garbage cycle that pointed into 300,000 live objects was never collected, because the trace spent its limit on those | A scenario written for lines that no seed reached | A suspect that is tried alone explores nearest first, and large maps last |
-| A cycle of promises through two kernels that have retired each other is never found | 1 seed in 2,000 | It was first called a limit, and the simulator changed to part a retired kernel from everyone. The independent check objected that the contract promises otherwise, and that a long cut does the same. Such a trace is now relayed along the cycle's own links. Garbage cycles keep the limit, since a relay could lie an object dead |
+| A cycle of promises through two kernels that have retired each other is never found | 1 seed in 2,000 | It was first called a limit, and the simulator changed to part a retired kernel from everyone. The independent check objected that the contract promises otherwise, and that a long cut does the same. Such a trace is now relayed along the cycle's own links, [for garbage too](cycles.md#one-kernel-several-routes) |
 | The first version of that relaying let a kernel join a trace late, so that it seemed to have answered for objects that it was never asked about, and their cycle leaked | 2 seeds in 3,000, before it was committed | Only a trace for promises takes a kernel on late |
 | The fix for unrolling ended it, but each mention still made a new relay. Promises that hold each other were copied along every path between them | Seed 99,523 of the first full run grew to 128 GB, and 2 more in 100,000 never settled. Fifteen promises on five kernels are enough | A peer gives each promise an alias, and a known alias is the same promise. The simulator now stops at a seed that runs away, and names it |
 | A kernel that held only a handoff's pin or an answer for a peer never dialled it, so never learned that it had ended, and held them for ever | 5 seeds in 100,000 | Those count as a reason to dial |
@@ -69,8 +69,8 @@ simulator's own mistakes, such as taking every failure of a resumed call for a t
 For the unrolling, three simpler fixes were rejected on paper. Sending a promise back to its decider by its own number
 cures rings of two, but not of three. A limit on depth lets `p = [q1, q2]` double at each step until then. An index of
 origins at every kernel would let a liar register its own relay under an honest promise's name. The aliases are a
-compromise on that last point. They are exact for chains of one relay, and merge longer ones by origin, since nothing
-less bounded the number of copies. The fifteen promises then cost 155,000 entries, which is much, but ends.
+compromise on that last point. Long chains of nested promises merge by origin, since
+[nothing less](unproven-claims.md#a-promise-by-two-chains) bounds the number of copies. The fifteen promises then cost 155,000 entries, which is much, but ends.
 
 Two more came from reading the kernel while teaching the simulator's lying member to speak. Any member could tell any
 vat that any one-way send had failed; a call now carries a signed receipt. And each incarnation that a member invented

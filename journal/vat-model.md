@@ -77,7 +77,7 @@ from about 219,000 fuel to 232,000, a suspended call from 12 bytes to 17, and th
 **A replay that swaps two steps.** Replay compared only the kind of each step, so two calls made in a `HashMap`'s
 order could get each other's results. Each step's target and arguments now go into a digest, which the resumed call
 must reach again. Handles are numbered afresh in every crank, so a reference counts by the order in which it came to
-the call. What a closure captures cannot be hashed, so the macros also refuse `HashMap` and `HashSet`.
+the call. The macros also refuse `HashMap` and `HashSet`.
 
 **Old code losing new fields.** It lost them when it overwrote a map entry unread, moved a struct, or read through a
 tagged enum. In a list it could even give one item another's. Overwriting was easy: read first. A move cannot be
@@ -92,6 +92,19 @@ followed, since old code's struct has nowhere to carry the fields.
 
 This needed the kernel to say that a call is on old code. Until then the SDK treated every resumed call as old, but a
 field that current code has given up looks just like one that old code has not met, and would have trapped too.
+
+**What a closure captures.** A value that differs on replay does no harm until two steps have seen different ones, and
+an `update` closure was the one step that could see it unrecorded. A closure has no bytes to hash, but `#[methods]` can
+read its text. It adds each local variable or field that the closure names to the digest, if that is data, and leaves
+out parameters that cannot change. The other direction was a `Cell` that the closure set, which a replay left unset;
+closures must now be `Sync`. A closure in a free helper function is still not compared.
+
+**A rename without its attribute.** A renamed map or optional field read as empty. A stored record cannot show that,
+since a rename looks just like one field removed and another added, and maps are stored under a hash. Tracing types
+through serde would compile every `Deserialize` again, so the macros list the names instead, using serde's own parser
+for its attributes. Each deploy and upgrade saves the list in a hidden map entry of the root, and an upgrade that loses
+one name and gains another in the same place is refused. Doing both on purpose now takes two upgrades. With the change
+above it added 10 KB to the escrow's 318 and 6 KB to the ledger's 244. A crank makes no more calls to the host.
 
 **A repeated settlement ID.** The escrow compared a 64-bit checksum of accounts and amounts, so the same ID with
 another ledger was answered "committed". Numbering ledgers in a map was written first, and dropped: a key keeps its

@@ -333,7 +333,7 @@ fn messages_for_an_ended_incarnation_are_reported_and_kept_as_dead_letters() {
 }
 
 #[test]
-fn a_kernel_that_only_holds_something_for_a_peer_learns_that_the_peer_has_ended() {
+fn a_kernel_that_only_holds_something_for_a_peer_soon_learns_that_the_peer_has_ended() {
     let (mut world, [a, b, c]) = World::of(1);
     let (object, c_root) = (world.share_object(a, b), world.introduce(c, b));
     world.cut(a.kernel, c.kernel);
@@ -345,7 +345,7 @@ fn a_kernel_that_only_holds_something_for_a_peer_learns_that_the_peer_has_ended(
     world.wipe(c.kernel);
     world.heal();
     world.start(c.kernel);
-    world.run_for_ms(120_000);
+    world.run_for_ms(10_000);
 
     assert_eq!(world.rows(b.kernel).in_flight, 0);
     world.assert_all_is_collected();
