@@ -37,7 +37,7 @@ pub(crate) fn stored_meta(storage: &mut dyn Storage) -> Result<Meta, BootError> 
 
 fn decode_meta(bytes: &[u8]) -> Result<Meta, BootError> {
     match postcard::take_from_bytes(bytes) {
-        Ok((FORMAT, _)) => postcard::from_bytes(bytes).map_err(|_| BootError::Malformed),
+        Ok((1..=FORMAT, _)) => postcard::from_bytes(bytes).map_err(|_| BootError::Malformed),
         Ok((other, _)) => Err(BootError::Format(other)),
         Err(_) => Err(BootError::Malformed),
     }
@@ -74,6 +74,7 @@ impl Recovery {
     pub fn boot(self, roster: &[KernelId]) -> Result<Kernel, BootError> {
         let Self { mut db, log, vm, limits, boot, mut secrets, meta } = self;
         let mut meta = meta?;
+        meta.format = FORMAT;
         meta.rows.resize(Tables::COUNT, 0);
         for (table, rows) in db.all().into_iter().zip(&meta.rows) {
             *table.rows_mut() = *rows;

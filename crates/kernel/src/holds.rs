@@ -7,7 +7,8 @@
 
 use crate::{
     Kernel,
-    state::{Holds, Kind, Object, ObjectId, Promise, PromiseId, PromiseState, Slot},
+    schedule::ROW_NS,
+    state::{Holds, Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId},
     vats::Vats,
 };
 
@@ -88,6 +89,27 @@ impl Kernel {
         slots.iter().for_each(|slot| self.release(*slot, by));
     }
 
+    /// A vat's record or map entry has gone from holding `old` to holding `new`. The cost is that of the difference.
+    pub(crate) fn exchange_holds(&mut self, vat: VatId, is_root: bool, old: &[Slot], new: &[Slot]) {
+        let head = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+        let (old, new) = (&old[head..], &new[head..]);
+        let tail = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
+        let (old, new) = (&old[..old.len() - tail], &new[..new.len() - tail]);
+        self.hold_all(new, By::object(is_root));
+        if old.len() <= self.limits.slice_rows {
+            return self.release_all(old, By::object(is_root));
+        }
+        // Each release may read a row from disk. These holds pass to objects that nothing holds, to be collected in turn.
+        for slots in old.chunks(self.limits.slice_rows.div_ceil(4)) {
+            let state = Message { body: Default::default(), slots: slots.into() };
+            let local = Local { vat, class: 0, root: is_root, has_maps: false, maps_hold: false, state };
+            let id = self.new_object(Kind::Local(local));
+            self.released.pop();
+            self.db.released.create(id.into(), ());
+            self.scheduler.spend_rows(2);
+        }
+    }
+
     /// Looks at what was released. Past the step's allowance the rest is stored, to be looked at in later slices.
     pub(crate) fn collect_released(&mut self, allowance: &mut usize) {
         while let Some(slot) = self.released.pop() {
@@ -102,12 +124,17 @@ impl Kernel {
     }
 
     pub(crate) fn collect_stored(&mut self) -> bool {
-        let slots = self.db.released.keys(&Slot::FIRST, self.limits.slice_rows, |_| true);
-        self.scheduler.spend_rows(slots.len());
+        let slots = self.db.released.keys(&Slot::FIRST, self.step_rows(), |_| true);
+        let until_ns = self.scheduler.spent_ns + self.step_rows() as u64 * ROW_NS;
         for slot in &slots {
             self.db.released.remove(slot);
+            self.released.push(*slot);
+            self.scheduler.spend_rows(1);
+            self.finish_step();
+            if self.scheduler.spent_ns > until_ns {
+                break;
+            }
         }
-        self.released.extend(slots.iter().rev());
         !slots.is_empty()
     }
 
@@ -153,6 +180,7 @@ impl Kernel {
         }
         let object = self.db.objects.remove(&id).expect("it was just examined");
         self.counters.objects_collected += 1;
+        self.scheduler.spend_rows(2);
         self.dismantle(id, object.kind);
     }
 }

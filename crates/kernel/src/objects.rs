@@ -86,7 +86,7 @@ impl Kernel {
     pub(crate) fn dismantle(&mut self, id: ObjectId, kind: Kind) {
         match kind {
             Kind::Local(local) => {
-                self.release_all(&local.state.slots, By::object(local.root));
+                self.exchange_holds(local.vat, local.root, &local.state.slots, &[]);
                 if local.has_maps && self.clear_maps(id, local.root, 8) {
                     self.add_job(Work::Maps { owner: id, rooted: local.root });
                 }
@@ -108,12 +108,17 @@ impl Kernel {
         }
     }
 
-    /// Deletes up to `limit` of an owner's map entries. Returns whether there may be more.
+    /// Deletes up to `limit` of an owner's map entries, or fewer that hold much. Returns whether there may be more.
     pub(crate) fn clear_maps(&mut self, owner: ObjectId, rooted: bool, limit: usize) -> bool {
         let keys = self.db.maps.keys(&first_map_key(owner), limit, |key| key.0 == owner);
         self.scheduler.spend_rows(keys.len() + 1);
+        let mut holds = 0;
         for key in &keys {
+            if holds > self.limits.slice_rows {
+                return true;
+            }
             let value = self.db.maps.remove(key).expect("it was just listed");
+            holds += value.slots.len();
             self.release_all(&value.slots, By::object(rooted));
             self.release_all(key_slot(key).as_slice(), By::object(rooted));
         }

@@ -93,6 +93,7 @@ impl Kernel {
         self.scheduler.spend_rows(2 * timers.len());
         let fired = !timers.is_empty();
         for timer in timers {
+            self.vats.last_queued = None;
             match timer {
                 Timer::Wake(call) => self.wake_call(call, true),
                 Timer::Overdue(promise) => {
@@ -107,6 +108,7 @@ impl Kernel {
                     keys.iter().for_each(|key| drop(self.db.outcomes.remove(key)));
                 }
             }
+            self.pay_for_queued();
         }
         fired
     }

@@ -258,7 +258,7 @@ impl Kernel {
         }
     }
 
-    /// Ends the step of a peer or client. If that gave a vat a task, the same source pays for running two.
+    /// Ends the step of a peer, client or timer. If that gave a vat a task, the same source pays for running two.
     pub(crate) fn pay_for_queued(&mut self) {
         self.finish_step();
         if let Some(id) = self.vats.last_queued.take()

@@ -128,12 +128,11 @@ impl Kernel {
                 Change::Created { revoked: true, .. } | Change::Revoked => revoked.push(id),
                 Change::Created { state, .. } | Change::Written { state, .. } => {
                     let local = self.local_mut(id);
-                    let by = By::object(local.root);
+                    let (vat, is_root) = (local.vat, local.root);
                     let changed_slots = (local.state.slots != state.slots).then(|| state.slots.clone());
                     let old = std::mem::replace(&mut local.state, state);
                     if let Some(slots) = changed_slots {
-                        self.hold_all(&slots, by);
-                        self.release_all(&old.slots, by);
+                        self.exchange_holds(vat, is_root, &old.slots, &slots);
                     }
                 }
                 _ => {}
@@ -145,26 +144,26 @@ impl Kernel {
     fn write_map_entry(&mut self, key: MapKey, value: Option<Message>, first_new_id: u64) {
         let (owner, key_slot) = (key.0, key_slot(&key));
         let Kind::Local(local) = &self.object(owner).kind else { unreachable!("the host checked it") };
-        let (by, flags) = (By::object(local.root), (local.has_maps, local.maps_hold));
+        let (vat, is_root, flags) = (local.vat, local.root, (local.has_maps, local.maps_hold));
+        let slots = value.as_ref().map(|value| value.slots.clone());
         let old = if let Some(value) = value {
             let needed = (true, flags.1 || key_slot.is_some() || !value.slots.is_empty());
             if flags != needed {
                 let local = self.local_mut(owner);
                 (local.has_maps, local.maps_hold) = needed;
             }
-            self.hold_all(&value.slots, by);
-            self.hold_all(key_slot.as_slice(), by);
             if owner.0 >= first_new_id {
-                return self.db.maps.create(key, value);
+                self.db.maps.create(key, value);
+                None
+            } else {
+                self.db.maps.put(key, value)
             }
-            self.db.maps.put(key, value)
         } else {
             self.db.maps.remove(&key)
         };
-        if let Some(old) = old {
-            self.release_all(&old.slots, by);
-            self.release_all(key_slot.as_slice(), by);
-        }
+        let (old_key, new_key) = (key_slot.filter(|_| old.is_some()), key_slot.filter(|_| slots.is_some()));
+        self.exchange_holds(vat, is_root, old_key.as_slice(), new_key.as_slice());
+        self.exchange_holds(vat, is_root, &old.unwrap_or_default().slots, &slots.unwrap_or_default());
     }
 
     fn act(&mut self, act: Act) {

@@ -136,8 +136,6 @@ pub(crate) struct Peers {
     roster: BTreeSet<KernelId>,
     /// Peers that have said, since boot, that this incarnation has ended.
     pub superseded_by: BTreeSet<KernelId>,
-    /// Drops since boot that joined a long queue on a working link.
-    pub crowding_drops: u64,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,
     changed: Vec<PairId>,

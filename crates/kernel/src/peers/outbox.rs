@@ -46,6 +46,10 @@ impl Kernel {
         if pair.tail.len() >= CHUNK_BYTES {
             self.close_chunk(id);
         }
+        if self.peers[id].link.is_some() {
+            let is_drop = matches!(entry, Entry::Drop { .. });
+            self.scheduler.pacers.sent(id, number, is_drop, self.clock.now.steady_us);
+        }
         self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
         self.scheduler.spent_ns += 100 + bytes / 4;
         number
@@ -165,6 +169,7 @@ impl Kernel {
             if pair.heard.replace(ack).is_none() {
                 self.peers.to_trim.push(id);
             }
+            self.scheduler.pacers.acknowledged(id, ack.received, self.clock.now.steady_us);
             self.peers.trim_at.get_or_insert(self.clock.now.steady_us + TRIM_DELAY_US);
         }
         Ok(())

@@ -19,9 +19,6 @@ use crate::{
     state::{Claim, ExportRow, Import, Kind, ObjectId, PairId},
 };
 
-/// Calls that wait behind more entries than this notice the delay.
-const CROWDED_ENTRIES: u64 = 4096;
-
 impl Kernel {
     /// Our own object with that name, and the branch that made it.
     pub(crate) fn own_object(&mut self, name: Export) -> Option<(ObjectId, u32)> {
@@ -168,10 +165,7 @@ impl Kernel {
             self.counters.drops_sent += 1;
             let number =
                 self.send(pair, &Entry::Drop { object: export, seen: self.peers[pair].row.received });
-            let pair = &mut self.peers[pair];
-            pair.checks.last_drop = (number, export.number);
-            let is_crowded = pair.link.is_some() && pair.outbox().entries > CROWDED_ENTRIES;
-            self.peers.crowding_drops += u64::from(is_crowded);
+            self.peers[pair].checks.last_drop = (number, export.number);
         }
     }
 

@@ -6,6 +6,7 @@
 //! Time is first shared between [`Class`]es, and only then between the sources of each. Otherwise 300 peers with
 //! backlogs would leave 1% for the three sources of an unrelated settlement.
 
+mod pacing;
 #[cfg(test)]
 mod tests;
 
@@ -29,8 +30,6 @@ const STEP_NS: u64 = 300;
 pub(crate) const ROW_NS: u64 = 400;
 /// How many cached rows are swept for each microsecond of other work.
 const SWEPT_PER_US: u64 = 16;
-/// Several times what a peer needs to take a drop.
-const REST_PER_DROP_US: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
 pub(crate) enum Source {
@@ -136,8 +135,7 @@ pub(crate) struct Scheduler {
     has_prompt_work: bool,
     /// `spent_ns` when the cache last had its chance to be swept.
     swept_at_ns: u64,
-    /// When jobs and collection may go on. A mass drop rests, so that it never fills a stream ahead of calls.
-    sweeping_at_us: u64,
+    pub pacers: pacing::Pacers,
 }
 
 impl Scheduler {
@@ -251,9 +249,16 @@ impl Kernel {
     fn wake_sources(&mut self) {
         self.wake_rested_vats();
         let now = self.clock.now.steady_us;
-        let may_sweep = self.scheduler.sweeping_at_us <= now && !self.jobs_must_wait();
+        let (timers_us, sweeping_us) = (self.timers_at(), self.sweeping_at());
+        let may_sweep = sweeping_us.is_some_and(|due| due <= now);
+        if self.next_timer_us().is_none_or(|due| due > now) {
+            self.scheduler.pacers.timers.rest();
+        }
+        if self.db.released.is_empty() && self.db.jobs.is_empty() {
+            self.scheduler.pacers.sweeping.rest();
+        }
         for (source, ready) in [
-            (Source::Timers, self.next_timer_us().is_some_and(|due| due <= now)),
+            (Source::Timers, timers_us.is_some_and(|due| due <= now)),
             (Source::Released, !self.db.released.is_empty() && may_sweep),
             (Source::Jobs, !self.db.jobs.is_empty() && may_sweep),
             (Source::Cycles, self.next_trace_us().is_some_and(|due| due <= now)),
@@ -264,23 +269,29 @@ impl Kernel {
         }
     }
 
+    fn timers_at(&self) -> Option<u64> {
+        self.next_timer_us().map(|due| due.max(self.scheduler.pacers.timers.held_until_us()))
+    }
+
+    /// When collection and jobs may go on, if they have work.
+    fn sweeping_at(&self) -> Option<u64> {
+        let has_work = !self.db.jobs.is_empty() || !self.db.released.is_empty();
+        (has_work && !self.jobs_must_wait()).then(|| self.scheduler.pacers.sweeping.held_until_us())
+    }
+
     fn take_turn(&mut self, source: Source) {
         let start = self.scheduler.spent_ns;
         let debt = self.scheduler.accounts[&source].debt_ns;
         let (mut more, mut steps) = (true, 0);
+        self.scheduler.pacers.running = Some(source);
         while more && debt + (self.scheduler.spent_ns - start) < TURN_NS {
-            let drops = self.peers.crowding_drops;
-            more = self.step(source);
+            let held_until_us = self.scheduler.pacers.of(source).map_or(0, |pacer| pacer.held_until_us());
+            more = held_until_us <= self.clock.now.steady_us && self.step(source);
             steps += u32::from(more);
             self.finish_step();
-            if matches!(source, Source::Released | Source::Jobs) && self.peers.crowding_drops > drops {
-                let rest_us = (self.peers.crowding_drops - drops) * REST_PER_DROP_US;
-                self.scheduler.sweeping_at_us =
-                    self.scheduler.sweeping_at_us.max(self.clock.now.steady_us) + rest_us;
-                more = false;
-            }
             self.scheduler.spent_ns += STEP_NS;
         }
+        self.scheduler.pacers.running = None;
         let (waiting_entries, inbound_entries) = match source {
             Source::Peer(pair) => (self.peers[pair].waiting_entries(), self.peers[pair].inbound_entries()),
             Source::Vat(vat) => (self.vats[vat].queue().entries, 0),
@@ -310,13 +321,8 @@ impl Kernel {
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
         let upkeep = [self.sweep_is_due().then_some(now), self.idle_cut_at(), self.peers.trim_at];
-        let sweeping = !(self.db.jobs.is_empty() && self.db.released.is_empty() || self.jobs_must_wait());
-        let ready = if self.scheduler.is_idle() {
-            sweeping.then_some(self.scheduler.sweeping_at_us)
-        } else {
-            Some(now)
-        };
-        let work = [ready, self.next_timer_us(), self.next_trace_us(), self.vats.next_rested_us()];
+        let ready = if self.scheduler.is_idle() { self.sweeping_at() } else { Some(now) };
+        let work = [ready, self.timers_at(), self.next_trace_us(), self.vats.next_rested_us()];
         let can_work = self.is_running() && !self.is_stalled();
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()
     }

@@ -26,7 +26,8 @@ use vatkeep_wire::{Export, KernelId, Question, Token};
 use crate::admin::Action;
 
 /// The version of this layout and of the types in [`rows`].
-pub(crate) const FORMAT: u32 = 1;
+/// It only adds to the one before, which therefore reads as it is.
+pub(crate) const FORMAT: u32 = 2;
 pub(crate) const META_KEY: &[u8] = &[0];
 
 /// An owner, the number of one of its maps, the key's object or zero, and the key's bytes.

@@ -1,0 +1,76 @@
+//! What a kernel sets off by itself all at once goes a little at a time, and still all of it goes.
+
+use crate::*;
+
+/// The most entries that kernel 0 has had waiting for kernel 1 by the time that `done` holds.
+fn longest_outbox(world: &mut World, mut done: impl FnMut(&mut World) -> bool) -> u64 {
+    let mut longest = 0;
+    for _ in 0..30_000 {
+        world.run_for_ms(1);
+        longest = longest.max(world.peer(0, 1).unwrap().outbox_entries);
+        if done(world) {
+            return longest;
+        }
+    }
+    panic!("the flood did not end");
+}
+
+#[test]
+fn deadlines_that_all_fall_at_once_do_not_fill_the_link_ahead_of_other_calls() {
+    let (mut world, [a, b]) = World::of(1);
+    let (root, keep) = (world.introduce(b, a), world.keeping());
+    let last = world.crank(a, move |vat| {
+        let (root, deadline) = (vat.get(root), vat.in_s(100));
+        let (promises, resolvers): (Vec<_>, Vec<_>) = (0..5000).map(|_| vat.open(Some(deadline))).unzip();
+        let holder = vat.create(&resolvers);
+        vat.keep(holder);
+        vat.notify(root, "take", &promises, keep);
+        promises[4999].id()
+    });
+    world.run_for_ms(99_000);
+    world.crank(b, move |vat| {
+        let last = vat.get(last);
+        vat.follow(last)
+    });
+
+    let longest = longest_outbox(&mut world, |world| world.status(1).unwrap().rows.open_promises == 0);
+
+    assert!((1..2500).contains(&longest), "{longest} entries waited");
+}
+
+#[test]
+fn a_record_that_lets_go_of_thousands_of_references_keeps_the_rest_and_frees_those_through_a_crash() {
+    for crash_after_ms in [0, 2, 10] {
+        let (mut world, [a, b]) = World::of(crash_after_ms);
+        let root = world.introduce(a, b);
+        let gather = world.script(|vat| {
+            let refs = vat.args.clone();
+            let holder = vat.create(&refs);
+            vat.keep(refs[0]);
+            Finish::with(holder)
+        });
+        let (holder, first) = world.crank(b, move |vat| {
+            let (root, objects) = (vat.get(root), Vec::from_iter((0..3000).map(|_| vat.create(&[]))));
+            let holder = vat.call(root, "gather", &objects, gather);
+            (vat.keep(holder), objects[0].id())
+        });
+        world.run_until_settled();
+        let before = world.peer(0, 1).unwrap().imports;
+
+        let thin = world.script(|vat| {
+            let held = vat.held_by(vat.this);
+            vat.hold(vat.this, &[&held[..10], &held[2990..]].concat());
+            Finish::Return(Answer::Value(vec![]))
+        });
+        let call = world.send(b, holder, "thin", &[], thin);
+        world.run_until(60_000, |world| world.outcome(call).is_some());
+        world.run_for_ms(crash_after_ms);
+        world.lose_power_and_recover(a.kernel);
+        world.run_until_settled();
+
+        assert_eq!(world.peer(0, 1).unwrap().imports, before - 2980);
+        assert_eq!(ping(&mut world, a, first), FULFILLED);
+        world.assert_tables_agree();
+        world.assert_all_is_collected();
+    }
+}
