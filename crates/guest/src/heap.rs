@@ -118,6 +118,8 @@ mod wasm {
 
     // SAFETY: `Heap` hands out aligned blocks that do not overlap. No method is re-entered while it has the heap.
     unsafe impl GlobalAlloc for Allocator {
+        // Inlined, these two make a module an eighth larger and hardly faster.
+        #[inline(never)]
         unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
             // SAFETY: see above.
             let heap = unsafe { &mut *self.0.get() };
@@ -127,6 +129,7 @@ mod wasm {
             }
         }
 
+        #[inline(never)]
         unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
             // SAFETY: the caller passes a block of ours, with its layout.
             unsafe { (*self.0.get()).give(block as usize, layout.size()) }

@@ -26,8 +26,7 @@ impl<'a> Args<'a> {
 
     #[inline(always)]
     pub(crate) fn read(args: Value<'a>, from_message: bool) -> Result<Self> {
-        let (left, body) = cbor::open_list(args.body)
-            .map_err(|error| Error::bad_arguments(format!("arguments: {error}")))?;
+        let (left, body) = cbor::open_list(args.body).map_err(not_a_list)?;
         Ok(Self { body, refs: args.refs, left, from_message })
     }
 
@@ -47,6 +46,12 @@ impl<'a> Args<'a> {
     pub fn finish(mut self) -> Result<()> {
         if cbor::has_next(&mut self.body, &mut self.left) { Err(too_many()) } else { Ok(()) }
     }
+}
+
+#[cold]
+#[inline(never)]
+fn not_a_list(error: cbor::Error) -> Error {
+    Error::bad_arguments(format!("arguments: {error}"))
 }
 
 #[cold]

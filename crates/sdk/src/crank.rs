@@ -68,6 +68,7 @@ pub(crate) fn enter<R>(
             }
         }
     }
+    #[allow(clippy::useless_transmute, reason = "only in WebAssembly, where the host has no lifetime")]
     // SAFETY: this changes only the lifetime, and the pointer is gone before the borrow ends.
     let host = unsafe { mem::transmute::<NonNull<AnyHost<'_>>, NonNull<AnyHost<'static>>>(host.into()) };
     with(|crank| {

@@ -35,6 +35,8 @@ impl Error {
         Self::from_origin(Origin::Program, message.into())
     }
 
+    #[cold]
+    #[inline(never)]
     fn from_origin(origin: Origin, message: String) -> Self {
         Self(Box::new(Inner { origin, message, data: Bytes::new() }))
     }
@@ -43,6 +45,8 @@ impl Error {
         Self::from_origin(Origin::Arguments, message)
     }
 
+    #[cold]
+    #[inline(never)]
     pub(crate) fn bad_result(error: cbor::Error) -> Self {
         Self::from_origin(Origin::Result, format!("the result has the wrong type: {error}"))
     }

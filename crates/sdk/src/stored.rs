@@ -87,6 +87,7 @@ const VERSION_TAG: [u8; 2] = [0xd9, 0x76];
 
 /// For old code. Also returns where fields were passed over.
 #[cold]
+#[inline(never)]
 fn decode<T: Data>(record: Value<'_>) -> (T, Vec<usize>) {
     let mut decoder = Decoder::new(record.body);
     match decoder.read(record.refs) {
@@ -96,6 +97,7 @@ fn decode<T: Data>(record: Value<'_>) -> (T, Vec<usize>) {
 }
 
 #[cold]
+#[inline(never)]
 fn unreadable(name: &str, error: &cbor::Error) -> ! {
     panic!("a stored `{name}` cannot be read ({error}); a changed type needs a `version` and a `from`")
 }
@@ -118,6 +120,8 @@ pub(crate) fn is_old_code() -> bool {
 }
 
 /// `None` for a record of an earlier version, which newer code cannot have written. A later one traps.
+#[cold]
+#[inline(never)]
 fn original<T: Stored>(record: Value<'_>) -> Option<Original> {
     let (version, record) = split_version(record);
     if version > T::VERSION {
@@ -144,6 +148,7 @@ pub(crate) fn store<T: Stored>(state: &T, replaces: Option<Value<'_>>) -> ValueB
 }
 
 #[cold]
+#[inline(never)]
 fn keep_new_fields(record: ValueBuf, original: Option<Original>) -> ValueBuf {
     crank::with(|crank| {
         let moves = &mut crank.moves.borrow_mut();

@@ -221,3 +221,32 @@ impl ModuleArity for NoModule {
     fn control_stack_height(&self) -> u32 { 0 }
     fn label_block(&self, _: u32) -> Option<(wasmparser::BlockType, FrameKind)> { None }
 }
+
+#[cfg(test)]
+mod tests {
+    use wasmparser::{Parser, Payload};
+
+    use super::*;
+
+    #[test]
+    fn stores_near_one_local_share_a_mark_through_branches_and_loops() {
+        let module = wat::parse_str(
+            r#"(module (memory 1) (func (export "vatkeep_crank_v1") (param i32)
+                (i32.store (local.get 0) (i32.const 1))
+                (if (local.get 0) (then (i32.store offset=8 (local.get 0) (i32.const 1))))
+                (loop (i32.store (i32.add (local.get 0) (i32.const 100)) (i32.const 1)) (br 0))))"#,
+        )
+        .unwrap();
+        let rewritten =
+            crate::rewrite::instrument(&module, crate::check::check(&module).unwrap().as_ref()).unwrap();
+        let body = Parser::new(0).parse_all(&rewritten).find_map(|payload| match payload {
+            Ok(Payload::CodeSectionEntry(body)) => Some(body),
+            _ => None,
+        });
+        let operators = body.unwrap().get_operators_reader().unwrap().into_iter();
+        assert_eq!(
+            operators.filter(|operator| matches!(operator, Ok(Operator::I32Store8 { .. }))).count(),
+            1
+        );
+    }
+}

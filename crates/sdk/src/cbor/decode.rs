@@ -34,6 +34,8 @@ impl<'de> Decoder<'de> {
         Self { rest: body, depth, skipped: Vec::new(), at_key: 0 }
     }
 
+    #[cold]
+    #[inline(never)]
     pub fn read<T: DeserializeOwned>(&mut self, refs: &[Handle]) -> Result<T, Error> {
         reading(refs, || T::deserialize(self))
     }
@@ -89,7 +91,6 @@ impl<'de> Decoder<'de> {
     }
 
     /// The number in the next head, whatever its major type.
-    #[inline(always)]
     fn number(&mut self) -> Result<u64, Error> {
         match self.rest {
             [first, rest @ ..] if first & !SIMPLE < 24 => {
@@ -100,7 +101,6 @@ impl<'de> Decoder<'de> {
         }
     }
 
-    #[inline(never)]
     fn long_number(&mut self) -> Result<u64, Error> {
         Ok(match self.chunk::<1>()?[0] & !SIMPLE {
             24 => self.chunk::<1>()?[0].into(),
@@ -175,7 +175,7 @@ impl<'de> Decoder<'de> {
     }
 
     /// Opens an option.
-    #[inline]
+    #[inline(never)]
     fn some(&mut self) -> bool {
         self.eat(SOME) || !self.eat(NULL)
     }
@@ -214,7 +214,7 @@ impl<'de> Decoder<'de> {
     }
 
     /// Moves to the next item of an open list or map.
-    #[inline]
+    #[inline(never)]
     pub(super) fn has_next(&mut self, left: &mut Option<usize>) -> bool {
         has_next(&mut self.rest, left)
     }
@@ -388,11 +388,13 @@ struct Items<'a, 'de> {
 }
 
 #[cold]
+#[inline(never)]
 fn in_item(index: usize, error: Error) -> Error {
     Error::new(format_args!("item {index}: {error}"))
 }
 
 #[cold]
+#[inline(never)]
 fn in_field(key: &[u8], error: Error) -> Error {
     match Decoder::new(key).text() {
         Ok(name) => Error::new(format_args!("`{name}`: {error}")),
@@ -419,7 +421,6 @@ impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
 impl<'de> de::MapAccess<'de> for Items<'_, 'de> {
     type Error = Error;
 
-    #[inline]
     fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>, Error> {
         if !self.decoder.has_next(&mut self.left) {
             return Ok(None);
@@ -428,7 +429,6 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de> {
         seed.deserialize(&mut *self.decoder).map(Some)
     }
 
-    #[inline]
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
         seed.deserialize(&mut *self.decoder).map_err(|error| in_field(self.key, error))
     }

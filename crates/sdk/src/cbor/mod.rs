@@ -71,6 +71,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
 }
 
 /// For what never leaves the vat. It keeps `Some(())` and `Some(None)` apart from `None`, as JSON cannot.
+#[inline(never)]
 pub(crate) fn encode_exactly<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
     Encoder::exact().finish(value)
 }

@@ -1,3 +1,4 @@
+mod cost;
 mod faults;
 mod lost_disks;
 mod settling;

@@ -1,0 +1,37 @@
+use std::{cell::Cell, rc::Rc};
+
+use vatkeep_sdk::abi::{CodeId, Delivery, End, Host, Vm};
+
+use super::*;
+
+/// Adds up cranks and fuel.
+struct Counted(Sandbox, Rc<Cell<(u32, u64)>>);
+
+impl Vm for Counted {
+    fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
+        self.0.load(code, module)
+    }
+
+    fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        let (end, used) = self.0.run(code, fuel, delivery, host);
+        self.1.update(|(cranks, fuel)| (cranks + 1, fuel + used));
+        (end, used)
+    }
+}
+
+#[test]
+fn a_swap_is_nine_cranks_and_under_120_000_fuel() {
+    let (compiler, counts) = (Compiler::new(None).unwrap(), Rc::new(Cell::default()));
+    let shared = counts.clone();
+    let world =
+        World::new().with_vm(move || Box::new(Counted(Sandbox::new(compiler.clone()), shared.clone())));
+    let market = Market::built(&world);
+    for id in ["introduces the escrow", "is counted"] {
+        counts.take();
+        assert_eq!(market.settle(id, 300).wait().unwrap().outcome, Outcome::Committed);
+        world.run();
+    }
+    let (cranks, fuel) = counts.get();
+    assert_eq!(cranks, 9);
+    assert!(fuel < 120_000, "{fuel}");
+}
