@@ -18,7 +18,10 @@ use crate::{Address, Connection, Trust, connection::Health};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a failed search stands for later requests.
 const SEARCH_GAP: Duration = Duration::from_millis(20);
-const PROBE_GAP: Duration = Duration::from_millis(50);
+const PROBE_GAP: Duration = Duration::from_millis(25);
+/// Copies that all say no are asked again for this long. Requests then go as soon as one is elected, and in order,
+/// rather than each after its own back-off.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(1);
 /// Addresses learned from redirects are added up to this many in all.
 const MAX_ADDRESSES: usize = 16;
 
@@ -89,9 +92,10 @@ impl Leader {
         unheard.retain(|address| Some(address) != except);
         unheard.iter().for_each(|address| start(&mut dials, address.clone(), Duration::ZERO));
 
-        let deadline = Instant::now() + CONNECT_TIMEOUT;
+        let began = Instant::now();
+        let (deadline, has_copies) = (began + CONNECT_TIMEOUT, unheard.len() > 1);
         let mut failure = Error::refused(Code::Unavailable, "no copy of the kernel answered in time");
-        while !unheard.is_empty() {
+        while !unheard.is_empty() || (has_copies && failure.retry && began.elapsed() < ELECTION_PATIENCE) {
             let Ok(Some(Ok((address, opened)))) = timeout_at(deadline, dials.join_next()).await else {
                 break;
             };
@@ -104,7 +108,6 @@ impl Leader {
                 unheard.push(leader.clone());
                 start(&mut dials, leader, Duration::ZERO);
             }
-            // While a silent copy is waited for, one of those that said no may be elected.
             start(&mut dials, address, PROBE_GAP);
         }
         Err(failure)

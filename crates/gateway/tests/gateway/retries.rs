@@ -119,6 +119,22 @@ async fn a_client_leaves_a_frozen_leader_once_another_copy_serves() {
 }
 
 #[tokio::test]
+async fn a_single_try_outlasts_an_election() {
+    let listeners =
+        [TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+    let client = Client::new(&listeners.each_ref().map(|listener| listener.local_addr().unwrap().into()));
+    let search = tokio::spawn(async move { client.connection().await.map(drop) });
+    for listener in &listeners {
+        drop(listener.accept().await);
+    }
+    let elected = Stage::new();
+    let (mut near, _) = listeners[0].accept().await.unwrap();
+    let mut far = TcpStream::connect(elected.address).await.unwrap();
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    assert_eq!(search.await.unwrap(), Ok(()));
+}
+
+#[tokio::test]
 async fn a_slow_call_on_a_live_leader_is_not_sent_again() {
     let mut stage = Stage::new();
     let call = start_call(stage.client());
