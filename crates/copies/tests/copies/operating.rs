@@ -99,6 +99,27 @@ fn a_record_that_takes_seconds_to_reach_the_followers_causes_no_election() {
 }
 
 #[test]
+fn a_voter_that_takes_longer_than_a_timeout_to_save_each_vote_still_elects_a_leader() {
+    let mut world = World::with_seed(14);
+    let (leader, followers) = (world.leader(), world.followers());
+    world.power_off(leader);
+    for _ in 0..3 {
+        let term = followers.map(|copy| world.status(copy).term).into_iter().max().unwrap();
+        let is_behind = |world: &World, copy: u64| world.status(copy).term <= term;
+        world.run_until("one stood", |world| followers.iter().any(|&copy| !is_behind(world, copy)));
+        let voter = followers.into_iter().find(|&copy| is_behind(&world, copy)).unwrap();
+        world.machine(voter).paused = true;
+        world.run_ms(1500);
+        world.machine(voter).paused = false;
+        world.run_ms(20);
+        if world.leader() != 0 {
+            return;
+        }
+    }
+    panic!("every candidate gave up before its vote came");
+}
+
+#[test]
 fn a_slow_disk_a_flapping_follower_and_false_alarms_cause_no_election() {
     let mut world = World::with_seed(2);
     let (leader, [flapping, slow], term) = (world.leader(), world.followers(), world.status(1).term);
