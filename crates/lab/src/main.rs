@@ -30,7 +30,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let done = |()| ExitCode::SUCCESS;
-    let result = match Command::parse() {
+    let command = Command::parse();
+    if matches!(command, Command::Drill(_) | Command::Bench(_)) {
+        // The clients, proxies and probes would suffer there just as kernels do.
+        vatkeep_node::avoid_interrupted_core();
+    }
+    let result = match command {
         Command::Drill(args) => vatkeep_drill::run(args),
         Command::Check(args) => vatkeep_drill::check(args),
         Command::Sim(args) => vatkeep_sim::run(args).map(done),

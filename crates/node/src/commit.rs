@@ -14,7 +14,7 @@ use vatkeep_wire::record::is_cut;
 /// A batch ends after this long even if there is more to run or the log is busy, or after the second if all that it
 /// served are in long queues.
 const LONGEST_BATCH_US: u64 = 1000;
-const LONGEST_BULK_BATCH_US: u64 = 3000;
+const LONGEST_BULK_BATCH_US: u64 = 2000;
 /// Each batch costs a kernel tens of microseconds, which one that has a backlog to clear cannot pay at any rate.
 const SHORTEST_BUSY_BATCH_US: u64 = 400;
 

@@ -72,10 +72,13 @@ impl EventLoop {
             } else {
                 self.wait(timer.as_mut()).await;
             }
-            if self.guarded(Self::take_inputs)? {
-                let_others_run().await;
+            for step in [Self::take_inputs, Self::turn] {
+                // Clients first: what goes to peers along with a reply is mostly receipts and drops.
+                if self.guarded(step)? {
+                    let_others_run().await;
+                }
+                self.running.iter_mut().for_each(Running::flush);
             }
-            self.guarded(Self::turn)?;
         }
         sleep(LAST_REPLIES).await;
         Ok(())

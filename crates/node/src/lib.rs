@@ -7,6 +7,7 @@ mod carrier;
 mod commit;
 mod config;
 pub mod connect;
+mod cores;
 mod dir;
 mod event_loop;
 mod figures;
@@ -27,6 +28,7 @@ mod tls;
 
 pub use backup::{backup_stopped, restore};
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};
+pub use cores::avoid_interrupted_core;
 pub use dir::{Dir, DirLock};
 pub use key::{Key, ParseKeyError, PublicKey, random};
 pub use process::{run, run_on};

@@ -40,6 +40,7 @@ pub fn run(dir: &Dir) -> Result<()> {
 pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
     let _only_process = dir.lock()?;
     raise_file_limit();
+    crate::avoid_interrupted_core();
     give_back_memory_in_background();
     let side = Builder::new_multi_thread()
         .worker_threads(1)

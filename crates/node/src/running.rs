@@ -214,9 +214,13 @@ impl Running {
                 }
             }
         }
-        self.sockets.flush(self.engine.is_ready());
         lock(&self.shared.figures).links = self.engine.counters();
         has_replied
+    }
+
+    /// Writes what `act` has queued for peers.
+    pub fn flush(&mut self) {
+        self.sockets.flush(self.engine.is_ready());
     }
 }
 

@@ -8,7 +8,7 @@ set -u
 lab=target/release/vatkeep-lab here=$(dirname "$0") what=$1
 shift
 export TRACE=/dev/shm/vatkeep-trace
-mkdir -p $TRACE
+rm -rf $TRACE && mkdir $TRACE
 case $what in
 build) patch -p1 <"$here/trace.patch" && cargo build --quiet --release -p vatkeep-lab ;;
 main)

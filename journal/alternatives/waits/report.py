@@ -52,9 +52,10 @@ for kernel in sys.argv[4:]:
             lap[kind] += (t - (last or t)) * (kind != "z")
             last = t
         if kind == "c":
+            value, core = divmod(value, 256)
             cpu, last_cpu = value - (last_cpu or value), value
             total["CPU"] += cpu
-            long += [(lap.total(), at, f"<{lap.most_common(1)[0][0]}>", cpu)] * (lap.total() > 2000)
+            long += [(lap.total(), at, f"<{lap.most_common(1)[0][0]}@{core}>", cpu)] * (lap.total() > 2000)
             lap.clear()
     span = end_s - start_s
     shares = (f"{kind}={us / span / 1e4:.0f}" for kind, us in total.most_common(11))
