@@ -149,6 +149,12 @@ impl Kernel {
         self.log.sweep.is_some() || self.log.backing.loaded_bytes.get() > 2 * self.limits.checkpoint_bytes
     }
 
+    /// The cache is filling fast, or another checkpoint is already on its way.
+    pub(crate) fn sweep_is_late(&self) -> bool {
+        self.log.backing.loaded_bytes.get() > self.limits.checkpoint_bytes / 2
+            || !self.log.uncovered.is_empty()
+    }
+
     /// Sweeps about `rows` cached rows. It keeps pace with the work that fills the cache, so it is not scheduled.
     pub(crate) fn sweep_cache(&mut self, rows: usize) {
         let (first, mut from) = self.log.sweep.take().unwrap_or_default();

@@ -29,7 +29,9 @@ pub fn avoid_interrupted_core() {}
 fn interrupted_core(table: &str) -> Option<usize> {
     let mut lines = table.lines();
     let mut cores: Vec<(u64, &str)> = lines.next()?.split_whitespace().map(|name| (0, name)).collect();
-    for (_, counts) in lines.filter_map(|line| line.split_once(':')).filter(|(name, _)| name.trim().parse::<u32>().is_ok()) {
+    for (_, counts) in
+        lines.filter_map(|line| line.split_once(':')).filter(|(name, _)| name.trim().parse::<u32>().is_ok())
+    {
         for ((total, _), count) in cores.iter_mut().zip(counts.split_whitespace()) {
             *total += count.parse::<u64>().ok()?;
         }
@@ -44,7 +46,11 @@ mod tests {
 
     #[test]
     fn a_core_is_avoided_only_if_it_takes_most_interrupts_from_devices() {
-        let table = |disk| format!("   CPU0 CPU2 CPU5\n 24: 10 20 0 IO-APIC ttyS0\n 36: {disk} PCI-MSIX-0000:00:02.0 req.0\nLOC: 9000 0 0 Local timer\nERR: 0\n");
+        let table = |disk| {
+            format!(
+                "   CPU0 CPU2 CPU5\n 24: 10 20 0 IO-APIC ttyS0\n 36: {disk} PCI-MSIX-0000:00:02.0 req.0\nLOC: 9000 0 0 Local timer\nERR: 0\n"
+            )
+        };
         assert_eq!(interrupted_core(&table("0 0 500")), Some(5));
         assert_eq!(interrupted_core(&table("400 400 500")), None);
         assert_eq!(interrupted_core(""), None);

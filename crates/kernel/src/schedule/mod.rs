@@ -28,8 +28,10 @@ const CAUGHT_UP_ENTRIES: u64 = 1024;
 const STEP_NS: u64 = 300;
 /// What it costs a job to handle one row.
 pub(crate) const ROW_NS: u64 = 400;
-/// How many cached rows are swept for each microsecond of other work.
-const SWEPT_PER_US: u64 = 16;
+/// How many cached rows are swept for each microsecond of other work. Hurried, a sweep takes half of the thread, and a
+/// kernel that was half busy falls behind until it ends.
+const SWEPT_PER_US_HURRIED: u64 = 16;
+const SWEPT_PER_US: u64 = 1;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
 pub(crate) enum Source {
@@ -222,9 +224,8 @@ impl Kernel {
         let spent_ns = self.scheduler.spent_ns;
         let last_us = (spent_ns - std::mem::replace(&mut self.scheduler.swept_at_ns, spent_ns)) / 1000;
         if self.sweep_is_due() {
-            self.sweep_cache(
-                budget_us.max(last_us).saturating_mul(SWEPT_PER_US).clamp(1024, 1 << 20) as usize
-            );
+            let per_us = if self.sweep_is_late() { SWEPT_PER_US_HURRIED } else { SWEPT_PER_US };
+            self.sweep_cache(budget_us.max(last_us).saturating_mul(per_us).clamp(64, 1 << 20) as usize);
         }
         if !self.is_running() || self.is_stalled() {
             return self.sweep_is_due();
