@@ -12,6 +12,8 @@ use crate::{
 };
 
 const CHUNK_BYTES: usize = 32 << 10;
+/// How much a batch may ask the peer for, however narrow its window.
+const LEAST_LOAN_BYTES: usize = 4 << 10;
 /// How long a trim waits for a record to ride in. Nothing depends on it, so it is not worth a sync of its own.
 const TRIM_DELAY_US: u64 = 20_000;
 /// Bytes allowed for each entry of a short outbox.
@@ -121,7 +123,7 @@ impl Kernel {
         self.peers.live(peer).map_or(0, |id| self.peers[id].last_urgent)
     }
 
-    /// The next entries for this connection: about `room_bytes`, or one larger entry. Call it straight after `seal`.
+    /// The next entries for this connection: about `room_bytes`, or more if none fits. Call it straight after `seal`.
     pub fn outgoing(&mut self, peer: KernelId, room_bytes: usize) -> Option<Batch> {
         let id = self.peers.live(peer)?;
         let link = self.peers[id].link.as_mut()?;
@@ -134,6 +136,10 @@ impl Kernel {
             let entries = skip_entries(&chunk.entries, link.next - link.next_chunk);
             if entries.len() > room_bytes && !parts.is_empty() {
                 break;
+            }
+            if entries.len() - skip_entries(entries, 1).len() > room_bytes {
+                // It must wait for credit anyway, and a narrow window would otherwise pass one entry a round trip.
+                room_bytes = room_bytes.max(LEAST_LOAN_BYTES);
             }
             let (mut rest, end) = (entries, link.next_chunk + u64::from(chunk.count));
             if entries.len() <= room_bytes {

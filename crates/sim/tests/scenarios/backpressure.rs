@@ -152,3 +152,19 @@ fn a_vat_that_keeps_running_out_of_fuel_does_not_hold_up_others_on_its_link() {
     world.run_until_settled();
     assert_eq!(world.outcome(spins[199]), rejected(Code::OutOfFuel, Effect::DidNotRun));
 }
+
+#[test]
+fn a_window_of_a_few_entries_still_passes_dozens_in_each_round_trip() {
+    let mut setup = Setup { latency_us: 100_000, ..Setup::default() };
+    (setup.engine.links.base_window_bytes, setup.engine.links.max_window_bytes) = (200, 200);
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let object = world.share_object(b, a);
+
+    world.crank(a, move |vat| {
+        let object = vat.get(object);
+        (0..1000).for_each(|_| _ = vat.notify(object, "pay", &[], Task::Nothing));
+    });
+    world.run_for_ms(50 * 200);
+
+    assert_eq!(world.deliveries(object).len(), 1000);
+}
