@@ -311,6 +311,8 @@ impl Storm {
         let kept = rows.imports + rows.exports - 2 * self.items * self.peers.len() as u64;
 
         let down = self.take_down();
+        // Otherwise a peer's other copies would hold an election while the first was being wiped.
+        self.peers.clone().for_each(|peer| self.rig.kill(peer));
         for slot in self.peers.clone().flat_map(|peer| self.rig.slots(peer)) {
             self.rig.network.wipe(slot)?;
             self.rig.network.new_incarnation(slot)?;

@@ -114,6 +114,10 @@ impl Core {
         core
     }
 
+    pub(crate) fn leads(&self) -> bool {
+        self.running.as_ref().is_some_and(Running::leads)
+    }
+
     pub fn wake_at(&self) -> u64 {
         self.wake_at
     }

@@ -171,7 +171,7 @@ impl Running {
         self.stalled_ticks >= HUNG_TICKS
     }
 
-    fn leads(&self) -> bool {
+    pub fn leads(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }
 

@@ -3,6 +3,7 @@
 //! No thread owns the core. Whoever has something for it (a connection, a finished sync, an idle kernel) takes the
 //! lock and queues the outputs before letting go, which keeps them in order and costs no hop between threads. Sockets
 //! are written after that. A busy kernel takes no lock and writes no socket: it leaves its records in an inbox.
+//! A follower with a quick disk syncs on the thread that read the entries.
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -12,13 +13,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Tenure, spawn};
 
-use crate::{Config, Core, Lane, Output, Status};
+use crate::{Config, Core, Job, Lane, Output, Status};
 
 /// While the kernel has traffic, each piece of a checkpoint is followed by a rest this many times as long as it took.
 const REST_PER_PIECE: u32 = 3;
+/// A sync that takes longer is left to the sync thread next time, so that messages are read meanwhile.
+const QUICK_SYNC: Duration = Duration::from_millis(5);
 
 /// A copy's way out. None of these may wait for a socket or a disk: heartbeats would wait too.
 pub trait Post: Send + Sync {
@@ -28,9 +31,12 @@ pub trait Post: Send + Sync {
     fn flush(&self, to: u64);
     /// For the operator's log.
     fn note(&self, text: String);
+    /// Called within [`Copies::receive`], it runs `job` on that thread once no more messages are waiting. Called from
+    /// elsewhere, it wakes a spare thread, which runs `job` and takes over the reading if the first is stuck.
+    fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>);
 }
 
-/// Dropping it waits for the disk work in progress.
+/// Dropping it waits for its own threads' disk work.
 pub struct Copies {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
@@ -54,6 +60,8 @@ struct State {
     /// `None` once stopped, so that a tenure that is still held keeps no file open.
     core: Option<Core>,
     last_sync_time: Duration,
+    /// Since when the next sync has been the reader's to make.
+    reader_syncs_since: Option<Instant>,
 }
 
 /// What the kernel has asked for and the core has yet to see. It is emptied only under the core's lock.
@@ -76,7 +84,7 @@ impl Copies {
     ) -> Self {
         let began = Instant::now();
         let core = Some(Core::new(disk, options, config, RandomState::new().hash_one(0), 0));
-        let state = Mutex::new(State { core, last_sync_time: Duration::ZERO });
+        let state = Mutex::new(State { core, last_sync_time: Duration::ZERO, reader_syncs_since: None });
         let shared =
             Arc::new(Shared { state, inbox: Mutex::default(), threads: OnceLock::new(), events, post });
         let [for_sync, for_checkpoints, for_clock] = [(); 3].map(|()| shared.clone());
@@ -92,7 +100,16 @@ impl Copies {
 
     /// It may wait for the disk.
     pub fn receive(&self, bytes: &[u8]) {
-        self.shared.with(|core| core.receive(bytes));
+        let mut state = self.shared.state.lock();
+        let is_free = state.reader_syncs_since.is_none() && state.last_sync_time <= QUICK_SYNC;
+        let Some(core) = &mut state.core else { return };
+        core.receive(bytes);
+        if is_free && !core.leads() && core.has_job(Lane::Sync) {
+            state.reader_syncs_since = Some(Instant::now());
+            let shared = self.shared.clone();
+            self.shared.post.run_by_reader(Box::new(move || shared.sync_as_reader()));
+        }
+        self.shared.release(state);
     }
 
     /// See [`Core::arriving`].
@@ -139,16 +156,21 @@ impl Shared {
     /// Returns `None` once the core has stopped.
     fn with<T>(self: &Arc<Self>, step: impl FnOnce(&mut Core) -> T) -> Option<T> {
         let mut state = self.state.lock();
-        let sync_time = state.last_sync_time;
-        let core = state.core.as_mut()?;
-        let value = step(core);
-        let addressed = self.pass_on(core, sync_time);
-        let has_job = [Lane::Sync, Lane::Maintain].map(|lane| core.has_job(lane));
+        let value = step(state.core.as_mut()?);
+        self.release(state);
+        Some(value)
+    }
+
+    /// Follows every step of the core.
+    fn release(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        let State { core: Some(core), last_sync_time, reader_syncs_since } = &mut *state else { return };
+        let addressed = self.pass_on(core, *last_sync_time);
+        let has_job =
+            [core.has_job(Lane::Sync) && reader_syncs_since.is_none(), core.has_job(Lane::Maintain)];
         drop(state);
         addressed.into_iter().for_each(|copy| self.post.flush(copy));
         let Threads { sync, maintain, .. } = self.threads.wait();
         [sync, maintain].into_iter().zip(has_job).filter(|it| it.1).for_each(|it| it.0.unpark());
-        Some(value)
     }
 
     /// Returns the copies for which messages were queued.
@@ -209,12 +231,31 @@ impl Shared {
                 continue;
             };
             self.change_inbox(|inbox| inbox.is_syncing = true);
-            let began = Instant::now();
-            let done = job.run();
-            self.inbox.lock().is_syncing = false;
-            self.state.lock().last_sync_time = began.elapsed();
-            self.with(|core| core.finish(done));
+            self.run_sync(job, |_| self.inbox.lock().is_syncing = false);
         }
+    }
+
+    fn sync_as_reader(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        match state.core.as_mut().and_then(|core| core.take_job(Lane::Sync)) {
+            Some(job) => {
+                drop(state);
+                self.run_sync(job, |state| state.reader_syncs_since = None);
+            }
+            None => state.reader_syncs_since = None,
+        }
+    }
+
+    fn run_sync(self: &Arc<Self>, job: Job, on_return: impl FnOnce(&mut State)) {
+        let began = Instant::now();
+        let (done, time) = (job.run(), began.elapsed());
+        let mut state = self.state.lock();
+        state.last_sync_time = time;
+        on_return(&mut state);
+        if let Some(core) = &mut state.core {
+            core.finish(done);
+        }
+        self.release(state);
     }
 
     fn maintain(self: Arc<Self>) {
@@ -239,6 +280,9 @@ impl Shared {
             Duration::from_micros(core.wake_at())
         };
         while let Some(wake_at) = self.with(tick) {
+            if self.state.lock().reader_syncs_since.is_some_and(|since| since.elapsed() > QUICK_SYNC) {
+                self.post.run_by_reader(Box::new(|| {}));
+            }
             thread::park_timeout(wake_at.saturating_sub(began.elapsed()));
         }
     }

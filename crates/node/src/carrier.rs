@@ -13,9 +13,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
 use tokio::{
     io::AsyncReadExt,
+    net::TcpListener,
     runtime::{Builder, Handle, Runtime},
     sync::mpsc,
     task::AbortHandle,
@@ -25,7 +25,7 @@ use vatkeep_copies::Copies;
 
 use crate::{
     CopyMember, PublicKey,
-    connect::{Connection, Connector, Stream, accept_forever, listen},
+    connect::{Connection, Connector, Stream, accept_forever},
     outlets::{MODULE, RAFT},
     pipe::Pipe,
     shared::{Shared, lock},
@@ -52,7 +52,6 @@ struct Ends {
     home: Handle,
 }
 
-/// A thread of its own, because a copy may wait for its disk as it takes a message.
 pub(crate) struct Carrier {
     ends: Ends,
     accepting: AbortHandle,
@@ -60,12 +59,20 @@ pub(crate) struct Carrier {
 }
 
 impl Carrier {
-    pub fn start(shared: Arc<Shared>, config: &crate::Copies, copies: Arc<Copies>) -> Result<Self> {
+    /// A copy may wait for its disk as it takes a message, so it has threads of its own. One does all the work. A task
+    /// that it spawns runs next, on the same thread, and the second wakes only for a task that comes from outside.
+    pub fn threads() -> io::Result<Runtime> {
+        Builder::new_multi_thread().worker_threads(2).thread_name("copies").enable_all().build()
+    }
+
+    pub fn start(
+        shared: Arc<Shared>,
+        config: &crate::Copies,
+        copies: Arc<Copies>,
+        runtime: Runtime,
+        listener: TcpListener,
+    ) -> Self {
         let _side = shared.side.enter();
-        let listener = listen(config.listen)
-            .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
-        let runtime =
-            Builder::new_multi_thread().worker_threads(1).thread_name("copies").enable_all().build()?;
         let ends = Ends {
             shared: shared.clone(),
             copies,
@@ -87,7 +94,7 @@ impl Carrier {
         });
         let carrier = Self { ends, accepting: accepting.abort_handle(), runtime: Some(runtime) };
         carrier.set_members(&config.members);
-        Ok(carrier)
+        carrier
     }
 
     pub fn set_members(&self, members: &[CopyMember]) {

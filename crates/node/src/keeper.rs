@@ -11,6 +11,7 @@ use vatkeep_store::{Disk, Events, Options, Solo};
 
 use crate::{
     carrier::Carrier,
+    connect::listen,
     mailbox::Input,
     outlets::Outlets,
     shared::{Shared, lock},
@@ -25,6 +26,7 @@ pub(crate) enum Keeper {
 struct Post {
     outlets: Outlets,
     side: Handle,
+    readers: Handle,
 }
 
 impl vatkeep_copies::Post for Post {
@@ -39,6 +41,10 @@ impl vatkeep_copies::Post for Post {
     /// The log may be a file on a busy disk, where one write can take longer than an election timeout.
     fn note(&self, text: String) {
         self.side.spawn(async move { tracing::info!("{text}") });
+    }
+
+    fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
+        self.readers.spawn(async { job() });
     }
 }
 
@@ -62,10 +68,21 @@ impl Keeper {
             trusted: was_alone,
             ..vatkeep_copies::Config::new(config.this, numbers)
         };
-        let post = Arc::new(Post { outlets: shared.outlets.clone(), side: shared.side.clone() });
+        let _side = shared.side.enter();
+        let listener = listen(config.listen)
+            .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
+        let threads = Carrier::threads()?;
+        let post = Arc::new(Post {
+            outlets: shared.outlets.clone(),
+            side: shared.side.clone(),
+            readers: threads.handle().clone(),
+        });
         let copies = Arc::new(Copies::start(disk, Options::default(), settings, events, post));
         lock(&shared.figures).copies = Arc::downgrade(&copies);
-        Ok(Self::WithCopies { carrier: Carrier::start(shared.clone(), &config, copies.clone())?, copies })
+        Ok(Self::WithCopies {
+            carrier: Carrier::start(shared.clone(), &config, copies.clone(), threads, listener),
+            copies,
+        })
     }
 
     pub fn copies(&self) -> Option<&Copies> {

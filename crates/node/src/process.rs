@@ -1,5 +1,5 @@
 //! Starting and stopping. A process has five threads: the kernel's (cranks, peers' sockets and the gateway), the side
-//! thread (handshakes and signals), the store's two and the allocator's. Copies add two more. Compiling and backups
+//! thread (handshakes and signals), the store's two and the allocator's. Copies add three more. Compiling and backups
 //! borrow another while they run.
 
 use std::{

@@ -103,20 +103,23 @@ fn a_voter_that_takes_longer_than_a_timeout_to_save_each_vote_still_elects_a_lea
     let mut world = World::with_seed(14);
     let (leader, followers) = (world.leader(), world.followers());
     world.power_off(leader);
-    for _ in 0..3 {
-        let term = followers.map(|copy| world.status(copy).term).into_iter().max().unwrap();
-        let is_behind = |world: &World, copy: u64| world.status(copy).term <= term;
-        world.run_until("one stood", |world| followers.iter().any(|&copy| !is_behind(world, copy)));
-        let voter = followers.into_iter().find(|&copy| is_behind(&world, copy)).unwrap();
-        world.machine(voter).paused = true;
-        world.run_ms(1500);
-        world.machine(voter).paused = false;
-        world.run_ms(20);
-        if world.leader() != 0 {
-            return;
+    let lagging = |world: &World| {
+        let [first, second] = followers.map(|copy| world.status(copy).term);
+        (first != second).then(|| followers[usize::from(first > second)])
+    };
+    let mut rounds = 0;
+    while world.leader() == 0 {
+        world.run_until("one stood or led", |world| world.leader() != 0 || lagging(world).is_some());
+        if let Some(voter) = lagging(&world) {
+            rounds += 1;
+            assert!(rounds <= 3, "every candidate gives up before its vote comes");
+            world.machine(voter).paused = true;
+            world.run_ms(1500);
+            world.machine(voter).paused = false;
+            world.run_ms(2);
         }
     }
-    panic!("every candidate gave up before its vote came");
+    world.confirm_more();
 }
 
 #[test]

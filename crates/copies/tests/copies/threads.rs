@@ -9,6 +9,7 @@ use crate::world::{Kernel, numbered};
 enum Mail {
     Message(u64, Bytes),
     Event(u64, Event),
+    Job(Box<dyn FnOnce() + Send>),
 }
 
 struct Postbox(mpsc::Sender<Mail>);
@@ -21,6 +22,10 @@ impl Post for Postbox {
     fn flush(&self, _: u64) {}
 
     fn note(&self, _: String) {}
+
+    fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
+        _ = self.0.send(Mail::Job(job));
+    }
 }
 
 #[test]
@@ -53,6 +58,7 @@ fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
                 return assert_eq!(Kernel::boot(0, &tenure.store).unwrap().history, [7; 100]);
             }
             Mail::Event(copy, Event::Durable { ticket, .. }) if ticket == last_ticket => stopped = Some(copy),
+            Mail::Job(job) => job(),
             Mail::Event(..) => {}
         }
         if let Some(leader) = stopped

@@ -130,6 +130,16 @@ fn a_wiped_disk_breaks_invariants_unless_the_workload_allows_for_it() {
 }
 
 #[test]
+fn three_disks_that_suddenly_stall_cause_no_election() {
+    let (dir, stall) = (TempDir::new().unwrap(), "copy = \"all\", sync_ms = 2000, for_s = 0.5");
+    assert_sound(&drill_in(dir.path(), &workload("copies = 3", &fault(1.0, "slow_disk", 0, stall))));
+    for copy in 1..=3 {
+        let log = fs::read_to_string(dir.path().join(format!("kernels/k0-{copy}/kernel.log"))).unwrap();
+        assert_eq!(log.matches("leading in term").count(), usize::from(copy == 1), "{log}");
+    }
+}
+
+#[test]
 fn three_copies_lose_nothing_with_a_disk_or_a_leader() {
     let faults = [
         fault(0.2, "backup", 1, "copy = \"all\""),
