@@ -7,7 +7,7 @@ use vatkeep_abi::{Code, Effect, Rejection};
 use crate::{
     Kernel,
     holds::By,
-    state::{Decider, Holds, Kind, MapKey, Object, ObjectId, Slot, Standing, Tail, Task, Work},
+    state::{Decider, Holds, Kind, MapKey, Object, ObjectId, Scope, Slot, Standing, Tail, Task, Work},
 };
 
 /// The error for a call to a reference that broke with `code`.
@@ -24,7 +24,7 @@ pub(crate) fn broken(code: Code) -> Rejection {
 
 /// The least key of an owner's maps.
 pub(crate) fn first_map_key(owner: ObjectId) -> MapKey {
-    (owner, 0, ObjectId(0), Tail::new())
+    (owner, 0, ObjectId(0), Tail::default())
 }
 
 /// The object in a map key, if it has one.
@@ -110,7 +110,11 @@ impl Kernel {
 
     /// Deletes up to `limit` of an owner's map entries, or fewer that hold much. Returns whether there may be more.
     pub(crate) fn clear_maps(&mut self, owner: ObjectId, rooted: bool, limit: usize) -> bool {
-        let keys = self.db.maps.keys(&first_map_key(owner), limit, |key| key.0 == owner);
+        let mut keys = Vec::new();
+        self.db.maps.scan_within(Scope::Owner, &first_map_key(owner), |key, _| {
+            keys.push(key.clone());
+            keys.len() < limit
+        });
         self.scheduler.spend_rows(keys.len() + 1);
         let mut holds = 0;
         for key in &keys {

@@ -15,7 +15,9 @@ use crate::{
     Kernel, clipped,
     objects::key_slot,
     route::{Way, undeliverable},
-    state::{Call, Kind, Load, MapKey, Message, ObjectId, Outcome, PromiseId, ReplyTo, Report, Slot, Tail},
+    state::{
+        Call, Kind, Load, MapKey, Message, ObjectId, Outcome, PromiseId, ReplyTo, Report, Scope, Slot, Tail,
+    },
 };
 
 /// What any host call counts for against the crank's bytes, which so bound its number of calls too.
@@ -86,8 +88,8 @@ impl Crank<'_> {
         let drafted =
             drafted.inspect(|_| skipped += 1).find(|(_, value)| value.is_some()).map(|(key, _)| key);
         let mut next = drafted.cloned();
-        self.kernel.db.maps.scan(from, |key, _| {
-            if !in_map(key) || drafted.is_some_and(|drafted| drafted <= key) {
+        self.kernel.db.maps.scan_within(Scope::Family, from, |key, _| {
+            if drafted.is_some_and(|drafted| drafted <= key) {
                 return false;
             }
             let hidden = (!inclusive && key == from) || self.draft.maps.contains_key(key);

@@ -72,7 +72,9 @@ impl<K: Key, R> Cache<K, R> {
 
     #[inline]
     fn hash(&self, key: &K) -> NonZeroU32 {
-        NonZeroU32::new(self.hasher.hash_one(key) as u32).unwrap_or(NonZeroU32::MIN)
+        // The index finds a place by the low bits, and tells its neighbours apart by the high ones.
+        let hash = self.hasher.hash_one(key) as u32 ^ u32::from(key.sibling()) << 29;
+        NonZeroU32::new(hash).unwrap_or(NonZeroU32::MIN)
     }
 
     #[inline]
@@ -90,6 +92,11 @@ impl<K: Key, R> Cache<K, R> {
     #[inline]
     pub fn row(&self, place: Place) -> &R {
         &self.at(place).expect("the place is taken").1
+    }
+
+    #[inline]
+    pub fn key(&self, place: Place) -> &K {
+        &self.at(place).expect("the place is taken").0
     }
 
     #[inline]
@@ -175,11 +182,13 @@ impl<K: Key, R> Cache<K, R> {
         (range.start as u32..range.end.min(self.places()) as u32).map(Place)
     }
 
-    /// Gives back the memory of free places if nearly all are free, or if `eager` and half are. Every row moves.
-    pub fn compact_if_sparse(&mut self, eager: bool) {
-        if self.len() * if eager { 2 } else { 64 } >= self.places() || self.places() <= 256 {
-            return;
-        }
+    /// Whether nearly all places are free, or if `eager`, half.
+    pub fn is_sparse(&self, eager: bool) -> bool {
+        self.len() * if eager { 2 } else { 64 } < self.places() && self.places() > 256
+    }
+
+    /// Gives back the memory of free places. Every row moves.
+    pub fn compact(&mut self) {
         let old = std::mem::replace(self, Self::new(self.hasher.clone(), self.serial_shift));
         for (key, row) in old.blocks.into_iter().flat_map(|block| *block).flatten() {
             self.insert(key, row);

@@ -128,8 +128,8 @@ impl<K: Key> Graves<K> {
                 self.plots.remove(place);
             }
         }
-        if end >= places && self.changed.is_empty() {
-            self.plots.compact_if_sparse(all);
+        if end >= places && self.changed.is_empty() && self.plots.is_sparse(all) {
+            self.plots.compact();
         }
         places
     }

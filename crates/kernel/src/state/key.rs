@@ -2,7 +2,6 @@
 
 use std::hash::Hash;
 
-use smallvec::SmallVec;
 use vatkeep_wire::{Export, KernelId, Question, Tag, Token};
 
 pub(crate) trait Key: Clone + Ord + Hash + 'static {
@@ -21,18 +20,11 @@ pub(crate) trait Key: Clone + Ord + Hash + 'static {
     fn with_serial(&self, _: u64) -> Self {
         self.clone()
     }
-}
 
-/// Bytes of any length. They can only end a key.
-pub(crate) type Tail = SmallVec<[u8; 24]>;
-
-impl Key for Tail {
-    fn write(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(self);
-    }
-
-    fn read(bytes: &mut &[u8]) -> Option<Self> {
-        Some(Self::from_slice(std::mem::take(bytes)))
+    /// Keys that differ only in this number, which is below 8, hash alike, and so share cache lines in an index.
+    #[inline]
+    fn sibling(&self) -> u8 {
+        0
     }
 }
 
@@ -138,6 +130,11 @@ macro_rules! tuple_key {
                 let mut key = self.clone();
                 key.$last = self.$last.with_serial(serial);
                 key
+            }
+
+            #[inline]
+            fn sibling(&self) -> u8 {
+                self.$last.sibling()
             }
         }
     };

@@ -10,16 +10,20 @@ mod rows;
 mod scan;
 mod small;
 mod table;
+mod tail;
 #[cfg(test)]
 mod tests;
+mod unsorted;
 
 use std::rc::Rc;
 
 pub(crate) use ids::*;
-pub(crate) use key::{Key, Tail, key_via};
+pub(crate) use key::{Key, key_via};
 pub(crate) use rows::*;
 pub(crate) use small::Body;
 pub(crate) use table::{AnyTable, Backing, Table};
+pub(crate) use tail::Tail;
+pub(crate) use unsorted::Scope;
 use vatkeep_abi::CodeId;
 use vatkeep_wire::{Export, KernelId, Question, Token};
 
@@ -47,7 +51,8 @@ macro_rules! tables {
             pub const COUNT: usize = [$($tag),+].len();
 
             pub fn new(backing: &Rc<Backing>) -> Self {
-                Self { $($name: Table::new($tag, $ordered, backing),)+ }
+                let tables = Self { $($name: Table::new($tag, $ordered, backing),)+ };
+                Self { maps: tables.maps.in_families(|key| (key.0.0, key.1)), ..tables }
             }
 
             /// In the order of their tags, from 1.

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Key,
+    Key, Scope,
     table::{Frozen, Row, Table, decode, write_key},
 };
 
@@ -14,19 +14,29 @@ const INDEX_SWEEPS: u8 = 8;
 
 impl<K: Key, V: Row> Table<K, V> {
     /// Shows `visit` each row from `from` on, until it returns false.
-    pub fn scan(&mut self, from: &K, mut visit: impl FnMut(&K, &V) -> bool) {
+    pub fn scan(&mut self, from: &K, visit: impl FnMut(&K, &V) -> bool) {
+        self.scan_within(Scope::Table, from, visit);
+    }
+
+    /// The same, up to the end of the scope.
+    pub fn scan_within(&mut self, scope: Scope, from: &K, mut visit: impl FnMut(&K, &V) -> bool) {
         if self.is_empty() {
             return;
         }
         self.build_index();
+        self.sort_new_rows(scope, Some(from));
         let (gap_start, start) = match self.gap.take() {
             Some((gap_start, gap_end)) if gap_start <= *from && *from <= gap_end => (gap_start, gap_end),
             _ => (from.clone(), from.clone()),
         };
         let mut first = None;
         self.merge(&start, |key, value| {
-            first.get_or_insert_with(|| key.clone());
-            visit(key, value)
+            // Rows beyond the scope may be missed, so the gap must end before them.
+            let is_within = self.unsorted.as_ref().is_none_or(|unsorted| unsorted.reaches(scope, from, key));
+            if is_within {
+                first.get_or_insert_with(|| key.clone());
+            }
+            is_within && visit(key, value)
         });
         self.gap = Some((gap_start, first.unwrap_or(start)));
     }
@@ -93,6 +103,16 @@ impl<K: Key, V: Row> Table<K, V> {
             row.indexed.then(|| key.clone())
         });
         self.index = Some(keys.collect());
+    }
+
+    pub(super) fn sort_new_rows(&mut self, scope: Scope, from: Option<&K>) {
+        let (Some(unsorted), Some(index)) = (&mut self.unsorted, &mut self.index) else { return };
+        let keys = unsorted.take(scope, from).filter_map(|place| {
+            let (key, row) = self.cache.at_mut(place)?;
+            (!std::mem::replace(&mut row.indexed, true)).then(|| key.clone())
+        });
+        // Building a tree from sorted keys is several times quicker than adding them to one.
+        if index.is_empty() { *index = keys.collect() } else { index.extend(keys) }
     }
 
     fn merge(&self, start: &K, mut visit: impl FnMut(&K, &V) -> bool) {

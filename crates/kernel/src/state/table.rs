@@ -15,9 +15,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_wire::record::{self, Change};
 
 use super::{
-    Key,
+    Key, Scope,
     cache::{Cache, Place},
     graves::{Grave, Graves},
+    unsorted::Unsorted,
 };
 use crate::Storage;
 
@@ -111,8 +112,10 @@ pub(crate) struct Table<K, V> {
     cached_rows: u64,
     /// The last key that the storage was found to lack, until a row is created.
     absent: Option<K>,
-    /// Every live row that the storage may lack. Built on the first scan and, unless `ordered`, dropped when idle.
+    /// Every live row that the storage may lack, but for those that are `unsorted`. Unless the table is `ordered`, it is
+    /// built on the first scan and dropped when idle.
     pub(super) index: Option<BTreeSet<K>>,
+    pub(super) unsorted: Option<Unsorted<K>>,
     ordered: bool,
     /// How many more sweeps the index outlasts, unless there is another scan.
     pub(super) index_lease: u8,
@@ -137,11 +140,17 @@ impl<K: Key, V: Row> Table<K, V> {
             cached_rows: 0,
             absent: None,
             index: ordered.then(BTreeSet::new),
+            unsorted: None,
             ordered,
             index_lease: 0,
             gap: None,
             frozen: None,
         }
+    }
+
+    /// For a table that is mostly scanned one family at a time. See [`Unsorted`].
+    pub fn in_families(self, family: fn(&K) -> (u64, u32)) -> Self {
+        Self { index: Some(BTreeSet::new()), unsorted: Some(Unsorted::new(family)), ordered: true, ..self }
     }
 
     pub fn len(&self) -> u64 {
@@ -200,18 +209,29 @@ impl<K: Key, V: Row> Table<K, V> {
             upto.clone_from(&key);
         }
         save_frozen(&mut self.frozen, &key, None);
-        if let Some(index) = &mut self.index {
-            index.insert(key.clone());
-        }
         let row = Cached {
             born: if grave.stored { 0 } else { self.backing.epoch.get() },
             changed: true,
             unlogged: !grave.stored && !grave.unlogged,
-            indexed: self.index.is_some(),
             ..Cached::new(value)
         };
-        self.changed.push(self.cache.insert(key, row));
+        let place = self.insert_new(key, row);
+        self.changed.push(place);
         self.backing.changed.set(true);
+    }
+
+    /// Caches a row that the storage may lack, so that scans will find it.
+    #[inline]
+    fn insert_new(&mut self, key: K, mut row: Cached<V>) -> Place {
+        if let (Some(index), None) = (&mut self.index, &self.unsorted) {
+            index.insert(key.clone());
+            row.indexed = true;
+        }
+        let place = self.cache.insert(key, row);
+        if let Some(unsorted) = &mut self.unsorted {
+            unsorted.note(self.cache.key(place), place, self.backing.epoch.get());
+        }
+        place
     }
 
     /// Returns the row that it replaces.
@@ -282,11 +302,6 @@ impl<K: Key, V: Row> Table<K, V> {
     fn begin_change(&mut self, place: Place) {
         let (key, row) = self.cache.at_mut(place).expect("the place was just found");
         save_frozen(&mut self.frozen, key, Some(&row.value));
-        if let Some(index) = &mut self.index
-            && !std::mem::replace(&mut row.indexed, true)
-        {
-            index.insert(key.clone());
-        }
         if !std::mem::replace(&mut row.changed, true) {
             self.changed.push(place);
             self.backing.changed.set(true);
@@ -365,18 +380,17 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         let key = K::read(&mut key.get(1..)?)?;
         let epoch = self.backing.epoch.get();
         let born = self.cache.search(&key).map(|place| self.cache.remove(place).born);
+        self.index.as_mut().map(|index| index.remove(&key));
         self.cached_rows = self.cached_rows + u64::from(value.is_some()) - u64::from(born.is_some());
         let Some(value) = value else {
             if born != Some(epoch) {
                 self.graves.bury(&key, Grave { stored: true, unlogged: false }, epoch);
             }
-            self.index.as_mut().map(|index| index.remove(&key));
             return Some(());
         };
         let is_new = !self.graves.exhume(&key).stored && matches!(change, Change::Create { .. });
         let born = born.unwrap_or(if is_new { epoch } else { 0 });
-        let indexed = self.index.as_mut().map(|index| index.insert(key.clone())).is_some();
-        self.cache.insert(key, Cached { born, written: epoch, indexed, ..Cached::new(value) });
+        self.insert_new(key, Cached { born, written: epoch, ..Cached::new(value) });
         Some(())
     }
 
@@ -386,6 +400,9 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             self.index.take_if(|_| self.index_lease == 0);
         }
         let (checkpointed, places) = (self.backing.checkpointed.get(), self.cache.places());
+        if let (0, Some(unsorted)) = (from, &mut self.unsorted) {
+            unsorted.forget(checkpointed);
+        }
         // Backwards, so that the freed places are taken again in the order of their addresses.
         for place in self.cache.range(from..from + count).rev() {
             let Some((key, row)) = self.cache.at_mut(place) else { continue };
@@ -402,8 +419,9 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
                 self.cache.remove(place);
             }
         }
-        if from + count >= places && self.changed.is_empty() {
-            self.cache.compact_if_sparse(all);
+        if from + count >= places && self.changed.is_empty() && self.cache.is_sparse(all) {
+            self.sort_new_rows(Scope::Table, None);
+            self.cache.compact();
         }
         places.max(self.graves.sweep(from..from + count, checkpointed, all))
     }

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use vatkeep_wire::record::{self, Change};
 
-use super::{AnyTable, Backing, Table};
+use super::{AnyTable, Backing, Scope, Table, Tail};
 use crate::Storage;
 
 #[derive(Clone, Default)]
@@ -29,10 +29,24 @@ struct Rig {
     table: Table<u64, u64>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Index {
+    OnDemand,
+    Ordered,
+    Families,
+}
+
+fn family(key: &u64) -> (u64, u32) {
+    (key / 16, (key / 4 % 4) as u32)
+}
+
 impl Rig {
-    fn open(rows: Rows, covered: u32, log: Vec<Vec<u8>>, len: usize, ordered: bool) -> Self {
+    fn open(rows: Rows, covered: u32, log: Vec<Vec<u8>>, len: usize, index: Index) -> Self {
         let backing = Backing::new(Box::new(rows.clone()), covered, 1);
-        let mut table = Table::new(1, ordered, &backing);
+        let mut table = Table::new(1, index == Index::Ordered, &backing);
+        if index == Index::Families {
+            table = table.in_families(family);
+        }
         for record in &log {
             record::changes(record).for_each(|change| table.replay(change.unwrap()).unwrap());
             backing.epoch.update(|epoch| epoch + u32::from(record::is_cut(record)));
@@ -67,13 +81,14 @@ impl Rig {
 
 #[test]
 fn a_table_always_reads_like_a_plain_map() {
-    for seed in 0..300 {
+    for seed in 0..450 {
         let mut random = fastrand::Rng::with_seed(seed);
-        let (ordered, keys) = (random.bool(), [3, 20, 60, 900][random.usize(..4)]);
-        let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, ordered);
+        let index = [Index::OnDemand, Index::Ordered, Index::Families][random.usize(..3)];
+        let keys = [3, 20, 60, 900][random.usize(..4)];
+        let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, index);
         let mut model = BTreeMap::new();
         let mut frozen: Option<(BTreeMap<u64, u64>, BTreeMap<u64, u64>)> = None;
-        for value in 0..3000 {
+        for value in 0..4500 {
             let key = random.u64(..keys);
             match random.u32(..100) {
                 0..20 => assert_eq!(rig.table.put(key, value), model.insert(key, value), "seed {seed}"),
@@ -83,6 +98,17 @@ fn a_table_always_reads_like_a_plain_map() {
                 }
                 20..50 => assert_eq!(rig.table.remove(&key), model.remove(&key), "seed {seed}"),
                 50..60 => assert_eq!(rig.table.get(&key), model.get(&key), "seed {seed}"),
+                60..69 if index == Index::Families => {
+                    let (scope, size) = [(Scope::Family, 4), (Scope::Owner, 16)][random.usize(..2)];
+                    let mut seen = Vec::new();
+                    rig.table.scan_within(scope, &key, |key, value| {
+                        seen.push((*key, *value));
+                        true
+                    });
+                    let expected =
+                        model.range(key..(key / size + 1) * size).map(|(key, value)| (*key, *value));
+                    assert_eq!(seen, expected.collect::<Vec<_>>(), "seed {seed}");
+                }
                 60..70 => {
                     let mut seen = Vec::new();
                     rig.table.slice(&key, 5, |key, value| seen.push((*key, *value)));
@@ -96,7 +122,7 @@ fn a_table_always_reads_like_a_plain_map() {
                 88..92 => _ = rig.table.sweep(0, random.usize(1..600), random.bool()),
                 92 => {
                     rig.seal(false);
-                    rig = Rig::open(rig.rows, rig.covered, rig.log, model.len(), ordered);
+                    rig = Rig::open(rig.rows, rig.covered, rig.log, model.len(), index);
                     frozen = None;
                 }
                 _ => match &mut frozen {
@@ -120,7 +146,7 @@ fn a_table_always_reads_like_a_plain_map() {
 
 #[test]
 fn a_row_that_dies_in_its_batch_is_never_logged_and_in_its_epoch_leaves_nothing_in_memory() {
-    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, false);
+    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, Index::OnDemand);
     rig.table.create(1, 1);
     rig.table.remove(&1);
     assert_eq!(rig.seal(false), 0);
@@ -134,11 +160,11 @@ fn a_row_that_dies_in_its_batch_is_never_logged_and_in_its_epoch_leaves_nothing_
 
 #[test]
 fn draining_stored_rows_in_order_keeps_one_row_and_a_bit_for_each_in_memory() {
-    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, false);
+    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, Index::OnDemand);
     (0..6400).for_each(|key| rig.table.create(key, key));
     rig.seal(true);
     rig.checkpoint();
-    let mut rig = Rig::open(rig.rows, rig.covered, rig.log, 6400, false);
+    let mut rig = Rig::open(rig.rows, rig.covered, rig.log, 6400, Index::OnDemand);
 
     (0..6399).for_each(|key| assert_eq!(rig.table.remove(&key), Some(key)));
     assert_eq!((rig.table.cache.places(), rig.table.graves.plots()), (64, 100));
@@ -149,4 +175,27 @@ fn draining_stored_rows_in_order_keeps_one_row_and_a_bit_for_each_in_memory() {
     rig.backing.checkpointed.set(rig.covered);
     rig.table.sweep(0, 1000, false);
     assert_eq!((rig.table.graves.plots(), rig.table.get(&6398).copied()), (0, None));
+}
+
+#[test]
+fn a_scan_of_one_family_sorts_only_its_rows_and_later_writes_are_not_sorted() {
+    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, Index::Families);
+    (0..64).for_each(|key| rig.table.create(key, key));
+    rig.table.scan_within(Scope::Family, &5, |_, _| true);
+    (64..128).for_each(|key| rig.table.create(key, key));
+    assert_eq!(rig.table.index, Some([4, 5, 6, 7].into()));
+}
+
+#[test]
+fn a_tail_is_stored_and_ordered_as_its_bytes_are() {
+    let all: Vec<Vec<u8>> = (0..50).flat_map(|len| [vec![0; len], vec![200; len]]).collect();
+    for bytes in &all {
+        let (tail, stored) = (Tail::from_slice(bytes), postcard::to_stdvec(bytes).unwrap());
+        assert_eq!(postcard::to_stdvec(&tail).as_ref(), Ok(&stored));
+        assert_eq!(postcard::from_bytes(&stored).as_ref(), Ok(&tail));
+        for other in &all {
+            let other_tail = Tail::from_slice(other);
+            assert_eq!((tail.cmp(&other_tail), tail == other_tail), (bytes.cmp(other), bytes == other));
+        }
+    }
 }
