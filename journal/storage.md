@@ -109,18 +109,11 @@ Long writes make large folios, which each later sync walks. A second probe, with
 CPU after 512 KiB writes, 65 after 16 KiB and 66 after 4 KiB. We zero in 16 KiB writes. We left `O_DIRECT`, because
 checkpoints and slow copies reread the log, and would then wait for the device.
 
-**Checkpoints against log syncs.** Left to its own sync, a checkpoint reaches the device in one burst, and log syncs
-queue behind it. Background writes are now handed over 512 KiB at a time. From append to durable, in ms, at 2,000
-records a second with a 16 MB checkpoint each second (`spikes`, two runs each, idle machine):
-
-| | Median | 99% | 99.9% | Most |
-|---|---|---|---|---|
-| Paced | 0.14, 0.20 | 0.88, 1.27 | 1.41, 2.14 | 1.87, 3.95 |
-| One burst | 0.15, 0.17 | 3.23, 3.52 | 4.64, 5.39 | 6.97, 8.94 |
-
 **Space for a small store.** The reconnection storm with three copies has 903 stores, and took over 40 GB. One of them
-had 3 MB of rows, 45 MB of log in 8 MiB segments, and a 32 MB reserve sized by both. Segments are now 4 MiB, and the
-reserve follows the rows alone. An idle store still keeps its spare segments.
+had 3 MB of rows, 45 MB of log in 8 MiB segments, and a 32 MB reserve sized by both. Segments of 4 MiB and a reserve
+that follows the rows alone left 33 MiB, of which 28 were spare segments from one burst. A store whose checkpoint covers
+its whole log now gives spares back, down to one or the size of its rows: 14 MiB. A large store keeps them, because it
+may have to drain on a full disk.
 
 **A real full disk.** A benchmark whose disk had really filled was still stuck 100 s after space came back, which no
 simulated fault had shown. We filled small ext4 and tmpfs file systems under `bench backlog`, at start-up, under load and
@@ -129,8 +122,67 @@ client while they are refused, and each was retried every 200 ms. After 30 s ful
 refused about 100,000 requests a second and ran 8,000 cranks. The fill took 87 s, against 47 s with 50 swaps a second,
 and 57 s when the client backed off to 5 s. Clients that do not back off can still do this to a kernel.
 
-**Netting** took a third of the checkpoint thread in the main workload, in a hash table of every key in 16 MiB of log.
-Most of those rows are born and die within milliseconds. Their keys now leave the table as they die.
-On a real log of swaps (15 MB, 268,024 changes, netted to 37,198) that costs 43 ns a change. Keeping hashes beside
-4-byte places gave 35 ns, which is under 1% of a swap, so we kept the plain map. At saturation the checkpoint thread is
-9% of all CPU: about a third is netting, a quarter is system calls, and no other part stands out.
+## Checkpoints against log syncs
+
+Left to its own sync, a checkpoint reaches the device in one burst, and log syncs
+queue behind it. The first remedy was to hand background writes over 512 KiB at a time. From append to durable, in ms, at 2,000
+records a second with a 16 MB checkpoint each second (`spikes`, two runs each, idle machine):
+
+| | Median | 99% | 99.9% | Most |
+|---|---|---|---|---|
+| Paced | 0.14, 0.20 | 0.88, 1.27 | 1.41, 2.14 | 1.87, 3.95 |
+| One burst | 0.15, 0.17 | 3.23, 3.52 | 4.64, 5.39 | 6.97, 8.94 |
+
+That paced by bytes, and a disk's queue is made of requests. In a young store 512 KiB is one long write. In an old one
+the free pages are scattered, and it is 128 writes. `pacing.c` times a 6 KB write and sync beside each kind of work. Two
+runs on a busy machine, in ms; the first used an earlier form of the program, with more variants:
+
+| Background work | It took | Log sync, median | 99% |
+|---|---|---|---|
+| None | | 0.29, 0.14 | 1.5, 0.26 |
+| 2,500 scattered pages, 128 started at a time | 83, 30 | 1.68, 0.48 | 12.7, 1.70 |
+| The same, 128 synced at a time | 54, 34 | 1.60, 0.40 | 3.9, 2.59 |
+| The same, 32 synced at a time | 97, 48 | 0.86, 0.47 | 2.4, 1.00 |
+| **The same, 16 waited for at a time** | 70, 44 | 0.72, 0.24 | 2.1, 0.50 |
+| 32 MiB of zeros, 512 KiB started at a time | 36, 21 | 0.81, 0.32 | 4.7, 0.99 |
+| The same, 128 KiB waited for at a time | 80, 33 | 0.54, 0.18 | 2.5, 0.42 |
+
+So a write now counts as at least 16 KiB, and the writer waits for each 256 KiB. Small pieces would be too slow on a disk
+with a long round trip, so they double for each cut that is waiting. On an idle Zen 3, at 12,700 swaps a second, a
+kernel's sync thread was then sampled for 55 s, and never waited 4 ms. In a second run it waited 6 ms four times.
+
+Two leads came to nothing:
+
+- **Real-time priority makes stalls of its own.** It was used to shut out a busy machine's noise, and `spikes` then
+  showed log syncs of 20 to 200 ms while the checkpoint's writes flowed past them. In four sampled runs at ordinary
+  priority there was no such stall. The likely cause is a starved kernel worker; that was not proved.
+- **Hints to Linux's scheduler.** On a machine with more threads than cores, a 100 µs slice for the sync thread cut its
+  syncs over 1.5 ms from 835 to 310, and from 183 to 96. Swaps waited no less, there or on the idle machine.
+
+## Netting
+
+Netting took a third of the checkpoint thread, in a hash table of every key in the log. Most rows are born and die
+within milliseconds, so keys were made to leave the table as they die. Timed alone that cost 43 ns a change, and a
+smarter table gave 35, which looked not worth having.
+
+Timing it alone was the mistake. In a running kernel netting was still half of the thread. The whole 32 MB was read into
+fresh memory first, so every comparison of keys missed the processor's cache (`memcmp` alone was 2% of all samples), and
+every page faulted. Now the log is read 128 KiB at a time, and only live rows are kept, in an array for each table that
+is compacted when half of it is waste. On 32 MB of real swaps, with the copying included, that takes 27 ms against 41.
+The checkpoint thread went from 11.5% of the kernels' samples to about 8%, in runs that also differed in load.
+
+The kernel knows which rows an epoch changed, and could hand them over ready netted. That was not built: it would move
+the encoding onto the one thread that limits everything, and followers would still have to net.
+
+## Reads on the kernel's thread
+
+Looking for keys that do not exist yet was thought to need a filter. But those keys are not random. Idempotency keys,
+statement lines and settlements are each appended to a map, and their leaf is always the same one. They were dear
+because a table remembered one leaf, and all maps share a table, so each lookup went down from the root again. A table
+now remembers eight, and the place in each. A leaf that is reached in key order is not cached at all, so a backlog no
+longer flushes the cache. The store's reads are about 3% of a sender that drains a backlog, system calls and checksums
+included, which leaves nothing worth reading ahead for.
+
+Random keys still cost. With random idempotency keys and settlement IDs, in stores of 470 MB, a checkpoint took about
+400 ms, against 130 with ordered keys in smaller stores. The checkpoint thread was 14% of the kernels' samples, and reads
+about 6%. Filters and sorted runs would help that case, and neither has been built.

@@ -25,6 +25,29 @@ The repairs' 1.9 s had no long turn and no stall behind it, which a log of every
 through all objects was estimated at 51 µs for 1,024 rows, several times too little, and clients' time was priced at
 four. A scheduler that runs on estimates is only as fair as the worst of them.
 
+## The hub's thread, or the machine?
+
+A log of every long turn, step and sync on the hub and on a bystander's ledger showed two different causes.
+
+**The sweep was the hub's own fault.** No sync was slow, but the *median* swap took about three times as long. A kernel
+with a job is never idle, so each of a swap's three visits waited for the end of a 1 ms batch, and before that for a
+step of 256 rows, about 0.7 ms. A batch now ends as soon as only jobs are left ([scheduling](scheduling.md)), and a step
+is 32 rows. A job keeps its place for 64 steps: taking 300 jobs in turn would make each step find its leaves again.
+
+**The repairs are the disk's.** The hub's thread was clean, and its syncs took 5 ms, as did the ledger's. All through
+that phase the 300 peers call the hub in a closed loop, at two syncs each a call, on the disk that they share with it.
+`--probe` times a swap's five syncs and six hops beside the benchmark, with no kernel. On an idle Zen 3, p99 in ms:
+
+| | Calm | Reconnect | Interrupted | Audit | Repairs | Sweep |
+|---|---|---|---|---|---|---|
+| Bystanders, before (another such machine) | 7.2 | 14.8 | | 10.4 | 39.7 | 21.0 |
+| Bystanders, after | 6.3 | 9.6 | 11.9 | 6.9 | 43.8 | 11.0 |
+| The bare probe | 3.3 | 4.1 | 8.8 | 3.6 | 29.3 | 9.3 |
+
+The limit there is 12.6, and the probe alone is over twice that, so no kernel could meet it on one disk. The
+benchmark keeps that load, and the miss. `--callers 30` leaves only the damaged pairs calling. The sweep took 25 s,
+against 32 before.
+
 ## A regression that only the full size showed
 
 A rewrite of the row cache took the hub's peak from 361 MiB to 3,079, all of it during set-up. The cache was swept by
