@@ -88,22 +88,13 @@ until both others say that they are sound.
 
 **No thread owns the core.** The kernel, the connections and the sync thread each take one lock and do their step. A
 thread that owned it would add a hop at each of the four points where a record passes through a core.
+[Failover](failover.md) tells how a busy kernel was later taken out of this.
 
 **Sending a checkpoint.** Pieces were first read under that lock. Refilling a follower behind a 6-million-entry outbox
 (1.9 GB) took 4.2 s, and bystanders' p99 rose from 26 to 178 ms meanwhile, on a busy machine. Pieces are now read on the
 checkpoint thread.
 
-**Timeouts.** Heartbeats go every 100 ms and an election starts after 600 to 800 ms. A closed connection cuts that to
-100 to 300 ms, which is safe to do on a guess because of pre-vote. In simulation, from 10 ms after the fault to the next confirmed
-record, over 100 seeds each:
-
-| Leader | Median | 90th | Most |
-|---|---|---|---|
-| Silent | 638 ms | 720 ms | 1,364 ms (the only one over 750 ms) |
-| Hangs up | 158 ms | 224 ms | 282 ms |
-
-On real processes, in one run of `lost-machines.toml`, a new leader was running 0.12 to 0.17 s after its predecessor was
-killed, and 0.65 to 0.8 s after a pause or a power cut. Those are read from the logs, on a busy machine.
+**Timeouts.** See [failover](failover.md).
 
 ## One copy beside three
 
