@@ -29,9 +29,9 @@ four. A scheduler that runs on estimates is only as fair as the worst of them.
 
 A log of every long turn, step and sync on the hub and on a bystander's ledger showed two different causes.
 
-**The sweep was the hub's own fault.** No sync was slow, but the *median* swap took about three times as long. A kernel
+**The sweep was the hub's own fault.** Few syncs were slow, yet over a third of all swaps took more than 8 ms. A kernel
 with a job is never idle, so each of a swap's three visits waited for the end of a 1 ms batch, and before that for a
-step of 256 rows, about 0.7 ms. A batch now ends as soon as only jobs are left ([scheduling](scheduling.md)), and a step
+step of 256 rows, about 0.5 ms. A batch now ends as soon as only jobs are left ([scheduling](scheduling.md)), and a step
 is 32 rows. A job keeps its place for 64 steps: taking 300 jobs in turn would make each step find its leaves again.
 
 **The repairs are the disk's.** The hub's thread was clean, and its syncs took 5 ms, as did the ledger's. All through
