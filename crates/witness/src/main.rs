@@ -13,7 +13,7 @@ use vatkeep_witness::{
     Promise, Verdict,
     judge::judge,
     stories,
-    storm::{self, Weather},
+    storm::{self, Upgrade, Weather},
 };
 
 /// Checks Vatkeep's guarantees on real kernels. With no command, it runs every story and one storm of each kind.
@@ -46,10 +46,12 @@ enum Command {
     /// Run the stories whose names contain this text.
     Stories {
         name: Option<String>,
-        /// Leave out those that take a minute.
+        /// Leave out those that take a minute, or need a quiet machine.
         #[arg(long)]
         short: bool,
     },
+    /// Replace an earlier program with a later one under load, first with one copy and then with three.
+    Upgrade(Upgrade),
     /// Judge a saved record again.
     Judge { record: PathBuf },
     #[command(hide = true)]
@@ -58,6 +60,7 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     let mut args = Args::parse();
+    let mut upgrade = None;
     let (weathers, stories) = match args.command.take() {
         Some(Command::Kernel(kernel)) => {
             tracing_subscriber::fmt().with_writer(std::io::stderr).init();
@@ -69,6 +72,10 @@ fn main() -> Result<ExitCode> {
             return Ok(ExitCode::from(u8::from(!args.report("the record", Ok(verdict)))));
         }
         Some(Command::Storm { weather }) => (vec![weather], None),
+        Some(Command::Upgrade(programs)) => {
+            upgrade = Some(programs);
+            (vec![Weather::Crashes, Weather::Copies], None)
+        }
         Some(Command::Stories { name, short }) => (Vec::new(), Some((name.unwrap_or_default(), short))),
         None => (Weather::value_variants().to_vec(), Some((String::new(), false))),
     };
@@ -80,16 +87,18 @@ fn main() -> Result<ExitCode> {
         }
     }
     for weather in weathers {
-        let verdict = runtime.block_on(args.storm(&program, weather));
-        held &= args.report(&format!("{weather:?} with seed {}", args.seed), verdict);
+        let verdict = runtime.block_on(args.storm(&program, weather, upgrade.as_ref()));
+        let during = if upgrade.is_some() { " during an upgrade," } else { "" };
+        held &= args.report(&format!("{weather:?}{during} with seed {}", args.seed), verdict);
     }
     Ok(ExitCode::from(u8::from(!held)))
 }
 
 impl Args {
-    async fn storm(&self, program: &Path, weather: Weather) -> Result<Verdict> {
+    async fn storm(&self, program: &Path, weather: Weather, upgrade: Option<&Upgrade>) -> Result<Verdict> {
         let Self { seed, strikes: faults, rate: requests_per_s, .. } = *self;
-        let record = storm::run(program, storm::Options { weather, seed, faults, requests_per_s }).await?;
+        let record =
+            storm::run(program, storm::Options { weather, seed, faults, requests_per_s }, upgrade).await?;
         if let Some(dir) = &self.save {
             std::fs::create_dir_all(dir)?;
             let file = File::create(dir.join(format!("{weather:?}-{seed}.json").to_lowercase()))?;

@@ -73,6 +73,8 @@ pub enum FaultKind {
     Blackout,
     BlackoutAndOldCopy,
     Churn,
+    /// Each copy is restarted with a later program.
+    NewProgram,
 }
 
 /// What a client wanted, under one idempotency key, and each line that it sent about that.

@@ -22,7 +22,7 @@ use crate::{
     stream::Door,
 };
 
-const ACTOR: &[u8] = include_bytes!("../../vats/wasm/witness.wasm");
+pub const ACTOR: &[u8] = include_bytes!("../../vats/wasm/witness.wasm");
 /// The contract's limit on settling, which also bounds every other wait.
 pub const LIMIT: Duration = Duration::from_secs(60);
 
@@ -30,6 +30,15 @@ pub struct Site {
     pub network: Network,
     pub proxy: Proxy,
     doors: Vec<Door>,
+}
+
+/// What runs the kernels.
+#[derive(Clone, Copy)]
+pub enum Runner<'a> {
+    /// This program, whose `kernel` command runs a kernel on a faulty disk.
+    Faulty(&'a Path),
+    /// Any program with a `run` command, on a plain disk, until [`Site::install`] replaces it.
+    Installed(&'a Path),
 }
 
 /// A capability URL.
@@ -67,14 +76,17 @@ pub async fn until<T, F: Future<Output = Option<T>>>(what: &str, ask: impl Fn() 
 }
 
 impl Site {
-    /// `program` is this one, whose `kernel` command runs a kernel.
     pub async fn start(
-        program: &Path,
+        runner: Runner<'_>,
         kernels: usize,
         copies: usize,
         configure: impl Fn(&mut Config),
     ) -> Result<Self> {
-        let options = Options { copies, ..Options::new(Program::new(program, &["kernel"]), kernels) };
+        let program = match runner {
+            Runner::Faulty(program) => Program::new(program, &["kernel"]),
+            Runner::Installed(_) => Program::new("/bin/sh", &["-c", r#"exec "$0/program" run "$0""#]),
+        };
+        let options = Options { copies, ..Options::new(program, kernels) };
         let mut site =
             Self { network: Network::create(options)?, proxy: Proxy::start(1)?, doors: Vec::new() };
         let (network, any_port) = (&site.network, SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
@@ -84,9 +96,13 @@ impl Site {
             for other in site.slots(slot.kernel).filter(|other| *other != slot) {
                 network.route(other, slot, site.proxy.route(any_port, addresses.copies, None, end)?);
             }
-            // Slow syncs widen the window in which something could leave early. Quick ones take another path.
-            let sync_delay_us = 3000 * u64::from(end.0 % 2);
-            network.set_args(slot, Faults { power_loss: true, sync_delay_us, full: false }.args());
+            if let Runner::Installed(program) = runner {
+                site.install(slot, program)?;
+            } else {
+                // Slow syncs widen the window in which something could leave early. Quick ones take another path.
+                let sync_delay_us = 3000 * u64::from(end.0 % 2);
+                network.set_args(slot, Faults { power_loss: true, sync_delay_us, full: false }.args());
+            }
             network.configure(slot, |config| {
                 config.dial_from = Some(source_ip(end));
                 configure(config);
@@ -96,6 +112,14 @@ impl Site {
         site.doors = (0..kernels).map(door).collect();
         site.network.start_all().await?;
         Ok(site)
+    }
+
+    /// Chooses the program for the slot's next start.
+    pub fn install(&self, slot: Slot, program: &Path) -> Result<()> {
+        let dir = self.network.dir(slot);
+        let program = program.canonicalize().with_context(|| program.display().to_string())?;
+        std::os::unix::fs::symlink(program, dir.join("next-program"))?;
+        Ok(std::fs::rename(dir.join("next-program"), dir.join("program"))?)
     }
 
     pub fn slots(&self, kernel: usize) -> impl Iterator<Item = Slot> + use<> {

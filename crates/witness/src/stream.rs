@@ -51,14 +51,18 @@ impl Door {
 
     /// Sends one line to the copy `skip` places after the one that answered last.
     pub async fn send(&self, skip: usize, form: Form, request: &Value) -> Try {
+        self.send_within(PATIENCE, skip, form, request).await
+    }
+
+    pub async fn send_within(&self, patience: Duration, skip: usize, form: Form, request: &Value) -> Try {
         let (copy, sent_ms) = ((self.answered_last.load(Relaxed) + skip) % self.ports.len(), now_ms());
-        let stream = timeout(PATIENCE, self.stream(copy)).await.ok().and_then(Result::ok);
+        let stream = timeout(patience, self.stream(copy)).await.ok().and_then(Result::ok);
         let (mut line, mut answer) = (None, Answer::Unsent);
         if let Some(stream) = stream
             && let Some((id, reply)) = stream.write(request.clone())
         {
             line = Some((stream.number, id));
-            answer = timeout(PATIENCE, reply).await.ok().and_then(Result::ok).unwrap_or_else(|| {
+            answer = timeout(patience, reply).await.ok().and_then(Result::ok).unwrap_or_else(|| {
                 let _closed = stream.lines.send(format!("{}\n", json!({"op": "cancel", "id": id})));
                 Answer::Silence
             });

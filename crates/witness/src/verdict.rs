@@ -19,6 +19,8 @@ pub enum Promise {
     Keys,
     Disks,
     Money,
+    /// Those of `docs/copies.md`.
+    Copies,
     /// The check could not be carried out.
     Complete,
 }

@@ -153,13 +153,16 @@ fn window(facts: &Facts, call: &Call) -> Option<(u64, u64)> {
 
 /// Copies may elect a new leader whenever the machine is slow. One copy needs a fault.
 fn may_restart(facts: &Facts, call: &Call, from_ms: u64, until_ms: u64) -> bool {
-    use FaultKind::{FullDisk, Kill, Move, PowerLoss, Restore, Stop, Stutter};
+    use FaultKind::{FullDisk, Kill, Move, NewProgram, PowerLoss, Restore, Stop, Stutter};
     facts.record.copies > 1
         || facts.record.faults.iter().any(|fault| {
             let overlaps = fault.from_ms <= until_ms && from_ms <= fault.until_ms;
             fault.kernel == call.kernel
                 && overlaps
-                && matches!(fault.kind, Kill | Stutter | Stop | PowerLoss | FullDisk | Move | Restore)
+                && matches!(
+                    fault.kind,
+                    Kill | Stutter | Stop | PowerLoss | FullDisk | Move | Restore | NewProgram
+                )
         })
 }
 

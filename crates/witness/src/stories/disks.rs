@@ -1,6 +1,6 @@
 //! One copy whose disk is lost, old or copied.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -70,6 +70,13 @@ impl Stage {
         Ok(image)
     }
 
+    /// Starts an earlier incarnation as on its old machine, whose directory never heard of the new one.
+    async fn bring_back(&self, kernel: usize, disk: &Path) -> Result<()> {
+        self.site.network.roll_back_disk(kernel, disk)?;
+        std::fs::remove_file(self.site.network.dir(kernel).join("incarnation"))?;
+        self.site.restart(kernel).await
+    }
+
     async fn expect_silent(&mut self, kernel: usize, claim: &'static str) {
         let answer = self.knock(kernel).await;
         let refused = answer == Answer::Unsent || rejection(&answer) == Some(("Unavailable", DidNotRun));
@@ -102,10 +109,7 @@ pub async fn a_wiped_peer(stage: &mut Stage) -> Result<()> {
     let diary = stage.site.diary(&stage.actors[B]).await?;
     stage.expect(Disks, "nothing for an old incarnation reaches the new", diary, Vec::new());
 
-    stage.site.network.roll_back_disk(B, &old_disk)?;
-    // As on the old machine, whose directory never heard of the new incarnation.
-    std::fs::remove_file(stage.site.network.dir(B).join("incarnation"))?;
-    stage.site.restart(B).await?;
+    stage.bring_back(B, &old_disk).await?;
     stage.actors[B] = old_actor;
     let line = stage.act_line(B, &sending(A, true, plan(4, End::Return)));
     stage.site.door(B).send(0, Form::Call, &line).await;
@@ -117,6 +121,44 @@ pub async fn a_wiped_peer(stage: &mut Stage) -> Result<()> {
     until("the old incarnation to be turned away", turned_away).await?;
     let deeds = stage.deeds(A, 4).await?;
     stage.expect(Disks, "an earlier incarnation that returns is refused", deeds, Vec::new());
+    Ok(())
+}
+
+/// Only A has met the later incarnation, and C cannot be asked.
+pub async fn an_incarnation_that_is_proved_old(stage: &mut Stage) -> Result<()> {
+    let _from_c = stage.part(B, C).await?;
+    stage.site.network.kill(B);
+    let old_disk = stage.image(B, "old")?;
+    stage.site.wipe(B).await?;
+    let later = stage.site.deploy_actor(B).await?;
+    stage.site.meet(&stage.actors[A], &later).await?;
+    stage.site.meet(&later, &stage.actors[A]).await?;
+    stage.act(A, sending(B, false, plan(1, End::Return))).await?;
+
+    stage.bring_back(B, &old_disk).await?;
+    stage.wait_for_mode(B, is_fenced).await?;
+    stage.expect_silent(B, "one peer's proof of a later incarnation fences an earlier one").await;
+    Ok(())
+}
+
+/// The sends ran, but the one kernel forgets that it let them out, and the other that they came.
+pub async fn a_rolled_back_sender_and_a_wiped_peer(stage: &mut Stage) -> Result<()> {
+    let _from_c = stage.part(A, C).await?;
+    let cut = stage.part(A, B).await?;
+    stage.begin(A, sending(B, false, plan(1, End::Return))).await?;
+    stage.begin(A, sending(B, true, plan(2, End::Return))).await?;
+    let old = stage.image(A, "old")?;
+    drop(cut);
+    stage.wait_until_ran(B, 2).await?;
+    let cut = stage.part(A, B).await?;
+    stage.site.network.roll_back_disk(A, &old)?;
+    stage.site.restart(A).await?;
+    stage.site.wipe(B).await?;
+    drop(cut);
+    for id in [1, 2] {
+        let (got, wanted) = (stage.outcome(A, id).await?, Outcome::Rejected(STATE_LOST, InDoubt));
+        stage.expect(Disks, "what a lost history may have sent is in doubt", got, wanted);
+    }
     Ok(())
 }
 

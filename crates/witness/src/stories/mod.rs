@@ -1,7 +1,11 @@
 //! Promises that need an operator or an exact moment, each staged on three kernels of its own with default limits.
 
 mod authority;
+mod copies;
 mod disks;
+mod floods;
+mod fuel;
+mod keys;
 mod money;
 mod promises;
 
@@ -11,13 +15,13 @@ use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream};
 use serde_json::{Value, json};
 use vatkeep_abi::Effect;
-use vatkeep_kernel::admin::{Command, Mode, Paging};
+use vatkeep_kernel::admin::{Command, Mode, Paging, RowCounts};
 use vatkeep_proxy::Fault;
 
 use crate::{
     Promise, Verdict,
     record::{Answer, Deed, End, Errand, Form, Outcome, Plan},
-    site::{Site, Url, until},
+    site::{Runner, Site, Url, until},
 };
 
 const A: usize = 0;
@@ -27,16 +31,27 @@ const AT_ONCE: usize = 4;
 const EVERY_ROW: Paging = Paging { from: 0, limit: 1000 };
 const HOUR_MS: u64 = 3_600_000;
 
-type Story = (&'static str, fn(&mut Stage) -> LocalBoxFuture<'_, Result<()>>);
+/// Its name, and how many copies each of its kernels has.
+type Story = (&'static str, usize, fn(&mut Stage) -> LocalBoxFuture<'_, Result<()>>);
 
 macro_rules! stories {
-    ($($module:ident::$name:ident),* $(,)?) => {
-        &[$((stringify!($name), |stage| $module::$name(stage).boxed_local())),*]
+    ($copies:literal; $($module:ident::$name:ident),* $(,)?) => {
+        &[$((stringify!($name), $copies, |stage| $module::$name(stage).boxed_local())),*]
     };
 }
 
-const LONG: &[Story] = stories![promises::a_cut_past_the_real_deadlines, promises::a_cycle_in_a_crowd];
+const LONG: &[Story] = stories![1; promises::a_cut_past_the_real_deadlines, promises::a_cycle_in_a_crowd];
+/// These fill the thread or are timed, so they run one at a time.
+const ALONE: [&[Story]; 2] = [
+    stories![1; floods::a_burst, floods::an_overload, floods::repeats_at_a_full_door, floods::a_flood_of_timers_and_drops],
+    stories![3; copies::failovers],
+];
 const SHORT: &[Story] = stories![
+    1;
+    fuel::endless_loops,
+    keys::outcomes_that_expire,
+    disks::an_incarnation_that_is_proved_old,
+    disks::a_rolled_back_sender_and_a_wiped_peer,
     promises::a_cycle_beside_a_cut,
     promises::a_restart,
     promises::a_terminated_vat,
@@ -59,20 +74,23 @@ pub async fn run(
     part_of_name: &str,
     only_short: bool,
 ) -> Result<Vec<(&'static str, Result<Verdict>)>> {
-    let chosen: Vec<_> = LONG
-        .iter()
-        .filter(|_| !only_short)
-        .chain(SHORT)
-        .filter(|(name, _)| name.contains(part_of_name))
-        .collect();
-    ensure!(!chosen.is_empty(), "no story's name contains `{part_of_name}`");
-    let tell = async |(_, story): &Story| {
-        let mut stage = Stage::set(program).await?;
+    let (mut together, mut alone) = (SHORT.to_vec(), Vec::new());
+    if !only_short {
+        (together, alone) = ([LONG, SHORT].concat(), ALONE.concat());
+    }
+    let tell = async |(_, copies, story): Story| {
+        let mut stage = Stage::set(program, copies).await?;
         story(&mut stage).await.map_err(|error| anyhow!("{error:#}{}", stage.site.deaths()))?;
         Ok(stage.verdict)
     };
-    let told = stream::iter(chosen).map(|story| tell(story).map(|verdict| (story.0, verdict)));
-    Ok(told.buffer_unordered(AT_ONCE).collect().await)
+    let mut verdicts = Vec::new();
+    for (stories, at_once) in [(together, AT_ONCE), (alone, 1)] {
+        let chosen = stream::iter(stories.into_iter().filter(|story| story.0.contains(part_of_name)));
+        let told = chosen.map(|story| tell(story).map(move |verdict| (story.0, verdict)));
+        verdicts.extend(told.buffer_unordered(at_once).collect::<Vec<_>>().await);
+    }
+    ensure!(!verdicts.is_empty(), "no story's name contains `{part_of_name}`");
+    Ok(verdicts)
 }
 
 /// Three kernels whose actors have all met, and talked.
@@ -106,8 +124,8 @@ fn rejection(answer: &Answer) -> Option<(&str, Effect)> {
 }
 
 impl Stage {
-    async fn set(program: &Path) -> Result<Self> {
-        let site = Site::start(program, 3, 1, |_| {}).await?;
+    async fn set(program: &Path, copies: usize) -> Result<Self> {
+        let site = Site::start(Runner::Faulty(program), 3, copies, |_| {}).await?;
         let mut stage = Self { site, actors: Vec::new(), verdict: Verdict::default() };
         for kernel in [A, B, C] {
             stage.actors.push(stage.site.deploy_actor(kernel).await?);
@@ -139,6 +157,11 @@ impl Stage {
             ran = self.wait_until_ran(kernel, plan.id) => ran,
             answer = self.site.ask(kernel, &line) => answer.map(drop),
         }
+    }
+
+    /// The rows of a kernel's tables.
+    async fn rows(&self, kernel: usize) -> Result<RowCounts> {
+        Ok(self.site.network.status(kernel).await?.rows)
     }
 
     /// One try, with no repeat.

@@ -39,17 +39,21 @@ struct Strike {
 }
 
 pub async fn run(storm: &Storm) -> Result<Vec<Fault>> {
-    let mut dice = Rng::with_seed(!storm.options.seed);
     let own: &[FaultKind] = match storm.options.weather {
-        Weather::Crashes => &[Move, Restore],
+        Weather::Crashes | Weather::Crowds => &[Move, Restore],
         Weather::Losses => &[Wipe, Wipe, Wipe, Move],
         Weather::Copies => &[EmptyCopy, OldCopy, Blackout, BlackoutAndOldCopy, Churn],
     };
+    let mut dice = Rng::with_seed(!storm.options.seed);
+    strike(storm, &mut dice, &[&ANYWHERE, own].concat(), storm.options.faults).await
+}
+
+pub async fn strike(storm: &Storm, dice: &mut Rng, kinds: &[FaultKind], count: usize) -> Result<Vec<Fault>> {
     let (mut deck, mut faults) = (Vec::new(), Vec::new());
-    while faults.len() < storm.options.faults {
+    while faults.len() < count {
         let mut draw = |dice: &mut Rng, kernel| {
             if deck.is_empty() {
-                deck = [&ANYWHERE, own].concat();
+                deck = kinds.to_vec();
                 dice.shuffle(&mut deck);
             }
             Strike {
@@ -62,8 +66,8 @@ pub async fn run(storm: &Storm) -> Result<Vec<Fault>> {
             }
         };
         let kernel = dice.usize(..KERNELS);
-        let first = draw(&mut dice, kernel);
-        let second = draw(&mut dice, first.other);
+        let first = draw(dice, kernel);
+        let second = draw(dice, first.other);
         // A wipe's introductions need a home at every other kernel.
         if first.kind == Wipe && second.kind == Wipe {
             faults.extend([first.run(storm).await?, second.run(storm).await?]);
@@ -82,7 +86,7 @@ async fn lose_power(site: &Site, slot: Slot) -> Result<vatkeep_proxy::Fault> {
     Ok(off)
 }
 
-async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
+pub async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
     let is_sound = |copies: CopiesInfo| copies.copies.iter().all(|copy| copy.sound && copy.voter);
     let settled = || async {
         for slot in site.slots(kernel) {
@@ -159,6 +163,7 @@ impl Strike {
                 }
             }
             Churn => churn(site, slot, self.lasts / 4).await?,
+            NewProgram => unreachable!("it is never drawn"),
         }
         let dead_ms = site.slots(kernel).all(|slot| network.pid(slot).is_none()).then(now_ms);
         // A full disk fails nothing until the store has used the space that it had.
@@ -172,7 +177,7 @@ impl Strike {
                 network.start(slot)?
             }
             Blackout | BlackoutAndOldCopy => site.slots(kernel).try_for_each(|slot| network.start(slot))?,
-            Cut | OneWayCut | Isolate | Reset | Upgrade | Audit | Wipe | Churn => {}
+            Cut | OneWayCut | Isolate | Reset | Upgrade | Audit | Wipe | Churn | NewProgram => {}
         }
         until_whole(site, kernel).await?;
         Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms: now_ms() })

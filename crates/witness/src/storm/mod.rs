@@ -5,6 +5,7 @@
 mod faults;
 mod load;
 mod plans;
+mod upgrade;
 
 use std::{
     path::Path,
@@ -21,9 +22,11 @@ use parking_lot::Mutex;
 use serde_json::json;
 use vatkeep_proxy::{Ends, Shape};
 
+pub(crate) use self::faults::until_whole;
+pub use self::upgrade::Upgrade;
 use crate::{
     record::{ACCOUNTS, Life, OPENING_BALANCE, Record, Tables, VERSION, now_ms},
-    site::{Site, Url, until},
+    site::{ACTOR, Runner, Site, Url, until},
 };
 
 const KERNELS: usize = 4;
@@ -37,6 +40,8 @@ pub enum Weather {
     Losses,
     /// Three copies, which lose and roll back one disk at a time.
     Copies,
+    /// As `crashes`, with room for only a few requests to wait their turn.
+    Crowds,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,17 +67,27 @@ struct Home {
 struct Storm {
     site: Site,
     options: Options,
+    /// The modules of the actor, the escrow and the ledger.
+    vats: [Vec<u8>; 3],
     /// By life.
     homes: Mutex<Vec<Arc<Home>>>,
     lost_lives: Mutex<Vec<(usize, Life)>>,
     differences: Mutex<Vec<String>>,
 }
 
-pub async fn run(program: &Path, options: Options) -> Result<Record> {
+/// With an `upgrade`, the weather gives only the number of copies.
+pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) -> Result<Record> {
     let copies = if options.weather == Weather::Copies { 3 } else { 1 };
+    let (runner, vats) = match upgrade {
+        Some(upgrade) => (Runner::Installed(&upgrade.from), upgrade.earlier_vats()?),
+        None => (Runner::Faulty(program), [ACTOR, vatkeep_vats::ESCROW, vatkeep_vats::LEDGER].map(Vec::from)),
+    };
     // Small limits, so that refusals, checkpoints, sliced jobs and traces all happen within seconds.
-    let site = Site::start(program, KERNELS, copies, |config| {
-        config.limits.peer_outbox_entries = 200;
+    let site = Site::start(runner, KERNELS, copies, |config| {
+        config.limits.peer_outbox_entries = if upgrade.is_some() { 20_000 } else { 200 };
+        if options.weather == Weather::Crowds {
+            config.limits.client_queue_entries = 4;
+        }
         config.limits.checkpoint_bytes = 256 << 10;
         config.limits.slice_rows = 16;
         config.limits.suspect_ms = 200;
@@ -84,21 +99,25 @@ pub async fn run(program: &Path, options: Options) -> Result<Record> {
     let storm = Arc::new(Storm {
         site,
         options,
+        vats,
         homes: Mutex::default(),
         lost_lives: Mutex::default(),
         differences: Mutex::default(),
     });
-    storm.blow().await.map_err(|error| anyhow!("{error:#}{}", storm.site.deaths()))
+    storm.blow(upgrade).await.map_err(|error| anyhow!("{error:#}{}", storm.site.deaths()))
 }
 
 impl Storm {
-    async fn blow(self: &Arc<Self>) -> Result<Record> {
+    async fn blow(self: &Arc<Self>, upgrade: Option<&Upgrade>) -> Result<Record> {
         for kernel in 0..KERNELS {
             self.settle_in(kernel).await?;
         }
         let calm = Arc::new(AtomicBool::new(false));
         let load = tokio::spawn(load::run(self.clone(), calm.clone()));
-        let faults = faults::run(self).await;
+        let faults = match upgrade {
+            Some(upgrade) => upgrade.roll(self).await,
+            None => faults::run(self).await,
+        };
         let calm_ms = now_ms();
         calm.store(true, Relaxed);
         let faults = faults?;
@@ -135,13 +154,14 @@ impl Storm {
     /// Deploys an empty kernel's vats, and introduces them and everyone else's to each other.
     async fn settle_in(&self, kernel: usize) -> Result<()> {
         let (site, life) = (&self.site, self.homes.lock().len());
-        let ledger = site.deploy(kernel, "ledger", vatkeep_vats::LEDGER).await?;
+        let [actor, escrow, ledger] = &self.vats;
+        let ledger = site.deploy(kernel, "ledger", ledger).await?;
         let accounts = json!([life as u64 * ACCOUNTS, ACCOUNTS, OPENING_BALANCE]);
         site.get::<u64>(&ledger, "open_accounts", accounts).await?;
         let home = Arc::new(Home {
             life,
-            actor: site.deploy_actor(kernel).await?,
-            escrow: site.deploy(kernel, "escrow", vatkeep_vats::ESCROW).await?,
+            actor: site.deploy(kernel, "actor", actor).await?,
+            escrow: site.deploy(kernel, "escrow", escrow).await?,
             teller: site.get_url(&ledger, "teller", json!([])).await?,
             ledger,
             tellers: Mutex::new(vec![None; KERNELS]),

@@ -1,0 +1,98 @@
+//! A rolling upgrade of the program, as `docs/operations.md` gives it, with faults between its steps.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use tokio::time::sleep;
+
+use super::{
+    KERNELS, Storm,
+    faults::{strike, until_whole},
+};
+use crate::{
+    record::{
+        Fault,
+        FaultKind::{self, *},
+        now_ms,
+    },
+    site::until,
+};
+
+/// Those that need no faulty disk, and no module that an earlier program might refuse.
+const BETWEEN: [FaultKind; 9] = [Kill, Stutter, Audit, Stop, Pause, Cut, OneWayCut, Isolate, Reset];
+/// How long a kernel is cut off before its upgrade, so that its store and its peers' hold a backlog.
+const GATHERING: Duration = Duration::from_secs(2);
+
+#[derive(Debug, clap::Args)]
+pub struct Upgrade {
+    /// The earlier `vatkeep`.
+    #[arg(long)]
+    pub from: PathBuf,
+    /// Its checkout's `crates/vats/wasm`.
+    #[arg(long)]
+    pub vats: PathBuf,
+    /// The later `vatkeep`.
+    #[arg(long)]
+    pub to: PathBuf,
+}
+
+impl Upgrade {
+    pub(super) fn earlier_vats(&self) -> Result<[Vec<u8>; 3]> {
+        let read = |name| {
+            let path = self.vats.join(name);
+            std::fs::read(&path).with_context(|| path.display().to_string())
+        };
+        Ok([read("witness.wasm")?, read("escrow.wasm")?, read("ledger.wasm")?])
+    }
+
+    pub(super) async fn roll(&self, storm: &Storm) -> Result<Vec<Fault>> {
+        let (mut dice, mut faults) = (Rng::with_seed(!storm.options.seed), Vec::new());
+        let share = storm.options.faults / (KERNELS + 1);
+        for kernel in 0..KERNELS {
+            faults.extend(strike(storm, &mut dice, &BETWEEN, share).await?);
+            faults.push(self.replace(storm, kernel).await.with_context(|| format!("kernel {kernel}"))?);
+        }
+        // Calls that the earlier program suspended on the earlier module must finish beside the later module.
+        faults.extend(strike(storm, &mut dice, &[FaultKind::Upgrade, Kill, Audit], share).await?);
+        Ok(faults)
+    }
+
+    /// Even kernels are stopped, and odd ones killed.
+    async fn replace(&self, storm: &Storm, kernel: usize) -> Result<Fault> {
+        let (site, network) = (&storm.site, &storm.site.network);
+        until_whole(site, kernel).await?;
+        let (from_ms, mut cuts) = (now_ms(), Vec::new());
+        for other in (0..KERNELS).filter(|other| *other != kernel) {
+            cuts.push(site.proxy.cut(site.ends(kernel), site.ends(other)));
+        }
+        sleep(GATHERING).await;
+        let status = network.status(kernel).await?;
+        let (entries, calls) = (status.outbox_entries, status.rows.suspended_calls);
+        ensure!(entries > 0 && calls > 0, "there is no backlog to upgrade");
+        eprintln!("upgrading kernel {kernel}, with {entries} entries to send and {calls} suspended calls");
+
+        let leader = network.ready(kernel).await?;
+        for slot in site.slots(kernel).filter(|slot| *slot != leader).chain([leader]) {
+            if kernel.is_multiple_of(2) {
+                ensure!(network.stop(slot).await?.success(), "{slot} did not stop cleanly");
+            }
+            site.install(slot, &self.to)?;
+            site.restart(slot).await?;
+            until_whole(site, kernel).await?;
+        }
+        if network.copies() == 1 {
+            // An answer is durable, so the later program has written by then.
+            site.diary(&storm.living()[kernel].actor).await?;
+            network.kill(leader);
+            site.install(leader, &self.from)?;
+            network.start(leader)?;
+            let end =
+                until("the earlier program to refuse", || async { network.exit_status(leader) }).await?;
+            ensure!(!end.success(), "the earlier program ended as if all were well");
+            site.install(leader, &self.to)?;
+            site.restart(leader).await?;
+        }
+        Ok(Fault { kind: NewProgram, kernel, from_ms, dead_ms: None, until_ms: now_ms() })
+    }
+}
