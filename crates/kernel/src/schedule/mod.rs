@@ -69,7 +69,7 @@ impl Class {
         match source {
             Source::Clients => Self::Clients,
             Source::Released | Source::Jobs | Source::Cycles | Source::Recount => Self::Background,
-            Source::Timers => Self::Long,
+            Source::Timers => Self::Short,
             _ if debt_ns >= TURN_NS => Self::Costly,
             _ if waiting_entries < 256 => Self::Short,
             Source::Peer(_) if waiting_entries < 4096 => Self::Long,
@@ -78,13 +78,15 @@ impl Class {
     }
 
     /// Admitting a call is the cheap part of it, so with an equal share clients would begin more than the kernel can
-    /// finish. A crowd of them therefore gets little more than the time that no one else wants.
+    /// finish. A crowd of them therefore gets little more than the time that no one else wants. Short queues
+    /// feed long ones in the same way, so a live peer that has begun to fall behind gains on them.
     fn price(self, clients_are_a_crowd: bool) -> u64 {
         match self {
-            Self::Clients if clients_are_a_crowd => 16,
-            Self::Short | Self::Clients => 1,
-            Self::Long | Self::Bulk => 2,
-            Self::Costly | Self::CatchingUp | Self::Background => 4,
+            Self::Clients if clients_are_a_crowd => 32,
+            Self::Long => 1,
+            Self::Short | Self::Clients => 2,
+            Self::Bulk => 4,
+            Self::Costly | Self::CatchingUp | Self::Background => 8,
         }
     }
 }

@@ -75,6 +75,11 @@ fn a_few_clients_get_an_equal_share_and_a_crowd_little_but_not_nothing() {
 }
 
 #[test]
+fn a_live_peer_that_has_begun_to_fall_behind_gains_on_short_queues_and_leaves_them_a_third() {
+    assert_eq!(Rig::default().with_peers(1, 1000).with(LIVE_PEER, 10).percent_for(LIVE_PEER), 33);
+}
+
+#[test]
 fn jobs_go_on_beside_live_traffic() {
     let mut rig = Rig::default().with(LIVE_PEER, 10).with(Source::Jobs, 0);
     assert_eq!(rig.percent_for(Source::Jobs), 20);
