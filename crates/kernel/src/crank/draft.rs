@@ -154,11 +154,16 @@ impl Draft {
         Handle(self.handles.len() as u32 - 1)
     }
 
+    #[inline]
     pub fn entry(&mut self, handle: Handle) -> Result<&mut (Slot, Change), Fault> {
-        let unknown = || Fault(format!("handle {} was not given to this crank", handle.0));
-        self.handles.get_mut(handle.0 as usize).ok_or_else(unknown)
+        #[cold]
+        fn unknown(handle: Handle) -> Fault {
+            Fault(format!("handle {} was not given to this crank", handle.0))
+        }
+        self.handles.get_mut(handle.0 as usize).ok_or_else(|| unknown(handle))
     }
 
+    #[inline]
     pub fn slot(&mut self, handle: Handle) -> Result<Slot, Fault> {
         Ok(self.entry(handle)?.0)
     }
@@ -223,11 +228,13 @@ impl Draft {
             (End::Wait { .. }, Cause::Start { .. } | Cause::Upgrade { .. }) => {
                 Err(End::Trap("the first crank of a vat's code cannot wait".to_owned()))
             }
-            (End::Wait { state, promises, until, deadline, label }, _) => {
+            (End::Wait { state, promises: handles, until, deadline, label }, _) => {
                 let state =
                     self.message_within(state.as_value(), MAX_STATE_BYTES, MAX_STATE_REFS).map_err(trap)?;
-                let promises = promises.iter().map(|handle| self.promise(*handle));
-                let mut promises = promises.collect::<Result<SmallVec<_>, _>>().map_err(trap)?;
+                let mut promises = SmallVec::with_capacity(handles.len());
+                for handle in handles {
+                    promises.push(self.promise(*handle).map_err(trap)?);
+                }
                 promises.sort_unstable();
                 promises.dedup();
                 let label = label[..label.floor_char_boundary(MAX_METHOD_BYTES)].into();

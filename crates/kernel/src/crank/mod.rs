@@ -21,20 +21,29 @@ const CRANK_NS: u64 = 1000;
 const FUEL_PER_NS: u64 = 8;
 /// A vat that runs out of fuel rests for this many times what that cost, so a loop takes a small share of the time.
 const REST_FACTOR: u64 = 20;
+const KEPT_LENT_BYTES: u64 = 16 << 10;
 
 pub(crate) struct Runner {
     /// Both are taken out while a crank runs.
     vm: Option<Box<dyn Vm>>,
     draft: Option<Box<Draft>>,
+    lent: Lent,
     /// Each module's hash, and whether the VM has it yet.
     pub codes: Vec<(CodeId, bool)>,
+}
+
+/// What a delivery borrows. The tables may change while it does.
+#[derive(Default)]
+struct Lent {
+    record: Vec<u8>,
+    handles: Vec<Handle>,
 }
 
 impl Runner {
     pub fn new(vm: Box<dyn Vm>, db: &mut Tables) -> Self {
         let mut codes = Vec::new();
         db.codes.slice(&CodeNo(0), usize::MAX, |_, code| codes.push((*code, false)));
-        Self { vm: Some(vm), draft: Some(Box::default()), codes }
+        Self { vm: Some(vm), draft: Some(Box::default()), lent: Lent::default(), codes }
     }
 
     pub fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
@@ -180,22 +189,27 @@ impl Kernel {
     }
 
     fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>) -> (End, u64) {
-        let mut handles = |message: &Message| -> smallvec::SmallVec<[Handle; 8]> {
-            message.slots.iter().map(|slot| draft.handle(*slot)).collect()
-        };
-        let (mut class, mut record) = (0, Message::default());
+        let mut lent = std::mem::take(&mut self.runner.lent);
+        let Lent { record, handles } = &mut lent;
+        let (mut class, mut bytes) = (0, cause.message().map_or(0, Message::size_bytes));
         if let Cause::Call { target: object, .. } | Cause::Broken { watcher: object, .. } = cause {
             let Kind::Local(local) = &self.object(object).kind else { unreachable!("the caller checked it") };
-            (class, record) = (local.class, local.state.clone());
+            (class, bytes) = (local.class, bytes + local.state.size_bytes());
+            record.extend_from_slice(&local.state.body);
+            handles.extend(local.state.slots.iter().map(|slot| draft.handle(*slot)));
         }
-        let (record_refs, refs) = (handles(&record), cause.message().map(handles).unwrap_or_default());
-        let value = Value { body: cause.message().map_or(&[], |message| &message.body), refs: &refs };
+        let in_record = handles.len();
+        let (body, slots) =
+            cause.message().map_or((&[][..], &[][..]), |message| (&message.body, &message.slots));
+        handles.extend(slots.iter().map(|slot| draft.handle(*slot)));
+        let (record_refs, refs) = handles.split_at(in_record);
+        let value = Value { body, refs };
         let root = self.vats[draft.vat].row.root;
         let mut handle = |id: ObjectId| draft.handle(id.into());
         let delivery = match cause {
             Cause::Start { .. } => Delivery::Start { args: value },
             Cause::Call { target, method, .. } => {
-                let state = Value { body: &record.body, refs: &record_refs };
+                let state = Value { body: record, refs: record_refs };
                 Delivery::Call { target: handle(target), class, state, method, args: value }
             }
             Cause::Resume { timed_out, .. } => {
@@ -211,12 +225,16 @@ impl Kernel {
             Cause::Upgrade { .. } => Delivery::Upgrade { root: handle(root), args: value },
             Cause::Cancel { .. } => Delivery::Cancel { root: handle(root), state: value },
         };
-        let bytes = record.size_bytes() + cause.message().map_or(0, Message::size_bytes);
         draft.bytes = bytes as usize;
         let fuel = self.limits.crank_fuel.saturating_add(bytes.saturating_mul(self.limits.fuel_per_byte));
         let mut vm = self.runner.vm.take().expect("cranks do not nest");
         let ran = vm.run(code, fuel, delivery, &mut Crank { kernel: self, draft });
         self.runner.vm = Some(vm);
+        if bytes <= KEPT_LENT_BYTES {
+            lent.record.clear();
+            lent.handles.clear();
+            self.runner.lent = lent;
+        }
         ran
     }
 

@@ -15,6 +15,7 @@ use super::Key;
 /// Places are allocated in blocks, and the index is split, so that growing is never a long pause.
 const BLOCK: usize = 64;
 const SHARDS: usize = 16;
+const SIBLINGS: u64 = 16;
 /// The ring grows with the table, up to this length. Several tables draw on one counter, so each fills it thinly.
 const RING_PER_PLACE: usize = 4;
 const MAX_RING: usize = if cfg!(test) { 512 } else { 16_384 };
@@ -72,8 +73,19 @@ impl<K: Key, R> Cache<K, R> {
 
     #[inline]
     fn hash(&self, key: &K) -> NonZeroU32 {
-        // The index finds a place by the low bits, and tells its neighbours apart by the high ones.
-        let hash = self.hasher.hash_one(key) as u32 ^ u32::from(key.sibling()) << 29;
+        // Neighbouring keys are used together, so they share a place in the index, which goes by the hash's low bits.
+        // It tells them apart by the high ones.
+        let (hash, sibling) = match key.serial() {
+            Some(serial) => {
+                let sibling = (serial >> self.serial_shift) % SIBLINGS;
+                (
+                    self.hasher.hash_one(key.with_serial(serial - (sibling << self.serial_shift))),
+                    sibling as u32,
+                )
+            }
+            None => (self.hasher.hash_one(key), key.sibling().into()),
+        };
+        let hash = hash as u32 ^ sibling << (u32::BITS - SIBLINGS.ilog2());
         NonZeroU32::new(hash).unwrap_or(NonZeroU32::MIN)
     }
 
