@@ -3,7 +3,7 @@
 ## The problem
 
 `lost-machines.toml` must delay no settlement by more than 2 s. At `7d02813` a new leader was running within 0.8 s, yet
-the drill on an idle 32-core Zen 3 refused 1% of its swaps in one run and 22% in another.
+the drill on an idle 32-core Zen 3 refused 22% of its swaps, and 1% in a run a few commits earlier.
 
 ## One failover, part by part
 
@@ -14,7 +14,7 @@ runs, on a faster machine that had other work.
 |---|---|---|
 | Until a new leader is elected | 0.64 s | 0.39 s |
 | Its boot and replay | 0.10 s | 0.06 s |
-| Swaps open at the worst moment | 8,500 | 3,500 |
+| Swaps open at the worst moment | 8,300 | 3,500 |
 | From the pause until that backlog has gone | 4.5 s | 1.0 s |
 | Retries a second at the worst moment, against 3,200 from holds | 29,000 | 6,300, over half a second |
 
@@ -46,7 +46,7 @@ In simulation, from 10 ms after the fault to the next confirmed record, over 100
 | Leader | Median before | Most before | Median | Most |
 |---|---|---|---|---|
 | Silent, under steady traffic | 638 ms | 1,364 ms | 396 ms | 450 ms |
-| Silent, just after founding | 638 ms | 1,364 ms | 548 ms | 692 ms |
+| Silent, just after founding | 638 ms | 1,364 ms | 550 ms | 692 ms |
 | Hangs up | 158 ms | 282 ms | 112 ms | 162 ms |
 
 ## Needless elections
