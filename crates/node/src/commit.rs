@@ -1,8 +1,9 @@
 //! When to seal, when to sync, and on which thread.
 //!
-//! Nothing that a client or a peer's stream waits for ever waits for a timer. A batch ends once the kernel has nothing
-//! more to run and the log is free, so batches are as small as one call on an idle kernel and grow by themselves under
-//! load. Records that no one waits for, such as a trimmed outbox, are kept back to share the next sync.
+//! Nothing that a client or a peer's stream waits for ever waits for a timer. A batch ends once the log is free, so
+//! batches are as small as one call on an idle kernel and grow by themselves under load. A kernel whose queues are long
+//! runs on for longer first. Records that no one waits for, such as a trimmed outbox, are kept back to share the next
+//! sync.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -11,8 +12,7 @@ use vatkeep_kernel::Pace;
 use vatkeep_store::Append;
 use vatkeep_wire::record::is_cut;
 
-/// A batch ends after this long even if there is more to run or the log is busy, or after the second if all that it
-/// served are in long queues.
+/// A batch ends after this long even if the log is busy, or after the second if all that it served are in long queues.
 const LONGEST_BATCH_US: u64 = 1000;
 const LONGEST_BULK_BATCH_US: u64 = 2000;
 /// Each batch costs a kernel tens of microseconds, which one that has a backlog to clear cannot pay at any rate.
@@ -70,8 +70,8 @@ impl Committer {
     /// `pace` is `None` if the kernel has nothing more to run.
     pub fn ends_batch(&mut self, now_us: u64, pace: Option<Pace>) -> bool {
         let length_us = match pace {
-            None if self.unsynced.is_empty() => 0,
-            Some(Pace::Now) if self.unsynced.is_empty() => SHORTEST_BUSY_BATCH_US,
+            None | Some(Pace::Now) if self.unsynced.is_empty() => 0,
+            Some(Pace::Soon) if self.unsynced.is_empty() => SHORTEST_BUSY_BATCH_US,
             Some(Pace::Later) => LONGEST_BULK_BATCH_US,
             _ => LONGEST_BATCH_US,
         };

@@ -48,6 +48,15 @@ fn repeats_of_waiting_calls_take_no_place_and_share_their_answers() {
 }
 
 #[test]
+fn a_full_queue_refuses_a_new_call_and_not_the_repeat_of_one_that_it_holds() {
+    let mut world = World::connected();
+    (0..Limits::default().client_queue_entries).for_each(|key| _ = world.queue_own("echo", key));
+    let (new, repeat) = (world.queue_own("echo", "new"), world.queue_own("echo", 0));
+    world.turn(0);
+    assert!(matches!(world.refusal(new), Some(Refusal::Busy(_))) && world.is_fulfilled(0, repeat));
+}
+
+#[test]
 fn a_repeat_with_another_method_or_behind_a_revocation_does_not_share_the_answer() {
     let mut world = World::connected();
     world.queue_own("echo", "slow");

@@ -19,7 +19,7 @@ use crate::{
 
 /// The most bytes of arguments that may wait for their turn.
 const QUEUE_BYTES: usize = 64 << 20;
-/// Once requests wait this long, clients may be repeating them, and it is worth looking for repeats.
+/// Once requests wait this long, clients may be repeating calls that have begun, and those go ahead of the queue.
 const REPEATS_US: u64 = 250_000;
 /// Clients are a crowd once this many calls are under way.
 const CROWD_CALLS: u64 = 256;
@@ -43,10 +43,10 @@ pub(super) struct Door {
     /// How many have left the queue, and how many of those were not refused for overload.
     taken: u64,
     served: u64,
-    /// Where keyed calls that joined a slow queue are, counted as `taken` is.
+    /// Where the first waiting call with each key is, counted as `taken` is.
     places: Lookup<OutcomeKey, u64>,
-    /// No request may pass one of these.
-    queued_revokes: usize,
+    /// The place after the newest revocation, which no request may pass.
+    after_revoke: u64,
     pressure: Pressure,
     peers: Lookup<PairId, Pressure>,
     calls_under_way: u64,
@@ -68,13 +68,12 @@ impl Door {
         let waiting = self.queue.pop_front()?;
         self.taken += 1;
         self.queued_bytes -= size_bytes(&waiting.request);
-        self.queued_revokes -= usize::from(matches!(waiting.request, Request::Revoke(_)));
         if waiting.is_indexed {
             self.places.remove(&key_of(&waiting.request).expect("only keyed calls are indexed"));
         }
         if self.queue.is_empty() {
             self.queue.shrink_to(4096);
-            self.places.shrink_to_fit();
+            self.places.shrink_to(4096);
         }
         Some(waiting)
     }
@@ -107,29 +106,33 @@ impl Kernel {
         let is_full =
             door.queue.len() as u64 >= self.limits.client_queue_entries || door.queued_bytes > QUEUE_BYTES;
         let is_slow = is_full || door.queue.front().is_some_and(|head| head.since_us + REPEATS_US <= now_us);
-        let mut key = if is_slow && door.queued_revokes == 0 { key_of(&request) } else { None };
-        if let Some(place) = key.as_ref().and_then(|key| door.places.get(key)) {
-            let original = &mut door.queue[(place - door.taken) as usize];
-            if is_same_call(&original.request, &request) {
-                if original.ids.len() == original.ids.capacity() {
-                    original.ids.retain(|id| self.clients.open.contains_key(id));
-                    original.ids.reserve(original.ids.len());
-                }
-                return original.ids.push(id);
+        let key = key_of(&request);
+        let place = key.as_ref().and_then(|key| door.places.get(key).copied());
+        let original = place.map(|place| &mut door.queue[(place - door.taken) as usize]);
+        let original = original.filter(|original| is_same_call(&original.request, &request));
+        let is_repeat = original.is_some();
+        if let Some(original) = original.filter(|_| place >= Some(door.after_revoke)) {
+            if original.ids.len() == original.ids.capacity() {
+                original.ids.retain(|id| self.clients.open.contains_key(id));
+                original.ids.reserve(original.ids.len());
             }
-            key = None;
+            return original.ids.push(id);
         }
-        if key.is_some() && !self.is_new_call(&request) {
+        let may_pass = is_slow && key.is_some() && place.is_none() && door.after_revoke <= door.taken;
+        if may_pass && !self.is_new_call(&request) {
             return self.serve(&[id], request);
         }
-        if is_full && self.is_new_call(&request) {
+        if is_full && !is_repeat && self.is_new_call(&request) {
             return self.reply(id, Reply::Refused(too_many_calls()));
         }
         let door = &mut self.clients.door;
+        let end = door.taken + door.queue.len() as u64;
+        if matches!(request, Request::Revoke(_)) {
+            door.after_revoke = end + 1;
+        }
         door.queued_bytes += size_bytes(&request);
-        door.queued_revokes += usize::from(matches!(request, Request::Revoke(_)));
-        let is_indexed = key.is_some();
-        door.places.extend(key.map(|key| (key, door.taken + door.queue.len() as u64)));
+        let is_indexed = key.is_some() && place.is_none();
+        door.places.extend(key.filter(|_| is_indexed).map(|key| (key, end)));
         door.queue.push_back(Waiting { ids: smallvec::smallvec![id], request, since_us: now_us, is_indexed });
         self.scheduler.wake(Source::Clients);
     }

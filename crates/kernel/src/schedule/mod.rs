@@ -62,8 +62,8 @@ enum Class {
 
 impl Class {
     const COUNT: usize = 7;
-    /// Those whose work is worth keeping a batch open for.
     const LIVE: [Self; 3] = [Self::Short, Self::Clients, Self::Long];
+    const BEHIND: [Self; 5] = [Self::Long, Self::Bulk, Self::Costly, Self::CatchingUp, Self::Background];
 
     fn of(source: Source, waiting_entries: u64, debt_ns: u64) -> Self {
         match source {
@@ -94,9 +94,9 @@ impl Class {
 /// How soon the batch should be sealed, while the kernel still has work.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Pace {
-    /// Someone with a short queue has been served, and only backlogs and jobs are left.
+    /// Someone with a short queue has been served.
     Now,
-    /// Such a one has been served, and others may be in a moment.
+    /// The same, but a long queue or a job is waiting for the time that each batch takes.
     Soon,
     /// Everyone that was served is in a long queue anyway, which larger batches clear sooner.
     Later,
@@ -196,12 +196,15 @@ impl Scheduler {
         self.queues.iter().all(|queue| queue.ready.is_empty())
     }
 
+    fn has_ready(&self, classes: &[Class]) -> bool {
+        classes.iter().any(|&class| !self.queues[class as usize].ready.is_empty())
+    }
+
     fn pace(&self, clients_are_queueing: bool) -> Pace {
-        let has_live_work = Class::LIVE.iter().any(|&class| !self.queues[class as usize].ready.is_empty());
-        match (self.has_prompt_work, has_live_work) {
-            (true, false) => Pace::Now,
-            (true, true) if !clients_are_queueing => Pace::Soon,
-            _ => Pace::Later,
+        match self.has_prompt_work && !clients_are_queueing {
+            true if self.has_ready(&Class::BEHIND) => Pace::Soon,
+            true => Pace::Now,
+            false => Pace::Later,
         }
     }
 
@@ -219,8 +222,8 @@ impl Kernel {
         self.scheduler.pace(self.clients_are_queueing())
     }
 
-    /// Runs cranks and jobs for about `budget_us` of estimated work, or until the [`Pace`] turns to `Now`. Returns
-    /// whether more is ready.
+    /// Runs cranks and jobs for about `budget_us` of estimated work, or until short queues have been served and only
+    /// backlogs and jobs are left. Returns whether more is ready.
     pub fn work(&mut self, budget_us: u64) -> bool {
         // One large step can overrun the budget many times over, and fills the cache in proportion.
         let spent_ns = self.scheduler.spent_ns;
@@ -241,7 +244,7 @@ impl Kernel {
             self.take_turn(source);
             if self.scheduler.is_idle() {
                 self.wake_sources();
-            } else if was_live && self.pace() == Pace::Now {
+            } else if was_live && self.scheduler.has_prompt_work && !self.scheduler.has_ready(&Class::LIVE) {
                 break;
             }
         }

@@ -102,7 +102,7 @@ fn peers_with_backlogs_each_get_a_run_of_turns_and_all_get_one() {
 }
 
 #[test]
-fn only_a_short_queue_hurries_a_batch_and_backlogs_do_not_hold_it_open() {
+fn only_a_short_queue_hurries_a_batch_and_less_so_beside_a_backlog() {
     let mut rig = Rig::default().with_reconnected_peers(3, 100_000).with(Source::Jobs, 0);
     rig.percent_for(Source::Jobs);
     assert_eq!(rig.scheduler.pace(false), Pace::Later);
@@ -111,7 +111,7 @@ fn only_a_short_queue_hurries_a_batch_and_backlogs_do_not_hold_it_open() {
     while rig.turn() != LIVE_PEER {}
     assert_eq!((rig.scheduler.pace(false), rig.scheduler.pace(true)), (Pace::Soon, Pace::Later));
 
-    assert!(std::iter::from_fn(|| rig.scheduler.next()).any(|source| source == LIVE_PEER));
+    while rig.scheduler.next().is_some() {}
     assert_eq!(rig.scheduler.pace(false), Pace::Now);
     rig.scheduler.sealed();
     assert_eq!(rig.scheduler.pace(false), Pace::Later);
