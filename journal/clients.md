@@ -77,7 +77,8 @@ Open-loop settlements for 8 s on the example network, each tried once, on the fi
 Refusing is cheap: going from 2,000 to 62,000 refusals a second cost a tenth of the throughput. But it was not early. The
 kernel admitted about 75,000 calls, since first cranks kept their share while the continuations piled up behind them. A
 low limit on open requests in the gateway would hide that, and would be wrong: a three-day hold is an open request too.
-Only the kernel can tell waiting from queueing, so the gateway bounds memory and leaves admission to it.
+Only the kernel can tell waiting from queueing, so the gateway bounds memory and leaves admission to it;
+[scheduling](scheduling.md) has how.
 
 Memory, on a kernel that began at 99 MiB: 1,000 unfinished uploads of 4 MB added 54 MiB, and 5,000 results of 1 MiB that no
 one read added 327 MiB at the peak. A small call took 3 ms in both cases. Eight slow uploads can keep other large requests

@@ -5,7 +5,8 @@ saturated kernel should carry 100 cranks a sync, and keep its rate when each syn
 is busy but not saturated, like the busiest in `main.toml`, should keep its waits short. The policy that was best for
 the first turned out to be bad for the third.
 
-Every variant is the shipped code with a switch: `alternatives/commit/compare.sh` builds and runs them. Figures are
+Every variant is version 0.1.0 with a switch: `alternatives/commit/compare.sh` builds and runs them from `7d02813`.
+[Waits](waits.md) has what a later trace showed. Figures are
 single runs on quiet 8-core machines unless they say otherwise. Identical settings differed by about 20% there, so only
 large differences mean anything.
 
@@ -70,25 +71,15 @@ next awaited record is never far off.
 `main.toml`'s p99 was about 300 ms while no step of any loop took more than a few. Timing each step on the busiest
 kernel showed why. Its thread was 90% busy: cranks 50%, sealing 8%, socket writes 13%, reads 6%, the gateway and
 `epoll_wait` 7%, and the rest blocked in syncs. It went through stretches of 200 to 700 ms in which its work never ran
-out. The tail was queueing at a nearly saturated thread, not a stall.
+out. The tail seemed to be queueing at a nearly saturated thread; [it was not](waits.md).
 
 A write on loopback took about 25 µs, and each batch makes one for each of eleven peers. A kernel that has cranks
-waiting and three or more writes, or 16 KiB, now hands them to another thread. Writes fell to 1.5% of the busiest
+waiting now hands them to another thread. Writes fell to 1.5% of the busiest
 kernel's profile. `bench commit` gave 162,000 calls a second without the thread and 172,000 and 177,000 with it; before
 the other changes, 108,000 and 132,000. With fewer than four cores the thread is not started.
 
 After these changes the node's own work, system calls included, is about an eighth of that thread. The rest is the
 kernel's tables and the vats.
-
-## The lone swap
-
-`floor_ratio` is about 2, and misses its 1.5. On a busy machine where a swap took 3.6 ms and the probe 1.7 ms, a hop
-averaged 60 µs of cranks, 20 of sealing, 20 of reading and 45 of writing, beside a sync of 340. Five hops make that
-0.7 ms. Two other costs are not in the probe, and were not measured apart: a swap's two legs sync at the same time, so
-it makes seven syncs on the one disk where the probe makes five, and the client crosses threads twice.
-
-Spinning instead of sleeping between hops was not built. It would buy the ratio with CPU that 600 kernels on one machine
-do not have.
 
 ## Direct writes
 

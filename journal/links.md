@@ -23,6 +23,20 @@ The larger pool came first, on the guess that a window can only be too small. Bu
 drain, so the window is always full, and a reset loses all of it: `bench backlog` with its ten resets had a `wire_ratio`
 of 1.11, against a limit of 1.1.
 
+That was not enough. Ten resets of a full 4 MiB cost the same whatever the backlog, so `wire_ratio` was 1.42 with 600,000
+calls. The window now follows need: it doubles when the kernel runs dry while the sender has more, and gives up half of
+any queue that stands. With 300 peers the loss was the base windows themselves, 64 KiB of 30-byte resolutions from each
+peer at each reset. So a hub's base windows narrow, and a sender splits a stored chunk to fit.
+
+| `wire_ratio` | 600,000 calls | 2 million, 300 peers | 8 million, 300 peers |
+|---|---|---|---|
+| Widest window that the pool allows | 1.42 | | 1.23 |
+| Window by need | 1.04 | 1.39 | 1.096 |
+| And narrow base windows | | 1.16, of which 0.06 is redialling during the cut | |
+
+Going on taking a closed connection's entries would waste nothing. It was not built: the next handshake must say where
+the stream stands, so it would have to wait seconds for them, or the protocol would have to change.
+
 Three details came from asking how the pool could be beaten.
 
 - Credit cannot be taken back, so peers that were each busy once would each keep MiBs and could later flood together.

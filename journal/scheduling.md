@@ -41,6 +41,54 @@ to which thread syncs, p99 was 70 ms. The overload ratio did not move (0.78 befo
 Jobs and collection cost twice what clients do, and stop while two epochs wait for a checkpoint. That last rule was a
 guess at the cause of a 6 s spike in one sweep on a busy machine; its own effect was not measured.
 
+## Overload, a second time
+
+Those steps left three faults. At twice saturation, admitted swaps waited 2 to 3.5 s and throughput was 0.71 to 1.0. After
+a failover the fixed queue of 4,096 refused a burst that the kernel could have cleared. And repeats of waiting calls each
+took a place, so that queue was full at 1,300 distinct calls.
+
+**Finish first.** A call that waits at the door has cost about 3 µs; one that is admitted waits again at every hop. So
+once 256 calls are under way, clients' time is priced at 16 times a short queue's, and the excess gathers at the door.
+The count halves each second, or long holds would make a crowd for ever. Pricing clients by the length of their own queue
+cannot work, since admitting is cheap and that queue never grows. Pricing them by peers' backlogs would let a flood
+between two vats starve unrelated clients.
+
+**A burst is not overload.** No limit on length or on waiting time separates the two: a failover leaves a second's
+arrivals, and overload should be cut to far less. What differs is the trend. A queue is overloaded if it holds half a
+second of work and has grown for a second *of being served*, so that a stall does not count. Then the oldest calls go,
+down to 0.1 s of work. The first version never refused a closed loop with a huge window, whose queue neither grows nor
+shrinks; three seconds of that now count too. The same rule, on each outbox, replaced the 16,384 entries. The price is
+that the first second of an overload is not refused.
+
+**A flood of refusals.** Reading requests shares the thread, so while clients are queueing, cranks get three times what
+the last look at the sockets took.
+
+| `bench settle`, idle 32-core Zen 3 | `b838a7d` | `cb18911` |
+|---|---|---|
+| `overload_throughput_ratio` | 0.74 to 0.84 | 1.06 |
+| Admitted swaps' p99, ms; and in the second half | 3,100 to 3,500 | 700; 460 |
+| `flood_throughput_ratio`: 150,000 in flight, tried again at once | | 1.08 |
+
+The ratios pass 1 because saturation is measured with a fixed window, which gathers at the slowest kernel. On a busy
+machine, side by side with 0.1.0, the ratio was 0.71 against 0.57, and the flood's 0.68. Refusals are not rationed by
+client, so a flood raises everyone's share of them.
+
+## Prices, a second time
+
+With short queues cheapest, 60,000 holds released at once gave bystanders a p99 of 1,511 ms. The hub took its quiet peers'
+entries promptly, each made a commit for the two busy ledgers, and *their* answers piled up. So a live peer with 256 to
+4,096 entries waiting now gains on short queues. At half their price the p99 was 67 ms, and at a quarter 60 (one run each,
+side by side). Half was chosen, since it leaves bystanders a third of the thread beside a flood.
+
+## Three hundred backlogs, a second time
+
+Bystanders' p99 was 4.7 s in `backlog --calls 8100000 --peers 300`, all of it in the first 16 s after the sender's
+restart. A peer stopped catching up only with under 32 entries waiting, and a live link always has more than that
+unacknowledged; so the bystanders' own peers stayed among the 300. A peer has now caught up once it has sent all that it
+has. Peers with backlogs also take their turns in runs of 1 ms, so that a batch touches one or two pairs and not dozens.
+With 2 million calls on a busy machine the p99 was then 97 ms, nearly all at the heal: a short outbox was read in turn
+behind 300 long ones. Reading short ones at every seal made it 18 ms.
+
 ## Who runs the vat
 
 If a peer's entries were only moved to vats' queues, a fast peer would overflow them and calls would be rejected for

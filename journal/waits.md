@@ -1,0 +1,81 @@
+# The slowest 1% of `main.toml`
+
+The limits are 15 ms at p99 and 40 at p99.9. Version 0.1.0 had a median of 8 ms and a p99 of 30 to 344. The busiest
+kernel's thread was 90% busy, so the explanation on record was queueing, and the plan was to move sockets, TLS and JSON
+off that thread. That was wrong, and none of it was built. A thread that batches is nearly always "busy": at 84% it still
+spends only 40% in cranks, and seconds without an incident had a p99 of 9 to 14 ms. The tail was four kinds of incident.
+
+They were found with a trace of every step of the loop, with its CPU time beside its wall time
+(`alternatives/waits/compare.sh`). On a shared machine, `chrt -r 1` keeps other work out of such a trace; it also hid the
+third cause, which showed only on an idle machine.
+
+| Incident | How it showed | Remedy |
+|---|---|---|
+| A checkpoint holds the disk | Log syncs of 40 to 106 ms on all twelve kernels at once, just before each of one kernel's checkpoints | Pacing its writes; [storage](storage.md) |
+| The allocator returns memory | Steps of 8 to 15 ms, all CPU, about a second after a checkpoint; inferred from the timing, and gone since | Purging on another thread; [memory](memory.md) |
+| A thread lands on the core that takes the disk's interrupts | One kernel's steps took 10 to 25 times their usual CPU time, for 150 to 700 ms, with normal syncs | Keeping off that core |
+| The cache is swept | Waits of 20 to 50 ms after each checkpoint, in `bench settle --soak-s` | Sweeping 1 row for each µs of work, not 16, unless the cache is filling fast |
+
+## The interrupted core
+
+The virtual disk has one queue, and all its interrupts go to one core. Twelve kernels make 14,000 syncs a second. The
+guest's Linux does not account for interrupt time, so it sees that core as idle, and charges the interrupts to whichever
+thread is there. A kernel's thread that falls behind there stops sleeping, and so is never placed again.
+
+Pinning one kernel's thread to that core on a Zen 5 made its cranks 1.65 times slower than on another. A slowdown of 25
+times was never produced on purpose, so the mechanism is inferred. The remedy's effect was measured, on an idle 32-core
+Zen 3:
+
+| `main.toml` | p99, ms | p99.9, ms |
+|---|---|---|
+| Any core, `cb18911`; two of the three with other batch settings | 85, 553, 446 | 359, 929, 588 |
+| Any core, `6b1d59f`; this run also had a stall of the disk | 191 | 283 |
+| Off that core, `6b1d59f` | 12.4, 12.5, 13.2 | 27, 31, 32 |
+
+A process reads `/proc/interrupts` once, and gives up a core only if that has had over half of all devices' interrupts
+and eight or more are allowed. The lab does the same for its clients, proxies and probes. Moving only once a thread finds
+itself slow would suit interrupts that wander, but pays for each incident first, and was not built.
+
+## The start of the load
+
+The first 100 ms are still slow, and are most of the p99.9: about 770 swaps wait 15 to 40 ms. Load begins 50 ms after
+set-up, while all twelve kernels are checkpointing their standing references to the one disk, and a sync takes 2.3 ms
+where it later takes 0.5.
+
+## Settings that made no difference, or a bad one
+
+One run each on the same idle machine, at `6b1d59f`:
+
+| Variant | p50, p99, ms | Kernels' CPU, s |
+|---|---|---|
+| As shipped | 7.9, 12.4 | 144 |
+| Always sync on the sync thread | 8.1, 13.0 | 158 |
+| Always sync on the kernel's thread when it has nothing to run | 8.5, 15.1 | 105 |
+| Batches of at most 0.5 ms, not 1 | 7.9, 13.6 | 146 |
+| Poll for 0.3 ms before sleeping (`cb18911`, any core) | 7.3, 31.5 | 201 |
+
+The third row is a real trade: 27% less CPU for the whole of the slack. The wait matters more.
+
+## A lone swap, hop by hop
+
+One typical swap on a Zen 5, in µs. *Read* is from waking until the entries are in the kernel.
+
+| Hop | Read | Cranks | Seal | Sync | Write |
+|---|---|---|---|---|---|
+| Escrow: reserve both legs | 7 | 194 | 24 | 284 | 69 |
+| Ledger | 26 | 91 | 16 | 530, beside the other's | 28 |
+| Escrow: commit | 8 | 65 | 15 | 161 | 51 |
+| Ledger | 17 | 64 | 14 | 219, beside the other's | 21 |
+| Escrow: answer | 17 | 61 | 13 | 252 | 87 |
+
+The same cranks take under 100 µs in all at saturation. The profile of lone swaps is flat, with no function of ours
+over 1%: each runs once, cold, on a core that has just woken. With free syncs (tmpfs) a lone swap took 1.2 ms and the probe
+0.1 to 0.2. `floor_ratio` 1.5 allows about 0.5 ms for all of that and for the second ledger's syncs, so it stays a miss.
+
+Two things in the trace were avoidable. The first leg's answer made the escrow sync, only to send `Finish`, and the second
+leg's answer waited behind that sync; entries that only tidy a peer's tables now share the next one. And the client's
+answer was written after the two ledgers' receipts; it now goes first. The ratio on the idle Zen 3 was 2.2 to 2.4 before,
+2.0 to 2.1 with the first change, and 1.8 in one run with both, when the disk was slower.
+
+Polling for 1.5 ms before sleeping, to stay warm, made a lone swap *slower* there: 3.1 to 3.3 ms against 2.2. That guest
+packs woken threads onto busy cores, which is the likely reason.
