@@ -9,7 +9,7 @@ lets the vats of one module share an instance, and what makes a restart invisibl
 ## Options
 
 `journal/alternatives/reset` runs the real escrow, ledger and bench modules against a host that is only memory;
-`options.patch` there switches the reset. The figures are µs, the median of three runs that each take the best of nine
+`options.patch` there switches the reset, in commit `7d02813`. The figures are µs, the median of three runs that each take the best of nine
 rounds, on one core of a 32-core AMD EPYC VM that was compiling at the time. They include the trial's own host.
 
 | Reset | Echo of 128 B, one crank | Swap, nine cranks | Echo of 64 KiB | Exact? |
@@ -37,7 +37,9 @@ name. Each store first sets one byte there for its 512 bytes of memory.
 - **Small copies take one mark.** Rust emits `memory.copy` for every struct move. Only a length over 512 fills cards.
 - **What cannot be reset cheaply is refused at deploy:** table writes, segment drops and start functions. Rust emits
   none. The accepted features are a list, so that a new proposal's stores cannot slip past the barrier.
-- The barrier adds 47% to a swap's fuel (151,000 to 223,000) and 14% to its time.
+- **Most marks repeat one.** A mark before every store added 14% to a swap's time. The rewriter now follows which
+  cards are marked on every path, by local and offset, and leaves those out. That wins back 3 to 6%. A test runs random
+  code with every kind of branch, and compares memory with the original module's.
 
 ## Grown memory
 
@@ -60,21 +62,35 @@ never been written. Skipping empty ranges took `memset` to 0.9%.
 
 ## Fuel
 
-wasmtime 48 charges bulk memory instructions by the byte, so a loop of `memory.fill` stops in time. Three things it
-does not cover are charged by the sandbox: calls to the host (100, and 1 a byte), grown memory, and traps other than
-`unreachable`, which lose the count of the function that they were in and are reported as having used all their
-fuel. Otherwise a vat could hide its cost from the scheduler. The settlement vats burn about 10 fuel a nanosecond.
+The rewriter counts fuel itself, at wasmtime's prices. With wasmtime's meter, each function's out-of-fuel path is a call
+that returns, so even a small one saves registers, and the barrier's instructions were charged too: 47% more fuel.
+
+Ours keeps the count in a global, and pays into it only where paths of different cost meet, round a loop, and on return.
+Running out is a plain trap. It is exact on return, and a test holds it to wasmtime's count on random code. A crank that
+aborts may leave up to 256 uncounted for each function on its stack. Paying before every call that owed over 32 was
+4% slower, and no better than wasmtime's meter; as it is, it is [3 to 8% faster](crank-cost.md). Charging each function
+its longest path would need fewer payments, but would overcharge a loop round a large `match` many times.
+
+Bulk memory instructions cost one a byte, so a loop of `memory.fill` stops in time. The sandbox also charges for calls to
+the host (100, and 1 a byte) and for grown memory. Traps other than `unreachable` come before the meter is paid, and are
+reported as having used all their fuel. Otherwise a vat could hide its cost from the scheduler. The settlement vats burn
+about 9 fuel a nanosecond.
 
 ## Compiling
 
-A module of 200 KB takes 250 to 400 ms to compile on one thread, and 7 to 10 ms to check, rewrite and load from the
-cache. Parallel compilation is off: it would leave a pool of threads in each of 600 idle kernels. The cache's key is a
-hash of the *rewritten* module, so a change to the barrier needs no version number that someone could forget. A lock
+The escrow takes about 380 ms to compile on one thread. Parallel compilation is off: it would leave a pool of threads in
+each of 600 idle kernels. The cache's key was first a hash of the *rewritten* module, so that a change to the barrier
+needed no version number that someone could forget. It now hashes the rewriter's source instead, so a hit needs no
+rewriting: the escrow's first crank after a start waits 4 ms in place of 12, and the drill's 6 in place of 21. A lock
 on each file makes one kernel compile while the others wait, for at most 10 s, since the one with the lock may have
 been paused. The code is read into memory and checked before use, not mapped: that costs each kernel 0.7 MB a module,
 and means that a file changed later cannot change running code.
 
-## What did not help
+A kernel that had compiled idled at 35 MiB, against 23 for one that found the code in the cache. A wasmtime engine keeps
+its compiler's buffers for the next function, so each module is now compiled by an engine that is then dropped. With that
+and the change of allocator, it idles at 26 to 27 MiB. The 4 MiB that remain are the compiler's own code, in shared pages.
+
+## What did not help at first
 
 With the reset out of the way, a swap spent 21.6 µs in the sandbox. Three ideas were built and timed with the same
 trial (medians of three, on a busy machine, against 21.6):
@@ -85,5 +101,6 @@ trial (medians of three, on a busy machine, against 21.6):
 | Cranelift's inliner | 21.7 |
 | No fuel at all, as the bound on any cheaper way to meter | 19.4 |
 
-The first two gained nothing, and the third shows that a home-made meter could win a tenth at most, so none was kept.
-What is left is the vats' own work, mostly CBOR, spread over many functions with none above 5%.
+The first two gained nothing, and the third showed that a home-made meter could win a tenth at most. That tenth was
+[worth having later](crank-cost.md). Short copies came back too, for 0 to 2%, as one function that replaces the checks
+and the call at every copy.

@@ -129,6 +129,8 @@ byte offset. Its tests check it against ciborium in both directions.
 
 ## Cutting guest time
 
+These were the first tries. [What a crank costs](crank-cost.md) has the later ones.
+
 The first profile was flat: nothing in the guest reached a tenth of its time, and reading and writing field names
 came nearest. Fuel for a swap's nine cranks:
 

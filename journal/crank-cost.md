@@ -1,0 +1,93 @@
+# What a crank costs
+
+## The problem
+
+WebAssembly was 19% of a saturated kernel's thread in `bench settle`, and the sandbox around it 4%. Both profiles were
+flat. The hope was that a swap asks the kernel for more than it needs, so that came first.
+
+## What a swap asks for
+
+| Crank | Times | Calls to the host | Writes, in bytes | Saves |
+|---|---|---|---|---|
+| `settle` | 1 | 15 | The settlement, 63 | 190 bytes, 5 references, a timer |
+| deciding | 1 | 13 | The settlement | 204 bytes, 7 references |
+| closing | 1 | 12 | The settlement | |
+| `reserve` | 2 | 7 | The account, 29; the hold's row, 86; a new `Hold`, 32; the ledger, 70 | |
+| `commit` | 2 | 9 | The account; the hold's row deleted; a statement line, 80; the `Hold`; the ledger | |
+| `receipt` | 2 | 1 | The ledger | |
+
+That is 74 calls: 24 to maps, 16 to look at a promise, 19 to check, read or write an object, and 6 sends.
+
+**No row could go.** A repeated ID needs the first write of the settlement, `status` the other two. A hold's row must
+outlive its reference and be listed. Three ideas were dropped on paper:
+
+| Idea | Why not |
+|---|---|
+| Store records by position, without field names | A call suspended on old code must read what new code writes |
+| Leave a committed `Hold` unwritten, and infer it | Two small writes a swap, for a trap in the code that users copy |
+| Merge the calls that look at promises and classes | About a dozen warm calls. New imports would keep new modules off older kernels. |
+
+So the example vats, the stored formats and the imports are as they were, and the same work was made cheaper.
+
+## Measuring
+
+`alternatives/crank-cost` records real cranks with the kernel's answers, and runs them again with no kernel. Variants
+take turns in one process. The machine was a Zen 5 at a load of about 35, where a busy sibling core halves the speed,
+so both the best and the median of 2,000 rounds are given. *Cold* empties the caches after every fourth crank.
+
+| A swap's nine cranks, µs | Best | Median | Cold, median | Fuel |
+|---|---|---|---|---|
+| The modules of `7d02813`, rewritten and metered as they then were | 19.2 | 31.5 | 89 | 228,000 |
+| The same modules, today's rewriter | 16.6 | 28.0 | 75 | 158,000 |
+| **Today's modules** | **11.6** | **21.2** | **60** | **109,000** |
+| With wasmtime's meter | 12.6 | 21.9 | 64 | |
+| With no meter, as a bound | 11.0 | 19.8 | 55 | |
+| With a mark before every store | 12.4 | 21.8 | 63 | |
+| With `memory.copy` left to wasmtime | 11.9 | 21.2 | 62 | |
+| With Cranelift's inliner, which doubles the time to compile | 11.3 | 21.6 | 65 | |
+
+The continuation that a backlog runs went from 1.54 to 0.97 µs, and both cranks of a `bench pair` call from 2.64 to 1.58.
+
+End to end, two builds of one kernel ran at the same time, one with the sandbox and modules of `7d02813`. Less fuel also
+changes what the scheduler charges, and that is part of these figures.
+
+| Figure | Old sandbox and modules | Today's |
+|---|---|---|
+| `settlements_per_core_s` | 6,340, 6,252, 5,955, 6,384 | 7,645, 7,523, 7,147, 7,229 |
+| `pair`, thousand calls a second | 165, 181, 200, 197 | 223, 232, 244, 237 |
+| `backlog --calls 1000000 --cuts 0`, `settle_s` | 9.6 | 6.6 |
+
+## What changed
+
+**A second decoder for the usual case.** Serde's map visitor reads each name, matches it, and keeps every field in an
+`Option` until the end. But it also passes the field names as constants, and has a visitor for lists. The quick decoder
+checks that the next name is the expected one and shows the struct as a list. On anything else it gives up, and the
+careful one starts again and words the error. Two things could have made it wrong. Aliases are among the names, so it
+insists that every name was asked for. A user's `Deserialize` may swallow an error, so misses are counted on the side.
+With names written as constants too, this gave about 15%. The guess had been 25%.
+
+**The SDK's own running.** The crank's state is a static, calls to the host are direct, the history is reused across a
+tail call, and `memcmp` takes words: the one that Rust links takes a byte at a time. Each was a few percent.
+
+**Link-time optimisation was silently off** for any vat that is also an `rlib`, as the drill's and the template's are.
+The allocator's shims in a profile of the drill gave it away. It is worth 12 to 14% warm and 4% cold, and needs
+`cargo rustc --crate-type cdylib`.
+
+The meter, the barrier and loading are in [sandbox](sandbox.md).
+
+## What did not help
+
+| Change | A swap, against the build before it |
+|---|---|
+| `opt-level` 2, or `s` | 3 to 5% slower, and 10 to 15% |
+| `simd128`; a higher inlining threshold | Within 1%; 2 to 5% faster warm and no faster cold, for a module a quarter larger |
+| [A bump allocator](alternatives/crank-cost/bump-allocator.patch) for a crank's first 8 KiB | 4% less fuel and 3 to 5% more time; 3% faster for `pair` |
+| The allocator inlined | 1 to 4% faster, for a module an eighth larger that compiles a quarter slower |
+
+Fuel is a poor guide to time. A byte swap is some twenty instructions of WebAssembly and one of the processor's, while a
+call, which is one, costs about 35 in frames and checks.
+
+## What is left
+
+WebAssembly is now 14% of the thread in `settle`, and 20 to 30% in `pair` and a backlog's drain. No function has a tenth
+of that. Modules are larger for the second decoder: the escrow 285 KB against 269, the drill's 661 against 506.
