@@ -19,7 +19,7 @@ use super::{Quarry, Reach, relay::Asker, rooted::Rooted};
 use crate::{
     Kernel, Lookup,
     objects::{first_map_key, key_slot},
-    state::{Decider, Kind, MapKey, ObjectId, PairId, PromiseId, PromiseState, Slot, Stage},
+    state::{Decider, Kind, MapKey, ObjectId, PairId, PromiseId, PromiseState, Scope, Slot, Stage},
 };
 
 /// The most nodes that all traces together may explore in one kernel, whole ones apart.
@@ -308,10 +308,7 @@ impl Kernel {
 
     fn describe_maps(&mut self, session: &mut Session, from: MapKey, facts: &mut Vec<Fact>) {
         let (owner, mut left, first_fact) = (from.0, self.limits.slice_rows, facts.len());
-        self.db.maps.scan(&from, |key, value| {
-            if key.0 != owner {
-                return false;
-            }
+        self.db.maps.scan_within(Scope::Owner, &from, |key, value| {
             if left == 0 || facts.len() - first_fact > vatkeep_abi::MAX_REFS {
                 // Past the limit, the rest of the map is one edge to a node that is never described.
                 match session.limit {

@@ -6,7 +6,7 @@
 use crate::{
     Kernel, Lookup,
     objects::{first_map_key, key_slot},
-    state::{Kind, MapKey, ObjectId, PromiseId, Slot},
+    state::{Kind, MapKey, PromiseId, Scope, Slot},
 };
 
 enum Visit {
@@ -102,13 +102,13 @@ impl Kernel {
     }
 
     fn mark_maps(&mut self, rooted: &mut Rooted, from: &MapKey, rows: usize) -> usize {
-        let (owner, below, mut done): (ObjectId, _, _) = (from.0, rooted.stack.len(), 0);
-        self.db.maps.scan(from, |key, value| {
-            if key.0 == owner && done >= rows {
+        let (below, mut done) = (rooted.stack.len(), 0);
+        self.db.maps.scan_within(Scope::Owner, from, |key, value| {
+            if done >= rows {
                 // Under what this slice found, so that the stack stays short.
                 rooted.stack.insert(below, Visit::Maps(key.clone().into()));
             }
-            let goes_on = key.0 == owner && done < rows;
+            let goes_on = done < rows;
             if goes_on {
                 done += 1 + value.slots.len() / 16;
                 value.slots.iter().copied().chain(key_slot(key)).for_each(|held| rooted.mark(held));
