@@ -89,5 +89,5 @@ call, which is one, costs about 35 in frames and checks.
 
 ## What is left
 
-WebAssembly is now 14% of the thread in `settle`, and 20 to 30% in `pair` and a backlog's drain. No function has a tenth
+WebAssembly is now 14% of the thread in `settle`, and 20 to 30% in `pair` and a backlog's drain. No function has a fifth
 of that. Modules are larger for the second decoder: the escrow 285 KB against 269, the drill's 661 against 506.
