@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use serde_json::json;
 use tokio::time::sleep;
 use vatkeep_local::Slot;
 use vatkeep_proxy::Ends;
@@ -10,14 +11,25 @@ use vatkeep_proxy::Ends;
 use super::{A, B, Stage, plan, sending};
 use crate::{
     Promise::Copies,
-    record::{Answer, End, FaultKind},
+    record::{
+        Answer, End,
+        FaultKind::{self, Isolate, Kill, Pause},
+        Form,
+    },
     site::until,
     storm::until_whole,
 };
 
-/// The longest times in the table of `docs/copies.md`.
-const ELECTED_MS: [(FaultKind, u128); 3] =
-    [(FaultKind::Kill, 300), (FaultKind::Pause, 800), (FaultKind::Isolate, 800)];
+/// The longest times in the table of `docs/copies.md`, and whether they are for steady traffic.
+const ELECTED_MS: [(FaultKind, bool, u128); 5] = [
+    (Kill, false, 200),
+    (Pause, true, 450),
+    (Isolate, true, 450),
+    (Pause, false, 800),
+    (Isolate, false, 800),
+];
+/// After the election, for the new leader to replay its log and be asked.
+const NOTICED_MS: u128 = 50;
 /// The median is judged, since a split vote is allowed to take longer.
 const TRIES: usize = 5;
 
@@ -27,12 +39,15 @@ async fn term(stage: &Stage, slot: Slot) -> Result<u64> {
 
 pub async fn failovers(stage: &mut Stage) -> Result<()> {
     let mut ids = 1..;
-    for (kind, most_ms) in ELECTED_MS {
+    for (kind, is_busy, most_ms) in ELECTED_MS {
         let mut waits_ms = Vec::new();
         for id in ids.by_ref().take(TRIES) {
             let call = sending(B, false, plan(id, End::Return));
             let before = stage.act(A, call.clone()).await?;
-            waits_ms.push(fail_over(stage, kind).await?.as_millis());
+            waits_ms.push(tokio::select! {
+                wait = fail_over(stage, kind) => wait?.as_millis(),
+                () = keep_busy(stage), if is_busy => unreachable!("it never ends"),
+            });
             let after = stage.act(A, call).await?;
             let got = (matches!(before, Answer::Result(_)), after == before);
             stage.expect(
@@ -43,9 +58,11 @@ pub async fn failovers(stage: &mut Stage) -> Result<()> {
             );
         }
         waits_ms.sort_unstable();
-        eprintln!("after {kind:?}, a new leader answered in {waits_ms:?} ms");
-        let (claim, in_time) = ("a leader is replaced in the stated time", waits_ms[TRIES / 2] <= most_ms);
-        stage.verdict.require(Copies, claim, in_time, || format!("{kind:?}: {waits_ms:?} ms"));
+        let waits = format!("{kind:?}, busy: {is_busy}: a new leader answered in {waits_ms:?} ms");
+        eprintln!("{waits}");
+        let (claim, in_time) =
+            ("a leader is replaced in the stated time", waits_ms[TRIES / 2] <= most_ms + NOTICED_MS);
+        stage.verdict.require(Copies, claim, in_time, || waits);
     }
 
     let leader = stage.site.network.ready(A).await?;
@@ -60,15 +77,25 @@ pub async fn failovers(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+async fn keep_busy(stage: &Stage) {
+    let line = stage.actors[A].call("act", json!([plan(0, End::Return)]), None);
+    loop {
+        stage.site.door(A).send(fastrand::usize(..3), Form::Call, &line).await;
+        sleep(Duration::from_millis(2)).await;
+    }
+}
+
 /// Returns how long it took another copy to lead.
 async fn fail_over(stage: &Stage, kind: FaultKind) -> Result<Duration> {
     let (site, network) = (&stage.site, &stage.site.network);
     until_whole(site, A).await?;
+    // Long enough for traffic, or its absence, to be steady.
+    sleep(Duration::from_millis(700)).await;
     let (leader, began) = (network.ready(A).await?, Instant::now());
-    let cut = (kind == FaultKind::Isolate).then(|| site.proxy.cut(site.end(leader), Ends::All));
+    let cut = (kind == Isolate).then(|| site.proxy.cut(site.end(leader), Ends::All));
     match kind {
-        FaultKind::Kill => network.kill(leader),
-        FaultKind::Pause => network.pause(leader),
+        Kill => network.kill(leader),
+        Pause => network.pause(leader),
         _ => {}
     }
     let replaced = || async {

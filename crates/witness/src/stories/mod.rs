@@ -1,4 +1,4 @@
-//! Promises that need an operator or an exact moment, each staged on three kernels of its own with default limits.
+//! Promises that need an operator or an exact moment, each staged on three kernels of its own.
 
 mod authority;
 mod copies;

@@ -35,6 +35,13 @@ fn three_copies_keep_every_promise_while_their_disks_are_lost_and_rolled_back() 
 }
 
 #[test]
+fn what_a_crowded_kernel_refuses_never_runs() {
+    let record = storm("crowds");
+    let mut tries = record.requests.iter().flat_map(|request| &request.tries);
+    assert!(tries.any(|tried| tried.answer.code() == Some("Busy")));
+}
+
+#[test]
 fn the_short_stories_hold() {
     witness(&["stories", "--short"]);
 }
