@@ -28,6 +28,8 @@ pub struct Operator {
     /// For each kernel, how often the answer to an import was lost. If its incarnation then ended, so did the chance to
     /// learn that URL, which stays pinned.
     pub lost_imports: Vec<u64>,
+    /// Imports whose answer was lost and whose repeat was refused. Asking again is the way to learn their URLs.
+    pub unanswered_imports: Vec<(usize, Name)>,
     pub retired: BTreeSet<(usize, usize)>,
     pub has_heard_rogue: bool,
     pub alarms: Vec<(usize, String)>,
@@ -42,6 +44,7 @@ impl Operator {
             roots: vec![],
             pinned: vec![],
             lost_imports: vec![0; kernels],
+            unanswered_imports: vec![],
             retired: BTreeSet::new(),
             has_heard_rogue: false,
             alarms: vec![],
@@ -171,8 +174,9 @@ impl World {
         self.order_name(url, move |world, name| {
             let request = Request::Admin(Box::new(Command::Import { name }));
             world.submit(kernel, request, move |world, reply, was_repeated| {
-                world.operator.lost_imports[kernel] += u64::from(was_repeated);
-                let Ok(Answer::Url(token)) = admin_answer(reply) else { return };
+                let Ok(Answer::Url(token)) = admin_answer(reply) else {
+                    return world.operator.unanswered_imports.extend(was_repeated.then_some((kernel, name)));
+                };
                 let imported = Url { kernel, token, ..url };
                 world.note_pin(imported);
                 then(world, imported);

@@ -98,6 +98,10 @@ impl World {
 
     pub(super) fn take_reply(&mut self, id: RequestId, reply: Reply) {
         if let Some(open) = self.requests.open.remove(&id) {
+            if matches!(&open.request, Request::Admin(command) if matches!(**command, Command::Import { .. }))
+            {
+                self.operator.lost_imports[open.kernel] += u64::from(open.tries - 1);
+            }
             (open.on_reply)(self, reply, open.tries > 1);
         }
     }
