@@ -13,9 +13,11 @@ use crate::{
 
 /// A queue longer than this, that is being served, makes vats that add to it rest.
 const CROWDED_OUTBOX_ENTRIES: u64 = 65_536;
+const CROWDED_OUTBOX_BYTES: u64 = 64 << 20;
 const CROWDED_VAT_ENTRIES: u64 = 1024;
 /// The rest for each entry added to a crowded outbox: several times what it takes to drain one.
 const REST_PER_ENTRY_US: u64 = 20;
+const BYTES_PER_REST_US: u64 = 64;
 
 impl Kernel {
     pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, ending: Ending, reply: ReplyTo) {
@@ -67,8 +69,13 @@ impl Kernel {
                         self.overdraw(pair, draft.vat, load);
                     }
                     let pair = &self.peers[pair];
-                    let crowded = pair.link.is_some() && pair.outbox().entries > CROWDED_OUTBOX_ENTRIES;
-                    if crowded { REST_PER_ENTRY_US } else { 0 }
+                    let crowded = pair.link.is_some()
+                        && !pair.outbox().fits(CROWDED_OUTBOX_ENTRIES, CROWDED_OUTBOX_BYTES);
+                    if crowded {
+                        REST_PER_ENTRY_US.max(load.bytes / load.entries.max(1) / BYTES_PER_REST_US)
+                    } else {
+                        0
+                    }
                 }
                 Queue::Vat(vat)
                     if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES =>

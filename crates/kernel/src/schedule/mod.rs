@@ -6,6 +6,7 @@
 //! Time is first shared between [`Class`]es, and only then between the sources of each. Otherwise 300 peers with
 //! backlogs would leave 1% for the three sources of an unrelated settlement.
 
+mod hurry;
 mod pacing;
 #[cfg(test)]
 mod tests;
@@ -140,6 +141,7 @@ pub(crate) struct Scheduler {
     /// `spent_ns` when the cache last had its chance to be swept.
     swept_at_ns: u64,
     pub pacers: pacing::Pacers,
+    hurry: hurry::Hurry,
 }
 
 impl Scheduler {
@@ -171,7 +173,8 @@ impl Scheduler {
     fn end_turn(&mut self, source: Source, turn: Turn, clients_are_a_crowd: bool) {
         let account = self.accounts.get_mut(&source).expect("a ready source has an account");
         let (class, queue) = (account.class, &mut self.queues[account.class as usize]);
-        queue.charged_ns += turn.spent_ns * class.price(clients_are_a_crowd);
+        let priced_as = if class == Class::CatchingUp && self.hurry.is_needed { Class::Long } else { class };
+        queue.charged_ns += turn.spent_ns * priced_as.price(clients_are_a_crowd);
         queue.run_ns += turn.spent_ns;
         account.debt_ns = (account.debt_ns + turn.spent_ns).saturating_sub(TURN_NS);
         let is_catching_up = class == Class::CatchingUp
@@ -201,7 +204,7 @@ impl Scheduler {
     }
 
     fn pace(&self, clients_are_queueing: bool) -> Pace {
-        match self.has_prompt_work && !clients_are_queueing {
+        match self.has_prompt_work && !clients_are_queueing && !self.hurry.is_needed {
             true if self.has_ready(&Class::BEHIND) => Pace::Soon,
             true => Pace::Now,
             false => Pace::Later,
@@ -236,6 +239,7 @@ impl Kernel {
             return self.sweep_is_due();
         }
         let limit = self.scheduler.spent_ns.saturating_add(budget_us.saturating_mul(1000));
+        self.check_drain();
         self.wake_sources();
         while self.scheduler.spent_ns < limit
             && let Some(source) = self.scheduler.next()
@@ -272,6 +276,19 @@ impl Kernel {
             if ready {
                 self.scheduler.wake(source);
             }
+        }
+    }
+
+    fn check_drain(&mut self) {
+        let (scheduler, now_us) = (&mut self.scheduler, self.clock.now.steady_us);
+        if scheduler.hurry.is_due(now_us) {
+            let entries = (0..).zip(&self.peers.pairs).filter_map(|(id, pair)| {
+                let is_catching_up =
+                    scheduler.accounts.get(&Source::Peer(PairId(id)))?.class == Class::CatchingUp;
+                (is_catching_up && pair.link.is_some())
+                    .then(|| pair.outbox().entries + pair.inbound_entries())
+            });
+            scheduler.hurry.sample(now_us, entries.sum());
         }
     }
 
