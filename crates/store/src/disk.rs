@@ -12,6 +12,8 @@ use std::{io, sync::Arc};
 pub use real::RealDisk;
 pub use sim::SimDisk;
 
+use crate::pace::Pace;
+
 pub(crate) const SECTOR_BYTES: usize = 512;
 
 /// One flat directory. Files are never renamed or removed.
@@ -41,46 +43,6 @@ pub trait File: Send + Sync {
 
     /// Waits while the disk takes the writes so far, so that a later `sync` is no burst. It promises nothing.
     fn write_back(&self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-/// How much a background job writes before it waits for the disk. A log sync queues behind at most this much.
-pub(crate) const PIECE_BYTES: usize = 256 << 10;
-/// A disk takes about as long over a separate write, however short, as over this many bytes.
-const REQUEST_BYTES: usize = 16 << 10;
-
-/// Hands background writes to the disk a piece at a time.
-pub(crate) struct Pace {
-    piece_bytes: usize,
-    unsent_bytes: usize,
-}
-
-impl Pace {
-    /// Pieces double for each checkpoint that the store is behind, so that a distant disk can keep up.
-    pub fn new(behind: usize) -> Self {
-        Self { piece_bytes: PIECE_BYTES << behind.min(4), unsent_bytes: 0 }
-    }
-
-    pub fn write(&mut self, file: &(impl File + ?Sized), offset: u64, bytes: &[u8]) -> io::Result<()> {
-        file.write_at(offset, bytes)?;
-        self.unsent_bytes += bytes.len().max(REQUEST_BYTES);
-        if self.unsent_bytes >= self.piece_bytes {
-            self.unsent_bytes = 0;
-            file.write_back()?;
-        }
-        Ok(())
-    }
-
-    pub fn write_zeros(&mut self, file: &(impl File + ?Sized), from: u64, to: u64) -> io::Result<()> {
-        // Linux caches a long write as one large folio, and each later sync of a few bytes in it walks all of it.
-        static ZEROS: [u8; 16 << 10] = [0; _];
-        let mut at = from;
-        while at < to {
-            let end = (at + 1).next_multiple_of(ZEROS.len() as u64).min(to);
-            self.write(file, at, &ZEROS[..(end - at) as usize])?;
-            at = end;
-        }
         Ok(())
     }
 }

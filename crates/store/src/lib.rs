@@ -15,6 +15,7 @@ mod disk;
 mod keys;
 mod log;
 mod net;
+mod pace;
 mod reserve;
 mod runtime;
 mod store;

@@ -21,7 +21,7 @@ use self::{
     index::{Index, Place, Slot},
     segment::{LABEL_BYTES, LogFile, Segment},
 };
-use crate::{Disk, Error, Options, Result, disk::Pace};
+use crate::{Disk, Error, Options, Result, pace::Pace};
 
 /// Used files give their space back once there are spares for the largest checkpoint, and this many more.
 const EXTRA_SPARES: u64 = 4;

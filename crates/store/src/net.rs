@@ -9,10 +9,13 @@ use foldhash::fast::RandomState;
 use hashbrown::{HashTable, hash_table::Entry as Found};
 use vatkeep_wire::record::{self, Change};
 
-use crate::{Error, Result, keys::compare};
+use crate::{Error, Result, keys::compare, pace::Pace};
 
 /// A table is not compacted for less waste than this.
 const LEAST_WASTE_BYTES: usize = 256 << 10;
+/// What these cost, as so many bytes of log.
+const CHANGE_BYTES: usize = 32;
+const COMPARISON_BYTES: usize = 16;
 
 /// A key, and its new value or `None` to delete it.
 pub(crate) type Edit<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -23,7 +26,7 @@ pub(crate) type Edit<'a> = (&'a [u8], Option<&'a [u8]>);
 pub(crate) struct Net(Vec<Table>);
 
 impl Net {
-    pub fn add(&mut self, record: &[u8]) -> Result<()> {
+    pub fn add(&mut self, record: &[u8], pace: &mut Pace) -> Result<()> {
         for change in record::changes(record) {
             let (key, value, created) =
                 match change.map_err(|error| Error::Damaged(format!("the log has a {error}")))? {
@@ -36,17 +39,21 @@ impl Net {
                 self.0.resize_with(table + 1, Table::default);
             }
             self.0[table].add(key, value, created);
+            pace.worked(CHANGE_BYTES + value.map_or(0, <[u8]>::len));
         }
         Ok(())
     }
 
-    pub fn edits(&self) -> Vec<Edit<'_>> {
+    pub fn edits(&self, pace: &mut Pace) -> Vec<Edit<'_>> {
         let mut edits = Vec::with_capacity(self.0.iter().map(Table::keys).sum());
         for Table { rows, bytes, .. } in &self.0 {
             let start = edits.len();
             let rows = rows.iter().filter(|row| !row.is_cancelled());
             edits.extend(rows.map(|row| (row.key(bytes), row.value(bytes))));
-            edits[start..].sort_by(|left, right| compare(left.0, right.0));
+            edits[start..].sort_by(|left, right| {
+                pace.worked(COMPARISON_BYTES);
+                compare(left.0, right.0)
+            });
         }
         edits
     }
@@ -208,10 +215,10 @@ mod tests {
                 false if rows.insert(name, value.clone()).is_some() => Change::Put { key, value },
                 false => Change::Create { key, value },
             };
-            net.add(&record(change)).unwrap();
+            net.add(&record(change), &mut Pace::new(1)).unwrap();
         }
         assert!(net.0[1].bytes.len() < 1 << 20);
-        let (mut after, edits) = (before, net.edits());
+        let (mut after, edits) = (before, net.edits(&mut Pace::new(1)));
         assert!(edits.is_sorted_by(|left, right| left.0 < right.0));
         for (key, value) in edits {
             let name = key[1..].try_into().unwrap();

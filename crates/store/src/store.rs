@@ -19,9 +19,9 @@ use vatkeep_wire::record::{self, Change};
 
 use crate::{
     Disk, Entry, Error, Kind, Options, Position, Reader, Result, Tail,
-    disk::Pace,
     log::{Cursor, Entries, Log},
     net::Net,
+    pace::Pace,
     reserve::Reserve,
     tree::{Draft, Latest, ROWS_FILE, Tree, Version, View},
     twin::Twin,
@@ -238,16 +238,18 @@ impl Store {
         let header = tree.version().header.clone();
         let Some((entries, log_start)) = self.0.log.next_cut(header.position.index) else { return Ok(false) };
         let (mut net, mut position, mut members) = (Net::default(), header.position, header.members);
+        let mut pace = Pace::new(self.0.log.ready_cuts() - 1);
         for entry in entries {
             let entry = entry?;
             position = entry.position;
             match entry.kind {
-                Kind::Record => net.add(&entry.data)?,
+                Kind::Record => net.add(&entry.data, &mut pace)?,
                 Kind::Members => members = entry.data.to_vec().into(),
             }
         }
+        let edits = net.edits(&mut pace);
         let mut draft = tree.draft(Pace::new(self.0.log.ready_cuts() - 1))?;
-        draft.apply(&net.edits())?;
+        draft.apply(&edits)?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
         self.publish(tree, draft, position, log_start, members, trim)?;
@@ -393,8 +395,8 @@ impl Store {
     pub fn install_chunk(&self, chunk: &[u8]) -> Result<()> {
         let rows = &mut *self.0.rows.lock();
         let draft = rows.arriving.as_mut().expect("an install has begun");
-        let mut net = Net::default();
-        self.guard(|| net.add(chunk).and_then(|()| draft.apply(&net.edits())))
+        let (mut net, pace) = (Net::default(), &mut Pace::new(1));
+        self.guard(|| net.add(chunk, pace).and_then(|()| draft.apply(&net.edits(pace))))
     }
 
     pub fn cancel_install(&self) {

@@ -27,8 +27,8 @@ use self::{
 pub(crate) use self::{draft::Draft, reader::View};
 use crate::{
     Disk, Error, File, Options, Position, Result,
-    disk::Pace,
     log::{Cursor, Log},
+    pace::Pace,
     twin::{TWIN_BYTES, Twin},
 };
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Disk, Error, File, Options, Result, disk::Pace};
+use crate::{Disk, Error, File, Options, Result, pace::Pace};
 
 const PREFIX: &str = "log.";
 pub(super) const LABEL_BYTES: u64 = 24;

@@ -14,8 +14,8 @@ use super::{
 };
 use crate::{
     File, Result,
-    disk::{PIECE_BYTES, Pace},
     net::Edit,
+    pace::{PIECE_BYTES, Pace},
 };
 
 /// Values longer than this many pages are kept outside their leaves, so that their neighbours stay cheap.
@@ -76,6 +76,7 @@ impl Draft {
     fn rewrite(&mut self, pointer: Pointer, mut edits: &[Edit<'_>]) -> Result<()> {
         let block = Block::read(&*self.file, pointer)?;
         self.free(pointer);
+        self.pace.worked(pointer.bytes as usize);
         if block.level() == 0 {
             return self.merge_leaf(&block, edits);
         }
