@@ -91,9 +91,18 @@ durable, but Raft may still drop the end of that log, or bring back entries that
 history, so the simulator now boots a leader's kernel once its log is committed. A real node boots at once, and the
 drill covers that.
 
-Two more seeds in 100,000 failed a check that asked too much: that all traffic stop within 60 s of healing. In one, a
-pin waited for the once-a-minute check of an idle link. In the other the collector was still at work, one row a slice
-over a slow link. Promises and messages keep the 60 s, and upkeep now has 120 s more.
+Two more seeds in 100,000 failed the check that all traffic stop within 60 s of healing. We took the check to ask too
+much, and gave upkeep 180 s. It has 60 again, and that found a real fault.
+
+- In one seed a pin waited for the once-a-minute check of an idle link. Whatever a kernel holds for a peer now counts
+  as owed, so it dials at once.
+- Later, batches were cut to fit the peer's credit, and a window of a few entries passed about one entry a round trip.
+  Two seeds in 100,000 took over 60 s, and in one of them a promise took 50. The looser check would have passed both.
+  A batch that must wait for credit anyway now asks for up to 4 KiB. The slowest of 100,000 seeds then took 38 s.
+
+Two seeds of that run failed because the simulator's operator had lost track of pinned URLs: an import was committed,
+its answer was lost, and its repeat was refused or made in yet another incarnation. It now asks again at the end, and
+counts each lost answer.
 
 ## Do the checks bite?
 
@@ -136,7 +145,7 @@ the first, and a new scenario catches the second. Scenarios assert the next two.
 ## The full runs
 
 Seeds 0 to 99,999 pass with one copy, and with three, on 20 machines. The run just before, which differed only in the
-check on upkeep above, counted these with one copy:
+time allowed for upkeep, counted these with one copy:
 
 | Path | Times |
 |---|---|
