@@ -44,6 +44,27 @@ Together, on the same busy machine: 15.1 s, and bystanders' p99 0.54 s. The full
 63.6 s on 8 cores shared with the 300, and 106 s on a busy machine, at 314 to 325 MiB and with bystanders' p99 of 1.6 to
 4.2 s. All three are still misses, and that size has not been profiled.
 
+## Slack for the promise
+
+Cranks then became about a third cheaper ([tables](kernel-tables.md), [crank cost](crank-cost.md)), and the drain did not
+get faster at all: 33.8 s on 8 cores, against 31 to 36. We guessed that the narrower windows were starving the sender.
+They were not. Sampled every 100 ms, its thread was 99% busy, and the receiver had finished in a third of the time. A
+quarter of that thread was now the cost of *batches*: they had been cut to 0.4 ms for the bystanders' sake, and each one
+wakes two threads and writes to sockets.
+
+That is a real trade-off, so both were run at the same time, with 2 million calls:
+
+| Batches during a drain | `settle_s` | Bystanders' p99, ms (calm: 5 to 7.6) |
+|---|---|---|
+| Short | 9.3, 9.0 | 9.1, 8.1 |
+| 2 ms | 7.7, 7.8 | 12.0, 13.0 |
+
+Neither is right for every machine. So the kernel measures its drain each second, and changes to long batches, and a larger
+share for the backlog, only while it would otherwise take over 45 s. The 60 s are a promise, and promptness is a target.
+
+With messages of 1 MB the drain had gone from 44 s to 70, and there the sender's time went on the benchmark's *new* calls.
+A vat that adds to a crowded outbox rests, but "crowded" counted only entries, and 4,294 is few. It now counts bytes too.
+
 ## An unexplained failure
 
 The first 20-minute run met a really full disk for over three minutes, near its end. A call made then had no answer

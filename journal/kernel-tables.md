@@ -28,7 +28,7 @@ check that a new question's number is unused costs no read.
 
 **Ordered indexes are built on the first scan**, and dropped eight sweeps after the last. Maps were always indexed at
 first; B-tree inserts and key comparisons were 9% of a swap's kernel thread, for scans that only statements make. The
-price is a pause when the first scan sorts up to an epoch's rows.
+price was a pause when the first scan sorted up to an epoch's rows; [map scans](map-scans.md) has what became of that.
 
 **A frozen view for recounts.** Recounting references needs one consistent moment, and must not stop traffic. While a
 walk runs, a table saves the old value of each unread row that changes. Counts are first summed into 65,536 buckets,
