@@ -57,6 +57,22 @@ kernel that is busy with something else. Limits of 0.5 and 2 ms could not be tol
 
 `slow_disk_ratio` was 1.04 to 1.08. It is above 1 because slower syncs make larger batches still.
 
+That rule made bystanders of a backlog wait the whole millisecond at each hop, and made a half-loaded network pass its
+work round in bunches. The kernel now says whom a batch has served, and the batch ends:
+
+| The batch has served | And waiting are | It ends |
+|---|---|---|
+| Someone with a short queue | Only short queues | When the log is free |
+| The same | Long queues or jobs | When the log is free, after at least 0.4 ms |
+| Only long queues and jobs, or clients who are queueing | Anything | When nothing is left to run, or after 2 ms |
+
+The first row was measured against waiting up to 1 ms, in turn on a busy Zen 5 at 16,000 swaps a second. In three pairs of
+runs the median went from 3.7, 3.6 and 3.7 ms to 3.5, 3.4 and 3.6, and with a slower disk from 6.7 to 5.0; `main.toml` did
+not change. Without the second row's 0.4 ms, sealing, waking and writing took 31% of a draining kernel's thread on tmpfs;
+with it, and with [backlogs served in runs](scheduling.md), 15%. For the third row, `bench pair` on an idle Zen 3 made
+199,000 and 171,000 calls a second at 1 ms, and 215,000 and 188,000 at 2 ms. At 3 ms it was no better than at 1, probably
+because most of its 2,048 calls then fit in one batch, and the two kernels take turns.
+
 ## Syncs that no one waits for
 
 The trace showed syncs that released nothing: a ledger taking a receipt and a drop, and a trimmed outbox. Such records
