@@ -48,6 +48,12 @@ whether an access traps, what another vat's crank had done, and would make every
 an instance that grew is thrown away. That costs page faults in proportion to what the crank touched: an echo of
 1 MiB takes 1.5 ms under every option above. To keep that rare, each module gets 1 MiB more than it asks for.
 
+In a backlog of 1 MB calls every crank grows, and those faults were half of its time. So the sandbox maps memories itself.
+The last one that grew, up to 32 MiB, is zeroed and closed, and the next instance gets its pages. What is closed still
+traps, so nothing can be learnt from it. A short-lived thread gives the closed pages back after half a second to a second
+without use, which an idle kernel could not do from its cranks. With both programs running at once on a busy machine,
+`backlog --calls 1000 --bytes 1000000 --cuts 0` settled in 12.9 s against 26.4, in one run. Its peak was 307 MiB against 279.
+
 ## The allocator
 
 A pure bump allocator is the obvious fit for a heap that lasts one crank, but a loop that allocates and frees would

@@ -10,6 +10,7 @@ use wasmtime::{Config, Engine, InstancePre, Linker, Module, ProfilingStrategy};
 use crate::cache::Cache;
 use crate::instance::{State, initial_image};
 use crate::memory::Image;
+use crate::pages::Pages;
 use crate::{MAX_STACK_BYTES, check, imports, rewrite};
 
 #[derive(Clone)]
@@ -18,7 +19,7 @@ pub(crate) struct Compiled {
     pub image: Arc<Image>,
 }
 
-/// Cheap to clone; clones share what has been compiled. It starts no threads.
+/// Cheap to clone; clones share what has been compiled. It keeps no threads while idle.
 #[derive(Clone)]
 pub struct Compiler(Arc<Shared>);
 
@@ -38,6 +39,7 @@ impl Compiler {
             .max_wasm_stack(MAX_STACK_BYTES)
             .cranelift_nan_canonicalization(true)
             .memory_may_move(false)
+            .with_host_memory(Arc::new(Pages::default()))
             // A vat's data is a few pages, which are cheaper to copy than to map.
             .memory_init_cow(false)
             .table_lazy_init(false)

@@ -13,6 +13,7 @@ mod compiler;
 mod imports;
 mod instance;
 mod memory;
+mod pages;
 mod rewrite;
 
 pub use compiler::Compiler;

@@ -93,6 +93,21 @@ fn a_later_crank_cannot_tell_that_memory_grew() {
 }
 
 #[test]
+fn pages_that_an_earlier_crank_grew_into_are_out_of_reach_and_then_zero() {
+    let mut vat = Vat::new(
+        "",
+        "(drop (memory.grow (local.get $choice)))
+         (drop (i32.load (i32.const 2000000)))
+         (call $finish (i32.const 256) (i32.sub (i32.shl (memory.size) (i32.const 16)) (i32.const 256)))
+         (memory.fill (i32.const 0) (i32.const 9) (i32.shl (memory.size) (i32.const 16)))",
+    );
+    for pages in [100, 100, 20, 200, 300, 20] {
+        assert!(vat.returned(pages).iter().all(|&byte| byte == 0));
+        assert!(matches!(vat.run(0).0, End::Trap(text) if text.contains("outside its memory")));
+    }
+}
+
+#[test]
 fn a_crank_uses_the_same_fuel_whatever_ran_before() {
     let mut vat = scribbler("(drop (memory.grow (i32.const 3)))");
     let first = vat.run(0).1;
