@@ -151,6 +151,12 @@ So a write now counts as at least 16 KiB, and the writer waits for each 256 KiB.
 with a long round trip, so they double for each cut that is waiting. On an idle Zen 3, at 12,700 swaps a second, a
 kernel's sync thread was then sampled for 55 s, and never waited 4 ms. In a second run it waited 6 ms four times.
 
+**The rest was not the disk.** Some log syncs still took 3 to 6 ms near each checkpoint, and its final sync was the
+suspect. So every operation of the checkpoint threads was timed, on the idle machine, in three runs of 22 s at about
+15,000 swaps a second. Nine in ten of each kind took under 0.85 ms. Of 280 log syncs over 2.5 ms, 214 came while no
+checkpoint was touching the disk at all, and 3 to 6 ms is a time slice. That points to a sync that is woken on the core
+where a checkpoint is netting. Unless it is behind, a checkpoint now yields its core about every 0.2 ms.
+
 Two leads came to nothing:
 
 - **Real-time priority makes stalls of its own.** It was used to shut out a busy machine's noise, and `spikes` then
