@@ -86,3 +86,51 @@ Each took four minutes on a shared 32-core machine, and each passed all 17 stori
 | 09a20e6 | 3 | 120 | 61,488 | 546,012 | 454,547 | 585,541 | 0 |
 | 43bef05 | 4 | 120 | 62,115 | 546,230 | 385,405 | 612,111 | 0 |
 | 43bef05 | 5 | 120 | 64,566 | 524,398 | 470,999 | 634,076 | 0 |
+
+## After the changes for speed
+
+The first release, 7d02813, was followed by changes to admission, pacing, fuel, elections and the row format. The
+check was extended by a model that wrote none of them. The manual's new promises gave 19 more claims,
+134 in all, and a storm, `crowds`, whose clients are refused all the time.
+
+To see whether the new stories can fail, each was also run on the first release's program.
+
+| Story | Claims | On 7d02813 |
+|---|---|---|
+| `a_burst` | 30,000 calls that gather in a pause wait, and run in order | 24,184 refused |
+| `an_overload` | A refusal never runs, a repeat shares its first try's answer | 859 of 3,118 repeats refused |
+| `repeats_at_a_full_door` | The same, when the queue is full | 760 of 1,000 refused |
+| `an_incarnation_that_is_proved_old` | One peer's proof fences | Not fenced in 60 s |
+| `a_rolled_back_sender_and_a_wiped_peer` | What a lost history may have sent is in doubt | "Did not run", though both calls had run |
+| `endless_loops` | 16 ways to loop all run out of fuel | Holds |
+| `outcomes_that_expire` | An outcome lasts its time from the call's end, across a crash | Holds |
+| `a_flood_of_timers_and_drops` | 30,000 timers fire once and in time, and their drops arrive | Holds. Its latest timer was 0.7 s late; with pacing, 1.6 and 2.5 s. |
+| `failovers` | The times in `copies.md` | Holds for an idle leader; a busy one was not tried |
+
+**One promise was broken.** The manual said that a repeat shares its first try's answer. But calls were indexed by key
+only once the queue was slow, so a repeat that found the queue full was told `Busy` and "did not run", while its first
+try waited ahead of it and then ran: 269 of 1,000 pairs. Nothing ran twice. `an_overload` had passed, since it never
+fills the queue; the case was found by reading, and then staged. Every waiting call is now indexed (93d12b6).
+
+### Upgrading the program
+
+`vatkeep-witness upgrade` deploys the first release's modules on its program, and replaces that under load, with faults
+between the steps. Each kernel is cut off for 2 s first, and had 540 to 1,170 entries to send and 150 to 320 suspended
+calls. The storms' judge reads the record, and the upgrade excuses nothing that a restart does not. With one copy, the
+earlier program must then refuse the store. With three, one kernel also loses its only upgraded copy while that leads.
+
+It does not cut power, since the shipped program has no faulty disk, and its backlog is far short of 8 million.
+
+### Tests and benchmarks that changed
+
+| Change | Verdict |
+|---|---|
+| The simulator has one 60 s limit again, and no longer spreads retirements or excuses a false "did not run" | Stricter |
+| It allows "in doubt" for a call on a promise that ends at a forged name of an earlier incarnation | Looser, and sound: the kernel cannot tell that from a loss, and doubt is the safe answer |
+| The drill's rolled-back disk keeps its lock file by another route | The same fault |
+| The backlog benchmark renames a follower's store, where it deleted it | Fair, as a lost machine deletes nothing on the others' disks. But figures from before and after do not compare. |
+| `vatkeep-lab` itself has the new allocator, and keeps off the interrupted core | Its clients and proxies gain too, so a shorter wait is not all the kernel's |
+| `bench storm --callers` lightens the load | Off by default |
+| The limits of `drop-storm` and `release-storm` were set after measuring | They guard a gain, and prove none |
+
+At 6b1d59f, `planted/run --sim-only` passed the clean tree and caught all seven bugs, each by seed 4.

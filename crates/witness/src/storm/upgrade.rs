@@ -5,6 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tokio::time::sleep;
+use vatkeep_local::Slot;
 
 use super::{
     KERNELS, Storm,
@@ -16,7 +17,7 @@ use crate::{
         FaultKind::{self, *},
         now_ms,
     },
-    site::until,
+    site::{Site, until},
 };
 
 /// Those that need no faulty disk, and no module that an earlier program might refuse.
@@ -58,6 +59,31 @@ impl Upgrade {
         Ok(faults)
     }
 
+    /// Crashes make the one upgraded copy lead, and then leave the others to. The operator then upgrades them too.
+    async fn fail_over_halfway(&self, site: &Site, kernel: usize) -> Result<()> {
+        let network = &site.network;
+        let leader = network.ready(kernel).await?;
+        let upgraded = Slot { copy: (leader.copy + 1) % network.copies(), ..leader };
+        site.install(upgraded, &self.to)?;
+        site.restart(upgraded).await?;
+        loop {
+            until_whole(site, kernel).await?;
+            match network.ready(kernel).await? {
+                leader if leader == upgraded => break,
+                leader => site.restart(leader).await?,
+            }
+        }
+        sleep(GATHERING).await;
+        network.kill(upgraded);
+        sleep(GATHERING).await;
+        for slot in site.slots(kernel) {
+            network.kill(slot);
+            site.install(slot, &self.to)?;
+            network.start(slot)?;
+        }
+        until_whole(site, kernel).await
+    }
+
     /// Even kernels are stopped, and odd ones killed.
     async fn replace(&self, storm: &Storm, kernel: usize) -> Result<Fault> {
         let (site, network) = (&storm.site, &storm.site.network);
@@ -72,6 +98,10 @@ impl Upgrade {
         ensure!(entries > 0 && calls > 0, "there is no backlog to upgrade");
         eprintln!("upgrading kernel {kernel}, with {entries} entries to send and {calls} suspended calls");
 
+        if network.copies() > 1 && kernel == KERNELS - 1 {
+            cuts.clear();
+            self.fail_over_halfway(site, kernel).await?;
+        }
         let leader = network.ready(kernel).await?;
         for slot in site.slots(kernel).filter(|slot| *slot != leader).chain([leader]) {
             if kernel.is_multiple_of(2) {
