@@ -69,7 +69,7 @@ work round in bunches. The kernel now says whom a batch has served, and the batc
 The first row was measured against waiting up to 1 ms, in turn on a busy Zen 5 at 16,000 swaps a second. In three pairs of
 runs the median went from 3.7, 3.6 and 3.7 ms to 3.5, 3.4 and 3.6, and with a slower disk from 6.7 to 5.0; `main.toml` did
 not change. Without the second row's 0.4 ms, sealing, waking and writing took 31% of a draining kernel's thread on tmpfs;
-with it, and with [backlogs served in runs](scheduling.md), 15%. For the third row, `bench pair` on an idle Zen 3 made
+with it, [backlogs served in runs](scheduling.md) and every write handed to the writer, 15%. For the third row, `bench pair` on an idle Zen 3 made
 199,000 and 171,000 calls a second at 1 ms, and 215,000 and 188,000 at 2 ms. At 3 ms it was no better than at 1, probably
 because most of its 2,048 calls then fit in one batch, and the two kernels take turns.
 
