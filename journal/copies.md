@@ -98,17 +98,17 @@ checkpoint thread.
 
 ## One copy beside three
 
-`vatkeep-lab bench settle` and `pair` on an idle 32-core machine at b838a7d, with every copy on one disk. One copy was
-run three times, and three copies once.
+`vatkeep-lab bench settle --seconds 4` and `pair --seconds 3` on an idle 32-core Zen 3 at 35938e9, in turn, with every
+copy on one disk.
 
 | | One copy | Three copies |
 |---|---|---|
-| Swaps a second | 12,287 to 13,066 | 10,818 (86%) |
-| Swaps a core-second, over every copy | 3,646 to 3,858 | 2,212 |
-| A lone swap's median wait, ms | 2.55 to 2.75 | 4.88 |
-| Calls a second on one pair | 94,000 to 119,000 | 104,000 |
+| Swaps a second | 26,800, 24,000 | 25,800 (96%), 22,300 (93%) |
+| Swaps a core-second, over every copy | 7,240, 6,550 | 4,590, 4,140 |
+| A lone swap's median wait, ms | 2.7, 3.1 | 4.8, 4.7 |
+| Calls a second on one pair | 199,000 | 204,000 |
 
-Four pairs of runs on a busy machine kept 73% to 109% of the swaps a second, which mostly shows its noise.
+At b838a7d three copies had kept 86% of 12,600 swaps a second, at 1.7 times the CPU.
 
-Three copies cost about 1.7 times the CPU, not three times, because followers run no vats. An idle copy uses 0.3% of a
+Three copies cost about 1.6 times the CPU, not three times, because followers run no vats. An idle copy uses 0.3% of a
 core, on 20 ticks and 10 heartbeats a second; that is three times what an idle kernel is allowed, and was not cut.

@@ -30,6 +30,11 @@ cranks, did most of the work. With only the changes below, a run on a busy machi
 The longest wait is still about 1.5 s. It belongs to holds. After ten retries their client asks once a second, so it can
 learn of an outcome a whole second after the new leader knows it.
 
+At `35938e9` the drill passed five runs of five on the idle Zen 3, with nothing refused and recovery within 0.3 s. Its
+bystanders' p99 was 37 to 46 ms against the limit of 50, and `faults.toml --copies 3` had 59 against 60. That is little
+slack, and it is the same between faults: on one machine every copy syncs to one disk, which was flushing all the time
+when we looked.
+
 ## Electing sooner
 
 The backlog grows with the traffic, and so does the evidence: a follower that was getting records in every tick needs
@@ -89,7 +94,7 @@ Bystanders' p99 was 6 to 17 times its calm value. Splitting it into spans of 150
 | The same, 2 at a time | 14 to 28 ms | |
 
 A fixed window of two would never catch up across a 40 ms round trip, so it grows while the follower is not gaining.
-On the idle Zen 3, 1.9 GB then took 16 s, and bystanders' p99 went from 13 to 24 ms.
+In two runs on the idle Zen 3, 1.9 GB then took 16 and 18 s, and bystanders' p99 went from 13 ms to 24 and 15.
 
 ## What copies cost
 
@@ -112,7 +117,8 @@ A disk that suddenly hangs would then silence both followers, so the clock wakes
 **A lazy third copy** lost. A commit needs only two, so
 [this patch](alternatives/lazy-third-copy.patch) sends to the second follower only every 5 ms. On the idle Zen 3, three
 runs each, CPU fell from 63 to 66 s to 59 to 61 s, and the median wait stayed at 15 to 17 ms. It would give up the
-faster of two disks on every commit, and needs a timer and a way to find the nearer follower.
+faster of two disks on every commit, and needs a timer and a way to find the nearer follower. It was not tried
+with the 36 copies of `faults.toml`, where it might gain more.
 
 **Disk space.** `storm --copies 3` needed 33 MiB for each of 900 idle copies, and 28 of them were spare log segments
 left from one burst. An idle small store now gives those back, and the whole run takes 16 GB.
