@@ -70,8 +70,9 @@ Huge pages were tried again in the same way, with purging off: 5,712 / 5,075 / 5
 What the measurements did turn up is that an allocator purges only in the course of later allocations. A kernel that stops
 working stays at its peak for good: 65.6 MiB after opening 200,000 accounts, where 23.1 were needed. For mimalloc we
 wrote a task that watched the process's CPU time and forced a collection (`alternatives/memory/mimalloc-purging.rs`).
-jemalloc's background thread does the same over ten seconds, and sleeps while nothing has been freed: an idle kernel
-made no context switch in 10 s.
+jemalloc's background thread does the same, and sleeps while nothing has been freed: an idle kernel
+made no context switch in 10 s. It is told to take 1 s over it, not its usual 10: with a backlog of 1 MB messages the peak was
+240 MiB against 269, at the same speed.
 
 ## Link-time optimisation
 

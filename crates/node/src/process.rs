@@ -62,8 +62,15 @@ pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
 /// jemalloc otherwise returns freed pages in the course of later allocations. That would hold up cranks after each
 /// checkpoint, and a kernel that fell idle would stay at its peak. The thread sleeps while nothing has been freed.
 fn give_back_memory_in_background() {
-    use tikv_jemalloc_ctl::{background_thread, max_background_threads};
-    if let Err(error) = max_background_threads::write(1).and_then(|()| background_thread::write(true)) {
+    use tikv_jemalloc_ctl::{Access, Name, background_thread, max_background_threads};
+    // Over its usual 10 s, the buffers of large messages would add 30 MiB to the peak.
+    const GIVE_BACK_MS: isize = 1000;
+    // SAFETY: this setting is an `ssize_t`. It applies to the threads that start after this.
+    let started = unsafe { Name::<isize>::from_c_str(c"arenas.dirty_decay_ms") }
+        .and_then(|name| name.write(GIVE_BACK_MS))
+        .and_then(|()| max_background_threads::write(1))
+        .and_then(|()| background_thread::write(true));
+    if let Err(error) = started {
         tracing::warn!("cannot start the thread that gives back memory: {error}");
     }
 }
