@@ -155,7 +155,15 @@ kernel's sync thread was then sampled for 55 s, and never waited 4 ms. In a seco
 suspect. So every operation of the checkpoint threads was timed, on the idle machine, in three runs of 22 s at about
 15,000 swaps a second. Nine in ten of each kind took under 0.85 ms. Of 280 log syncs over 2.5 ms, 214 came while no
 checkpoint was touching the disk at all, and 3 to 6 ms is a time slice. That points to a sync that is woken on the core
-where a checkpoint is netting. Unless it is behind, a checkpoint now yields its core about every 0.2 ms.
+where a checkpoint is netting. Unless it is behind, a checkpoint now yields its core about every 0.2 ms. Three
+runs each, in turn, of 18 s at 13,000 swaps a second (`370323c`):
+
+| | Log syncs over 2.5 ms | Swaps' 99.9%, ms |
+|---|---|---|
+| Without yielding | 47, 161, 108 | 57, 103, 90 |
+| Yielding | 40, 36, 25 | 80, 43, 48 |
+
+That removes most of the slow syncs. The waits overlap, and are too long for a few syncs of 5 ms to explain.
 
 Two leads came to nothing:
 
