@@ -29,6 +29,8 @@ pub struct Journal {
     seals: Vec<(u64, usize)>,
     durable_facts: usize,
     durable_position: u64,
+    /// How many facts the oldest disk that the kernel was rolled back to had.
+    rolled_back_to: Option<usize>,
 }
 
 impl Journal {
@@ -50,6 +52,11 @@ impl Oracle {
         observer == ALL_SEEING
             || observer == Some(stamp.kernel)
             || stamp.index < self.kernels[stamp.kernel].journal.durable_facts
+    }
+
+    /// Whether the kernel made this fact after its disk was rolled back.
+    pub(super) fn follows_rollback(&self, stamp: Stamp) -> bool {
+        self.kernels[stamp.kernel].journal.rolled_back_to.is_some_and(|kept| stamp.index >= kept)
     }
 
     /// The point to give [`Oracle::abort`] if the crank that is starting does not commit.
@@ -90,6 +97,8 @@ impl Oracle {
             assert!(may_be_old, "durability: k{kernel} synced {synced} records but recovered {position}");
             self.lose_state(kernel);
             self.born_before_rollback = self.things.len();
+            let oldest = &mut self.kernels[kernel].journal.rolled_back_to;
+            *oldest = Some(oldest.map_or(kept, |earlier| earlier.min(kept)));
         }
         self.abort(kernel, kept);
         self.kernels[kernel].boots += 1;

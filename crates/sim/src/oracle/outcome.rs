@@ -89,7 +89,7 @@ impl Oracle {
             // An old disk takes a client's retry for a first try. Only the client knows better.
             Effect::DidNotRun if self.is_loss(Seen::Rejected(code, effect)) && call.sender.is_some() => !ran,
             // An old disk forgets what it forwarded or ran, and rightly refuses a call that reaches it again.
-            Effect::DidNotRun => !ran || self.may_run_twice(id) || self.ran_on_old_disk(id),
+            Effect::DidNotRun => !ran || self.may_run_twice(id) || self.ran_on_old_disk(id, call, code),
             Effect::Ran => ran || call.ran_in_lost_history,
             Effect::InDoubt => self.has_lost_state() || self.led_to_a_forged_loss(call, code),
         };
@@ -104,8 +104,11 @@ impl Oracle {
             && self.may_end(call.target.id, ALL_SEEING, is_forged)
     }
 
-    fn ran_on_old_disk(&self, id: Id) -> bool {
-        self.predates_rollback(id) && !self.promise(id).lost_decisions.is_empty()
+    /// An old disk may still queue a call that the lost history rejected, whether by its program or by ending its vat.
+    fn ran_on_old_disk(&self, id: Id, call: &Call, code: Code) -> bool {
+        let vat_came_back = code == Code::VatTerminated
+            && call.delivery.is_some_and(|delivery| self.follows_rollback(delivery.stamp));
+        self.predates_rollback(id) && (vat_came_back || !self.promise(id).lost_decisions.is_empty())
     }
 
     /// Whether this promise itself, rather than one that it follows, may have been rejected with `code`.
