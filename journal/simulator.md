@@ -169,3 +169,15 @@ Five minutes each, on one core, found nothing: 10 million runs of `frame`, 171 m
 A decoder that accepts an entry is only the first line, so the lying member also sent
 live kernels 1.5 million batches of well-formed nonsense, answering their traces and comparisons with the right IDs.
 None made a kernel panic, or left a row behind once the liar was retired.
+
+## Two seeds of a later sweep
+
+Seed 303734, with three copies, found that jobs could starve. They wait while checkpoints are two epochs behind, and
+steady traffic kept them four behind, so a settled promise never woke its listeners. Each checkpoint now gives jobs and
+collection a few steps, whatever is behind. The seed is the only test: steady load on one copy did not reproduce it.
+In that seed a wiped copy also never caught up while the traffic lasted. The likely cause is the simulator's 32 KiB of
+kept log (1 GiB by default), but that was not confirmed.
+
+Seed 339091 is a limit of one copy. A kernel ended a vat and said that a queued call did not run. Its disk was then
+rolled back unnoticed, to when the call was still queued, and it ran. That disk looks just as it would after a crash
+before the vat was ended, when the call must run. The oracle now allows this, and `docs/guarantees.md` says so.

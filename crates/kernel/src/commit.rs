@@ -16,6 +16,8 @@ use crate::{
 /// How many epochs' volume may wait for a checkpoint.
 const STALL_EPOCHS: usize = 5;
 const JOB_EPOCHS: usize = 2;
+/// What jobs and collection may each do after every checkpoint, however far behind other work keeps the next.
+const SPARE_STEPS: u32 = 64;
 /// A kernel that has been quiet this long cuts early, to give back memory and log space.
 const IDLE_CUT_US: u64 = 3_000_000;
 /// An epoch smaller than this share of the usual one is not worth an idle cut.
@@ -32,6 +34,8 @@ pub(crate) struct Log {
     last_cut_was_idle: bool,
     /// The table and the place in it that a sweep has reached.
     sweep: Option<(usize, usize)>,
+    pub spare_job_steps: u32,
+    pub spare_collection_steps: u32,
 }
 
 impl Log {
@@ -44,6 +48,8 @@ impl Log {
             last_record_bytes: 0,
             last_cut_was_idle: false,
             sweep: None,
+            spare_job_steps: 0,
+            spare_collection_steps: 0,
         }
     }
 
@@ -132,6 +138,7 @@ impl Kernel {
             backing.checkpointed.set(epoch);
             self.log.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
             self.log.sweep.get_or_insert((0, 0));
+            (self.log.spare_job_steps, self.log.spare_collection_steps) = (SPARE_STEPS, SPARE_STEPS);
         }
     }
 
@@ -141,8 +148,8 @@ impl Kernel {
     }
 
     /// Jobs can change rows faster than checkpoints take them, so they wait well before everything else would.
-    pub(crate) fn jobs_must_wait(&self) -> bool {
-        self.log.uncovered_bytes() >= JOB_EPOCHS * self.limits.checkpoint_bytes
+    pub(crate) fn must_wait_for_checkpoint(&self, spare_steps: u32) -> bool {
+        spare_steps == 0 && self.log.uncovered_bytes() >= JOB_EPOCHS * self.limits.checkpoint_bytes
     }
 
     pub(crate) fn sweep_is_due(&self) -> bool {

@@ -269,8 +269,8 @@ impl Kernel {
         }
         for (source, ready) in [
             (Source::Timers, timers_us.is_some_and(|due| due <= now)),
-            (Source::Released, !self.db.released.is_empty() && may_sweep),
-            (Source::Jobs, !self.db.jobs.is_empty() && may_sweep),
+            (Source::Released, may_sweep && self.may_collect()),
+            (Source::Jobs, may_sweep && self.may_advance_job()),
             (Source::Cycles, self.next_trace_us().is_some_and(|due| due <= now)),
         ] {
             if ready {
@@ -298,8 +298,16 @@ impl Kernel {
 
     /// When collection and jobs may go on, if they have work.
     fn sweeping_at(&self) -> Option<u64> {
-        let has_work = !self.db.jobs.is_empty() || !self.db.released.is_empty();
-        (has_work && !self.jobs_must_wait()).then(|| self.scheduler.pacers.sweeping.held_until_us())
+        let has_work = self.may_advance_job() || self.may_collect();
+        has_work.then(|| self.scheduler.pacers.sweeping.held_until_us())
+    }
+
+    fn may_advance_job(&self) -> bool {
+        !self.db.jobs.is_empty() && !self.must_wait_for_checkpoint(self.log.spare_job_steps)
+    }
+
+    fn may_collect(&self) -> bool {
+        !self.db.released.is_empty() && !self.must_wait_for_checkpoint(self.log.spare_collection_steps)
     }
 
     fn take_turn(&mut self, source: Source) {
@@ -332,9 +340,15 @@ impl Kernel {
             Source::Vat(vat) => self.run_next_task(vat),
             Source::Clients => self.take_request(),
             Source::Timers => self.fire_timers(),
-            Source::Released | Source::Jobs if self.jobs_must_wait() => false,
-            Source::Released => self.collect_stored(),
-            Source::Jobs => self.advance_job(),
+            Source::Released if self.may_collect() => {
+                self.log.spare_collection_steps = self.log.spare_collection_steps.saturating_sub(1);
+                self.collect_stored()
+            }
+            Source::Jobs if self.may_advance_job() => {
+                self.log.spare_job_steps = self.log.spare_job_steps.saturating_sub(1);
+                self.advance_job()
+            }
+            Source::Released | Source::Jobs => false,
             Source::Cycles => self.advance_trace(),
             Source::Recount => self.advance_recount(),
         }
