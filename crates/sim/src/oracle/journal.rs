@@ -102,6 +102,7 @@ impl Oracle {
         }
         self.abort(kernel, kept);
         self.kernels[kernel].boots += 1;
+        self.kernels[kernel].facts_at_boot = kept;
         let journal = &mut self.kernels[kernel].journal;
         journal.seals.retain(|&(sealed, _)| sealed <= position);
         (journal.durable_position, journal.durable_facts) = (position, kept);

@@ -18,6 +18,8 @@ use vatkeep_abi::{Code, Effect, Time, Until};
 struct KernelModel {
     journal: Journal,
     boots: u32,
+    /// How many of its facts there were at its last boot.
+    facts_at_boot: usize,
     has_lost_state: bool,
     /// The latest that its wall clock has ever read.
     latest_wall: Time,

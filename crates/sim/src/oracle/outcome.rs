@@ -100,8 +100,15 @@ impl Oracle {
     fn led_to_a_forged_loss(&self, call: &Call, code: Code) -> bool {
         let is_forged = |end| matches!(end, Decision::Object(id) if self.object(id).vat.kernel == usize::MAX);
         code == Code::PeerRestarted { state_lost: true }
-            && call.target.kind == Kind::Promise
-            && self.may_end(call.target.id, ALL_SEEING, is_forged)
+            && match (call.target.kind, call.sent) {
+                (Kind::Promise, _) => self.may_end(call.target.id, ALL_SEEING, is_forged),
+                // Only if it waited through a restart, before which a lost history may have sent it.
+                (Kind::Object, Sent::At(sent)) => {
+                    is_forged(Decision::Object(call.target.id))
+                        && sent.index < self.kernels[sent.kernel].facts_at_boot
+                }
+                _ => false,
+            }
     }
 
     /// An old disk may still queue a call that the lost history rejected, whether by its program or by ending its vat.
