@@ -115,7 +115,7 @@ fills the queue; the case was found by reading, and then staged. Every waiting c
 ### Upgrading the program
 
 `vatkeep-witness upgrade` deploys the first release's modules on its program, and replaces that under load, with faults
-between the steps. Each kernel is cut off for 2 s first, and had 540 to 1,170 entries to send and 150 to 320 suspended
+between the steps. Each kernel is cut off for 2 s first, and had 540 to 1,170 entries to send and 140 to 320 suspended
 calls. The storms' judge reads the record, and the upgrade excuses nothing that a restart does not. With one copy, the
 earlier program must then refuse the store. With three, one kernel also loses its only upgraded copy while that leads.
 
@@ -126,11 +126,28 @@ It does not cut power, since the shipped program has no faulty disk, and its bac
 | Change | Verdict |
 |---|---|
 | The simulator has one 60 s limit again, and no longer spreads retirements or excuses a false "did not run" | Stricter |
-| It allows "in doubt" for a call on a promise that ends at a forged name of an earlier incarnation | Looser, and sound: the kernel cannot tell that from a loss, and doubt is the safe answer |
+| It allows "state lost, in doubt" for a call to a forged name, made on a promise or before its sender restarted | Looser, and sound: the kernel cannot tell a forged earlier incarnation from a lost one, and doubt is the safe answer |
+| It allows "vat terminated, did not run" for a call that a rolled-back single copy later ran | Looser, and a real limit of one copy, which the guarantees now state |
+| It allows one unknown pinned URL for each lost answer to an import, not each request | Slightly looser, and only after a lost disk. Other lost URLs are now found and revoked. |
 | The drill's rolled-back disk keeps its lock file by another route | The same fault |
 | The backlog benchmark renames a follower's store, where it deleted it | Fair, as a lost machine deletes nothing on the others' disks. But figures from before and after do not compare. |
 | `vatkeep-lab` itself has the new allocator, and keeps off the interrupted core | Its clients and proxies gain too, so a shorter wait is not all the kernel's |
+| `bench storm` kills all of a peer's copies before it wipes any | The same fault, without elections among the doomed |
 | `bench storm --callers` lightens the load | Off by default |
 | The limits of `drop-storm` and `release-storm` were set after measuring | They guard a gain, and prove none |
 
-At 6b1d59f, `planted/run --sim-only` passed the clean tree and caught all seven bugs, each by seed 4.
+At 6b1d59f, `planted/run --sim-only` passed the clean tree and caught all seven bugs, each by seed 4. The last
+changes to the oracle came later, and it was not run again.
+
+### Results
+
+Before the last product changes, ten storms and three upgrades held. The last runs were at 7f70f95, all three at once on a
+shared 32-core machine, and took six minutes. Each whole check passed all 26 stories and all four storms.
+
+| Run | Seed | Faults | Requests in storms | Checks in storms | Broken |
+|---|---|---|---|---|---|
+| The whole check | 201 | 160 | 87,536 | 2,134,712 | 0 |
+| The whole check | 202 | 160 | 84,492 | 2,151,558 | 0 |
+| `upgrade` from 7d02813 | 203 | 88 | 53,717 | 1,466,826 | 0 |
+
+Another copy led about 0.1 s after a kill, 0.4 s after a busy leader was paused or cut off, and 0.6 s after an idle one was.
