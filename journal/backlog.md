@@ -42,7 +42,8 @@ Ten resets cost 50 to 85 MB, whatever the size, so `wire_ratio` misses on any ba
 
 Together, on the same busy machine: 15.1 s, and bystanders' p99 0.54 s. The full 8 million over 300 peers then took
 63.6 s on 8 cores shared with the 300, and 106 s on a busy machine, at 314 to 325 MiB and with bystanders' p99 of 1.6 to
-4.2 s. All three are still misses, and that size has not been profiled.
+4.2 s. All three were misses. Narrower windows, [longer runs](scheduling.md) for each backlog, another
+[allocator](memory.md) and the changes below brought the first two within their limits.
 
 ## Slack for the promise
 

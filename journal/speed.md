@@ -35,6 +35,33 @@ was the tail: `main.toml`'s p99 went from 335 to 797 ms at the [baseline](baseli
 to 8.3, for 155 CPU seconds against 127. The baseline's entry has the runs side by side, in which `pair` was better
 in all three and `settle` in two.
 
+## Against version 0.1.0
+
+`7d02813` and `7f70f95` in turn, three times, on one idle 32-core Zen 3. Every answer was right. The later commit's second
+and third runs waited 10 s for their virtual processors, where the others waited about 1 s, but they also ran longer jobs
+afterwards, so that may say nothing about these figures. On another such machine its p99 was 11 to 13 ms four times.
+
+| Figure | 0.1.0 | `7f70f95` |
+|---|---|---|
+| `calls_per_s`, thousands | 136, 115, 119 | 185, 166, 206 |
+| `settlements_per_core_s` | 4,282, 3,973, 4,802 | 6,600, 4,802, 6,884 |
+| `lone_p50_ms` | 2.25, 2.59, 2.23 | 2.96, 2.92, 2.64 |
+| `floor_ratio` | 2.38, 2.36, 2.31 | 1.84, 1.80, 1.91 |
+| `overload_throughput_ratio` | 0.71, 0.61, 0.64 | 0.90, 1.25, 0.98 |
+| `main.toml` p99, ms | 45, 85, 45 | 13, 24, 23 |
+| `main.toml` p99.9, ms | 73, 224, 158 | 35, 33, 89 |
+| `main.toml` `kernel_cpu_s` | 161, 159, 158 | 146, 150, 148 |
+
+**The lone swap got slower, and its ratio improved only because the probe got slower still**: from 0.94 to 1.10 ms, to 1.38
+to 1.62. So the better `floor_ratio` is no gain. Both now keep off the core that takes the disk's interrupts, and a thread
+that sleeps on that core is woken sooner; that is the likely cause, and it was not measured apart. The same change is
+what removed `main.toml`'s long stalls, so it trades half a millisecond of an idle network's median for the tail at peak.
+The drill's clients and proxies also have the new allocator and keep off that core, so part of the gain in waits is the
+harness's.
+
+The gains came from [the crank's cost](crank-cost.md), [the tables](kernel-tables.md), [the allocator](memory.md),
+[the store](storage.md) and [what was behind the waits](waits.md). The sections below describe version 0.1.0.
+
 ## The profile behind the miss on swaps a core
 
 One of three kernels at saturation, on a busy Zen 5, at 167 µs a swap in all. It was taken before the row cache was
