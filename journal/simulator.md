@@ -170,6 +170,15 @@ A decoder that accepts an entry is only the first line, so the lying member also
 live kernels 1.5 million batches of well-formed nonsense, answering their traces and comparisons with the right IDs.
 None made a kernel panic, or left a row behind once the liar was retired.
 
+That nonsense is always small. Reading the tracer found three lies that need size, and each is now a scenario in
+`false_traces.rs`.
+
+| The lie | What it did | Fix |
+|---|---|---|
+| A `Relay` of nearly 4 MiB | Stopped the kernel, which could take that entry but not send it. An honest answer did the same if `slice_rows` was very large | What does not fit goes on as `Lost` |
+| A thousand invented routes to one kernel, and 20,000 of its objects | Made 20 million copies of seeds in the tracer | The copies are counted, and the trace stops short |
+| 20,000 questions with nothing to answer | Raised fivefold what a whole trace would take from a peer | Only what describes the store counts |
+
 ## Two seeds of a later sweep
 
 Seed 303734, with three copies, found that jobs could starve. They wait while checkpoints are two epochs behind, and

@@ -52,6 +52,8 @@ pub(super) struct Session {
     rooted: Option<Rooted>,
     /// What its answers have come to, by [`weight`].
     said: usize,
+    /// The part of that which our store bounds. A tracer can send a seed again, or ask when there is nothing to say.
+    described: usize,
     pub expires_us: u64,
     seen: Lookup<Slot, Seen>,
     touched: Vec<Slot>,
@@ -59,7 +61,7 @@ pub(super) struct Session {
     /// suspect that is tried alone takes the nearest first, so that nothing large beside its cycle uses up the limit.
     frontier: VecDeque<Slot>,
     /// The nodes at which a whole trace came in.
-    entrances: Vec<Slot>,
+    entrances: BTreeSet<Slot>,
     /// Where to go on in large maps, which come last for the same reason.
     maps: Vec<MapKey>,
     holders: BTreeSet<PairId>,
@@ -76,6 +78,10 @@ impl Session {
 
     fn is_whole(&self) -> bool {
         matches!(self.reach, Reach::Whole { .. })
+    }
+
+    fn has_more(&self) -> bool {
+        !self.maps.is_empty() || !self.frontier.is_empty()
     }
 
     #[inline]
@@ -149,11 +155,12 @@ impl Kernel {
             limit: reach.nodes(),
             rooted: is_whole.then(Rooted::new),
             said: 0,
+            described: 0,
             expires_us: self.clock.now.steady_us + SESSION_US,
             seen: Lookup::default(),
             touched: Vec::new(),
             frontier: VecDeque::new(),
-            entrances: Vec::new(),
+            entrances: BTreeSet::new(),
             maps: Vec::new(),
             holders: BTreeSet::new(),
         };
@@ -185,21 +192,23 @@ impl Kernel {
                 facts.push(Fact::Is { seed: *seed, node: slot.number() });
                 session.reach(slot, &mut facts);
                 if session.is_whole() {
-                    session.entrances.push(slot);
+                    session.entrances.insert(slot);
                 }
             }
         }
-        let rows = FACTS_PER_ROW * self.limits.slice_rows;
+        let (rows, sown, has_work) =
+            (FACTS_PER_ROW * self.limits.slice_rows, facts.len(), session.has_more());
         match session.rooted.as_mut().filter(|rooted| !rooted.is_done()) {
             Some(rooted) => self.mark_rooted(rooted, rows),
             None => self.describe_slice(&mut session, rows, &mut facts),
         }
+        session.described += if has_work { weight(&facts[sown..]) } else { 0 };
         self.scheduler.spend_rows(facts.len());
         session.said += weight(&facts);
         if !self.stays_within_reach(&mut session) {
             return Trace::Lost { id };
         }
-        let more = !session.maps.is_empty() || !session.frontier.is_empty();
+        let more = session.has_more();
         session.expires_us = self.clock.now.steady_us + SESSION_US;
         self.cycles.sessions.push(session);
         Trace::Found { id, facts, more }
@@ -208,7 +217,7 @@ impl Kernel {
     /// If our part is more than a whole trace's tracer can take, we take its place: what it came in by is suspected.
     fn stays_within_reach(&mut self, session: &mut Session) -> bool {
         let Reach::Whole { facts: limit } = session.reach else { return true };
-        self.cycles.largest_part = self.cycles.largest_part.max(session.said);
+        self.cycles.largest_part = self.cycles.largest_part.max(session.described);
         if session.tracer.is_none() {
             return true;
         }
@@ -216,7 +225,7 @@ impl Kernel {
             rooted.stop();
         }
         if session.said > limit {
-            self.released.append(&mut session.entrances);
+            self.released.extend(std::mem::take(&mut session.entrances));
         }
         session.said <= limit
     }

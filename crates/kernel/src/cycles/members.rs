@@ -22,6 +22,9 @@ pub(super) type Place = usize;
 pub(super) const US: Place = 0;
 
 const MAX_MEMBERS: usize = 4096;
+/// Each mention of an object is sown and judged once for each route to its home, and a relay can invent both. This is
+/// how many such copies a trace may make, beyond two for each mention.
+const SPARE_COPIES: usize = 1 << 20;
 /// A route shorter than this is quicker than finding out that a dial will not work.
 const SHORT_ROUTE: usize = 16;
 
@@ -83,12 +86,23 @@ pub(super) struct Members {
     by_party: BTreeMap<Party, Vec<Place>>,
     /// Which member speaks for a kernel that another member has named.
     spokesmen: BTreeMap<(Place, Party), Place>,
+    /// How often each kernel's objects have been mentioned, and all of them, in a trace for garbage.
+    mentions: BTreeMap<Party, usize>,
+    all_mentions: usize,
+    copies: usize,
 }
 
 impl Members {
     pub fn new(us: Party) -> Self {
         let all = vec![Member::new(us, Vec::new(), None, Part::More)];
-        Self { all, by_party: [(us, vec![US])].into(), spokesmen: BTreeMap::new() }
+        Self {
+            all,
+            by_party: [(us, vec![US])].into(),
+            spokesmen: BTreeMap::new(),
+            mentions: BTreeMap::new(),
+            all_mentions: 0,
+            copies: 0,
+        }
     }
 
     pub fn of(&self, party: Party) -> &[Place] {
@@ -105,15 +119,27 @@ impl Members {
 
     /// Every member of a kernel is asked about all its objects, since any of them may turn out to be the one believed.
     pub fn sow_everywhere(&mut self, party: Party, seed: Seed) {
-        self.by_party.get(&party).into_iter().flatten().for_each(|place| self.all[*place].sow(seed));
+        let Some(places) = self.by_party.get(&party) else { return };
+        places.iter().for_each(|place| self.all[*place].sow(seed));
+        *self.mentions.entry(party).or_default() += 1;
+        self.all_mentions += 1;
+        self.copies += places.len() - 1;
+    }
+
+    /// Whether the trace must take no more facts.
+    pub fn is_full(&self) -> bool {
+        self.copies > 2 * self.all_mentions + SPARE_COPIES
     }
 
     fn add(&mut self, mut member: Member, quarry: Quarry) -> Option<Place> {
         if self.all.len() == MAX_MEMBERS {
             return None;
         }
-        if let (Some(first), Quarry::Garbage) = (self.of(member.party).first(), quarry) {
+        if self.is_full() {
+            member.part = Part::Silent;
+        } else if let (Some(first), Quarry::Garbage) = (self.of(member.party).first(), quarry) {
             self.all[*first].sown.iter().for_each(|seed| member.sow(*seed));
+            self.copies += self.mentions.get(&member.party).unwrap_or(&0);
         }
         self.by_party.entry(member.party).or_default().push(self.all.len());
         self.all.push(member);

@@ -66,7 +66,7 @@ pub(crate) struct Cycles {
     rounds: rounds::Rounds,
     /// A suspect to try again, with a longer reach.
     retry: Option<(Slot, Reach)>,
-    /// The most that we have said in one whole trace. No peer can raise it past what our own store holds, so it
+    /// The most that we have described in one whole trace. No peer can raise it past what our own store holds, so it
     /// bounds what we take from each of them.
     largest_part: usize,
     /// Our objects and promises that were found to be garbage, and have yet to be emptied.

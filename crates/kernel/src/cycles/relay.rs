@@ -11,6 +11,7 @@ use vatkeep_wire::{
 use super::Quarry;
 use crate::{
     Kernel,
+    peers::MAX_ENTRY_BYTES,
     state::{Load, PairId},
 };
 
@@ -19,6 +20,22 @@ pub(super) const MAX_RELAYS: usize = 64;
 const MAX_RELAYED_SESSIONS: usize = 64;
 /// A peer with more entries than this waiting for it would not answer in time.
 const MAX_BACKLOG: u64 = 200_000;
+
+/// What is left of an entry beside the longest route.
+const MAX_TRACE_BYTES: usize = MAX_ENTRY_BYTES - 32 * (MAX_RELAYS + 2);
+
+/// The trace, or `Lost` if no entry could hold it. Nothing else bounds what a peer relays, or one slice of an answer.
+fn carried(trace: Trace) -> Trace {
+    if postcard::experimental::serialized_size(&trace).is_ok_and(|bytes| bytes <= MAX_TRACE_BYTES) {
+        return trace;
+    }
+    let (Trace::Explore { id, .. }
+    | Trace::Found { id, .. }
+    | Trace::Confirm { id }
+    | Trace::Confirmed { id, .. }
+    | Trace::Lost { id }) = trace;
+    Trace::Lost { id }
+}
 
 /// The way back to a tracer: the pair that its questions come by, and the kernels beyond that, itself last.
 #[derive(Clone, PartialEq, Eq)]
@@ -36,6 +53,7 @@ impl Kernel {
 
     /// Sends to the pair's peer, which passes it on along `ahead`.
     pub(super) fn send_trace(&mut self, pair: PairId, ahead: Vec<Party>, trace: Trace) {
+        let trace = carried(trace);
         match ahead.is_empty() {
             true => self.send(pair, &Entry::Trace(trace)),
             false => self.send(pair, &Entry::Relay { ahead, behind: Vec::new(), trace }),
@@ -76,7 +94,7 @@ impl Kernel {
         let is_open = |onward: &PairId| self.can_ask(*onward) && self.outbox_has_room(*onward, load, load);
         if let Some(onward) = self.peers.find(ahead[0]).filter(is_open) {
             behind.push(self.peers[pair].party());
-            self.send(onward, &Entry::Relay { ahead: ahead[1..].to_vec(), behind, trace });
+            self.send(onward, &Entry::Relay { ahead: ahead[1..].to_vec(), behind, trace: carried(trace) });
         } else if let Trace::Explore { id, .. } | Trace::Confirm { id } = trace {
             // Answered for the kernel that cannot be reached, so that the tracer does not wait for it.
             behind.reverse();

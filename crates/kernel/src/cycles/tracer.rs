@@ -192,8 +192,18 @@ impl Kernel {
             Trace::Found { facts, more, .. } => {
                 trace.facts += facts.len() + self.limits.slice_rows;
                 self.scheduler.spend_rows(facts.len() / 2);
-                facts.into_iter().for_each(|fact| self.learn(trace, from, fact));
-                if more { Part::More } else { Part::Described { at_us: self.clock.now.steady_us } }
+                let has_learned_all = facts.into_iter().all(|fact| {
+                    !trace.members.is_full() && {
+                        self.learn(trace, from, fact);
+                        true
+                    }
+                });
+                trace.truncated |= !has_learned_all;
+                match (has_learned_all, more) {
+                    (false, _) => Part::Silent,
+                    (true, true) => Part::More,
+                    (true, false) => Part::Described { at_us: self.clock.now.steady_us },
+                }
             }
             Trace::Confirmed { changed, received, .. } if trace.confirming => {
                 trace.graph.confirm(from, &changed, received);

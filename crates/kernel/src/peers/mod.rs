@@ -20,6 +20,7 @@ use std::{
     ops::{Index, IndexMut},
 };
 
+pub(crate) use outbox::MAX_ENTRY_BYTES;
 pub(crate) use reconcile::Tally;
 use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, trace::Party};
 

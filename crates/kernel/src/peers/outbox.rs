@@ -12,6 +12,8 @@ use crate::{
 };
 
 const CHUNK_BYTES: usize = 32 << 10;
+/// So that any chunk fits in a batch.
+pub(crate) const MAX_ENTRY_BYTES: usize = Batch::MAX_BYTES - 2 * CHUNK_BYTES;
 /// How much a batch may ask the peer for, however narrow its window.
 const LEAST_LOAN_BYTES: usize = 4 << 10;
 /// How long a trim waits for a record to ride in. Nothing depends on it, so it is not worth a sync of its own.
@@ -36,7 +38,7 @@ impl Kernel {
         let pair = self.pair_mut(id);
         let before = pair.tail.len();
         let length = record::write_sized(&mut pair.tail, |out| record::append(out, entry));
-        assert!(length + 2 * CHUNK_BYTES <= Batch::MAX_BYTES, "limits on values keep entries short");
+        assert!(length <= MAX_ENTRY_BYTES, "limits on values keep entries short");
         let bytes = (pair.tail.len() - before) as u64;
         pair.tail_count += 1;
         pair.row.sent += 1;

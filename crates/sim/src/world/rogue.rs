@@ -7,7 +7,7 @@ use vatkeep_engine::{ConnId, Side};
 use vatkeep_link::{Decoder, Frame, Greeting, PREFACE, Serial};
 use vatkeep_wire::{
     Ack, Batch, Entry, Export, Hello, Incarnation, Mark, Name, Payload, Receipt, Reference, ReplyTo, Tag,
-    Target, record,
+    Target, record, trace::Trace,
 };
 
 use super::{World, babble::Babble, kernel_id};
@@ -157,6 +157,16 @@ impl World {
                 _ => None,
             });
         refs.flatten().collect()
+    }
+
+    /// The questions of traces that a kernel has put to the rogue itself.
+    pub fn asked_of_rogue(&self, kernel: usize) -> Vec<Trace> {
+        let ears = self.machines[self.machine_of(kernel)].leader.iter().map(|leader| &leader.rogue);
+        let question = |bytes: &Vec<u8>| match Entry::decode(bytes)? {
+            Entry::Trace(trace @ (Trace::Explore { .. } | Trace::Confirm { .. })) => Some(trace),
+            _ => None,
+        };
+        ears.flat_map(|ears| ears.entries.values()).filter_map(question).collect()
     }
 
     /// `real` with a wrong tag, and perhaps with another home or incarnation as well.

@@ -5,6 +5,7 @@ mod backpressure;
 mod copies;
 mod cycles;
 mod disks;
+mod false_traces;
 mod floods;
 mod handoff;
 mod incarnations;

@@ -1,0 +1,178 @@
+//! Whatever a member says in a trace, it can neither stop a kernel nor fill its memory.
+
+use vatkeep_sim::{batch, kernel_id};
+use vatkeep_wire::{
+    Batch, Entry, Incarnation, KernelId, Name,
+    trace::{Fact, Party, Seed, Trace},
+};
+
+use crate::*;
+
+/// The window has room for the longest entry, as it would have once the rogue had asked for that.
+fn wide_world() -> (World, [Vat; 2]) {
+    let mut setup = Setup { trace: false, ..Setup::default() };
+    setup.limits.suspect_ms = 5;
+    setup.limits.checkpoint_bytes = 4 << 20;
+    setup.store = vatkeep_store::Options { salt: 1, ..Default::default() };
+    setup.engine.links.base_window_bytes = 8 << 20;
+    setup.engine.links.max_window_bytes = 8 << 20;
+    World::with_setup(1, setup)
+}
+
+fn say(world: &mut World, entries: impl IntoIterator<Item = Entry<'static>>) {
+    let entries = Vec::from_iter(entries.into_iter().map(|entry| postcard::to_stdvec(&entry).unwrap()));
+    let first = world.taken_from_rogue(0) + 1;
+    world.speak_as_rogue(0, &[batch(first, &entries)], &[]);
+    assert!(world.run_until(1000, |world| world.taken_from_rogue(0) + 1 == first + entries.len() as u64));
+    world.run_for_ms(100);
+}
+
+/// Gives the vat an object that holds one of the rogue's and that only the rogue holds, so that it is traced.
+fn entangle(world: &mut World, vat: Vat) {
+    let root = world.root(vat);
+    let Reply::Name(name) = world.admin(vat.kernel, Command::Share { url: root.token }) else {
+        panic!("no name")
+    };
+    let own = Name { home: kernel_id(world.rogue()), incarnation: Incarnation(1), ..name };
+    let link = world.script(|vat| {
+        let (theirs, ours) = (vat.args[0], vat.create(&vat.args.clone()));
+        vat.notify(theirs, "take", &[ours], Task::Nothing);
+        Finish::DONE
+    });
+    let (entry, _) = world.rogue_call(root.label.id, name, "link", &[own], link);
+    world.speak_as_rogue(vat.kernel, &[batch(1, &[entry])], &[]);
+    world.run_for_ms(100);
+}
+
+fn invented(number: u64) -> Party {
+    Party { id: KernelId((number << 16 | 0xbad).to_le_bytes()), incarnation: Incarnation(1) }
+}
+
+/// An answer that names objects of these kernels.
+fn naming(id: u64, objects: impl Iterator<Item = (Party, u64)>) -> Trace {
+    let remote = |(home, number)| {
+        let seed = Seed::Object { number, proof: u64::MAX };
+        Fact::Remote { node: 1, home, seed, sent: 0, received: 0 }
+    };
+    Trace::Found { id, facts: objects.map(remote).collect(), more: true }
+}
+
+#[test]
+fn a_trace_that_is_too_long_to_pass_on_stops_no_kernel() {
+    let (mut world, [a, b]) = wide_world();
+    let object = world.share_object(a, b);
+    let next = Party { id: kernel_id(b.kernel), incarnation: world.status(b.kernel).unwrap().incarnation };
+
+    // From the longest entry that a batch can hold, to well within what a kernel can send.
+    for spare in [100, 65_500, 65_570, 65_600, 70_000] {
+        let facts = vec![Fact::Anchored { node: u64::MAX }; (Batch::MAX_BYTES - spare) / 11];
+        let trace = Trace::Found { id: 1, facts, more: false };
+        say(&mut world, [Entry::Relay { ahead: vec![next], behind: vec![], trace }]);
+    }
+
+    assert_eq!(ping(&mut world, b, object), FULFILLED);
+}
+
+#[test]
+fn an_answer_that_is_too_long_to_send_stops_no_kernel() {
+    let limits = Limits { checkpoint_bytes: 4 << 20, slice_rows: 1 << 20, ..Limits::default() };
+    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
+    let (mut world, [a, b]) = World::with_setup(1, Setup { trace: false, limits, store, ..Setup::default() });
+    // So that each ID takes three bytes.
+    world.crank(b, |vat| (0..17_000).for_each(|_| _ = vat.create(&[])));
+    let (object, near) = (world.share_object(b, a), create(&mut world, a));
+    for _ in 0..7 {
+        let grow = world.script(|vat| {
+            let (leaf, mut held) = (vat.create(&[]), vat.held.clone());
+            held.extend((0..10).map(|_| vat.create(&[leaf; 10_000])));
+            vat.hold(vat.this, &held);
+            Finish::DONE
+        });
+        let call = world.send(a, object, "grow", &[], grow);
+        world.run_until(60_000, |world| world.outcome(call).is_some());
+    }
+
+    world.crank(a, move |vat| {
+        let (object_ref, near) = (vat.get(object), vat.get(near));
+        let holder = vat.create(&[object_ref]);
+        vat.hold(near, &[holder]);
+        vat.forget(object);
+    });
+    world.run_for_ms(20_000);
+
+    assert!(world.counters().get("cycle traces cancelled") > 0);
+    create(&mut world, b);
+}
+
+#[test]
+fn a_member_that_invents_a_thousand_routes_to_one_kernel_does_not_have_its_seeds_copied_for_each() {
+    const ROUTES: u64 = 1000;
+    for seeds_come_first in [false, true] {
+        let (mut world, [a, _]) = wide_world();
+        entangle(&mut world, a);
+        let Some(Trace::Explore { id, .. }) = world.asked_of_rogue(0).pop() else {
+            panic!("there is no trace")
+        };
+        let far = invented(ROUTES);
+        say(&mut world, [Entry::Trace(naming(id, (0..ROUTES).map(|relay| (invented(relay), 0))))]);
+
+        let seeds = Entry::Trace(naming(id, (0..20_000).map(|number| (far, number))));
+        let routes = (0..ROUTES).map(|relay| Entry::Relay {
+            ahead: vec![],
+            behind: vec![invented(relay)],
+            trace: naming(id, [(far, 0)].into_iter()),
+        });
+        let mut lies = Vec::from_iter(routes);
+        lies.insert(if seeds_come_first { 0 } else { lies.len() }, seeds);
+        say(&mut world, lies);
+        world.run_for_ms(1000);
+
+        let asked_bytes = world.peer(0, world.rogue()).unwrap().outbox_bytes;
+        assert!(asked_bytes < 16 << 20, "the tracer has asked {asked_bytes} bytes of questions");
+    }
+}
+
+#[test]
+fn a_member_that_invents_a_thousand_routes_to_one_object_cannot_have_each_mention_of_it_judged_for_each() {
+    const ROUTES: u64 = 1000;
+    let (mut world, [a, _]) = wide_world();
+    entangle(&mut world, a);
+    let Some(Trace::Explore { id, .. }) = world.asked_of_rogue(0).pop() else { panic!("there is no trace") };
+    let far = invented(ROUTES);
+    say(&mut world, [Entry::Trace(naming(id, (0..ROUTES).map(|relay| (invented(relay), 0))))]);
+    let route = |relay| Entry::Relay {
+        ahead: vec![],
+        behind: vec![invented(relay)],
+        trace: naming(id, [(far, 0)].into_iter()),
+    };
+    say(&mut world, (0..ROUTES).map(route));
+    let asked = world.asked_of_rogue(0).len();
+
+    say(&mut world, [Entry::Trace(naming(id, (0..20_000).map(|_| (far, 0))))]);
+
+    // It has said that there is more, but the tracer has had enough.
+    assert_eq!(world.asked_of_rogue(0).len(), asked);
+}
+
+#[test]
+fn a_member_cannot_raise_what_a_tracer_will_take_by_asking_it_the_same_again_and_again() {
+    let (mut world, [a, _]) = wide_world();
+    entangle(&mut world, a);
+    let ask =
+        |count| Entry::Trace(Trace::Explore { id: 1, first: count == 0, limit: u32::MAX, seeds: vec![] });
+    say(&mut world, (0..20_000).map(ask));
+
+    // Each trace is left undecided for lack of room, until one is whole.
+    let whole = (0..100).find_map(|_| {
+        let answer = match world.asked_of_rogue(0).pop().unwrap() {
+            Trace::Explore { limit, .. } if limit > 1 << 18 => return Some(limit),
+            Trace::Explore { id, .. } => Trace::Found { id, facts: vec![Fact::Truncated], more: false },
+            Trace::Confirm { id } => Trace::Lost { id },
+            _ => unreachable!("those are the questions"),
+        };
+        say(&mut world, [Entry::Trace(answer)]);
+        None
+    });
+
+    assert_eq!(whole, Some(1 << 21));
+}
