@@ -4,6 +4,8 @@
 //! restored disk each cut that journal back. Facts that had been durable are then lost, not undone: others may
 //! have seen them.
 
+use std::collections::BTreeMap;
+
 use super::{Oracle, model::*};
 
 /// An observer that knows of facts before they are durable, for what may have happened inside any kernel.
@@ -29,8 +31,8 @@ pub struct Journal {
     seals: Vec<(u64, usize)>,
     durable_facts: usize,
     durable_position: u64,
-    /// How many facts the oldest disk that the kernel was rolled back to had.
-    rolled_back_to: Option<usize>,
+    /// For each vat that was doomed before a rollback, how many facts the oldest such disk had.
+    revived: BTreeMap<Vat, usize>,
 }
 
 impl Journal {
@@ -54,9 +56,10 @@ impl Oracle {
             || stamp.index < self.kernels[stamp.kernel].journal.durable_facts
     }
 
-    /// Whether the kernel made this fact after its disk was rolled back.
-    pub(super) fn follows_rollback(&self, stamp: Stamp) -> bool {
-        self.kernels[stamp.kernel].journal.rolled_back_to.is_some_and(|kept| stamp.index >= kept)
+    /// Whether the call ran after a rollback that may have undone the end of its vat.
+    pub(super) fn ran_in_revived_vat(&self, Delivered { stamp, object, .. }: Delivered) -> bool {
+        let revived = &self.kernels[stamp.kernel].journal.revived;
+        revived.get(&self.object(object).vat).is_some_and(|kept| stamp.index >= *kept)
     }
 
     /// The point to give [`Oracle::abort`] if the crank that is starting does not commit.
@@ -97,8 +100,10 @@ impl Oracle {
             assert!(may_be_old, "durability: k{kernel} synced {synced} records but recovered {position}");
             self.lose_state(kernel);
             self.born_before_rollback = self.things.len();
-            let oldest = &mut self.kernels[kernel].journal.rolled_back_to;
-            *oldest = Some(oldest.map_or(kept, |earlier| earlier.min(kept)));
+            for vat in self.doomed.iter().filter(|vat| vat.kernel == kernel) {
+                let oldest = self.kernels[kernel].journal.revived.entry(*vat).or_insert(kept);
+                *oldest = kept.min(*oldest);
+            }
         }
         self.abort(kernel, kept);
         self.kernels[kernel].boots += 1;

@@ -114,7 +114,7 @@ impl Oracle {
     /// An old disk may still queue a call that the lost history rejected, whether by its program or by ending its vat.
     fn ran_on_old_disk(&self, id: Id, call: &Call, code: Code) -> bool {
         let vat_came_back = code == Code::VatTerminated
-            && call.delivery.is_some_and(|delivery| self.follows_rollback(delivery.stamp));
+            && call.delivery.is_some_and(|delivery| self.ran_in_revived_vat(delivery));
         self.predates_rollback(id) && (vat_came_back || !self.promise(id).lost_decisions.is_empty())
     }
 

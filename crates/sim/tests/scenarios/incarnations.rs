@@ -110,6 +110,40 @@ fn sends_that_only_a_lost_history_let_out_are_in_doubt_when_their_peer_is_wiped(
     assert!(dead_letters(&mut world, a.kernel).iter().all(|letter| letter.error.effect == Effect::InDoubt));
 }
 
+/// A limit of one copy. The old disk looks just as it would after a crash, when the call must run.
+#[test]
+fn an_old_disk_runs_a_call_that_was_rejected_when_its_lost_history_ended_the_vat_and_is_then_fenced() {
+    let (mut world, [a, b]) = World::of(1);
+    let ended = world.deploy(b.kernel);
+    let (object, busy) = (world.share_object(ended, b), world.introduce(ended, b));
+    let (root, keep) = (world.introduce(a, b), world.keeping());
+    let call = world.crank(b, move |vat| {
+        let (object, busy, root) = (vat.get(object), vat.get(busy), vat.get(root));
+        (0..5000).for_each(|_| _ = vat.call(busy, "work", &[], Task::Nothing));
+        let result = vat.call(object, "pay", &[], Task::Nothing);
+        vat.notify(root, "take", &[result], keep);
+        result.id()
+    });
+    let old = world.image(b.kernel).expect("it is running");
+    world.order_termination(ended);
+    world.run_until_quiet();
+
+    world.cut(a.kernel, b.kernel);
+    world.restore(b.kernel, &old, Restore::Unnoticed);
+    world.start(b.kernel);
+    world.run_for_ms(10_000);
+    world.crank(a, move |vat| {
+        let call = vat.get(call);
+        vat.follow(call)
+    });
+    world.run_for_ms(1000);
+
+    assert_eq!(world.deliveries(object), ["pay"]);
+    assert_eq!(world.outcome(call), rejected(Code::VatTerminated, Effect::DidNotRun));
+    world.heal();
+    assert!(world.run_until(120_000, |world| world.is_fenced(b.kernel)));
+}
+
 #[test]
 fn a_call_that_waited_for_a_promise_which_a_lost_history_resolved_is_in_doubt_when_its_peer_is_wiped() {
     for is_wiped_first in [false, true] {
