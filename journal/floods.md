@@ -23,8 +23,12 @@ So timers could fill the streams several times faster than anyone emptied them.
 
 A round grows while it takes under 5 ms longer than the quickest, and shrinks otherwise. Three rules keep it from doing
 harm. It starts afresh whenever the source runs dry, so a steady trickle of timers is never held. A peer that is 250 ms
-late is ignored until it answers. And after 15 s only drops are paced. Timers also run the task that they wake, as peers
+late is ignored until it answers. And after 15 s nothing is paced. Timers also run the task that they wake, as peers
 do, so they cannot fill a vat's queue.
+
+At first drops stayed paced beyond the 15 s, since no one waits for a drop. But a promise can wait *behind* them: timers
+that let go of 1.2 million references, at a peer that took 200 ms to answer, made an unrelated deadline 70 s late. A job
+that rejects promises, or a dropped resolver, could be held in the same way. That deadline is now 15.4 s late.
 
 **Rounds alone did not help:** 651 swaps were refused, against 834 without them. A trace of every queue showed rounds
 of 16 to 800 entries, as intended, and 8,000 entries waiting from two peers all the same. Those were *answers*. The hub took the three

@@ -18,7 +18,8 @@ const QUEUEING_US: u64 = 5000;
 /// A peer that takes this much longer is not waited for, until it has run the round. It may be paused, or draining
 /// a backlog, and the source has work for others too.
 const PATIENCE_US: u64 = 250_000;
-/// After this long without a break only drops are held back, since promises must settle in time.
+/// After this long without a break nothing is held back. A promise may be waiting behind any of it, even drops, and
+/// must settle in time.
 const LONGEST_PACED_US: u64 = 15_000_000;
 
 struct Stream {
@@ -77,7 +78,7 @@ impl Pacer {
         let is_late = now_us >= *self.began_us.get_or_insert(now_us) + LONGEST_PACED_US;
         let new = Stream { round: FIRST_ROUND, added: 0, awaited: None, quickest_us: None };
         let stream = self.streams.entry(pair).or_insert(new);
-        if stream.awaited.is_some() || is_late && !is_drop {
+        if stream.awaited.is_some() || is_late {
             return;
         }
         stream.added += if is_drop { 1 } else { ENTRY_WEIGHT };
@@ -141,6 +142,14 @@ mod tests {
                 assert!(work_us.contains(&(entries * entry_us)), "{entries} at {entry_us} µs");
             }
         }
+    }
+
+    #[test]
+    fn a_flood_of_drops_that_has_lasted_too_long_is_let_through() {
+        let mut pacer = Pacer::default();
+        pacer.sent(PairId(0), 1, true, 0);
+        (2..=MOST_ROUND).for_each(|number| pacer.sent(PairId(0), number, true, LONGEST_PACED_US));
+        assert_eq!(pacer.held_until_us(), 0);
     }
 
     #[test]

@@ -74,3 +74,48 @@ fn a_record_that_lets_go_of_thousands_of_references_keeps_the_rest_and_frees_tho
         world.assert_all_is_collected();
     }
 }
+
+#[test]
+fn timers_that_drop_references_at_a_slow_peer_make_no_other_timer_over_fifteen_seconds_late() {
+    let limits = Limits { checkpoint_bytes: 4 << 20, ..Limits::default() };
+    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
+    let setup = Setup { trace: false, limits, store, ..Setup::default() };
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let root = world.introduce(a, b);
+    let (due, due_ms) = (world.crank(a, |vat| vat.in_s(100)), world.now_ms() + 100_000);
+    let sleep = world.script(move |vat| Finish::Wait {
+        promises: vec![],
+        until: vatkeep_abi::Until::All,
+        deadline: Some(due),
+        keep: vat.args.clone(),
+        then: Task::Nothing,
+    });
+    for _ in 0..120 {
+        world.crank(b, move |vat| {
+            let root = vat.get(root);
+            for _ in 0..100 {
+                let objects = Vec::from_iter((0..100).map(|_| vat.create(&[])));
+                vat.notify(root, "sleep", &objects, sleep);
+            }
+        });
+    }
+    let promise = world.crank(a, move |vat| {
+        let (promise, resolver) = vat.open(Some(vatkeep_abi::Time(due.0 + 1)));
+        vat.keep(resolver);
+        vat.follow(promise);
+        vat.keep(promise)
+    });
+
+    world.run_for_ms(50_000);
+    world.run_until(200_000, |world| world.status(0).unwrap().rows.suspended_calls < 11_950);
+
+    while world.outcome(promise).is_none() {
+        world.pause_machine(b.kernel);
+        world.run_for_ms(200);
+        world.resume_machine(b.kernel);
+        world.run_for_ms(8);
+    }
+
+    let late_ms = world.now_ms().saturating_sub(due_ms);
+    assert!(late_ms < 16_000, "the deadline was met {late_ms} ms late");
+}
