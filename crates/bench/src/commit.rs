@@ -2,14 +2,13 @@
 //! floor, and whether anything leaves before it is durable.
 
 use std::collections::HashSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
-use vatkeep_faulty::{Control, Faults};
+use vatkeep_faulty::Faults;
 use vatkeep_kernel::Limits;
 use vatkeep_local::Network;
 
@@ -63,14 +62,14 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let counts = async || {
         let cranks = rig.status(0).await?.counters.cranks + rig.status(1).await?.counters.cranks;
         let mut syncs = 0;
-        for disk in disks(&rig, 0..2) {
+        for disk in rig.disks(0..2) {
             syncs += disk.counts().await?.syncs;
         }
         Ok((cranks, syncs / rig.network.copies() as u64))
     };
     let mut rates = Vec::new();
     for (prefix, delay) in [("", Duration::ZERO), ("slow_disk_", SLOW_SYNC)] {
-        for disk in disks(&rig, 0..2) {
+        for disk in rig.disks(0..2) {
             disk.set_sync_delay(delay).await?;
         }
         let run = flow().await?.saturate(args.window as usize, args.seconds, counts).await?;
@@ -90,10 +89,6 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
 /// From each kernel's next start.
 fn set_faults(network: &Network, faults: Faults) {
     network.slots().into_iter().for_each(|slot| network.set_args(slot, faults.args()));
-}
-
-fn disks(rig: &Rig, kernels: Range<usize>) -> impl Iterator<Item = Control> {
-    kernels.flat_map(|kernel| rig.slots(kernel)).map(|slot| Control::new(rig.network.dir(slot)))
 }
 
 /// Cuts each kernel's power in turn while they trade stamps. Returns how many stamps a client or the peer saw that
@@ -123,7 +118,7 @@ async fn early_outputs(args: &Args, rig: &Rig, roots: &[Object], report: &mut Re
         until("trading has resumed", async || Ok(trading.is_finished() || tally(1).await?.0 >= busy_at))
             .await?;
         sleep(Duration::from_millis(rand::random_range(0..10))).await;
-        let victims = disks(rig, loss % 2..loss % 2 + 1).map(async |disk| disk.lose_power().await);
+        let victims = rig.disks(loss % 2..loss % 2 + 1).map(async |disk| disk.lose_power().await);
         together(rig.network.copies(), victims).await?;
         rig.kill(loss % 2);
         rig.restart(&roots[loss % 2]).await?;

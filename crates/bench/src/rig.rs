@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use vatkeep_client::{Admin, Client, Ref};
+use vatkeep_faulty::Control;
 use vatkeep_kernel::Limits;
 use vatkeep_kernel::admin::Status;
 pub use vatkeep_local::Object;
@@ -100,6 +101,11 @@ impl Rig {
 
     pub fn slots(&self, kernel: usize) -> impl Iterator<Item = Slot> + use<> {
         slots(&self.network, kernel)
+    }
+
+    /// The disks of every copy of these kernels, which must have been started with faults.
+    pub fn disks(&self, kernels: Range<usize>) -> impl Iterator<Item = Control> {
+        self.each_slot(kernels, |slot| Control::new(self.network.dir(slot)))
     }
 
     pub async fn admin(&self, kernel: usize) -> Result<Admin> {

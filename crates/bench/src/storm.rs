@@ -13,6 +13,7 @@ use anyhow::{Result, ensure};
 use tokio::time::sleep;
 use vatkeep_abi::Code;
 use vatkeep_client::Ref;
+use vatkeep_faulty::Faults;
 use vatkeep_kernel::Limits;
 use vatkeep_kernel::admin::PeerInfo;
 use vatkeep_proxy::Fault;
@@ -26,6 +27,8 @@ use crate::waits::{pieces, s_since, seconds, together, until};
 
 const HUB: usize = 0;
 const SHELF_ITEMS: u64 = 1000;
+/// What a sync takes on a peer's own disk.
+const PEER_SYNC: Duration = Duration::from_micros(200);
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -37,10 +40,9 @@ pub struct Args {
     /// How many tables get a planted difference.
     #[arg(long, default_value_t = 30)]
     planted: usize,
-    /// How many peers keep calling the hub during the repairs, if not all. Hundreds saturate a disk that they share
-    /// with it.
+    /// Leave the peers on the hub's disk while they all keep calling it, during the repairs. Hundreds saturate one disk.
     #[arg(long)]
-    callers: Option<usize>,
+    one_disk: bool,
     /// How long to watch the idle hub's CPU.
     #[arg(long, default_value = "10", value_parser = seconds)]
     idle_s: Duration,
@@ -110,9 +112,11 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     ensure!(storm.differences(0..storm.peers.end).await? == 0, "healthy tables were said to differ");
 
     if args.planted > 0 && rig.network.copies() == 1 {
-        let start = storm.repair(args.planted.min(storm.peers.len()), args.callers).await?;
+        let (start, calls) = storm.repair(args.planted.min(storm.peers.len()), args.one_disk).await?;
         report.figure("repair_s", s_since(start));
+        report.figure("repair_calls_per_s", calls as f64 / s_since(start));
         bystanders.watched("repair", start);
+        storm.detach_peers(false).await?;
         storm.audit().await?;
     }
 
@@ -143,6 +147,9 @@ impl Storm {
     async fn build(args: &Args, rig: &rig::Args) -> Result<Self> {
         let peers = 1..1 + usize::from(args.peers);
         let plan = Plan::new(rig, peers.end + bystanders::KERNELS, Limits::default())?;
+        for slot in plan.network.slots().into_iter().filter(|slot| peers.contains(&slot.kernel)) {
+            plan.network.set_args(slot, Faults::default().args());
+        }
         let rig = plan.proxy(HUB, peers.clone())?.start().await?;
         let (roots, items) = (rig.roots(0..peers.end).await?, args.references / 2);
         let spoke = |peer: usize| {
@@ -201,15 +208,15 @@ impl Storm {
             until("half are back", async || Ok(2 * answered.load(Relaxed) >= self.spokes.len())).await?;
             self.rig.proxy.reset(end(HUB), ends(self.peers.clone()));
             // A peer that is owed nothing would dial again only slowly.
-            self.call_from(usize::MAX).await?;
+            self.call_from_all().await?;
         }
         asking.await??;
         Ok((start, s_since(start)))
     }
 
-    /// One call from each of the first so many peers, all at once.
-    async fn call_from(&self, peers: usize) -> Result<()> {
-        let asks = self.spokes.iter().take(peers).cloned().map(|spoke| async move { spoke.flow.ask().await });
+    /// One call from each peer, all at once.
+    async fn call_from_all(&self) -> Result<()> {
+        let asks = self.spokes.iter().cloned().map(|spoke| async move { spoke.flow.ask().await });
         together(self.spokes.len(), asks).await.map(drop)
     }
 
@@ -245,18 +252,30 @@ impl Storm {
         Ok(differences)
     }
 
-    /// Damages the stores of some peers. Returns, once each difference is repaired, when the links came back.
-    async fn repair(&self, tables: usize, callers: Option<usize>) -> Result<Instant> {
+    /// Gives each peer a stand-in for a disk of its own, or puts it back on the real one.
+    async fn detach_peers(&self, detached: bool) -> Result<()> {
+        for disk in self.rig.disks(self.peers.clone()) {
+            disk.set_sync_delay(if detached { PEER_SYNC } else { Duration::ZERO }).await?;
+            disk.set_detached(detached).await?;
+        }
+        Ok(())
+    }
+
+    /// Damages the stores of some peers, and has every peer keep calling. Returns, once each difference is repaired,
+    /// when the links came back and how many calls were made.
+    async fn repair(&self, tables: usize, one_disk: bool) -> Result<(Instant, usize)> {
         let (down, damaged) = (self.take_down(), 1..1 + tables);
         for peer in damaged.clone() {
             self.rig.network.stop(peer).await?;
             plant::difference(&self.rig.network, peer, HUB)?;
             self.rig.restart(&self.roots[peer]).await?;
         }
-        let start = Instant::now();
+        self.detach_peers(!one_disk).await?;
+        let (start, mut calls) = (Instant::now(), 0);
         drop(down);
         until("every planted difference is found and repaired", async || {
-            self.call_from(callers.unwrap_or(usize::MAX).max(tables)).await?;
+            self.call_from_all().await?;
+            calls += self.spokes.len();
             let hub = self.hub_peers().await?;
             for peer in damaged.clone() {
                 let id = self.rig.network.id(peer);
@@ -269,7 +288,7 @@ impl Storm {
             Ok(true)
         })
         .await?;
-        Ok(start)
+        Ok((start, calls))
     }
 
     /// Every call so far ran once, and the first and last shelves of every side still lead home.

@@ -23,6 +23,7 @@ enum Order {
     Count,
     SyncDelay(Duration),
     Full(bool),
+    Detached(bool),
     Image(PathBuf),
     LosePower,
 }
@@ -48,6 +49,12 @@ impl Control {
 
     pub async fn set_full(&self, full: bool) -> Result<()> {
         self.order(Order::Full(full)).await.map(drop)
+    }
+
+    /// While detached, a sync takes only its added delay and does not reach the real disk. So a kernel that only makes
+    /// load can stand for one on another machine, without queueing at the disk of the kernel under test.
+    pub async fn set_detached(&self, detached: bool) -> Result<()> {
+        self.order(Order::Detached(detached)).await.map(drop)
     }
 
     /// Copies the store's files, as they were at one instant, into a new directory. The kernel runs on meanwhile.
@@ -96,6 +103,7 @@ fn obey(mut socket: &UnixStream, disk: &FaultyDisk) -> Result<()> {
         Order::Count => {}
         Order::SyncDelay(delay) => disk.set_sync_delay(*delay),
         Order::Full(full) => disk.set_full(*full),
+        Order::Detached(detached) => disk.set_detached(*detached),
         Order::Image(to) => result = disk.save_image(to),
         Order::LosePower => result = disk.lose_power(),
     }

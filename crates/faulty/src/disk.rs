@@ -46,6 +46,7 @@ struct Shared {
     may_lose_power: bool,
     sync_delay_us: AtomicU64,
     full: AtomicBool,
+    detached: AtomicBool,
     syncs: AtomicU64,
     failed_writes: AtomicU64,
     undone_writes: AtomicU64,
@@ -95,6 +96,10 @@ impl FaultyDisk {
 
     pub fn set_full(&self, full: bool) {
         self.shared.full.store(full, Relaxed);
+    }
+
+    pub fn set_detached(&self, detached: bool) {
+        self.shared.detached.store(detached, Relaxed);
     }
 
     pub fn counts(&self) -> Counts {
@@ -236,7 +241,9 @@ impl File for FaultyFile {
             replaced.synced + replaced.since_sync.len() as u64
         };
         std::thread::sleep(Duration::from_micros(self.shared.sync_delay_us.load(Relaxed)));
-        self.real.sync()?;
+        if !self.shared.detached.load(Relaxed) {
+            self.real.sync()?;
+        }
         let _running = self.shared.running.read();
         let mut replaced = self.replaced.lock();
         let newly = covered.saturating_sub(replaced.synced);
@@ -251,7 +258,7 @@ impl File for FaultyFile {
     }
 
     fn write_back(&self) -> io::Result<()> {
-        self.real.write_back()
+        if self.shared.detached.load(Relaxed) { Ok(()) } else { self.real.write_back() }
     }
 }
 
