@@ -147,10 +147,12 @@ impl Running {
     }
 
     /// A whole window of old entries would hold up new ones, at this copy's lock and on the network. So a copy that
-    /// lags gets a small window, which grows in each tick that it fails to go twice as fast as the log.
+    /// lags gets a small window, which grows in each tick that it fails to go twice as fast as the log. It
+    /// doubles while nothing is being committed, since this may be the copy that commits are waiting for.
     fn pace_laggards(&mut self, context: &Context) {
         let raft = &mut self.node.raft;
         let added = raft.raft_log.committed.saturating_sub(self.committed_at_last_tick);
+        let is_stalled = added == 0 && raft.raft_log.last_index() > raft.raft_log.committed;
         let before = std::mem::take(&mut self.laggards);
         let copies: Vec<_> = raft.prs().iter().map(|(&copy, it)| (copy, it.matched, it.state)).collect();
         for (copy, matched, state) in copies {
@@ -161,7 +163,10 @@ impl Running {
                     .get(&copy)
                     .is_some_and(|link| link.heard_within(LEASE_TICKS as u64, context.tick));
                 let last = before.get(&copy).filter(|_| answers && state == ProgressState::Replicate);
-                let grown = |last: &Laggard| last.window + usize::from(matched < last.matched + 2 * added);
+                let grown = |last: &Laggard| match is_stalled {
+                    true => 2 * last.window,
+                    false => last.window + usize::from(matched < last.matched + 2 * added),
+                };
                 window = last.map_or(LAGGING_WINDOW_MESSAGES, grown).min(window);
                 self.laggards.insert(copy, Laggard { matched, window });
             }

@@ -217,6 +217,22 @@ fn a_dead_copy_a_live_one_and_the_leader_are_each_replaced() {
 }
 
 #[test]
+fn a_follower_that_lags_is_not_held_back_once_commits_wait_for_it() {
+    let mut world = World::empty(15, &[1, 2, 3]);
+    (world.delay_us, world.kept_log_bytes) = (20_000, 1 << 20);
+    (1..=3).for_each(|copy| world.start_with(copy, |config| config.may_found = copy == 1));
+    world.heal();
+    let [lagging, lost] = world.followers();
+    world.isolate(lagging);
+    world.run_ms(9000);
+    world.cuts.clear();
+    world.run_ms(100);
+    world.power_off(lost);
+    let frozen_ms = world.confirm_more();
+    assert!(frozen_ms < 600, "nothing was confirmed for {frozen_ms} ms");
+}
+
+#[test]
 fn a_short_list_of_copies_removes_none() {
     let mut world = World::with_seed(9);
     world.set_wanted(&[1]);
