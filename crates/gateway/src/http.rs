@@ -186,7 +186,7 @@ impl Http {
         Ok((bytes, room))
     }
 
-    fn json(&self, head: &Parts, outcome: Outcome) -> Response {
+    fn json(&self, head: &Parts, mut outcome: Outcome) -> Response {
         let host = head.headers.get(header::HOST).and_then(|host| host.to_str().ok()).filter(|host| {
             (1..=260).contains(&host.len())
                 && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte))
@@ -195,6 +195,13 @@ impl Http {
             Some(address) => [address, REFS_PATH].concat(),
             None => [self.scheme, "://", host.unwrap_or(&self.own_host), REFS_PATH].concat(),
         };
+        // Without TLS, copies on different machines have the same loopback address, and a redirect would loop.
+        if let Err(error) = &mut outcome.reply
+            && error.leader.as_ref().and_then(|url| url.strip_prefix("http://")) == Some(&self.own_host)
+        {
+            let why = "a copy on another machine leads, and without `client_tls` it serves only that machine";
+            **error = Error::refused(Code::Unavailable, why);
+        }
         let leader = outcome.reply.as_ref().err().and_then(|error| error.leader.clone());
         let mut text = Vec::with_capacity(256);
         let (status, body) = match outcome.write(&self.context.shared, None, &url_prefix, &mut text) {

@@ -159,6 +159,20 @@ async fn a_fenced_kernel_is_live_and_not_ready() {
     }
 }
 
+/// Without TLS, copies on different machines all have the same loopback address.
+#[tokio::test]
+async fn a_follower_never_redirects_a_client_to_itself() {
+    let stage = Stage::new();
+    let call = format!("POST /v1/refs/{}/pay", TARGET.0);
+    stage.port.set_role(Role::Follower { leader: Some(format!("http://{}", stage.address)) });
+    let answer = stage.http(&call, "", b"").await.unwrap();
+    assert_eq!(answer.status, 503);
+    assert!(answer.body.contains("did_not_run") && answer.body.contains("client_tls"), "{}", answer.body);
+
+    stage.port.set_role(Role::Follower { leader: Some("http://127.0.0.1:1".into()) });
+    assert_eq!(stage.http(&call, "", b"").await.unwrap().status, 307);
+}
+
 #[tokio::test]
 async fn a_copy_with_no_kernel_can_still_be_scraped() {
     let stage = Stage::new();
