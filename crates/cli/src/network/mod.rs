@@ -138,6 +138,11 @@ impl Apply {
                     eprintln!("Vats and references are applied at the copy that leads: {}", error.message);
                     return Ok(false);
                 }
+                // Copies have no leader until all three have started, nor just after one has become three.
+                Err(error) if matches!(error.code, Code::Unavailable | Code::Interrupted) => match has_work {
+                    true => format!("let the kernel come into service ({})", error.message),
+                    false => return Ok(false),
+                },
                 Err(error) => return Err(error.into()),
             },
         };

@@ -131,6 +131,11 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
     for (index, copy) in copies.iter().enumerate() {
         copy.until(format_args!("apply network.toml --copy {}", index + 1), "start the kernel").await;
         running.push(shop.start(copy));
+        if index == 0 {
+            copy.until("status", "waiting to hear from [2, 3]").await;
+            let early = copy.run("apply network.toml").await;
+            assert!(early.code == Some(3) && early.out.contains("Waiting: "), "{early:#?}");
+        }
     }
     let leader = async |among: &[At]| loop {
         for (index, copy) in among.iter().enumerate() {
