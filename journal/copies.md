@@ -112,3 +112,17 @@ At b838a7d three copies had kept 86% of 12,600 swaps a second, at 1.7 times the 
 
 Three copies cost about 1.6 times the CPU, not three times, because followers run no vats. An idle copy uses 0.3% of a
 core, on 20 ticks and 10 heartbeats a second; that is three times what an idle kernel is allowed, and was not cut.
+
+## What a review found
+
+Each was reproduced before it was changed.
+
+- **A running copy could not be replaced.** The core fills the newcomer first and then removes the old copy, and its
+  tests passed because every simulated copy can reach every other. Real copies dial only those on their own list, so the
+  newcomer waited to hear from the old copy for ever, while `check` said OK. The old copy must now be stopped, and the
+  alarm says so. Keeping three copies throughout would need a list of four for the length of the change.
+- **A lagging follower kept its window of two messages when commits depended on it.** The window grew only while the
+  log did. With a 40 ms round trip, a follower 9 s behind and the other one lost, nothing was confirmed for 1.1 s in
+  simulation. The window now doubles in each tick that commits nothing.
+- **A backup does not pass the gate**, so a leader that had lost the others wrote one. The command now reads the status
+  first, which does.

@@ -22,7 +22,7 @@ const HAND_OVER_PATIENCE: Duration = Duration::from_secs(30);
 pub enum CopiesVerb {
     /// Show each copy as this one sees it
     Status {
-        /// First wait until all three are sound
+        /// First wait until all three are sound, and any replacement is complete
         #[arg(long)]
         wait: bool,
     },
@@ -105,7 +105,8 @@ fn sound(info: &CopiesInfo) -> usize {
 
 async fn status(operator: &Operator, wait: bool) -> Result<()> {
     let caught_up = async {
-        while wait && sound(&info(operator).await?) < 3 {
+        let is_complete = |info: CopiesInfo| sound(&info) >= info.copies.len().max(3);
+        while wait && !is_complete(info(operator).await?) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
         anyhow::Ok(())
@@ -163,6 +164,8 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     let was = before.iter().flat_map(|copies| &copies.members);
     let stay = wanted.iter().filter(|copy| was.clone().any(|member| member.number == copy.number)).count();
     ensure!(before.is_none() || stay >= 2, "replace one copy at a time");
+    let leaving =
+        was.clone().map(|member| member.number).find(|old| wanted.iter().all(|it| it.number != *old));
 
     let member = own(operator, &mut roster)?;
     let (mut members, mut addresses) = (Vec::new(), Vec::new());
@@ -195,6 +198,9 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
         "Run this at every other copy that stays, make each new one with `vatkeep copies prepare`,\n\
          and send the other members `vatkeep member card`."
     );
+    if let Some(number) = leaving {
+        eprintln!("Stop copy {number} if it is still running: its replacement cannot join until then.");
+    }
     operator.output.done("The copies are set.")
 }
 

@@ -111,7 +111,12 @@ pub async fn stop(operator: &Operator) -> Result<()> {
 pub async fn backup(operator: &Operator, to: &Path) -> Result<()> {
     let command = NodeCommand::Backup { to: std::path::absolute(to)? };
     let describe = async || format!("copying a store of {}", size(bytes_in(&operator.dir.store_path())));
-    if operator.is_running().await {
+    if let Ok(info) = operator.admin.info().await {
+        // A backup does not pass the gate. A status does, so no other copy had been elected when this began.
+        if info.copies.is_some() {
+            let status = operator.admin.status().await;
+            status.map_err(|error| anyhow::anyhow!("only the leader can be backed up: {}", error.message))?;
+        }
         with_progress(operator.admin.node(command), describe).await?;
         ensure!(
             to.exists(),
@@ -225,6 +230,12 @@ impl IncarnationVerb {
         ))?;
         drop(lock);
         operator.dir.new_incarnation()?;
+        if operator.config.copies.is_some() {
+            eprintln!(
+                "Do this at every copy whose store is not empty, while all three are stopped. A copy that starts\n\
+                 and finds another leading follows it, and forgets this request."
+            );
+        }
         eprintln!(
             "Once it runs, see `vatkeep broken list` and `vatkeep dead-letter list` here and at each peer."
         );

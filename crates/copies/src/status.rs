@@ -14,7 +14,7 @@ pub struct Status {
     pub copies: Vec<CopyStatus>,
     /// The copies that must answer before this one can rejoin.
     pub waiting_for: Vec<u64>,
-    /// Set unless three copies are sound. It says what to do.
+    /// Set unless three copies are sound and none is waiting to be replaced. It says what to do.
     pub alarm: Option<String>,
     /// Since this process started.
     pub elections_won: u64,

@@ -2,10 +2,10 @@
 
 use serde_json::Value;
 use vatkeep_client::{Address, Client};
-use vatkeep_local::{Network, Options, Slot};
+use vatkeep_local::{Network, Options, Program, Slot};
 
 use crate::example::OPENING_BALANCE;
-use crate::harness::{At, Workshop, World, eventually};
+use crate::harness::{At, VATKEEP, Workshop, World, eventually};
 
 const ALL_SOUND: &str = "3 of 3 are sound";
 
@@ -52,6 +52,71 @@ async fn one_copy_becomes_three_and_then_outlives_its_first_machine_under_load()
     let address: Address = format!("127.0.0.1:{}", ports[3] + 1).parse().unwrap();
     world.banks[1] = Client::new(&[address]);
     load.finish(&world).await;
+}
+
+#[tokio::test]
+async fn a_replacement_that_waits_for_a_running_copy_raises_the_alarm_until_that_one_is_stopped() {
+    let mut shop = Workshop::new();
+    let ports = [(); 4].map(|()| shop.ports(3));
+    let place = |number: usize| format!("{number}=127.0.0.1:{}", ports[number - 1]);
+    let first = shop.home("first");
+    let [second, third, fourth] = ["second", "third", "fourth"].map(|name| At(first.0.with_file_name(name)));
+    first.ok(format_args!("init --address 127.0.0.1:{}", ports[0])).await;
+    let _running = shop.run(&first).await;
+    first.ok(format_args!("copies set {} {} {}", place(1), place(2), place(3))).await;
+    first.ok("copies prepare 2 second").await;
+    first.ok("copies prepare 3 third").await;
+    let _running = (shop.start(&second), shop.start(&third));
+    first.ok("copies status --wait").await;
+    first.ok("copies hand-over 3").await;
+
+    for stays in [&first, &second] {
+        let ran = stays.run(format_args!("copies set 1 2 {}", place(4))).await;
+        assert!(ran.code == Some(0) && ran.err.contains("Stop copy 3"), "{ran:#?}");
+    }
+    first.ok("copies prepare 4 fourth").await;
+    let _running = shop.start(&fourth);
+    first.until("check", "copy 3 is not on this copy's list").await;
+    fourth.until("check", "copy 3 is not on this copy's list").await;
+    let (replaced, _) = tokio::join!(first.json("copies status --wait"), async {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        third.ok("stop").await
+    });
+    let numbers: Vec<_> = replaced["copies"].as_array().unwrap().iter().map(|copy| &copy["number"]).collect();
+    assert_eq!(numbers, [1, 2, 4]);
+}
+
+#[tokio::test]
+async fn a_leader_that_may_have_been_replaced_writes_no_backup() {
+    let options = Options { copies: 3, ..Options::new(Program::new(VATKEEP, &["run"]), 1) };
+    let network = Network::launch(options).await.unwrap();
+    let leader = network.ready(0).await.unwrap();
+    let at = At(network.dir(leader));
+    at.ok("copies status --wait").await;
+    network.slots().into_iter().filter(|slot| *slot != leader).for_each(|slot| network.pause(slot));
+    assert_eq!(at.run("backup saved").await.code, Some(1));
+    assert!(!network.root().join("saved").exists());
+}
+
+#[tokio::test]
+async fn a_new_incarnation_of_three_copies_says_that_it_must_be_asked_for_at_each() {
+    let options = Options { copies: 3, ..Options::new(Program::new(VATKEEP, &["run"]), 1) };
+    let network = Network::launch(options).await.unwrap();
+    At(network.dir(network.ready(0).await.unwrap())).ok("copies status --wait").await;
+    let before = network.status(0).await.unwrap().incarnation;
+    network.stop_all().await.unwrap();
+    for slot in network.slots() {
+        let ran = At(network.dir(slot)).run("incarnation new --yes").await;
+        assert!(ran.code == Some(0) && ran.err.contains("at every copy"), "{ran:#?}");
+    }
+    network.start_all().await.unwrap();
+    let after = network.status(0).await.unwrap().incarnation;
+    assert!(after > before);
+
+    let leader = network.ready(0).await.unwrap();
+    At(network.dir(leader)).ok("copies status --wait").await;
+    network.kill(leader);
+    assert_eq!(network.status(0).await.unwrap().incarnation, after);
 }
 
 #[tokio::test]

@@ -70,16 +70,29 @@ impl Running {
             waiting_for: self.rejoin.waiting_for(config.this, &config.wanted, self.history.possible()),
             ..Status::default()
         };
-        status.alarm = self.alarm(&status);
+        status.alarm = self.alarm(&status, &config.wanted);
         status
     }
 
-    fn alarm(&self, status: &Status) -> Option<String> {
+    fn alarm(&self, status: &Status, wanted: &[u64]) -> Option<String> {
         let list = |copies: Vec<u64>| copies.iter().map(u64::to_string).collect::<Vec<_>>().join(" and ");
         let foreign: Vec<u64> =
             self.links.iter().filter(|(_, link)| link.foreign).map(|(&copy, _)| copy).collect();
         let is_sound_voter = |copy: &&CopyStatus| copy.sound && copy.voter;
         let sound = status.copies.iter().filter(is_sound_voter).count();
+        // A newcomer must hear from every member, and cannot reach one that is not on its list.
+        let is_in_the_way = |copy: &&CopyStatus| {
+            let is_awaited = status.waiting_for.contains(&copy.number);
+            wanted.len() >= 3 && !wanted.contains(&copy.number) && (is_awaited || is_sound_voter(copy))
+        };
+        let in_the_way: Vec<u64> =
+            status.copies.iter().filter(is_in_the_way).map(|copy| copy.number).collect();
+        let stop_it = (!in_the_way.is_empty()).then(|| {
+            format!(
+                "copy {} is not on this copy's list; stop it if it is being replaced, or else correct the list",
+                list(in_the_way)
+            )
+        });
         Some(if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
@@ -88,8 +101,9 @@ impl Running {
         } else if !status.waiting_for.is_empty() {
             format!(
                 "this copy has restarted and cannot rejoin until copy {} answers; if that one is gone and this \
-                 disk is intact, override the wait",
-                list(status.waiting_for.clone())
+                 disk is intact, override the wait{}",
+                list(status.waiting_for.clone()),
+                stop_it.map(|text| format!(" ({text})")).unwrap_or_default()
             )
         } else if self.lineage.is_none() {
             "no copy has the kernel's store, or two have different ones; restore one, or start a new incarnation".into()
@@ -102,7 +116,7 @@ impl Running {
                 some => format!("the kernel is down to {sound} of three copies; away or catching up: {some}"),
             }
         } else {
-            return None;
+            stop_it?
         })
     }
 }
