@@ -1,3 +1,4 @@
+mod backing_up;
 mod operating;
 mod random;
 mod rejoining;

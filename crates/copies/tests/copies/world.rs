@@ -51,6 +51,7 @@ pub struct Machine {
 
 pub struct Kernel {
     tenure: u64,
+    store: Store,
     reader: Reader,
     pub history: Vec<u64>,
     /// A ticket, the history's length at it, and how much had been confirmed by then.
@@ -75,7 +76,7 @@ impl Kernel {
                 take(key, value);
             }
         }
-        Ok(Self { tenure, reader, history, waiting: VecDeque::new() })
+        Ok(Self { tenure, store: store.clone(), reader, history, waiting: VecDeque::new() })
     }
 }
 
@@ -130,6 +131,11 @@ impl World {
 
     pub fn core(&mut self, copy: u64) -> &mut Core {
         self.machine(copy).core.as_mut().unwrap()
+    }
+
+    /// As the kernel that runs at this copy has it.
+    pub fn store(&self, copy: u64) -> &Store {
+        &self.machines[&copy].kernel.as_ref().unwrap().store
     }
 
     pub fn status(&self, copy: u64) -> Status {
