@@ -42,6 +42,7 @@ struct Shared {
     state: Mutex<(Twin, State)>,
     identity: u128,
     copied: AtomicBool,
+    confirmed: AtomicU64,
     reserve: Reserve,
     space_low: AtomicBool,
     failure: OnceLock<Error>,
@@ -115,6 +116,7 @@ impl Store {
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
             rows: Mutex::new(Rows { tree, arriving: None }),
             copied: (state.identity != identity).into(),
+            confirmed: 0.into(),
             state: Mutex::new((twin, state)),
             identity,
             reserve: Reserve::open(&*disk, options.reserve_bytes)?,
@@ -327,6 +329,11 @@ impl Store {
         self.0.log.last()
     }
 
+    /// Two copies have synced the entries up to `index`, so a backup holds them even if this copy has not.
+    pub fn confirm(&self, index: u64) {
+        self.0.confirmed.fetch_max(index, Relaxed);
+    }
+
     /// See [`Disk::identity`].
     pub fn identity(&self) -> u128 {
         self.0.identity
@@ -380,7 +387,8 @@ impl Store {
 
     /// The checkpoint, and the committed entries after it.
     pub(crate) fn snapshot_and_log(&self) -> (Snapshot, Entries) {
-        let (version, entries) = self.version_and_log(self.0.log.committed());
+        let (version, entries) =
+            self.version_and_log(self.0.log.committed().max(self.0.confirmed.load(Relaxed)));
         (Snapshot { version, next_key: Some(Vec::new()) }, entries)
     }
 

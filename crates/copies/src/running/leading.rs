@@ -94,6 +94,7 @@ impl Running {
         if let Some(ticket) =
             self.tickets.as_mut().and_then(|tickets| tickets.release(raft.raft_log.committed))
         {
+            self.store().confirm(raft.raft_log.committed);
             context.outputs.push_back(Output::Durable { ticket });
         }
         if !leads {
