@@ -3,6 +3,7 @@
 //! Each checks every answer and fails on a wrong one. A figure that misses its target is reported as a miss, and
 //! is not a failure, so small sizes of the same benchmarks serve as tests on any machine.
 
+mod apart;
 mod backlog;
 mod bank;
 mod bystanders;

@@ -18,6 +18,7 @@ use vatkeep_kernel::Limits;
 use vatkeep_kernel::admin::PeerInfo;
 use vatkeep_proxy::Fault;
 
+use crate::apart::Apart;
 use crate::bystanders::{self, Bystanders};
 use crate::flow::Flow;
 use crate::plant;
@@ -27,8 +28,6 @@ use crate::waits::{pieces, s_since, seconds, together, until};
 
 const HUB: usize = 0;
 const SHELF_ITEMS: u64 = 1000;
-/// What a sync takes on a peer's own disk.
-const PEER_SYNC: Duration = Duration::from_micros(200);
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -40,9 +39,9 @@ pub struct Args {
     /// How many tables get a planted difference.
     #[arg(long, default_value_t = 30)]
     planted: usize,
-    /// Leave the peers on the hub's disk while they all keep calling it, during the repairs. Hundreds saturate one disk.
+    /// Leave the peers on the hub's disk and cores during the repairs, while they all keep calling it.
     #[arg(long)]
-    one_disk: bool,
+    crowded: bool,
     /// How long to watch the idle hub's CPU.
     #[arg(long, default_value = "10", value_parser = seconds)]
     idle_s: Duration,
@@ -112,11 +111,10 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     ensure!(storm.differences(0..storm.peers.end).await? == 0, "healthy tables were said to differ");
 
     if args.planted > 0 && rig.network.copies() == 1 {
-        let (start, calls) = storm.repair(args.planted.min(storm.peers.len()), args.one_disk).await?;
+        let (start, calls) = storm.repair(args.planted.min(storm.peers.len()), args.crowded).await?;
         report.figure("repair_s", s_since(start));
         report.figure("repair_calls_per_s", calls as f64 / s_since(start));
         bystanders.watched("repair", start);
-        storm.detach_peers(false).await?;
         storm.audit().await?;
     }
 
@@ -252,25 +250,16 @@ impl Storm {
         Ok(differences)
     }
 
-    /// Gives each peer a stand-in for a disk of its own, or puts it back on the real one.
-    async fn detach_peers(&self, detached: bool) -> Result<()> {
-        for disk in self.rig.disks(self.peers.clone()) {
-            disk.set_sync_delay(if detached { PEER_SYNC } else { Duration::ZERO }).await?;
-            disk.set_detached(detached).await?;
-        }
-        Ok(())
-    }
-
     /// Damages the stores of some peers, and has every peer keep calling. Returns, once each difference is repaired,
     /// when the links came back and how many calls were made.
-    async fn repair(&self, tables: usize, one_disk: bool) -> Result<(Instant, usize)> {
+    async fn repair(&self, tables: usize, crowded: bool) -> Result<(Instant, usize)> {
         let (down, damaged) = (self.take_down(), 1..1 + tables);
         for peer in damaged.clone() {
             self.rig.network.stop(peer).await?;
             plant::difference(&self.rig.network, peer, HUB)?;
             self.rig.restart(&self.roots[peer]).await?;
         }
-        self.detach_peers(!one_disk).await?;
+        let apart = if crowded { None } else { Some(Apart::begin(&self.rig, self.peers.clone()).await?) };
         let (start, mut calls) = (Instant::now(), 0);
         drop(down);
         until("every planted difference is found and repaired", async || {
@@ -288,6 +277,9 @@ impl Storm {
             Ok(true)
         })
         .await?;
+        if let Some(apart) = apart {
+            apart.end().await?;
+        }
         Ok((start, calls))
     }
 
