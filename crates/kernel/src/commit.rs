@@ -15,7 +15,7 @@ use crate::{
 
 /// How many epochs' volume may wait for a checkpoint.
 const STALL_EPOCHS: usize = 5;
-const JOB_EPOCHS: usize = 2;
+const BEHIND_EPOCHS: usize = 2;
 /// What jobs and collection may each do after every checkpoint, however far behind other work keeps the next.
 const SPARE_STEPS: u32 = 64;
 /// A kernel that has been quiet this long cuts early, to give back memory and log space.
@@ -147,9 +147,13 @@ impl Kernel {
         self.log.uncovered_bytes() >= STALL_EPOCHS * self.limits.checkpoint_bytes
     }
 
+    pub(crate) fn checkpoints_are_behind(&self) -> bool {
+        self.log.uncovered_bytes() >= BEHIND_EPOCHS * self.limits.checkpoint_bytes
+    }
+
     /// Jobs can change rows faster than checkpoints take them, so they wait well before everything else would.
     pub(crate) fn must_wait_for_checkpoint(&self, spare_steps: u32) -> bool {
-        spare_steps == 0 && self.log.uncovered_bytes() >= JOB_EPOCHS * self.limits.checkpoint_bytes
+        spare_steps == 0 && self.checkpoints_are_behind()
     }
 
     pub(crate) fn sweep_is_due(&self) -> bool {

@@ -8,7 +8,10 @@ use crate::{
     Kernel,
     holds::By,
     objects::key_slot,
-    state::{CodeNo, Decider, Kind, Local, MapKey, Message, ObjectId, ReplyTo, Slot, Stage, Suspended},
+    state::{
+        CodeNo, Decider, Kind, Load, Local, MapKey, Message, ObjectId, PairId, ReplyTo, Slot, Stage,
+        Suspended,
+    },
 };
 
 /// A queue longer than this, that is being served, makes vats that add to it rest.
@@ -68,14 +71,7 @@ impl Kernel {
                     if !self.outbox_has_room(pair, load, draft.queued_in_outboxes) {
                         self.overdraw(pair, draft.vat, load);
                     }
-                    let pair = &self.peers[pair];
-                    let crowded = pair.link.is_some()
-                        && !pair.outbox().fits(CROWDED_OUTBOX_ENTRIES, CROWDED_OUTBOX_BYTES);
-                    if crowded {
-                        REST_PER_ENTRY_US.max(load.bytes / load.entries.max(1) / BYTES_PER_REST_US)
-                    } else {
-                        0
-                    }
+                    self.rest_each_us(pair, load)
                 }
                 Queue::Vat(vat)
                     if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES =>
@@ -87,6 +83,18 @@ impl Kernel {
             if rest_each_us > 0 {
                 self.impose_rest(draft.vat, rest_each_us * load.entries);
             }
+        }
+    }
+
+    /// The rest for each entry of `load`, which a crank adds to this outbox.
+    fn rest_each_us(&self, pair: PairId, load: Load) -> u64 {
+        let pair = &self.peers[pair];
+        let is_crowded = !pair.outbox().fits(CROWDED_OUTBOX_ENTRIES, CROWDED_OUTBOX_BYTES);
+        match load.bytes / load.entries.max(1) / BYTES_PER_REST_US {
+            // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall.
+            us if us > REST_PER_ENTRY_US && (is_crowded || self.checkpoints_are_behind()) => us,
+            _ if is_crowded && pair.link.is_some() => REST_PER_ENTRY_US,
+            _ => 0,
         }
     }
 

@@ -168,3 +168,25 @@ fn a_window_of_a_few_entries_still_passes_dozens_in_each_round_trip() {
 
     assert_eq!(world.deliveries(object).len(), 1000);
 }
+
+#[test]
+fn a_vat_that_piles_up_long_messages_behind_a_cut_is_slowed_and_loses_none() {
+    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
+    let setup = Setup { trace: false, limits: Limits::default(), store, ..Setup::default() };
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let object = world.share_object(b, a);
+    world.cut(a.kernel, b.kernel);
+    let send = |world: &mut World, count| {
+        let began_ms = world.now_ms();
+        (0..count).for_each(|_| assert_eq!(flood(world, a, object, 4, 1_000_000), 4));
+        world.now_ms() - began_ms
+    };
+
+    send(&mut world, 17);
+    let took_ms = send(&mut world, 5);
+
+    assert!(took_ms >= 200, "20 MB more went into a crowded outbox in {took_ms} ms");
+    world.heal();
+    world.run_until_settled();
+    assert_eq!(world.deliveries(object).len(), 88);
+}
