@@ -1,7 +1,7 @@
 //! The end of a batch. Everything that the kernel gives out enters the gate here, behind the batch's record, and
 //! leaves only in [`Engine::release`].
 
-use vatkeep_kernel::Output;
+use vatkeep_kernel::{Output, Pace};
 use vatkeep_link::{ConnId, Message};
 
 use crate::{
@@ -11,12 +11,18 @@ use crate::{
 
 /// One seal reads at most this many full batches from all long outboxes, so that draining them never holds up cranks.
 const BATCHES_PER_SEAL: u64 = 2;
+/// A seal that someone with a short queue waits for reads only this share of one. Such seals come often.
+const PROMPT_SHARE: u64 = 4;
 /// A peer with no more than this waiting is served at every seal, however many backlogs are ahead of it.
 const SHORT_ENTRIES: u64 = 256;
 
 impl Engine {
     /// Ends the batch. Call it after [`Engine::work`].
     pub fn seal(&mut self) -> Option<Record> {
+        let budget_bytes = match self.kernel.pace() {
+            Pace::Now | Pace::Soon => self.options.links.batch_bytes.div_ceil(PROMPT_SHARE),
+            Pace::Later => self.options.links.batch_bytes * BATCHES_PER_SEAL,
+        };
         let sealed = self.kernel.seal();
         let is_read = |output: &Output| matches!(output, Output::Reply(..));
         let needs_barrier =
@@ -34,7 +40,7 @@ impl Engine {
                 self.visit(conn);
             }
         }
-        self.serve_visits();
+        self.serve_visits(budget_bytes);
         self.dial_due();
         self.release();
         record
@@ -74,25 +80,26 @@ impl Engine {
     }
 
     /// Those that the budget does not reach keep their place at the front.
-    fn serve_visits(&mut self) {
-        let mut budget_bytes = BATCHES_PER_SEAL * self.options.links.batch_bytes;
+    fn serve_visits(&mut self, mut budget_bytes: u64) {
         let mut passed_over = 0;
         for _ in 0..self.visits.len() {
             let conn = self.visits[passed_over];
             let is_long =
                 |session: &Session| session.has_backlog || self.kernel.backlog(session.peer) > SHORT_ENTRIES;
-            if budget_bytes == 0 && self.sessions.get(&conn).is_some_and(is_long) {
+            let most_bytes =
+                if self.sessions.get(&conn).is_some_and(is_long) { budget_bytes } else { u64::MAX };
+            if most_bytes == 0 {
                 passed_over += 1;
             } else {
                 self.visits.remove(passed_over);
-                budget_bytes = budget_bytes.saturating_sub(self.serve(conn));
+                budget_bytes = budget_bytes.saturating_sub(self.serve(conn, most_bytes));
             }
         }
         self.is_ready |= passed_over > 0;
     }
 
-    /// Grants credit and reads one batch from the outbox. Returns that batch's size.
-    fn serve(&mut self, conn: ConnId) -> u64 {
+    /// Grants credit and reads one batch from the outbox, of about `most_bytes` at most. Returns that batch's size.
+    fn serve(&mut self, conn: ConnId, most_bytes: u64) -> u64 {
         let Some(session) = self.sessions.get_mut(&conn) else { return 0 };
         session.is_listed = false;
         if !matches!(session.stage, Stage::Live { .. }) {
@@ -106,7 +113,7 @@ impl Engine {
 
         let share_bytes = settings.pool_bytes / self.backlogged.max(1);
         let buffer_bytes = share_bytes.clamp(settings.base_window_bytes, settings.max_window_bytes);
-        let room_bytes = link.room_bytes(buffer_bytes).min(settings.batch_bytes);
+        let room_bytes = link.room_bytes(buffer_bytes).min(settings.batch_bytes).min(most_bytes);
         let batch = if room_bytes > 0 { self.kernel.outgoing(peer, room_bytes as usize) } else { None };
         let backlog = self.kernel.backlog(peer);
         let read_bytes = batch.as_ref().map_or(0, |batch| batch.entries.len() as u64);
