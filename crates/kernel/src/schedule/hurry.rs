@@ -14,6 +14,7 @@ pub(super) struct Hurry {
     began_us: Option<u64>,
     sampled_us: u64,
     entries: u64,
+    seemed_late: bool,
     pub is_needed: bool,
 }
 
@@ -28,12 +29,16 @@ impl Hurry {
         let before = std::mem::replace(&mut self.entries, entries);
         // One low sample may only have met a link that was being reset.
         if entries.max(before) <= FEW_ENTRIES {
-            (self.began_us, self.is_needed) = (None, false);
+            (self.began_us, self.seemed_late, self.is_needed) = (None, false, false);
         } else if entries.min(before) > FEW_ENTRIES {
             let began_us = *self.began_us.get_or_insert(now_us - took_us);
             let left_us = (began_us + AIM_US).saturating_sub(now_us);
-            self.is_needed =
+            let seems_late =
                 entries.saturating_mul(took_us) > before.saturating_sub(entries).saturating_mul(left_us);
+            // While some of many links are being reset, one second seems quick and the next slow.
+            if std::mem::replace(&mut self.seemed_late, seems_late) == seems_late {
+                self.is_needed = seems_late;
+            }
         }
     }
 }
@@ -62,7 +67,19 @@ mod tests {
     }
 
     #[test]
-    fn a_drain_that_would_be_late_is_hurried_from_its_second_second() {
-        assert_eq!(drain(8_000_000, 125_000), (52, 51));
+    fn a_drain_that_would_be_late_is_hurried_from_its_third_second() {
+        assert_eq!(drain(8_000_000, 125_000), (52, 50));
+    }
+
+    #[test]
+    fn links_that_are_missing_from_one_sample_change_nothing() {
+        for (per_s, is_late) in [(300_000, false), (100_000, true)] {
+            let mut hurry = Hurry::default();
+            for second in 1..20 {
+                let entries = (8_000_000 - second * per_s) / if second == 10 { 2 } else { 1 };
+                hurry.sample(second * SAMPLE_US, entries);
+                assert_eq!(hurry.is_needed, is_late && second >= 3, "at {second} s");
+            }
+        }
     }
 }
