@@ -133,7 +133,6 @@ It does not cut power, since the shipped program has no faulty disk, and its bac
 | The backlog benchmark renames a follower's store, where it deleted it | Fair, as a lost machine deletes nothing on the others' disks. But figures from before and after do not compare. |
 | `vatkeep-lab` itself has the new allocator, and keeps off the interrupted core | Its clients and proxies gain too, so a shorter wait is not all the kernel's |
 | `bench storm` kills all of a peer's copies before it wipes any | The same fault, without elections among the doomed |
-| `bench storm --callers` lightens the load | Off by default |
 | The limits of `drop-storm` and `release-storm` were set after measuring | They guard a gain, and prove none |
 
 At 6b1d59f, `planted/run --sim-only` passed the clean tree and caught all seven bugs, each by seed 4. The last
@@ -151,3 +150,44 @@ shared 32-core machine, and took six minutes. Each whole check passed all 26 sto
 | `upgrade` from 7d02813 | 203 | 88 | 53,717 | 1,466,826 | 0 |
 
 Another copy led about 0.1 s after a kill, 0.4 s after a busy leader was paused or cut off, and 0.6 s after an idle one was.
+
+## After the changes to backups, rests and seals
+
+The check was extended again at 09ba646, by a model that wrote none of those changes. Seven stories were added. Each
+was also run on one build that had six changes, to see whether it can fail.
+
+| Story | Claims | At 09ba646 | With | It gave |
+|---|---|---|---|---|
+| `a_backup_at_a_busy_leader` | A backup holds what only the followers had synced, and restores onto three copies | Holds | 94e1a59 reverted | 137 of 466 confirmed calls missing |
+| `a_replaced_copy` | Replacing the leader under load loses nothing, and another disk may then be lost | Holds | The old copy never removed | No answers for 60 s |
+| `a_new_incarnation_of_three_copies` | Asking at each copy begins exactly one | Holds | Followers that keep the request | Further incarnations |
+| `redirects` | A follower sends a plain HTTP call to the leader, never to itself, and does not run it | Holds | 1ba25b8 reverted | A 307 where 503 was due |
+| `a_backlog_of_long_messages` | Up to 1.5 MB each, through a cut, a kill and a reset, beside a short queue: once, in order, not refused, in 60 s | Holds, in 1.4 s | No batch of 1 MiB sent | A hang |
+| `a_backlog_through_a_narrow_window` | The same, with windows and batches of 4 KiB | Holds, in 3.3 s | The same | A hang |
+| `a_call_behind_a_resting_vat` | A call whose own link is up settles in 60 s | **Broken: 64.6 s** | 705165d reverted | Holds, in 10.4 s |
+
+**One promise was broken.** A vat is sent 10,500 short messages, and each makes it send 400 kB to a peer that is cut
+off. That fits the default outbox. Since 705165d the vat is held to 64 MB a second even behind a cut, so its queue
+lasts over a minute, and a call from a healthy peer waits at the end of it. The rest is not counted in the vat's average
+cost, so the queue is not shed either. The call got its true result, late.
+
+The check stopped at that failure, so the storms, the earlier stories and `upgrade` were not run at 09ba646. No story
+stages a flood of drops that lasts over 15 s, the alarm for a replaced copy that still runs, or the `backup` command's
+refusal at a deposed leader.
+
+### The storm benchmark's repairs
+
+During the repairs, `bench storm` gives its 300 peers stand-in disks and half of the cores. This was judged by reading.
+
+**It is as strict on the hub's own work, but for one flaw.** The hub and the bystanders' ledgers keep real syncs, and
+have half of the cores that they had in the calm. The closed loop, the planted differences, the checks of answers and
+the limit are unchanged. What has gone is a disk and cores saturated by other kernels, which the requirement does not ask
+for, and under which a bare probe missed the limit. So it is an easier test of the machine, and no longer shows the hub
+on a saturated disk.
+
+| Point | Verdict |
+|---|---|
+| The bystanders' window closes after `Apart::end`, which gives 600 orders with the load already off | The flaw: calm swaps dilute the p99, and `repair_s` includes that time. Close the window first. |
+| `repair_calls_per_s` has no floor, so a slower hub gets a lighter load | As before. Give the rate with the figure. |
+| 4.8 ms against 2.2 is a ratio of 2.2 | It meets "within 5 ms", and not "within 2". The limit is on the worst phase, not only the repairs. |
+| `--crowded` still runs the peers on the faulty disk's wrapper, as every phase now does | Nearly the old test. Its miss should stay in the docs, beside the new figure. |

@@ -46,7 +46,7 @@ enum Command {
     /// Run the stories whose names contain this text.
     Stories {
         name: Option<String>,
-        /// Leave out those that take a minute, or need a quiet machine.
+        /// Leave out those that take a minute, need a quiet machine or run three copies.
         #[arg(long)]
         short: bool,
     },

@@ -25,7 +25,7 @@ impl Stage {
     }
 
     /// Each call's runs, with their places in the diary and their nonces.
-    async fn runs(&self, kernel: usize) -> Result<BTreeMap<u64, Vec<(usize, u64)>>> {
+    pub(super) async fn runs(&self, kernel: usize) -> Result<BTreeMap<u64, Vec<(usize, u64)>>> {
         let mut runs = BTreeMap::<_, Vec<_>>::new();
         for (place, line) in self.site.diary(&self.actors[kernel]).await?.into_iter().enumerate() {
             if let Deed::Ran { nonce } = line.deed {

@@ -6,7 +6,9 @@ mod disks;
 mod floods;
 mod fuel;
 mod keys;
+mod long;
 mod money;
+mod operators;
 mod promises;
 
 use std::{fmt::Debug, path::Path};
@@ -42,9 +44,17 @@ macro_rules! stories {
 
 const LONG: &[Story] = stories![1; promises::a_cut_past_the_real_deadlines, promises::a_cycle_in_a_crowd];
 /// These fill the thread or are timed, so they run one at a time.
-const ALONE: [&[Story]; 2] = [
+const ALONE: [&[Story]; 3] = [
+    stories![1; long::a_backlog_of_long_messages, long::a_backlog_through_a_narrow_window, long::a_call_behind_a_resting_vat],
     stories![1; floods::a_burst, floods::an_overload, floods::repeats_at_a_full_door, floods::a_flood_of_timers_and_drops],
     stories![3; copies::failovers],
+];
+const WITH_COPIES: &[Story] = stories![
+    3;
+    operators::a_backup_at_a_busy_leader,
+    operators::a_replaced_copy,
+    operators::a_new_incarnation_of_three_copies,
+    operators::redirects,
 ];
 const SHORT: &[Story] = stories![
     1;
@@ -76,7 +86,7 @@ pub async fn run(
 ) -> Result<Vec<(&'static str, Result<Verdict>)>> {
     let (mut together, mut alone) = (SHORT.to_vec(), Vec::new());
     if !only_short {
-        (together, alone) = ([LONG, SHORT].concat(), ALONE.concat());
+        (together, alone) = ([LONG, WITH_COPIES, SHORT].concat(), ALONE.concat());
     }
     let tell = async |(_, copies, story): Story| {
         let mut stage = Stage::set(program, copies).await?;
