@@ -183,6 +183,7 @@ fn a_vat_that_piles_up_long_messages_behind_a_cut_is_slowed_and_loses_none() {
     };
 
     send(&mut world, 17);
+    assert!(world.run_until(60_000, |world| !world.peer(0, 1).unwrap().connected));
     let took_ms = send(&mut world, 5);
 
     assert!(took_ms >= 200, "20 MB more went into a crowded outbox in {took_ms} ms");
