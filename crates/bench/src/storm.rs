@@ -111,10 +111,13 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     ensure!(storm.differences(0..storm.peers.end).await? == 0, "healthy tables were said to differ");
 
     if args.planted > 0 && rig.network.copies() == 1 {
-        let (start, calls) = storm.repair(args.planted.min(storm.peers.len()), args.crowded).await?;
+        let (start, calls, apart) = storm.repair(args.planted.min(storm.peers.len()), args.crowded).await?;
         report.figure("repair_s", s_since(start));
         report.figure("repair_calls_per_s", calls as f64 / s_since(start));
         bystanders.watched("repair", start);
+        if let Some(apart) = apart {
+            apart.end().await?;
+        }
         storm.audit().await?;
     }
 
@@ -251,8 +254,8 @@ impl Storm {
     }
 
     /// Damages the stores of some peers, and has every peer keep calling. Returns, once each difference is repaired,
-    /// when the links came back and how many calls were made.
-    async fn repair(&self, tables: usize, crowded: bool) -> Result<(Instant, usize)> {
+    /// when the links came back, how many calls were made, and the arrangement to end.
+    async fn repair(&self, tables: usize, crowded: bool) -> Result<(Instant, usize, Option<Apart<'_>>)> {
         let (down, damaged) = (self.take_down(), 1..1 + tables);
         for peer in damaged.clone() {
             self.rig.network.stop(peer).await?;
@@ -277,10 +280,7 @@ impl Storm {
             Ok(true)
         })
         .await?;
-        if let Some(apart) = apart {
-            apart.end().await?;
-        }
-        Ok((start, calls))
+        Ok((start, calls, apart))
     }
 
     /// Every call so far ran once, and the first and last shelves of every side still lead home.
