@@ -10,7 +10,7 @@ use crate::{
     objects::key_slot,
     state::{
         CodeNo, Decider, Kind, Load, Local, MapKey, Message, ObjectId, PairId, ReplyTo, Slot, Stage,
-        Suspended,
+        Suspended, VatId,
     },
 };
 
@@ -21,6 +21,8 @@ const CROWDED_VAT_ENTRIES: u64 = 1024;
 /// The rest for each entry added to a crowded outbox: several times what it takes to drain one.
 const REST_PER_ENTRY_US: u64 = 20;
 const BYTES_PER_REST_US: u64 = 64;
+/// A vat is spared a rest that would add more than this to its queue's wait, if each task there earned the same.
+const LONGEST_QUEUE_REST_US: u64 = 2_000_000;
 
 impl Kernel {
     pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, ending: Ending, reply: ReplyTo) {
@@ -71,7 +73,7 @@ impl Kernel {
                     if !self.outbox_has_room(pair, load, draft.queued_in_outboxes) {
                         self.overdraw(pair, draft.vat, load);
                     }
-                    self.rest_each_us(pair, load)
+                    self.rest_each_us(draft.vat, pair, load)
                 }
                 Queue::Vat(vat)
                     if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES =>
@@ -86,16 +88,18 @@ impl Kernel {
         }
     }
 
-    /// The rest for each entry of `load`, which a crank adds to this outbox.
-    fn rest_each_us(&self, pair: PairId, load: Load) -> u64 {
-        let pair = &self.peers[pair];
+    /// The rest for each entry of `load`, which a crank of `vat` adds to this outbox.
+    fn rest_each_us(&self, vat: VatId, pair: PairId, load: Load) -> u64 {
+        let (pair, each_us) = (&self.peers[pair], load.bytes / load.entries.max(1) / BYTES_PER_REST_US);
         let is_crowded = !pair.outbox().fits(CROWDED_OUTBOX_ENTRIES, CROWDED_OUTBOX_BYTES);
-        match load.bytes / load.entries.max(1) / BYTES_PER_REST_US {
-            // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall.
-            us if us > REST_PER_ENTRY_US && (is_crowded || self.checkpoints_are_behind()) => us,
-            _ if is_crowded && pair.link.is_some() => REST_PER_ENTRY_US,
-            _ => 0,
+        if is_crowded && pair.link.is_some() {
+            return each_us.max(REST_PER_ENTRY_US);
         }
+        // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall. That costs
+        // only promptness, so it is no reason to keep a long queue of promises waiting.
+        let could_stall = each_us > REST_PER_ENTRY_US && (is_crowded || self.checkpoints_are_behind());
+        let queue_us = (each_us * load.entries).saturating_mul(self.vats[vat].queue().entries);
+        if could_stall && queue_us <= LONGEST_QUEUE_REST_US { each_us } else { 0 }
     }
 
     /// Makes a row for each new object and promise, so that what follows can hold them.

@@ -169,25 +169,47 @@ fn a_window_of_a_few_entries_still_passes_dozens_in_each_round_trip() {
     assert_eq!(world.deliveries(object).len(), 1000);
 }
 
-#[test]
-fn a_vat_that_piles_up_long_messages_behind_a_cut_is_slowed_and_loses_none() {
+/// Kernel 0 has 68 MB waiting for an object on kernel 1, and knows that their link is down.
+fn crowded_behind_a_cut() -> (World, Vat, Id) {
     let store = vatkeep_store::Options { salt: 1, ..Default::default() };
     let setup = Setup { trace: false, limits: Limits::default(), store, ..Setup::default() };
     let (mut world, [a, b]) = World::with_setup(1, setup);
     let object = world.share_object(b, a);
     world.cut(a.kernel, b.kernel);
-    let send = |world: &mut World, count| {
-        let began_ms = world.now_ms();
-        (0..count).for_each(|_| assert_eq!(flood(world, a, object, 4, 1_000_000), 4));
-        world.now_ms() - began_ms
-    };
-
-    send(&mut world, 17);
+    (0..17).for_each(|_| assert_eq!(flood(&mut world, a, object, 4, 1_000_000), 4));
     assert!(world.run_until(60_000, |world| !world.peer(0, 1).unwrap().connected));
-    let took_ms = send(&mut world, 5);
+    (world, a, object)
+}
+
+#[test]
+fn a_vat_that_piles_up_long_messages_behind_a_cut_is_slowed_and_loses_none() {
+    let (mut world, a, object) = crowded_behind_a_cut();
+
+    let began_ms = world.now_ms();
+    (0..5).for_each(|_| assert_eq!(flood(&mut world, a, object, 4, 1_000_000), 4));
+    let took_ms = world.now_ms() - began_ms;
 
     assert!(took_ms >= 200, "20 MB more went into a crowded outbox in {took_ms} ms");
     world.heal();
     world.run_until_settled();
     assert_eq!(world.deliveries(object).len(), 88);
+}
+
+#[test]
+fn a_vat_with_a_long_queue_is_not_slowed_for_long_messages_behind_a_cut() {
+    let (mut world, a, object) = crowded_behind_a_cut();
+    let send = world.script(move |vat| {
+        let object = vat.get(object);
+        vat.padding = 400_000;
+        vat.notify(object, "fill", &[], Task::Nothing);
+        vat.padding = 0;
+        Finish::DONE
+    });
+
+    let began_ms = world.now_ms();
+    world.crank(a, move |vat| (0..800).for_each(|_| _ = vat.notify(vat.this, "send", &[], send)));
+    world.crank(a, |_| ());
+    let took_ms = world.now_ms() - began_ms;
+
+    assert!(took_ms < 3500, "a call behind 320 MB of sends waited {took_ms} ms");
 }
