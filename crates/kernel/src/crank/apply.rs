@@ -21,8 +21,10 @@ const CROWDED_VAT_ENTRIES: u64 = 1024;
 /// The rest for each entry added to a crowded outbox: several times what it takes to drain one.
 const REST_PER_ENTRY_US: u64 = 20;
 const BYTES_PER_REST_US: u64 = 64;
-/// A vat is spared a rest that would add more than this to its queue's wait, if each task there earned the same.
+/// A vat's queue is long if it would wait over this, were each task to earn the same rest. The vat then rests only
+/// while checkpoints are behind, and for this share of the time: a full outbox's 4 GiB then earn 17 s.
 const LONGEST_QUEUE_REST_US: u64 = 2_000_000;
+const LONG_QUEUE_SHARE: u64 = 4;
 
 impl Kernel {
     pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, ending: Ending, reply: ReplyTo) {
@@ -96,10 +98,14 @@ impl Kernel {
             return each_us.max(REST_PER_ENTRY_US);
         }
         // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall. That costs
-        // only promptness, so it is no reason to keep a long queue of promises waiting.
-        let could_stall = each_us > REST_PER_ENTRY_US && (is_crowded || self.checkpoints_are_behind());
+        // only promptness, so it is little reason to keep a long queue of promises waiting.
         let queue_us = (each_us * load.entries).saturating_mul(self.vats[vat].queue().entries);
-        if could_stall && queue_us <= LONGEST_QUEUE_REST_US { each_us } else { 0 }
+        match (queue_us <= LONGEST_QUEUE_REST_US, self.checkpoints_are_behind()) {
+            _ if each_us <= REST_PER_ENTRY_US => 0,
+            (true, is_behind) if is_behind || is_crowded => each_us,
+            (false, true) => each_us / LONG_QUEUE_SHARE,
+            _ => 0,
+        }
     }
 
     /// Makes a row for each new object and promise, so that what follows can hold them.
