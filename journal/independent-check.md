@@ -167,9 +167,10 @@ was also run on one build that had six changes, to see whether it can fail.
 | `a_call_behind_a_resting_vat` | A call whose own link is up settles in 60 s | **Broken: 64.6 s** | 705165d reverted | Holds, in 10.4 s |
 
 **One promise was broken.** A vat is sent 10,500 short messages, and each makes it send 400 kB to a peer that is cut
-off. That fits the default outbox. Since 705165d the vat is held to 64 MB a second even behind a cut, so its queue
-lasts over a minute, and a call from a healthy peer waits at the end of it. The rest is not counted in the vat's average
-cost, so the queue is not shed either. The call got its true result, late.
+off. That fits the default outbox. From 705165d the vat was held to 64 MB a second even behind a cut, so its queue
+lasted over a minute, and a call from a healthy peer waited at the end of it. The rest is not counted in the vat's average
+cost, so the queue was not shed either. The call got its true result, late. Since 4ccb6fb and bba57eb, a vat with a long
+queue rests little behind a cut, and the story holds, in 16.6 and 17.0 s.
 
 The check stopped at that failure, so the storms, the earlier stories and `upgrade` were not run at 09ba646. No story
 stages a flood of drops that lasts over 15 s, the alarm for a replaced copy that still runs, or the `backup` command's
@@ -187,7 +188,34 @@ on a saturated disk.
 
 | Point | Verdict |
 |---|---|
-| The bystanders' window closes after `Apart::end`, which gives 600 orders with the load already off | The flaw: calm swaps dilute the p99, and `repair_s` includes that time. Close the window first. |
+| The bystanders' window closes after `Apart::end`, which gives 600 orders with the load already off | The flaw: calm swaps dilute the p99, and `repair_s` includes that time. Mended in 49e7ad2, which closes the window first. Figures from before it include that time. |
 | `repair_calls_per_s` has no floor, so a slower hub gets a lighter load | As before. Give the rate with the figure. |
 | 4.8 ms against 2.2 is a ratio of 2.2 | It meets "within 5 ms", and not "within 2". The limit is on the worst phase, not only the repairs. |
 | `--crowded` still runs the peers on the faulty disk's wrapper, as every phase now does | Nearly the old test. Its miss should stay in the docs, beside the new figure. |
+
+## After the fix to rests
+
+The whole check was run at bba57eb, by a model that wrote none of the product. The three runs went at once on a shared
+32-core machine, and took six minutes. Each whole check passed all 33 stories and all four storms, 146 claims in all.
+
+| Run | Seed | Faults | Requests in storms | Checks in storms | Broken |
+|---|---|---|---|---|---|
+| The whole check | 301 | 160 | 90,721 | 2,237,685 | 0 |
+| The whole check | 302 | 160 | 84,271 | 2,089,335 | 0 |
+| `upgrade` from 7d02813 | 303 | 88 | 49,864 | 1,383,006 | 0 |
+
+**The same promise is still broken beside a slow link.** The fix spares a long queue unless the outbox is crowded and
+its link is up. `rest_each_us` takes such an outbox to be draining, however slowly it does, and imposes the whole rest.
+This was found by reading, and two stories were added for it. In each, the vat's link to one peer carries 10 Mbit a
+second, and a healthy peer calls the vat over another link. Each was run once on each build.
+
+| Story | The vat sends | At bba57eb | With a trial change |
+|---|---|---|---|
+| `a_call_beside_a_slow_link` | 10,500 messages of 400 kB | **Broken: 64.6 s** | Holds, in 18.3 s |
+| `a_call_behind_many_short_sends` | 5 million short messages, 500 a crank | **Broken: 84.6 s** | Holds, in 2.0 s |
+
+Both loads fit the default outbox, and both calls got their true results. The rest by bytes dates from aba6c42. The rest
+of 20 µs an entry is in the first release too, where these stories were not run.
+
+The trial change applies the 2 s test of the vat's queue while the link is up too. It shows the cause, and is not
+committed. Its effect on memory and on other calls' waits during a drain was not measured.

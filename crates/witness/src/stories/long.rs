@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
+use vatkeep_proxy::Shape;
 
 use super::{A, B, C, Stage, plan, sending};
 use crate::{
@@ -110,17 +111,52 @@ async fn drain(stage: &mut Stage, calls: u64) -> Result<()> {
 
 /// A fills its outbox to B nearly to the default 4 GiB. C's call to A waits on no link but their own, which is up.
 pub async fn a_call_behind_a_resting_vat(stage: &mut Stage) -> Result<()> {
-    const CALLS: u64 = 10_500;
-    const BYTES: usize = 400_000;
     let _cut = stage.part(A, B).await?;
-    stage.pass_on(FIRST..FIRST + CALLS, true, |_| BYTES).await?;
+    pass_on_4_gb(stage).await?;
+    time_a_call(stage).await
+}
+
+/// The same, but A's link to B is up, and slow.
+pub async fn a_call_beside_a_slow_link(stage: &mut Stage) -> Result<()> {
+    slow_down(stage);
+    pass_on_4_gb(stage).await?;
+    time_a_call(stage).await
+}
+
+/// The same, with 5 million short messages, of the 8 million that an outbox holds.
+pub async fn a_call_behind_many_short_sends(stage: &mut Stage) -> Result<()> {
+    slow_down(stage);
+    let mut call = sending(B, true, plan(0, End::Return));
+    call.errands[0].plans = vec![plan(0, End::Return); 500];
+    let mut crowd = sending(A, true, call.clone());
+    crowd.errands[0].plans = vec![call; 2];
+    let args = json!([crowd]);
+    for _ in 0..5000 {
+        stage.site.get::<u64>(&stage.actors[C], "act", args.clone()).await?;
+    }
+    time_a_call(stage).await
+}
+
+/// Holds what A sends B to 10 Mbit a second.
+fn slow_down(stage: &Stage) {
+    let (site, slow) = (&stage.site, Shape { bytes_per_s: Some(1_250_000), ..Shape::default() });
+    for (from, to) in site.slots(A).zip(site.slots(B)) {
+        site.proxy.shape([(site.end(from), site.end(to), slow)]);
+    }
+}
+
+async fn pass_on_4_gb(stage: &Stage) -> Result<()> {
+    stage.pass_on(FIRST..FIRST + 10_500, true, |_| 400_000).await
+}
+
+async fn time_a_call(stage: &mut Stage) -> Result<()> {
     let (line, began) = (stage.act_line(C, &sending(A, false, plan(1, End::Return))), Instant::now());
     let tried = stage.site.door(C).send_within(3 * LIMIT, 0, Form::Call, &line).await;
     let waited = began.elapsed();
     let heard = stage.outcome(C, 1).await?;
     let peers = stage.site.network.admin(A).peers().await?;
     let outbox = peers.iter().find(|peer| peer.id == stage.site.network.id(B)).context("A knows B")?;
-    let told = format!("a call behind {} long messages got {heard:?} in {waited:.1?}", outbox.outbox_entries);
+    let told = format!("a call behind {} messages got {heard:?} in {waited:.1?}", outbox.outbox_entries);
     eprintln!("{told}");
     let in_time = matches!(tried.answer, Answer::Result(_)) && waited <= LIMIT;
     stage.verdict.require(Settling, "a call that waits for a resting vat settles in 60 s", in_time, || told);
