@@ -92,18 +92,20 @@ impl Kernel {
 
     /// The rest for each entry of `load`, which a crank of `vat` adds to this outbox.
     fn rest_each_us(&self, vat: VatId, pair: PairId, load: Load) -> u64 {
-        let (pair, each_us) = (&self.peers[pair], load.bytes / load.entries.max(1) / BYTES_PER_REST_US);
+        let (pair, bytes_us) = (&self.peers[pair], load.bytes / load.entries.max(1) / BYTES_PER_REST_US);
         let is_crowded = !pair.outbox().fits(CROWDED_OUTBOX_ENTRIES, CROWDED_OUTBOX_BYTES);
-        if is_crowded && pair.link.is_some() {
-            return each_us.max(REST_PER_ENTRY_US);
+        // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall.
+        let are_long = bytes_us > REST_PER_ENTRY_US;
+        let could_stall = are_long && self.checkpoints_are_behind();
+        if !(could_stall || is_crowded && (are_long || pair.link.is_some())) {
+            return 0;
         }
-        // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall. That costs
-        // only promptness, so it is little reason to keep a long queue of promises waiting.
+        // Promises wait in the vat's queue, and must settle in time whatever becomes of this outbox.
+        let each_us = bytes_us.max(REST_PER_ENTRY_US);
         let queue_us = (each_us * load.entries).saturating_mul(self.vats[vat].queue().entries);
-        match (queue_us <= LONGEST_QUEUE_REST_US, self.checkpoints_are_behind()) {
-            _ if each_us <= REST_PER_ENTRY_US => 0,
-            (true, is_behind) if is_behind || is_crowded => each_us,
-            (false, true) => each_us / LONG_QUEUE_SHARE,
+        match queue_us {
+            ..=LONGEST_QUEUE_REST_US => each_us,
+            _ if could_stall => each_us / LONG_QUEUE_SHARE,
             _ => 0,
         }
     }

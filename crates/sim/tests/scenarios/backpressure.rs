@@ -213,3 +213,25 @@ fn a_vat_with_a_long_queue_is_not_slowed_for_long_messages_behind_a_cut() {
 
     assert!(took_ms < 3500, "a call behind 320 MB of sends waited {took_ms} ms");
 }
+
+#[test]
+fn a_vat_with_a_long_queue_is_not_slowed_for_an_outbox_whose_link_is_up_but_slow() {
+    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
+    let setup =
+        Setup { trace: false, limits: Limits::default(), store, latency_us: 400_000, ..Setup::default() };
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let object = world.share_object(b, a);
+    let send = world.script(move |vat| {
+        let object = vat.get(object);
+        (0..500).for_each(|_| _ = vat.notify(object, "fill", &[], Task::Nothing));
+        Finish::DONE
+    });
+
+    let began_ms = world.now_ms();
+    world.crank(a, move |vat| (0..700).for_each(|_| _ = vat.notify(vat.this, "send", &[], send)));
+    world.crank(a, |_| ());
+    let took_ms = world.now_ms() - began_ms;
+
+    assert!(world.peer(0, 1).unwrap().connected);
+    assert!(took_ms < 4000, "a call behind 350,000 sends waited {took_ms} ms");
+}
