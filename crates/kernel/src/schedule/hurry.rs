@@ -8,13 +8,22 @@ const SAMPLE_US: u64 = 1_000_000;
 const AIM_US: u64 = 45_000_000;
 /// Any kernel clears this many entries in a moment.
 const FEW_ENTRIES: u64 = 10_000;
+/// Links that are being reset are missing from a sample, so only the highest of this long counts.
+const RECENT_US: u64 = 2_500_000;
+
+#[derive(Clone, Copy)]
+struct Sample {
+    at_us: u64,
+    entries: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Hurry {
-    began_us: Option<u64>,
     sampled_us: u64,
-    entries: u64,
-    seemed_late: bool,
+    /// Those of more than a few entries.
+    recent: Vec<Sample>,
+    /// When the drain began, and its highest early sample.
+    start: Option<(u64, Sample)>,
     pub is_needed: bool,
 }
 
@@ -25,21 +34,21 @@ impl Hurry {
 
     /// `entries` are waiting, both ways, with the peers that are catching up.
     pub fn sample(&mut self, now_us: u64, entries: u64) {
-        let took_us = now_us - std::mem::replace(&mut self.sampled_us, now_us);
-        let before = std::mem::replace(&mut self.entries, entries);
-        // One low sample may only have met a link that was being reset.
-        if entries.max(before) <= FEW_ENTRIES {
-            (self.began_us, self.seemed_late, self.is_needed) = (None, false, false);
-        } else if entries.min(before) > FEW_ENTRIES {
-            let began_us = *self.began_us.get_or_insert(now_us - took_us);
-            let left_us = (began_us + AIM_US).saturating_sub(now_us);
-            let seems_late =
-                entries.saturating_mul(took_us) > before.saturating_sub(entries).saturating_mul(left_us);
-            // While some of many links are being reset, one second seems quick and the next slow.
-            if std::mem::replace(&mut self.seemed_late, seems_late) == seems_late {
-                self.is_needed = seems_late;
-            }
+        self.sampled_us = now_us;
+        self.recent.retain(|sample| now_us < sample.at_us + RECENT_US);
+        if self.recent.is_empty() {
+            (self.start, self.is_needed) = (None, false);
         }
+        self.recent.extend((entries > FEW_ENTRIES).then_some(Sample { at_us: now_us, entries }));
+        let Some(&high) = self.recent.iter().max_by_key(|sample| sample.entries) else { return };
+        let (began_us, first) = self.start.get_or_insert((now_us.saturating_sub(SAMPLE_US), high));
+        if now_us < *began_us + SAMPLE_US + RECENT_US {
+            *first = high;
+        }
+        // The rate since the start is steadier than that of any one second.
+        let (done, took_us) = (first.entries.saturating_sub(high.entries), high.at_us - first.at_us);
+        let left_us = (*began_us + AIM_US).saturating_sub(high.at_us);
+        self.is_needed = high.entries.saturating_mul(took_us) > done.saturating_mul(left_us);
     }
 }
 
@@ -47,39 +56,45 @@ impl Hurry {
 mod tests {
     use super::*;
 
-    /// Drains `entries` at one rate, or when hurried at a quarter more. Returns the seconds taken, and those hurried.
-    fn drain(mut entries: u64, per_s: u64) -> (u64, u64) {
+    /// Drains `entries` at one rate, or when hurried at a quarter more. Half of the links are missing from every
+    /// `reset_s`th sample. Returns the seconds taken, and those hurried.
+    fn drain(mut entries: u64, per_s: u64, reset_s: u64) -> (u64, u64) {
         let (mut hurry, mut seconds, mut hurried) = (Hurry::default(), 0, 0);
         while entries > 0 {
             seconds += 1;
-            hurry.sample(seconds * SAMPLE_US, entries);
+            hurry.sample(seconds * SAMPLE_US, if seconds % reset_s == 0 { entries / 2 } else { entries });
             hurried += u64::from(hurry.is_needed);
             entries = entries.saturating_sub(if hurry.is_needed { per_s * 5 / 4 } else { per_s });
         }
-        (1..=2).for_each(|later| hurry.sample((seconds + later) * SAMPLE_US, 0));
+        (1..=3).for_each(|later| hurry.sample((seconds + later) * SAMPLE_US, 0));
         assert!(!hurry.is_needed);
         (seconds, hurried)
     }
 
     #[test]
-    fn a_drain_that_will_end_in_time_is_never_hurried() {
-        assert_eq!(drain(8_000_000, 200_000), (40, 0));
-    }
-
-    #[test]
-    fn a_drain_that_would_be_late_is_hurried_from_its_third_second() {
-        assert_eq!(drain(8_000_000, 125_000), (52, 50));
-    }
-
-    #[test]
-    fn links_that_are_missing_from_one_sample_change_nothing() {
-        for (per_s, is_late) in [(300_000, false), (100_000, true)] {
-            let mut hurry = Hurry::default();
-            for second in 1..20 {
-                let entries = (8_000_000 - second * per_s) / if second == 10 { 2 } else { 1 };
-                hurry.sample(second * SAMPLE_US, entries);
-                assert_eq!(hurry.is_needed, is_late && second >= 3, "at {second} s");
-            }
+    fn a_drain_that_will_end_in_time_is_never_hurried_however_often_its_links_are_reset() {
+        for reset_s in [2, 3, 5, u64::MAX] {
+            assert_eq!(drain(8_000_000, 200_000, reset_s), (40, 0));
         }
+    }
+
+    #[test]
+    fn a_drain_that_would_be_late_is_hurried_from_its_first_seconds_however_often_its_links_are_reset() {
+        for reset_s in [2, 3, 5, u64::MAX] {
+            let (seconds, hurried) = drain(8_000_000, 125_000, reset_s);
+            assert!(
+                seconds <= 52 && hurried + 4 >= seconds,
+                "{hurried} of {seconds} s, reset every {reset_s}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_backlog_that_grows_is_hurried_and_a_later_one_starts_afresh() {
+        let mut hurry = Hurry::default();
+        (1..10).for_each(|second| hurry.sample(second * SAMPLE_US, second * 100_000));
+        assert!(hurry.is_needed);
+        (0..9).for_each(|second| hurry.sample((100 + second) * SAMPLE_US, (10 - second) * 100_000));
+        assert!(!hurry.is_needed);
     }
 }
