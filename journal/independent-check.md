@@ -204,18 +204,50 @@ The whole check was run at bba57eb, by a model that wrote none of the product. T
 | The whole check | 302 | 160 | 84,271 | 2,089,335 | 0 |
 | `upgrade` from 7d02813 | 303 | 88 | 49,864 | 1,383,006 | 0 |
 
-**The same promise is still broken beside a slow link.** The fix spares a long queue unless the outbox is crowded and
-its link is up. `rest_each_us` takes such an outbox to be draining, however slowly it does, and imposes the whole rest.
+**The same promise was broken beside a slow link, until 5e8c584.** The first fix spared a long queue unless the outbox
+was crowded and its link was up. `rest_each_us` took such an outbox to be draining, however slowly it did, and imposed
+the whole rest.
 This was found by reading, and two stories were added for it. In each, the vat's link to one peer carries 10 Mbit a
-second, and a healthy peer calls the vat over another link. Each was run once on each build.
+second, and a healthy peer calls the vat over another link.
 
-| Story | The vat sends | At bba57eb | With a trial change |
+| Story | The vat sends | At bba57eb, once | At 48e596c, twice |
 |---|---|---|---|
-| `a_call_beside_a_slow_link` | 10,500 messages of 400 kB | **Broken: 64.6 s** | Holds, in 18.3 s |
-| `a_call_behind_many_short_sends` | 5 million short messages, 500 a crank | **Broken: 84.6 s** | Holds, in 2.0 s |
+| `a_call_beside_a_slow_link` | 10,500 messages of 400 kB | **Broken: 64.6 s** | Holds, in 12.1 and 12.9 s |
+| `a_call_behind_many_short_sends` | 5 million short messages, 500 a crank | **Broken: 84.6 s** | Holds, in 2.0 s both times |
 
 Both loads fit the default outbox, and both calls got their true results. The rest by bytes dates from aba6c42. The rest
 of 20 µs an entry is in the first release too, where these stories were not run.
 
-The trial change applies the 2 s test of the vat's queue while the link is up too. It shows the cause, and is not
-committed. Its effect on memory and on other calls' waits during a drain was not measured.
+The fix applies the 2 s test of the vat's queue while the link is up too. This check did not measure its effect on
+memory, or on other calls' waits during a drain.
+
+## After the last fixes
+
+The whole check was run again at 48e596c, by a model that wrote none of the product. The three runs went at once on a
+shared 32-core machine, once each, and took six and a half minutes. Each whole check passed all 35 stories and all four
+storms, 146 claims in all. No promise was broken.
+
+| Run | Seed | Faults | Requests in storms | Checks in storms | Broken |
+|---|---|---|---|---|---|
+| The whole check | 401 | 160 | 82,681 | 2,086,302 | 0 |
+| The whole check | 402 | 160 | 83,446 | 2,136,133 | 0 |
+| `upgrade` from 7d02813 | 403 | 88 | 49,711 | 1,401,701 | 0 |
+
+### Hurrying a late drain
+
+48e596c judges a drain by its rate since the start. No story stages a drain that is long enough to test that, so
+`schedule/hurry.rs` was read, and its two versions were run on each other's unit tests and on made-up samples.
+
+The new tests are stricter about links that are being reset: with a reset in every second sample, the earlier code takes
+61 s and fails. They are looser in three ways. A late drain may go unhurried for 4 s, not exactly 2. Hurrying must end
+within three empty samples, not two. And no test checks the verdict at every second. The new code fails two of the
+three earlier tests, since it starts and stops one second later.
+
+These cases have no test, and none was staged on a kernel.
+
+| Samples | Before | At 48e596c |
+|---|---|---|
+| 8 million fall by 400,000 a second for 15 s, then by 30,000 | Hurried from 17 s | Hurried from 40 s, with 1.25 million left |
+| A backlog grows to 4 million in 10 s, then clears in 20 s | Hurried until 11 s | Hurried until 29 s, which costs only promptness |
+| A backlog that never falls, sampled every 2.6 s | Not tried | Never hurried: each sample starts afresh |
+| A late drain whose links are all missing from two samples in a row | The 45 s start again | The same |
