@@ -10,6 +10,8 @@ const AIM_US: u64 = 45_000_000;
 const FEW_ENTRIES: u64 = 10_000;
 /// Links that are being reset are missing from a sample, so only the highest of this long counts.
 const RECENT_US: u64 = 2_500_000;
+/// The rate is that of this long. One second's is too unsteady, and the whole drain's would hide a slow end.
+const RATE_US: u64 = 8_000_000;
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -22,8 +24,9 @@ pub(super) struct Hurry {
     sampled_us: u64,
     /// Those of more than a few entries.
     recent: Vec<Sample>,
-    /// When the drain began, and its highest early sample.
-    start: Option<(u64, Sample)>,
+    /// The highest of `recent`, as it was at each later sample.
+    highs: Vec<Sample>,
+    began_us: Option<u64>,
     pub is_needed: bool,
 }
 
@@ -37,17 +40,17 @@ impl Hurry {
         self.sampled_us = now_us;
         self.recent.retain(|sample| now_us < sample.at_us + RECENT_US);
         if self.recent.is_empty() {
-            (self.start, self.is_needed) = (None, false);
+            (self.began_us, self.is_needed) = (None, false);
         }
         self.recent.extend((entries > FEW_ENTRIES).then_some(Sample { at_us: now_us, entries }));
         let Some(&high) = self.recent.iter().max_by_key(|sample| sample.entries) else { return };
-        let (began_us, first) = self.start.get_or_insert((now_us.saturating_sub(SAMPLE_US), high));
-        if now_us < *began_us + SAMPLE_US + RECENT_US {
-            *first = high;
-        }
-        // The rate since the start is steadier than that of any one second.
+        let began_us = *self.began_us.get_or_insert(now_us.saturating_sub(SAMPLE_US));
+        let is_early = now_us < began_us + SAMPLE_US + RECENT_US;
+        self.highs.retain(|earlier| !is_early && now_us < earlier.at_us + RATE_US);
+        self.highs.push(high);
+        let first = self.highs[0];
         let (done, took_us) = (first.entries.saturating_sub(high.entries), high.at_us - first.at_us);
-        let left_us = (*began_us + AIM_US).saturating_sub(high.at_us);
+        let left_us = (began_us + AIM_US).saturating_sub(high.at_us);
         self.is_needed = high.entries.saturating_mul(took_us) > done.saturating_mul(left_us);
     }
 }
@@ -86,6 +89,19 @@ mod tests {
                 seconds <= 52 && hurried + 4 >= seconds,
                 "{hurried} of {seconds} s, reset every {reset_s}"
             );
+        }
+    }
+
+    #[test]
+    fn a_drain_that_starts_fast_and_then_slows_is_soon_hurried() {
+        let (mut hurry, mut entries) = (Hurry::default(), 8_000_000);
+        for second in 1..30 {
+            hurry.sample(second * SAMPLE_US, entries);
+            assert!(
+                if second <= 15 { !hurry.is_needed } else { hurry.is_needed || second < 23 },
+                "at {second} s"
+            );
+            entries -= if second <= 15 { 400_000 } else { 30_000 };
         }
     }
 
