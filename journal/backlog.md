@@ -63,8 +63,48 @@ That is a real trade-off, so both were run at the same time, with 2 million call
 Neither is right for every machine. So the kernel measures its drain each second, and changes to long batches, and a larger
 share for the backlog, only while it would otherwise take over 45 s. The 60 s are a promise, and promptness is a target.
 
+**Telling that a drain is late took four tries.** A sample counts only the links that are up, and with 300 peers and ten
+resets the samples read 6.0, 2.6, 5.3, 3.2, 4.6 million. We did not look at them until the third try. The figures are for 8
+million calls over 300 peers, with each commit run in turn with the one before it on an idle Zen 3.
+
+| Late if | `settle_s` | What was wrong |
+|---|---|---|
+| The last second was slow | 55, 56, 62 | Every reset hurried a quick machine for a second: bystanders' p99 10 ms on a Zen 5, against 2.3 calm |
+| Two seconds in a row were | 69, 51, 72; then 58, 55, 63 | It met the bystanders' limit on the Zen 5, where it was tried first. But samples that alternate never agree, so a late drain could stay unhurried. |
+| The rate since the start is, between the highest of each three samples | 55, 63, 49 | It hides a slow end. This was found by reading. |
+| **The same over the last 8 s** | Not timed | |
+
+The third row is within the second's spread on that machine, so its gain rests on its unit tests, and one run in three
+still misses the 60 s there. Hurrying buys at most a fifth, and on the Zen 5 it bought nothing (25.3 s against 25.5). Real
+slack needs a cheaper resolution, or a second thread for cranks. A kernel that stalls for 2.5 s starts its 45 s afresh.
+
+**Reading the backlog.** Each seal read up to two full batches from the outboxes, 0.3 to 0.9 ms that a bystander's record
+waited behind. A seal that a short queue waits for now reads a quarter of one. With 4 million calls, one run each, the
+bystanders' p99 was 8.3 ms before, 6.7 at a quarter and 9.9 at an eighth, and `settle_s` 13.8, 13.8 and 14.5. Those runs still
+had the false hurrying, so they say little; both changes together took the full size from 10 ms to 4.7.
+
+## Long messages
+
 With messages of 1 MB the drain had gone from 44 s to 70, and there the sender's time went on the benchmark's *new* calls.
 A vat that adds to a crowded outbox rests, but "crowded" counted only entries, and 4,294 is few. It now counts bytes too.
+
+The fill still gave bystanders a p99 of 50 ms, and took 255 to 280 MiB. We expected slow syncs. The trace showed the
+kernel *asleep* for 48 ms at a time: one vat wrote 580 MB a second, checkpoints fell five epochs behind, and everyone
+stalled. Rests applied only while the link was up.
+
+| A vat that sends long messages rests | Fill, s | Bystanders' p99 in it | Peak MiB | A call behind 4 GB of its sends |
+|---|---|---|---|---|
+| Only for a crowded outbox whose link is up | 7 | 49, 53 | 255, 280 | 10 s |
+| Also behind a cut, or while checkpoints are behind | 67 | 3.9 | 178 | **65 s** |
+| The same, unless its queue would wait over 2 s | 67 | 3.8 | 250 | 9 s |
+| **The same, and then a quarter as long while checkpoints are behind** | 67 | 4.0 | 197 | 10 s |
+
+The second row bought promptness with the 60 s promise, and only [the independent check](independent-check.md) saw it. It
+then found the same fault in the older rests, beside a slow link, so the 2 s now bound every rest of this kind.
+
+Resting any vat that *stores* many bytes was not built. A resting vat's callers overflow its queue and are refused, where a
+stall only delays them. Bystanders still wait 15 ms while new 1 MB calls saturate the disk. Holding every vat to a fixed
+rate might cure that, but would delay an escrow's other settlements whenever it passed on a few large memos.
 
 ## An unexplained failure
 

@@ -60,7 +60,22 @@ The drill's clients and proxies also have the new allocator and keep off that co
 harness's.
 
 The gains came from [the crank's cost](crank-cost.md), [the tables](kernel-tables.md), [the allocator](memory.md),
-[the store](storage.md) and [what was behind the waits](waits.md). The sections below describe version 0.1.0.
+[the store](storage.md) and [what was behind the waits](waits.md). The sections from the profile on describe version 0.1.0.
+
+### `cd15ae6` and `bba57eb`
+
+In turn, three times, on another idle Zen 3. The changes between them were for backlogs, and these figures did not move.
+[Backlog](backlog.md#slack-for-the-promise) has the one that got worse.
+
+| Figure | `cd15ae6` | `bba57eb` |
+|---|---|---|
+| `calls_per_s`, thousands | 203, 159, 183 | 183, 206, 206 |
+| `settlements_per_core_s` | 5,973, 7,138, 5,286 | 6,584, 6,140, 6,866 |
+| `floor_ratio` | 1.78, 1.76, 1.91 | 1.84, 1.79, 1.78 |
+| `main.toml` p99, ms | 12.1, 12.2, 13.2 | 12.5, 14.8, 12.8 |
+
+One Zen 5 gave 9,400 settlements a core-second, and 45 minutes later 17,000, with no change on that path. The first had
+builds and tests on other cores, and only 20 cores of its own. Whether they were the cause, or its neighbours, is not known.
 
 ## The profile behind the miss on swaps a core
 
@@ -93,14 +108,13 @@ each swap, not a faster function.
 
 ## Not explained
 
-- **A lone swap takes 2.3 times its probe, while a lone call takes 1.45.** The probe has five syncs and a swap has
-  seven on one disk, which would allow 1.4 times more if the two ledgers' syncs did not overlap. That fits, but was
-  not tested with a probe that has two ledgers.
+- **A lone swap takes 2.3 times its probe, while a lone call takes 1.45.** The second ledger explains only
+  [part of that](waits.md#what-two-ledgers-and-direct-writes-do-to-the-floor).
 - **Overload keeps 0.74 to 0.84, and admitted swaps wait 3 s.** Up to 16,384 entries for each peer may gather before
   calls are refused, and a call refused that way has already cost a crank.
 - **Spikes at half of saturation.** 12 s at `fd679c4` on the idle machine gave p99 25 ms and p99.9 39 ms, against a
   target of 20. Ten minutes at `b838a7d` on a busy one kept memory level (218 and 216 MiB in the last two thirds), but
   refused over 1% of swaps, so it says nothing good about the tail.
 - **Those spikes remain at `7f70f95`:** p99.9 was 61 ms over ten minutes on the Zen 5, while a bare probe on the same disk had
-  7.9. So most of it is the kernel's or its clients', not the disk's. No run of that length has been traced. On 8 cores, three
+  7.9. So most of it is the kernel's or its clients', not the disk's. A [traced run](waits.md#ten-minutes-traced) did not show them. On 8 cores, three
   runs of 150 s gave 77, 36 and 185 ms, with the probe at 23, 13 and 33.

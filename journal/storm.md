@@ -44,9 +44,32 @@ that phase the 300 peers call the hub in a closed loop, at two syncs each a call
 | Bystanders, after | 6.3 | 9.6 | 11.9 | 6.9 | 43.8 | 11.0 |
 | The bare probe | 3.3 | 4.1 | 8.8 | 3.6 | 29.3 | 9.3 |
 
-The limit there is 12.6, and the probe alone is over twice that, so no kernel could meet it on one disk. The
-benchmark keeps that load, and the miss. `--callers 30` leaves only the damaged pairs calling. The sweep took 25 s,
-against 32 before.
+The limit there is 12.6, and the probe alone is over twice that, so no kernel could meet it on one disk. The sweep took
+25 s, against 32 before.
+
+## Taking the peers off the hub's machine
+
+So the repairs timed the machine, and hid whatever the hub itself added. Fewer callers passed (8.2 ms with 30), but that
+is a lighter load, and was taken out again. Instead the peers were given what they would really have, a step at a time.
+Single runs on a Zen 5, p99 in ms. The first two rows had 20 cores and other work beside them, and the last three had half
+of the references.
+
+| During the repairs, the peers have | Calm | Bystanders | Bare probe | Calls a second |
+|---|---|---|---|---|
+| The hub's disk and cores | 4.4 | 30.0 | 21.5 | |
+| Stand-in disks | 3.7 | 12.6 | 6.1 | 7,600 |
+| The same, on an idle machine | 3.0 | 10.7 | 4.0 | 7,200 |
+| **Stand-in disks, and cores of their own** | 3.4 | 7.1 | 2.7 | 7,200 |
+| The same, and the hub has a second writer | 3.9 | 8.2 | 2.3 | 7,000 |
+
+With the disk out of the way, the guess was the hub's socket writes. A trace showed up to 1.9 ms of them in one turn, since
+a kernel with nothing to run writes for itself. [A patch](alternatives/crowd-writer.patch) hands the links that are seldom
+used to a thread of their own. It gained nothing, here or in four shorter runs (9.4 and 10.4 with it, 11.5 and 9.9 without).
+The rest of that trace had the answer: the hub was mostly asleep, while the *ledgers* waited 2 to 3 ms for a core among 300
+processes that had all just been woken.
+
+The benchmark now does what the fourth row did, and `--crowded` what the first did. The hub has half of the cores and takes
+more calls than before. [The independent check](independent-check.md#the-storm-benchmarks-repairs) judged the change.
 
 ## A regression that only the full size showed
 

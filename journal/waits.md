@@ -79,3 +79,27 @@ answer was written after the two ledgers' receipts; it now goes first. The ratio
 
 Polling for 1.5 ms before sleeping, to stay warm, made a lone swap *slower* there: 3.1 to 3.3 ms against 2.2. That guest
 packs woken threads onto busy cores, which is the likely reason.
+
+### What two ledgers and direct writes do to the floor
+
+`alternatives/waits/floor.c` is the bare probe with one ledger or two, and three ways to write. Variants take turns; medians
+in µs, three runs on a Zen 5 with other work on other cores.
+
+| Writes | One ledger | Two |
+|---|---|---|
+| Buffered, then `fdatasync` | 1,045, 987, 1,375 | 1,206, 1,219, 1,462 |
+| `O_DIRECT`, then `fdatasync` | 1,086, 1,050, 1,270 | 1,352, 1,197, 1,453 |
+| `O_DIRECT` and `O_DSYNC` | 1,071, 975, 1,364 | 1,190, 1,081, 1,475 |
+
+The guess had been that the second ledger costs 1.4 times, as seven syncs over five. It costs 1.06 to 1.24. Direct writes
+gained 11% once and nothing twice, so the log stays buffered. The median of 499 traced swaps on that machine was 1.89 ms
+against a probe of 1.20: syncs 1.18, hops 0.37, cranks 0.23 and sealing 0.04. No one part holds the 0.1 ms that is missing.
+In the machine's quick spell an hour later, the same code gave ratios of 1.34 to 1.64.
+
+## Ten minutes, traced
+
+A run of ten minutes at half of saturation had had a p99.9 of 61 ms, and had never been traced. A traced one, on another
+Zen 5 at the same rate, gave 9.4 ms. Of 10.8 million swaps, 3,300 waited over 20 ms, in nine incidents. Eight were looked
+at, and in each, all three kernels had syncs of 8 to 27 ms at the same moment, with no long step and no checkpoint ending. Most came a multiple
+of 5.1 s apart, which is how often Linux writes back old dirty pages. That machine keeps them for 600 s, and builds had run
+about that long before. So they are probably other files' writes. The run of 61 ms had a quiet probe, and stays unexplained.
