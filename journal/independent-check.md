@@ -251,3 +251,27 @@ These cases have no test, and none was staged on a kernel.
 | A backlog grows to 4 million in 10 s, then clears in 20 s | Hurried until 11 s | Hurried until 29 s, which costs only promptness |
 | A backlog that never falls, sampled every 2.6 s | Not tried | Never hurried: each sample starts afresh |
 | A late drain whose links are all missing from two samples in a row | The 45 s start again | The same |
+
+## After the fix to hurrying
+
+be069fd answers the first of those cases: it judges a drain by its last eight seconds. The whole check was run once
+more at 4d020d1, which has the same code, by a model that wrote none of the product. It took seven minutes on a shared
+32-core machine, and passed all 35 stories and all four storms, 146 claims in all. `upgrade` was not run again.
+
+| Run | Seed | Faults | Requests in storms | Checks in storms | Broken |
+|---|---|---|---|---|---|
+| The whole check | 501 | 160 | 86,198 | 2,231,405 | 0 |
+
+Still no story stages a long enough drain, so the change was read, and run on made-up samples. **The first case is
+fixed**, and has a unit test. The last two remain, and have none.
+
+| Samples | At 48e596c | At be069fd |
+|---|---|---|
+| 8 million fall by 400,000 a second for 15 s, then by 30,000 | Hurried from 40 s | Hurried from 23 s |
+| A backlog grows to 4 million in 10 s, then clears in 20 s | Hurried until 29 s | Hurried until 16 s |
+| A backlog that never falls, sampled every 2.6 s | Never hurried | The same |
+| 8 million fall by 125,000 a second, and all links are missing at 30 and 31 s | The 45 s start again, and hurrying ends | The same |
+
+Reading found no mistake in the change. Its one unchecked subtraction cannot underflow, since the highest recent sample
+never moves back in time, and the new list is bounded by its eight seconds. On 20 million random samples with overflow
+checks on, nothing panicked, and the list held at most 8.
