@@ -76,7 +76,8 @@ million calls over 300 peers, with each commit run in turn with the one before i
 
 The third row is within the second's spread on that machine, so its gain rests on its unit tests, and one run in three
 still misses the 60 s there. Hurrying buys at most a fifth, and on the Zen 5 it bought nothing (25.3 s against 25.5). Real
-slack needs a cheaper resolution, or a second thread for cranks. A kernel that stalls for 2.5 s starts its 45 s afresh.
+slack needs a cheaper resolution, or a second thread for cranks. A kernel that stalls for 2.5 s, or has no such link up for that long,
+starts its 45 s afresh, and may then not hurry when it should.
 
 **Reading the backlog.** Each seal read up to two full batches from the outboxes, 0.3 to 0.9 ms that a bystander's record
 waited behind. A seal that a short queue waits for now reads a quarter of one. With 4 million calls, one run each, the
