@@ -171,8 +171,7 @@ fn a_window_of_a_few_entries_still_passes_dozens_in_each_round_trip() {
 
 /// Kernel 0 has 68 MB waiting for an object on kernel 1, and knows that their link is down.
 fn crowded_behind_a_cut() -> (World, Vat, Id) {
-    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
-    let setup = Setup { trace: false, limits: Limits::default(), store, ..Setup::default() };
+    let setup = large(Limits::default());
     let (mut world, [a, b]) = World::with_setup(1, setup);
     let object = world.share_object(b, a);
     world.cut(a.kernel, b.kernel);
@@ -216,9 +215,7 @@ fn a_vat_with_a_long_queue_is_not_slowed_for_long_messages_behind_a_cut() {
 
 #[test]
 fn a_vat_with_a_long_queue_is_not_slowed_for_an_outbox_whose_link_is_up_but_slow() {
-    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
-    let setup =
-        Setup { trace: false, limits: Limits::default(), store, latency_us: 400_000, ..Setup::default() };
+    let setup = Setup { latency_us: 400_000, ..large(Limits::default()) };
     let (mut world, [a, b]) = World::with_setup(1, setup);
     let object = world.share_object(b, a);
     let send = world.script(move |vat| {

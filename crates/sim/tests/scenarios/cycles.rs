@@ -67,8 +67,7 @@ fn a_garbage_cycle_is_collected_in_one_vat_between_two_and_across_five_kernels()
 
 fn large_world() -> (World, [Vat; 2]) {
     let limits = Limits { checkpoint_bytes: 4 << 20, ..Limits::default() };
-    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
-    World::with_setup(1, Setup { trace: false, limits, store, ..Setup::default() })
+    World::with_setup(1, large(limits))
 }
 
 fn run_until_objects_are(world: &mut World, expected: u64) {

@@ -13,7 +13,7 @@ fn wide_world() -> (World, [Vat; 2]) {
     let mut setup = Setup { trace: false, ..Setup::default() };
     setup.limits.suspect_ms = 5;
     setup.limits.checkpoint_bytes = 4 << 20;
-    setup.store = vatkeep_store::Options { salt: 1, ..Default::default() };
+    setup.store = real_store();
     setup.engine.links.base_window_bytes = 8 << 20;
     setup.engine.links.max_window_bytes = 8 << 20;
     World::with_setup(1, setup)
@@ -76,8 +76,7 @@ fn a_trace_that_is_too_long_to_pass_on_stops_no_kernel() {
 #[test]
 fn an_answer_that_is_too_long_to_send_stops_no_kernel() {
     let limits = Limits { checkpoint_bytes: 4 << 20, slice_rows: 1 << 20, ..Limits::default() };
-    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
-    let (mut world, [a, b]) = World::with_setup(1, Setup { trace: false, limits, store, ..Setup::default() });
+    let (mut world, [a, b]) = World::with_setup(1, large(limits));
     // So that each ID takes three bytes.
     world.crank(b, |vat| (0..17_000).for_each(|_| _ = vat.create(&[])));
     let (object, near) = (world.share_object(b, a), create(&mut world, a));

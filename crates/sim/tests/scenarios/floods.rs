@@ -78,8 +78,7 @@ fn a_record_that_lets_go_of_thousands_of_references_keeps_the_rest_and_frees_tho
 #[test]
 fn timers_that_drop_references_at_a_slow_peer_make_no_other_timer_over_fifteen_seconds_late() {
     let limits = Limits { checkpoint_bytes: 4 << 20, ..Limits::default() };
-    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
-    let setup = Setup { trace: false, limits, store, ..Setup::default() };
+    let setup = large(limits);
     let (mut world, [a, b]) = World::with_setup(1, setup);
     let root = world.introduce(a, b);
     let (due, due_ms) = (world.crank(a, |vat| vat.in_s(100)), world.now_ms() + 100_000);

@@ -38,6 +38,16 @@ fn with_limits<const N: usize>(change: impl FnOnce(&mut Limits)) -> (World, [Vat
     World::with_setup(1, setup)
 }
 
+/// The sizes that a real kernel's store has, with a salt that repeats.
+fn real_store() -> vatkeep_store::Options {
+    vatkeep_store::Options { salt: 1, ..Default::default() }
+}
+
+/// For a story that is too long to trace, and too large for a tiny store.
+fn large(limits: Limits) -> Setup {
+    Setup { trace: false, limits, store: real_store(), ..Setup::default() }
+}
+
 /// Has a vat open a promise, and keep it and its resolver.
 fn open(world: &mut World, vat: Vat, deadline_s: Option<u64>) -> Id {
     world.crank(vat, move |vat| {

@@ -394,8 +394,7 @@ fn an_object_lives_when_one_of_its_two_holders_drops_it() {
 #[test]
 fn a_million_calls_and_then_silence_leave_the_tables_and_the_disk_as_they_were() {
     let limits = Limits { checkpoint_bytes: 1 << 16, ..Limits::default() };
-    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
-    let (mut world, [a, b]) = World::with_setup(1, Setup { trace: false, limits, store, ..Setup::default() });
+    let (mut world, [a, b]) = World::with_setup(1, large(limits));
     let root = world.introduce(b, a);
     let make = world.script(|vat| Finish::with(vat.create(&[])));
     let thousand_calls = world.script(move |vat| {
@@ -421,8 +420,7 @@ fn a_million_calls_and_then_silence_leave_the_tables_and_the_disk_as_they_were()
 #[test]
 fn others_are_served_while_a_vat_with_half_a_million_references_is_terminated() {
     let limits = Limits { checkpoint_bytes: 1 << 20, ..Limits::default() };
-    let store = vatkeep_store::Options { salt: 1, ..Default::default() };
-    let (mut world, [a, b]) = World::with_setup(1, Setup { trace: false, limits, store, ..Setup::default() });
+    let (mut world, [a, b]) = World::with_setup(1, large(limits));
     let (hoarder, keep) = (
         world.deploy(b.kernel),
         world.script(|vat| {
