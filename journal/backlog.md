@@ -101,7 +101,8 @@ stalled. Rests applied only while the link was up.
 | **The same, and then a quarter as long while checkpoints are behind** | 67 | 4.0 | 197 | 10 s |
 
 The second row bought promptness with the 60 s promise, and only [the independent check](independent-check.md) saw it. It
-then found the same fault in the older rests, beside a slow link, so the 2 s now bound every rest of this kind.
+then found the same fault in the older rests, beside a slow link, so the 2 s now bound every rest for an outbox. The rest
+for flooding another vat's queue has no such bound, but is at most twice what that vat takes to run the calls.
 
 Resting any vat that *stores* many bytes was not built. A resting vat's callers overflow its queue and are refused, where a
 stall only delays them. Bystanders still wait 15 ms while new 1 MB calls saturate the disk. Holding every vat to a fixed

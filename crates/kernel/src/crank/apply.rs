@@ -14,7 +14,7 @@ use crate::{
     },
 };
 
-/// A queue longer than this, that is being served, makes vats that add to it rest.
+/// A queue longer than this is crowded, and vats that add to it may have to rest.
 const CROWDED_OUTBOX_ENTRIES: u64 = 65_536;
 const CROWDED_OUTBOX_BYTES: u64 = 64 << 20;
 const CROWDED_VAT_ENTRIES: u64 = 1024;
