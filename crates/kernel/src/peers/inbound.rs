@@ -66,7 +66,7 @@ impl Kernel {
         link.inbox_bytes += batch.entries.len();
         link.inbox.push_back(batch);
         if is_first {
-            self.scheduler.connected(id, self.peers[id].waiting_entries());
+            self.scheduler.connected(id, self.peers[id].waiting_entries(), self.clock.now.steady_us);
         }
         self.scheduler.wake(Source::Peer(id));
         Ok(())

@@ -110,6 +110,11 @@ impl Pair {
             .map_or(0, |link| link.backlog.saturating_add(link.expected - 1 - self.row.received))
     }
 
+    /// Entries that are still to be taken, both ways.
+    pub fn backlog_entries(&self) -> u64 {
+        self.outbox().entries + self.inbound_entries()
+    }
+
     fn save_mark(&mut self, mark: Mark) {
         if self.row.mark.is_none_or(|saved| saved.position <= mark.position) {
             self.row.mark = Some(mark);

@@ -156,11 +156,16 @@ impl Scheduler {
     }
 
     /// A peer has connected with this much waiting.
-    pub fn connected(&mut self, pair: PairId, waiting_entries: u64) {
+    pub fn connected(&mut self, pair: PairId, waiting_entries: u64, now_us: u64) {
         if waiting_entries >= BEHIND_ENTRIES {
+            self.hurry.connected(pair, waiting_entries, now_us);
             let new = Account { ready: false, debt_ns: 0, class: Class::CatchingUp };
             self.accounts.entry(Source::Peer(pair)).or_insert(new).class = Class::CatchingUp;
         }
+    }
+
+    pub fn disconnected(&mut self, pair: PairId, waiting_entries: u64, now_us: u64) {
+        self.hurry.disconnected(pair, waiting_entries, now_us);
     }
 
     fn next(&mut self) -> Option<Source> {
@@ -282,13 +287,10 @@ impl Kernel {
     fn check_drain(&mut self) {
         let (scheduler, now_us) = (&mut self.scheduler, self.clock.now.steady_us);
         if scheduler.hurry.is_due(now_us) {
-            let entries = (0..).zip(&self.peers.pairs).filter_map(|(id, pair)| {
-                let is_catching_up =
-                    scheduler.accounts.get(&Source::Peer(PairId(id)))?.class == Class::CatchingUp;
-                (is_catching_up && pair.link.is_some())
-                    .then(|| pair.outbox().entries + pair.inbound_entries())
+            scheduler.hurry.sample(now_us, |id| match scheduler.accounts[&Source::Peer(id)].class {
+                Class::CatchingUp => self.peers[id].backlog_entries(),
+                _ => 0,
             });
-            scheduler.hurry.sample(now_us, entries.sum());
         }
     }
 

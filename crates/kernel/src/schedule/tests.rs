@@ -22,7 +22,7 @@ impl Rig {
     }
 
     fn with_reconnected_peers(mut self, count: u32, waiting_entries: u64) -> Self {
-        (0..count).for_each(|pair| self.scheduler.connected(PairId(pair), waiting_entries));
+        (0..count).for_each(|pair| self.scheduler.connected(PairId(pair), waiting_entries, 0));
         self.with_peers(count, waiting_entries)
     }
 
@@ -58,7 +58,7 @@ fn a_live_peer_that_has_fallen_behind_does_not_join_those_that_are_catching_up()
 #[test]
 fn a_peer_has_caught_up_once_it_has_no_more_to_send_though_its_live_traffic_is_unacknowledged() {
     let mut rig = Rig::default();
-    rig.scheduler.connected(PairId(1000), 5000);
+    rig.scheduler.connected(PairId(1000), 5000, 0);
     rig = rig.with(LIVE_PEER, 200);
     let source = rig.scheduler.next().unwrap();
     rig.scheduler.end_turn(source, Turn { waiting_entries: 200, ..whole_turn() }, false);
