@@ -197,6 +197,8 @@ impl EventLoop {
         Ok(())
     }
 
+    /// Inlined, its large stack frame would be probed page by page at every turn of the loop.
+    #[inline(never)]
     fn lead(&mut self, Tenure { store, copied, mut log }: Tenure) -> Result<()> {
         let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, self.copies().is_some())) {
             Ok(booted) => booted?,
