@@ -66,6 +66,9 @@ pub enum Frame {
 impl Frame {
     pub fn encode(&self, to: &mut Vec<u8>) {
         let start = to.len();
+        if let Self::Batch { batch, .. } = self {
+            to.reserve(batch.entries.len() + OVERHEAD_BYTES);
+        }
         to.extend([0; LENGTH_BYTES]);
         record::append(to, self);
         let length = u32::try_from(to.len() - start - LENGTH_BYTES).expect("batches are a few MiB at most");

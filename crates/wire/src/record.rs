@@ -145,7 +145,15 @@ fn widen_length(buffer: &mut Vec<u8>, at: usize, length: usize) {
 /// Takes what [`put_sized`] wrote from the front of `rest`.
 #[inline]
 pub fn take_sized<'a>(rest: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
-    let (bytes, after) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+    // Entries and rows are mostly short, and a call to the general decoder would be most of the cost of passing one.
+    let (bytes, after) = match **rest {
+        [length @ ..0x80, ref tail @ ..] => tail.split_at_checked(length.into()),
+        [low, high @ ..0x80, ref tail @ ..] => {
+            tail.split_at_checked(usize::from(high) << 7 | usize::from(low & 0x7f))
+        }
+        _ => postcard::take_from_bytes(rest).ok(),
+    }
+    .ok_or(Malformed)?;
     *rest = after;
     Ok(bytes)
 }
@@ -180,4 +188,21 @@ pub fn append<T: serde::Serialize + ?Sized>(buffer: &mut Vec<u8>, value: &T) {
     }
 
     postcard::serialize_with_flavor(value, Tail(buffer)).expect("our types all have a postcard encoding");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sized_bytes_of_any_length_are_taken_whole_or_not_at_all() {
+        for length in [0, 1, 127, 128, 129, 16_383, 16_384, 70_000] {
+            let (bytes, mut buffer) = (vec![0x85; length], Vec::new());
+            put_sized(&mut buffer, &bytes);
+            assert_eq!(take_sized(&mut &buffer[..buffer.len() - 1]), Err(Malformed));
+            buffer.push(9);
+            let mut rest = &buffer[..];
+            assert_eq!((take_sized(&mut rest), rest), (Ok(&bytes[..]), &[9][..]));
+        }
+    }
 }
