@@ -10,7 +10,7 @@ use vatkeep_wire::record;
 use crate::{
     Kernel, Sealed,
     boot::stored_meta,
-    state::{Backing, META_KEY},
+    state::{Backing, Footprints, META_KEY},
 };
 
 /// How many epochs' volume may wait for a checkpoint.
@@ -73,13 +73,18 @@ impl Log {
         }
     }
 
+    #[inline]
+    pub fn footprints(&self) -> &Footprints {
+        &self.backing.footprints
+    }
+
     /// Makes sure that the next seal writes a record.
     pub fn note_change(&self) {
-        self.backing.changed.set(true);
+        self.backing.note_change(META_KEY[0]);
     }
 
     pub fn has_changes(&self) -> bool {
-        self.backing.changed.get()
+        self.backing.changed.get() != 0
     }
 }
 
@@ -104,15 +109,15 @@ impl Kernel {
     fn write_record(&mut self, idle_cut: bool) -> Vec<u8> {
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
-        let mut tables = self.db.all();
+        let (mut tables, changed) = (self.db.all(), log.backing.changed.take());
+        let changed = (0..tables.len()).filter(|nth| changed >> (nth + 1) & 1 != 0);
         self.meta.position += 1;
         self.meta.epoch = log.backing.epoch.get();
         self.meta.uptime_ms = self.clock.uptime_ms();
-        self.meta.rows.iter_mut().zip(&mut tables).for_each(|(rows, table)| *rows = *table.rows_mut());
+        changed.clone().for_each(|nth| self.meta.rows[nth] = *tables[nth].rows_mut());
         // First, so that replay meets an unknown format before any row in that format.
         writer.put(false, |key| key.extend_from_slice(META_KEY), &self.meta);
-        tables.into_iter().for_each(|table| table.log(&mut writer));
-        log.backing.changed.set(false);
+        changed.for_each(|nth| tables[nth].log(&mut writer));
 
         let bytes = writer.size_bytes();
         let cut =

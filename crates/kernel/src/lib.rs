@@ -68,6 +68,7 @@ pub struct Kernel {
 impl Kernel {
     fn next_id(&mut self) -> u64 {
         self.meta.last_id += 1;
+        self.log.footprints().drew(self.meta.last_id);
         self.meta.last_id
     }
 

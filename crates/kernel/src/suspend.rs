@@ -15,6 +15,7 @@ impl Kernel {
     pub(crate) fn suspend(&mut self, call: Suspended, first_new_id: u64) {
         let id = CallId(self.next_id());
         self.hold_suspended(&call);
+        call.state.leave_footprint(self.log.footprints());
         let (mut settled, mut rejected) = (0, false);
         for promise in &call.promises {
             if let Some(outcome) = self.outcome(*promise) {

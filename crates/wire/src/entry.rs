@@ -174,6 +174,18 @@ impl<'a> Entry<'a> {
         postcard::take_from_bytes(bytes).ok().and_then(|(entry, rest)| rest.is_empty().then_some(entry))
     }
 
+    /// The receiver's number for the object or result that an encoded entry is about, read without decoding the rest.
+    #[inline]
+    pub fn subject(bytes: &[u8]) -> Option<u64> {
+        match bytes {
+            // A call to an object, the resolution of a result, and a drop.
+            [0 | 1, 0, number @ ..] | [5, number @ ..] => {
+                postcard::take_from_bytes(number).ok().map(|(n, _)| n)
+            }
+            _ => None,
+        }
+    }
+
     /// The word that operators see.
     pub fn kind(&self) -> &'static str {
         match self {
@@ -191,6 +203,36 @@ impl<'a> Entry<'a> {
             Self::Ping => "ping",
             Self::Reconcile(_) => "reconcile",
             Self::Trace(_) | Self::Relay { .. } => "trace",
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entrys_subject_is_a_number_that_its_receiver_chose() {
+        let (object, value) =
+            (Export { number: 70_000, tag: Tag([1; 16]) }, Payload { body: b"", refs: SmallVec::new() });
+        let call = |target| Entry::Call {
+            target,
+            method: "m",
+            args: value.clone(),
+            reply: ReplyTo::Result(3),
+            hops: 0,
+        };
+        let resolve = |question| Entry::Resolve { question, outcome: Ok(value.clone()), keep: false };
+        let subject = |entry: Entry<'_>| Entry::subject(&postcard::to_stdvec(&entry).unwrap());
+        for entry in
+            [call(Target::Object(object)), resolve(Question::Result(70_000)), Entry::Drop { object, seen: 3 }]
+        {
+            assert_eq!(subject(entry), Some(70_000));
+        }
+        for entry in
+            [call(Target::Promise(Question::Result(3))), resolve(Question::Passed(3)), Entry::Forget(3)]
+        {
+            assert_eq!(subject(entry), None);
         }
     }
 }

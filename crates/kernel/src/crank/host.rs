@@ -46,6 +46,7 @@ impl Crank<'_> {
     fn take(&mut self, value: Value<'_>) -> Result<Message, Fault> {
         let message = self.draft.message(value)?;
         self.charge(message.size_bytes() as usize)?;
+        message.leave_footprint(self.kernel.log.footprints());
         Ok(message)
     }
 

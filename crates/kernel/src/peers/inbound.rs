@@ -15,7 +15,8 @@ use crate::{
     route::Way,
     schedule::Source,
     state::{
-        Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, PromiseId, ReplyTo, Slot, VatId,
+        Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, Print, PromiseId, ReplyTo, Slot,
+        VatId,
     },
 };
 
@@ -91,6 +92,7 @@ impl Kernel {
         let bytes = record::take_sized(&mut rest).expect("the batch's framing was checked");
         let length = batch.entries.len() - rest.len();
         link.inbox_bytes -= length;
+        self.look_ahead(rest);
 
         let entry = Entry::decode(bytes).ok_or("an entry is malformed");
         match entry.and_then(|entry| self.check_entry(id, &entry).map(|()| entry)) {
@@ -114,6 +116,17 @@ impl Kernel {
             link.inbox.push_front(batch);
         }
         true
+    }
+
+    /// Starts to fetch what the entries after this one will need.
+    fn look_ahead(&self, mut entries: &[u8]) {
+        let mut next_subject = || record::take_sized(&mut entries).ok().and_then(Entry::subject);
+        if let Some(id) = next_subject() {
+            self.log.footprints().of(id).for_each(Print::fetch);
+        }
+        if let Some(id) = next_subject() {
+            self.log.footprints().expect(id);
+        }
     }
 
     fn check_entry(&mut self, pair: PairId, entry: &Entry<'_>) -> Result<(), &'static str> {

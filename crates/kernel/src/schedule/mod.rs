@@ -322,6 +322,7 @@ impl Kernel {
             more = held_until_us <= self.clock.now.steady_us && self.step(source);
             steps += u32::from(more);
             self.finish_step();
+            self.log.footprints().end_step();
             self.scheduler.spent_ns += STEP_NS;
         }
         self.scheduler.pacers.running = None;

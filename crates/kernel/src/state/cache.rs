@@ -5,12 +5,12 @@
 //! numbers go round in order, and enters the large hash index only if it is still alive when a newer row needs its
 //! entry there.
 
-use std::{hash::BuildHasher, num::NonZeroU32};
+use std::{cell::Cell, hash::BuildHasher, num::NonZeroU32};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
-use super::Key;
+use super::{Footprints, Key, Print};
 
 /// Places are allocated in blocks, and the index is split, so that growing is never a long pause.
 const BLOCK: usize = 64;
@@ -23,20 +23,22 @@ const MAX_RING: usize = if cfg!(test) { 512 } else { 16_384 };
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
 pub(super) struct Place(u32);
 
+/// A row's hash and place.
+type Entry = (NonZeroU32, Place);
 type Block<K, R> = Box<[Option<(K, R)>; BLOCK]>;
 
 pub(super) struct Cache<K, R> {
     blocks: Vec<Block<K, R>>,
     free: Vec<Place>,
-    /// Each row's hash and place.
-    index: [HashTable<(NonZeroU32, Place)>; SHARDS],
-    /// The same for recent rows, at their serial number modulo the length, which is a power of two.
-    ring: Vec<Option<(NonZeroU32, Place)>>,
+    index: Box<[HashTable<Entry>; SHARDS]>,
+    /// Recent rows, at their serial number modulo the length, which is a power of two.
+    ring: Vec<Option<Entry>>,
     /// How many of a serial number's low bits are always zero.
     serial_shift: u32,
     hasher: FixedState,
     /// The place found last. A step usually uses one row several times running.
     last: Place,
+    last_entry: Cell<Print>,
 }
 
 /// The index wants well-mixed bits at both ends of a 64-bit hash.
@@ -60,6 +62,7 @@ impl<K: Key, R> Cache<K, R> {
             serial_shift,
             hasher,
             last: Place(0),
+            last_entry: Cell::default(),
         }
     }
 
@@ -124,9 +127,27 @@ impl<K: Key, R> Cache<K, R> {
     #[inline]
     pub fn search(&self, key: &K) -> Option<Place> {
         let hash = self.hash(key);
-        let matches = |entry: &(NonZeroU32, Place)| entry.0 == hash && self.holds(entry.1, key);
-        let recent = self.ring_slot(key).and_then(|slot| self.ring[slot]).filter(matches);
-        recent.or_else(|| self.index[shard_of(hash)].find(widen(hash), matches).copied()).map(|entry| entry.1)
+        let matches = |entry: &Entry| entry.0 == hash && self.holds(entry.1, key);
+        let recent =
+            self.ring_slot(key).and_then(|slot| self.ring[slot].as_ref()).filter(|entry| matches(entry));
+        let entry = recent.or_else(|| self.index[shard_of(hash)].find(widen(hash), matches))?;
+        self.last_entry.set(Print::of(entry));
+        Some(entry.1)
+    }
+
+    /// Has the processor begin to fetch a place that will be needed soon.
+    #[inline]
+    pub fn prefetch(&self, Place(place): Place) {
+        if let Some(block) = self.blocks.get(place as usize / BLOCK) {
+            Print::of(&block[place as usize % BLOCK]).fetch();
+        }
+    }
+
+    /// For the row that was last found or inserted, and the entry that leads to it.
+    #[inline]
+    pub fn leave_footprint(&self, footprints: &Footprints) {
+        footprints.leave(self.last_entry.get());
+        footprints.leave(Print::of(&self.blocks[self.last.0 as usize / BLOCK][self.last.0 as usize % BLOCK]));
     }
 
     #[inline]
@@ -134,8 +155,8 @@ impl<K: Key, R> Cache<K, R> {
         Some((key.serial()? >> self.serial_shift) as usize & (self.ring.len() - 1))
     }
 
-    fn add_to_index(&mut self, entry: (NonZeroU32, Place)) {
-        self.index[shard_of(entry.0)].insert_unique(widen(entry.0), entry, |entry| widen(entry.0));
+    fn add_to_index(&mut self, entry: Entry) -> &Entry {
+        self.index[shard_of(entry.0)].insert_unique(widen(entry.0), entry, |entry| widen(entry.0)).into_mut()
     }
 
     /// Like [`Self::search`], and quicker when asked again.
@@ -155,8 +176,18 @@ impl<K: Key, R> Cache<K, R> {
         }
         let (place, hash) = (self.free.pop().expect("there is room"), self.hash(&key));
         let entry = (hash, place);
-        if let Some(older) = self.ring_slot(&key).map_or(Some(entry), |slot| self.ring[slot].replace(entry)) {
-            self.add_to_index(older);
+        let print = match self.ring_slot(&key) {
+            Some(slot) => {
+                if let Some(older) = self.ring[slot].replace(entry) {
+                    self.add_to_index(older);
+                }
+                Print::of(&self.ring[slot])
+            }
+            None => Print::of(self.add_to_index(entry)),
+        };
+        self.last_entry.set(print);
+        if let Some(next) = self.free.last() {
+            self.prefetch(*next);
         }
         self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK] = Some((key, row));
         self.last = place;

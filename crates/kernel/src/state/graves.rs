@@ -54,10 +54,6 @@ impl<K: Key> Graves<K> {
         self.plots.len()
     }
 
-    pub fn has_changes(&self) -> bool {
-        !self.changed.is_empty()
-    }
-
     /// Whether the storage's row with this key, if it has one, has been deleted.
     #[inline]
     pub fn hides(&self, key: &K) -> bool {

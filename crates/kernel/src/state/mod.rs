@@ -3,6 +3,7 @@
 //! A row's key is its table's tag, then the key's parts, big-endian. Its value is postcard. Tag 0 is [`Meta`].
 
 mod cache;
+mod footprints;
 mod graves;
 mod ids;
 mod key;
@@ -17,6 +18,7 @@ mod unsorted;
 
 use std::rc::Rc;
 
+pub(crate) use footprints::{Footprints, Print};
 pub(crate) use ids::*;
 pub(crate) use key::{Key, key_via};
 pub(crate) use rows::*;

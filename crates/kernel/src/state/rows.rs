@@ -9,7 +9,9 @@ use smol_str::SmolStr;
 use vatkeep_abi::{Code, NULL_BODY, REF_BODY, Rejection, Time, Until};
 use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Question, Tag, Token, reconcile::Digest};
 
-use super::{CallId, CodeNo, ObjectId, OutcomeKey, PairId, PromiseId, Slot, VatId, key_via};
+use super::{
+    CallId, CodeNo, Footprints, ObjectId, OutcomeKey, PairId, Print, PromiseId, Slot, VatId, key_via,
+};
 use crate::{ClientOutcome, admin::Mode};
 
 /// In every record.
@@ -60,6 +62,17 @@ impl Message {
         match self.slots[..] {
             [slot] if *self.body == *REF_BODY => Some(slot),
             _ => None,
+        }
+    }
+
+    /// For the parts that are outside its row.
+    #[inline]
+    pub fn leave_footprint(&self, footprints: &Footprints) {
+        if self.body.is_spilled() {
+            footprints.leave(Print::of(&self.body[..]));
+        }
+        if self.slots.spilled() {
+            footprints.leave(Print::of(&self.slots[..]));
         }
     }
 

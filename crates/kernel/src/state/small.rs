@@ -10,6 +10,13 @@ use smallvec::SmallVec;
 #[derive(PartialEq, Eq, Debug, Default)]
 pub(crate) struct Body(SmallVec<[u8; 56]>);
 
+impl Body {
+    #[inline]
+    pub fn is_spilled(&self) -> bool {
+        self.0.spilled()
+    }
+}
+
 impl Clone for Body {
     #[inline]
     fn clone(&self) -> Self {

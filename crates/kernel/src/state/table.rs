@@ -15,7 +15,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_wire::record::{self, Change};
 
 use super::{
-    Key, Scope,
+    Footprints, Key, Scope,
     cache::{Cache, Place},
     graves::{Grave, Graves},
     unsorted::Unsorted,
@@ -26,6 +26,7 @@ use crate::Storage;
 const ROW_OVERHEAD_BYTES: usize = 128;
 /// The same for a deleted one, here and while a checkpoint takes it.
 const GRAVE_BYTES: usize = 96;
+const PREFETCHED_ROWS: usize = 8;
 
 pub(crate) trait Row: Clone + Serialize + DeserializeOwned + 'static {}
 impl<T: Clone + Serialize + DeserializeOwned + 'static> Row for T {}
@@ -38,13 +39,14 @@ pub(crate) struct Backing {
     pub epoch: Cell<u32>,
     /// The last epoch that the storage is known to cover.
     pub checkpointed: Cell<u32>,
-    /// Some table has changes that are not logged yet.
-    pub changed: Cell<bool>,
+    /// A bit for each tag that has changes which are not logged yet.
+    pub changed: Cell<u64>,
     /// Memory read from the storage since the last sweep began.
     pub loaded_bytes: Cell<usize>,
     /// Memory that this epoch's writes keep from being let go.
     pub pinned_bytes: Cell<usize>,
     pub key_buffer: RefCell<Vec<u8>>,
+    pub footprints: Footprints,
 }
 
 impl Backing {
@@ -58,7 +60,13 @@ impl Backing {
             loaded_bytes: Cell::default(),
             pinned_bytes: Cell::default(),
             key_buffer: RefCell::default(),
+            footprints: Footprints::default(),
         })
+    }
+
+    #[inline]
+    pub fn note_change(&self, tag: u8) {
+        self.changed.update(|tags| tags | 1 << tag);
     }
 }
 
@@ -70,6 +78,8 @@ pub(super) struct Cached<V> {
     pub born: u32,
     /// What it has added to this epoch's pinned bytes.
     pub weight: u32,
+    /// The last step whose footprint has it.
+    pub step: u16,
     pub changed: bool,
     /// No record has it yet.
     pub unlogged: bool,
@@ -84,6 +94,7 @@ impl<V> Cached<V> {
             written: 0,
             born: 0,
             weight: 0,
+            step: 0,
             changed: false,
             unlogged: false,
             used: false,
@@ -216,8 +227,18 @@ impl<K: Key, V: Row> Table<K, V> {
             ..Cached::new(value)
         };
         let place = self.insert_new(key, row);
+        self.leave_footprint(place);
         self.changed.push(place);
-        self.backing.changed.set(true);
+        self.backing.note_change(self.tag);
+    }
+
+    /// `place` is the one that the cache last found or filled.
+    #[inline]
+    fn leave_footprint(&mut self, place: Place) {
+        let footprints = &self.backing.footprints;
+        if std::mem::replace(&mut self.cache.row_mut(place).step, footprints.step()) != footprints.step() {
+            self.cache.leave_footprint(footprints);
+        }
     }
 
     /// Caches a row that the storage may lack, so that scans will find it.
@@ -259,7 +280,7 @@ impl<K: Key, V: Row> Table<K, V> {
         {
             index.remove(key);
         }
-        self.backing.changed.set(true);
+        self.backing.note_change(self.tag);
         self.rows -= 1;
         self.cached_rows -= 1;
         Some(self.cache.remove(place).value)
@@ -271,6 +292,7 @@ impl<K: Key, V: Row> Table<K, V> {
         match self.cache.find(key) {
             Some(place) => {
                 self.cache.row_mut(place).used = true;
+                self.leave_footprint(place);
                 Some(place)
             }
             None if self.cached_rows == self.rows => None,
@@ -292,7 +314,10 @@ impl<K: Key, V: Row> Table<K, V> {
             place = Some(cache.insert(key.clone(), Cached::new(decode(bytes))));
         });
         match place {
-            Some(_) => self.cached_rows += 1,
+            Some(_) => {
+                self.cached_rows += 1;
+                self.cache.leave_footprint(&backing.footprints);
+            }
             None => self.absent = Some(key.clone()),
         }
         place
@@ -304,7 +329,7 @@ impl<K: Key, V: Row> Table<K, V> {
         save_frozen(&mut self.frozen, key, Some(&row.value));
         if !std::mem::replace(&mut row.changed, true) {
             self.changed.push(place);
-            self.backing.changed.set(true);
+            self.backing.note_change(self.tag);
         }
     }
 }
@@ -344,15 +369,17 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
     }
 
     fn log(&mut self, record: &mut record::Writer) {
-        if self.changed.is_empty() && !self.graves.has_changes() {
-            return;
-        }
         let (epoch, mut pinned) = (self.backing.epoch.get(), self.backing.pinned_bytes.get());
         let tagged = |key: &K, out: &mut Vec<u8>| {
             out.push(self.tag);
             key.write(out);
         };
-        for place in self.changed.drain(..) {
+        // A long batch's first rows have left the processor's cache again.
+        self.changed.iter().take(PREFETCHED_ROWS).for_each(|place| self.cache.prefetch(*place));
+        for (nth, &place) in self.changed.iter().enumerate() {
+            if let Some(ahead) = self.changed.get(nth + PREFETCHED_ROWS) {
+                self.cache.prefetch(*ahead);
+            }
             let Some((key, row)) = self.cache.at_mut(place).filter(|(_, row)| row.changed) else { continue };
             let bytes = record.put(row.unlogged, |out| tagged(key, out), &row.value);
             if row.written == epoch {
@@ -366,6 +393,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             record.delete(|out| tagged(key, out));
             pinned += if stored { GRAVE_BYTES } else { 0 };
         });
+        self.changed.clear();
         self.changed.shrink_to(4096);
         self.backing.pinned_bytes.set(pinned);
     }
