@@ -131,7 +131,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     // The space need not be given back, but then a later backlog must fit in it.
     backlog.sample(args.calls.div_ceil(6)).await?;
     report.figure("disk_growth_in_next_backlog_mib", disk_mib()? - disk_after_mib);
-    Ok(())
+    rig.stop().await
 }
 
 impl Backlog<'_> {

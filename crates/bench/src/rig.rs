@@ -99,6 +99,11 @@ impl Rig {
         Plan::new(args, kernels, Limits::default())?.start().await
     }
 
+    /// A kernel that is built to record a profile writes it only if it is stopped, and not killed.
+    pub async fn stop(&self) -> Result<()> {
+        self.network.stop_all().await
+    }
+
     pub fn slots(&self, kernel: usize) -> impl Iterator<Item = Slot> + use<> {
         slots(&self.network, kernel)
     }

@@ -82,7 +82,8 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     }
     report.figure("max_rss_mib", rig.peak_rss_mib(all));
     bank.check().await?;
-    rig.check_tables().await
+    rig.check_tables().await?;
+    rig.stop().await
 }
 
 /// Returns the swaps a second.
