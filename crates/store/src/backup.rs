@@ -11,9 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Disk, Error, FORMAT_VERSION, Options, Result, Store, Tail};
+use crate::{Disk, Error, FORMAT_VERSION, Options, Result, Store, Tail, sum::xxh3_64_with_seed};
 
 const MAGIC: &[u8] = b"vatkeep backup\n";
 const CHUNK_BYTES: usize = 1 << 20;

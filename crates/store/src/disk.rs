@@ -36,6 +36,12 @@ pub trait File: Send + Sync {
     /// After a failure, reads show what the disk really holds, which may lack any of the unsynced writes.
     fn sync(&self) -> io::Result<()>;
 
+    /// Like `read_at`, into a new buffer.
+    fn read_new(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; bytes];
+        self.read_at(offset, &mut buffer).map(|()| buffer)
+    }
+
     /// Lengthens the file to `size` with zeros that take up space.
     fn allocate(&self, size: u64) -> io::Result<()> {
         write_zeros(self, self.size()?, size)
@@ -57,11 +63,10 @@ pub(crate) fn is_zero(bytes: &[u8]) -> bool {
 
 /// A pointer past the end of a file is damage, not a passing failure.
 pub(crate) fn read_vec(file: &dyn File, name: &str, offset: u64, bytes: usize) -> crate::Result<Vec<u8>> {
-    let mut buffer = vec![0; bytes];
-    match file.read_at(offset, &mut buffer) {
+    match file.read_new(offset, bytes) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
             Err(crate::Error::Damaged(format!("`{name}` ends before byte {}", offset + bytes as u64)))
         }
-        result => Ok(result.map(|()| buffer)?),
+        result => Ok(result?),
     }
 }

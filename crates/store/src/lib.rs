@@ -12,6 +12,7 @@
 
 mod backup;
 mod disk;
+mod fetch;
 mod keys;
 mod log;
 mod net;
@@ -19,6 +20,7 @@ mod pace;
 mod reserve;
 mod runtime;
 mod store;
+mod sum;
 mod tree;
 mod twin;
 

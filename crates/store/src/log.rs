@@ -220,6 +220,11 @@ impl Log {
         self.state.lock().index.held_bytes
     }
 
+    pub fn bytes_after(&self, at: u64) -> u64 {
+        let index = &self.state.lock().index;
+        index.slots.iter().skip((at - index.base.index) as usize).map(Slot::frame_bytes).sum()
+    }
+
     pub fn term_at(&self, at: u64) -> Option<u64> {
         let index = &self.state.lock().index;
         if at == index.base.index { Some(index.base.term) } else { index.slot(at).map(|slot| slot.term) }

@@ -1,24 +1,39 @@
 //! Nets a stretch of the log into at most one change for each key, in key order.
 //!
-//! Records are taken one at a time and need not be kept. Most rows are born and die within milliseconds, so what is
-//! held is a small part of the log, and stays in the processor's cache.
+//! Records are taken newest first, one at a time, and need not be kept. So the first change seen of a key is the one
+//! that counts, and no other value is copied. Most rows are born and die within milliseconds, and leave nothing.
+//!
+//! A key is forgotten at its creation, since it was absent before that. If an earlier change of it then turns up,
+//! sorting brings the two together and the later one wins.
 
-use std::hash::BuildHasher;
+mod sort;
+mod watch;
 
-use foldhash::fast::RandomState;
-use hashbrown::{HashTable, hash_table::Entry as Found};
 use vatkeep_wire::record::{self, Change};
 
-use crate::{Error, Result, keys::compare, pace::Pace};
+use self::watch::Watch;
+use crate::{
+    Error, Result,
+    fetch::{LINE_BYTES, fetch},
+    keys,
+    pace::Pace,
+};
 
-/// A table is not compacted for less waste than this.
-const LEAST_WASTE_BYTES: usize = 256 << 10;
-/// What these cost, as so many bytes of log.
+/// A table that watches this many groups of keys forgets them all, which keeps them to a few MiB.
+const MOST_GROUPS: usize = 28 << 10;
+/// Sorted rows are scattered in memory, so they are fetched this many at a time.
+const FETCHED_ROWS: usize = 32;
+/// What a change costs, as so many bytes of log.
 const CHANGE_BYTES: usize = 32;
-const COMPARISON_BYTES: usize = 16;
 
 /// A key, and its new value or `None` to delete it.
 pub(crate) type Edit<'a> = (&'a [u8], Option<&'a [u8]>);
+
+struct Logged<'a> {
+    key: &'a [u8],
+    value: Option<&'a [u8]>,
+    creates: bool,
+}
 
 /// Keys are split by their first byte, the table, and stay in order of arrival. Most tables are written in key order,
 /// and sorting those then takes one pass.
@@ -26,164 +41,161 @@ pub(crate) type Edit<'a> = (&'a [u8], Option<&'a [u8]>);
 pub(crate) struct Net(Vec<Table>);
 
 impl Net {
-    pub fn add(&mut self, record: &[u8], pace: &mut Pace) -> Result<()> {
+    /// `record` comes before all that have been added.
+    pub fn add_earlier(&mut self, record: &[u8], pace: &mut Pace) -> Result<()> {
+        let mut changes = Vec::with_capacity((record.len() / 16).min(4096));
         for change in record::changes(record) {
-            let (key, value, created) =
-                match change.map_err(|error| Error::Damaged(format!("the log has a {error}")))? {
-                    Change::Put { key, value } => (key, Some(value), false),
-                    Change::Create { key, value } => (key, Some(value), true),
-                    Change::Delete { key } => (key, None, false),
-                };
-            let table = usize::from(key.first().copied().unwrap_or(0));
+            changes.push(match change.map_err(|error| Error::Damaged(format!("the log has a {error}")))? {
+                Change::Put { key, value } => Logged { key, value: Some(value), creates: false },
+                Change::Create { key, value } => Logged { key, value: Some(value), creates: true },
+                Change::Delete { key } => Logged { key, value: None, creates: false },
+            });
+        }
+        for change in changes.iter().rev() {
+            let table = keys::table(change.key);
             if table >= self.0.len() {
                 self.0.resize_with(table + 1, Table::default);
             }
-            self.0[table].add(key, value, created);
-            pace.worked(CHANGE_BYTES + value.map_or(0, <[u8]>::len));
+            self.0[table].add_earlier(change, pace);
+            pace.worked(CHANGE_BYTES + change.value.map_or(0, <[u8]>::len));
         }
         Ok(())
     }
 
-    pub fn edits(&self, pace: &mut Pace) -> Vec<Edit<'_>> {
-        let mut edits = Vec::with_capacity(self.0.iter().map(Table::keys).sum());
-        for Table { rows, bytes, .. } in &self.0 {
-            let start = edits.len();
-            let rows = rows.iter().filter(|row| !row.is_cancelled());
-            edits.extend(rows.map(|row| (row.key(bytes), row.value(bytes))));
-            edits[start..].sort_by(|left, right| {
-                pace.worked(COMPARISON_BYTES);
-                compare(left.0, right.0)
-            });
+    /// Nothing more may be added until [`Net::clear`].
+    pub fn edits(&mut self, pace: &mut Pace) -> Edits<'_> {
+        for table in &mut self.0 {
+            table.stop_watching(pace);
+            table.rows.reverse();
+            sort::sort(&mut table.rows, &table.bytes, pace);
         }
+        let mut edits = Edits { first: None, rows: &[], bytes: &[], tables: &self.0 };
+        edits.next();
         edits
+    }
+
+    /// Keeps about as much memory as was just used, because fresh pages cost more than filling them does.
+    pub fn clear(&mut self) {
+        fn clear<T>(items: &mut Vec<T>) {
+            items.shrink_to(2 * items.len());
+            items.clear();
+        }
+        for table in &mut self.0 {
+            clear(&mut table.rows);
+            clear(&mut table.bytes);
+        }
+    }
+}
+
+/// In key order, with no key twice.
+pub(crate) struct Edits<'a> {
+    pub first: Option<Edit<'a>>,
+    rows: &'a [Row],
+    bytes: &'a [u8],
+    tables: &'a [Table],
+}
+
+impl<'a> Edits<'a> {
+    #[inline]
+    fn second(&mut self) -> Option<Edit<'a>> {
+        loop {
+            let Some(row) = self.rows.split_off_first() else {
+                let table = self.tables.split_off_first()?;
+                (self.rows, self.bytes) = (&table.rows, &table.bytes);
+                continue;
+            };
+            if self.rows.len().is_multiple_of(FETCHED_ROWS) {
+                let places =
+                    self.rows.iter().take(FETCHED_ROWS).flat_map(|row| [row.start, row.start + LINE_BYTES]);
+                fetch(places.filter_map(|place| self.bytes.get(place)));
+            }
+            if !row.is_cancelled() {
+                return Some((row.key(self.bytes), row.value(self.bytes)));
+            }
+        }
+    }
+}
+
+impl<'a> Iterator for Edits<'a> {
+    type Item = Edit<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Edit<'a>> {
+        let second = self.second();
+        std::mem::replace(&mut self.first, second)
     }
 }
 
 #[derive(Default)]
 struct Table {
+    /// Of two with one key, the newer comes first.
     rows: Vec<Row>,
-    /// Each row's key, then its last value.
+    /// Each row's key, then its value.
     bytes: Vec<u8>,
-    /// How much of the two is cancelled or replaced.
-    waste_bytes: usize,
-    /// Some key has not been higher than all before it. Until then, `places` is not needed.
-    mixed: bool,
-    /// The hash and number of each row that is not cancelled.
-    places: HashTable<(u32, u32)>,
-    hasher: RandomState,
+    watch: Watch,
 }
 
 #[derive(Clone, Copy)]
 struct Row {
+    /// The part of the key that it is being sorted by.
+    word: u64,
     start: usize,
     key_bytes: u32,
+    /// Or one of the two below, which no value is long enough for.
     value_bytes: u32,
-    hash: u32,
-    deleted: bool,
-    /// Its first change made it.
-    created: bool,
 }
 
-impl Row {
-    #[inline]
-    fn store(bytes: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>, hash: u32, created: bool) -> Self {
-        let (start, deleted, value) = (bytes.len(), value.is_none(), value.unwrap_or_default());
-        bytes.extend_from_slice(key);
-        bytes.extend_from_slice(value);
-        Self { start, key_bytes: key.len() as u32, value_bytes: value.len() as u32, hash, deleted, created }
-    }
+const DELETED: u32 = u32::MAX;
+const CANCELLED: u32 = u32::MAX - 1;
 
+impl Row {
     #[inline]
     fn key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
         &bytes[self.start..][..self.key_bytes as usize]
     }
 
+    #[inline]
     fn value<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        (!self.deleted).then(|| &bytes[self.start + self.key_bytes as usize..][..self.value_bytes as usize])
+        (self.value_bytes != DELETED)
+            .then(|| &bytes[self.start + self.key_bytes as usize..][..self.value_bytes as usize])
     }
 
-    fn size_bytes(&self) -> usize {
-        self.key_bytes as usize + self.value_bytes as usize
+    fn cancel(&mut self) {
+        self.value_bytes = CANCELLED;
     }
 
     fn is_cancelled(&self) -> bool {
-        self.created && self.deleted
+        self.value_bytes == CANCELLED
     }
-}
-
-/// The hash table takes its buckets from the low bits and its tags from the high ones.
-#[inline]
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Table {
-    fn keys(&self) -> usize {
-        if self.mixed { self.places.len() } else { self.rows.len() }
-    }
-
     #[inline]
-    fn add(&mut self, key: &[u8], value: Option<&[u8]>, created: bool) {
-        let hash = self.hasher.hash_one(key) as u32;
-        if !self.mixed {
-            if self.rows.last().is_none_or(|last| compare(last.key(&self.bytes), key).is_lt()) {
-                return self.rows.push(Row::store(&mut self.bytes, key, value, hash, created));
-            }
-            self.mixed = true;
-            self.index();
+    fn add_earlier(&mut self, change: &Logged<'_>, pace: &mut Pace) {
+        if !self.watch.note_earlier(change) {
+            return;
         }
-        let Self { rows, bytes, places, waste_bytes, .. } = self;
-        let is_it =
-            |&(its, place): &(u32, u32)| its == hash && compare(rows[place as usize].key(bytes), key).is_eq();
-        let place = match places.entry(widen(hash), is_it, |place| widen(place.0)) {
-            Found::Occupied(place) => place,
-            Found::Vacant(place) => {
-                place.insert((hash, rows.len() as u32));
-                return rows.push(Row::store(bytes, key, value, hash, created));
-            }
-        };
-        let row = &mut rows[place.get().1 as usize];
-        match value {
-            None if row.created => {
-                row.deleted = true;
-                *waste_bytes += row.size_bytes() + size_of::<Row>();
-                place.remove();
-            }
-            None => row.deleted = true,
-            Some(value) if value.len() <= row.value_bytes as usize => {
-                bytes[row.start + key.len()..][..value.len()].copy_from_slice(value);
-                *waste_bytes += row.value_bytes as usize - value.len();
-                (row.value_bytes, row.deleted) = (value.len() as u32, false);
-            }
-            Some(_) => {
-                *waste_bytes += row.size_bytes();
-                *row = Row::store(bytes, key, value, hash, row.created);
-            }
+        if let Some(value) = change.value {
+            let (key_bytes, value_bytes) = (change.key.len() as u32, value.len() as u32);
+            self.rows.push(Row { word: 0, start: self.bytes.len(), key_bytes, value_bytes });
+            self.bytes.extend_from_slice(change.key);
+            self.bytes.extend_from_slice(value);
         }
-        if *waste_bytes > LEAST_WASTE_BYTES && 2 * *waste_bytes > bytes.len() + size_of_val(&rows[..]) {
-            self.compact();
+        if self.watch.groups() == MOST_GROUPS {
+            self.stop_watching(pace);
         }
     }
 
+    /// A delete that is still watched has hidden all before it, so it is older than any row with its key.
     #[cold]
-    fn compact(&mut self) {
-        let mut bytes = Vec::with_capacity(self.bytes.len());
-        self.rows.retain(|row| !row.is_cancelled());
-        for row in &mut self.rows {
-            let start = std::mem::replace(&mut row.start, bytes.len());
-            bytes.extend_from_slice(&self.bytes[start..][..row.size_bytes()]);
-        }
-        (self.bytes, self.waste_bytes) = (bytes, 0);
-        self.index();
-    }
-
-    #[cold]
-    fn index(&mut self) {
-        self.places.clear();
-        self.places.reserve(self.rows.len(), |place| widen(place.0));
-        for (row, place) in self.rows.iter().zip(0..) {
-            self.places.insert_unique(widen(row.hash), (row.hash, place), |place| widen(place.0));
-        }
+    fn stop_watching(&mut self, pace: &mut Pace) {
+        let Self { rows, bytes, watch } = self;
+        watch.drain(pace, |stem, last| {
+            let start = bytes.len();
+            bytes.extend_from_slice(stem);
+            bytes.extend(last);
+            rows.push(Row { word: 0, start, key_bytes: (bytes.len() - start) as u32, value_bytes: DELETED });
+        });
     }
 }
 
@@ -192,6 +204,12 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    impl Net {
+        pub fn holds_memory(&self) -> bool {
+            !self.0.is_empty()
+        }
+    }
 
     fn record(change: Change<'_>) -> Vec<u8> {
         let mut writer = record::Writer::with_capacity(0);
@@ -204,6 +222,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         let before: BTreeMap<_, _> = (0..1000u16).step_by(2).map(|key| (key.to_le_bytes(), vec![])).collect();
         let (mut net, mut rows) = (Net::default(), before.clone());
+        let mut records = Vec::new();
         for _ in 0..500_000 {
             let name = rng.u16(..1000).to_le_bytes();
             let (key, value) = (&[&[1], &name[..]].concat(), &vec![rng.u8(..); rng.usize(..200)]);
@@ -215,10 +234,11 @@ mod tests {
                 false if rows.insert(name, value.clone()).is_some() => Change::Put { key, value },
                 false => Change::Create { key, value },
             };
-            net.add(&record(change), &mut Pace::new(1)).unwrap();
+            records.push(record(change));
         }
+        records.iter().rev().for_each(|record| net.add_earlier(record, &mut Pace::new(1)).unwrap());
         assert!(net.0[1].bytes.len() < 1 << 20);
-        let (mut after, edits) = (before, net.edits(&mut Pace::new(1)));
+        let (mut after, edits) = (before, net.edits(&mut Pace::new(1)).collect::<Vec<_>>());
         assert!(edits.is_sorted_by(|left, right| left.0 < right.0));
         for (key, value) in edits {
             let name = key[1..].try_into().unwrap();
@@ -228,5 +248,65 @@ mod tests {
             };
         }
         assert!(after == rows);
+    }
+
+    /// Nets `records` of changes to `keys`, and compares the outcome with what they do one by one.
+    fn check(net: &mut Net, rng: &mut fastrand::Rng, keys: &[Vec<u8>], records: usize) {
+        let before: BTreeMap<_, _> =
+            keys.iter().filter(|_| rng.bool()).map(|key| (&key[..], vec![])).collect();
+        let (mut rows, mut log) = (before.clone(), Vec::new());
+        for _ in 0..records {
+            let mut writer = record::Writer::with_capacity(0);
+            for _ in 0..rng.usize(..8) {
+                let (key, value) =
+                    (&keys[rng.usize(..keys.len())][..], &rng.u32(..).to_le_bytes()[..rng.usize(..5)]);
+                writer.push(match rng.u8(..5) {
+                    ..2 => {
+                        rows.remove(key);
+                        Change::Delete { key }
+                    }
+                    kind if rows.insert(key, value.to_vec()).is_some() || kind == 2 => {
+                        Change::Put { key, value }
+                    }
+                    _ => Change::Create { key, value },
+                });
+            }
+            log.push(writer.finish(false));
+        }
+        log.iter().rev().for_each(|record| net.add_earlier(record, &mut Pace::new(1)).unwrap());
+        let (mut after, edits) = (before, net.edits(&mut Pace::new(1)).collect::<Vec<_>>());
+        assert!(edits.is_sorted_by(|left, right| left.0 < right.0));
+        for (key, value) in edits {
+            match value {
+                Some(value) => after.insert(key, value.to_vec()),
+                None => after.remove(key),
+            };
+        }
+        assert!(after == rows);
+    }
+
+    #[test]
+    fn keys_that_are_empty_long_or_the_starts_of_others_are_netted_rightly_by_one_net_in_turn() {
+        let (mut net, mut rng) = (Net::default(), fastrand::Rng::with_seed(2));
+        for _ in 0..500 {
+            let mut keys = vec![vec![]];
+            for _ in 0..rng.usize(..300) {
+                let mut key = keys[rng.usize(..keys.len())].clone();
+                key.truncate(key.len().saturating_sub(rng.usize(..2)));
+                key.extend((0..rng.usize(..12)).map(|_| [0, 0, 0, 1, 8, 63, 64, 255][rng.usize(..8)]));
+                keys.push(key);
+            }
+            let records = rng.usize(..400);
+            check(&mut net, &mut rng, &keys, records);
+            net.clear();
+        }
+    }
+
+    #[test]
+    fn more_scattered_keys_than_a_table_watches_are_netted_rightly() {
+        let mut rng = fastrand::Rng::with_seed(3);
+        let keys: Vec<_> =
+            (0..3 * MOST_GROUPS).map(|_| [&[1], &rng.u64(..).to_le_bytes()[..]].concat()).collect();
+        check(&mut Net::default(), &mut rng, &keys, 2 * keys.len());
     }
 }

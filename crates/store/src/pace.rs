@@ -48,7 +48,7 @@ impl Pace {
 
     pub fn write_zeros(&mut self, file: &(impl File + ?Sized), from: u64, to: u64) -> io::Result<()> {
         // Linux caches a long write as one large folio, and each later sync of a few bytes in it walks all of it.
-        static ZEROS: [u8; 16 << 10] = [0; _];
+        static ZEROS: [u8; 64 << 10] = [0; _];
         let mut at = from;
         while at < to {
             let end = (at + 1).next_multiple_of(ZEROS.len() as u64).min(to);

@@ -28,6 +28,9 @@ use crate::{
 };
 
 pub(crate) const STATE_FILE: &str = "state";
+/// A log that has grown by this share of [`Options::net_bytes`] during a checkpoint has another coming: that much is
+/// enough for a kernel to cut even if it goes idle.
+const BUSY_SHARE: u64 = 32;
 
 /// Clones share one store. One thread may append, a second sync and a third maintain, all at once.
 #[derive(Clone)]
@@ -51,6 +54,8 @@ struct Shared {
 
 struct Rows {
     tree: Tree,
+    /// Empty. It holds memory only while another checkpoint is on its way.
+    net: Net,
     /// A checkpoint that is arriving from elsewhere. The store makes none of its own meanwhile.
     arriving: Option<Draft>,
 }
@@ -114,7 +119,7 @@ impl Store {
             log,
             latest: tree.latest.clone(),
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
-            rows: Mutex::new(Rows { tree, arriving: None }),
+            rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None }),
             copied: (state.identity != identity).into(),
             confirmed: 0.into(),
             state: Mutex::new((twin, state)),
@@ -236,25 +241,30 @@ impl Store {
     }
 
     fn checkpoint(&self) -> Result<bool> {
-        let Rows { tree, arriving: None } = &mut *self.0.rows.lock() else { return Ok(false) };
+        let Rows { tree, net: spare, arriving: None } = &mut *self.0.rows.lock() else { return Ok(false) };
         let header = tree.version().header.clone();
         let Some((entries, log_start)) = self.0.log.next_cut(header.position.index) else { return Ok(false) };
-        let (mut net, mut position, mut members) = (Net::default(), header.position, header.members);
+        let (mut net, mut position, mut members) = (std::mem::take(spare), None, None);
         let mut pace = Pace::new(self.0.log.ready_cuts() - 1);
-        for entry in entries {
+        for entry in entries.newest_first() {
             let entry = entry?;
-            position = entry.position;
+            position.get_or_insert(entry.position);
             match entry.kind {
-                Kind::Record => net.add(&entry.data, &mut pace)?,
-                Kind::Members => members = entry.data.to_vec().into(),
+                Kind::Record => net.add_earlier(&entry.data, &mut pace)?,
+                Kind::Members => _ = members.get_or_insert_with(|| entry.data.to_vec().into()),
             }
         }
+        let (position, members) = (position.expect("the cut is an entry"), members.unwrap_or(header.members));
         let edits = net.edits(&mut pace);
         let mut draft = tree.draft(Pace::new(self.0.log.ready_cuts() - 1))?;
-        draft.apply(&edits)?;
+        draft.apply(edits)?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
         self.publish(tree, draft, position, log_start, members, trim)?;
+        if self.0.log.bytes_after(position.index) > self.0.options.net_bytes / BUSY_SHARE {
+            net.clear();
+            *spare = net;
+        }
         Ok(true)
     }
 
@@ -404,7 +414,7 @@ impl Store {
         let rows = &mut *self.0.rows.lock();
         let draft = rows.arriving.as_mut().expect("an install has begun");
         let (mut net, pace) = (Net::default(), &mut Pace::new(1));
-        self.guard(|| net.add(chunk, pace).and_then(|()| draft.apply(&net.edits(pace))))
+        self.guard(|| net.add_earlier(chunk, pace).and_then(|()| draft.apply(net.edits(pace))))
     }
 
     pub fn cancel_install(&self) {
@@ -415,7 +425,7 @@ impl Store {
     pub fn finish_install(&self, position: Position, members: Bytes) -> Result<()> {
         self.guard(|| {
             self.0.log.sync()?;
-            let Rows { tree, arriving } = &mut *self.0.rows.lock();
+            let Rows { tree, arriving, .. } = &mut *self.0.rows.lock();
             let draft = arriving.take().expect("an install has begun");
             let end = self.0.log.end();
             self.publish(tree, draft, position, end, members, || self.0.log.restart(position, end))
@@ -449,5 +459,28 @@ impl Snapshot {
             self.next_key.is_none()
         })?;
         Ok(Some(chunk.finish(false)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimDisk;
+
+    #[test]
+    fn memory_for_netting_is_kept_only_while_the_log_grows_fast() {
+        let store = Store::open(Arc::new(SimDisk::new(1)), Options::tiny()).unwrap();
+        let append = |bytes, cut| {
+            let mut writer = record::Writer::with_capacity(0);
+            writer.push(Change::Put { key: b"key", value: &vec![1; bytes] });
+            store.append_record(writer.finish(cut));
+        };
+        for (bytes_meanwhile, is_kept) in [(1000, true), (10, false)] {
+            append(1000, true);
+            append(bytes_meanwhile, false);
+            store.commit(store.sync().unwrap());
+            assert!(store.maintain().unwrap());
+            assert_eq!(store.0.rows.lock().net.holds_memory(), is_kept);
+        }
     }
 }

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use serde::{Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Error, FORMAT_VERSION, File, Result,
     disk::{is_zero, read_vec},
+    sum::xxh3_64,
 };
 
 const MAGIC: &[u8; 8] = b"vatkeep\n";

@@ -9,10 +9,13 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use xxhash_rust::xxh3::xxh3_128;
+use rustix::{
+    buffer::spare_capacity,
+    io::{pread, retry_on_intr},
+};
 
 use super::{Disk, File};
-use crate::{store::STATE_FILE, tree::ROWS_FILE};
+use crate::{store::STATE_FILE, sum::xxh3_128, tree::ROWS_FILE};
 
 const LOCK: &str = "lock";
 
@@ -89,6 +92,19 @@ impl File for RealFile {
         self.file.read_exact_at(buffer, offset)
     }
 
+    /// The buffer is not zeroed first.
+    fn read_new(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
+        let mut buffer = Vec::with_capacity(bytes);
+        while buffer.len() < bytes {
+            let at = offset + buffer.len() as u64;
+            if retry_on_intr(|| pread(&self.file, spare_capacity(&mut buffer), at))? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        buffer.truncate(bytes);
+        Ok(buffer)
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
     }
@@ -135,5 +151,20 @@ impl RealFile {
     fn forget_cache(&self) {
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_gives_just_the_bytes_asked_for_or_says_that_the_file_ends_first() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = RealDisk::open(directory.path()).unwrap().open("file").unwrap();
+        file.write_at(0, b"abcdefgh").unwrap();
+        assert_eq!(file.read_new(2, 3).unwrap(), b"cde");
+        assert_eq!(file.read_new(8, 0).unwrap(), b"");
+        assert_eq!(file.read_new(6, 3).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
     }
 }

@@ -4,10 +4,11 @@
 //! Segments start as zeros, so a torn frame has a zero edge or a whole sector of zeros, and a frame that fails its
 //! checksum with neither was written whole and damaged later.
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
 use super::{Entry, Kind, Position};
-use crate::disk::{SECTOR_BYTES, is_zero};
+use crate::{
+    disk::{SECTOR_BYTES, is_zero},
+    sum::{xxh3_64, xxh3_64_with_seed},
+};
 
 const EDGE: u8 = 0xA5;
 pub(super) const HEADER_BYTES: usize = 47;

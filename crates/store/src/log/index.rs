@@ -121,6 +121,20 @@ pub struct Entries {
 }
 
 impl Entries {
+    /// Read in pieces, as they are asked for.
+    pub(crate) fn newest_first(mut self) -> impl Iterator<Item = Result<Entry>> {
+        let pieces = std::iter::from_fn(move || {
+            let (mut first, mut bytes) = (self.slots.len().checked_sub(1)?, 0);
+            while first > 0 && bytes + self.slots[first].frame_bytes() < READ_BYTES {
+                bytes += self.slots[first].frame_bytes();
+                first -= 1;
+            }
+            let (next_index, slots) = (self.next_index + first as u64, self.slots.split_off(first));
+            Some(Self { next_index, slots, buffer: Bytes::new() }.collect::<Vec<_>>())
+        });
+        pieces.flat_map(|piece| piece.into_iter().rev())
+    }
+
     fn read(&mut self, slot: &Slot) -> Result<Bytes> {
         let (segment, offset) = match &slot.place {
             Place::Memory(data) => return Ok(data.clone()),

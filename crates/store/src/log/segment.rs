@@ -6,9 +6,7 @@
 
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64;
-
-use crate::{Disk, Error, File, Options, Result, pace::Pace};
+use crate::{Disk, Error, File, Options, Result, pace::Pace, sum::xxh3_64};
 
 const PREFIX: &str = "log.";
 pub(super) const LABEL_BYTES: u64 = 24;

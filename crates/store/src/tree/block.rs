@@ -7,10 +7,15 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::ROWS_FILE;
-use crate::{Error, File, Result, disk::read_vec, keys::compare};
+use crate::{
+    Error, File, Result,
+    disk::read_vec,
+    fetch::{LINE_BYTES, fetch},
+    keys::{compare, shared_bytes},
+    sum::xxh3_64,
+};
 
 pub(super) const BLOCK_HEADER_BYTES: usize = 6;
 
@@ -64,6 +69,7 @@ impl<'a> Row<'a> {
         Self { prefix: &[], suffix: key, value, indirect }
     }
 
+    #[inline]
     pub fn compare(&self, key: &[u8]) -> Ordering {
         let (start, rest) = key.split_at(self.prefix.len().min(key.len()));
         compare(self.prefix, start).then_with(|| compare(self.suffix, rest))
@@ -78,6 +84,7 @@ impl<'a> Row<'a> {
 
 pub(super) struct Block {
     bytes: Vec<u8>,
+    level: u8,
     count: usize,
     ends_at: usize,
 }
@@ -85,11 +92,21 @@ pub(super) struct Block {
 impl Block {
     pub fn read(file: &dyn File, pointer: Pointer) -> Result<Self> {
         let bytes = pointer.read(file)?;
-        Ok(Self { count: word(&bytes, 2), ends_at: BLOCK_HEADER_BYTES + usize::from(bytes[1]), bytes })
+        Ok(Self {
+            level: bytes[0],
+            count: word(&bytes, 2),
+            ends_at: BLOCK_HEADER_BYTES + usize::from(bytes[1]),
+            bytes,
+        })
+    }
+
+    /// Draws the block's first page into the processor's cache. A search would miss ten times, one after another.
+    pub fn fetch(&self) {
+        fetch(self.bytes.iter().step_by(LINE_BYTES).take(4096 / LINE_BYTES));
     }
 
     pub fn level(&self) -> usize {
-        self.bytes[0].into()
+        self.level.into()
     }
 
     pub fn count(&self) -> usize {
@@ -102,7 +119,7 @@ impl Block {
     }
 
     /// The row's varint, and where its key starts.
-    #[inline]
+    #[inline(always)]
     fn tag(&self, nth: usize) -> (usize, usize) {
         let start = if nth == 0 { self.ends_at + 4 * self.count } else { self.end(nth - 1) };
         match self.bytes[start] {
@@ -122,26 +139,16 @@ impl Block {
         word(&self.bytes, self.ends_at + 4 * nth)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn row(&self, nth: usize) -> Row<'_> {
         let (tag, start) = self.tag(nth);
         let (suffix, value) = self.bytes[start..self.end(nth)].split_at(tag / 2);
         Row { prefix: self.prefix(), suffix, value, indirect: tag % 2 == 1 }
     }
 
-    /// The row with this key, or else where it would go.
-    pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        self.search_by(key, None)
-    }
-
-    /// The same, and quicker if the answer is `guess` or the row before.
-    #[inline]
-    pub fn search_near(&self, key: &[u8], guess: usize) -> Result<usize, usize> {
-        self.search_by(key, Some(guess))
-    }
-
+    /// The row with this key, or else where it would go. It is quicker if that is `guess` or the row before.
     #[inline(always)]
-    fn search_by(&self, key: &[u8], guess: Option<usize>) -> Result<usize, usize> {
+    pub fn search(&self, key: &[u8], guess: Option<usize>) -> Result<usize, usize> {
         let (start, rest) = key.split_at(self.prefix().len().min(key.len()));
         let (mut low, mut high) = match compare(start, self.prefix()) {
             Ordering::Less => return Err(0),
@@ -162,8 +169,8 @@ impl Block {
     }
 
     /// The child whose range holds `key`. The first child also takes every key before its own.
-    pub fn child_for(&self, key: &[u8]) -> usize {
-        self.search(key).unwrap_or_else(|after| after.saturating_sub(1))
+    pub fn child_for(&self, key: &[u8], guess: Option<usize>) -> usize {
+        self.search(key, guess).unwrap_or_else(|after| after.saturating_sub(1))
     }
 
     pub fn child(&self, nth: usize) -> Pointer {
@@ -216,12 +223,7 @@ impl Packer {
     }
 
     fn prefix_bytes(&self, count: usize) -> usize {
-        self.key(0)
-            .iter()
-            .zip(self.key(count - 1))
-            .take(255)
-            .take_while(|(left, right)| left == right)
-            .count()
+        shared_bytes(self.key(0), self.key(count - 1)).min(255)
     }
 
     /// The size of a block of the first `count` rows, if no key is long.

@@ -6,16 +6,15 @@
 
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::{
     block::{Block, Packer, Pointer, Row},
     space::{Extent, Space},
 };
 use crate::{
     File, Result,
-    net::Edit,
+    net::{Edit, Edits},
     pace::{PIECE_BYTES, Pace},
+    sum::xxh3_64,
 };
 
 /// Values longer than this many pages are kept outside their leaves, so that their neighbours stay cheap.
@@ -60,63 +59,63 @@ impl Draft {
         }
     }
 
-    /// `edits` are in key order, with no key twice. After an error the draft is of no use.
-    pub fn apply(&mut self, edits: &[Edit<'_>]) -> Result<()> {
-        if edits.is_empty() {
+    /// After an error the draft is of no use.
+    pub fn apply(&mut self, mut edits: Edits<'_>) -> Result<()> {
+        if edits.first.is_none() {
             return Ok(());
         }
         match self.root {
-            Some(root) => self.rewrite(root, edits)?,
-            None => edits.iter().try_for_each(|edit| self.push_edit(edit))?,
+            Some(root) => self.rewrite(root, &mut edits, None)?,
+            None => edits.try_for_each(|edit| self.push_edit(edit))?,
         }
         self.root = self.finish()?;
         self.write_run()
     }
 
-    fn rewrite(&mut self, pointer: Pointer, mut edits: &[Edit<'_>]) -> Result<()> {
+    /// Takes the edits before `end`, the first key of the next subtree.
+    fn rewrite(&mut self, pointer: Pointer, edits: &mut Edits<'_>, end: Option<Row<'_>>) -> Result<()> {
         let block = Block::read(&*self.file, pointer)?;
         self.free(pointer);
         self.pace.worked(pointer.bytes as usize);
         if block.level() == 0 {
-            return self.merge_leaf(&block, edits);
+            return self.merge_leaf(&block, edits, end);
         }
         for nth in 0..block.count() {
-            let mut mine = edits.len();
-            if nth + 1 < block.count() && mine > 0 {
-                let next = block.row(nth + 1);
-                let is_mine = |edit: &Edit<'_>| next.compare(edit.0).is_gt();
-                mine = if is_mine(&edits[0]) { edits.partition_point(is_mine) } else { 0 };
-            }
-            let mine = edits.split_off(..mine).expect("it is no more than their number");
-            if mine.is_empty() && self.close_below(block.level())? {
+            let end = if nth + 1 < block.count() { Some(block.row(nth + 1)) } else { end };
+            if !edits.first.is_some_and(|edit| is_before(edit, end)) && self.close_below(block.level())? {
                 self.push(block.level(), block.row(nth))?;
             } else {
-                self.rewrite(block.child(nth), mine)?;
+                self.rewrite(block.child(nth), edits, end)?;
             }
         }
         Ok(())
     }
 
-    fn merge_leaf(&mut self, leaf: &Block, edits: &[Edit<'_>]) -> Result<()> {
+    fn merge_leaf(&mut self, leaf: &Block, edits: &mut Edits<'_>, end: Option<Row<'_>>) -> Result<()> {
         let mut next = 0;
-        for edit in edits {
-            let found = match (next < leaf.count()).then(|| leaf.row(next).compare(edit.0)) {
-                Some(std::cmp::Ordering::Less) => leaf.search(edit.0),
-                Some(std::cmp::Ordering::Equal) => Ok(next),
-                _ => Err(next),
-            };
+        while let Some(edit) = edits.first {
+            let found = leaf.search(edit.0, Some(next));
             let (Ok(place) | Err(place)) = found;
+            if place == leaf.count() {
+                break;
+            }
             (next..place).try_for_each(|nth| self.push(0, leaf.row(nth)))?;
             if found.is_ok() && leaf.row(place).indirect {
                 self.free(leaf.child(place));
             }
             next = place + usize::from(found.is_ok());
             self.push_edit(edit)?;
+            edits.next();
         }
-        (next..leaf.count()).try_for_each(|nth| self.push(0, leaf.row(nth)))
+        (next..leaf.count()).try_for_each(|nth| self.push(0, leaf.row(nth)))?;
+        while let Some(edit) = edits.first.filter(|&edit| is_before(edit, end)) {
+            self.push_edit(edit)?;
+            edits.next();
+        }
+        Ok(())
     }
 
-    fn push_edit(&mut self, &(key, value): &Edit<'_>) -> Result<()> {
+    fn push_edit(&mut self, (key, value): Edit<'_>) -> Result<()> {
         match value {
             Some(value) if value.len() > INLINE_PAGES * self.page_bytes => {
                 let pointer = self.write(value)?;
@@ -127,16 +126,22 @@ impl Draft {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, level: usize, row: Row<'_>) -> Result<()> {
         if level >= self.levels.len() {
             self.levels.resize_with(level + 1, Packer::default);
         }
         self.levels[level].push(row);
         if self.levels[level].has_plenty(self.page_bytes) {
-            while self.levels[level].count() > 8 && self.pending_bytes(level) > 2 * self.page_bytes {
-                self.spill(level)?;
-            }
+            self.spill_most(level)?;
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn spill_most(&mut self, level: usize) -> Result<()> {
+        while self.levels[level].count() > 8 && self.pending_bytes(level) > 2 * self.page_bytes {
+            self.spill(level)?;
         }
         Ok(())
     }
@@ -227,6 +232,10 @@ impl Draft {
         self.run.clear();
         Ok(())
     }
+}
+
+fn is_before(edit: Edit<'_>, end: Option<Row<'_>>) -> bool {
+    end.is_none_or(|end| end.compare(edit.0).is_gt())
 }
 
 pub(super) fn extent(pointer: Pointer, page_bytes: u64) -> Extent {

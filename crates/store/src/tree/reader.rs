@@ -8,7 +8,10 @@ use super::{
     Latest, Version,
     block::{Block, Pointer},
 };
-use crate::{File, Result, keys::compare};
+use crate::{
+    File, Result,
+    keys::{compare, table},
+};
 
 /// How many places in one table are followed at once. All of a kernel's maps share a table, and most are appended to.
 const FINGERS: usize = 8;
@@ -56,12 +59,19 @@ pub(crate) struct View {
     fingers: Vec<Fingers>,
 }
 
-/// The one used last comes first. A new one starts half-way down, so that random reads do not push out the rest.
-type Fingers = Vec<Box<Finger>>;
+#[derive(Default)]
+struct Fingers {
+    /// The one used last comes first. A new one starts half-way down, so that random reads do not push out the rest.
+    #[expect(clippy::vec_box, reason = "they change places at most reads")]
+    leaves: Vec<Box<Finger>>,
+    /// The block above the newest, and that leaf's place in it.
+    parent: Option<(Rc<Block>, usize)>,
+}
 
 /// A leaf, and the keys that would be in it: from `low`, and before `high` if there is a later leaf.
 struct Finger {
     leaf: Rc<Block>,
+    pointer: Pointer,
     low: Vec<u8>,
     high: Vec<u8>,
     is_last: bool,
@@ -77,7 +87,7 @@ impl Finger {
 
     #[inline]
     fn find(&mut self, key: &[u8]) -> Result<usize, usize> {
-        let found = self.leaf.search_near(key, self.next);
+        let found = self.leaf.search(key, Some(self.next));
         self.next = found.map_or_else(|place| place, |nth| nth + 1);
         found
     }
@@ -119,19 +129,19 @@ impl View {
     #[inline]
     fn seek(&mut self, key: &[u8]) -> Result<Option<(&mut Finger, &dyn File)>> {
         let Some(root) = self.version.header.root else { return Ok(None) };
-        let table = usize::from(key.first().copied().unwrap_or(0));
+        let table = table(key);
         if table >= self.fingers.len() {
-            self.fingers.resize_with(table + 1, Fingers::new);
+            self.fingers.resize_with(table + 1, Fingers::default);
         }
         let (fingers, file) = (&mut self.fingers[table], &*self.version.file);
-        let place = match fingers.iter().position(|finger| finger.covers(key)) {
+        let place = match fingers.leaves.iter().position(|finger| finger.covers(key)) {
             Some(place) => {
-                (0..place).rev().for_each(|earlier| fingers.swap(earlier, earlier + 1));
+                (0..place).rev().for_each(|earlier| fingers.leaves.swap(earlier, earlier + 1));
                 0
             }
             None => descend(&mut self.cache, file, root, key, fingers)?,
         };
-        Ok(Some((&mut fingers[place], file)))
+        Ok(Some((&mut fingers.leaves[place], file)))
     }
 }
 
@@ -141,18 +151,34 @@ fn descend(
     file: &dyn File,
     root: Pointer,
     key: &[u8],
-    fingers: &mut Fingers,
+    Fingers { leaves: fingers, parent }: &mut Fingers,
 ) -> Result<usize> {
-    let mut block = cache.read(file, root)?;
+    // The first and last children are bounded by keys further up.
+    let is_inside = |(block, _): &(Rc<Block>, usize)| {
+        block.count() > 2
+            && block.row(block.count() - 1).compare(key).is_gt()
+            && block.row(1).compare(key).is_le()
+    };
+    let (mut block, mut guess) = match parent.take().filter(is_inside) {
+        Some((block, nth)) => (block, Some(nth + 2)),
+        None => (cache.read(file, root)?, None),
+    };
     let is_full = fingers.len() == FINGERS;
     let mut finger = fingers.pop_if(|_| is_full).unwrap_or_else(|| {
-        Box::new(Finger { leaf: block.clone(), low: Vec::new(), high: Vec::new(), is_last: true, next: 0 })
+        Box::new(Finger {
+            leaf: block.clone(),
+            pointer: root,
+            low: Vec::new(),
+            high: Vec::new(),
+            is_last: true,
+            next: 0,
+        })
     });
     (finger.is_last, finger.next) = (true, 0);
     finger.low.clear();
     let mut behind = None;
     while block.level() > 0 {
-        let nth = block.child_for(key);
+        let nth = block.child_for(key, guess.take());
         if nth > 0 {
             block.row(nth).copy_key(&mut finger.low);
         }
@@ -162,14 +188,20 @@ fn descend(
         }
         if block.level() == 1 {
             behind = fingers.iter().position(|old| !old.is_last && compare(&old.high, &finger.low).is_eq());
+            *parent = Some((block.clone(), nth));
         }
+        finger.pointer = block.child(nth);
         // A leaf that is reached in key order is seldom wanted again, and a backlog would flush the cache.
         block = match behind {
-            Some(_) => cache.read_once(file, block.child(nth))?,
-            None => cache.read(file, block.child(nth))?,
+            Some(_) => cache.read_once(file, finger.pointer)?,
+            None => cache.read(file, finger.pointer)?,
         };
     }
     finger.leaf = block;
+    // A run in key order begins like a random read, so its first leaf was cached.
+    if let Some(old) = behind.map(|place| &fingers[place]).filter(|old| old.next == old.leaf.count()) {
+        cache.forget(old.pointer);
+    }
     let place = behind.unwrap_or(fingers.len().min(FINGERS / 2));
     fingers.insert(place, finger);
     Ok(place)
@@ -201,8 +233,18 @@ impl Cache {
         }
     }
 
+    fn forget(&mut self, pointer: Pointer) {
+        if self.young.remove(&pointer).is_some() {
+            self.young_bytes -= pointer.bytes as usize;
+        }
+    }
+
     fn read(&mut self, file: &dyn File, pointer: Pointer) -> Result<Rc<Block>> {
         if let Some(block) = self.young.get(&pointer) {
+            // Higher blocks are few, and already near.
+            if block.level() < 2 {
+                block.fetch();
+            }
             return Ok(block.clone());
         }
         self.dropped.pop();

@@ -54,3 +54,21 @@ fn new_keys_at_the_ends_of_several_maps_cost_no_read_even_with_no_cache() {
     (501..600).for_each(look_past_the_ends);
     assert_eq!(disk.reads(), reads);
 }
+
+#[test]
+fn reading_many_backlogs_in_short_runs_does_not_push_other_rows_out_of_the_cache() {
+    let disk = SimDisk::new(1);
+    let options =
+        vatkeep_store::Options { page_bytes: 4096, cache_bytes: 256 << 10, ..vatkeep_store::Options::tiny() };
+    let store = Store::open(std::sync::Arc::new(disk.clone()), options).unwrap();
+    write(&store, 0..60_000);
+    let (reader, _) = store.recover();
+    let read_others = || assert!([55_000, 56_000, 57_000].into_iter().all(|number| has(&reader, number)));
+    read_others();
+    for first in (0..50_000).step_by(500) {
+        assert!((first..first + 200).all(|number| has(&reader, number)));
+    }
+    let reads = disk.reads();
+    read_others();
+    assert_eq!(disk.reads(), reads);
+}

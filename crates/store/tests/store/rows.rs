@@ -1,5 +1,5 @@
 use fastrand::Rng;
-use vatkeep_store::{Reader, SimDisk};
+use vatkeep_store::{Entry, Kind, Position, Reader, SimDisk};
 use vatkeep_wire::record::Change;
 
 use crate::model::*;
@@ -61,6 +61,25 @@ fn a_checkpoint_ends_at_a_cut_and_the_rest_is_the_tail() {
     let (reader, tail) = store.recover();
     assert_eq!((get(&reader, b"before"), get(&reader, b"after")), (Some(vec![]), None));
     assert_eq!(tail.map(Result::unwrap).collect::<Vec<_>>(), [put(b"after", b"", false)]);
+}
+
+#[test]
+fn a_checkpoint_of_a_log_that_takes_many_reads_has_the_last_of_everything() {
+    let (store, mut rng, mut rows) = (open(&SimDisk::new(1)).unwrap(), Rng::with_seed(1), Rows::new());
+    for nth in 0..2000u32 {
+        let mut record = random_record(&mut rng, &rows);
+        record[0] = 0;
+        apply(&mut rows, &record);
+        let position = Position { index: store.append_record(record) + 1, term: 1 };
+        store.append(Entry { position, kind: Kind::Members, data: nth.to_le_bytes().to_vec().into() });
+        store.sync().unwrap();
+    }
+    let cut = store.append_record(record([], true));
+    settle(&store).unwrap();
+    assert!(store.stats().log_bytes_written > 1 << 20);
+    assert_eq!((store.stats().checkpoints, store.snapshot().position().index), (1, cut));
+    assert_eq!(store.snapshot().members(), 1999u32.to_le_bytes()[..]);
+    assert!(recovered(&store).unwrap() == rows);
 }
 
 #[test]
