@@ -82,9 +82,9 @@ So it is a gain for the drain, and close to nothing for swaps, whose rows are mo
 |---|---|---|
 | Short varints pay for a call to `memcpy` | Push up to five bytes one at a time | No better: 9.1% against 6.3%, in separate runs |
 | The record's buffer is cold, as another thread had it last | Encode into one reused buffer, then copy | 10.4 and 10.5% against 10.7 and 10.5% |
-| The rows are cold again by the end of a long batch | [Prefetch](alternatives/prefetch-rows.patch) (on `0714d36`) six rows ahead, and the next free place | 8.3 and 8.0% against 10.6 and 10.2%; swaps a core-second +2% and −1% |
+| The rows are cold again by the end of a long batch | Prefetch six rows ahead, and the next free place | 8.3 and 8.0% against 10.6 and 10.2%; swaps a core-second +2% and −1% |
 
-The third guess was right, but the gain could not be seen from outside, and it needs another dependency. It is not kept.
+The third guess was right, but the gain could not be seen from outside, and it was dropped until [a finer method](footprints.md) showed it.
 
 **Wrong guesses.** We budgeted 5 µs a crank from the trials' figures, which were taken in a loop with warm caches. In
 a running network the same crank costs 15 to 25 µs: the escrow's code, the ledger's, TLS and the system's network
