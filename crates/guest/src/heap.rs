@@ -1,8 +1,7 @@
 //! An allocator for a heap that lasts one crank.
 //!
 //! Blocks are powers of two, cut from the top of the heap and never merged. A freed block goes on the list for its
-//! size, so a loop that allocates and frees stays in place, which also leaves the sandbox little to reset. The
-//! empty heap is all zeros, so there is nothing to set up.
+//! size, so a loop that allocates and frees stays in place, which also leaves the sandbox little to reset.
 
 use std::alloc::Layout;
 
@@ -96,20 +95,36 @@ mod wasm {
         pub const fn new() -> Self {
             Self(UnsafeCell::new(Heap::EMPTY))
         }
+
+        /// Spares the first allocation the slow way.
+        #[inline(always)]
+        pub fn start(&self) {
+            // SAFETY: there are no threads, and no other method is running.
+            find(unsafe { &mut *self.0.get() });
+        }
     }
 
-    /// Finds the heap on first use, and after that grows it. The sandbox ends a crank that passes its limit.
+    /// Returns false if the heap had been found already.
+    #[inline(always)]
+    fn find(heap: &mut Heap) -> bool {
+        let is_new = heap.top == 0;
+        if is_new {
+            (heap.top, heap.end) = (&raw const __heap_base as usize, memory_size(0) * PAGE_BYTES);
+        }
+        is_new
+    }
+
+    /// A module's constructors may allocate before the entry point has found the heap. The sandbox ends a crank that
+    /// passes its limit.
     #[cold]
     fn extend(heap: &mut Heap, layout: Layout) -> usize {
-        if heap.top == 0 {
-            heap.top = &raw const __heap_base as usize;
-        } else {
+        if !find(heap) {
             let pages = (1 << class(layout.size())) / PAGE_BYTES + layout.align() / PAGE_BYTES + 1;
             if memory_grow(0, pages.max(LEAST_GROWTH_PAGES)) == usize::MAX {
                 return 0;
             }
+            heap.end = memory_size(0) * PAGE_BYTES;
         }
-        heap.end = memory_size(0) * PAGE_BYTES;
         match heap.take(layout) {
             0 => extend(heap, layout),
             block => block,

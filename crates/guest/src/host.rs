@@ -8,20 +8,17 @@ use vatkeep_abi::{
 };
 
 use crate::imports::{self, raw, raw_key, span};
-use crate::layout::{CODES, LEVELS, NONE, Reader, UNTILS, failure, place};
-
-/// Most replies fit in this, and so need no second call.
-const FIRST_REPLY_WORDS: usize = 128;
+use crate::inbox::Inbox;
+use crate::layout::{CODES, LEVELS, NONE, UNTILS, failure, place};
 
 /// Runs one crank. Nothing is dropped, since the sandbox is about to reset the heap.
 #[inline]
 pub fn run(delivery_bytes: usize, crank: impl FnOnce(Delivery<'_>, &mut WasmHost) -> End) {
     panic::set_hook(Box::new(report_panic));
-    let mut words = ManuallyDrop::new(Vec::new());
-    take(&mut words, delivery_bytes);
+    let mut inbox = ManuallyDrop::new(Inbox::new());
     let mut rejection = ManuallyDrop::new(None);
     let mut host = ManuallyDrop::new(WasmHost::new());
-    let end = ManuallyDrop::new(crank(Reader(&words).delivery(&mut rejection), &mut host));
+    let end = ManuallyDrop::new(crank(inbox.take(delivery_bytes).delivery(&mut rejection), &mut host));
     match &*end {
         End::Return(value) => imports::end_return(&raw(value.as_value())),
         End::Wait { state, promises, until, deadline, label } => imports::end_wait(
@@ -56,39 +53,16 @@ fn report_panic(info: &PanicHookInfo<'_>) {
     fail(failure::TRAP, &format!("panicked{at}: {message}"), &[]);
 }
 
-fn take(words: &mut Vec<u32>, bytes: usize) {
-    *words = Vec::with_capacity(bytes / 4);
-    // SAFETY: the sandbox writes exactly the number of bytes that it announced, which is a multiple of four.
-    unsafe {
-        imports::take(words.as_mut_ptr());
-        words.set_len(bytes / 4);
-    }
-}
-
-/// Reads the reply of an import that is given a buffer and its size in bytes.
-#[inline]
-fn ask(words: &mut Vec<u32>, import: impl FnOnce(*mut u32, usize) -> usize) -> Option<Reader<'_>> {
-    words.clear();
-    let room_bytes = words.capacity() * 4;
-    match import(words.as_mut_ptr(), room_bytes) {
-        0 => return None,
-        // SAFETY: the reply fitted, so the sandbox has written it.
-        bytes if bytes <= room_bytes => unsafe { words.set_len(bytes / 4) },
-        bytes => take(words, bytes),
-    }
-    Some(Reader(words))
-}
-
 /// The kernel, as a module sees it. No method returns a [`Fault`]: the sandbox ends the crank instead.
-#[derive(Default)]
 pub struct WasmHost {
-    reply: Vec<u32>,
+    reply: Inbox,
     rejection: Option<Rejection>,
 }
 
 impl WasmHost {
-    pub fn new() -> Self {
-        Self { reply: Vec::with_capacity(FIRST_REPLY_WORDS), rejection: None }
+    #[inline(always)]
+    fn new() -> Self {
+        Self { reply: Inbox::new(), rejection: None }
     }
 }
 
@@ -136,7 +110,7 @@ impl Host for WasmHost {
     #[inline]
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
-        let reply = ask(&mut self.reply, |at, room| unsafe { imports::read(object, at, room) });
+        let reply = self.reply.ask(|at, room| unsafe { imports::read(object, at, room) });
         Ok(reply.expect("a read always has a reply").value())
     }
 
@@ -161,8 +135,7 @@ impl Host for WasmHost {
     #[inline]
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
-        let reply =
-            ask(&mut self.reply, |at, room| unsafe { imports::map_get(&raw_key(map, key), at, room) });
+        let reply = self.reply.ask(|at, room| unsafe { imports::map_get(&raw_key(map, key), at, room) });
         Ok(reply.map(|mut reply| reply.value()))
     }
 
@@ -185,7 +158,7 @@ impl Host for WasmHost {
         let from = raw_key(map, from);
         // SAFETY: `ask` lends a buffer of that size.
         let import = |at, room| unsafe { imports::map_next(&from, inclusive.into(), at, room) };
-        Ok(ask(&mut self.reply, import).map(|mut reply| reply.entry()))
+        Ok(self.reply.ask(import).map(|mut reply| reply.entry()))
     }
 
     #[inline]
@@ -224,7 +197,7 @@ impl Host for WasmHost {
     #[inline]
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
-        let reply = ask(&mut self.reply, |at, room| unsafe { imports::outcome(promise, at, room) });
-        Ok(reply.map(|mut reply| reply.settled(&mut self.rejection)))
+        let reply = self.reply.ask(|at, room| unsafe { imports::outcome(promise, at, room) });
+        Ok(reply.map(|reply| reply.settled(&mut self.rejection)))
     }
 }

@@ -63,33 +63,98 @@ pub fn place<T: PartialEq>(list: &[T], item: T) -> u32 {
     list.iter().position(|listed| *listed == item).expect("every variant is listed") as u32
 }
 
-/// Appends to a buffer.
-pub struct Writer<'a>(pub &'a mut Vec<u8>);
+/// Where a [`Writer`] puts its bytes.
+pub trait Sink {
+    fn put(&mut self, bytes: &[u8]);
 
-impl Writer<'_> {
-    #[inline]
+    /// Adds zeros up to a whole number of words.
+    fn put_padded(&mut self, bytes: &[u8]);
+}
+
+/// Only counts.
+impl Sink for usize {
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        *self += bytes.len();
+    }
+
+    #[inline(always)]
+    fn put_padded(&mut self, bytes: &[u8]) {
+        *self += bytes.len().next_multiple_of(4);
+    }
+}
+
+/// It must have the room that a count has asked for.
+impl Sink for &mut [u8] {
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        self.split_off_mut(..bytes.len()).expect("it was counted").copy_from_slice(bytes);
+    }
+
+    #[inline(always)]
+    fn put_padded(&mut self, bytes: &[u8]) {
+        let room = self.split_off_mut(..bytes.len().next_multiple_of(4)).expect("it was counted");
+        if let Some(last_word) = room.last_chunk_mut() {
+            *last_word = [0; 4];
+            room[..bytes.len()].copy_from_slice(bytes);
+        }
+    }
+}
+
+/// What the sandbox gives a vat: a delivery, or an import's reply.
+pub trait Given: Copy {
+    fn lay_out(self, to: &mut Writer<impl Sink>);
+
+    #[inline(always)]
+    fn size_bytes(self) -> usize {
+        let mut count = Writer(0);
+        self.lay_out(&mut count);
+        count.0
+    }
+
+    /// `room` has [`Given::size_bytes`].
+    #[inline(always)]
+    fn write(self, room: &mut [u8]) {
+        self.lay_out(&mut Writer(room));
+    }
+}
+
+macro_rules! given {
+    ($($kind:ident => $method:ident),+) => {$(
+        impl Given for $kind<'_> {
+            #[inline(always)]
+            fn lay_out(self, to: &mut Writer<impl Sink>) {
+                to.$method(self);
+            }
+        }
+    )+};
+}
+
+given!(Delivery => delivery, Value => value, MapEntry => entry, Settled => settled);
+
+/// Lays out each kind of thing once, both for counting and for writing.
+pub struct Writer<S>(S);
+
+impl<S: Sink> Writer<S> {
+    #[inline(always)]
     fn word(&mut self, word: u32) -> &mut Self {
-        self.0.extend_from_slice(&word.to_le_bytes());
+        self.0.put(&word.to_le_bytes());
         self
     }
 
     fn long(&mut self, long: u64) -> &mut Self {
-        self.0.extend_from_slice(&long.to_le_bytes());
+        self.0.put(&long.to_le_bytes());
         self
     }
 
-    #[inline]
+    #[inline(always)]
     fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
-        self.word(bytes.len() as u32);
-        let end = self.0.len() + bytes.len().next_multiple_of(4);
-        self.0.extend_from_slice(bytes);
-        self.0.extend_from_slice(&[0; 4]);
-        self.0.truncate(end);
+        self.word(bytes.len() as u32).0.put_padded(bytes);
         self
     }
 
-    #[inline]
-    pub fn value(&mut self, value: Value<'_>) -> &mut Self {
+    #[inline(always)]
+    fn value(&mut self, value: Value<'_>) -> &mut Self {
         self.bytes(value.body).word(value.refs.len() as u32);
         for handle in value.refs {
             self.word(handle.0);
@@ -102,20 +167,21 @@ impl Writer<'_> {
         self.bytes(error.message.as_bytes()).bytes(&error.data)
     }
 
-    pub fn entry(&mut self, entry: MapEntry<'_>) -> &mut Self {
+    fn entry(&mut self, entry: MapEntry<'_>) -> &mut Self {
         self.long(entry.key.object.map_or(NONE, |object| object.0.into()));
         self.bytes(entry.key.bytes).value(entry.value)
     }
 
-    #[inline]
-    pub fn settled(&mut self, settled: Settled<'_>) -> &mut Self {
+    #[inline(always)]
+    fn settled(&mut self, settled: Settled<'_>) -> &mut Self {
         match settled {
             Settled::Fulfilled(value) => self.word(0).value(value),
             Settled::Rejected(error) => self.word(1).rejection(error),
         }
     }
 
-    pub fn delivery(&mut self, delivery: Delivery<'_>) -> &mut Self {
+    #[inline(always)]
+    fn delivery(&mut self, delivery: Delivery<'_>) -> &mut Self {
         match delivery {
             Delivery::Start { args } => self.word(tag::START).value(args),
             Delivery::Call { target, class, state, method, args } => {
@@ -184,7 +250,9 @@ impl<'a> Reader<'a> {
         Value { body, refs }
     }
 
-    fn rejection(&mut self, slot: &'a mut Option<Rejection>) -> &'a Rejection {
+    #[cold]
+    #[inline(never)]
+    fn rejection(mut self, slot: &'a mut Option<Rejection>) -> &'a Rejection {
         slot.insert(Rejection {
             code: CODES[self.word() as usize],
             effect: EFFECTS[self.word() as usize],
@@ -198,7 +266,8 @@ impl<'a> Reader<'a> {
         MapEntry { key: Key { object, bytes: self.bytes() }, value: self.value() }
     }
 
-    pub fn settled(&mut self, slot: &'a mut Option<Rejection>) -> Settled<'a> {
+    #[inline(always)]
+    pub fn settled(mut self, slot: &'a mut Option<Rejection>) -> Settled<'a> {
         match self.word() {
             0 => Settled::Fulfilled(self.value()),
             _ => Settled::Rejected(self.rejection(slot)),
@@ -206,7 +275,7 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    pub fn delivery(&mut self, slot: &'a mut Option<Rejection>) -> Delivery<'a> {
+    pub fn delivery(mut self, slot: &'a mut Option<Rejection>) -> Delivery<'a> {
         match self.word() {
             tag::START => Delivery::Start { args: self.value() },
             tag::CALL => Delivery::Call {
@@ -244,9 +313,9 @@ impl<'a> Reader<'a> {
 mod tests {
     use super::*;
 
-    fn written(write: impl FnOnce(&mut Writer<'_>)) -> Vec<u32> {
-        let mut bytes = Vec::new();
-        write(&mut Writer(&mut bytes));
+    fn written(given: impl Given) -> Vec<u32> {
+        let mut bytes = vec![0xff; given.size_bytes()];
+        given.write(&mut bytes);
         let (words, rest) = bytes.as_chunks();
         assert!(rest.is_empty());
         words.iter().map(|word| u32::from_le_bytes(*word)).collect()
@@ -267,7 +336,7 @@ mod tests {
             Delivery::Upgrade { root, args: VALUE },
             Delivery::Cancel { root, state: VALUE },
         ] {
-            let words = written(|out| _ = out.delivery(delivery));
+            let words = written(delivery);
             assert_eq!(format!("{:?}", Reader(&words).delivery(&mut None)), format!("{delivery:?}"));
         }
     }
@@ -276,11 +345,11 @@ mod tests {
     fn every_reply_is_read_as_it_was_written() {
         for object in [None, Some(Handle(u32::MAX))] {
             let entry = MapEntry { key: Key { object, bytes: b"key" }, value: VALUE };
-            assert_eq!(Reader(&written(|out| _ = out.entry(entry))).entry(), entry);
+            assert_eq!(Reader(&written(entry)).entry(), entry);
         }
         let errors = CODES.map(|code| Rejection::new(code, Effect::Ran, "why"));
         for settled in errors.iter().map(Settled::Rejected).chain([Settled::Fulfilled(VALUE)]) {
-            assert_eq!(Reader(&written(|out| _ = out.settled(settled))).settled(&mut None), settled);
+            assert_eq!(Reader(&written(settled)).settled(&mut None), settled);
         }
     }
 }

@@ -11,6 +11,8 @@ mod heap;
 mod host;
 #[cfg(target_arch = "wasm32")]
 mod imports;
+#[cfg(target_arch = "wasm32")]
+mod inbox;
 pub mod layout;
 
 #[cfg(target_arch = "wasm32")]
@@ -100,6 +102,7 @@ macro_rules! entry {
 
             #[unsafe(no_mangle)]
             extern "C" fn vatkeep_crank_v1(delivery_bytes: usize) {
+                ALLOCATOR.start();
                 $crate::run(delivery_bytes, |delivery, host| $crank(delivery, host))
             }
         };

@@ -6,11 +6,11 @@
 use std::{mem, slice};
 
 use vatkeep_abi::{End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Time, Value, ValueBuf};
-use vatkeep_guest::layout::{CODES, LEVELS, NONE, UNTILS, Writer, failure, place};
+use vatkeep_guest::layout::{CODES, Given, LEVELS, NONE, UNTILS, failure, place};
 use wasmtime::{Caller, Engine, Linker, Result};
 
 use crate::check::IMPORT_MODULE;
-use crate::instance::{Spare, State, Stop, parts};
+use crate::instance::{Crank, Spare, State, Stop, parts};
 use crate::memory::mark;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
@@ -108,82 +108,110 @@ fn deadline(time: u64) -> Option<Time> {
 }
 
 #[cold]
-fn trap(fault: Fault) -> Stop {
-    Stop(End::Trap(fault.0))
+#[inline(never)]
+fn trap(fault: Fault) -> wasmtime::Error {
+    Stop(End::Trap(fault.0)).into()
 }
 
-#[inline]
-fn charge(state: &mut State, fuel: u64) -> Result<()> {
-    let Some(left) = state.host_fuel.checked_sub(fuel) else { return Err(Stop(End::OutOfFuel).into()) };
-    state.host_fuel = left;
+#[cold]
+#[inline(never)]
+fn out_of_fuel() -> wasmtime::Error {
+    Stop(End::OutOfFuel).into()
+}
+
+#[inline(always)]
+fn charge(host_fuel: &mut u64, bytes: u64) -> Result<()> {
+    *host_fuel = host_fuel.checked_sub(CALL_FUEL + bytes).ok_or_else(out_of_fuel)?;
     Ok(())
 }
 
 type Vat<'a> = Caller<'a, State>;
 
-#[inline]
+#[inline(always)]
 fn serve<T>(
     vat: &mut Vat<'_>,
-    body: impl FnOnce(&mut Args<'_>, &mut State) -> Result<T, Fault>,
+    body: impl FnOnce(&mut Args<'_>, &mut Crank<'_>) -> Result<T, Fault>,
 ) -> Result<T> {
     let (memory, _, state) = parts(vat);
-    let mut args = Args { memory, bytes_read: 0 };
-    let result = body(&mut args, state).map_err(trap)?;
-    charge(state, CALL_FUEL + args.bytes_read)?;
+    let (mut args, (crank, _)) = (Args { memory, bytes_read: 0 }, state.crank());
+    let result = body(&mut args, crank).map_err(trap)?;
+    charge(&mut crank.host_fuel, args.bytes_read)?;
     Ok(result)
 }
 
-#[inline]
+#[inline(always)]
 fn act<T>(
-    mut vat: Vat<'_>,
+    vat: &mut Vat<'_>,
     body: impl FnOnce(&mut Args<'_>, &mut dyn Host) -> Result<T, Fault>,
 ) -> Result<T> {
-    serve(&mut vat, |args, state| body(args, state.host().0))
+    serve(vat, |args, crank| body(args, crank.host))
 }
 
-#[inline]
-fn end(mut vat: Vat<'_>, body: impl FnOnce(&mut Args<'_>, &mut Spare) -> Result<End, Fault>) -> Result<()> {
-    serve(&mut vat, |args, state| body(args, &mut state.spare).map(|end| state.end = Some(end)))
+#[inline(always)]
+fn end(vat: &mut Vat<'_>, body: impl FnOnce(&mut Args<'_>, &mut Spare) -> Result<End, Fault>) -> Result<()> {
+    serve(vat, |args, crank| body(args, crank.spare).map(|end| crank.end = Some(end)))
 }
 
 /// Serves an import that has a reply. Returns the reply's length, and writes it at `to` if it fits.
-#[inline]
-fn ask(
-    mut vat: Vat<'_>,
+#[inline(always)]
+fn ask<'a, G: Given>(
+    vat: &'a mut Vat<'_>,
     (to, room_bytes): (u32, u32),
-    body: impl FnOnce(&mut Args<'_>, &mut dyn Host, &mut Writer<'_>) -> Result<(), Fault>,
+    body: impl FnOnce(&mut Args<'_>, &'a mut dyn Host) -> Result<Option<G>, Fault>,
 ) -> Result<u32> {
-    serve(&mut vat, |args, state| {
-        let (host, reply) = state.host();
-        reply.clear();
-        body(args, host, &mut Writer(reply))?;
-        args.bytes_read += reply.len() as u64;
-        Ok(())
-    })?;
-    let reply_bytes = vat.data().reply.len() as u32;
-    if (1..=room_bytes).contains(&reply_bytes) {
-        take(vat, to)?;
+    let (memory, cards, state) = parts(vat);
+    let (Crank { host, delivery, host_fuel, .. }, waiting) = state.crank();
+    let mut args = Args { memory, bytes_read: 0 };
+    *delivery = None;
+    waiting.clear();
+    let reply = body(&mut args, *host).map_err(trap)?;
+    let reply_bytes = reply.map_or(0, G::size_bytes);
+    charge(host_fuel, args.bytes_read + reply_bytes as u64)?;
+    match reply {
+        Some(reply) if reply_bytes <= room_bytes as usize => {
+            reply.write(room(memory, cards, to, reply_bytes)?);
+            charge(host_fuel, 0)?;
+        }
+        Some(reply) => keep(reply, waiting),
+        None => {}
     }
-    Ok(reply_bytes)
+    Ok(reply_bytes as u32)
 }
 
-/// A reply is given once, and has been paid for.
-fn take(mut vat: Vat<'_>, to: u32) -> Result<()> {
-    let (memory, cards, state) = parts(&mut vat);
-    let range = to as usize..to as usize + state.reply.len();
+#[cold]
+fn keep(reply: impl Given, waiting: &mut Vec<u8>) {
+    waiting.resize(reply.size_bytes(), 0);
+    reply.write(waiting);
+}
+
+/// Part of the vat's memory, marked as written.
+#[inline(always)]
+fn room<'a>(memory: &'a mut [u8], cards: &mut [u8], to: u32, bytes: usize) -> Result<&'a mut [u8]> {
+    let range = to as usize..to as usize + bytes;
     let room = memory.get_mut(range.clone()).ok_or_else(|| trap(misuse(OUTSIDE)))?;
-    room.copy_from_slice(&state.reply);
-    state.reply.clear();
     mark(cards, range);
-    charge(state, CALL_FUEL)
+    Ok(room)
+}
+
+/// A delivery or a reply is given once, and has been paid for.
+#[inline(always)]
+fn take(vat: &mut Vat<'_>, to: u32) -> Result<()> {
+    let (memory, cards, state) = parts(vat);
+    let (crank, waiting) = state.crank();
+    match crank.delivery.take() {
+        Some(delivery) => delivery.write(room(memory, cards, to, delivery.size_bytes())?),
+        None => room(memory, cards, to, waiting.len())?.copy_from_slice(waiting),
+    }
+    waiting.clear();
+    charge(&mut crank.host_fuel, 0)
 }
 
 pub fn linker(engine: &Engine) -> Result<Linker<State>> {
     let mut linker = Linker::new(engine);
     macro_rules! import {
         ($($name:ident($($arg:ident: $type:ty),*) => $helper:ident($($rest:tt)*);)*) => {$(
-            linker.func_wrap(IMPORT_MODULE, stringify!($name), |vat: Vat<'_>, $($arg: $type),*| {
-                $helper(vat, $($rest)*)
+            linker.func_wrap(IMPORT_MODULE, stringify!($name), |mut vat: Vat<'_>, $($arg: $type),*| {
+                $helper(&mut vat, $($rest)*)
             })?;
         )*};
     }
@@ -202,18 +230,14 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         class_of(handle: u32) => act(|_, host| Ok(host.class_of(Handle(handle))?.map_or(NONE, u64::from)));
         is_promise(handle: u32) => act(|_, host| host.is_promise(Handle(handle)).map(u32::from));
         fingerprint(handle: u32) => act(|_, host| host.fingerprint(Handle(handle)));
-        read(object: u32, to: u32, room: u32) => ask((to, room), |_, host, reply| {
-            reply.value(host.read(Handle(object))?);
-            Ok(())
-        });
+        read(object: u32, to: u32, room: u32) => ask((to, room), |_, host| host.read(Handle(object)).map(Some));
         write(object: u32, state: u32) => act(|args, host| host.write(Handle(object), args.value(state)?));
         revoke(object: u32) => act(|_, host| host.revoke(Handle(object)));
         watch(target: u32, watcher: u32) => act(|_, host| host.watch(Handle(target), Handle(watcher)));
 
-        map_get(key: u32, to: u32, room: u32) => ask((to, room), |args, host, reply| {
+        map_get(key: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, key) = args.key(key)?;
-            host.map_get(map, key)?.map(|value| reply.value(value));
-            Ok(())
+            host.map_get(map, key)
         });
         map_set(key: u32, value: u32) => act(|args, host| {
             let (map, key) = args.key(key)?;
@@ -223,10 +247,9 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
             let (map, key) = args.key(key)?;
             host.map_set(map, key, None)
         });
-        map_next(from: u32, inclusive: u32, to: u32, room: u32) => ask((to, room), |args, host, reply| {
+        map_next(from: u32, inclusive: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, from) = args.key(from)?;
-            host.map_next(map, from, inclusive != 0)?.map(|entry| reply.entry(entry));
-            Ok(())
+            host.map_next(map, from, inclusive != 0)
         });
 
         call(target: u32, method: u32, value: u32) => act(|args, host| {
@@ -247,10 +270,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         reject(resolver: u32, message: u32, data: u32) => act(|args, host| {
             host.reject(Handle(resolver), args.text(message)?, args.bytes(data)?).map(u32::from)
         });
-        outcome(promise: u32, to: u32, room: u32) => ask((to, room), |_, host, reply| {
-            host.outcome(Handle(promise))?.map(|settled| reply.settled(settled));
-            Ok(())
-        });
+        outcome(promise: u32, to: u32, room: u32) => ask((to, room), |_, host| host.outcome(Handle(promise)));
 
         end_return(value: u32) => end(|args, spare| {
             Ok(End::Return(refill_value(&mut spare.value, args.value(value)?)))

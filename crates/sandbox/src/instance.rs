@@ -5,10 +5,10 @@
 
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
-use std::{error, fmt, mem};
+use std::{error, fmt};
 
 use vatkeep_abi::{Delivery, End, Handle, Host, ValueBuf};
-use vatkeep_guest::layout::Writer;
+use vatkeep_guest::layout::Given;
 use wasmtime::{
     AsContextMut, Global, InstancePre, Memory, ResourceLimiter, Store, StoreContextMut, Trap, TypedFunc,
 };
@@ -30,18 +30,25 @@ const GROWN_BYTES_PER_FUEL: usize = 2;
 /// What the imports work with.
 #[derive(Default)]
 pub struct State {
-    /// Set only while [`Instance::crank`] is borrowing the host.
-    host: Option<HostPointer>,
+    /// Set only while [`Instance::crank`] is on the stack.
+    crank: Option<CrankPointer>,
     /// The vat's memory and the cards.
     memories: Option<[Memory; 2]>,
     /// Where they are, which is slow to ask wasmtime. `None` once the memory may have grown.
     places: Option<Places>,
-    /// The delivery or reply that `take` gives.
-    pub reply: Vec<u8>,
+    /// A reply that did not fit in the vat's buffer, for `take` to give.
+    reply: Vec<u8>,
+}
+
+/// What lasts for one crank.
+pub struct Crank<'a> {
+    pub host: &'a mut dyn Host,
+    /// What `take` gives, until it has or there has been a reply.
+    pub delivery: Option<&'a Delivery<'a>>,
     /// What is left for calls to the host. They are counted apart from the code's own fuel.
     pub host_fuel: u64,
     pub end: Option<End>,
-    pub spare: Spare,
+    pub spare: &'a mut Spare,
 }
 
 /// Buffers for the end of a crank.
@@ -67,10 +74,10 @@ impl Spare {
     }
 }
 
-struct HostPointer(NonNull<dyn Host>);
+struct CrankPointer(NonNull<Crank<'static>>);
 
 // SAFETY: wasmtime wants a store's data to be `Send`. The pointer is there only within one call on one thread.
-unsafe impl Send for HostPointer {}
+unsafe impl Send for CrankPointer {}
 
 #[derive(Clone, Copy)]
 struct Places([*mut [u8]; 2]);
@@ -99,10 +106,13 @@ fn locate(store: &mut StoreContextMut<'_, State>) -> Places {
 }
 
 impl State {
-    pub fn host(&mut self) -> (&mut dyn Host, &mut Vec<u8>) {
-        let host = self.host.as_mut().expect("a module's code runs only in a crank");
-        // SAFETY: `Instance::crank` is on the stack, and holds the exclusive borrow that this came from.
-        (unsafe { host.0.as_mut() }, &mut self.reply)
+    /// Also gives the reply that is waiting.
+    #[inline(always)]
+    pub fn crank(&mut self) -> (&mut Crank<'_>, &mut Vec<u8>) {
+        let crank = self.crank.as_mut().expect("a module's code runs only in a crank");
+        // SAFETY: `Instance::crank` is on the stack, and does not touch it until the module's code has returned. No
+        // import puts a borrow in it.
+        (unsafe { crank.0.cast().as_mut() }, &mut self.reply)
     }
 }
 
@@ -170,53 +180,31 @@ impl Instance {
     }
 
     /// If this unwinds, the instance must be dropped.
+    #[inline(always)]
     pub fn crank(
         &mut self,
         fuel: u64,
-        delivery: Delivery<'_>,
+        delivery: &Delivery<'_>,
         host: &mut dyn Host,
         spare: &mut Spare,
     ) -> (End, u64) {
         let fuel = fuel.min(MAX_FUEL);
-        let state = self.store.data_mut();
-        state.reply.clear();
-        Writer(&mut state.reply).delivery(delivery);
-        let delivery_bytes = state.reply.len() as u32;
-        state.host_fuel = fuel;
-        mem::swap(&mut state.spare, spare);
-        // SAFETY: this changes only the lifetime, and the pointer is cleared or dropped before the borrow ends.
-        let host =
-            unsafe { mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(NonNull::from(host)) };
-        state.host = Some(HostPointer(host));
-
-        let result = self.entry.call(&mut self.store, (delivery_bytes, fuel as i64));
+        let mut crank = Crank { host, delivery: Some(delivery), host_fuel: fuel, end: None, spare };
+        self.store.data_mut().crank = Some(CrankPointer(NonNull::from(&mut crank).cast()));
+        let result = self.entry.call(&mut self.store, (delivery.size_bytes() as u32, fuel as i64));
+        self.store.data_mut().crank = None;
 
         let left = result.as_ref().copied().unwrap_or_else(|_| self.fuel.get(&mut self.store).unwrap_i64());
         let code_fuel = fuel.saturating_sub_signed(left);
-        let (memory, _, state) = parts(&mut self.store);
-        let grown_bytes = memory.len() - self.initial_bytes;
-        state.host = None;
-        mem::swap(&mut state.spare, spare);
-        let used = code_fuel.saturating_add(fuel - state.host_fuel);
+        let grown_bytes = parts(&mut self.store).0.len() - self.initial_bytes;
+        let used = code_fuel.saturating_add(fuel - crank.host_fuel);
         let charged = fuel.min(used.saturating_add((grown_bytes / GROWN_BYTES_PER_FUEL) as u64));
-        match (result.map_err(|error| error.downcast::<Stop>()), state.end.take()) {
+        match (result, crank.end) {
             _ if left < 0 => (End::OutOfFuel, fuel),
             (Ok(_), _) if used >= fuel => (End::OutOfFuel, fuel),
             (Ok(_), Some(end)) => (end, charged),
             (Ok(_), None) => (End::Trap("the vat returned without ending its crank".into()), charged),
-            (Err(Ok(Stop(End::OutOfFuel))), _) => (End::OutOfFuel, fuel),
-            (Err(Ok(Stop(end))), _) => (end, charged),
-            (Err(Err(error)), announced) => match (error.downcast_ref(), announced) {
-                // A panic reports itself and then aborts.
-                (Some(Trap::UnreachableCodeReached), Some(end @ End::Trap(_))) => (end, charged),
-                (Some(Trap::UnreachableCodeReached), _) => (End::Trap("the vat aborted".into()), charged),
-                // Other traps come before the meter has been paid, so assume the worst.
-                (Some(Trap::StackOverflow), _) => (End::Trap("the vat overflowed its stack".into()), fuel),
-                (Some(Trap::MemoryOutOfBounds), _) => {
-                    (End::Trap("the vat overflowed its stack, or reached outside its memory".into()), fuel)
-                }
-                _ => (End::Trap(format!("{error:#}")), fuel),
-            },
+            (Err(error), announced) => cut_short(error, announced, charged, fuel),
         }
     }
 
@@ -230,5 +218,25 @@ impl Instance {
         state.reply.clear();
         state.reply.shrink_to(KEPT_REPLY_BYTES);
         Some(self)
+    }
+}
+
+/// How a crank ended that did not return, and what it is charged.
+#[cold]
+fn cut_short(error: wasmtime::Error, announced: Option<End>, charged: u64, fuel: u64) -> (End, u64) {
+    match error.downcast::<Stop>() {
+        Ok(Stop(End::OutOfFuel)) => (End::OutOfFuel, fuel),
+        Ok(Stop(end)) => (end, charged),
+        Err(error) => match (error.downcast_ref(), announced) {
+            // A panic reports itself and then aborts.
+            (Some(Trap::UnreachableCodeReached), Some(end @ End::Trap(_))) => (end, charged),
+            (Some(Trap::UnreachableCodeReached), _) => (End::Trap("the vat aborted".into()), charged),
+            // Other traps come before the meter has been paid, so assume the worst.
+            (Some(Trap::StackOverflow), _) => (End::Trap("the vat overflowed its stack".into()), fuel),
+            (Some(Trap::MemoryOutOfBounds), _) => {
+                (End::Trap("the vat overflowed its stack, or reached outside its memory".into()), fuel)
+            }
+            _ => (End::Trap(format!("{error:#}")), fuel),
+        },
     }
 }

@@ -75,7 +75,7 @@ impl Vm for Sandbox {
                 return (End::OutOfMemory, 0);
             }
         };
-        let outcome = instance.crank(fuel, delivery, host, &mut self.spare);
+        let outcome = instance.crank(fuel, &delivery, host, &mut self.spare);
         loaded.instance = instance.reset();
         outcome
     }

@@ -3,11 +3,7 @@
 use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Handle, NULL_BODY, Value, ValueBuf};
 
-use crate::{
-    Error, Result,
-    cbor::{self, Encoder},
-    crank,
-};
+use crate::{Error, Result, cbor, crank};
 
 /// Reads arguments in order.
 pub struct Args<'a> {
@@ -37,7 +33,21 @@ impl<'a> Args<'a> {
         if !present {
             self.body = NULL_BODY;
         }
-        let argument = crank::reading(self.from_message, || cbor::take(&mut self.body, self.refs, 1));
+        let mut rest = self.body;
+        let Some(argument) =
+            crank::reading(self.from_message, || cbor::take_quickly(&mut rest, self.refs, 1))
+        else {
+            return self.take_carefully(name, present);
+        };
+        self.body = rest;
+        Ok(argument)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn take_carefully<T: DeserializeOwned>(&mut self, name: &str, present: bool) -> Result<T> {
+        let argument =
+            crank::reading(self.from_message, || cbor::take_carefully(&mut self.body, self.refs, 1));
         argument.map_err(|error| bad_argument(name, present, error))
     }
 
@@ -73,24 +83,26 @@ fn bad_argument(name: &str, present: bool, error: cbor::Error) -> Error {
 /// A tuple of up to twelve arguments: `()`, `(a,)`, `(a, b)`.
 pub trait Arguments {
     #[doc(hidden)]
-    fn write(&self, encoder: Encoder) -> ValueBuf;
+    fn as_list(&self) -> &impl Serialize;
 
     #[doc(hidden)]
     fn encode(&self) -> ValueBuf {
-        self.write(Encoder::new())
+        cbor::encode(self.as_list())
     }
 }
 
 macro_rules! tuples {
     () => {
         impl Arguments for () {
-            fn write(&self, encoder: Encoder) -> ValueBuf { encoder.finish(&[(); 0])
+            fn as_list(&self) -> &impl Serialize {
+                &[(); 0]
             }
         }
     };
     ($first:ident $($rest:ident)*) => {
         impl<$first: Serialize $(, $rest: Serialize)*> Arguments for ($first, $($rest),*) {
-            fn write(&self, encoder: Encoder) -> ValueBuf { encoder.finish(self)
+            fn as_list(&self) -> &impl Serialize {
+                self
             }
         }
         tuples!($($rest)*);

@@ -26,8 +26,6 @@ pub(crate) struct Crank {
     /// Whether effects go through `history`: in an `async` method, but not inside one of its steps.
     pub recording: Cell<bool>,
     pub history: RefCell<History>,
-    /// Objects whose state has been lent out, and whether for writing.
-    pub lent: RefCell<Vec<(Handle, bool)>>,
     /// Unlike the history, it outlasts a tail call.
     pub moves: RefCell<Moves>,
 }
@@ -41,7 +39,6 @@ thread_local! {
             old_code: Cell::new(false),
             recording: Cell::new(false),
             history: RefCell::new(History::EMPTY),
-            lent: RefCell::new(Vec::new()),
             moves: RefCell::new(Moves::NONE),
         }
     };
@@ -61,9 +58,9 @@ pub(crate) fn enter<R>(
         fn drop(&mut self) {
             // The sandbox is about to do this.
             if cfg!(not(target_arch = "wasm32")) {
-                with(|Crank { host, classes, old_code, recording, history, lent, moves }| {
+                with(|Crank { host, classes, old_code, recording, history, moves }| {
                     _ = (host.take(), classes.take(), old_code.take(), recording.take());
-                    _ = (history.replace(History::EMPTY), lent.take(), moves.replace(Moves::NONE));
+                    _ = (history.replace(History::EMPTY), moves.replace(Moves::NONE));
                 });
             }
         }

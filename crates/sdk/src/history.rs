@@ -14,15 +14,25 @@
 //! Numbers are LEB128, and `method`, `arguments`, `moves` and `bytes` start with their length. Everything before the trail
 //! is read by later versions of a vat, to cancel the call, so a change there needs a new `FORMAT`.
 
+use std::mem;
+
 use vatkeep_abi::{Handle, Time, Until, Value, ValueBuf};
 
-use crate::{Data, cbor, crank, trail::Trail};
+use crate::{
+    Data,
+    buffer::{Buffer, Draft},
+    cbor::{self, Form},
+    crank,
+    trail::Trail,
+};
 
 const FORMAT: u8 = 1;
 const UNIT: u8 = 0;
 const REFERENCE: u8 = 1;
 const NUMBER: u8 = 2;
 const VALUE: u8 = 3;
+
+const NOTHING: Value<'_> = Value { body: &[], refs: &[] };
 
 /// Each resume replays all that came before it, so an unbounded history would cost quadratic time.
 const MAX_AWAITS: u32 = 256;
@@ -43,10 +53,12 @@ pub(crate) enum Stop {
 }
 
 pub(crate) struct History {
-    steps: ValueBuf,
-    /// How far replay has come. While recording, the ends of `steps`.
-    body_at: usize,
-    refs_at: usize,
+    /// The steps of earlier cranks, which lie in the delivery.
+    saved: Value<'static>,
+    /// The part of them that replay has yet to reach.
+    ahead: Value<'static>,
+    /// The steps of this crank.
+    steps: Draft<'static>,
     awaits: u32,
     /// Whether the wait that suspended the call timed out, until replay reaches that wait.
     pub timed_out: Option<bool>,
@@ -58,9 +70,9 @@ pub(crate) struct History {
 
 impl History {
     pub const EMPTY: Self = Self {
-        steps: ValueBuf { body: Vec::new(), refs: Vec::new() },
-        body_at: 0,
-        refs_at: 0,
+        saved: NOTHING,
+        ahead: NOTHING,
+        steps: Draft::EMPTY,
         awaits: 0,
         timed_out: None,
         trail: Trail::EMPTY,
@@ -71,8 +83,9 @@ impl History {
     /// Begins the history of a call, or of the method that a tail call names, unless that is being resumed.
     pub fn begin(&mut self, head: &Head<'_>) {
         if self.timed_out.is_none() {
-            self.steps = ValueBuf { body: Vec::with_capacity(128), refs: Vec::with_capacity(16) };
-            (self.body_at, self.refs_at, self.awaits) = (0, 0, 0);
+            (self.saved, self.ahead, self.awaits) = (NOTHING, NOTHING, 0);
+            self.steps.body.clear();
+            self.steps.refs.clear();
         }
         self.trail.clear();
         self.trail.meet(head.args.refs);
@@ -80,15 +93,25 @@ impl History {
     }
 
     /// `rest` is what [`open`] leaves.
-    pub fn resume(&mut self, rest: Value<'_>, timed_out: bool) {
-        let (expected, body) = rest.body.split_first_chunk().expect("this code saved a trail");
-        let mut at = 0;
-        if let moves @ [_, ..] = take_bytes(body, &mut at) {
-            let moves =
-                cbor::decode(Value { body: moves, refs: &[] }).unwrap_or_else(|error| unreadable(&error));
+    ///
+    /// # Safety
+    /// `rest` lasts until the end of the crank.
+    #[inline(always)]
+    pub unsafe fn resume(&mut self, rest: Value<'_>, timed_out: bool) {
+        #[cold]
+        #[inline(never)]
+        fn restore_moves(body: &[u8]) {
+            let moves = cbor::decode(Value { body, refs: &[] }).unwrap_or_else(|error| unreadable(&error));
             crank::with(|crank| crank.moves.replace(moves));
         }
-        self.steps = ValueBuf { body: with_room(&body[at..], 64), refs: with_room(rest.refs, 8) };
+        // SAFETY: this changes only the lifetime, and a history is emptied when its crank ends.
+        let rest = unsafe { mem::transmute::<Value<'_>, Value<'static>>(rest) };
+        let (expected, mut body) = rest.body.split_first_chunk().expect("this code saved a trail");
+        if let moves @ [_, ..] = take_bytes(&mut body) {
+            restore_moves(moves);
+        }
+        let steps = Value { body, refs: rest.refs };
+        (self.saved, self.ahead) = (steps, steps);
         (self.timed_out, self.expected) = (Some(timed_out), u32::from_le_bytes(*expected));
     }
 
@@ -100,27 +123,33 @@ impl History {
     }
 
     pub fn save(&self, head: &Head<'_>) -> ValueBuf {
-        let mut body =
-            Vec::with_capacity(32 + head.method.len() + head.args.body.len() + self.steps.body.len());
+        let (saved, steps) = (self.saved, self.steps.as_value());
+        let mut body = Buffer::with_capacity(
+            32 + head.method.len() + head.args.body.len() + saved.body.len() + steps.body.len(),
+        );
         let [a, b, c, d] = head.class.to_le_bytes();
-        body.extend_from_slice(&[FORMAT, a, b, c, d]);
+        body.extend(&[FORMAT, a, b, c, d]);
         put_bytes(&mut body, head.method.as_bytes());
         put_number(&mut body, head.args.refs.len());
         put_bytes(&mut body, head.args.body);
-        body.extend_from_slice(&self.trail.digest().to_le_bytes());
+        body.extend(&self.trail.digest().to_le_bytes());
         crank::with(|crank| match &*crank.moves.borrow() {
             moves if moves.is_empty() => body.push(0),
             moves => put_bytes(&mut body, &cbor::encode(moves).body),
         });
-        body.extend_from_slice(&self.steps.body);
-        let mut refs = with_room(head.args.refs, 1 + self.steps.refs.len());
+        let mut refs = Buffer::with_capacity(head.args.refs.len() + 1 + saved.refs.len() + steps.refs.len());
+        refs.extend(head.args.refs);
         refs.push(head.target);
-        refs.extend_from_slice(&self.steps.refs);
-        ValueBuf { body, refs }
+        let mut state = Draft { body, refs };
+        if !saved.body.is_empty() {
+            state.extend(saved);
+        }
+        state.extend(steps);
+        state.into_value()
     }
 
     fn is_replaying(&self) -> bool {
-        self.body_at < self.steps.body.len()
+        !self.ahead.body.is_empty()
     }
 
     pub fn stop(&mut self, stop: Stop) {
@@ -139,49 +168,64 @@ impl History {
     }
 
     /// Whether the next step, which must be of this kind, comes from the history.
+    #[inline(always)]
     fn replays(&mut self, kind: u8) -> bool {
-        let Some(&recorded) = self.steps.body.get(self.body_at) else {
+        let Some(&recorded) = self.ahead.body.split_off_first() else {
             assert!(self.timed_out.is_none(), "{}", DIVERGED);
             return false;
         };
         assert!(recorded == kind, "{}", DIVERGED);
-        self.body_at += 1;
         true
     }
 
+    #[inline(always)]
     pub fn replay_number(&mut self) -> Option<usize> {
-        self.replays(NUMBER).then(|| take_number(&self.steps.body, &mut self.body_at))
+        self.replays(NUMBER).then(|| take_number(&mut self.ahead.body))
     }
 
+    #[inline(always)]
     pub fn record_number(&mut self, number: usize) {
         self.steps.body.push(NUMBER);
         put_number(&mut self.steps.body, number);
-        self.body_at = self.steps.body.len();
     }
 
-    fn take_refs(&mut self, count: usize) -> std::ops::Range<usize> {
-        let taken = self.refs_at..self.refs_at + count;
-        self.refs_at = taken.end;
-        self.trail.meet(&self.steps.refs[taken.clone()]);
-        taken
+    #[inline(always)]
+    fn take_refs(&mut self, count: usize) -> &[Handle] {
+        let refs = take(&mut self.ahead.refs, count);
+        self.trail.meet(refs);
+        refs
     }
 
+    #[inline(never)]
     fn take_value(&mut self) -> Value<'_> {
-        let count = take_number(&self.steps.body, &mut self.body_at);
-        let refs = self.take_refs(count);
-        Value { body: take_bytes(&self.steps.body, &mut self.body_at), refs: &self.steps.refs[refs] }
+        let mut ahead = self.ahead.body;
+        let (count, body) = (take_number(&mut ahead), take_bytes(&mut ahead));
+        self.ahead.body = ahead;
+        Value { body, refs: self.take_refs(count) }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn record_long(&mut self, value: Value<'_>) {
+        self.steps.body.push(VALUE);
+        put_number(&mut self.steps.body, value.refs.len());
+        put_bytes(&mut self.steps.body, value.body);
     }
 
     #[inline(always)]
     fn record(&mut self, kind: u8, value: Value<'_>) {
-        self.steps.body.push(kind);
-        if kind == VALUE {
-            put_number(&mut self.steps.body, value.refs.len());
-            put_bytes(&mut self.steps.body, value.body);
+        match (kind, u8::try_from(value.refs.len()), u8::try_from(value.body.len())) {
+            (VALUE, Ok(refs @ ..0x80), Ok(bytes @ ..0x80)) => {
+                self.steps.body.extend(&[VALUE, refs, bytes]);
+                self.steps.body.extend(value.body);
+            }
+            (VALUE, ..) => self.record_long(value),
+            _ => self.steps.body.push(kind),
         }
         self.trail.meet(value.refs);
-        self.steps.refs.extend_from_slice(value.refs);
-        (self.body_at, self.refs_at) = (self.steps.body.len(), self.steps.refs.len());
+        for &handle in value.refs {
+            self.steps.refs.push(handle);
+        }
     }
 }
 
@@ -189,62 +233,68 @@ pub(crate) const DIVERGED: &str = "this call took another path on replay; \
     between awaits, it may depend only on its arguments and on what the SDK returns";
 
 /// Splits what [`History::save`] made into its head and the rest.
-#[inline]
+#[inline(always)]
 pub(crate) fn open(state: Value<'_>) -> (Head<'_>, Value<'_>) {
-    let Some((&[FORMAT, a, b, c, d], body)) = state.body.split_first_chunk() else {
+    let Some((&[FORMAT, a, b, c, d], mut body)) = state.body.split_first_chunk() else {
         panic!("this call was suspended by a later version of the SDK")
     };
-    let mut at = 0;
-    let method = vatkeep_guest::text(take_bytes(body, &mut at)).expect("a method's name is text");
-    let count = take_number(body, &mut at);
-    let args = Value { body: take_bytes(body, &mut at), refs: &state.refs[..count] };
-    let head = Head { class: u32::from_le_bytes([a, b, c, d]), target: state.refs[count], method, args };
-    (head, Value { body: &body[at..], refs: &state.refs[count + 1..] })
+    let method = vatkeep_guest::text(take_bytes(&mut body)).expect("a method's name is text");
+    let (count, mut refs) = (take_number(&mut body), state.refs);
+    let args = Value { body: take_bytes(&mut body), refs: take(&mut refs, count) };
+    let head = Head { class: u32::from_le_bytes([a, b, c, d]), target: take(&mut refs, 1)[0], method, args };
+    (head, Value { body, refs })
 }
 
 #[inline(always)]
-fn with_room<T: Copy>(items: &[T], more: usize) -> Vec<T> {
-    let mut copy = Vec::with_capacity(items.len() + more);
-    copy.extend_from_slice(items);
-    copy
-}
-
-#[inline]
-fn put_number(body: &mut Vec<u8>, mut number: usize) {
-    while number >= 0x80 {
-        body.push(number as u8 | 0x80);
-        number >>= 7;
+fn put_number(body: &mut Buffer<'_, u8>, number: usize) {
+    #[inline(never)]
+    fn put_low_digits(body: &mut Buffer<'_, u8>, mut number: usize) -> usize {
+        while number >= 0x80 {
+            body.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        number
     }
-    body.push(number as u8);
+    let last = if number < 0x80 { number } else { put_low_digits(body, number) };
+    body.push(last as u8);
 }
 
-fn take_number(body: &[u8], at: &mut usize) -> usize {
-    let (mut number, mut shift) = (0, 0);
+#[inline(always)]
+fn take_number(body: &mut &[u8]) -> usize {
+    let (mut number, mut shift) = (0, 0_u32);
     loop {
-        let byte = body[*at];
-        *at += 1;
-        number |= usize::from(byte & 0x7f) << shift;
+        let byte = take(body, 1)[0];
+        number |= usize::from(byte & 0x7f).wrapping_shl(shift);
         if byte < 0x80 {
             return number;
         }
-        shift += 7;
+        shift = shift.wrapping_add(7);
     }
 }
 
-fn put_bytes(body: &mut Vec<u8>, bytes: &[u8]) {
+#[inline(always)]
+fn put_bytes(body: &mut Buffer<'_, u8>, bytes: &[u8]) {
     put_number(body, bytes.len());
-    body.extend_from_slice(bytes);
+    body.extend(bytes);
 }
 
-fn take_bytes<'a>(body: &'a [u8], at: &mut usize) -> &'a [u8] {
-    let len = take_number(body, at);
-    *at += len;
-    &body[*at - len..*at]
+#[inline(always)]
+fn take_bytes<'a>(body: &mut &'a [u8]) -> &'a [u8] {
+    let len = take_number(body);
+    take(body, len)
+}
+
+#[inline(always)]
+fn take<'a, T>(items: &mut &'a [T], count: usize) -> &'a [T] {
+    items.split_off(..count).expect("a saved call is whole")
 }
 
 #[inline(always)]
 pub(crate) fn with<R>(act: impl FnOnce(&mut History) -> R) -> R {
-    crank::with(|crank| act(&mut crank.history.borrow_mut()))
+    crank::with(
+        #[inline(always)]
+        |crank| act(&mut crank.history.borrow_mut()),
+    )
 }
 
 pub(crate) fn is_replaying() -> bool {
@@ -255,7 +305,7 @@ pub(crate) fn is_replaying() -> bool {
 }
 
 /// Adds what the method asks for to its trail. A plain method has none, and the inside of a step is not replayed.
-#[inline]
+#[inline(always)]
 pub(crate) fn trace(add: impl FnOnce(&mut Trail)) {
     crank::with(|crank| {
         if crank.recording.get() {
@@ -287,15 +337,16 @@ fn begin(kind: u8) -> Begin {
 
 #[inline(always)]
 fn end(kind: u8, value: Value<'_>) {
-    crank::with(|crank| {
-        crank.history.borrow_mut().record(kind, value);
-        crank.recording.set(true);
-    });
+    with(
+        #[inline(always)]
+        |history| history.record(kind, value),
+    );
+    crank::with(|crank| crank.recording.set(true));
 }
 
 #[inline(never)]
-fn end_with_value(value: ValueBuf) {
-    end(VALUE, value.as_value());
+fn end_with_value(body: &[u8], refs: &[Handle]) {
+    end(VALUE, Value { body, refs });
 }
 
 /// A step with no result.
@@ -305,31 +356,29 @@ pub(crate) fn unit_step(act: impl FnOnce()) {
         act();
     }
     if matches!(begun, Begin::Record) {
-        end(UNIT, Value { body: &[], refs: &[] });
+        end(UNIT, NOTHING);
     }
 }
 
 /// A step that makes a reference.
-pub(crate) fn reference_step(act: &mut dyn FnMut() -> Handle) -> Handle {
-    match begin(REFERENCE) {
-        Begin::Direct => act(),
-        Begin::Replay => with(|history| {
-            let at = history.take_refs(1).start;
-            history.steps.refs[at]
-        }),
-        Begin::Record => {
-            let handle = act();
-            end(REFERENCE, Value { body: &[], refs: &[handle] });
-            handle
-        }
+#[inline(always)]
+pub(crate) fn reference_step(act: impl FnOnce() -> Handle) -> Handle {
+    let begun = begin(REFERENCE);
+    if matches!(begun, Begin::Replay) {
+        return with(|history| history.take_refs(1)[0]);
     }
+    let handle = act();
+    if matches!(begun, Begin::Record) {
+        end(REFERENCE, Value { body: &[], refs: &[handle] });
+    }
+    handle
 }
 
 /// A step whose result is a small number.
 pub(crate) fn number_step(act: impl FnOnce() -> usize) -> usize {
     let begun = begin(NUMBER);
     if matches!(begun, Begin::Replay) {
-        return with(|history| take_number(&history.steps.body, &mut history.body_at));
+        return with(|history| take_number(&mut history.ahead.body));
     }
     let number = act();
     if matches!(begun, Begin::Record) {
@@ -343,11 +392,13 @@ pub(crate) fn number_step(act: impl FnOnce() -> usize) -> usize {
 pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
     let begun = begin(VALUE);
     if matches!(begun, Begin::Replay) {
-        return with(|history| cbor::decode(history.take_value())).unwrap_or_else(|error| unreadable(&error));
+        return with(|history| {
+            cbor::decode_or(history.take_value(), |result| result, |error| unreadable(&error))
+        });
     }
     let result = act();
     if matches!(begun, Begin::Record) {
-        end_with_value(cbor::encode_exactly(&result));
+        cbor::with_encoded(Form::Exact, &result, |value| end_with_value(value.body, value.refs));
     }
     result
 }
@@ -355,4 +406,55 @@ pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
 #[cold]
 fn unreadable(error: &cbor::Error) -> ! {
     panic!("a step's saved result cannot be read back: {error}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEAD: Head<'_> =
+        Head { class: 7, target: Handle(0), method: "m", args: Value { body: &[0x80], refs: &[Handle(1)] } };
+
+    /// `state` must outlast the result.
+    fn resumed(state: &ValueBuf) -> History {
+        let (mut history, (head, rest)) = (History::EMPTY, open(state.as_value()));
+        // SAFETY: the caller keeps `state`.
+        unsafe { history.resume(rest, false) };
+        history.begin(&head);
+        history
+    }
+
+    #[test]
+    fn a_saved_call_has_the_documented_bytes() {
+        let mut history = History::EMPTY;
+        history.begin(&HEAD);
+        history.record(UNIT, NOTHING);
+        history.record(REFERENCE, Value { body: &[], refs: &[Handle(2)] });
+        history.record_number(300);
+        history.record(VALUE, Value { body: &[9], refs: &[Handle(3)] });
+        let state = history.save(&HEAD);
+        let head_and_trail = [1, 7, 0, 0, 0, 1, b'm', 1, 1, 0x80, 0, 0, 0, 0, 0];
+        assert_eq!(state.body, [&head_and_trail[..], &[0, 1, 2, 0xac, 2, 3, 1, 1, 9]].concat());
+        assert_eq!(state.refs, [1, 0, 2, 3].map(Handle));
+    }
+
+    #[test]
+    fn steps_of_any_size_from_every_earlier_crank_are_replayed_in_order() {
+        let sizes = [(0, 0), (127, 127), (128, 0), (1, 128), (20_000, 3), (5, 1)];
+        let values = sizes
+            .map(|(bytes, refs)| ValueBuf { body: vec![0xee; bytes], refs: (0..refs).map(Handle).collect() });
+        let mut first = History::EMPTY;
+        first.begin(&HEAD);
+        let mut state = first.save(&HEAD);
+        for (crank, new) in values.iter().enumerate() {
+            let mut history = resumed(&state);
+            for earlier in &values[..crank] {
+                assert!(history.replays(VALUE));
+                assert_eq!(history.take_value(), earlier.as_value());
+            }
+            assert_eq!(history.reach_wait(), Some(false));
+            history.record(VALUE, new.as_value());
+            state = history.save(&HEAD);
+        }
+    }
 }

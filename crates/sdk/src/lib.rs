@@ -35,12 +35,14 @@
 //! Everything here acts on the running crank, and panics outside one. `vatkeep-testkit` runs vats in tests.
 
 mod args;
+mod buffer;
 pub mod cbor;
 mod clock;
 mod crank;
 mod error;
 mod history;
 mod key;
+mod lending;
 mod map;
 mod names;
 mod promise;

@@ -59,8 +59,9 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     }
 
     fn set(&mut self, key: &KeyBuf, value: &V) {
-        let record = stored::store(value, seen_by_old_code(self.id(), key).as_ref().map(ValueBuf::as_value));
-        crank::host(|host| host.map_set(self.id(), key.as_key(), Some(record.as_value())));
+        stored::store(value, seen_by_old_code(self.id(), key).as_ref().map(ValueBuf::as_value), |record| {
+            crank::host(|host| host.map_set(self.id(), key.as_key(), Some(record)));
+        });
     }
 
     pub fn contains<Q: KeyPart + ?Sized>(&self, key: &Q) -> bool

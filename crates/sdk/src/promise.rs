@@ -66,7 +66,7 @@ impl<T: DeserializeOwned> Promise<T> {
             Ok(match host.outcome(self.0)?.expect(history::DIVERGED) {
                 Settled::Fulfilled(value) => {
                     history::trace(|trail| trail.meet(value.refs));
-                    cbor::decode(value).map_err(Error::bad_result)
+                    cbor::decode_or(value, Ok, |error| Err(Error::bad_result(error)))
                 }
                 Settled::Rejected(rejection) => Err(rejection.into()),
             })

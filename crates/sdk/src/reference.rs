@@ -7,7 +7,11 @@ use std::{marker::PhantomData, panic::Location};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use vatkeep_abi::{Handle, Value};
 
-use crate::{Arguments, Data, Error, Object, Promise, Result, cbor, crank, history, stored};
+use crate::{
+    Arguments, Data, Error, Object, Promise, Result,
+    cbor::{self, Form},
+    crank, history, lending, stored,
+};
 
 /// The type of an object or value that this vat knows nothing about. It reads as any value, and writes as `null`.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize)]
@@ -23,6 +27,7 @@ impl<'de> Deserialize<'de> for Any {
 macro_rules! handle_type {
     ($(#[$attribute:meta])* $name:ident $(, $check:path, $otherwise:literal)?) => {
         $(#[$attribute])*
+        #[repr(transparent)]
         pub struct $name<T = crate::Any>(vatkeep_abi::Handle, std::marker::PhantomData<fn() -> T>);
 
         impl<T> $name<T> {
@@ -64,12 +69,14 @@ macro_rules! handle_type {
         }
 
         impl<T> serde::Serialize for $name<T> {
+            #[inline(always)]
             fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
                 crate::cbor::write_reference(self.0, to)
             }
         }
 
         impl<'de, T> serde::Deserialize<'de> for $name<T> {
+            #[inline(always)]
             fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
                 let handle = crate::cbor::read_reference(from)?;
                 $(if !$check(handle) {
@@ -121,10 +128,11 @@ impl<T: Object> Ref<T> {
     pub fn new(state: T) -> Self {
         let listed = crank::host(|_| Ok(crate::vat::find(T::CLASS).is_some()));
         assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
-        history::trace(|trail| _ = trail.number(T::CLASS.into()).value(cbor::encode(&state).as_value()));
-        Self::from_handle(history::reference_step(&mut || {
-            let record = stored::store(&state, None);
-            crank::host(|host| host.create(T::CLASS, record.as_value()))
+        history::trace(|trail| {
+            cbor::with_encoded(Form::Plain, &state, |state| _ = trail.number(T::CLASS.into()).value(state));
+        });
+        Self::from_handle(history::reference_step(|| {
+            stored::store(&state, None, |record| crank::host(|host| host.create(T::CLASS, record)))
         }))
     }
 
@@ -139,9 +147,7 @@ impl<T: Object> Ref<T> {
     pub fn read<R: Data>(self, look: impl Fn(&T) -> R + Sync) -> R {
         let at = Location::caller();
         trace_use(self.0, place(at));
-        history::value_step(|| {
-            stored::read(self.0, stored::fetch(self.0, T::CLASS, T::NAME, at).as_value(), look)
-        })
+        history::value_step(|| stored::fetch::<T, R>(self.0, at, |record| stored::read(self.0, record, look)))
     }
 
     /// Changes an object of this vat. In an `async` method, the result is saved and `change` is skipped on replay;
@@ -158,7 +164,7 @@ impl<T: Object> Ref<T> {
         let at = Location::caller();
         trace_use(self.0, place(at));
         history::value_step(|| {
-            stored::update(self.0, stored::fetch(self.0, T::CLASS, T::NAME, at).as_value(), change)
+            stored::fetch::<T, R>(self.0, at, |record| stored::update(self.0, record, change))
         })
     }
 
@@ -171,7 +177,7 @@ impl<T: Object> Ref<T> {
                     crank::host(|host| host.read(self.0).map(Value::to_buf)).as_value(),
                 );
             }
-            stored::cancel_writes(self.0);
+            lending::cancel_writes(self.0);
             crank::host(|host| host.revoke(self.0));
         });
     }
@@ -200,20 +206,24 @@ pub trait Target<T>: Copy {
     }
 }
 
+#[inline(always)]
 fn trace_send(target: Handle, method: &str, args: Value<'_>) {
     history::trace(|trail| _ = trail.handles(&[target]).bytes(method.as_bytes()).value(args));
 }
 
+#[inline(never)]
 fn send(target: Handle, method: &str, args: Value<'_>) -> Handle {
     trace_send(target, method, args);
-    history::reference_step(&mut || crank::host(|host| host.call(target, method, args)))
+    history::reference_step(|| crank::host(|host| host.call(target, method, args)))
 }
 
 impl<T> Target<T> for Ref<T> {
     type Sent<R> = Promise<R>;
 
     fn call<R>(self, method: &str, args: impl Arguments) -> Promise<R> {
-        Promise::from_handle(send(self.0, method, args.encode().as_value()))
+        Promise::from_handle(cbor::with_encoded(Form::Plain, args.as_list(), |args| {
+            send(self.0, method, args)
+        }))
     }
 
     fn __reference(self) -> Self {
@@ -249,6 +259,7 @@ impl<T> Clone for OneWay<T> {
 
 impl<T> Copy for OneWay<T> {}
 
+#[inline(never)]
 fn notify(target: Handle, label: u64, method: &str, args: Value<'_>) -> Result<()> {
     trace_send(target, method, args);
     let refusal = history::value_step(|| crank::host(|host| host.notify(target, method, args, label)));
@@ -259,7 +270,7 @@ impl<T> Target<T> for OneWay<T> {
     type Sent<R> = Result<()>;
 
     fn call<R>(self, method: &str, args: impl Arguments) -> Result<()> {
-        notify(self.target, self.label, method, args.encode().as_value())
+        cbor::with_encoded(Form::Plain, args.as_list(), |args| notify(self.target, self.label, method, args))
     }
 
     fn __reference(self) -> Ref<T> {

@@ -1,8 +1,8 @@
-//! Records in the store, and lending an object's record to code.
+//! Records in the store, and opening an object's record for code.
 //!
 //! A record of version 1 is plain CBOR; a later one starts with a tag that gives its version. Older records are
-//! migrated as they are read. A newer one is never read, so old code cannot misunderstand it. An object is lent for
-//! writing to one borrower at a time, and written back only if it changed.
+//! migrated as they are read. A newer one is never read, so old code cannot misunderstand it. An object is written
+//! back only if it changed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,11 +14,13 @@ use vatkeep_abi::{Handle, Value, ValueBuf};
 
 use crate::{
     Bytes, Time,
+    buffer::{Draft, Room},
     cbor::{
-        self, Decoder,
+        self, Decoder, Encoder, Form,
         merge::{self, Original},
     },
     crank,
+    lending::lend,
     names::Names,
 };
 
@@ -48,7 +50,7 @@ pub trait Stored: Data {
         if version != Self::VERSION {
             return Self::migrate(version, record);
         }
-        cbor::decode(record).unwrap_or_else(|error| unreadable(std::any::type_name::<Self>(), &error))
+        cbor::decode_or(record, |state| state, |error| unreadable(std::any::type_name::<Self>(), &error))
     }
 }
 
@@ -129,22 +131,38 @@ fn original<T: Stored>(record: Value<'_>) -> Option<Original> {
     }
     (version == T::VERSION).then(|| {
         let (state, skipped) = decode::<T>(record);
-        Original { whole: record.to_buf(), skipped, known: cbor::encode_exactly(&state) }
+        Original { whole: record.to_buf(), skipped, known: cbor::encode_as(Form::Exact, &state) }
     })
 }
 
-/// Old code must give the record that this one `replaces`, if there is one.
-pub(crate) fn store<T: Stored>(state: &T, replaces: Option<Value<'_>>) -> ValueBuf {
-    let mut record = cbor::encode_exactly(state);
-    if is_old_code() {
-        record = keep_new_fields(record, replaces.and_then(original::<T>));
-        // A field that was kept may be one that this code knows by an alias, and has now written twice.
-        decode::<T>(record.as_value());
-    }
+/// Gives `state`'s record to `keep`. Old code must give the record that this one `replaces`, if there is one.
+#[inline(always)]
+pub(crate) fn store<T: Stored, R>(
+    state: &T,
+    replaces: Option<Value<'_>>,
+    keep: impl FnOnce(Value<'_>) -> R,
+) -> R {
+    let mut room = Room::new();
+    let mut encoder = Encoder::within(&mut room, Form::Exact);
     if T::VERSION > 1 {
-        record.body = [&VERSION_TAG[..], &[T::VERSION], &record.body].concat();
+        encoder.raw(&VERSION_TAG);
+        encoder.raw(&[T::VERSION]);
     }
-    record
+    if is_old_code() {
+        write_as_old_code(&mut encoder, state, replaces);
+    } else {
+        encoder.write(state);
+    }
+    keep(encoder.as_value())
+}
+
+#[cold]
+#[inline(never)]
+fn write_as_old_code<T: Stored>(encoder: &mut Encoder<'_>, state: &T, replaces: Option<Value<'_>>) {
+    let record = keep_new_fields(cbor::encode_as(Form::Exact, state), replaces.and_then(original::<T>));
+    // A field that was kept may be one that this code knows by an alias, and has now written twice.
+    decode::<T>(record.as_value());
+    encoder.end_with(record.as_value());
 }
 
 #[cold]
@@ -172,62 +190,59 @@ pub(crate) fn is_own(object: Handle, class: u32) -> bool {
     crank::host(|host| host.class_of(object)) == Some(class)
 }
 
-pub(crate) fn fetch(object: Handle, class: u32, name: &str, at: &Location<'_>) -> ValueBuf {
-    assert!(is_own(object, class), "the reference at {at} is not an unrevoked `{name}` of this vat");
-    crank::host(|host| host.read(object).map(Value::to_buf))
-}
-
-fn lend(object: Handle, writing: bool) {
-    crank::with(|crank| {
-        let mut lent = crank.lent.borrow_mut();
-        let clash = lent.iter().any(|&(other, written)| other == object && (writing || written));
-        assert!(!clash, "this object is already in use further up the stack; use `self` instead");
-        if lent.capacity() == 0 {
-            *lent = Vec::with_capacity(4);
+/// Gives `look` a copy of the object's record, so that it can use the host.
+#[inline(always)]
+pub(crate) fn fetch<T: Object, R>(object: Handle, at: &Location<'_>, look: impl FnOnce(Value<'_>) -> R) -> R {
+    #[inline(never)]
+    fn copy(object: Handle, class: u32, record: &mut Draft<'_>) -> bool {
+        let is_own = is_own(object, class);
+        if is_own {
+            crank::host(|host| host.read(object).map(|value| record.extend(value)));
         }
-        lent.push((object, writing));
-    });
+        is_own
+    }
+    #[cold]
+    #[inline(never)]
+    fn not_own(name: &str, at: &Location<'_>) -> ! {
+        panic!("the reference at {at} is not an unrevoked `{name}` of this vat")
+    }
+    let mut room = Room::new();
+    let mut record = Draft::within(&mut room);
+    if !copy(object, T::CLASS, &mut record) {
+        not_own(T::NAME, at);
+    }
+    look(record.as_value())
 }
 
-/// Returns whether the object is still to be written.
-fn take_back() -> bool {
-    crank::with(|crank| crank.lent.borrow_mut().pop()).is_some_and(|(_, writing)| writing)
-}
-
-/// An object may revoke itself in one of its methods.
-pub(crate) fn cancel_writes(object: Handle) {
-    crank::with(|crank| {
-        for (other, writing) in crank.lent.borrow_mut().iter_mut() {
-            *writing &= *other != object;
-        }
-    });
-}
-
-fn open<T: Object>(object: Handle, record: Value<'_>, writing: bool) -> T {
-    lend(object, writing);
+#[inline(always)]
+fn open<T: Object>(object: Handle, record: Value<'_>) -> T {
     let mut state = load::<T>(record);
     state.bind(object);
     state
 }
 
+#[inline(never)]
 fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
-    if take_back() {
-        let changed = store(state, Some(record));
-        if changed.as_value() != record {
-            crank::host(|host| host.write(object, changed.as_value()));
+    store(state, Some(record), |changed| {
+        if changed != record {
+            crank::host(|host| host.write(object, changed));
         }
-    }
+    });
 }
 
+#[inline(always)]
 pub(crate) fn read<T: Object, R>(object: Handle, record: Value<'_>, look: impl FnOnce(&T) -> R) -> R {
-    let result = look(&open(object, record, false));
-    take_back();
-    result
+    lend(object, false, |_| look(&open(object, record)))
 }
 
+#[inline(always)]
 pub(crate) fn update<T: Object, R>(object: Handle, record: Value<'_>, change: impl FnOnce(&mut T) -> R) -> R {
-    let mut state = open(object, record, true);
-    let result = change(&mut state);
-    close(object, record, &state);
-    result
+    lend(object, true, |loan| {
+        let mut state = open(object, record);
+        let result = change(&mut state);
+        if loan.end() {
+            close(object, record, &state);
+        }
+        result
+    })
 }

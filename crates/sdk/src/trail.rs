@@ -14,6 +14,11 @@
 use serde::Serialize;
 use vatkeep_abi::{Handle, Value};
 
+use crate::{
+    cbor::{self, Form},
+    history,
+};
+
 /// A variable that a step's closure captures. It goes into the trail if it is data; method lookup chooses.
 pub struct Capture<'a, T: ?Sized>(pub &'a T);
 
@@ -25,43 +30,54 @@ impl<T: ?Sized> TraceCapture for Capture<'_, T> {}
 
 impl<T: Serialize + ?Sized> TraceCapture for &Capture<'_, T> {
     fn trace(&self) {
-        crate::history::trace(|trail| _ = trail.value(crate::cbor::encode_exactly(self.0).as_value()));
+        history::trace(|trail| cbor::with_encoded(Form::Exact, self.0, |value| _ = trail.value(value)));
     }
 }
+
+/// Most cranks have no more handles than this.
+const FIRST_HANDLES: usize = 16;
 
 pub(crate) struct Trail {
     digest: u64,
     /// By handle. 0 for one that has not come to the call.
-    places: Vec<u32>,
+    first_places: [u32; FIRST_HANDLES],
+    later_places: Vec<u32>,
     met: u32,
 }
 
 impl Trail {
-    pub const EMPTY: Self = Self { digest: 0, places: Vec::new(), met: 0 };
+    pub const EMPTY: Self = Self { digest: 0, first_places: [0; _], later_places: Vec::new(), met: 0 };
 
-    /// Starts again, with room for the references of most calls.
+    #[inline(always)]
     pub fn clear(&mut self) {
-        *self = Self { digest: 0, places: Vec::from([0; 16]), met: 0 };
+        if self.met != 0 {
+            *self = Self::EMPTY;
+        }
     }
 
     /// These references have come to the call.
+    #[inline(always)]
     pub fn meet(&mut self, handles: &[Handle]) {
-        for handle in handles {
-            let index = handle.0 as usize;
-            if index >= self.places.len() {
-                self.grow(index);
-            }
+        for &handle in handles {
             self.met = self.met.wrapping_add(1);
-            if self.places[index] == 0 {
-                self.places[index] = self.met;
+            match self.first_places.get_mut(handle.0 as usize) {
+                Some(place @ 0) => *place = self.met,
+                Some(_) => {}
+                None => self.meet_later(handle),
             }
         }
     }
 
     #[cold]
     #[inline(never)]
-    fn grow(&mut self, index: usize) {
-        self.places.resize(index + 16, 0);
+    fn meet_later(&mut self, handle: Handle) {
+        let index = handle.0 as usize;
+        if index >= self.later_places.len() {
+            self.later_places.resize(index + FIRST_HANDLES, 0);
+        }
+        if self.later_places[index] == 0 {
+            self.later_places[index] = self.met;
+        }
     }
 
     #[inline]
@@ -71,6 +87,7 @@ impl Trail {
         self
     }
 
+    #[inline(never)]
     pub fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
         let (words, rest) = bytes.as_chunks();
         for word in words {
@@ -83,18 +100,42 @@ impl Trail {
         self.number(last).number(bytes.len() as u64)
     }
 
+    #[inline(always)]
     pub fn handles(&mut self, handles: &[Handle]) -> &mut Self {
         for handle in handles {
-            self.number(self.places.get(handle.0 as usize).map_or(0, |&place| place.into()));
+            let index = handle.0 as usize;
+            let place = self.first_places.get(index).or_else(|| self.later_places.get(index));
+            self.number(place.map_or(0, |&place| place.into()));
         }
         self
     }
 
+    #[inline(always)]
     pub fn value(&mut self, value: Value<'_>) -> &mut Self {
         self.bytes(value.body).handles(value.refs)
     }
 
     pub fn digest(&self) -> u32 {
         (self.digest >> 32) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reference_counts_by_when_it_first_came_whatever_its_number() {
+        let mut trail = Trail::EMPTY;
+        let mut digest = |met: [u32; 3], used: u32| {
+            trail.clear();
+            trail.meet(&met.map(Handle));
+            trail.handles(&[Handle(used)]).digest()
+        };
+        let [first, second, unmet] = [0, 1, 2].map(|used| digest([0, 1, 0], used));
+        assert!(first != second && second != unmet);
+        for [a, b, other] in [[15, 16, 17], [16, 15, 0], [900, 40, 16], [3, 5000, 900]] {
+            assert_eq!([a, b, other].map(|used| digest([a, b, a], used)), [first, second, unmet]);
+        }
     }
 }

@@ -190,7 +190,7 @@ pub fn tail<T: Object, R>(
     method: &'static str,
     args: impl Arguments,
 ) -> std::future::Pending<R> {
-    stop_for_tail(this.handle(), T::CLASS, method, args.write(cbor::Encoder::exact()));
+    stop_for_tail(this.handle(), T::CLASS, method, cbor::encode_as(cbor::Form::Exact, args.as_list()));
     std::future::pending()
 }
 
@@ -253,7 +253,8 @@ pub fn run<V: Vat>(classes: &'static [Class], delivery: Delivery<'_>, host: &mut
             }
             Delivery::Resume { state, timed_out, .. } => {
                 let (head, rest) = history::open(state);
-                history::with(|history| history.resume(rest, timed_out));
+                // SAFETY: the delivery outlasts `enter`, and the history does not.
+                history::with(|history| unsafe { history.resume(rest, timed_out) });
                 Call { head, record: None }
             }
             _ => return hook::<V>(delivery).map_or_else(Error::into_end, End::Return),

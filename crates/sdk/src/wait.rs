@@ -4,6 +4,7 @@ use std::{
     fmt,
     future::{Future, IntoFuture},
     pin::Pin,
+    slice,
     task::{Context, Poll},
     time::Duration,
 };
@@ -22,7 +23,7 @@ pub trait Wait {
     #[doc(hidden)]
     const UNTIL: Until;
     #[doc(hidden)]
-    fn handles(&self) -> Vec<Handle>;
+    fn handles(&self) -> impl AsRef<[Handle]>;
     /// `decider` is the place of the one promise that ended the wait, if it did not take them all.
     #[doc(hidden)]
     fn output(&self, decider: Option<usize>) -> Self::Output;
@@ -70,8 +71,16 @@ fn verdict(promises: &[Handle], until: Until) -> Option<usize> {
     all.then_some(ALL_SETTLED)
 }
 
-/// `Until::First` of no promises is a sleep.
-fn poll_wait(promises: Vec<Handle>, until: Until, deadline: Deadline) -> Poll<usize> {
+/// Passed by address, since only four words of arguments go in registers.
+struct Asked<'a> {
+    /// `Until::First` of none is a sleep.
+    promises: &'a [Handle],
+    until: Until,
+    deadline: Deadline,
+}
+
+#[inline(never)]
+fn poll_wait(&Asked { promises, until, deadline }: &Asked<'_>) -> Poll<usize> {
     assert!(crank::with(|crank| crank.recording.get()), "only an `async` method can await");
     let (replayed, timed_out) = history::with(|history| {
         history.count_await();
@@ -80,7 +89,7 @@ fn poll_wait(promises: Vec<Handle>, until: Until, deadline: Deadline) -> Poll<us
             Deadline::At(time) => time.0,
             Deadline::After(span) => (Time(0) + span).0,
         };
-        history.trail.number(until as u64).number(limit).handles(&promises);
+        history.trail.number(until as u64).number(limit).handles(promises);
         let timed_out = history.reach_wait();
         (history.replay_number(), timed_out)
     });
@@ -91,7 +100,7 @@ fn poll_wait(promises: Vec<Handle>, until: Until, deadline: Deadline) -> Poll<us
         Some(true) => Some(TIMED_OUT),
         Some(false) if promises.is_empty() => Some(TIMED_OUT),
         Some(false) if until == Until::All => Some(ALL_SETTLED),
-        _ => verdict(&promises, until),
+        _ => verdict(promises, until),
     };
     if let Some(verdict) = ended {
         history::with(|history| history.record_number(verdict));
@@ -102,14 +111,17 @@ fn poll_wait(promises: Vec<Handle>, until: Until, deadline: Deadline) -> Poll<us
         Deadline::At(time) => Some(time.into()),
         Deadline::After(span) => Some((clock::unrecorded_now() + span).into()),
     };
-    history::with(|history| history.stop(Stop::Wait { promises, until, deadline }));
+    history::with(|history| history.stop(Stop::Wait { promises: promises.to_vec(), until, deadline }));
     Poll::Pending
 }
 
+#[inline(always)]
 fn poll<W: Wait>(wait: &W, deadline: Deadline) -> Poll<Result<W::Output, Elapsed>> {
-    poll_wait(wait.handles(), W::UNTIL, deadline).map(|verdict| match verdict {
-        TIMED_OUT => Err(Elapsed),
-        _ => Ok(wait.output(verdict.checked_sub(FIRST_DECIDER))),
+    poll_wait(&Asked { promises: wait.handles().as_ref(), until: W::UNTIL, deadline }).map(|verdict| {
+        match verdict {
+            TIMED_OUT => Err(Elapsed),
+            _ => Ok(wait.output(verdict.checked_sub(FIRST_DECIDER))),
+        }
     })
 }
 
@@ -119,6 +131,7 @@ pub struct Waiting<W>(W);
 impl<W: Wait> Future for Waiting<W> {
     type Output = W::Output;
 
+    #[inline(always)]
     fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<W::Output> {
         poll(&self.0, Deadline::Never).map(|output| output.expect("a wait with no deadline cannot time out"))
     }
@@ -144,15 +157,17 @@ pub fn sleep_until(time: Time) -> impl Future<Output = ()> {
 }
 
 fn sleep_for(deadline: Deadline) -> impl Future<Output = ()> {
-    std::future::poll_fn(move |_| poll_wait(Vec::new(), Until::First, deadline).map(drop))
+    std::future::poll_fn(move |_| {
+        poll_wait(&Asked { promises: &[], until: Until::First, deadline }).map(drop)
+    })
 }
 
 impl<T: DeserializeOwned> Wait for Promise<T> {
     type Output = Result<T>;
     const UNTIL: Until = Until::All;
 
-    fn handles(&self) -> Vec<Handle> {
-        vec![self.handle()]
+    fn handles(&self) -> impl AsRef<[Handle]> {
+        [self.handle()]
     }
 
     fn output(&self, _: Option<usize>) -> Result<T> {
@@ -160,8 +175,9 @@ impl<T: DeserializeOwned> Wait for Promise<T> {
     }
 }
 
-fn handles<T>(promises: &[Promise<T>]) -> Vec<Handle> {
-    promises.iter().map(Promise::handle).collect()
+fn handles<T>(promises: &[Promise<T>]) -> &[Handle] {
+    // SAFETY: a promise is a transparent handle.
+    unsafe { slice::from_raw_parts(promises.as_ptr().cast(), promises.len()) }
 }
 
 pub struct Join<A, B>(Promise<A>, Promise<B>);
@@ -175,8 +191,8 @@ impl<A: DeserializeOwned, B: DeserializeOwned> Wait for Join<A, B> {
     type Output = (Result<A>, Result<B>);
     const UNTIL: Until = Until::All;
 
-    fn handles(&self) -> Vec<Handle> {
-        vec![self.0.handle(), self.1.handle()]
+    fn handles(&self) -> impl AsRef<[Handle]> {
+        [self.0.handle(), self.1.handle()]
     }
 
     fn output(&self, _: Option<usize>) -> Self::Output {
@@ -195,7 +211,7 @@ impl<T: DeserializeOwned> Wait for JoinAll<'_, T> {
     type Output = Vec<Result<T>>;
     const UNTIL: Until = Until::All;
 
-    fn handles(&self) -> Vec<Handle> {
+    fn handles(&self) -> impl AsRef<[Handle]> {
         handles(self.0)
     }
 
@@ -215,7 +231,7 @@ impl<T: DeserializeOwned> Wait for TryJoinAll<'_, T> {
     type Output = Result<Vec<T>, (usize, crate::Error)>;
     const UNTIL: Until = Until::AllOrRejection;
 
-    fn handles(&self) -> Vec<Handle> {
+    fn handles(&self) -> impl AsRef<[Handle]> {
         handles(self.0)
     }
 
@@ -239,7 +255,7 @@ impl<T: DeserializeOwned> Wait for First<'_, T> {
     type Output = (usize, Result<T>);
     const UNTIL: Until = Until::First;
 
-    fn handles(&self) -> Vec<Handle> {
+    fn handles(&self) -> impl AsRef<[Handle]> {
         handles(self.0)
     }
 

@@ -2,6 +2,7 @@
 
 mod cache;
 mod limits;
+mod replies;
 mod reset;
 mod rewriting;
 mod support;

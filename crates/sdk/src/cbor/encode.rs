@@ -1,16 +1,23 @@
 //! Writes CBOR in its shortest form, so equal values have equal bytes.
 
-use std::{mem::MaybeUninit, slice};
+use std::mem::MaybeUninit;
 
 use serde::{Serialize, ser};
 use vatkeep_abi::ValueBuf;
 
 use super::*;
+use crate::buffer::{Buffer, Draft, Room};
 
-pub struct Encoder {
-    body: Vec<u8>,
-    refs: Vec<Handle>,
-    exact: bool,
+pub(crate) struct Encoder<'room> {
+    to: Draft<'room>,
+    form: Form,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Form {
+    Plain,
+    /// For what never leaves the vat. It keeps `Some(())` and `Some(None)` apart from `None`, as JSON cannot.
+    Exact,
 }
 
 /// Writes a head that is followed by a number of 24 or more, and returns its length.
@@ -29,65 +36,59 @@ fn long_head(room: &mut [MaybeUninit<u8>; 9], major: u8, number: u64) -> usize {
     }
 }
 
-impl Encoder {
+impl<'room> Encoder<'room> {
+    /// For a value that is to be kept.
     #[inline(always)]
-    pub(crate) fn new() -> Self {
-        Self { body: Vec::with_capacity(256), refs: Vec::new(), exact: false }
+    pub(crate) fn new(form: Form) -> Self {
+        Self { to: Draft { body: Buffer::with_capacity(Room::BYTES), refs: Buffer::EMPTY }, form }
     }
 
     #[inline(always)]
-    pub(crate) fn exact() -> Self {
-        Self { exact: true, ..Self::new() }
+    pub(crate) fn within(room: &'room mut Room, form: Form) -> Self {
+        Self { to: Draft::within(room), form }
     }
 
-    #[inline(always)]
-    pub fn finish<T: Serialize + ?Sized>(mut self, value: &T) -> ValueBuf {
+    /// Panics if the value's own `Serialize` fails.
+    #[inline]
+    pub(crate) fn write<T: Serialize + ?Sized>(&mut self, value: &T) {
         #[cold]
         fn unwritable(error: Error) -> ! {
             panic!("a value cannot be written: {error}")
         }
-        value.serialize(&mut self).unwrap_or_else(|error| unwritable(error));
-        self.into_value()
+        value.serialize(self).unwrap_or_else(|error| unwritable(error));
     }
 
     #[inline(always)]
-    pub(super) fn into_value(self) -> ValueBuf {
-        ValueBuf { body: self.body, refs: self.refs }
+    pub(crate) fn as_value(&self) -> Value<'_> {
+        self.to.as_value()
     }
 
     #[inline(always)]
-    pub(super) fn raw(&mut self, bytes: &[u8]) {
-        self.append(bytes.len(), |room| room.write_copy_of_slice(bytes).len());
+    pub(crate) fn into_value(self) -> ValueBuf {
+        self.to.into_value()
     }
 
-    /// `write` is lent `most` bytes, and returns how many of them it has written.
     #[inline(always)]
-    fn append(&mut self, most: usize, write: impl FnOnce(&mut [MaybeUninit<u8>]) -> usize) {
-        #[cold]
-        #[inline(never)]
-        fn grow(body: &mut Vec<u8>, more: usize) {
-            body.reserve(more);
-        }
-        let len = self.body.len();
-        if self.body.spare_capacity_mut().len() < most {
-            grow(&mut self.body, most);
-        }
-        // SAFETY: there is that much room, and each caller writes what it says that it has.
-        unsafe {
-            let written = write(slice::from_raw_parts_mut(self.body.as_mut_ptr().add(len).cast(), most));
-            self.body.set_len(len.unchecked_add(written));
-        }
+    pub(crate) fn raw(&mut self, bytes: &[u8]) {
+        self.to.body.extend(bytes);
+    }
+
+    /// Adds a value that is already encoded. Nothing before it may have had references.
+    pub(crate) fn end_with(&mut self, value: Value<'_>) {
+        self.to.extend(value);
     }
 
     #[inline(always)]
     pub(super) fn head(&mut self, major: u8, number: u64) {
-        self.append(9, |room| {
+        let write = |room: &mut [MaybeUninit<u8>]| {
             if number >= 24 {
                 return long_head(room.try_into().expect("that is its length"), major, number);
             }
             room[0].write(major | number as u8);
             1
-        });
+        };
+        // SAFETY: it returns how many it wrote.
+        unsafe { self.to.body.append(9, write) };
     }
 
     #[inline(never)]
@@ -102,34 +103,33 @@ impl Encoder {
         if name.len() >= 24 {
             return self.string(TEXT, name.as_bytes());
         }
-        self.append(1 + name.len(), |room| {
+        let write = |room: &mut [MaybeUninit<u8>]| {
             room[0].write(TEXT | name.len() as u8);
             1 + room[1..].write_copy_of_slice(name.as_bytes()).len()
-        });
+        };
+        // SAFETY: it returns how many it wrote.
+        unsafe { self.to.body.append(1 + name.len(), write) };
     }
 
     /// Adds a reference to the table, and writes its place there.
     #[inline(never)]
     pub(super) fn place(&mut self, handle: Handle) {
-        if self.refs.capacity() == 0 {
-            self.refs = Vec::with_capacity(8);
-        }
-        self.head(UNSIGNED, self.refs.len() as u64);
-        self.refs.push(handle);
+        self.head(UNSIGNED, self.to.refs.len() as u64);
+        self.to.refs.push(handle);
     }
 
     fn big(&mut self, negative: bool, magnitude: u128) {
         match u64::try_from(magnitude) {
             Ok(small) => self.head(if negative { NEGATIVE } else { UNSIGNED }, small),
             Err(_) => {
-                self.body.push(if negative { BIG_NEGATIVE } else { BIG_UNSIGNED });
+                self.to.body.push(if negative { BIG_NEGATIVE } else { BIG_UNSIGNED });
                 self.string(BYTES, &magnitude.to_be_bytes()[magnitude.leading_zeros() as usize / 8..]);
             }
         }
     }
 
     #[inline(always)]
-    fn open(&mut self, major: u8, len: Option<usize>) -> Result<Items<'_>, Error> {
+    fn open(&mut self, major: u8, len: Option<usize>) -> Result<Items<'_, 'room>, Error> {
         match len {
             Some(len) => self.head(major, len as u64),
             None => self.raw(&[major | UNSTATED_LENGTH]),
@@ -139,7 +139,10 @@ impl Encoder {
 
     #[cold]
     fn mark_some(&mut self, start: usize) {
-        self.body.insert(start, SOME);
+        let end = self.to.body.len();
+        self.to.body.push(SOME);
+        self.to.body.copy_within(start..end, start + 1);
+        self.to.body[start] = SOME;
     }
 
     #[inline(always)]
@@ -159,16 +162,16 @@ macro_rules! widen {
     )+};
 }
 
-impl<'a> Serializer for &'a mut Encoder {
+impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
     type Ok = ();
     type Error = Error;
-    type SerializeSeq = Items<'a>;
-    type SerializeTuple = Items<'a>;
-    type SerializeTupleStruct = Items<'a>;
-    type SerializeTupleVariant = Items<'a>;
-    type SerializeMap = Items<'a>;
-    type SerializeStruct = Items<'a>;
-    type SerializeStructVariant = Items<'a>;
+    type SerializeSeq = Items<'a, 'room>;
+    type SerializeTuple = Items<'a, 'room>;
+    type SerializeTupleStruct = Items<'a, 'room>;
+    type SerializeTupleVariant = Items<'a, 'room>;
+    type SerializeMap = Items<'a, 'room>;
+    type SerializeStruct = Items<'a, 'room>;
+    type SerializeStructVariant = Items<'a, 'room>;
 
     widen! {
         serialize_u8(u8) => serialize_u64;
@@ -210,7 +213,7 @@ impl<'a> Serializer for &'a mut Encoder {
     }
 
     fn serialize_f64(self, value: f64) -> Result<(), Error> {
-        self.body.push(FLOAT_64);
+        self.to.body.push(FLOAT_64);
         self.raw(&value.to_be_bytes());
         Ok(())
     }
@@ -238,9 +241,9 @@ impl<'a> Serializer for &'a mut Encoder {
 
     #[inline(always)]
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<(), Error> {
-        let start = self.body.len();
+        let start = self.to.body.len();
         value.serialize(&mut *self)?;
-        if self.exact && matches!(self.body.get(start), Some(&(NULL | SOME))) {
+        if self.form == Form::Exact && matches!(self.to.body.get(start), Some(&(NULL | SOME))) {
             self.mark_some(start);
         }
         Ok(())
@@ -289,31 +292,37 @@ impl<'a> Serializer for &'a mut Encoder {
     }
 
     #[inline(always)]
-    fn serialize_seq(self, len: Option<usize>) -> Result<Items<'a>, Error> {
+    fn serialize_seq(self, len: Option<usize>) -> Result<Items<'a, 'room>, Error> {
         self.open(LIST, len)
     }
 
     #[inline(always)]
-    fn serialize_tuple(self, len: usize) -> Result<Items<'a>, Error> {
+    fn serialize_tuple(self, len: usize) -> Result<Items<'a, 'room>, Error> {
         self.open(LIST, Some(len))
     }
 
     #[inline(always)]
-    fn serialize_tuple_struct(self, _: &str, len: usize) -> Result<Items<'a>, Error> {
+    fn serialize_tuple_struct(self, _: &str, len: usize) -> Result<Items<'a, 'room>, Error> {
         self.open(LIST, Some(len))
     }
 
     #[inline(always)]
-    fn serialize_tuple_variant(self, _: &str, _: u32, variant: &str, len: usize) -> Result<Items<'a>, Error> {
+    fn serialize_tuple_variant(
+        self,
+        _: &str,
+        _: u32,
+        variant: &str,
+        len: usize,
+    ) -> Result<Items<'a, 'room>, Error> {
         self.variant(variant).open(LIST, Some(len))
     }
 
-    fn serialize_map(self, len: Option<usize>) -> Result<Items<'a>, Error> {
+    fn serialize_map(self, len: Option<usize>) -> Result<Items<'a, 'room>, Error> {
         self.open(MAP, len)
     }
 
     #[inline(always)]
-    fn serialize_struct(self, _: &str, len: usize) -> Result<Items<'a>, Error> {
+    fn serialize_struct(self, _: &str, len: usize) -> Result<Items<'a, 'room>, Error> {
         self.open(MAP, Some(len))
     }
 
@@ -324,20 +333,20 @@ impl<'a> Serializer for &'a mut Encoder {
         _: u32,
         variant: &str,
         len: usize,
-    ) -> Result<Items<'a>, Error> {
+    ) -> Result<Items<'a, 'room>, Error> {
         self.variant(variant).open(MAP, Some(len))
     }
 }
 
 /// An open list or map.
-pub struct Items<'a> {
-    encoder: &'a mut Encoder,
+pub(crate) struct Items<'a, 'room> {
+    encoder: &'a mut Encoder<'room>,
     needs_break: bool,
 }
 
 macro_rules! items {
     ($($kind:ident: $($method:ident($($name:ident)?)),+;)+) => {$(
-        impl ser::$kind for Items<'_> {
+        impl ser::$kind for Items<'_, '_> {
             type Ok = ();
             type Error = Error;
 
@@ -350,7 +359,7 @@ macro_rules! items {
             #[inline(always)]
             fn end(self) -> Result<(), Error> {
                 if self.needs_break {
-                    self.encoder.body.push(BREAK);
+                    self.encoder.to.body.push(BREAK);
                 }
                 Ok(())
             }

@@ -197,7 +197,7 @@ fn sources<'a>(known: &[Tree<'a>], changed: &[Tree<'a>]) -> Vec<Option<usize>> {
 }
 
 struct Writer<'m> {
-    encoder: Encoder,
+    encoder: Encoder<'static>,
     moves: &'m mut Moves,
 }
 
@@ -288,7 +288,7 @@ impl Original {
             whole.align(&known) || known == changed || !whole.has_unknown(),
             "this old code cannot tell where a record's new fields belong; cancel the call"
         );
-        let mut writer = Writer { encoder: Encoder::new(), moves };
+        let mut writer = Writer { encoder: Encoder::new(Form::Plain), moves };
         writer.merge(if whole.has_unknown() { &whole } else { &known }, &known, &changed);
         writer.moves.note_removed(&whole);
         writer.encoder.into_value()

@@ -33,10 +33,12 @@ mod quick;
 use std::{cell::Cell, fmt};
 
 pub(crate) use decode::Decoder;
-pub(crate) use encode::Encoder;
+pub(crate) use encode::{Encoder, Form};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
 use vatkeep_guest::text;
+
+use crate::buffer::Room;
 
 /// The deepest nesting of lists and maps that is read.
 pub const MAX_DEPTH: u32 = 64;
@@ -67,42 +69,82 @@ const REF_PREFIX: &[u8; 6] = REF_BODY.first_chunk().unwrap();
 
 /// Panics if the value's own `Serialize` fails.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
-    Encoder::new().finish(value)
+    encode_as(Form::Plain, value)
 }
 
-/// For what never leaves the vat. It keeps `Some(())` and `Some(None)` apart from `None`, as JSON cannot.
-#[inline(never)]
-pub(crate) fn encode_exactly<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
-    Encoder::exact().finish(value)
+#[inline(always)]
+pub(crate) fn encode_as<T: Serialize + ?Sized>(form: Form, value: &T) -> ValueBuf {
+    let mut encoder = Encoder::new(form);
+    encoder.write(value);
+    encoder.into_value()
+}
+
+/// Encodes a value that is needed only for a moment, and so seldom allocates.
+#[inline(always)]
+pub(crate) fn with_encoded<T: Serialize + ?Sized, R>(
+    form: Form,
+    value: &T,
+    look: impl FnOnce(Value<'_>) -> R,
+) -> R {
+    let mut room = Room::new();
+    let mut encoder = Encoder::within(&mut room, form);
+    encoder.write(value);
+    look(encoder.as_value())
 }
 
 pub fn decode<T: de::DeserializeOwned>(value: Value<'_>) -> Result<T, Error> {
-    let mut body = value.body;
-    let decoded = take(&mut body, value.refs, 0)?;
-    if body.is_empty() { Ok(decoded) } else { Err(decode::malformed()) }
+    decode_or(value, Ok, Err)
 }
 
-/// Reads a value off the front of `body`, which is within `depth` lists or maps.
+/// Each way makes its own `R`, so that the quick way's value is built in its final place and not copied there.
 #[inline(always)]
-pub(crate) fn take<T: de::DeserializeOwned>(
+pub(crate) fn decode_or<T: de::DeserializeOwned, R>(
+    value: Value<'_>,
+    read: impl FnOnce(T) -> R,
+    unreadable: impl FnOnce(Error) -> R,
+) -> R {
+    #[cold]
+    #[inline(never)]
+    fn carefully<T: de::DeserializeOwned, R>(
+        Value { mut body, refs }: Value<'_>,
+        read: impl FnOnce(T) -> R,
+        unreadable: impl FnOnce(Error) -> R,
+    ) -> R {
+        let decoded = take_carefully(&mut body, refs, 0);
+        decoded
+            .and_then(|value| if body.is_empty() { Ok(value) } else { Err(decode::malformed()) })
+            .map_or_else(unreadable, read)
+    }
+    let mut rest = value.body;
+    match take_quickly(&mut rest, value.refs, 0) {
+        Some(decoded) if rest.is_empty() => read(decoded),
+        _ => carefully(value, read, unreadable),
+    }
+}
+
+/// Reads a value in its usual form off the front of `body`, which is within `depth` lists or maps. After `None`,
+/// `body` is of no use.
+#[inline(always)]
+pub(crate) fn take_quickly<T: de::DeserializeOwned>(
+    body: &mut &[u8],
+    refs: &[Handle],
+    depth: u32,
+) -> Option<T> {
+    reading(refs, || quick::read(body, depth))
+}
+
+/// Like [`take_quickly`], for any form.
+#[cold]
+#[inline(never)]
+pub(crate) fn take_carefully<T: de::DeserializeOwned>(
     body: &mut &[u8],
     refs: &[Handle],
     depth: u32,
 ) -> Result<T, Error> {
-    #[cold]
-    #[inline(never)]
-    fn carefully<T: de::DeserializeOwned>(body: &mut &[u8], refs: &[Handle], depth: u32) -> Result<T, Error> {
-        let mut decoder = Decoder::within(body, depth);
-        let value = decoder.read(refs);
-        *body = decoder.rest();
-        value
-    }
-    let mut rest = *body;
-    let Some(value) = reading(refs, || quick::read(&mut rest, depth)) else {
-        return carefully(body, refs, depth);
-    };
-    *body = rest;
-    Ok(value)
+    let mut decoder = Decoder::within(body, depth);
+    let value = decoder.read(refs);
+    *body = decoder.rest();
+    value
 }
 
 /// The length of the list that `body` is, if that is stated, and its items. Nothing and `null` are empty lists.

@@ -5,6 +5,8 @@
 //! this reads, that would have read the same. Serde hands over the names of a struct's fields as constants, so once
 //! all is inlined, finding a field is a comparison of one or two words.
 
+use std::marker::PhantomData;
+
 use serde::de::{DeserializeOwned, DeserializeSeed, Visitor};
 
 use super::*;
@@ -264,6 +266,27 @@ impl<'de> Deserializer<'de> for Quick<'_, 'de> {
     }
 }
 
+/// Serde's own seed for a type is seldom inlined, and then the place in the body must be kept in memory.
+struct Seed<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> DeserializeSeed<'de> for Seed<T> {
+    type Value = T;
+
+    #[inline(always)]
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<T, D::Error> {
+        T::deserialize(from)
+    }
+}
+
+macro_rules! next_element {
+    () => {
+        #[inline(always)]
+        fn next_element<T: Deserialize<'de>>(&mut self) -> Result<Option<T>, Miss> {
+            self.next_element_seed(Seed(PhantomData))
+        }
+    };
+}
+
 /// A struct's map, shown as the list of its fields. One that is not next is shown as missing.
 struct Fields<'a, 'de> {
     from: Quick<'a, 'de>,
@@ -284,10 +307,7 @@ impl<'de> de::SeqAccess<'de> for Fields<'_, 'de> {
         seed.deserialize(self.from.again()).map(Some)
     }
 
-    #[inline(always)]
-    fn next_element<T: Deserialize<'de>>(&mut self) -> Result<Option<T>, Miss> {
-        self.next_element_seed(std::marker::PhantomData)
-    }
+    next_element!();
 }
 
 struct Items<'a, 'de> {
@@ -298,7 +318,9 @@ struct Items<'a, 'de> {
 impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
     type Error = Miss;
 
-    #[inline]
+    next_element!();
+
+    #[inline(always)]
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Miss> {
         if *self.left == 0 || self.from.rest.first() == Some(&BREAK) {
             return Ok(None);
