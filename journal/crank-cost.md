@@ -87,7 +87,69 @@ The meter, the barrier and loading are in [sandbox](sandbox.md).
 Fuel is a poor guide to time. A byte swap is some twenty instructions of WebAssembly and one of the processor's, while a
 call, which is one, costs about 35 in frames and checks.
 
+That left WebAssembly at 14% of the thread in `settle`, and 20 to 30% in `pair` and a backlog's drain. No function had a
+fifth of that. Modules grew for the second decoder: the escrow to 285 KB from 269, the drill's to 661 from 506.
+
+## A second round, for the resumed call
+
+A drain of 300 peers spent 28% of the kernel's thread on resuming `Source::ask`. The aim was a third of that. It got a
+fifth.
+
+The trial above flatters a change, and where a variant happens to lie in memory moves it by 3%. So each figure *alone* is
+the median of 8 or 12 processes, with the variants in a random order. For figures *in a kernel*, one build's
+`Vm::run` changed to the next variant's sandbox and modules every 2,003 cranks, and timed each crank, the kernel's side
+of its calls included. That ran `bench backlog --calls 1500000 --peers 100 --cuts 0` and `bench settle`. Two copies of one
+variant agree within 2%. Calls that one variant saved were resumed by the others, and every answer was right.
+
+| Time, against `495d660` | `ask`, alone | `ask`, in a kernel | Swap, alone | Swap, in a kernel |
+|---|---|---|---|---|
+| `495d660` | 1.1 µs | 1.2 to 1.7 µs | 13 to 19 µs | |
+| Fewer allocations in the SDK | 0.82 | 0.84 | 0.92 | |
+| And replies written in place | 0.77 | 0.80 to 0.83 | 0.91 | 0.92 to 0.95 |
+| **And values decoded in place** | **0.78** | **0.81** | **0.88** | **0.91 to 0.94** |
+| Fuel, before and after | 8,469; 6,600 | | 108,700; 96,500 | |
+
+Alone, both cranks of a `bench pair` call take 0.89 of what they did.
+
+**Allocations.** Arguments, records, captures and step results are encoded in 256 bytes on the stack, and move to the heap
+only if they outgrow it. A replay reads its history where it was delivered. A loan of an object lives in the frame that
+made it, the first 16 places of the trail are static, and a wait borrows its promises until it has to stop.
+
+**Replies.** The sandbox counts a delivery or reply and then lays it out in the vat's memory, where it had built it in a
+vector and copied that. The module takes it on its stack. The sandbox's half is worth 2 to 3%.
+
+**Decoding.** The quick decoder and the careful one returned through one variable, so every value was built and then
+copied, by wide loads of narrow stores that the processor cannot forward. Each now makes its own result, for 2%. Three
+smaller things gave 2 to 3% together, though none could be measured alone: inlining a reference's codec, finding the heap
+at the entry point, and freeing a buffer out of line.
+
+Modules grew again, by 4 to 10%: the escrow to 300 KB, the drill's to 722.
+
+### What did not help
+
+| Change | Against the build before it |
+|---|---|
+| The meter keeps its differences in a local, and pays only at loops, calls and returns | Up to 2% alone. With no meter at all, 5 to 10%. |
+| No check of the fuel at any payment, as a bound | 1 to 3% alone |
+| The entry point marks the cards of the statics, so that no store to them has to | Nothing |
+| Branch hints that move cold calls out of line | 163 taken jumps in place of 226, and 2% alone. In a kernel nothing for `ask`, and 1 to 2% for a swap. The SDK would have had to mark its cold functions. |
+| Cards of 1 KiB, or 2 | The first gives 2 to 4% alone. Neither gives anything in a kernel. |
+| Scanning the cards with AVX2, 256 at a time, in place of `memchr` | 2% alone, for code that is tied to one processor |
+| Zeroing in pieces too short for `rep stosb` | 1% alone |
+| The short copy made a leaf, by a tail call for long ones | Nothing: Cranelift still checks the stack |
+| Room on the stack for a crank's new steps | Nothing |
+| The allocator's size class worked out at each call site | Nothing |
+| Numbers of one and two bytes read inline; long heads written without branches | Up to 6% and 3% slower alone |
+| One check for room for a field's name and its number; short digests without a loop | Within 1% |
+| No loop unrolling; `simd128`; Cranelift's inliner | 2% slower; within 1%; nothing for `ask` and 2 to 4% for a swap alone |
+| Recording nothing after a method's last `await` | 6% for `ask` in a kernel, as a bound. Not built: a macro cannot see the waits in a helper, another macro or a future polled by hand. |
+
+The wrong guess was the hints. A resumed `ask` runs through 31 KB of the module's code once, so straighter code looked
+like the cure for a cold instruction cache.
+
 ## What is left
 
-WebAssembly is now 14% of the thread in `settle`, and 20 to 30% in `pair` and a backlog's drain. No function has a fifth
-of that. Modules are larger for the second decoder: the escrow 285 KB against 269, the drill's 661 against 506.
+Single-stepped, a resumed `ask` is about 5,500 instructions in the module, down from 8,700, and 3,100 outside it, of which
+the reset is 1,000. No function has a seventh of the module's. Nearly a third of those redo the first crank, to build, encode and
+digest the payload that was sent. Skipping that would blind the check for divergence. Decoding the object's record,
+encoding it and comparing the two are another third.

@@ -58,7 +58,7 @@ without use, which an idle kernel could not do from its cranks. With both progra
 
 A pure bump allocator is the obvious fit for a heap that lasts one crank, but a loop that allocates and frees would
 run out of memory long before it ran out of fuel, and would dirty a new card on each turn. Power-of-two free lists on
-top of the bump pointer fix both for a few instructions. Its empty state is all zeros, so there is nothing to set up.
+top of the bump pointer fix both for a few instructions. Its empty state is all zeros, so setting it up takes two stores.
 
 ## A wrong guess
 
