@@ -169,8 +169,8 @@ impl Block {
     }
 
     /// The child whose range holds `key`. The first child also takes every key before its own.
-    pub fn child_for(&self, key: &[u8], guess: Option<usize>) -> usize {
-        self.search(key, guess).unwrap_or_else(|after| after.saturating_sub(1))
+    pub fn child_for(&self, key: &[u8]) -> usize {
+        self.search(key, None).unwrap_or_else(|after| after.saturating_sub(1))
     }
 
     pub fn child(&self, nth: usize) -> Pointer {

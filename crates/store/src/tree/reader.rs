@@ -59,14 +59,8 @@ pub(crate) struct View {
     fingers: Vec<Fingers>,
 }
 
-#[derive(Default)]
-struct Fingers {
-    /// The one used last comes first. A new one starts half-way down, so that random reads do not push out the rest.
-    #[expect(clippy::vec_box, reason = "they change places at most reads")]
-    leaves: Vec<Box<Finger>>,
-    /// The block above the newest, and that leaf's place in it.
-    parent: Option<(Rc<Block>, usize)>,
-}
+/// The one used last comes first. A new one starts half-way down, so that random reads do not push out the rest.
+type Fingers = Vec<Box<Finger>>;
 
 /// A leaf, and the keys that would be in it: from `low`, and before `high` if there is a later leaf.
 struct Finger {
@@ -131,17 +125,17 @@ impl View {
         let Some(root) = self.version.header.root else { return Ok(None) };
         let table = table(key);
         if table >= self.fingers.len() {
-            self.fingers.resize_with(table + 1, Fingers::default);
+            self.fingers.resize_with(table + 1, Fingers::new);
         }
         let (fingers, file) = (&mut self.fingers[table], &*self.version.file);
-        let place = match fingers.leaves.iter().position(|finger| finger.covers(key)) {
+        let place = match fingers.iter().position(|finger| finger.covers(key)) {
             Some(place) => {
-                (0..place).rev().for_each(|earlier| fingers.leaves.swap(earlier, earlier + 1));
+                (0..place).rev().for_each(|earlier| fingers.swap(earlier, earlier + 1));
                 0
             }
             None => descend(&mut self.cache, file, root, key, fingers)?,
         };
-        Ok(Some((&mut fingers.leaves[place], file)))
+        Ok(Some((&mut fingers[place], file)))
     }
 }
 
@@ -151,18 +145,9 @@ fn descend(
     file: &dyn File,
     root: Pointer,
     key: &[u8],
-    Fingers { leaves: fingers, parent }: &mut Fingers,
+    fingers: &mut Fingers,
 ) -> Result<usize> {
-    // The first and last children are bounded by keys further up.
-    let is_inside = |(block, _): &(Rc<Block>, usize)| {
-        block.count() > 2
-            && block.row(block.count() - 1).compare(key).is_gt()
-            && block.row(1).compare(key).is_le()
-    };
-    let (mut block, mut guess) = match parent.take().filter(is_inside) {
-        Some((block, nth)) => (block, Some(nth + 2)),
-        None => (cache.read(file, root)?, None),
-    };
+    let mut block = cache.read(file, root)?;
     let is_full = fingers.len() == FINGERS;
     let mut finger = fingers.pop_if(|_| is_full).unwrap_or_else(|| {
         Box::new(Finger {
@@ -178,7 +163,7 @@ fn descend(
     finger.low.clear();
     let mut behind = None;
     while block.level() > 0 {
-        let nth = block.child_for(key, guess.take());
+        let nth = block.child_for(key);
         if nth > 0 {
             block.row(nth).copy_key(&mut finger.low);
         }
@@ -188,7 +173,6 @@ fn descend(
         }
         if block.level() == 1 {
             behind = fingers.iter().position(|old| !old.is_last && compare(&old.high, &finger.low).is_eq());
-            *parent = Some((block.clone(), nth));
         }
         finger.pointer = block.child(nth);
         // A leaf that is reached in key order is seldom wanted again, and a backlog would flush the cache.
