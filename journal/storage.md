@@ -106,7 +106,7 @@ interleaved on a busy machine:
 | `O_DIRECT` and `O_DSYNC` | 203 µs | 47 µs |
 
 Long writes make large folios, which each later sync walks. A second probe, with 1,500 bytes, found much less: 68 µs of
-CPU after 512 KiB writes, 65 after 16 KiB and 66 after 4 KiB. We zero in 16 KiB writes. We left `O_DIRECT`, because
+CPU after 512 KiB writes, 65 after 16 KiB and 66 after 4 KiB. We zeroed in 16 KiB writes, and now in 64 (see the last section). We left `O_DIRECT`, because
 checkpoints and slow copies reread the log, and would then wait for the device.
 
 **Space for a small store.** The reconnection storm with three copies has 903 stores, and took over 40 GB. One of them
@@ -181,8 +181,8 @@ smarter table gave 35, which looked not worth having.
 
 Timing it alone was the mistake. In a running kernel netting was still half of the thread. The whole 32 MB was read into
 fresh memory first, so every comparison of keys missed the processor's cache (`memcmp` alone was 2% of all samples), and
-every page faulted. Now the log is read 128 KiB at a time, and only live rows are kept, in an array for each table that
-is compacted when half of it is waste. On 32 MB of real swaps, with the copying included, that takes 27 ms against 41.
+every page faulted. So the log was read 128 KiB at a time, and only live rows were kept, in an array for each table that
+was compacted when half of it was waste. On 32 MB of real swaps, with the copying included, that took 27 ms against 41.
 The checkpoint thread went from 11.5% of the kernels' samples to about 8%, in runs that also differed in load.
 
 The kernel knows which rows an epoch changed, and could hand them over ready netted. That was not built: it would move
@@ -200,3 +200,63 @@ included, which leaves nothing worth reading ahead for.
 Random keys still cost. With random idempotency keys and settlement IDs, in stores of 470 MB, a checkpoint took about
 400 ms, against 130 with ordered keys in smaller stores. The checkpoint thread was 14% of the kernels' samples, and reads
 about 6%. Filters and sorted runs would help that case, and neither has been built.
+
+## Halving the store's CPU
+
+The aim was half the checkpoint thread's CPU and half the reader's. Checkpoints came close, and reads did not.
+
+`alternatives/storage/replay` plays one kernel's records and reads to two versions of the store in turn, on one thread.
+On a shared Zen 5 whose speed varied twofold, a version against itself agreed within 2%. The traces are a kernel of
+`bench settle` (23 checkpoints, 11 million changes, 2 million gets) and the sender of `bench backlog --calls 4000000
+--peers 300`. Seconds of CPU, at `495d660` and after; about 3% of the gain on checkpoints is from a faster parser of records:
+
+| | Checkpoints | Reads | Appends and syncs |
+|---|---|---|---|
+| `settle`, two runs | 2.16 to 1.31, 2.02 to 1.29 | 0.56 to 0.48, 0.57 to 0.48 | 0.90 to 0.84, twice |
+| `backlog`, filling | 5.59 to 3.61 | 0.19 to 0.18 | 0.89 to 0.74 |
+| `backlog`, draining | 4.27 to 2.43 | 1.90 to 1.75 | 2.38 to 2.35 |
+
+In real kernels, one profile each, `settle`'s checkpoint thread went from 20% of the kernel thread's samples to 9% (an
+earlier profile of the old code had 13%), and its peak from 150 MiB to 135. In two drains each it went from 15% to 10%,
+and the reader from 8.4 and 8.9% to 8.4 and 7.8%. The backlog's peak went from 204 MiB to 186.
+
+Log syncs beside checkpoints are no slower (`syncs`, three runs): the 99th percentile was 739, 485 and 580 µs before, and
+752, 441 and 517 after. The 99.9th was 1,839, 672 and 1,144, and then 2,616, 600 and 695. Three drains with the new code
+had a bystanders' p99 of 29, 37 and 287 ms, where the old had 10 and 12, while other work shared the disk. That did not
+recur: run together, old and new gave 13.9 and 14.7, and two more of the new gave 11 and 14.
+
+**Checkpoints.** Gains are shares of the thread's time on `settle`, unless a backlog is named.
+
+| Option | Outcome |
+|---|---|
+| Netting newest first with a hash entry for each key; sorting by words of the key; XXH3 from `twox-hash`, which finds AVX2 at run time | 21%. No dead value is copied, but a key's entry, row and bytes were still three misses in a row |
+| The same, fetching 64 changes' entries ahead | 24% |
+| **An entry for 64 neighbouring keys, each a bit** | 32 to 37%. A row that is born and dies leaves nothing, so compaction went |
+| Fetching those entries ahead | Nothing: it cost what it saved |
+| Trying the last entry before hashing | 3%, and under 2% on a backlog. Not kept |
+| **Keeping the memory while another cut is coming** | 16% of a fill and 8% of a drain. Nothing on `settle` as replayed, which runs faster than the allocator purges |
+| **Fetching sorted rows 32 at a time** | 6%, but 5 to 8% worse on a backlog, whose rows are in order already. A plain cursor for the edits then gained 1.5% on both |
+| **Zeroing in 64 KiB writes** | Not timed apart for checkpoints; 5% of the syncs' CPU. A lone sync of 600 bytes took 169, 180 and 214 µs, against 171, 182 and 211 |
+
+What is left is about a third netting, a third the tree (half of that in Linux), a sixth zeroing, and sorting and
+rereading. Segments cannot be reused without zeroing: zeros are what tell a torn tail from damage.
+
+Netting backwards leans harder on `Create`. A delete is dropped at the creation before it, so a record that created a
+key that was present would bring the earlier value back.
+
+**Reads.** The guess was that a drain's reads were dear for going down from the root and for zeroing buffers. Counting
+showed 9.8 million gets, 270,000 descents, 230,000 leaves read and 1 GB of outbox chunks. About 45% of the time is in
+`pread`, finding and copying cold pages, and most of the rest is one miss after another, with no hot spot.
+
+| Option | Outcome |
+|---|---|
+| **Fetching a cached block's lines at once before searching it** | 20% of `settle`'s reads and 5% of a drain's |
+| **Dropping a cached leaf once a run has read to its end** | 2% of a drain's, and the cache no longer fills with such leaves |
+| **Reading into buffers that are not zeroed, comparing keys' ends by words, the faster XXH3** | Not timed apart; a few percent together at most |
+| Starting from the last leaf's parent | 2% of a drain's, nothing on `settle`. Not kept |
+| Trying the next row before the leaf's bounds | 4% of a drain's, and 2% worse on `settle`. Not kept |
+| A leaf's bounds stored inside its finger | Nothing |
+| Reading neighbouring leaves in one call | Not built. A peer's run is two to four leaves, and 63% of next leaves adjoin, so we put it at 3% |
+| Reading ahead on another thread | Not built. Waking it would cost about as much as reading a leaf |
+
+A drain's reads would fall much further only if a resolution read one row, not two.
