@@ -38,9 +38,21 @@ itself slow would suit interrupts that wander, but pays for each incident first,
 
 ## The start of the load
 
-The first 100 ms are still slow, and are most of the p99.9: about 770 swaps wait 15 to 40 ms. Load begins 50 ms after
-set-up, while all twelve kernels are checkpointing their standing references to the one disk, and a sync takes 2.3 ms
-where it later takes 0.5.
+The first 100 ms were most of the p99.9, which passed its limit of 40 ms in one run of three on a slow machine. Load begins 50 ms
+after set-up, while all twelve kernels are checkpointing their standing references to the one disk. We had put that down to
+the drill. But kernels that share a disk and a load will always tend to checkpoint together. Each kept one piece of
+256 KiB in flight, so a log sync queued behind twelve, and took 2.5 to 3.5 ms where it later takes 0.4.
+
+A job now rests five times as long as each piece took. That needs no knowledge of the other kernels: the more of them
+write, the longer a piece takes. With the first 4 s of `main.toml`, in turn, on a Zen 5 in a slow spell:
+
+| Background writes | p99, ms | p99.9, ms |
+|---|---|---|
+| One piece after another | 50, 36, 47, 49 | 56, 44, 56, 58 |
+| **With rests** | 14, 15, 15, 15 | 16, 17, 18, 17 |
+
+Resting whenever the store is not yet behind was rejected on paper. While a backlog fills, one leisurely checkpoint would
+let six more pile up, and stall the kernel. So rests end once the log has grown by half a segment.
 
 ## Settings that made no difference, or a bad one
 

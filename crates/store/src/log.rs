@@ -9,7 +9,13 @@ mod index;
 mod scan;
 mod segment;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -62,6 +68,8 @@ pub(crate) struct Log {
     state: Mutex<State>,
     writer: Mutex<Writer>,
     files: Mutex<Files>,
+    /// Since it was opened.
+    written_bytes: Arc<AtomicU64>,
     pub was_torn: bool,
 }
 
@@ -121,7 +129,15 @@ impl Log {
             is_idle: false,
         };
         let writer = Mutex::new(Writer { end, buffer: Vec::new() });
-        Ok(Self { disk, options, state: Mutex::new(state), writer, files: Mutex::new(files), was_torn: torn })
+        Ok(Self {
+            disk,
+            options,
+            state: Mutex::new(state),
+            writer,
+            files: Mutex::new(files),
+            written_bytes: Arc::default(),
+            was_torn: torn,
+        })
     }
 
     /// `make` is given the log's last position.
@@ -172,6 +188,7 @@ impl Log {
         }
         segment.home.file.write_at(end.offset, buffer)?;
         segment.home.file.sync()?;
+        self.written_bytes.fetch_add(buffer.len() as u64, Relaxed);
         buffer.clear();
         buffer.shrink_to(KEPT_BUFFER_BYTES);
 
@@ -246,6 +263,13 @@ impl Log {
             .filter(|(_, slot)| slot.kind == kind)
             .map(|(at, _)| at)
             .collect()
+    }
+
+    /// For a job that the log's next spare segment may be waiting behind.
+    pub fn pace(&self, behind: usize) -> Pace {
+        let state = self.state.lock();
+        let spare_bytes = state.spares.front().map_or(0, |spare| spare.room_bytes / 2);
+        Pace::new(behind).at_leisure(&self.written_bytes, spare_bytes)
     }
 
     /// How many cuts wait for a checkpoint.
@@ -337,7 +361,7 @@ impl Log {
             let spare = files.unused.last().expect("one was just added").prepare(
                 files.next_serial,
                 &self.options,
-                Pace::new(self.ready_cuts()),
+                self.pace(self.ready_cuts()),
             )?;
             files.unused.pop();
             files.next_serial += 1;

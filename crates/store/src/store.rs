@@ -256,7 +256,7 @@ impl Store {
         }
         let (position, members) = (position.expect("the cut is an entry"), members.unwrap_or(header.members));
         let edits = net.edits(&mut pace);
-        let mut draft = tree.draft(Pace::new(self.0.log.ready_cuts() - 1))?;
+        let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_cuts() - 1))?;
         draft.apply(edits)?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
