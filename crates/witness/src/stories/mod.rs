@@ -7,6 +7,7 @@ mod floods;
 mod fuel;
 mod keys;
 mod long;
+mod memory;
 mod money;
 mod operators;
 mod promises;
@@ -60,6 +61,7 @@ const WITH_COPIES: &[Story] = stories![
 const SHORT: &[Story] = stories![
     1;
     fuel::endless_loops,
+    memory::leftovers_in_memory,
     keys::outcomes_that_expire,
     disks::an_incarnation_that_is_proved_old,
     disks::a_rolled_back_sender_and_a_wiped_peer,

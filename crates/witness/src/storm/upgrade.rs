@@ -36,6 +36,9 @@ pub struct Upgrade {
     /// The later `vatkeep`.
     #[arg(long)]
     pub to: PathBuf,
+    /// The two store one format, so the earlier must run on what the later wrote, and not refuse it.
+    #[arg(long)]
+    pub same_format: bool,
 }
 
 impl Upgrade {
@@ -117,9 +120,14 @@ impl Upgrade {
             network.kill(leader);
             site.install(leader, &self.from)?;
             network.start(leader)?;
-            let end =
-                until("the earlier program to refuse", || async { network.exit_status(leader) }).await?;
-            ensure!(!end.success(), "the earlier program ended as if all were well");
+            if self.same_format {
+                site.diary(&storm.living()[kernel].actor).await.context("back on the earlier program")?;
+                sleep(GATHERING).await;
+            } else {
+                let end =
+                    until("the earlier program to refuse", || async { network.exit_status(leader) }).await?;
+                ensure!(!end.success(), "the earlier program ended as if all were well");
+            }
             site.install(leader, &self.to)?;
             site.restart(leader).await?;
         }
