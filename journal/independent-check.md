@@ -275,3 +275,49 @@ fixed**, and has a unit test. The last two remain, and have none.
 Reading found no mistake in the change. Its one unchecked subtraction cannot underflow, since the highest recent sample
 never moves back in time, and the new list is bounded by its eight seconds. On 20 million random samples with overflow
 checks on, nothing panicked, and the list held at most 8.
+
+## After the second round of changes for speed
+
+495d660 was followed by netting newest first, another XXH3 library, rests between background writes, unsafe buffers in
+the SDK and sandbox, and a new `hurry.rs`. They were checked at 5b69efc, by a model that wrote none of them. **No data was
+lost and no answer was wrong.** Each whole check passed all 35 stories and all four storms, 146 claims in all, on a busy
+32-core machine.
+
+| Run | Seed | Faults | Requests in storms | Checks in storms | Broken |
+|---|---|---|---|---|---|
+| The whole check | 601 | 160 | 92,856 | 2,397,403 | 0 |
+| The whole check | 602 | 160 | 89,845 | 2,308,313 | 0 |
+| `upgrade` from 495d660, one copy | 603 | | | | **1**: the earlier program did not refuse the store |
+| The same, three copies | 603 | 44 | 28,351 | 806,570 | 0 |
+| `upgrade --same-format` from 495d660 | 603 | 88 | 56,591 | 1,598,171 | 0 |
+
+| Finding | Cause |
+|---|---|
+| The manual says that an earlier program refuses an upgraded store, and 495d660 does not | The format has not changed. The new `--same-format` requires it to run on that store instead, under load, and it does. |
+| One `Store::maintain` can rest for many seconds, though a job rests at most 1 s | Each recycled segment is a job of its own. A stop, a reopening, the news of a full disk and a snapshot's next piece wait for them all. `crates/store/tests/rests.rs` fails. |
+| The fuzz targets do not build on the nightly compiler of 2026-05-19, as they did at 495d660 | On any nightly, the kernel's new dependency `branches` uses an intrinsic, which that one lacks |
+
+One `maintain` after 32 MiB of log, on a disk in memory with a delay for each piece. A snapshot's transfer is given up
+after 10 s without progress; that was read, and not staged.
+
+| A piece takes | 1 ms | 2 ms | 5 ms | 13 ms |
+|---|---|---|---|---|
+| At 495d660 | 0.3 s | 0.5 s | 1.3 s | 2.8 s |
+| At 5b69efc | 1.4 s | 2.5 s | 6.1 s | 14.6 s |
+
+**`Create` is logged only for absent keys.** `Table::create` asserts that, and each caller of `create_new` has a fresh
+number in its key. A build was also made whose checkpoints first replay their log oldest first, look up every created
+key, and afterwards compare every changed row. It found no difference in 25 million creations and 352,000 checkpoints,
+68,000 of which had several cuts. It ran `upgrade` from 495d660 (seed 604) and from 7d02813 (606), `storm copies` (605),
+and the simulator's seeds 600000..601000 with one copy and 601000..601400 with three. All passed.
+
+**No claim covered replies that are written straight into a vat's memory.** The story `leftovers_in_memory` adds two,
+which hold; it was run apart from the whole checks. With the host's writes left unmarked, 46 of 48 later cranks saw
+them. Its first version failed by its own mistake: it forgot that a module gets 1 MiB more than it declares.
+
+**One test is looser.** A drain that slows must be hurried after nine slow seconds, where it was seven. The new code
+still passes on the earlier test's samples. The other tests of `hurry.rs` are as strict or stricter.
+
+Miri passed eight of the SDK's ten unit tests, among them all for buffers, loans and history, and seven of the testkit's
+tests of the SDK, with `branches` taken out. The others were too slow or not tried. It cannot run the guest or the
+sandbox, which were read: fuel for each import is charged as before. Still no story stages a drain that needs hurrying.
