@@ -52,7 +52,9 @@ write, the longer a piece takes. With the first 4 s of `main.toml`, in turn, on 
 | **With rests** | 14, 15, 15, 15 | 16, 17, 18, 17 |
 
 Resting whenever the store is not yet behind was rejected on paper. While a backlog fills, one leisurely checkpoint would
-let six more pile up, and stall the kernel. So rests end once the log has grown by half a segment.
+let six more pile up, and stall the kernel. So rests end once the log has grown by half a segment. A limit of 1 s for each job
+was not enough either: [a review](independent-check.md#after-the-second-round-of-changes-for-speed) found that a checkpoint frees nine
+segments, each a job. They now share the second.
 
 ## Settings that made no difference, or a bad one
 

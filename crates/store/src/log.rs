@@ -9,13 +9,7 @@ mod index;
 mod scan;
 mod segment;
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,7 +21,10 @@ use self::{
     index::{Index, Place, Slot},
     segment::{LABEL_BYTES, LogFile, Segment},
 };
-use crate::{Disk, Error, Options, Result, pace::Pace};
+use crate::{
+    Disk, Error, Options, Result,
+    pace::{Leisure, Pace},
+};
 
 /// Used files give their space back once there are spares for the largest checkpoint, and this many more.
 const EXTRA_SPARES: u64 = 4;
@@ -68,8 +65,7 @@ pub(crate) struct Log {
     state: Mutex<State>,
     writer: Mutex<Writer>,
     files: Mutex<Files>,
-    /// Since it was opened.
-    written_bytes: Arc<AtomicU64>,
+    pub leisure: Arc<Leisure>,
     pub was_torn: bool,
 }
 
@@ -135,7 +131,7 @@ impl Log {
             state: Mutex::new(state),
             writer,
             files: Mutex::new(files),
-            written_bytes: Arc::default(),
+            leisure: Arc::default(),
             was_torn: torn,
         })
     }
@@ -188,7 +184,7 @@ impl Log {
         }
         segment.home.file.write_at(end.offset, buffer)?;
         segment.home.file.sync()?;
-        self.written_bytes.fetch_add(buffer.len() as u64, Relaxed);
+        self.leisure.logged(buffer.len());
         buffer.clear();
         buffer.shrink_to(KEPT_BUFFER_BYTES);
 
@@ -269,7 +265,7 @@ impl Log {
     pub fn pace(&self, behind: usize) -> Pace {
         let state = self.state.lock();
         let spare_bytes = state.spares.front().map_or(0, |spare| spare.room_bytes / 2);
-        Pace::new(behind).at_leisure(&self.written_bytes, spare_bytes)
+        Pace::new(behind).at_leisure(&self.leisure, spare_bytes)
     }
 
     /// How many cuts wait for a checkpoint.

@@ -22,30 +22,32 @@ const TURN_BYTES: usize = 128 << 10;
 /// A job with time to spare rests this many times as long as each piece took. A dozen kernels that share a disk, and
 /// checkpoint together, then have two pieces ahead of a log sync, and not twelve.
 const REST_FACTOR: u32 = 5;
-/// A job rests no longer than this in all, however quiet the log is.
-const MOST_REST: Duration = Duration::from_secs(1);
+/// One round of jobs rests no longer than this in all, however quiet the log is. A stop, the news of a full disk and a
+/// snapshot's next piece all wait for the round.
+const MOST_REST_US: u64 = 1_000_000;
 /// A shorter rest would take as long as this anyway.
 const LEAST_REST: Duration = Duration::from_micros(100);
 
-/// A job has time to spare until the log's count of bytes reaches `until_bytes`.
-struct Leisure {
-    logged_bytes: Arc<AtomicU64>,
-    until_bytes: u64,
-    rest_left: Duration,
+/// What a store's jobs share, to know whether they may rest.
+#[derive(Default)]
+pub(crate) struct Leisure {
+    logged_bytes: AtomicU64,
+    rested_us: AtomicU64,
 }
 
 impl Leisure {
-    fn rest_after(&mut self, piece: Duration) -> Option<Duration> {
-        let rest = (piece * REST_FACTOR).min(self.rest_left);
-        let rest =
-            (rest >= LEAST_REST && self.logged_bytes.load(Relaxed) < self.until_bytes).then_some(rest)?;
-        self.rest_left -= rest;
-        Some(rest)
+    pub fn logged(&self, bytes: usize) {
+        self.logged_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn begin_round(&self) {
+        self.rested_us.store(0, Relaxed);
     }
 }
 
 pub(crate) struct Pace {
-    leisure: Option<Leisure>,
+    /// With the count of logged bytes at which it ends.
+    leisure: Option<(Arc<Leisure>, u64)>,
     behind: usize,
     unsent_bytes: usize,
     turn_bytes: usize,
@@ -59,10 +61,19 @@ impl Pace {
     }
 
     /// Unless it is behind, the job also rests between pieces, until the log has grown by `spare_bytes`.
-    pub fn at_leisure(self, logged_bytes: &Arc<AtomicU64>, spare_bytes: u64) -> Self {
-        let until_bytes = logged_bytes.load(Relaxed) + spare_bytes;
-        let leisure = Leisure { logged_bytes: logged_bytes.clone(), until_bytes, rest_left: MOST_REST };
-        Self { leisure: (self.behind == 0).then_some(leisure), ..self }
+    pub fn at_leisure(self, leisure: &Arc<Leisure>, spare_bytes: u64) -> Self {
+        let until_bytes = leisure.logged_bytes.load(Relaxed) + spare_bytes;
+        Self { leisure: (self.behind == 0).then(|| (leisure.clone(), until_bytes)), ..self }
+    }
+
+    fn rest_after(&self, piece: Duration) -> Option<Duration> {
+        let (leisure, until_bytes) = self.leisure.as_ref()?;
+        let left_us = MOST_REST_US.saturating_sub(leisure.rested_us.load(Relaxed));
+        let rest = (piece * REST_FACTOR).min(Duration::from_micros(left_us));
+        (rest >= LEAST_REST && leisure.logged_bytes.load(Relaxed) < *until_bytes).then(|| {
+            leisure.rested_us.fetch_add(rest.as_micros() as u64, Relaxed);
+            rest
+        })
     }
 
     /// Linux often wakes a sync on the core that is checkpointing, even with others idle, and there it would wait
@@ -83,8 +94,7 @@ impl Pace {
             self.unsent_bytes = 0;
             let began = Instant::now();
             file.write_back()?;
-            if let Some(rest) = self.leisure.as_mut().and_then(|leisure| leisure.rest_after(began.elapsed()))
-            {
+            if let Some(rest) = self.rest_after(began.elapsed()) {
                 std::thread::sleep(rest);
             }
         }
@@ -111,17 +121,17 @@ mod tests {
     const PIECE: Duration = Duration::from_millis(30);
 
     #[test]
-    fn a_job_rests_only_while_the_log_has_room_and_not_for_long() {
-        let logged_bytes = Arc::new(AtomicU64::new(500));
-        let leisure = |behind| Pace::new(behind).at_leisure(&logged_bytes, 100).leisure;
-        assert!(leisure(1).is_none());
+    fn jobs_rest_only_while_the_log_has_room_and_share_a_second_in_each_round() {
+        let leisure = Arc::<Leisure>::default();
+        leisure.logged(500);
+        let job = |behind| Pace::new(behind).at_leisure(&leisure, 100);
+        assert_eq!(job(1).rest_after(PIECE), None);
+        assert_eq!(std::iter::from_fn(|| job(0).rest_after(PIECE)).sum::<Duration>(), Duration::from_secs(1));
 
-        let mut quiet = leisure(0).unwrap();
-        assert_eq!(std::iter::from_fn(|| quiet.rest_after(PIECE)).sum::<Duration>(), MOST_REST);
-
-        let mut busy = leisure(0).unwrap();
+        leisure.begin_round();
+        let busy = job(0);
         assert_eq!(busy.rest_after(PIECE), Some(PIECE * REST_FACTOR));
-        logged_bytes.fetch_add(100, Relaxed);
+        leisure.logged(100);
         assert_eq!(busy.rest_after(PIECE), None);
     }
 }

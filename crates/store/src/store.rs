@@ -208,6 +208,7 @@ impl Store {
     /// One round of background work: at most one checkpoint, then segments and the reserve. Returns whether there
     /// is a new checkpoint. A full disk is no failure here; see [`Store::is_space_low`].
     pub fn maintain(&self) -> Result<bool> {
+        self.0.log.leisure.begin_round();
         self.guard(|| {
             let short = Cell::new(false);
             let unless_full = |result: Result<bool>| match result {

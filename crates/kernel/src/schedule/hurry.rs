@@ -170,9 +170,14 @@ mod tests {
     #[test]
     fn a_drain_that_starts_fast_and_then_slows_is_soon_hurried() {
         let mut rig = Rig::new(8_000_000);
-        assert!((0..14).all(|_| !rig.second(400_000)));
-        let hurried = Vec::from_iter((0..15).map(|_| rig.second(30_000)));
-        assert!(hurried[8..].iter().all(|is_needed| *is_needed), "{hurried:?}");
+        for second in 1..30 {
+            let is_needed = rig.second(match second {
+                1 => 0,
+                ..=16 => 400_000,
+                _ => 30_000,
+            });
+            assert!(if second <= 15 { !is_needed } else { is_needed || second < 23 }, "at {second} s");
+        }
     }
 
     #[test]

@@ -30,13 +30,15 @@ impl Print {
         Self(address - offset + (offset + size_of_val(value)).div_ceil(LINE_BYTES).min(MOST_LINES))
     }
 
-    /// Has the processor begin to fetch it.
+    /// Has the processor begin to fetch it. Stable Rust can ask that only on x86-64.
     #[inline]
     pub fn fetch(self) {
-        let lines = self.0 % LINE_BYTES;
-        let first = std::ptr::without_provenance::<u8>(self.0 - lines);
-        for line in 0..lines {
-            branches::prefetch_read_data::<_, 0>(first.wrapping_add(line * LINE_BYTES));
+        #[cfg(target_arch = "x86_64")]
+        for line in 0..self.0 % LINE_BYTES {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            let address = std::ptr::without_provenance((self.0 / LINE_BYTES + line) * LINE_BYTES);
+            // SAFETY: every such processor has the instruction, and it accepts any address.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
         }
     }
 }
