@@ -72,12 +72,26 @@ million calls over 300 peers, with each commit run in turn with the one before i
 | The last second was slow | 55, 56, 62 | Every reset hurried a quick machine for a second: bystanders' p99 10 ms on a Zen 5, against 2.3 calm |
 | Two seconds in a row were | 69, 51, 72; then 58, 55, 63 | It met the bystanders' limit on the Zen 5, where it was tried first. But samples that alternate never agree, so a late drain could stay unhurried. |
 | The rate since the start is, between the highest of each three samples | 55, 63, 49 | It hides a slow end. This was found by reading. |
-| **The same over the last 8 s** | Not timed | |
+| The same over the last 8 s | 75, 101, 66, on an overloaded host | A stall of 2.5 s, or every link down for as long, started the 45 s afresh |
+| **Each peer's backlog keeps its own start and size through a reset** | 59, 57, on the same host when quieter, with cheaper cranks | |
 
-The third row is within the second's spread on that machine, so its gain rests on its unit tests, and one run in three
-still misses the 60 s there. Hurrying buys at most a fifth, and on the Zen 5 it bought nothing (25.3 s against 25.5). Real
-slack needs a cheaper resolution, or a second thread for cranks. A kernel that stalls for 2.5 s, or has no such link up for that long,
-starts its 45 s afresh, and may then not hurry when it should.
+The first four filtered bad samples, where the last does not take them: a link that is down counts as what it last had, for
+up to 10 s. None of the gains between rows can be told from the machines' spread, so they rest on unit tests. Hurrying buys at most a
+fifth, and on the Zen 5 it bought nothing (25.3 s against 25.5).
+
+**The slowest machine still has little slack.** With 300 peers, the sender's thread divides as follows at `495d660`.
+
+| Share | Work | Since then |
+|---|---|---|
+| 32% | The resumed crank | [A fifth less](crank-cost.md) |
+| 14% | Reading and decoding a promise and a continuation | The store's part a tenth less |
+| 10% | Reading the outbox, framing and trimming it | |
+| 28% | What each batch and turn costs: wake-ups, sockets, the gateway | [1.4 points less](footprints.md#a-stack-frame-of-470-kb) |
+| 16% | Settling, bystanders' cranks and the rest | |
+
+Reading ahead on another thread was rejected on paper: it could take away only the decoding, and the rows would then be in the wrong
+core's cache. Parallel cranks would not help either, since every continuation here updates one object. Keeping a lone
+promise inside its continuation's row would save one read, about 6%, for a new stored format; it was not built.
 
 **Reading the backlog.** Each seal read up to two full batches from the outboxes, 0.3 to 0.9 ms that a bystander's record
 waited behind. A seal that a short queue waits for now reads a quarter of one. With 4 million calls, one run each, the

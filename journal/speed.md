@@ -77,6 +77,32 @@ In turn, three times, on another idle Zen 3. The changes between them were for b
 One Zen 5 gave 9,400 settlements a core-second, and 45 minutes later 17,000, with no change on that path. The first had
 builds and tests on other cores, and only 20 cores of its own. Whether they were the cause, or its neighbours, is not known.
 
+### `495d660` and `5b69efc`
+
+In turn, three times, on a 32-core Zen 3 whose host was at times overloaded: the last row is how long its virtual processors
+waited for real ones. The later commit's first run was cut off after 420 s, before its backlog had finished. The starved host is the
+likely reason, but that run left no logs. Every answer that was checked was right.
+
+| Figure | `495d660` | `5b69efc` |
+|---|---|---|
+| `calls_per_s`, thousands | 185, 148, 177 | 129, 187, 203 |
+| `settlements_per_core_s` | 4,270, 4,294, 4,276 | 5,598, 5,544, 7,768 |
+| `floor_ratio` | 1.99, 2.05, 1.82 | 1.99, 1.83, 1.79 |
+| `overload_throughput_ratio` | 1.19, 1.15, 1.41 | 0.87, 1.15, 0.90 |
+| `main.toml` p99, ms | 28, 19, 31 | 2,466, 14, 13 |
+| `main.toml` p99.9, ms | 41, 29, 47 | 3,071, 17, 16 |
+| 8 million calls over 300 peers, `settle_s` | 75, 101, 66 | cut off, 59, 57 |
+| Waiting for processors, s | 51, 278, 342 | 1,720, 2, 3 |
+
+The earlier commit met the busier host in the runs that ended, so the table flatters the change. [Footprints](footprints.md),
+[netting](storage.md) and [cheaper cranks](crank-cost.md) were each measured apart, and add up to about a fifth of a swap's CPU. The
+p99.9 is the work of [rests between background writes](waits.md#the-start-of-the-load).
+
+**Overload got worse as a ratio.** Reading, refusing and answering a call that is not run is about 9% of the thread at twice
+saturation, and none of that became cheaper. So the ratio should be near 0.9, and whatever is above that comes from larger
+batches, or from the machine changing speed between the two phases. Refusing before the arguments are read would save a third of it, but a
+repeat of a call that has run must never be refused, and only the kernel knows which those are.
+
 ## The profile behind the miss on swaps a core
 
 One of three kernels at saturation, on a busy Zen 5, at 167 µs a swap in all. It was taken before the row cache was
@@ -92,8 +118,10 @@ rewritten.
 | 8% | The sync thread |
 
 No function had over 3.5%. A swap is nine cranks, and leaves lasting rows in three kernels: its status, its outcome and
-that outcome's timer, and two statement lines. Reaching 8,000 on the slower machine needs fewer rows and entries for
-each swap, not a faster function.
+that outcome's timer, and two statement lines. We concluded that only fewer rows could help. That was wrong: counted by
+instruction, the profile was [not flat](footprints.md). At `b081dbe`, with those misses hidden, the kernel's thread is 74% of the CPU, the checkpoints
+12%, the sync thread 10% and the writer 4%. Of that thread, cranks take 52 parts in 100 (the vats' own code 17), clients' and peers'
+sockets 13, and sealing 7.
 
 ## Tried
 
@@ -117,4 +145,5 @@ each swap, not a faster function.
   refused over 1% of swaps, so it says nothing good about the tail.
 - **Those spikes remain at `7f70f95`:** p99.9 was 61 ms over ten minutes on the Zen 5, while a bare probe on the same disk had
   7.9. So most of it is the kernel's or its clients', not the disk's. A [traced run](waits.md#ten-minutes-traced) did not show them. On 8 cores, three
-  runs of 150 s gave 77, 36 and 185 ms, with the probe at 23, 13 and 33.
+  runs of 150 s gave 77, 36 and 185 ms, with the probe at 23, 13 and 33. At `a7d96da`, two traced runs of 240 s on 8 cores gave
+  14 and 12 ms, so there was again nothing to look at.
