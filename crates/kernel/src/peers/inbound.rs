@@ -92,7 +92,9 @@ impl Kernel {
         let bytes = record::take_sized(&mut rest).expect("the batch's framing was checked");
         let length = batch.entries.len() - rest.len();
         link.inbox_bytes -= length;
-        self.look_ahead(rest);
+        if self.log.footprints().step().is_some() {
+            self.look_ahead(rest);
+        }
 
         let entry = Entry::decode(bytes).ok_or("an entry is malformed");
         match entry.and_then(|entry| self.check_entry(id, &entry).map(|()| entry)) {

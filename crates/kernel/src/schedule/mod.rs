@@ -314,7 +314,8 @@ impl Kernel {
 
     fn take_turn(&mut self, source: Source) {
         let start = self.scheduler.spent_ns;
-        let debt = self.scheduler.accounts[&source].debt_ns;
+        let Account { debt_ns: debt, class, .. } = self.scheduler.accounts[&source];
+        self.log.footprints().pause(class == Class::CatchingUp);
         let (mut more, mut steps) = (true, 0);
         self.scheduler.pacers.running = Some(source);
         while more && debt + (self.scheduler.spent_ns - start) < TURN_NS {

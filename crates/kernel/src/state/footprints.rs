@@ -50,6 +50,7 @@ pub(crate) struct Footprints {
     step_start: Cell<u32>,
     has_drawn_id: Cell<bool>,
     step: Cell<u16>,
+    is_paused: Cell<bool>,
     /// Each recent ID's low bits, and the first print of the step that drew it.
     starts: Box<[Cell<(u32, u32)>; IDS]>,
 }
@@ -70,16 +71,22 @@ impl Default for Footprints {
             step_start: Cell::default(),
             has_drawn_id: Cell::default(),
             step: Cell::default(),
+            is_paused: Cell::default(),
             starts: zeros(),
         }
     }
 }
 
 impl Footprints {
-    /// Tells this step from those just before it.
+    /// Tells this step from those just before it. `None` while rows are to leave no prints.
     #[inline]
-    pub fn step(&self) -> u16 {
-        self.step.get()
+    pub fn step(&self) -> Option<u16> {
+        (!self.is_paused.get()).then(|| self.step.get())
+    }
+
+    /// A backlog's entries are about steps that are long forgotten, and what they set off would be before its turn.
+    pub fn pause(&self, is_paused: bool) {
+        self.is_paused.set(is_paused);
     }
 
     #[inline]

@@ -236,7 +236,9 @@ impl<K: Key, V: Row> Table<K, V> {
     #[inline]
     fn leave_footprint(&mut self, place: Place) {
         let footprints = &self.backing.footprints;
-        if std::mem::replace(&mut self.cache.row_mut(place).step, footprints.step()) != footprints.step() {
+        if let Some(step) = footprints.step()
+            && std::mem::replace(&mut self.cache.row_mut(place).step, step) != step
+        {
             self.cache.leave_footprint(footprints);
         }
     }
@@ -314,13 +316,11 @@ impl<K: Key, V: Row> Table<K, V> {
             place = Some(cache.insert(key.clone(), Cached::new(decode(bytes))));
         });
         match place {
-            Some(_) => {
-                self.cached_rows += 1;
-                self.cache.leave_footprint(&backing.footprints);
-            }
+            Some(_) => self.cached_rows += 1,
             None => self.absent = Some(key.clone()),
         }
-        place
+        drop(buffer);
+        place.inspect(|place| self.leave_footprint(*place))
     }
 
     /// Notes that a row is about to change.
