@@ -84,7 +84,7 @@ impl Footprints {
         (!self.is_paused.get()).then(|| self.step.get())
     }
 
-    /// A backlog's entries are about steps that are long forgotten, and what they set off would be before its turn.
+    /// A backlog's entries are about steps that are long forgotten, so prints would only cost time.
     pub fn pause(&self, is_paused: bool) {
         self.is_paused.set(is_paused);
     }
