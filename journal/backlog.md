@@ -79,7 +79,8 @@ The first four filtered bad samples, where the last does not take them: a link t
 up to 10 s. None of the gains between rows can be told from the machines' spread, so they rest on unit tests. Hurrying buys at most a
 fifth, and on the Zen 5 it bought nothing (25.3 s against 25.5).
 
-**The slowest machine still has little slack.** With 300 peers, the sender's thread divides as follows at `495d660`.
+**The slowest machine still has little slack.** Run at the same time on a Zen 5 in a slow spell, `495d660` and `4f593e6` took 58.8 and
+57.3 s, so most of the table's last gain is the host's. With 300 peers, the sender's thread divides as follows at `495d660`.
 
 | Share | Work | Since then |
 |---|---|---|

@@ -37,8 +37,9 @@ and hold, as well as the kernel's own rows. An address that is out of date costs
 | Batches of 4 ms and slices of 0.3 ms while clients are a crowd (all threads' CPU, standard error 2.2) | −7%. Not kept: a hub at peak can count as a crowd, and its wait matters more. |
 
 The first ring was too small: a swap leaves about a hundred addresses, and a thousand swaps were in flight. It now holds 131,072,
-and with its index takes 1.25 MiB once it has been used. In a backlog's drain, where rows come from the store and nothing is recent, the cost was
-within the 2% that could be measured.
+and with its index takes 1.25 MiB once it has been used. In a backlog's drain, where rows come from the store and nothing is recent, the switches showed
+a cost of under 2%, and a profile later suggested 6% of the native code. So a peer that is catching up leaves no prints. Side by side with
+`495d660`, a drain of 1.5 million calls took 0.92 of the time before that, and 0.89 and 0.90 after.
 
 The second row had been tried [before](kernel-tables.md#graves-and-a-ring-by-serial-number), and dropped because no gain showed
 from outside. The gain was there, and the method could not see it.

@@ -143,7 +143,6 @@ sockets 13, and sealing 7.
 - **Spikes at half of saturation.** 12 s at `fd679c4` on the idle machine gave p99 25 ms and p99.9 39 ms, against a
   target of 20. Ten minutes at `b838a7d` on a busy one kept memory level (218 and 216 MiB in the last two thirds), but
   refused over 1% of swaps, so it says nothing good about the tail.
-- **Those spikes remain at `7f70f95`:** p99.9 was 61 ms over ten minutes on the Zen 5, while a bare probe on the same disk had
-  7.9. So most of it is the kernel's or its clients', not the disk's. A [traced run](waits.md#ten-minutes-traced) did not show them. On 8 cores, three
-  runs of 150 s gave 77, 36 and 185 ms, with the probe at 23, 13 and 33. At `a7d96da`, two traced runs of 240 s on 8 cores gave
-  14 and 12 ms, so there was again nothing to look at.
+- **Those spikes remained at `7f70f95`:** p99.9 was 61 ms over ten minutes on the Zen 5, while a bare probe on the same disk had
+  7.9. On 8 cores, three
+  runs of 150 s gave 77, 36 and 185 ms, with the probe at 23, 13 and 33. The cause was [found later](waits.md#the-interrupted-core-again).

@@ -32,7 +32,7 @@ Zen 3:
 | Any core, `6b1d59f`; this run also had a stall of the disk | 191 | 283 |
 | Off that core, `6b1d59f` | 12.4, 12.5, 13.2 | 27, 31, 32 |
 
-A process reads `/proc/interrupts` once, and gives up a core only if that has had over half of all devices' interrupts
+A process reads `/proc/interrupts` once, and gives up a core only if that has had over half of the disks' interrupts
 and eight or more are allowed. The lab does the same for its clients, proxies and probes. Moving only once a thread finds
 itself slow would suit interrupts that wander, but pays for each incident first, and was not built.
 
@@ -116,4 +116,16 @@ A run of ten minutes at half of saturation had had a p99.9 of 61 ms, and had nev
 Zen 5 at the same rate, gave 9.4 ms. Of 10.8 million swaps, 3,300 waited over 20 ms, in nine incidents. Eight were looked
 at, and in each, all three kernels had syncs of 8 to 27 ms at the same moment, with no long step and no checkpoint ending. Most came a multiple
 of 5.1 s apart, which is how often Linux writes back old dirty pages. That machine keeps them for 600 s, and builds had run
-about that long before. So they are probably other files' writes. The run of 61 ms had a quiet probe, and stays unexplained.
+about that long before. So they are probably other files' writes. The run of 61 ms had a quiet probe, so it was something else.
+
+### The interrupted core again
+
+Runs on 8 cores fell into two kinds, with a p99.9 of 11 to 16 ms or of 59 to 184. We suspected the new rests, noisy neighbours, and a kernel
+stuck in short batches. Four traced runs ruled out the rests: there was one of each kind both with and without them. In each spike one
+kernel's thread was 96% busy with its usual work, with no long step and normal syncs. Logging its core settled it: in four
+of the five worst spikes it was on the one that takes the disk's interrupts.
+
+The rule for keeping off that core had counted every device. On a machine that had just started, the network and the host's socket had
+had more interrupts than the disk, and the core's share was 49% on one such machine and 63% on two others. A second run on the same
+machine was always good, which is why tracing had never caught it. Only disks count now. The earlier runs of 61 and 73 ms were not traced, but
+fit this.
