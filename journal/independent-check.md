@@ -323,3 +323,25 @@ still passes on the earlier test's samples. The other tests of `hurry.rs` are as
 Miri passed eight of the SDK's ten unit tests, among them all for buffers, loans and history, and seven of the testkit's
 tests of the SDK, with `branches` taken out. The others were too slow or not tried. It cannot run the guest or the
 sandbox, which were read: fuel for each import is charged as before. Still no story stages a drain that needs hurrying.
+
+## After the fixes to that round
+
+The whole check was run once at f310bb1, by a model that wrote none of the product. It took seven minutes on a shared
+32-core machine, and passed all 36 stories and all four storms. No promise was broken.
+
+| Run | Seed | Faults | Requests in storms | Checks in storms | Broken |
+|---|---|---|---|---|---|
+| The whole check | 701 | 160 | 77,268 | 1,962,580 | 0 |
+
+The changes since 5b69efc were read. No mistake was found in the code, and one in the manual.
+
+| Change | Verdict |
+|---|---|
+| A round's jobs share one second of rest | Sound. Every job that can rest runs inside `Store::maintain`, which resets the count once. The disk's own time comes on top. |
+| Prefetching without a library | Sound, with the same addresses as before. It now does nothing except on x86-64. |
+| No footprints during a backlog's turn | Sound, since prints are only hints. The pause lasts until the next turn begins, so rows used in between leave none either. |
+| `a_drain_that_starts_fast_and_then_slows_is_soon_hurried` | As strict as at 495d660: the same 29 samples, not hurried up to 15 s, and hurried from 23 s |
+| Only disks' interrupts choose the core to avoid | Sound, but `operations.md` at f310bb1 still says "the machine's device interrupts". Disks are known by four names, for virtio, NVMe and SATA; with any other, such as Xen's, no core is avoided. |
+
+`upgrade`, the simulator, the unit tests, the nightly build of the fuzz targets and the benchmarks were not run here.
+Still no story stages a drain that needs hurrying.
