@@ -61,4 +61,5 @@ probed 118 pages. No other function on a hot path has a frame of over a page or 
 Each figure is the mean of three or four rounds. A profile is the only compiler setting that has ever shown a gain here. It names
 functions by hashes that change with the compiler's version and the set of features, so one kept in the repository would
 silently do nothing for most people. `scripts/build-tuned` makes its own instead, on other sizes than the benchmarks' defaults.
+Its build gained 8% over one with frame pointers, so less than the table's, which was trained on the very work that it was timed on.
 Targets are still judged on the plain build.

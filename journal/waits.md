@@ -129,3 +129,8 @@ The rule for keeping off that core had counted every device. On a machine that h
 had more interrupts than the disk, and the core's share was 49% on one such machine and 63% on two others. A second run on the same
 machine was always good, which is why tracing had never caught it. Only disks count now. The earlier runs of 61 and 73 ms were not traced, but
 fit this.
+
+It is not the whole story. With the fix, ten minutes on three fresh machines gave 13, 15 and 58 ms. The last was the slowest machine,
+and was not traced. A kernel at half of saturation is already about 80% busy, because its batches are small, so a machine that slows by
+a quarter may be enough. Longer batches while clients are a crowd gave 11 to 15 ms in four short runs, against 13 to 59 without; but the
+one bad run was on the interrupted core, so that shows little, and it was not kept.
