@@ -89,6 +89,20 @@ anyway, so we use that: a torn entry has a sector of zeros or a zero at one end,
 header also says which earlier entries had been synced, which catches a zeroed sector before the tail. The price is that
 a recycled segment is zeroed again, so the log is written twice.
 
+That rule forgot that data can be zeros. A memo of 1,500 zero bytes gave its record a sector of zeros, so any flipped bit
+in it passed for a tear, and a confirmed settlement was cut. The test that flips every byte missed it because its values
+were never zero. The cures weighed:
+
+| Cure | Why not |
+|---|---|
+| Count the zero sectors in the header | A sector with one bit set still becomes zeros by one flip |
+| Search for the one bit that mends the checksum | Quadratic in the record, and that same sector is truly ambiguous |
+| A marker byte inserted in each sector | Exact, but an entry's length then depends on its place, and reading must copy |
+| **Mask eight bytes in each 512** | Chosen. It is done in place, and touches one cache line in eight |
+
+The mask is a hash of the data's checksum, so no data can be chosen to cancel it. Each header counts the entries before
+it that were unsynced, so the rule does not depend on there being one write in flight.
+
 **Truncation** for Raft is an entry with an earlier index, and no write of its own. So it is atomic with the entries
 that replace the old ones.
 

@@ -12,9 +12,10 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Error, FORMAT_VERSION, Options, Result, Store, Tail, sum::xxh3_64_with_seed};
+use crate::{Disk, Error, Options, Result, Store, Tail, sum::xxh3_64_with_seed};
 
 const MAGIC: &[u8] = b"vatkeep backup\n";
+const VERSION: u32 = 1;
 const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -29,7 +30,7 @@ impl Store {
     /// kernel's secrets, and the caller syncs it.
     pub fn backup(&self, mut to: impl Write) -> Result<u64> {
         let (mut snapshot, entries) = self.snapshot_and_log();
-        to.write_all(&[MAGIC, &FORMAT_VERSION.to_le_bytes()].concat())?;
+        to.write_all(&[MAGIC, &VERSION.to_le_bytes()].concat())?;
         let (mut sum, mut size) = (0, MAGIC.len() as u64 + 4);
         let mut write = |part: Part| {
             let body = postcard::to_stdvec(&part).expect("our types all have a postcard encoding");
@@ -63,8 +64,8 @@ impl Store {
             return Err(Error::BadBackup("it does not start like one"));
         }
         match u32::from_le_bytes(read_array(&mut from)?) {
-            FORMAT_VERSION => {}
-            other => return Err(Error::Format(other)),
+            VERSION => {}
+            _ => return Err(Error::BadBackup("it is of a later format than this version reads")),
         }
         let store = Self::open(disk, options)?;
         if !store.is_empty() {

@@ -35,8 +35,8 @@ pub use runtime::{Append, Event, Events, Solo, Tenure, spawn};
 pub use store::{Snapshot, Stats, Store};
 pub use tree::Reader;
 
-/// The version of every file in a store, and of a backup.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of a store's files. Every earlier one is read too.
+pub const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
 pub enum Error {
@@ -45,7 +45,7 @@ pub enum Error {
     Io { kind: io::ErrorKind, message: String },
     #[error("the store is damaged: {0}; restore a backup, or let the other copies refill it")]
     Damaged(String),
-    #[error("the store has format {0}, and this version reads only format {FORMAT_VERSION}")]
+    #[error("the store has format {0}, and this version reads only formats up to {FORMAT_VERSION}")]
     Format(u32),
     #[error("not a whole backup: {0}")]
     BadBackup(&'static str),

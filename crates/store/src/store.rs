@@ -18,13 +18,13 @@ use serde::{Deserialize, Serialize};
 use vatkeep_wire::record::{self, Change};
 
 use crate::{
-    Disk, Entry, Error, Kind, Options, Position, Reader, Result, Tail,
+    Disk, Entry, Error, FORMAT_VERSION, Kind, Options, Position, Reader, Result, Tail,
     log::{Cursor, Entries, Log},
     net::Net,
     pace::Pace,
     reserve::Reserve,
     tree::{Draft, Latest, ROWS_FILE, Tree, Version, View},
-    twin::Twin,
+    twin::{Saved, Twin},
 };
 
 pub(crate) const STATE_FILE: &str = "state";
@@ -45,6 +45,8 @@ struct Shared {
     state: Mutex<(Twin, State)>,
     identity: u128,
     copied: AtomicBool,
+    /// `state` still has an earlier format's number, so an earlier program would try to read the log.
+    is_outdated: AtomicBool,
     confirmed: AtomicU64,
     reserve: Reserve,
     space_low: AtomicBool,
@@ -96,7 +98,8 @@ pub struct Stats {
 impl Store {
     /// An empty disk becomes an empty store.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let (twin, state) = Twin::open::<State>(disk.open(STATE_FILE)?, STATE_FILE)?;
+        let (twin, saved) = Twin::open(disk.open(STATE_FILE)?, STATE_FILE)?;
+        let state = saved.as_ref().map(Saved::decode::<State>).transpose()?;
         if state.as_ref().is_some_and(|state| state.restoring) {
             Self::erase(&*disk)?;
             return Self::open(disk, options);
@@ -121,6 +124,7 @@ impl Store {
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
             rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None }),
             copied: (state.identity != identity).into(),
+            is_outdated: saved.is_some_and(|saved| saved.version < FORMAT_VERSION).into(),
             confirmed: 0.into(),
             state: Mutex::new((twin, state)),
             identity,
@@ -183,6 +187,9 @@ impl Store {
     /// Makes all that was appended durable with one write and one sync, and returns the last durable index.
     pub fn sync(&self) -> Result<u64> {
         self.guard(|| {
+            if self.0.is_outdated.swap(false, Relaxed) {
+                self.change_state(|_| {})?;
+            }
             let (bytes, has_content) = self.0.log.sync()?;
             if bytes > 0 {
                 self.0.counters.syncs.fetch_add(1, Relaxed);

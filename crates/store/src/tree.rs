@@ -76,9 +76,9 @@ impl Header {
 impl Tree {
     pub fn open(disk: &dyn Disk, options: &Options) -> Result<Self> {
         let file = disk.open(ROWS_FILE)?;
-        let (twin, header) = Twin::open::<Header>(file.clone(), ROWS_FILE)?;
+        let (twin, header) = Twin::open(file.clone(), ROWS_FILE)?;
         let header = match header {
-            Some(header) => header,
+            Some(saved) => saved.decode()?,
             None if file.size()? > TWIN_BYTES => {
                 return Err(Error::Damaged(format!("`{ROWS_FILE}` has no header")));
             }

@@ -19,28 +19,44 @@ pub(crate) const TWIN_BYTES: u64 = 2 * COPY_BYTES as u64;
 
 pub(crate) struct Twin(Arc<dyn File>);
 
+pub(crate) struct Saved {
+    /// The format of the program that saved it.
+    pub version: u32,
+    name: &'static str,
+    body: Vec<u8>,
+}
+
+impl Saved {
+    pub fn decode<T: DeserializeOwned>(&self) -> Result<T> {
+        postcard::from_bytes(&self.body).map_err(|_| damaged(self.name))
+    }
+}
+
+fn damaged(name: &str) -> Error {
+    Error::Damaged(format!("both headers of `{name}` fail their checksums"))
+}
+
 impl Twin {
     /// `None` means that no save has ever finished.
-    pub fn open<T: DeserializeOwned>(file: Arc<dyn File>, name: &str) -> Result<(Self, Option<T>)> {
+    pub fn open(file: Arc<dyn File>, name: &'static str) -> Result<(Self, Option<Saved>)> {
         // What a dead process left unsynced must not be acted on and then lost.
         file.sync()?;
         let mut both = read_vec(&*file, name, 0, file.size()?.min(TWIN_BYTES) as usize)?;
         both.resize(TWIN_BYTES as usize, 0);
         let (first, second) = both.split_at(COPY_BYTES);
         let twin = Self(file);
-        let damaged = || Error::Damaged(format!("both headers of `{name}` fail their checksums"));
         let Some((good, (version, body))) =
             [first, second].into_iter().find_map(|copy| Some((copy, check(copy)?)))
         else {
-            return if is_zero(second) { Ok((twin, None)) } else { Err(damaged()) };
+            return if is_zero(second) { Ok((twin, None)) } else { Err(damaged(name)) };
         };
-        if version != FORMAT_VERSION {
+        if version > FORMAT_VERSION {
             return Err(Error::Format(version));
         }
         if first != second {
             twin.write(good, [if good == first { 1 } else { 0 }])?;
         }
-        Ok((twin, Some(postcard::from_bytes(body).map_err(|_| damaged())?)))
+        Ok((twin, Some(Saved { version, name, body: body.to_vec() })))
     }
 
     pub fn save(&self, value: &impl Serialize) -> Result<()> {

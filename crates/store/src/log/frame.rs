@@ -3,6 +3,10 @@
 //! The header's first and last bytes and the closing byte are [`EDGE`], which no flipped bit turns into zero.
 //! Segments start as zeros, so a torn frame has a zero edge or a whole sector of zeros, and a frame that fails its
 //! checksum with neither was written whole and damaged later.
+//!
+//! That needs every sector of a whole frame to be far from zeros, whatever the data. So eight bytes in each 512 of
+//! the data are stored masked, with a word that depends on the data's own checksum and so cannot be matched by it.
+//! Frames of format 1 have no mask.
 
 use super::{Entry, Kind, Position};
 use crate::{
@@ -11,6 +15,8 @@ use crate::{
 };
 
 const EDGE: u8 = 0xA5;
+/// Set in the byte that holds the entry's kind.
+const MASKED: u8 = 0x80;
 pub(super) const HEADER_BYTES: usize = 47;
 
 #[derive(Clone, Copy)]
@@ -19,10 +25,22 @@ pub(super) struct Header {
     pub position: Position,
     /// Counts every frame ever written, those that a later leader replaced included.
     pub number: u64,
-    /// How many frames before this one were written with it. All the earlier ones had been synced.
+    /// How many frames before this one were not yet synced when it was written. All the earlier ones were.
     pub unsynced_before: u32,
     data_bytes: u32,
     data_sum: u64,
+    mask: u64,
+}
+
+fn mask_for(data_sum: u64) -> u64 {
+    xxh3_64(&data_sum.to_le_bytes())
+}
+
+/// Doing it again undoes it.
+fn apply_mask(data: &mut [u8], mask: u64) {
+    for stretch in data.chunks_mut(SECTOR_BYTES) {
+        stretch.iter_mut().zip(mask.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+    }
 }
 
 pub(super) fn frame_bytes(data_bytes: usize) -> usize {
@@ -31,16 +49,17 @@ pub(super) fn frame_bytes(data_bytes: usize) -> usize {
 
 /// `seed` ties the frame to one place in one segment.
 pub(super) fn encode(buffer: &mut Vec<u8>, seed: u64, entry: &Entry, number: u64, unsynced_before: u32) {
-    let start = buffer.len();
-    buffer.extend([EDGE, entry.kind as u8]);
+    let (start, data_sum) = (buffer.len(), xxh3_64(&entry.data));
+    buffer.extend([EDGE, entry.kind as u8 | MASKED]);
     buffer.extend(u32::try_from(entry.data.len()).expect("a record is under 4 GiB").to_le_bytes());
     buffer.extend(unsynced_before.to_le_bytes());
-    for field in [number, entry.position.index, entry.position.term, xxh3_64(&entry.data)] {
+    for field in [number, entry.position.index, entry.position.term, data_sum] {
         buffer.extend(field.to_le_bytes());
     }
     buffer.extend((xxh3_64_with_seed(&buffer[start..], seed) as u32).to_le_bytes());
     buffer.push(EDGE);
     buffer.extend_from_slice(&entry.data);
+    apply_mask(&mut buffer[start + HEADER_BYTES..], mask_for(data_sum));
     buffer.push(EDGE);
 }
 
@@ -56,12 +75,13 @@ impl Header {
             return None;
         }
         Some(Self {
-            kind: *[Kind::Record, Kind::Members].get(usize::from(header[1]))?,
+            kind: *[Kind::Record, Kind::Members].get(usize::from(header[1] & !MASKED))?,
             data_bytes: word(2),
             unsynced_before: word(6),
             number: long(10),
             position: Position { index: long(18), term: long(26) },
             data_sum: long(34),
+            mask: if header[1] & MASKED == 0 { 0 } else { mask_for(long(34)) },
         })
     }
 
@@ -69,10 +89,16 @@ impl Header {
         frame_bytes(self.data_bytes as usize)
     }
 
-    /// The data of the frame at the start of `bytes`, if it is all there and unchanged.
-    pub fn data<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let (&closing, data) = bytes.get(HEADER_BYTES..self.frame_bytes())?.split_last()?;
-        (closing == EDGE && xxh3_64(data) == self.data_sum).then_some(data)
+    /// The data of the frame at the start of `bytes`, unmasked in place, if it is all there and unchanged. If not,
+    /// `bytes` is left as it was.
+    pub fn unmask<'a>(&self, bytes: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (closing, data) = bytes.get_mut(HEADER_BYTES..self.frame_bytes())?.split_last_mut()?;
+        apply_mask(data, self.mask);
+        if *closing == EDGE && xxh3_64(data) == self.data_sum {
+            return Some(data);
+        }
+        apply_mask(data, self.mask);
+        None
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::{
     Cursor, Entry, Kind, Position,
@@ -108,7 +108,7 @@ impl Index {
                 bytes += slot.frame_bytes();
                 bytes - slot.frame_bytes() <= most_bytes
             });
-        Some(Entries { next_index: first, slots: slots.cloned().collect(), buffer: Bytes::new() })
+        Some(Entries { next_index: first, slots: slots.cloned().collect(), buffer: BytesMut::new() })
     }
 }
 
@@ -117,7 +117,7 @@ pub struct Entries {
     next_index: u64,
     slots: VecDeque<Slot>,
     /// The frames of the first slots, if they have been read.
-    buffer: Bytes,
+    buffer: BytesMut,
 }
 
 impl Entries {
@@ -130,7 +130,7 @@ impl Entries {
                 first -= 1;
             }
             let (next_index, slots) = (self.next_index + first as u64, self.slots.split_off(first));
-            Some(Self { next_index, slots, buffer: Bytes::new() }.collect::<Vec<_>>())
+            Some(Self { next_index, slots, buffer: BytesMut::new() }.collect::<Vec<_>>())
         });
         pieces.flat_map(|piece| piece.into_iter().rev())
     }
@@ -150,12 +150,12 @@ impl Entries {
                 }
                 end += next.frame_bytes();
             }
-            self.buffer =
-                read_vec(&*segment.home.file, &segment.home.name, offset, (end - offset) as usize)?.into();
+            let frames = read_vec(&*segment.home.file, &segment.home.name, offset, (end - offset) as usize)?;
+            self.buffer = Bytes::from(frames).into();
         }
-        let frame = self.buffer.split_to(slot.frame_bytes() as usize);
-        match Header::decode(&frame, segment.seed(offset)).and_then(|header| header.data(&frame)) {
-            Some(data) => Ok(frame.slice(HEADER_BYTES..HEADER_BYTES + data.len())),
+        let mut frame = self.buffer.split_to(slot.frame_bytes() as usize);
+        match Header::decode(&frame, segment.seed(offset)).and_then(|header| header.unmask(&mut frame)) {
+            Some(_) => Ok(frame.freeze().slice(HEADER_BYTES..HEADER_BYTES + slot.data_bytes as usize)),
             None => Err(segment.home.damaged(offset, "has an entry that fails its checksum")),
         }
     }

@@ -1,7 +1,7 @@
 //! Reads the log at start-up, and tells a torn tail from damage.
 //!
-//! Groups of frames are written one at a time, each after the last was synced. So a bad frame is a torn tail only if
-//! power loss can explain its bytes and no frame of a later group follows it.
+//! A bad frame is a torn tail only if power loss can explain its bytes, and no frame after it says that it had been
+//! synced. That holds for any number of unsynced writes, so long as a segment is synced before the next is begun.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -48,12 +48,12 @@ pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor) -> 
     let mut index = Index::after(checkpoint, start.number);
     let (mut end, mut scraps) = (start, Vec::new());
     for segment in &segments {
-        let bytes = read_vec(&*segment.home.file, &segment.home.name, 0, segment.room_bytes as usize)?;
+        let mut bytes = read_vec(&*segment.home.file, &segment.home.name, 0, segment.room_bytes as usize)?;
         let from = if segment.serial == start.serial { start.offset } else { LABEL_BYTES };
         if from > segment.room_bytes {
             return Err(segment.home.damaged(segment.room_bytes, "ends too soon"));
         }
-        let stop = read_frames(segment, &bytes, from as usize, &mut index, &mut end)?;
+        let stop = read_frames(segment, &mut bytes, from as usize, &mut index, &mut end)?;
         if !is_zero(&bytes[stop..]) {
             let last = bytes.iter().rposition(|&byte| byte != 0).expect("it is not all zeros");
             check_torn(segment, &bytes, stop..last + 1, end.number)?;
@@ -77,13 +77,13 @@ pub(super) fn holds_frames(home: &LogFile) -> Result<bool> {
 /// Returns the offset of the first thing that is not a whole frame.
 fn read_frames(
     segment: &Arc<Segment>,
-    bytes: &[u8],
+    bytes: &mut [u8],
     mut offset: usize,
     index: &mut Index,
     end: &mut Cursor,
 ) -> Result<usize> {
     while let Some(header) = Header::decode(&bytes[offset..], segment.seed(offset as u64))
-        && let Some(data) = header.data(&bytes[offset..])
+        && let Some(data) = header.unmask(&mut bytes[offset..])
     {
         let follows = (index.base.index + 1..=index.last().index + 1).contains(&header.position.index);
         if header.number != end.number || !follows {

@@ -22,6 +22,41 @@ fn a_flipped_bit_in_any_byte_is_reported_or_harmless() {
 }
 
 #[test]
+fn a_flipped_bit_in_the_last_confirmed_record_is_damage_whatever_it_holds() {
+    let mut lone_bits = vec![0; 1500];
+    lone_bits.iter_mut().step_by(512).for_each(|byte| *byte = 1);
+    for value in [vec![0; 1500], lone_bits, vec![0xa5; 1500]] {
+        let original = SimDisk::new(1);
+        let store = open(&original).unwrap();
+        store.append_record(put(b"memo", &value, false));
+        store.sync().unwrap();
+        // The record follows the segment's label.
+        for offset in 24..24 + store.stats().log_bytes_written {
+            let disk = original.image();
+            disk.flip_bit_at("log.0", offset, 0);
+            assert!(matches!(open(&disk), Err(Error::Damaged(_))), "byte {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_record_of_zeros_that_power_loss_tore_is_still_cut() {
+    let mut torn_tails = 0;
+    for seed in 0..200 {
+        let disk = SimDisk::new(seed);
+        let store = open(&disk).unwrap();
+        store.append_record(put(b"memo", &[0; 1900], false));
+        disk.crash_after(1);
+        assert!(store.sync().is_err());
+        disk.power_loss();
+        let store = open(&disk).unwrap();
+        torn_tails += u32::from(store.stats().torn_tail);
+        assert!(recovered(&store).unwrap().values().all(|value| value == &[0; 1900]));
+    }
+    assert!(torn_tails > 50, "only {torn_tails} torn tails were reached");
+}
+
+#[test]
 fn a_flipped_bit_is_never_copied_into_a_later_checkpoint() {
     for seed in 0..500 {
         let disk = SimDisk::new(seed);
