@@ -56,6 +56,12 @@ groups:
         annotations:
           summary: "A suspended call on {{ $labels.kernel }} has trapped, and waits for an operator."
 
+      - alert: VatkeepVatAlarm
+        expr: max by (kernel, vat) (vatkeep_vat_alarms) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Vat {{ $labels.vat }} on {{ $labels.kernel }} has raised an alarm. `vatkeep check` shows it."
+
       - alert: VatkeepTablesDiffered
         expr: increase(vatkeep_table_differences_total[1h]) > 0
         labels: { severity: critical }

@@ -26,3 +26,14 @@ tests:
         exp_alerts:
           - exp_labels: { kernel: a, peer: cut, severity: warning }
             exp_annotations: { summary: a has work for cut and cannot reach it. }
+
+  - name: a vat's alarm is one alert, whichever copy leads
+    input_series:
+      - { series: 'vatkeep_vat_alarms{kernel="a",instance="a1",vat="ledger"}', values: 2 2 stale }
+      - { series: 'vatkeep_vat_alarms{kernel="a",instance="a2",vat="ledger"}', values: _ _ 2x3 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: VatkeepVatAlarm
+        exp_alerts:
+          - exp_labels: { kernel: a, vat: ledger, severity: critical }
+            exp_annotations: { summary: Vat ledger on a has raised an alarm. `vatkeep check` shows it. }

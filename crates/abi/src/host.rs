@@ -54,6 +54,25 @@ pub enum Level {
     Error,
 }
 
+/// One alarm of a vat. Its name and subject identify it.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct AlarmId<'a> {
+    pub name: &'a str,
+    pub subject: &'a str,
+}
+
+/// When an alarm is raised.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Raise {
+    /// It is cleared instead.
+    Never,
+    Now,
+    /// By the steady clock.
+    AfterMs(u64),
+    /// By the wall clock.
+    At(Time),
+}
+
 pub trait Host {
     /// Fixed for the whole crank.
     fn now(&mut self) -> Time;
@@ -63,6 +82,9 @@ pub trait Host {
     fn incarnation(&mut self) -> u64;
     /// Lines are shown to operators even if the crank is rolled back.
     fn log(&mut self, level: Level, text: &str);
+    /// Says when an alarm is raised, in place of whatever was said of it before. Once raised, it is shown to
+    /// operators, with the `advice` last given for its name, until it is cleared.
+    fn set_alarm(&mut self, alarm: AlarmId<'_>, advice: &str, when: Raise) -> Result<(), Fault>;
 
     /// Makes an object of this vat. `class` is the vat's own label for its type.
     fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault>;

@@ -8,7 +8,7 @@ mod error;
 mod host;
 
 pub use error::{Code, Effect, Rejection};
-pub use host::{Fault, Host, Key, Level, MapEntry, MapId, Settled};
+pub use host::{AlarmId, Fault, Host, Key, Level, MapEntry, MapId, Raise, Settled};
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,10 @@ pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_METHOD_BYTES: usize = 128;
 /// The most bytes kept of a rejection's message or of a log line. A rejection's data has the same limit.
 pub const MAX_TEXT_BYTES: usize = 4096;
+/// The most bytes in an alarm's name, its advice or its subject.
+pub const MAX_ALARM_BYTES: usize = 1024;
+/// The most names that one vat's alarms may have had.
+pub const MAX_ALARM_NAMES: usize = 64;
 
 /// A body is CBOR. A reference in it is the one-entry map `{"$ref": n}`, where `n` indexes the value's references.
 pub const REF_KEY: &str = "$ref";

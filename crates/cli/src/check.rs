@@ -102,6 +102,15 @@ impl Survey {
                 );
             }
         }
+        for alarm in status.alarms.iter().take(NAMED) {
+            self.add(Severity::Critical, alarm.to_string());
+        }
+        if let Some(more @ 1..) = status.alarms.len().checked_sub(NAMED) {
+            self.add(
+                Severity::Critical,
+                format!("vats have raised {more} more kinds of alarm; see `vatkeep status --json`"),
+            );
+        }
         let limits = operator.config.limits;
         let used = [
             (status.outbox_entries, limits.kernel_outbox_entries),

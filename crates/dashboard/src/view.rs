@@ -134,7 +134,8 @@ fn kernel_row(kernel: &Kernel) -> KernelRow<'_> {
     ];
     let counted = (counts.into_iter().filter(|(count, _)| *count > 0))
         .map(|(count, what)| format!("{count} {what}{}", if count == 1 { "" } else { "s" }));
-    let notes: Vec<_> = counted.chain(sample.alarms.iter().cloned()).collect();
+    let of_vats = status.alarms.iter().map(ToString::to_string);
+    let notes: Vec<_> = counted.chain(of_vats).chain(sample.alarms.iter().cloned()).collect();
     let state = match status.mode {
         Mode::Fenced { .. } => State::Fenced,
         Mode::Unconfirmed { .. } => State::Unconfirmed,

@@ -109,6 +109,10 @@ fn kernel_metrics(metrics: &mut Metrics, status: &Status) {
         status.drain_s.unwrap_or(0.0),
     );
     metrics.gauge("jobs", "Background jobs in progress.", status.jobs.len());
+    let mut alarms = metrics.gauges("vat_alarms", "Alarms that a vat has raised and not cleared.");
+    for of_vat in status.alarms.chunk_by(|one, next| one.vat == next.vat) {
+        alarms.sample(&[("vat", &of_vat[0].vat)], of_vat.iter().map(|alarm| alarm.count).sum::<u64>());
+    }
     let mut rows = metrics.gauges("rows", "What the kernel stores, by kind.");
     for (kind, count) in fields(&status.rows) {
         rows.sample(&[("kind", &kind)], count);

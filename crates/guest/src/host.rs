@@ -4,12 +4,13 @@ use std::mem::ManuallyDrop;
 use std::panic::{self, PanicHookInfo};
 
 use vatkeep_abi::{
-    Code, Delivery, End, Fault, Handle, Host, Key, Level, MapEntry, MapId, Rejection, Settled, Time, Value,
+    AlarmId, Code, Delivery, End, Fault, Handle, Host, Key, Level, MapEntry, MapId, Raise, Rejection,
+    Settled, Time, Value,
 };
 
 use crate::imports::{self, raw, raw_key, span};
 use crate::inbox::Inbox;
-use crate::layout::{CODES, LEVELS, NONE, UNTILS, failure, place};
+use crate::layout::{CODES, LEVELS, NONE, UNTILS, failure, place, raise};
 
 /// Runs one crank. Nothing is dropped, since the sandbox is about to reset the heap.
 #[inline]
@@ -85,6 +86,19 @@ impl Host for WasmHost {
     #[inline]
     fn log(&mut self, level: Level, text: &str) {
         imports::log_line(place(&LEVELS, level), &span(text.as_bytes()));
+    }
+
+    #[inline]
+    fn set_alarm(&mut self, alarm: AlarmId<'_>, advice: &str, when: Raise) -> Result<(), Fault> {
+        let (when, ms) = match when {
+            Raise::Never => (raise::NEVER, 0),
+            Raise::Now => (raise::NOW, 0),
+            Raise::AfterMs(ms) => (raise::AFTER_MS, ms),
+            Raise::At(time) => (raise::AT, time.0),
+        };
+        let [name, subject, advice] = [alarm.name, alarm.subject, advice].map(|text| span(text.as_bytes()));
+        imports::set_alarm(&name, &subject, &advice, when, ms);
+        Ok(())
     }
 
     #[inline]

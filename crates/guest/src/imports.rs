@@ -41,6 +41,13 @@ unsafe extern "C" {
     pub safe fn random() -> u64;
     pub safe fn incarnation() -> u64;
     pub safe fn log_line(level: u32, text: &Span<'_, u8>);
+    pub safe fn set_alarm(
+        name: &Span<'_, u8>,
+        subject: &Span<'_, u8>,
+        advice: &Span<'_, u8>,
+        when: u32,
+        ms: u64,
+    );
 
     pub safe fn create(class: u32, state: &RawValue<'_>) -> Handle;
     pub safe fn class_of(handle: Handle) -> u64;

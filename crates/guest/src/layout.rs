@@ -48,6 +48,14 @@ pub mod failure {
     pub const OUT_OF_MEMORY: u32 = 5;
 }
 
+/// The `when` of the `set_alarm` import.
+pub mod raise {
+    pub const NEVER: u32 = 0;
+    pub const NOW: u32 = 1;
+    pub const AFTER_MS: u32 = 2;
+    pub const AT: u32 = 3;
+}
+
 mod tag {
     pub const START: u32 = 0;
     pub const CALL: u32 = 1;

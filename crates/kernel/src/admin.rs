@@ -130,6 +130,29 @@ pub struct Status {
     pub drain_s: Option<f64>,
     pub jobs: Vec<JobInfo>,
     pub counters: Counters,
+    #[serde(default)]
+    pub alarms: Vec<VatAlarm>,
+}
+
+/// The alarms of one name that a vat has raised and not cleared.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct VatAlarm {
+    pub vat: String,
+    pub name: String,
+    pub advice: String,
+    pub count: u64,
+    /// The first few, in the order of their text.
+    pub subjects: Vec<String>,
+}
+
+impl std::fmt::Display for VatAlarm {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "vat {} has raised {} for {}", self.vat, self.name, self.subjects.join(", "))?;
+        if let Some(more @ 1..) = self.count.checked_sub(self.subjects.len() as u64) {
+            write!(f, " and {more} more")?;
+        }
+        write!(f, ": {}", self.advice)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]

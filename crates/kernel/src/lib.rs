@@ -10,6 +10,7 @@
 //! steps, the tables are whole.
 
 pub mod admin;
+mod alarms;
 mod api;
 mod boot;
 pub mod census;

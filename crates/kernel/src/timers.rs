@@ -100,6 +100,7 @@ impl Kernel {
                     let error = self.due_rejection(promise).unwrap_or_else(crate::promises::overdue);
                     self.reject(promise, error);
                 }
+                Timer::Alarm(key) => self.alarm_is_due(key),
                 Timer::Lease(token) => self.end_lease(token),
                 Timer::Release(promise) => self.release(promise, crate::holds::By::Root),
                 Timer::Outcome(key) => drop(self.db.outcomes.remove(&key)),

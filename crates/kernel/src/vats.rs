@@ -299,8 +299,11 @@ impl Kernel {
         self.add_job(Work::Terminate { vat: id, objects: false, from: 0 });
     }
 
-    /// Clears one slice of a terminated vat's suspended calls, and then of its objects.
+    /// Clears one slice of a terminated vat's alarms, then of its suspended calls, and then of its objects.
     pub(crate) fn sweep_terminated(&mut self, vat: VatId, objects: bool, from: u64) -> Option<Work> {
+        if self.clear_alarms_of(vat) {
+            return Some(Work::Terminate { vat, objects, from });
+        }
         let (mut found, limit) = (Vec::new(), self.limits.slice_rows);
         if objects {
             let next = self.db.objects.slice(&ObjectId(from), limit, |id, object| {

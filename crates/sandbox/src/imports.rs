@@ -5,8 +5,10 @@
 
 use std::{mem, slice};
 
-use vatkeep_abi::{End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Time, Value, ValueBuf};
-use vatkeep_guest::layout::{CODES, Given, LEVELS, NONE, UNTILS, failure, place};
+use vatkeep_abi::{
+    AlarmId, End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Raise, Time, Value, ValueBuf,
+};
+use vatkeep_guest::layout::{CODES, Given, LEVELS, NONE, UNTILS, failure, place, raise};
 use wasmtime::{Caller, Engine, Linker, Result};
 
 use crate::check::IMPORT_MODULE;
@@ -224,6 +226,17 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         log_line(level: u32, text: u32) => act(|args, host| {
             host.log(listed(&LEVELS, level)?, args.text(text)?);
             Ok(())
+        });
+        set_alarm(name: u32, subject: u32, advice: u32, when: u32, ms: u64) => act(|args, host| {
+            let alarm = AlarmId { name: args.text(name)?, subject: args.text(subject)? };
+            let when = match when {
+                raise::NEVER => Raise::Never,
+                raise::NOW => Raise::Now,
+                raise::AFTER_MS => Raise::AfterMs(ms),
+                raise::AT => Raise::At(Time(ms)),
+                _ => return Err(misuse("a number that names nothing")),
+            };
+            host.set_alarm(alarm, args.text(advice)?, when)
         });
 
         create(class: u32, state: u32) => act(|args, host| Ok(host.create(class, args.value(state)?)?.0));

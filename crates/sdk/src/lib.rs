@@ -34,6 +34,7 @@
 //!
 //! Everything here acts on the running crank, and panics outside one. `vatkeep-testkit` runs vats in tests.
 
+mod alarm;
 mod args;
 mod buffer;
 pub mod cbor;
@@ -52,6 +53,7 @@ mod trail;
 mod vat;
 mod wait;
 
+pub use alarm::Alarm;
 pub use args::{Args, Arguments};
 pub use clock::{Time, incarnation, now, random};
 pub use error::{Error, Result};
@@ -73,7 +75,7 @@ pub mod prelude {
     pub use std::time::Duration;
 
     pub use crate::{
-        Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Promise, Ref, Reply, Resolver, Result,
+        Alarm, Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Promise, Ref, Reply, Resolver, Result,
         SendFailure, Target, Time, Vat, bail, debug, ensure, error, export, first, incarnation, info, join,
         join_all, methods, now, object, random, record, sleep, sleep_until, tail, timeout, timeout_at,
         try_join_all, vat, warn,

@@ -7,6 +7,8 @@ use vatkeep_sdk::prelude::*;
 vat!(Probe);
 export!(run);
 
+const TROUBLE: Alarm = Alarm::new("trouble", "The probe was asked to raise this.");
+
 #[object]
 pub struct Probe {
     count: u64,
@@ -56,6 +58,14 @@ impl Probe {
     pub fn add_then_panic(&mut self) {
         self.count += 1;
         panic!("the probe was asked to panic");
+    }
+
+    pub fn raise(&self, subject: String, after_ms: u64) {
+        TROUBLE.raise_after(Duration::from_millis(after_ms), subject);
+    }
+
+    pub fn clear(&self, subject: String) {
+        TROUBLE.clear(subject);
     }
 
     pub fn make(&self) -> Ref<Probe> {

@@ -37,6 +37,9 @@ impl Kernel {
         while let Some((key, value)) = draft.maps.pop_first() {
             self.write_map_entry(key, value, draft.first_new_id);
         }
+        if let Some(kinds) = draft.alarm_kinds.take() {
+            self.db.alarm_kinds.put(draft.vat, kinds);
+        }
         for act in draft.acts.drain(..) {
             self.act(act);
         }
@@ -204,6 +207,7 @@ impl Kernel {
             Act::Resolve(promise, Ok(value)) => self.fulfil(promise, value),
             Act::Resolve(promise, Err(error)) => self.reject(promise, error),
             Act::Watch { target, watcher } => self.watch(target, watcher),
+            Act::Alarm(key, when) => self.set_alarm(key, when),
         }
     }
 }

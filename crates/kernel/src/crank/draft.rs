@@ -6,13 +6,16 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 use vatkeep_abi::{
     Code, End, Fault, Handle, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES, MAX_STATE_REFS,
-    Rejection, Time, Until, Value,
+    Raise, Rejection, Time, Until, Value,
 };
 
 use super::Cause;
 use crate::{
     Kernel, Lookup,
-    state::{Call, Load, MapKey, Message, ObjectId, Outcome, PairId, PromiseId, Report, Slot, VatId},
+    state::{
+        AlarmKey, AlarmKind, Call, Load, MapKey, Message, ObjectId, Outcome, PairId, PromiseId, Report, Slot,
+        VatId,
+    },
 };
 
 /// Up to this many handles are searched in place; more get an index.
@@ -64,6 +67,7 @@ pub(super) enum Act {
         target: ObjectId,
         watcher: ObjectId,
     },
+    Alarm(AlarmKey, Raise),
 }
 
 /// How a crank that commits ends.
@@ -91,6 +95,8 @@ pub(super) struct Draft {
     index: Lookup<Slot, Handle>,
     pub maps: BTreeMap<MapKey, Option<Message>>,
     pub acts: Vec<Act>,
+    /// The kinds of the vat's alarms, if the crank has added one or changed its advice.
+    pub alarm_kinds: Option<Vec<AlarmKind>>,
     pub resolved: Lookup<PromiseId, ()>,
     /// What the crank has added to each queue, in the order first used, and where each is in that list.
     pub queued: Vec<(Queue, Load)>,
@@ -125,6 +131,7 @@ impl Draft {
             self.maps.clear();
         }
         self.acts.clear();
+        self.alarm_kinds = None;
         self.resolved.clear();
         self.queued.clear();
         self.queue_index.clear();

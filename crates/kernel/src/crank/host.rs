@@ -6,8 +6,8 @@
 use std::ops::Bound;
 
 use vatkeep_abi::{
-    Code, Effect, Fault, Handle, Host, Key, Level, MAX_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry,
-    MapId, Rejection, Settled, Time, Value,
+    AlarmId, Code, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES, MAX_KEY_BYTES,
+    MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Raise, Rejection, Settled, Time, Value,
 };
 
 use super::draft::{Act, Change, Draft, Queue, too_many_bytes};
@@ -16,7 +16,8 @@ use crate::{
     objects::key_slot,
     route::{Way, undeliverable},
     state::{
-        Call, Kind, Load, MapKey, Message, ObjectId, Outcome, PromiseId, ReplyTo, Report, Scope, Slot, Tail,
+        AlarmKind, Call, Kind, Load, MapKey, Message, ObjectId, Outcome, PromiseId, ReplyTo, Report, Scope,
+        Slot, Tail,
     },
 };
 
@@ -155,6 +156,30 @@ impl Crank<'_> {
         Ok(Ok(Some(queue)))
     }
 
+    /// The place of a name among those of the vat's alarms. With `advice`, a new name is given one.
+    fn alarm_kind(&mut self, name: &str, advice: Option<&str>) -> Result<Option<u8>, Fault> {
+        let drafted = self.draft.alarm_kinds.as_ref();
+        let kinds = drafted
+            .or_else(|| self.kernel.db.alarm_kinds.get(&self.draft.vat))
+            .map_or(&[][..], |kinds| kinds);
+        let found = kinds.iter().position(|kind| kind.name == name);
+        let Some(advice) = advice.filter(|advice| found.is_none_or(|place| kinds[place].advice != *advice))
+        else {
+            return Ok(found.map(|place| place as u8));
+        };
+        let (place, mut kinds) = (found.unwrap_or(kinds.len()), kinds.to_vec());
+        match kinds.get_mut(place) {
+            Some(kind) => advice.clone_into(&mut kind.advice),
+            None if place < MAX_ALARM_NAMES => {
+                kinds.push(AlarmKind { name: name.to_owned(), advice: advice.to_owned(), raised: 0 });
+            }
+            None => return fault(format!("a vat's alarms may have {MAX_ALARM_NAMES} names")),
+        }
+        self.charge(kinds.iter().map(|kind| kind.name.len() + kind.advice.len()).sum())?;
+        self.draft.alarm_kinds = Some(kinds);
+        Ok(Some(place as u8))
+    }
+
     fn new_call(&mut self, method: &str, args: Value<'_>) -> Result<Call, Fault> {
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
             return fault(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes"));
@@ -207,6 +232,18 @@ impl Host for Crank<'_> {
             self.draft.operations += 5;
             self.kernel.log_line(self.draft.vat, level, text);
         }
+    }
+
+    fn set_alarm(&mut self, alarm: AlarmId<'_>, advice: &str, when: Raise) -> Result<(), Fault> {
+        if [alarm.name, alarm.subject, advice].iter().any(|text| text.len() > MAX_ALARM_BYTES) {
+            return fault(format!("an alarm's name, advice or subject is over {MAX_ALARM_BYTES} bytes"));
+        }
+        self.charge(alarm.subject.len())?;
+        if let Some(place) = self.alarm_kind(alarm.name, (when != Raise::Never).then_some(advice))? {
+            let key = (self.draft.vat, place, Tail::from_slice(alarm.subject.as_bytes()));
+            self.draft.acts.push(Act::Alarm(key, when));
+        }
+        Ok(())
     }
 
     fn create(&mut self, class: u32, state: Value<'_>) -> Result<Handle, Fault> {

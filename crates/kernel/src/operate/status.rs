@@ -1,4 +1,4 @@
-//! Summaries of the kernel, its peers and its vats. None of them reads more than memory.
+//! Summaries of the kernel, its peers and its vats. None of them reads more than a few rows.
 
 use vatkeep_wire::KernelId;
 
@@ -55,6 +55,7 @@ impl Kernel {
             drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),
             jobs: self.describe_jobs(),
             counters: self.counters,
+            alarms: self.describe_alarms(),
         }
     }
 

@@ -33,7 +33,7 @@ use crate::admin::Action;
 
 /// The version of this layout and of the types in [`rows`].
 /// It only adds to the one before, which therefore reads as it is.
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 pub(crate) const META_KEY: &[u8] = &[0];
 
 /// An owner, the number of one of its maps, the key's object or zero, and the key's bytes.
@@ -42,6 +42,8 @@ pub(crate) type MapKey = (ObjectId, u32, ObjectId, Tail);
 pub(crate) type TimerKey = (u64, u64);
 /// A URL and an idempotency key.
 pub(crate) type OutcomeKey = (Token, Tail);
+/// A vat, the place of a name among those of its alarms, and a subject.
+pub(crate) type AlarmKey = (VatId, u8, Tail);
 
 macro_rules! tables {
     ($($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty, ordered $ordered:literal;)+) => {
@@ -125,4 +127,8 @@ tables! {
     38 stray_names: ObjectId => Stray, ordered false;
     /// Promises that a peer has passed, by the alias that it gave, for as long as anything holds them.
     39 relays: (PairId, [u8; 16]) => PromiseId, ordered false;
+    40 alarm_kinds: VatId => Vec<AlarmKind>, ordered false;
+    /// Alarms that wait for their time.
+    41 pending_alarms: AlarmKey => AlarmTimer, ordered false;
+    42 raised_alarms: AlarmKey => (), ordered true;
 }

@@ -10,7 +10,8 @@ use vatkeep_abi::{Code, NULL_BODY, REF_BODY, Rejection, Time, Until};
 use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Question, Tag, Token, reconcile::Digest};
 
 use super::{
-    CallId, CodeNo, Footprints, ObjectId, OutcomeKey, PairId, Print, PromiseId, Slot, VatId, key_via,
+    AlarmKey, CallId, CodeNo, Footprints, ObjectId, OutcomeKey, PairId, Print, PromiseId, Slot, TimerKey,
+    VatId, key_via,
 };
 use crate::{ClientOutcome, admin::Mode};
 
@@ -330,6 +331,21 @@ pub(crate) enum Timer {
     /// Lets go of a promise that was kept in case it came back.
     Release(PromiseId),
     Outcomes(Box<[OutcomeKey]>),
+    Alarm(AlarmKey),
+}
+
+/// The alarms of one vat that share a name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AlarmKind {
+    pub name: String,
+    pub advice: String,
+    pub raised: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum AlarmTimer {
+    Deadline(TimerKey),
+    Expiry(TimerKey),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

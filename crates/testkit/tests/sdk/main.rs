@@ -1,5 +1,6 @@
 //! The SDK's behaviour, on real kernels.
 
+mod alarms;
 mod fingerprints;
 mod new_fields;
 mod objects;
