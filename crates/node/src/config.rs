@@ -181,21 +181,31 @@ impl Copies {
     }
 }
 
-/// With any of these at zero, a kernel would refuse or stall everything.
+/// Outside its range, a limit would refuse or stall everything, or overflow the sums that it is part of.
 fn check_limits(limits: &Limits) -> Result<(), Mistake> {
-    let values = [
-        ("peer_outbox_entries", limits.peer_outbox_entries),
-        ("peer_outbox_bytes", limits.peer_outbox_bytes),
-        ("kernel_outbox_entries", limits.kernel_outbox_entries),
-        ("kernel_outbox_bytes", limits.kernel_outbox_bytes),
-        ("open_requests", limits.open_requests as u64),
-        ("crank_fuel", limits.crank_fuel),
-        ("crank_bytes", limits.crank_bytes as u64),
-        ("checkpoint_bytes", limits.checkpoint_bytes as u64),
-        ("slice_rows", limits.slice_rows as u64),
+    const ANY: u64 = i64::MAX as u64;
+    const THOUSAND_YEARS_MS: u64 = 1000 * 366 * 86_400_000;
+    let ranges = [
+        ("peer_outbox_entries", limits.peer_outbox_entries, 1..=ANY),
+        ("peer_outbox_bytes", limits.peer_outbox_bytes, 1..=ANY),
+        ("kernel_outbox_entries", limits.kernel_outbox_entries, 1..=ANY),
+        ("kernel_outbox_bytes", limits.kernel_outbox_bytes, 1..=ANY),
+        ("short_outbox_entries", limits.short_outbox_entries, 0..=1 << 40),
+        ("open_requests", limits.open_requests as u64, 1..=ANY),
+        ("crank_fuel", limits.crank_fuel, 1..=ANY),
+        ("crank_bytes", limits.crank_bytes as u64, 1..=ANY),
+        ("open_promise_ms", limits.open_promise_ms, 0..=THOUSAND_YEARS_MS),
+        ("outcome_retention_ms", limits.outcome_retention_ms, 0..=THOUSAND_YEARS_MS),
+        ("lease_ms", limits.lease_ms, 0..=THOUSAND_YEARS_MS),
+        ("checkpoint_bytes", limits.checkpoint_bytes as u64, 1..=1 << 30),
+        ("slice_rows", limits.slice_rows as u64, 1..=1 << 20),
+        ("suspect_ms", limits.suspect_ms, 0..=THOUSAND_YEARS_MS),
     ];
-    match values.into_iter().find(|(_, value)| *value == 0) {
-        Some((key, _)) => Err(Mistake::new(format!("limits.{key}"), "must be at least 1")),
+    match ranges.into_iter().find(|(_, value, range)| !range.contains(value)) {
+        Some((key, value, range)) => Err(Mistake::new(
+            format!("limits.{key}"),
+            format!("{value} is not from {} to {}", range.start(), range.end()),
+        )),
         None => Ok(()),
     }
 }

@@ -143,12 +143,40 @@ async fn a_mistake_in_the_config_names_its_line_and_key() {
     for (table, setting, expected) in [
         ("limits", "crank_fuel = \"lots\"", "key `limits.crank_fuel`"),
         ("limits", "crank_fule = 5", "key `limits.crank_fule`"),
+        ("limits", "slice_rows = 9000000000000000000", "key `limits.slice_rows`"),
+        ("limits", "checkpoint_bytes = 9000000000000000000", "key `limits.checkpoint_bytes`"),
         ("links", "silence_ms = 1", "key `links.silence_ms`"),
     ] {
         fs::write(dir.config_path(), format!("{good}[{table}]\n{setting}\n")).unwrap();
         let message = refusal(&dir).await;
         assert!(message.contains(&format!("line {line}, {expected}")), "{message}");
     }
+}
+
+#[tokio::test]
+async fn every_limit_at_its_largest_is_refused_with_its_range_or_works_at_the_top_of_it() {
+    let bank = Bank::open().await;
+    bank.network.stop(0).await.unwrap();
+    let dir = bank.dir(0);
+    let good = fs::read_to_string(dir.config_path()).unwrap();
+    let keys = toml::Table::try_from(vatkeep_kernel::Limits::default()).unwrap();
+    let mut largest = format!("{good}[limits]\n");
+    for key in keys.keys() {
+        let mut most = if key == "promise_queue_entries" { u32::MAX.into() } else { i64::MAX };
+        fs::write(dir.config_path(), format!("{good}[limits]\n{key} = {most}\n")).unwrap();
+        if let Err(error) = vatkeep_node::Config::load(&dir.config_path()) {
+            let message = format!("{error:#}");
+            assert!(message.contains(key), "{message}");
+            most = message.rsplit_once(" to ").and_then(|(_, most)| most.parse().ok()).expect(&message);
+        }
+        largest += &format!("{key} = {most}\n");
+    }
+    fs::write(dir.config_path(), largest).unwrap();
+    bank.network.start(0).unwrap();
+    bank.network.ready(0).await.unwrap();
+    bank.under_load(async {}).await;
+    let report = bank.network.operator(0).await.unwrap().audit(None, true).await.unwrap();
+    assert_eq!(report.difference_count, 0);
 }
 
 #[tokio::test]
