@@ -1,17 +1,19 @@
 //! The all-seeing oracle. Vats and clients tell it what they do and see, and it panics at the first broken promise.
 //!
-//! It is as strict as the contract. Only two things loosen it, each for just the things born before it: lost state
+//! It is as strict as the contract. Two things loosen it, each for just the things born before it: lost state
 //! (references may break, and calls be in doubt), and a disk that went back in time (what the old disk had still to
-//! decide may be decided twice).
+//! decide may be decided twice). A retirement loosens it for just what can have passed between those two kernels.
 
 mod journal;
 mod model;
 mod outcome;
+mod severance;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use journal::{Fact, Journal};
 pub use model::*;
+use severance::Severance;
 use vatkeep_abi::{Code, Effect, Time, Until};
 
 #[derive(Default)]
@@ -35,6 +37,7 @@ pub struct Oracle {
     lanes: foldhash::HashMap<Lane, Id>,
     /// Vats that an operator has asked to terminate, or whose disk was wiped.
     doomed: BTreeSet<Vat>,
+    severance: Severance,
     versions: u32,
     born_before_loss: usize,
     born_before_rollback: usize,
@@ -65,10 +68,24 @@ impl Oracle {
         self.born_before_loss = self.born_before_loss.max(self.things.len());
     }
 
-    /// The kernel has retired a peer, or is an incarnation that had ended, so references may break from now on.
-    pub fn lose_for_good(&mut self, kernel: usize) {
+    pub fn retire(&mut self, kernel: usize, peer: usize) {
+        self.severance.retire(kernel, peer);
+    }
+
+    /// The kernel is running an incarnation that had ended, so whatever goes there may break from now on.
+    pub fn cast_out(&mut self, kernel: usize) {
         self.lose_state(kernel);
-        (self.born_before_loss, self.born_before_split) = (usize::MAX, usize::MAX);
+        self.severance.cast_out(kernel);
+    }
+
+    /// An operator has given the kernel this object's name.
+    pub fn import(&mut self, id: Id, kernel: usize) {
+        self.severance.reaches(id, kernel);
+    }
+
+    /// These are in the call's arguments, or the promise's value.
+    pub fn carry(&mut self, carrier: Id, things: impl IntoIterator<Item = Id>) {
+        things.into_iter().for_each(|id| self.severance.goes_with(id, carrier));
     }
 
     pub fn doom(&mut self, vat: Vat) {
@@ -79,8 +96,12 @@ impl Oracle {
         self.born_before_loss > 0
     }
 
-    fn predates_loss(&self, id: Id) -> bool {
-        (id.0 as usize) < self.born_before_loss
+    fn may_meet_lost_state(&self, id: Id) -> bool {
+        (id.0 as usize) < self.born_before_loss || self.severance.may_meet_an_outcast(id)
+    }
+
+    fn may_be_cut_off(&self, id: Id) -> bool {
+        self.may_meet_lost_state(id) || self.severance.may_cross_a_retirement(id)
     }
 
     fn predates_rollback(&self, id: Id) -> bool {
@@ -88,9 +109,9 @@ impl Oracle {
     }
 
     /// Whether a kernel may rightly have two references to this object: a broken one from before an incarnation
-    /// that kept its vats, or a retirement, and one from after.
+    /// that kept its vats, and one from after.
     pub fn may_be_split(&self, id: Id) -> bool {
-        (id.0 as usize) < self.born_before_split
+        (id.0 as usize) < self.born_before_split || self.severance.may_meet_an_outcast(id)
     }
 
     /// A kernel has begun a new incarnation, and kept its vats.
@@ -101,7 +122,7 @@ impl Oracle {
     /// Whether a reference to this object may rightly be broken.
     pub fn may_be_broken(&self, id: Id) -> bool {
         let object = self.object(id);
-        object.revoked || self.doomed.contains(&object.vat) || self.predates_loss(id)
+        object.revoked || self.doomed.contains(&object.vat) || self.may_be_cut_off(id)
     }
 
     /// A number that no value, record or route has had.
@@ -165,6 +186,7 @@ impl Oracle {
     pub fn create(&mut self, vat: Vat) -> Id {
         let id = self.next_id();
         self.things.push(Thing::Object(Object { vat, revoked: false }));
+        self.severance.reaches(id, vat.kernel);
         id
     }
 
@@ -205,15 +227,17 @@ impl Oracle {
     pub fn check_scan(&self, owner: Id, found: &[Place]) {
         let all =
             Cell { owner, place: Place::Numbered(0) }..=Cell { owner, place: Place::Keyed(Id(u32::MAX)) };
-        for (&cell, _) in self.cells.range(all).filter(|(cell, _)| self.is_modelled(**cell)) {
+        for (&cell, _) in self.cells.range(all) {
             let times = found.iter().filter(|&&place| place == cell.place).count();
-            assert!(times == 1, "state: a scan found {cell:?} {times} times");
+            assert!(times == 1 || !self.is_modelled(cell), "state: a scan found {cell:?} {times} times");
         }
     }
 
     pub fn open(&mut self, vat: Vat, deadline: Option<Time>) -> Id {
         let boot = self.kernels[vat.kernel].boots;
-        self.add_promise(Origin::Open { vat, deadline, opened_us: self.now_us, boot })
+        let id = self.add_promise(Origin::Open { vat, deadline, opened_us: self.now_us, boot });
+        self.severance.reaches(id, vat.kernel);
+        id
     }
 
     pub fn send(&mut self, sender: Option<Vat>, target: Label, method: &'static str, one_way: bool) -> Id {
@@ -221,6 +245,12 @@ impl Oracle {
         let sent = sender.map_or(Sent::Maybe, |vat| Sent::At(self.note(vat.kernel, Fact::Sent(id))));
         let (delivery, ran_in_lost_history, waits) = (None, false, vec![]);
         let call = Call { sender, sent, target, method, one_way, delivery, ran_in_lost_history, waits };
+        match sender.filter(|_| target.kind == Kind::Object) {
+            Some(vat) => [vat, self.object(target.id).vat]
+                .iter()
+                .for_each(|vat| self.severance.reaches(id, vat.kernel)),
+            None => self.severance.goes_with(id, target.id),
+        }
         self.add_promise(Origin::Call(call))
     }
 
@@ -310,6 +340,11 @@ impl Oracle {
 
     fn decide(&mut self, kernel: usize, id: Id, decision: Decision) {
         let stamp = self.note(kernel, Fact::Decided(id));
+        match decision {
+            Decision::Object(object) => self.severance.reaches(id, self.object(object).vat.kernel),
+            Decision::Follows(leader) => self.severance.goes_with(id, leader),
+            Decision::Value(_) | Decision::Rejected(_) => {}
+        }
         let forked = self.predates_rollback(id);
         let promise = self.promise_mut(id);
         if let Some((_, earlier)) = promise.decision.replace((stamp, decision)) {
@@ -323,7 +358,8 @@ impl Oracle {
     pub fn resolve(&mut self, id: Id, decision: Decision, in_time: bool) {
         let promise = self.promise(id);
         let Origin::Open { vat, .. } = promise.origin else { panic!("{id:?} has no resolver") };
-        let seen = promise.seen.filter(|_| !self.predates_loss(id)).map(|(seen, _)| seen);
+        let seen = promise.seen.map(|(seen, _)| seen);
+        let seen = seen.filter(|seen| !self.may_meet_lost_state(id) && !self.is_loss(*seen));
         let undecided = promise.decision.is_none();
         assert!(
             !(undecided && matches!(seen, Some(Seen::Rejected(Code::Abandoned, _)))),
@@ -335,7 +371,9 @@ impl Oracle {
         } else {
             let expired = [Code::Overdue, Code::PeerRestarted { state_lost: false }];
             assert!(
-                !undecided || self.predates_loss(id) || expired.iter().any(|&code| self.may_lapse(id, code)),
+                !undecided
+                    || self.may_meet_lost_state(id)
+                    || expired.iter().any(|&code| self.may_lapse(id, code)),
                 "open promises: {vat:?} was told that it was too late to resolve {id:?}"
             );
         }

@@ -64,7 +64,7 @@ impl Oracle {
 
         let (first, count) = promise.seen.unwrap_or((seen, 0));
         assert!(
-            first == seen || self.predates_loss(id) || self.is_loss(first) || self.is_loss(seen),
+            first == seen || self.may_meet_lost_state(id) || self.is_loss(first) || self.is_loss(seen),
             "one outcome: {id:?} was seen as {first:?}, then as {seen:?}"
         );
         let one_way = matches!(promise.origin, Origin::Call(Call { one_way: true, .. }));
@@ -78,7 +78,7 @@ impl Oracle {
         }
     }
 
-    fn is_loss(&self, seen: Seen) -> bool {
+    pub(super) fn is_loss(&self, seen: Seen) -> bool {
         matches!(seen, Seen::Rejected(Code::PeerRestarted { state_lost: true } | Code::PeerRetired, _))
     }
 
@@ -91,7 +91,11 @@ impl Oracle {
             // An old disk forgets what it forwarded or ran, and rightly refuses a call that reaches it again.
             Effect::DidNotRun => !ran || self.may_run_twice(id) || self.ran_on_old_disk(id, call, code),
             Effect::Ran => ran || call.ran_in_lost_history,
-            Effect::InDoubt => self.has_lost_state() || self.led_to_a_forged_loss(call, code),
+            Effect::InDoubt => {
+                self.has_lost_state()
+                    || self.severance.may_cross_a_retirement(id)
+                    || self.led_to_a_forged_loss(call, code)
+            }
         };
         assert!(right, "marks: {id:?} was rejected as {code:?} ({effect}), but the truth is {call:?}");
     }
@@ -125,9 +129,8 @@ impl Oracle {
         let promise = self.promise(id);
         match code {
             _ if self.decisions(id, observer).any(thrown) => return true,
-            Code::PeerRestarted { state_lost: true } | Code::PeerRetired if self.predates_loss(id) => {
-                return true;
-            }
+            Code::PeerRestarted { state_lost: true } if self.may_meet_lost_state(id) => return true,
+            Code::PeerRetired if self.severance.may_cross_a_retirement(id) => return true,
             Code::Cycle => return self.may_deadlock(id, &mut vec![]),
             _ => {}
         }
@@ -172,14 +175,14 @@ impl Oracle {
     fn may_miss(&self, call: &Call, code: Code) -> bool {
         let target = call.target.id;
         if call.target.kind == Kind::Object {
-            return self.may_break(target, code);
+            return self.may_break(target, call.sender.map(|vat| vat.kernel), code);
         }
         match code {
             Code::BadTarget => {
                 let fulfilled = self.object_of(target, None).is_some();
                 let cut_short = |&link: &Id| self.may_reject(link, None, Code::VatTerminated);
                 !fulfilled
-                    || self.chain(target, None).iter().any(|&link| self.predates_loss(link))
+                    || self.chain(target, None).iter().any(|&link| self.may_be_cut_off(link))
                     || self.may_deadlock(target, &mut vec![])
                     || self.chain(target, None).iter().any(cut_short)
             }
@@ -196,20 +199,23 @@ impl Oracle {
             _ => self.may_end(
                 target,
                 ALL_SEEING,
-                |end| matches!(end, Decision::Object(object) if self.may_break(object, code)),
+                |end| matches!(end, Decision::Object(object) if self.may_break(object, None, code)),
             ),
         }
     }
 
-    /// Whether a reference to this object may be broken, with `code`.
-    pub fn may_break(&self, id: Id, code: Code) -> bool {
+    /// Whether a reference to this object may be broken with `code`: in the kernel `holder`, or with `None` in any.
+    pub fn may_break(&self, id: Id, holder: Option<usize>, code: Code) -> bool {
         let object = self.object(id);
         match code {
             Code::Revoked => object.revoked || self.predates_rollback(id),
             Code::VatTerminated => self.doomed.contains(&object.vat),
-            Code::NoSuchObject | Code::PeerRestarted { state_lost: true } | Code::PeerRetired => {
-                self.may_be_broken(id)
+            Code::PeerRetired => self.severance.may_be_retired(id, object.vat.kernel, holder),
+            Code::PeerRestarted { state_lost: true } => {
+                object.revoked || self.doomed.contains(&object.vat) || self.may_meet_lost_state(id)
             }
+            // Its handoff may have lost its pin.
+            Code::NoSuchObject => self.may_be_broken(id),
             _ => false,
         }
     }
@@ -239,13 +245,15 @@ impl Oracle {
         found
     }
 
-    /// Whether the call may have been in the store of a kernel that has since lost state.
+    /// Whether the call may have been in the store of a kernel that has since lost state, or on a retired link.
     fn may_be_lost(&self, id: Id, call: &Call) -> bool {
         let has_lost = |vat: Vat| self.kernels.get(vat.kernel).is_none_or(|kernel| kernel.has_lost_state);
-        self.predates_loss(id)
-            && (call.target.kind == Kind::Promise
-                || call.sender.is_some_and(has_lost)
-                || has_lost(self.object(call.target.id).vat))
+        self.severance.may_cross_a_retirement(id)
+            || self.severance.may_meet_an_outcast(id)
+            || self.may_meet_lost_state(id)
+                && (call.target.kind == Kind::Promise
+                    || call.sender.is_some_and(has_lost)
+                    || has_lost(self.object(call.target.id).vat))
     }
 
     /// The first thing that is still owed to a vat: a wake-up, or a delivery or the news of its failure.
@@ -257,15 +265,16 @@ impl Oracle {
             return Some(format!("settling: {wait:?} never woke"));
         }
         let unaccounted = |&(id, call): &(Id, &Call)| {
-            let owed = matches!(call.sent, Sent::At(_)) && !self.may_be_lost(id, call);
-            if !owed || self.promise(id).seen.is_some() {
+            let has_run = call.delivery.is_some_and(|delivery| delivery.committed);
+            let owed = matches!(call.sent, Sent::At(_)) && !has_run && self.promise(id).seen.is_none();
+            if !owed || self.may_be_lost(id, call) {
                 return false;
             }
             if call.one_way && call.sender.as_ref().is_some_and(alive) {
-                return !call.delivery.is_some_and(|delivery| delivery.committed);
+                return true;
             }
             // Nobody looked at the result, so any failure that could have happened will do.
-            let failures = [Code::BadTarget, Code::NoSuchObject];
+            let failures = [Code::BadTarget, Code::NoSuchObject, Code::PeerRetired];
             call.delivery.is_none()
                 && !self.tight_limits
                 && !failures.iter().any(|&code| self.may_miss(call, code))

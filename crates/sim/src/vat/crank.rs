@@ -94,12 +94,12 @@ impl<'a> Crank<'a> {
         if self.met.contains(&new) {
             return new;
         }
-        let sound = label.kind == Kind::Object && !oracle.may_be_split(label.id);
+        let is_sound = || label.kind == Kind::Object && !oracle.may_be_split(label.id);
         // Comparing is quadratic, and scenarios pass thousands of references.
         for old in self.met.iter().rev().take(64) {
             let same = (old.label.id, old.label.kind) == (label.id, label.kind);
             assert!(same || old.handle != handle, "identity: {old:?} and {new:?} are equal in {vat:?}");
-            assert!(!(same && sound) || old.handle == handle, "identity: {new:?} has two IDs in {vat:?}");
+            assert!(!same || old.handle == handle || !is_sound(), "identity: {new:?} has two IDs in {vat:?}");
         }
         let is_promise = sure(self.host.is_promise(handle));
         assert!(is_promise == (label.kind == Kind::Promise), "identity: {new:?} changed its kind in {vat:?}");
@@ -130,7 +130,12 @@ impl<'a> Crank<'a> {
         Payload::pack(number, task, &refs, self.padding)
     }
 
-    pub(super) fn pack_answer(&mut self, answer: &Answer) -> (ValueBuf, Decision) {
+    pub(super) fn pack_answer(&mut self, promise: Id, answer: &Answer) -> (ValueBuf, Decision) {
+        let refs = match answer {
+            Answer::Value(refs) => refs,
+            Answer::Just(just) => std::slice::from_ref(just),
+        };
+        self.stage.oracle.carry(promise, refs.iter().map(Ref::id));
         match answer {
             Answer::Value(refs) => {
                 let version = self.stage.oracle.new_version();
@@ -306,6 +311,7 @@ impl<'a> Crank<'a> {
     pub fn call(&mut self, target: Ref, method: &'static str, refs: &[Ref], task: Task) -> Ref {
         let id = self.stage.oracle.send(Some(self.vat), target.label, method, false);
         self.stage.say(format_args!("  calls {target:?}.{method}{refs:?} as {id:?}"));
+        self.stage.oracle.carry(id, refs.iter().map(Ref::id));
         let args = self.pack_to_send(id.0, task, refs);
         let handle = sure(self.host.call(target.handle, method, args.as_value()));
         self.meet(handle, Label::new(id, Kind::Promise))
@@ -314,6 +320,7 @@ impl<'a> Crank<'a> {
     pub fn notify(&mut self, target: Ref, method: &'static str, refs: &[Ref], task: Task) -> Id {
         let id = self.stage.oracle.send(Some(self.vat), target.label, method, true);
         self.stage.say(format_args!("  notifies {target:?}.{method}{refs:?} as {id:?}"));
+        self.stage.oracle.carry(id, refs.iter().map(Ref::id));
         let args = self.pack_to_send(id.0, task, refs);
         if let Some(code) = sure(self.host.notify(target.handle, method, args.as_value(), id.label())) {
             self.see(id, Seen::Rejected(code, Effect::DidNotRun));
@@ -343,7 +350,7 @@ impl<'a> Crank<'a> {
     pub fn resolve(&mut self, resolver: Ref, answer: Option<Answer>) -> bool {
         let (in_time, decision) = match &answer {
             Some(answer) => {
-                let (value, decision) = self.pack_answer(answer);
+                let (value, decision) = self.pack_answer(resolver.id(), answer);
                 (sure(self.host.fulfil(resolver.handle, value.as_value())), decision)
             }
             None => {

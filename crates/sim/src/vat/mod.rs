@@ -137,6 +137,9 @@ impl Crank<'_> {
         let (vat, object) = (self.vat, self.this.id());
         let (message, refs) = self.unpack(args);
         let call = Id(message.number);
+        if self.stage.oracle.call(call).sender.is_none() {
+            self.stage.oracle.carry(call, refs.iter().map(Ref::id));
+        }
         self.stage.say(format_args!("{vat:?} runs {call:?} {method}{refs:?} on {object:?}"));
         assert!(method == self.stage.oracle.call(call).method, "delivery: {call:?} arrived as {method}");
         self.stage.oracle.check_arrival(call, object);
@@ -209,7 +212,10 @@ impl Crank<'_> {
             panic!("watching: an object that watches nothing was told of a break")
         };
         self.stage.say(format_args!("k{} is told that {id:?} ({target:?}) broke: {code:?}", self.kernel));
-        assert!(self.stage.oracle.may_break(id, code), "watching: {id:?} is sound, but broke as {code:?}");
+        assert!(
+            self.stage.oracle.may_break(id, Some(self.kernel), code),
+            "watching: {id:?} is sound, but broke as {code:?}"
+        );
         self.stage.breaks.push((id, code));
         self.stage.count("watchers told of a break");
         nothing()
@@ -230,7 +236,7 @@ impl Crank<'_> {
         let vat = self.vat;
         match finish {
             Finish::Return(answer) => {
-                let (value, decision) = self.pack_answer(&answer);
+                let (value, decision) = self.pack_answer(call, &answer);
                 self.stage.say(format_args!("  returns {decision:?} {answer:?}"));
                 self.stage.oracle.finish(self.kernel, call, decision);
                 End::Return(value)

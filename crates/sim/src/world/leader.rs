@@ -106,7 +106,7 @@ impl World {
             (booted.status().incarnation, Engine::new(booted, id, &roster, options, now, seed))
         })?;
         if !is_deposed.get() && self.operator.has_ended(kernel, incarnation) {
-            self.stage.borrow_mut().oracle.lose_for_good(kernel);
+            self.stage.borrow_mut().oracle.cast_out(kernel);
         }
         self.machines[machine].leader = Some(Box::new(Leader {
             engine,

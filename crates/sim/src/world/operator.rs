@@ -171,6 +171,7 @@ impl World {
 
     /// Makes a pinned URL in `kernel` for the object behind `url`. `then` is not called if either side refuses.
     pub fn order_import(&mut self, url: Url, kernel: usize, then: impl FnOnce(&mut World, Url) + 'static) {
+        self.stage.borrow_mut().oracle.import(url.label.id, kernel);
         self.order_name(url, move |world, name| {
             let request = Request::Admin(Box::new(Command::Import { name }));
             world.submit(kernel, request, move |world, reply, was_repeated| {
@@ -202,9 +203,7 @@ impl World {
     }
 
     pub fn order_retirement(&mut self, kernel: usize, peer: usize) {
-        if peer != self.rogue() {
-            self.stage.borrow_mut().oracle.lose_for_good(kernel);
-        }
+        self.stage.borrow_mut().oracle.retire(kernel, peer);
         self.operator.retired.insert((kernel, peer));
         self.command(kernel, Command::RetirePeer { peer: kernel_id(peer) }, |_, _| {});
     }

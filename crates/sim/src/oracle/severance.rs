@@ -1,0 +1,78 @@
+//! Which kernels have parted for good, and what that may have broken.
+//!
+//! A reference or a promise may be lost only if it can have travelled between two such kernels. Kernels relay without
+//! any vat seeing it, so each thing's journey is bounded by those of the calls and promises that carried it.
+
+use std::collections::BTreeSet;
+
+use smallvec::SmallVec;
+
+use super::Id;
+
+#[derive(Default)]
+struct Journey {
+    /// Kernels that it is known to reach.
+    kernels: SmallVec<[usize; 2]>,
+    /// It goes wherever these go.
+    with: SmallVec<[Id; 2]>,
+}
+
+#[derive(Default)]
+pub struct Severance {
+    journeys: Vec<Journey>,
+    /// A kernel, and a peer that it has retired.
+    retired: BTreeSet<(usize, usize)>,
+    /// Kernels on which an incarnation ran after it had ended. Every peer may refuse those.
+    outcasts: BTreeSet<usize>,
+}
+
+impl Severance {
+    pub fn retire(&mut self, kernel: usize, peer: usize) {
+        self.retired.insert((kernel, peer));
+    }
+
+    pub fn cast_out(&mut self, kernel: usize) {
+        self.outcasts.insert(kernel);
+    }
+
+    fn journey(&mut self, id: Id) -> &mut Journey {
+        self.journeys.resize_with(self.journeys.len().max(id.0 as usize + 1), Journey::default);
+        &mut self.journeys[id.0 as usize]
+    }
+
+    pub fn reaches(&mut self, id: Id, kernel: usize) {
+        self.journey(id).kernels.push(kernel);
+    }
+
+    pub fn goes_with(&mut self, id: Id, carrier: Id) {
+        self.journey(id).with.push(carrier);
+    }
+
+    fn kernels(&self, id: Id) -> BTreeSet<usize> {
+        let (mut kernels, mut seen, mut stack) = (BTreeSet::new(), BTreeSet::from([id]), vec![id]);
+        while let Some(id) = stack.pop() {
+            let journey = &self.journeys[id.0 as usize];
+            kernels.extend(&journey.kernels);
+            stack.extend(journey.with.iter().filter(|carrier| seen.insert(**carrier)));
+        }
+        kernels
+    }
+
+    /// Whether it can have been to both sides of a retirement.
+    pub fn may_cross_a_retirement(&self, id: Id) -> bool {
+        !self.retired.is_empty() && {
+            let kernels = self.kernels(id);
+            self.retired.iter().any(|(kernel, peer)| kernels.contains(kernel) && kernels.contains(peer))
+        }
+    }
+
+    /// Whether a kernel that has retired `home` may hold it: `holder`, or with `None` any that it can have reached.
+    pub fn may_be_retired(&self, id: Id, home: usize, holder: Option<usize>) -> bool {
+        let may_hold = |kernel| holder.map_or_else(|| self.kernels(id).contains(&kernel), |it| it == kernel);
+        self.retired.iter().any(|&(kernel, peer)| peer == home && may_hold(kernel))
+    }
+
+    pub fn may_meet_an_outcast(&self, id: Id) -> bool {
+        !self.outcasts.is_empty() && !self.kernels(id).is_disjoint(&self.outcasts)
+    }
+}
