@@ -12,6 +12,7 @@ use crate::{
     Boot, BootError, Kernel, Limits, Start, Storage,
     admin::Mode,
     commit::Log,
+    graph::Graph,
     secrets::Secrets,
     state::{Backing, Branch, FORMAT, Identity, META_KEY, Meta, PromiseId, Tables, Work},
     timers::Clock,
@@ -20,6 +21,7 @@ use crate::{
 /// A kernel that is reading its log.
 pub struct Recovery {
     db: Tables,
+    graph: Graph,
     log: Log,
     vm: Box<dyn Vm>,
     limits: Limits,
@@ -50,13 +52,14 @@ impl Recovery {
         let checkpointed = meta.as_ref().map_or(0, |meta| meta.epoch);
         let mut secrets = Secrets::new(&boot.entropy, boot.key);
         let backing = Backing::new(storage, checkpointed, secrets.random());
-        Self { db: Tables::new(&backing), log: Log::new(backing), vm, limits, boot, secrets, meta }
+        let (db, graph) = (Tables::new(&backing), Graph::new(&backing));
+        Self { db, graph, log: Log::new(backing), vm, limits, boot, secrets, meta }
     }
 
     /// Applies the next record after the checkpoint.
     pub fn replay(&mut self, record: &[u8]) -> Result<(), BootError> {
         let meta = self.meta.as_mut().map_err(|error| error.clone())?;
-        let mut tables = self.db.all();
+        let mut tables = self.db.all(&mut self.graph);
         for change in record::changes(record) {
             match change.map_err(|_| BootError::Malformed)? {
                 Change::Put { key: META_KEY, value } => *meta = decode_meta(value)?,
@@ -72,11 +75,11 @@ impl Recovery {
 
     /// `roster` is every other member. Seal before anything else: each boot starts a branch of history.
     pub fn boot(self, roster: &[KernelId]) -> Result<Kernel, BootError> {
-        let Self { mut db, log, vm, limits, boot, mut secrets, meta } = self;
+        let Self { mut db, mut graph, log, vm, limits, boot, mut secrets, meta } = self;
         let mut meta = meta?;
         meta.format = FORMAT;
         meta.rows.resize(Tables::COUNT, 0);
-        for (table, rows) in db.all().into_iter().zip(&meta.rows) {
+        for (table, rows) in db.all(&mut graph).into_iter().zip(&meta.rows) {
             *table.rows_mut() = *rows;
         }
         let mut identity = match (db.identity.get(&0), boot.start) {
@@ -107,6 +110,7 @@ impl Recovery {
             last_id_at_boot: meta.last_id,
             meta,
             db,
+            graph,
             log,
             secrets,
             scheduler: Default::default(),
@@ -116,10 +120,10 @@ impl Recovery {
             cycles: Default::default(),
             audits: Default::default(),
             consequences: Default::default(),
-            released: Default::default(),
             outputs: Default::default(),
             counters: Default::default(),
         };
+        kernel.cycles.barrier = kernel.graph.barrier();
         kernel.load_vats();
         kernel.load_peers(roster);
         kernel.start(boot.start);

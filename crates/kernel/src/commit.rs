@@ -109,7 +109,7 @@ impl Kernel {
     fn write_record(&mut self, idle_cut: bool) -> Vec<u8> {
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
-        let (mut tables, changed) = (self.db.all(), log.backing.changed.take());
+        let (mut tables, changed) = (self.db.all(&mut self.graph), log.backing.changed.take());
         let changed = (0..tables.len()).filter(|nth| changed >> (nth + 1) & 1 != 0);
         self.meta.position += 1;
         self.meta.epoch = log.backing.epoch.get();
@@ -178,7 +178,7 @@ impl Kernel {
             self.log.backing.loaded_bytes.set(0);
         }
         let mut left = rows;
-        for (number, table) in self.db.all().into_iter().enumerate().skip(first) {
+        for (number, table) in self.db.all(&mut self.graph).into_iter().enumerate().skip(first) {
             let places = table.sweep(from, left, self.log.last_cut_was_idle);
             if from + left < places {
                 self.log.sweep = Some((number, from + left));

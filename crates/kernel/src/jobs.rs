@@ -3,7 +3,7 @@
 use crate::{
     Kernel,
     admin::JobInfo,
-    holds::By,
+    graph::By,
     state::{Job, Work},
 };
 
@@ -36,14 +36,14 @@ impl Kernel {
             Work::Listeners(promise) => {
                 let more = self.notify_more(promise);
                 if !more {
-                    self.release(promise, By::Root);
+                    self.graph.release(promise, By::Root);
                 }
                 more.then_some(work)
             }
             Work::Watchers(target, code) => {
                 let more = self.end_watches(target, Some(code), limit);
                 if !more {
-                    self.release(target, By::Root);
+                    self.graph.release(target, By::Root);
                 }
                 more.then_some(work)
             }
@@ -78,9 +78,9 @@ impl Kernel {
             };
             jobs.push(JobInfo { what, rows_done: job.rows_done });
         });
-        if !self.db.released.is_empty() {
+        if self.graph.deferred_count() > 0 {
             jobs.push(JobInfo {
-                what: format!("collecting {} released objects", self.db.released.len()),
+                what: format!("collecting {} released objects", self.graph.deferred_count()),
                 rows_done: 0,
             });
         }

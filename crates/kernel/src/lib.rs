@@ -18,6 +18,7 @@ mod clients;
 mod commit;
 mod crank;
 mod cycles;
+mod graph;
 mod holds;
 mod jobs;
 mod objects;
@@ -39,7 +40,7 @@ pub use boot::Recovery;
 pub use schedule::Pace;
 use vatkeep_abi::Time;
 
-use crate::state::{Identity, Meta, Slot, Tables};
+use crate::state::{Identity, Meta, Tables};
 
 /// Not `Send`: make it on the thread that runs it.
 pub struct Kernel {
@@ -48,6 +49,7 @@ pub struct Kernel {
     meta: Meta,
     last_id_at_boot: u64,
     db: Tables,
+    graph: graph::Graph,
     log: commit::Log,
     secrets: secrets::Secrets,
     clock: timers::Clock,
@@ -60,8 +62,6 @@ pub struct Kernel {
     audits: operate::Audits,
     /// What this step must still do to promises. A queue, since chains of them can be any length.
     consequences: VecDeque<promises::Consequence>,
-    /// What this step made or let go of.
-    released: Vec<Slot>,
     outputs: Vec<Output>,
     counters: admin::Counters,
 }
@@ -88,7 +88,7 @@ impl Kernel {
     /// Ends a step. Collecting can abandon a promise, and settling one can free more.
     fn finish_step(&mut self) {
         let mut allowance = 4 * self.limits.slice_rows;
-        while !self.consequences.is_empty() || !self.released.is_empty() {
+        while !self.consequences.is_empty() || self.graph.has_released() {
             self.carry_out_consequences();
             self.collect_released(&mut allowance);
         }

@@ -6,7 +6,7 @@ use vatkeep_abi::{Code, Effect, Rejection};
 
 use crate::{
     Kernel,
-    holds::By,
+    graph::By,
     state::{Decider, Holds, Kind, MapKey, Object, ObjectId, Scope, Slot, Standing, Tail, Task, Work},
 };
 
@@ -33,21 +33,11 @@ pub(crate) fn key_slot(key: &MapKey) -> Option<Slot> {
 }
 
 impl Kernel {
-    pub(crate) fn object(&mut self, id: ObjectId) -> &Object {
-        self.db.objects.get(&id).expect("what is held exists")
-    }
-
-    pub(crate) fn object_mut(&mut self, id: ObjectId) -> &mut Object {
-        self.db.objects.get_mut(&id).expect("what is held exists")
-    }
-
     /// It is collected at the end of the step unless something holds it by then.
     pub(crate) fn create_object(&mut self, id: ObjectId, kind: Kind) {
         let born = self.secrets.branch();
-        self.db
-            .objects
-            .create_new(id, Object { holds: Holds::default(), exports: 0, born, watched: false, kind });
-        self.released.push(id.into());
+        self.graph
+            .create_object(id, Object { holds: Holds::default(), exports: 0, born, watched: false, kind });
     }
 
     pub(crate) fn new_object(&mut self, kind: Kind) -> ObjectId {
@@ -58,7 +48,7 @@ impl Kernel {
 
     /// Why the object takes no calls, if it is broken.
     pub(crate) fn breakage(&mut self, id: ObjectId) -> Option<Code> {
-        match &self.db.objects.get(&id).expect("what is held exists").kind {
+        match &self.graph.objects().get(&id).expect("what is held exists").kind {
             Kind::Local(local) => self.vats[local.vat].row.terminated.then_some(Code::VatTerminated),
             Kind::Import(import) => import.gone.or(match self.peers[import.pair].row.standing {
                 Standing::Ended(code) => Some(code),
@@ -77,8 +67,7 @@ impl Kernel {
     }
 
     pub(crate) fn empty_object(&mut self, id: ObjectId, code: Code) {
-        self.cycles.touch(id.into());
-        let kind = std::mem::replace(&mut self.object_mut(id).kind, Kind::Broken(code));
+        let kind = std::mem::replace(&mut self.graph.object_mut(id).kind, Kind::Broken(code));
         self.dismantle(id, kind);
     }
 
@@ -93,7 +82,7 @@ impl Kernel {
             }
             Kind::Import(import) => self.drop_import(id, import),
             Kind::Resolver { vat, promise } => {
-                if matches!(self.decider(promise), Some(Decider::Open { .. })) {
+                if matches!(self.graph.decider(promise), Some(Decider::Open { .. })) {
                     let (code, text) = match self.vats[vat].row.terminated {
                         true => (Code::VatTerminated, "the vat that left the promise open was terminated"),
                         false => (Code::Abandoned, "the promise's resolver was dropped"),
@@ -123,8 +112,8 @@ impl Kernel {
             }
             let value = self.db.maps.remove(key).expect("it was just listed");
             holds += value.slots.len();
-            self.release_all(&value.slots, By::object(rooted));
-            self.release_all(key_slot(key).as_slice(), By::object(rooted));
+            self.graph.release_all(&value.slots, By::object(rooted));
+            self.graph.release_all(key_slot(key).as_slice(), By::object(rooted));
         }
         keys.len() == limit
     }
@@ -133,16 +122,16 @@ impl Kernel {
         if let Some(code) = self.breakage(target) {
             self.tell_watcher(watcher, target, code);
         } else if self.db.watches.put((target, watcher), ()).is_none() {
-            self.object_mut(target).watched = true;
-            self.hold(watcher, By::Root);
+            self.graph.object_mut(target).watched = true;
+            self.graph.hold(watcher, By::Root);
         }
     }
 
     pub(crate) fn fire_watches(&mut self, target: ObjectId, code: Code) {
-        if self.object(target).watched {
-            self.object_mut(target).watched = false;
+        if self.graph.object(target).watched {
+            self.graph.object_mut(target).watched = false;
             if self.end_watches(target, Some(code), self.limits.slice_rows) {
-                self.hold(target, By::Root);
+                self.graph.hold(target, By::Root);
                 self.add_job(Work::Watchers(target, code));
             }
         }
@@ -157,13 +146,13 @@ impl Kernel {
             if let Some(code) = code {
                 self.tell_watcher(*watcher, target, code);
             }
-            self.release(*watcher, By::Root);
+            self.graph.release(*watcher, By::Root);
         }
         keys.len() == limit
     }
 
     fn tell_watcher(&mut self, watcher: ObjectId, target: ObjectId, code: Code) {
-        if let Kind::Local(local) = &self.object(watcher).kind {
+        if let Kind::Local(local) = &self.graph.object(watcher).kind {
             let vat = local.vat;
             self.enqueue(vat, Task::Broken { watcher, target, code });
         }

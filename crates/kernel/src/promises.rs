@@ -10,10 +10,10 @@ use vatkeep_wire::Question;
 
 use crate::{
     Kernel,
-    holds::By,
+    graph::By,
     state::{
-        Decider, Expiry, Holds, Listener, Message, Outcome, Pending, Promise, PromiseId, PromiseState,
-        Report, Slot, Task, Timer, VatId, Work,
+        Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, PromiseState, Report, Slot, Task,
+        Timer, VatId, Work,
     },
 };
 
@@ -54,10 +54,7 @@ impl Kernel {
             waiter: false,
             report: report.map(Box::new),
         };
-        self.db.promises.create_new(
-            id,
-            Promise { holds: Holds::default(), state: PromiseState::Pending(pending), relay: None },
-        );
+        self.graph.create_promise(id, pending);
         self.meta.open_promises += 1;
     }
 
@@ -83,12 +80,12 @@ impl Kernel {
 
     /// Whether its resolver can still resolve it. It is too late as soon as its rejection is due.
     pub(crate) fn is_open(&mut self, id: PromiseId) -> bool {
-        matches!(self.decider(id), Some(Decider::Open { .. })) && self.due_rejection(id).is_none()
+        matches!(self.graph.decider(id), Some(Decider::Open { .. })) && self.due_rejection(id).is_none()
     }
 
     /// What a promise that was left open is about to be rejected with, by a timer or a job that has yet to run.
     pub(crate) fn due_rejection(&mut self, id: PromiseId) -> Option<Rejection> {
-        let &Decider::Open { expiry, .. } = self.decider(id)? else { return None };
+        let &Decider::Open { expiry, .. } = self.graph.decider(id)? else { return None };
         match expiry {
             Expiry::Default { branch, .. } if branch != self.secrets.branch() => Some(restarted()),
             Expiry::Default { uptime_ms, .. } => (uptime_ms <= self.clock.uptime_ms()).then(overdue),
@@ -96,41 +93,15 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn pending(&mut self, id: PromiseId) -> Option<&Pending> {
-        match &self.db.promises.get(&id)?.state {
-            PromiseState::Pending(pending) => Some(pending),
-            PromiseState::Settled(_) => None,
-        }
-    }
-
-    pub(crate) fn pending_mut(&mut self, id: PromiseId) -> Option<&mut Pending> {
-        match &mut self.db.promises.get_mut(&id)?.state {
-            PromiseState::Pending(pending) => Some(pending),
-            PromiseState::Settled(_) => None,
-        }
-    }
-
-    pub(crate) fn decider(&mut self, id: PromiseId) -> Option<&Decider> {
-        self.pending(id).map(|pending| &pending.decider)
-    }
-
-    pub(crate) fn outcome(&mut self, id: PromiseId) -> Option<&Rc<Outcome>> {
-        match &self.db.promises.get(&id)?.state {
-            PromiseState::Settled(outcome) => Some(outcome),
-            PromiseState::Pending(_) => None,
-        }
-    }
-
     /// Does nothing if the promise has settled: one that waits on itself is rejected while its call lives on.
     pub(crate) fn set_decider(&mut self, id: PromiseId, decider: Decider) {
-        let Some(pending) = self.pending_mut(id) else { return };
+        let Some(pending) = self.graph.pending_mut(id) else { return };
         let forwards =
             pending.queued_calls > 0 && matches!(decider, Decider::Peer { .. } | Decider::Follows(_));
         let old = std::mem::replace(&mut pending.decider, decider);
         if forwards {
             self.consequences.push_back(Consequence::Forward(id));
         }
-        self.cycles.touch(id.into());
         self.dismiss(id, old);
     }
 
@@ -147,16 +118,16 @@ impl Kernel {
             Decider::Peer { pair, .. } => self.pair_mut(pair).row.awaited -= 1,
             Decider::Follows(leader) => {
                 self.unlisten(leader, Listener::Follower(id));
-                self.release(leader, By::Root);
+                self.graph.release(leader, By::Root);
             }
-            Decider::Embargo(object) => self.release(object, By::Root),
+            Decider::Embargo(object) => self.graph.release(object, By::Root),
             Decider::Queued | Decider::Behind(_) | Decider::Suspended(_) => {}
         }
     }
 
     /// The promise must be pending.
     pub(crate) fn listen(&mut self, id: PromiseId, listener: Listener) {
-        let pending = self.pending_mut(id).expect("only pending promises have listeners");
+        let pending = self.graph.pending_mut(id).expect("only pending promises have listeners");
         if pending.listener.is_none() {
             pending.listener = Some(listener);
         } else {
@@ -166,11 +137,11 @@ impl Kernel {
     }
 
     pub(crate) fn unlisten(&mut self, id: PromiseId, listener: Listener) {
-        let Some(first) = self.pending(id).map(|pending| pending.listener) else { return };
+        let Some(first) = self.graph.pending(id).map(|pending| pending.listener) else { return };
         if first == Some(listener) {
-            self.pending_mut(id).expect("it is pending").listener = None;
+            self.graph.pending_mut(id).expect("it is pending").listener = None;
         } else if self.db.listeners.remove(&(id, listener)).is_some() {
-            self.pending_mut(id).expect("it is pending").more_listeners -= 1;
+            self.graph.pending_mut(id).expect("it is pending").more_listeners -= 1;
         }
     }
 
@@ -192,11 +163,11 @@ impl Kernel {
     }
 
     fn follow(&mut self, id: PromiseId, leader: PromiseId) {
-        if self.pending(id).is_none() {
+        if self.graph.pending(id).is_none() {
             return;
         }
         let end = self.last_leader(leader);
-        if let Some(outcome) = self.outcome(end) {
+        if let Some(outcome) = self.graph.outcome(end) {
             let outcome = followed(outcome);
             return self.settle(id, outcome);
         }
@@ -205,7 +176,7 @@ impl Kernel {
             return self
                 .reject(id, Rejection::new(Code::Cycle, Effect::Ran, "the promise was resolved to itself"));
         }
-        self.hold(end, By::Root);
+        self.graph.hold(end, By::Root);
         self.listen(end, Listener::Follower(id));
         self.set_decider(id, Decider::Follows(end));
         self.suspect_waiter(id);
@@ -213,7 +184,7 @@ impl Kernel {
 
     /// The end of the chain of promises that `id` follows.
     pub(crate) fn last_leader(&mut self, mut id: PromiseId) -> PromiseId {
-        while let Some(&Decider::Follows(leader)) = self.decider(id) {
+        while let Some(&Decider::Follows(leader)) = self.graph.decider(id) {
             self.scheduler.spent_ns += 50;
             id = leader;
         }
@@ -221,24 +192,23 @@ impl Kernel {
     }
 
     pub(crate) fn settle(&mut self, id: PromiseId, outcome: Rc<Outcome>) {
-        if self.pending(id).is_none() {
+        if self.graph.pending(id).is_none() {
             return;
         }
-        let state = &mut self.db.promises.get_mut(&id).expect("it is pending").state;
+        let state = &mut self.graph.promise_mut(id).expect("it is pending").state;
         let PromiseState::Pending(pending) = std::mem::replace(state, PromiseState::Settled(outcome.clone()))
         else {
             unreachable!("it was pending")
         };
         self.meta.open_promises -= 1;
         self.scheduler.spent_ns += 300;
-        self.cycles.touch(id.into());
         if let Ok(value) = &*outcome {
-            self.hold_all(&value.slots, By::Node);
+            self.graph.hold_all(&value.slots, By::Node);
         }
-        self.released.push(id.into());
+        self.graph.examine_soon(id.into());
         self.dismiss(id, pending.decider);
         if pending.waiter {
-            self.db.waiters.remove(&id.into());
+            self.graph.acquit_waiter(id);
         }
         self.forward_queue(id, pending.queued_calls);
 
@@ -246,7 +216,7 @@ impl Kernel {
             self.notify(listener, &outcome);
         }
         if pending.more_listeners > 0 && self.notify_more(id) {
-            self.hold(id, By::Root);
+            self.graph.hold(id, By::Root);
             self.add_job(Work::Listeners(id));
         }
         match (pending.report.map(|report| *report), &*outcome) {
@@ -261,7 +231,7 @@ impl Kernel {
 
     /// Tells a slice of a settled promise's stored listeners. Returns whether there may be more.
     pub(crate) fn notify_more(&mut self, id: PromiseId) -> bool {
-        let outcome = self.outcome(id).expect("it has settled").clone();
+        let outcome = self.graph.outcome(id).expect("it has settled").clone();
         let keys = self.db.listeners.keys(&(id, Listener::FIRST), self.limits.slice_rows, |key| key.0 == id);
         self.scheduler.spend_rows(keys.len());
         for key in &keys {
@@ -278,7 +248,7 @@ impl Kernel {
                 self.consequences.push_back(Consequence::Settle(follower, followed(outcome)))
             }
             Listener::Embargo(held_back) => {
-                if let Some(&Decider::Embargo(object)) = self.decider(held_back) {
+                if let Some(&Decider::Embargo(object)) = self.graph.decider(held_back) {
                     let value = Message { body: REF_BODY.into(), slots: [object.into()].into() };
                     self.consequences.push_back(Consequence::Settle(held_back, Rc::new(Ok(value))));
                 }
@@ -293,7 +263,7 @@ impl Kernel {
             match consequence {
                 Consequence::Settle(id, outcome) => self.settle(id, outcome),
                 Consequence::Forward(id) => {
-                    if let Some(pending) = self.pending_mut(id) {
+                    if let Some(pending) = self.graph.pending_mut(id) {
                         pending.queued_bytes = 0;
                         let queued = std::mem::take(&mut pending.queued_calls);
                         self.forward_queue(id, queued);

@@ -8,7 +8,7 @@ use vatkeep_wire::{Entry, Question, Receipt, Target};
 
 use crate::{
     Kernel,
-    holds::By,
+    graph::By,
     objects::broken,
     state::{
         Call, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task, VatId,
@@ -44,7 +44,7 @@ impl Kernel {
                 Slot::Object(id) => break id,
                 Slot::Promise(id) => id,
             };
-            target = match &self.db.promises.get(&id).expect("what is held exists").state {
+            target = match &self.graph.promises().get(&id).expect("what is held exists").state {
                 PromiseState::Settled(outcome) => {
                     match outcome.as_ref().as_ref().map(|value| value.as_reference()) {
                         Ok(Some(slot)) => slot,
@@ -62,7 +62,7 @@ impl Kernel {
                 },
             };
         };
-        match &self.db.objects.get(&object).expect("what is held exists").kind {
+        match &self.graph.objects().get(&object).expect("what is held exists").kind {
             Kind::Local(local) if self.vats[local.vat].row.terminated => Way::Broken(Code::VatTerminated),
             Kind::Local(local) => Way::Vat(local.vat, object),
             &Kind::Import(import) => match import.gone {
@@ -93,7 +93,7 @@ impl Kernel {
         let mut error = undeliverable(Code::BadTarget);
         if let Slot::Promise(id) = target
             && let end = self.last_leader(id)
-            && let Some(Err(cause)) = self.outcome(end).map(|outcome| &**outcome)
+            && let Some(Err(cause)) = self.graph.outcome(end).map(|outcome| &**outcome)
         {
             // A chain of pipelined calls all give the first cause.
             error.message = match cause.code {
@@ -115,7 +115,7 @@ impl Kernel {
 
     fn queue_behind(&mut self, id: PromiseId, call: Call) {
         let limit = self.limits.promise_queue_entries;
-        let pending = self.pending_mut(id).expect("calls only wait for pending promises");
+        let pending = self.graph.pending_mut(id).expect("calls only wait for pending promises");
         let bytes = u64::from(pending.queued_bytes) + call.args.size_bytes();
         // A flush must not be refused: its answer would end an embargo while earlier calls still wait here.
         if (pending.queued_calls >= limit || bytes > PROMISE_QUEUE_BYTES) && !call.method.is_empty() {
@@ -128,7 +128,7 @@ impl Kernel {
             self.set_decider(result, Decider::Behind(id));
             self.suspect_waiter(result);
         }
-        self.hold_all(&call.args.slots, By::Root);
+        self.graph.hold_all(&call.args.slots, By::Root);
         self.db.behind.create((id, place), call);
     }
 
@@ -137,9 +137,9 @@ impl Kernel {
         self.scheduler.spend_rows(count as usize);
         for place in 0..count {
             let call = self.db.behind.remove(&(id, place)).expect("a promise's queue has no gaps");
-            self.release_all(&call.args.slots, By::Root);
+            self.graph.release_all(&call.args.slots, By::Root);
             if let ReplyTo::Promise(result) = call.reply {
-                if self.pending(result).is_none() {
+                if self.graph.pending(result).is_none() {
                     continue; // It waited on itself, and has been reported as not run.
                 }
                 self.set_decider(result, Decider::Queued);

@@ -6,8 +6,8 @@ use vatkeep_abi::Until;
 
 use crate::{
     Kernel,
-    holds::By,
-    state::{CallId, Decider, Listener, PromiseState, ReplyTo, Stage, Suspended, Task, Timer},
+    graph::By,
+    state::{CallId, Decider, Listener, PromiseId, ReplyTo, Stage, Suspended, Task, Timer},
 };
 
 impl Kernel {
@@ -18,7 +18,7 @@ impl Kernel {
         call.state.leave_footprint(self.log.footprints());
         let (mut settled, mut rejected) = (0, false);
         for promise in &call.promises {
-            if let Some(outcome) = self.outcome(*promise) {
+            if let Some(outcome) = self.graph.outcome(*promise) {
                 settled += 1;
                 rejected |= outcome.is_err();
             }
@@ -43,7 +43,7 @@ impl Kernel {
             return self.enqueue(vat, Task::Resume(id));
         }
         for promise in &call.promises {
-            if self.pending(*promise).is_some() {
+            if self.graph.pending(*promise).is_some() {
                 self.listen(*promise, Listener::Call(id));
             }
         }
@@ -54,16 +54,14 @@ impl Kernel {
     }
 
     pub(crate) fn hold_suspended(&mut self, call: &Suspended) {
-        self.hold_all(&call.state.slots, By::Root);
-        call.promises.iter().for_each(|promise| self.hold(*promise, By::Root));
+        self.graph.hold_all(&call.state.slots, By::Root);
+        call.promises.iter().for_each(|promise| self.graph.hold(*promise, By::Root));
     }
 
     /// One of the promises that the call waits for has settled.
     pub(crate) fn poke_call(&mut self, id: CallId, rejected: bool) {
         let Some(call) = self.db.suspended.get(&id) else { return };
-        let promises = &mut self.db.promises;
-        let mut is_settled =
-            |id| promises.get(id).is_some_and(|promise| matches!(promise.state, PromiseState::Settled(_)));
+        let mut is_settled = |id: &PromiseId| self.graph.outcome(*id).is_some();
         // Promises mostly settle in order or in reverse, so one of the ends is usually the one still pending.
         let mut all_settled =
             || call.promises.first().into_iter().chain(call.promises.iter().rev()).all(&mut is_settled);
@@ -105,11 +103,8 @@ impl Kernel {
             Stage::Trapped { .. } => self.meta.trapped_calls -= 1,
         }
         let call = self.db.suspended.remove(&id)?;
-        self.release_all(&call.state.slots, By::Root);
-        call.promises.iter().for_each(|promise| self.release(*promise, By::Root));
-        if let ReplyTo::Promise(result) = call.reply {
-            self.cycles.touch(result.into());
-        }
+        self.graph.release_all(&call.state.slots, By::Root);
+        call.promises.iter().for_each(|promise| self.graph.release(*promise, By::Root));
         Some(call)
     }
 

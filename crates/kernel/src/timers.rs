@@ -102,7 +102,7 @@ impl Kernel {
                 }
                 Timer::Alarm(key) => self.alarm_is_due(key),
                 Timer::Lease(token) => self.end_lease(token),
-                Timer::Release(promise) => self.release(promise, crate::holds::By::Root),
+                Timer::Release(promise) => self.graph.release(promise, crate::graph::By::Root),
                 Timer::Outcome(key) => drop(self.db.outcomes.remove(&key)),
                 Timer::Outcomes(keys) => {
                     self.scheduler.spend_rows(2 * keys.len());

@@ -15,7 +15,7 @@ use vatkeep_abi::{Code, Effect, Rejection};
 
 use crate::{
     Kernel,
-    holds::By,
+    graph::By,
     route::{Way, undeliverable},
     schedule::Source,
     state::{Call, CallId, Kind, Load, Local, ObjectId, Task, VatId, VatRow, Work},
@@ -172,7 +172,7 @@ impl Kernel {
     }
 
     pub(crate) fn enqueue(&mut self, id: VatId, task: Task) {
-        task.each_slot(|slot| self.hold(slot, By::Root));
+        task.each_slot(|slot| self.graph.hold(slot, By::Root));
         let vat = self.vat_mut(id);
         vat.row.queued_bytes += task.size_bytes();
         vat.unstored.push_back(task);
@@ -200,7 +200,7 @@ impl Kernel {
         };
         let task = task.expect("a vat's queue has no gaps");
         self.vats[id].row.queued_bytes -= task.size_bytes();
-        task.each_slot(|slot| self.release(slot, By::Root));
+        task.each_slot(|slot| self.graph.release(slot, By::Root));
         match task {
             Task::Call { call, .. } if self.vats[id].is_swamped() && !self.vats[id].row.terminated => {
                 self.fail(call.reply, &call.method, undeliverable(Code::QueueFull));
@@ -294,7 +294,7 @@ impl Kernel {
         row.terminated = true;
         let (name, root) = (row.name.clone(), row.root);
         self.vats.by_name.remove(&name);
-        self.release(root, By::Root);
+        self.graph.release(root, By::Root);
         self.scheduler.wake(Source::Vat(id));
         self.add_job(Work::Terminate { vat: id, objects: false, from: 0 });
     }
@@ -306,7 +306,7 @@ impl Kernel {
         }
         let (mut found, limit) = (Vec::new(), self.limits.slice_rows);
         if objects {
-            let next = self.db.objects.slice(&ObjectId(from), limit, |id, object| {
+            let next = self.graph.objects().slice(&ObjectId(from), limit, |id, object| {
                 if matches!(object.kind, Kind::Local(Local { vat: owner, .. }) | Kind::Resolver { vat: owner, .. } if owner == vat) {
                     found.push(id.0);
                 }

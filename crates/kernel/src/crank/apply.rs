@@ -6,7 +6,7 @@ use vatkeep_wire::Question;
 use super::draft::{Act, Change, Draft, Ending, Queue};
 use crate::{
     Kernel,
-    holds::By,
+    graph::By,
     objects::key_slot,
     state::{
         CodeNo, Decider, Kind, Load, Local, MapKey, Message, ObjectId, PairId, ReplyTo, Slot, Stage,
@@ -58,7 +58,7 @@ impl Kernel {
             (Ending::Return(value), ReplyTo::Promise(result)) => self.fulfil(result, value),
             (Ending::Return(_), _) => {}
             (Ending::Started(root), _) => {
-                self.hold(root, By::Root);
+                self.graph.hold(root, By::Root);
                 self.vat_mut(draft.vat).row.root = root;
             }
             (Ending::Wait { state, promises, until, deadline, label }, _) => {
@@ -145,7 +145,9 @@ impl Kernel {
     }
 
     fn local_mut(&mut self, id: ObjectId) -> &mut Local {
-        let Kind::Local(local) = &mut self.object_mut(id).kind else { unreachable!("the host checked it") };
+        let Kind::Local(local) = &mut self.graph.object_mut(id).kind else {
+            unreachable!("the host checked it")
+        };
         local
     }
 
@@ -173,7 +175,7 @@ impl Kernel {
 
     fn write_map_entry(&mut self, key: MapKey, value: Option<Message>, first_new_id: u64) {
         let (owner, key_slot) = (key.0, key_slot(&key));
-        let Kind::Local(local) = &self.object(owner).kind else { unreachable!("the host checked it") };
+        let Kind::Local(local) = &self.graph.object(owner).kind else { unreachable!("the host checked it") };
         let (vat, is_root, flags) = (local.vat, local.root, (local.has_maps, local.maps_hold));
         let slots = value.as_ref().map(|value| value.slots.clone());
         let old = if let Some(value) = value {

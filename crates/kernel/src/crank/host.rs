@@ -191,7 +191,7 @@ impl Crank<'_> {
         let id = self.draft.object(resolver)?;
         let (promise, open) = match self.draft.entry(resolver)?.1 {
             Change::Resolver(promise) => (promise, true),
-            Change::None => match self.kernel.object(id).kind {
+            Change::None => match self.kernel.graph.object(id).kind {
                 Kind::Resolver { vat, promise } if vat == self.draft.vat => {
                     (promise, self.kernel.is_open(promise))
                 }
@@ -258,7 +258,7 @@ impl Host for Crank<'_> {
             (_, Change::Created { class, revoked: false, .. } | Change::Written { class, .. }) => {
                 Some(*class)
             }
-            (Slot::Object(id), Change::None) => match &self.kernel.object(*id).kind {
+            (Slot::Object(id), Change::None) => match &self.kernel.graph.object(*id).kind {
                 Kind::Local(local) if local.vat == vat => Some(local.class),
                 _ => None,
             },
@@ -274,7 +274,9 @@ impl Host for Crank<'_> {
         self.charge(0)?;
         let (id, import) = match *self.draft.entry(handle)? {
             (Slot::Promise(id), _) => (id.0, None),
-            (Slot::Object(id), Change::None) if let Kind::Import(import) = self.kernel.object(id).kind => {
+            (Slot::Object(id), Change::None)
+                if let Kind::Import(import) = self.kernel.graph.object(id).kind =>
+            {
                 (id.0, Some(import))
             }
             (Slot::Object(id), _) => (id.0, None),
@@ -290,7 +292,9 @@ impl Host for Crank<'_> {
             self.draft.lend(&slots);
         }
         if let Change::None = self.draft.entry(object)?.1 {
-            let Kind::Local(local) = &self.kernel.object(id).kind else { unreachable!("it is this vat's") };
+            let Kind::Local(local) = &self.kernel.graph.object(id).kind else {
+                unreachable!("it is this vat's")
+            };
             return Ok(lend(self.draft, &local.state));
         }
         let (Change::Created { state, .. } | Change::Written { state, .. }) =
@@ -435,7 +439,7 @@ impl Host for Crank<'_> {
                 None
             });
         }
-        Ok(self.kernel.outcome(id).map(|outcome| match &**outcome {
+        Ok(self.kernel.graph.outcome(id).map(|outcome| match &**outcome {
             Ok(value) => Settled::Fulfilled(lend(self.draft, value)),
             Err(error) => Settled::Rejected(error),
         }))

@@ -83,7 +83,6 @@ impl Kernel {
         let (code, terminated) = (self.vats[vat].row.code, self.vats[vat].row.terminated);
         match task {
             Task::Call { target, call } => {
-                self.cycles.touch(target.into());
                 let error = match (self.breakage(target), call.reply) {
                     (Some(code), _) => broken(code),
                     (None, ReplyTo::Promise(flush)) if call.method.is_empty() => {
@@ -193,7 +192,9 @@ impl Kernel {
         let Lent { record, handles } = &mut lent;
         let (mut class, mut bytes) = (0, cause.message().map_or(0, Message::size_bytes));
         if let Cause::Call { target: object, .. } | Cause::Broken { watcher: object, .. } = cause {
-            let Kind::Local(local) = &self.object(object).kind else { unreachable!("the caller checked it") };
+            let Kind::Local(local) = &self.graph.object(object).kind else {
+                unreachable!("the caller checked it")
+            };
             (class, bytes) = (local.class, bytes + local.state.size_bytes());
             record.extend_from_slice(&local.state.body);
             handles.extend(local.state.slots.iter().map(|slot| draft.handle(*slot)));

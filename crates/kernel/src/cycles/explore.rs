@@ -18,8 +18,9 @@ use vatkeep_wire::{
 use super::{Quarry, Reach, relay::Asker, rooted::Rooted};
 use crate::{
     Kernel, Lookup,
+    graph::Watch,
     objects::{first_map_key, key_slot},
-    state::{Decider, Kind, MapKey, ObjectId, PairId, PromiseId, PromiseState, Scope, Slot, Stage},
+    state::{Decider, Kind, MapKey, ObjectId, PairId, PromiseId, Scope, Slot, Stage},
 };
 
 /// The most nodes that all traces together may explore in one kernel, whole ones apart.
@@ -33,12 +34,6 @@ pub(super) const SESSION_US: u64 = 30_000_000;
 const MAX_CHANGED: usize = 1 << 18;
 /// How many facts one slice holds for each row of a job's slice.
 const FACTS_PER_ROW: usize = 8;
-
-#[derive(Clone, Copy, Default)]
-struct Seen {
-    touched: bool,
-    anchored: bool,
-}
 
 pub(super) struct Session {
     /// `None` for our own trace.
@@ -55,8 +50,8 @@ pub(super) struct Session {
     /// The part of that which our store bounds. A tracer can send a seed again, or ask when there is nothing to say.
     described: usize,
     pub expires_us: u64,
-    seen: Lookup<Slot, Seen>,
-    touched: Vec<Slot>,
+    seen: Watch,
+    anchored: Lookup<Slot, ()>,
     /// Nodes yet to be described. A batch takes the newest first, so that its limit cuts off few whole cycles. A
     /// suspect that is tried alone takes the nearest first, so that nothing large beside its cycle uses up the limit.
     frontier: VecDeque<Slot>,
@@ -73,7 +68,7 @@ impl Session {
     }
 
     pub fn has_promise(&self, id: PromiseId) -> bool {
-        self.seen.contains_key(&id.into())
+        self.seen.has(id.into())
     }
 
     fn is_whole(&self) -> bool {
@@ -84,19 +79,12 @@ impl Session {
         !self.maps.is_empty() || !self.frontier.is_empty()
     }
 
-    #[inline]
-    pub fn touch(&mut self, slot: Slot) {
-        if self.seen.get_mut(&slot).is_some_and(|seen| !std::mem::replace(&mut seen.touched, true)) {
-            self.touched.push(slot);
-        }
-    }
-
     fn reach(&mut self, slot: Slot, facts: &mut Vec<Fact>) {
-        if self.seen.contains_key(&slot) {
+        if self.seen.has(slot) {
             return;
         }
         if self.seen.len() < self.limit {
-            self.seen.insert(slot, Seen::default());
+            self.seen.add(slot);
             self.frontier.push_back(slot);
         } else if std::mem::take(&mut self.limit) > 0 {
             facts.push(Fact::Truncated);
@@ -109,7 +97,7 @@ impl Session {
     }
 
     fn anchor(&mut self, slot: Slot, facts: &mut Vec<Fact>) {
-        self.seen.entry(slot).or_default().anchored = true;
+        self.anchored.insert(slot, ());
         facts.push(Fact::Anchored { node: slot.number() });
     }
 }
@@ -157,8 +145,8 @@ impl Kernel {
             said: 0,
             described: 0,
             expires_us: self.clock.now.steady_us + SESSION_US,
-            seen: Lookup::default(),
-            touched: Vec::new(),
+            seen: self.graph.watch(),
+            anchored: Lookup::default(),
             frontier: VecDeque::new(),
             entrances: BTreeSet::new(),
             maps: Vec::new(),
@@ -225,7 +213,7 @@ impl Kernel {
             rooted.stop();
         }
         if session.said > limit {
-            self.released.extend(std::mem::take(&mut session.entrances));
+            std::mem::take(&mut session.entrances).into_iter().for_each(|slot| self.graph.examine_soon(slot));
         }
         session.said <= limit
     }
@@ -254,7 +242,7 @@ impl Kernel {
         match (seed, session.quarry) {
             (Seed::Object { number, proof: shown }, Quarry::Garbage) => {
                 let id = ObjectId(number);
-                let born = self.db.objects.get(&id).filter(|object| object.exports > 0)?.born;
+                let born = self.graph.objects().get(&id).filter(|object| object.exports > 0)?.born;
                 (proof(self.export_name(id, born), session.id) == shown).then_some(id.into())
             }
             (Seed::Promise { asker, question }, Quarry::Deadlock) => {
@@ -264,40 +252,30 @@ impl Kernel {
         }
     }
 
-    /// Whether a root holds it, or it is a promise that stays until it settles.
-    pub(super) fn is_anchored(&mut self, slot: Slot) -> bool {
-        match slot {
-            Slot::Object(id) => self.db.objects.get(&id).is_some_and(|object| object.holds.rooted > 0),
-            Slot::Promise(id) => (self.db.promises.get(&id)).is_some_and(|promise| {
-                promise.holds.rooted > 0 || matches!(promise.state, PromiseState::Pending(_))
-            }),
-        }
-    }
-
     fn describe_holder_node(&mut self, session: &mut Session, slot: Slot, facts: &mut Vec<Fact>) {
-        if self.is_anchored(slot) || session.rooted.as_ref().is_some_and(|rooted| rooted.has(slot)) {
+        if self.graph.is_anchored(slot) || session.rooted.as_ref().is_some_and(|rooted| rooted.has(slot)) {
             return session.anchor(slot, facts);
         }
         let node = slot.number();
         let id = match slot {
-            Slot::Object(id) if self.db.objects.get(&id).is_some() => id,
+            Slot::Object(id) if self.graph.objects().get(&id).is_some() => id,
             Slot::Object(_) => return,
             Slot::Promise(id) => {
-                if let Some(promise) = self.db.promises.get(&id) {
+                if let Some(promise) = self.graph.promises().get(&id) {
                     facts.push(Fact::Held { node, holds: promise.holds.all.into() });
                     promise.slots().iter().for_each(|held| session.edge(slot, *held, facts));
                 }
                 return;
             }
         };
-        let mut holds = u64::from(self.object(id).holds.all);
+        let mut holds = u64::from(self.graph.object(id).holds.all);
         for (pair, row) in self.exports_of(id) {
             holds -= 1;
             session.holders.insert(pair);
             facts.push(Fact::Exported { node, holder: self.peers[pair].party(), mention: row.mention });
         }
         facts.push(Fact::Held { node, holds });
-        match &self.db.objects.get(&id).expect("it was just read").kind {
+        match &self.graph.objects().get(&id).expect("it was just read").kind {
             Kind::Local(local) => {
                 local.state.slots.iter().for_each(|held| session.edge(slot, *held, facts));
                 // Small maps are the usual case, and are described at once.
@@ -345,7 +323,7 @@ impl Kernel {
 
     fn describe_wait(&mut self, session: &mut Session, id: PromiseId, facts: &mut Vec<Fact>) {
         let (slot, node) = (Slot::Promise(id), id.0);
-        let (awaited, any) = match self.decider(id).cloned() {
+        let (awaited, any) = match self.graph.decider(id).cloned() {
             Some(Decider::Behind(other) | Decider::Follows(other)) => (vec![other], false),
             Some(Decider::Peer { pair, question, .. }) if !self.peers[pair].has_ended() => {
                 facts.push(Fact::Waits { node, any: true });
@@ -365,12 +343,12 @@ impl Kernel {
                     let (promises, until) = (call.promises.clone(), call.until);
                     // A promise that has settled but not yet told this call may be about to wake it.
                     let about_to_wake = promises.iter().any(|id| {
-                        self.outcome(*id).is_some_and(|outcome| {
+                        self.graph.outcome(*id).is_some_and(|outcome| {
                             until == Until::First || until == Until::AllOrRejection && outcome.is_err()
                         })
                     });
                     let pending =
-                        promises.into_iter().filter(|id| !about_to_wake && self.pending(*id).is_some());
+                        promises.into_iter().filter(|id| !about_to_wake && self.graph.pending(*id).is_some());
                     (pending.collect(), until != Until::All)
                 }
                 _ => (Vec::new(), true),
@@ -390,9 +368,10 @@ impl Kernel {
     }
 
     pub(super) fn changes(&mut self, session: &Session) -> Trace {
-        self.scheduler.spend_rows(session.touched.len());
-        let touched = session.touched.iter().copied();
-        let changed = touched.filter(|slot| !(session.seen[slot].anchored && self.is_anchored(*slot)));
+        self.scheduler.spend_rows(session.seen.len() / 16);
+        let changed = session.seen.changed().into_iter();
+        let changed =
+            changed.filter(|slot| !(session.anchored.contains_key(slot) && self.graph.is_anchored(*slot)));
         let changed: Vec<_> = changed.map(Slot::number).collect();
         if changed.len() > MAX_CHANGED && session.tracer.is_some() {
             return Trace::Lost { id: session.id };

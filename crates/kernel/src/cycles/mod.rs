@@ -13,14 +13,7 @@ mod rooted;
 mod rounds;
 mod tracer;
 
-use crate::{Kernel, state::Slot};
-
-/// What a trace looks for.
-#[derive(Clone, Copy, PartialEq, Eq, Debug)]
-enum Quarry {
-    Garbage,
-    Deadlock,
-}
+use crate::{Kernel, graph::Quarry, state::Slot};
 
 /// How far a trace goes in each kernel. A suspect that one leaves undecided for lack of room is tried with the next.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -59,6 +52,7 @@ impl From<u32> for Reach {
 
 #[derive(Default)]
 pub(crate) struct Cycles {
+    pub barrier: crate::graph::Barrier,
     /// Our parts of traces: at most one for each tracer, route and quarry.
     sessions: Vec<explore::Session>,
     /// The traces that we are running, one for each quarry, so that a long search for garbage holds up no promise.
@@ -73,34 +67,10 @@ pub(crate) struct Cycles {
     condemned: Vec<Slot>,
 }
 
-impl Cycles {
-    /// Notes that something was changed or used.
-    #[inline]
-    pub fn touch(&mut self, slot: Slot) {
-        for session in &mut self.sessions {
-            session.touch(slot);
-        }
-    }
-}
-
 impl Kernel {
-    /// It has lost a hold or is new, no root holds it, and it holds something itself.
-    pub(crate) fn suspect(&mut self, slot: Slot) {
-        self.holds_mut(slot).expect("it was just examined").suspect = true;
-        self.db.suspects.create(slot, self.clock.uptime_ms());
-    }
-
-    pub(crate) fn acquit(&mut self, slot: Slot) {
-        if self.db.suspects.remove(&slot).is_some() {
-            self.holds_mut(slot).expect("a suspect exists").suspect = false;
-        }
-    }
-
     /// The promise has begun to wait for something older than itself. It stays a suspect until it settles.
     pub(crate) fn suspect_waiter(&mut self, id: crate::state::PromiseId) {
-        if self.pending_mut(id).is_some_and(|pending| !std::mem::replace(&mut pending.waiter, true)) {
-            self.db.waiters.create(id.into(), self.clock.uptime_ms());
-        }
+        self.graph.suspect_waiter(id, self.clock.uptime_ms());
         self.note_new_wait(id);
     }
 
@@ -141,15 +111,13 @@ impl Kernel {
         use crate::state::{Kind, PromiseState};
         let code = vatkeep_abi::Code::NoSuchObject;
         match slot {
-            Slot::Object(id) => {
-                matches!(self.db.objects.get(&id)?.kind, Kind::Local(_)).then(|| self.empty_object(id, code))
-            }
+            Slot::Object(id) => matches!(self.graph.objects().get(&id)?.kind, Kind::Local(_))
+                .then(|| self.empty_object(id, code)),
             Slot::Promise(id) => {
-                let promise = self.db.promises.get_mut(&id)?;
+                let promise = self.graph.promise_mut(id)?;
                 let slots = promise.slots().to_vec();
                 promise.state = PromiseState::Settled(Err(crate::objects::broken(code)).into());
-                self.cycles.touch(slot);
-                self.release_all(&slots, crate::holds::By::Node);
+                self.graph.release_all(&slots, crate::graph::By::Node);
                 Some(())
             }
         }

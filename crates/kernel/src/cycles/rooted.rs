@@ -66,7 +66,7 @@ impl Kernel {
         let vats = &self.vats;
         rooted.cursor = match rooted.cursor.expect("the search is not over") {
             Slot::Object(from) => {
-                let next = self.db.objects.slice(&from, rows, |id, object| {
+                let next = self.graph.objects().slice(&from, rows, |id, object| {
                     // All that a vat's root holds is rooted itself.
                     let is_inner = matches!(&object.kind, Kind::Local(local) if !local.root);
                     if object.holds.rooted > 0 && is_inner && object.has_edges(vats) {
@@ -75,7 +75,7 @@ impl Kernel {
                 });
                 Some(next.map_or(PromiseId(0).into(), Slot::from))
             }
-            Slot::Promise(from) => (self.db.promises)
+            Slot::Promise(from) => (self.graph.promises())
                 .slice(&from, rows, |id, promise| {
                     if promise.holds.rooted > 0 && !promise.slots().is_empty() {
                         rooted.mark((*id).into());
@@ -88,8 +88,8 @@ impl Kernel {
 
     fn mark_held(&mut self, rooted: &mut Rooted, slot: Slot) -> usize {
         let held = match slot {
-            Slot::Promise(id) => self.db.promises.get(&id).map_or(&[][..], |promise| promise.slots()),
-            Slot::Object(id) => match self.db.objects.get(&id).map(|object| &object.kind) {
+            Slot::Promise(id) => self.graph.promises().get(&id).map_or(&[][..], |promise| promise.slots()),
+            Slot::Object(id) => match self.graph.objects().get(&id).map(|object| &object.kind) {
                 Some(Kind::Local(local)) if !local.root => {
                     rooted.stack.extend(local.maps_hold.then(|| Visit::Maps(first_map_key(id).into())));
                     &local.state.slots

@@ -89,8 +89,12 @@ impl Kernel {
         let Rounds { due_us, new_waits, .. } = &self.cycles.rounds;
         let piles = [
             (new_waits.front().map(|(ripe_us, _)| *ripe_us), Pile::NewWaits),
-            ((!self.db.waiters.is_empty()).then_some(0), Pile::Waiters),
-            ((!self.db.suspects.is_empty() && self.cycles.condemned.is_empty()).then_some(0), Pile::Garbage),
+            ((self.graph.suspect_count(Quarry::Deadlock) > 0).then_some(0), Pile::Waiters),
+            (
+                (self.graph.suspect_count(Quarry::Garbage) > 0 && self.cycles.condemned.is_empty())
+                    .then_some(0),
+                Pile::Garbage,
+            ),
         ];
         let free = piles.into_iter().filter(|(_, pile)| self.cycles.traces[pile.quarry() as usize].is_none());
         let due = free.filter_map(|(ripe_us, pile)| Some((ripe_us?.max(due_us[pile as usize]), pile)));
@@ -106,13 +110,13 @@ impl Kernel {
             let ripe =
                 rounds.new_waits.iter().take(limit).take_while(|(ripe_us, _)| *ripe_us <= now_us).count();
             let slots = rounds.new_waits.drain(..ripe).map(|(_, id)| Slot::from(id));
-            suspects.extend(slots.filter(|slot| self.db.waiters.get(slot).is_some()));
+            suspects.extend(slots.filter(|slot| self.graph.suspects(Quarry::Deadlock).get(slot).is_some()));
             if rounds.new_waits.is_empty() {
                 rounds.new_waits.shrink_to(1024);
             }
             ripe == limit
         } else {
-            let table = if pile == Pile::Garbage { &mut self.db.suspects } else { &mut self.db.waiters };
+            let table = self.graph.suspects(pile.quarry());
             let (cursor, uptime_ms) = (&mut rounds.cursors[pile as usize], self.clock.uptime_ms());
             let next = table.slice(cursor, limit, |slot, since_ms| {
                 suspects.extend((since_ms.saturating_add(wait_ms) <= uptime_ms).then_some(*slot));

@@ -80,8 +80,8 @@ impl Kernel {
         let looked_at = suspects.len();
         if quarry == Quarry::Garbage {
             suspects.retain(|slot| {
-                !self.is_anchored(*slot) || {
-                    self.acquit(*slot);
+                !self.graph.is_anchored(*slot) || {
+                    self.graph.acquit(*slot);
                     false
                 }
             });
@@ -262,7 +262,7 @@ impl Kernel {
         for slot in &trace.suspects {
             let found = fates.binary_search_by_key(&slot.number(), |(number, _)| *number);
             match found.map_or(Fate::Doubtful, |index| fates[index].1) {
-                Fate::Alive => self.acquit(*slot),
+                Fate::Alive => self.graph.acquit(*slot),
                 Fate::Garbage => {}
                 Fate::Doubtful => undecided.push(*slot),
             }
@@ -309,7 +309,7 @@ impl Kernel {
                 }
                 continue;
             }
-            let effect = match self.decider(id) {
+            let effect = match self.graph.decider(id) {
                 Some(Decider::Behind(_)) => Effect::DidNotRun,
                 Some(Decider::Suspended(_) | Decider::Follows(_)) => Effect::Ran,
                 _ => continue,

@@ -198,7 +198,7 @@ impl Kernel {
     }
 
     pub(super) fn begin_why(&mut self, request: RequestId, object: u64) -> Result<(), AdminError> {
-        if self.db.objects.get(&ObjectId(object)).is_none() {
+        if self.graph.objects().get(&ObjectId(object)).is_none() {
             return refuse(format!("no object has ID {object}"));
         }
         let slot = Slot::Object(ObjectId(object));
@@ -307,7 +307,7 @@ impl Kernel {
 
     fn describe_slot(&mut self, slot: Slot) -> String {
         let Slot::Object(id) = slot else { return format!("promise {}", slot.number()) };
-        let what = match self.db.objects.get(&id).map(|object| &object.kind) {
+        let what = match self.graph.objects().get(&id).map(|object| &object.kind) {
             Some(Kind::Local(local)) if local.root => {
                 format!("the root of vat {}", self.vats[local.vat].row.name)
             }

@@ -115,7 +115,7 @@ impl Kernel {
 
     pub(super) fn list_promises(&mut self, paging: Paging) -> Page<PromiseInfo> {
         let mut filling = Filling::new(paging);
-        self.db.promises.scan(&PromiseId(paging.from), |id, promise| {
+        self.graph.promises().scan(&PromiseId(paging.from), |id, promise| {
             filling.offer(id.0, || matches!(promise.state, PromiseState::Pending(_)).then_some(*id))
         });
         let Page { rows, next } = filling.page;
@@ -140,7 +140,7 @@ impl Kernel {
 
     /// A pending promise, and the local promises that it waits on.
     fn describe_promise(&mut self, id: PromiseId) -> Option<(PromiseInfo, Vec<PromiseId>)> {
-        let pending = self.pending(id)?.clone();
+        let pending = self.graph.pending(id)?.clone();
         let age_s = (self.clock.uptime_ms() / 1000).saturating_sub(pending.since_s.into());
         let mut info =
             PromiseInfo { id: id.0, age_s, waits_for: String::new(), vat: None, peer: None, deadline: None };
@@ -160,7 +160,7 @@ impl Kernel {
                 (info.vat, info.deadline) = (Some(self.vats[call.vat].row.name.clone()), call.deadline);
                 let label = call.label.to_string();
                 awaited.extend(call.promises.iter().take(MAX_PAGE_ROWS));
-                awaited.retain(|id| self.pending(*id).is_some());
+                awaited.retain(|id| self.graph.pending(*id).is_some());
                 let first = awaited
                     .first()
                     .map_or("its deadline or its turn".to_owned(), |id| format!("promise {}", id.0));

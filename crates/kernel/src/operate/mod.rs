@@ -141,7 +141,7 @@ impl Kernel {
             return refuse(crate::objects::broken(code).message);
         }
         self.pin(url)?;
-        let object = self.object(id);
+        let object = self.graph.object(id);
         let (home, incarnation, export) = match (&object.kind, object.born) {
             (&Kind::Import(import), _) => {
                 let row = &self.peers[import.pair].row;

@@ -5,6 +5,7 @@ use vatkeep_wire::KernelId;
 use crate::{
     Kernel,
     admin::{PeerInfo, RowCounts, Status, VatInfo},
+    graph::Quarry,
     peers::{Pair, Peer},
 };
 
@@ -23,8 +24,8 @@ impl Kernel {
     pub fn status(&mut self) -> Status {
         let db = &self.db;
         let rows = RowCounts {
-            objects: db.objects.len(),
-            promises: db.promises.len(),
+            objects: self.graph.objects().len(),
+            promises: self.graph.promises().len(),
             open_promises: self.meta.open_promises,
             suspended_calls: db.suspended.len(),
             trapped_calls: self.meta.trapped_calls,
@@ -36,7 +37,7 @@ impl Kernel {
             urls: db.urls.len(),
             outcomes: db.outcomes.len(),
             dead_letters: db.dead_letters.len(),
-            suspects: db.suspects.len(),
+            suspects: self.graph.suspect_count(Quarry::Garbage),
         };
         let connected = || self.peers.pairs.iter().filter(|pair| pair.link.is_some());
         let inbound_entries: u64 = connected().map(Pair::inbound_entries).sum();

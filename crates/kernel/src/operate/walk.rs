@@ -37,9 +37,9 @@ impl Kernel {
             see(Sight::Hold(Holder::Vat(*id), self.vats[*id].row.root.into()));
         }
         let (db, pair) = (&mut self.db, PairId(0));
-        db.objects.freeze(ObjectId(0));
+        self.graph.objects().freeze(ObjectId(0));
         db.maps.freeze(first_map_key(ObjectId(0)));
-        db.promises.freeze(PromiseId(0));
+        self.graph.promises().freeze(PromiseId(0));
         db.tasks.freeze((VatId(0), 0));
         db.behind.freeze((PromiseId(0), 0));
         db.suspended.freeze(CallId(0));
@@ -100,7 +100,7 @@ impl Kernel {
             see(Sight::Row(slot, holds));
             held.iter().for_each(|held| see(Sight::Hold(Holder::Node(slot), *held)));
         };
-        more || db.promises.read_frozen(limit, |id, promise| {
+        more || self.graph.promises().read_frozen(limit, |id, promise| {
             let awaited = match &promise.state {
                 PromiseState::Pending(pending) => match pending.decider {
                     Decider::Follows(leader) => Some(leader.into()),
@@ -114,7 +114,7 @@ impl Kernel {
                 promise.holds.all,
                 if awaited.is_some() { awaited.as_slice() } else { promise.slots() },
             );
-        }) || db.objects.read_frozen(limit, |id, object| {
+        }) || self.graph.objects().read_frozen(limit, |id, object| {
             row(
                 (*id).into(),
                 object.holds.all,

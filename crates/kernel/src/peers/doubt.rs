@@ -34,7 +34,7 @@ impl Kernel {
 
     /// The peer may have passed the call on before, if an earlier connection carried it too.
     pub(super) fn doubt_answer(&mut self, id: PromiseId, mut error: Rejection) -> Rejection {
-        if let Some(&Decider::Peer { pair, entry: entry @ 1.., .. }) = self.decider(id)
+        if let Some(&Decider::Peer { pair, entry: entry @ 1.., .. }) = self.graph.decider(id)
             && entry <= self.peers[pair].row.left
             && is_loss(error.code)
             && error.effect == Effect::DidNotRun

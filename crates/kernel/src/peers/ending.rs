@@ -128,7 +128,7 @@ impl Kernel {
             return None;
         }
         let (mut lost, limit) = (BTreeMap::<PairId, Vec<(PromiseId, u64)>>::new(), self.step_rows());
-        let next = self.db.promises.slice(&PromiseId(from), limit, |id, promise| {
+        let next = self.graph.promises().slice(&PromiseId(from), limit, |id, promise| {
             if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, entry, .. }, .. }) =
                 promise.state
                 && self.peers[pair].has_ended()
@@ -187,7 +187,7 @@ impl Kernel {
         let more = self.db.watches.slice(&start, limit, |(target, _), ()| targets.push(*target)).is_some();
         targets.dedup();
         for target in &targets {
-            if matches!(self.object(*target).kind, Kind::Import(import) if import.pair == pair)
+            if matches!(self.graph.object(*target).kind, Kind::Import(import) if import.pair == pair)
                 && let Some(code) = self.breakage(*target)
             {
                 self.fire_watches(*target, code);

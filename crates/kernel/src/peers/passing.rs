@@ -16,7 +16,7 @@ use vatkeep_wire::{Name, Passed, Question, Tag};
 use super::outbound::Sequel;
 use crate::{
     Kernel,
-    holds::By,
+    graph::By,
     state::{Decider, Listener, PairId, Promise, PromiseId, Relay, Timer},
 };
 
@@ -29,7 +29,7 @@ const RETURN_MS: u64 = 10_000;
 impl Kernel {
     pub(super) fn pass_promise(&mut self, pair: PairId, id: PromiseId, sequel: &mut Sequel) -> Passed {
         let own_name = self.promise_name(id);
-        let relay = self.db.promises.get(&id).and_then(|promise| promise.relay.as_deref().copied());
+        let relay = self.graph.promises().get(&id).and_then(|promise| promise.relay.as_deref().copied());
         let (origin, hops) = relay.map_or((own_name, 0), |relay| {
             (relay.origin, relay.hops.saturating_add(sequel.is_nested.into()))
         });
@@ -45,7 +45,7 @@ impl Kernel {
         if let Some(number) = sequel.passed.get(&id) {
             return *number;
         }
-        let is_pending = self.pending(id).is_some();
+        let is_pending = self.graph.pending(id).is_some();
         if is_pending && self.db.answers.get(&(pair, Question::Passed(id.0))).is_some() {
             return id.0;
         }
@@ -64,9 +64,6 @@ impl Kernel {
     pub(super) fn take_passed(&mut self, pair: PairId, passed: Passed) -> PromiseId {
         let Passed { number, origin, hops, alias } = passed;
         let known = self.own_promise(origin).or_else(|| self.db.relays.get(&(pair, alias.0)).copied());
-        if let Some(known) = known {
-            self.cycles.touch(known.into());
-        }
         if let Some(id) = self.db.passed.get(&(pair, number)) {
             return known.unwrap_or(*id);
         }
@@ -75,7 +72,7 @@ impl Kernel {
         let row = &mut self.pair_mut(pair).row;
         (row.awaited, row.held) = (row.awaited + 1, row.held + 1);
         self.db.passed.create((pair, number), id);
-        self.hold(id, By::Root);
+        self.graph.hold(id, By::Root);
         if let Some(known) = known {
             return known;
         }
@@ -83,21 +80,21 @@ impl Kernel {
         self.promise_mut(id).relay = Some(Box::new(Relay { origin, hops, key: Some((pair, alias)) }));
         if hops > EXACT_HOPS || origin.home == self.identity.id {
             // It may be going round a ring in which no one keeps it.
-            self.hold(id, By::Root);
+            self.graph.hold(id, By::Root);
             self.expire_after(RETURN_MS, Timer::Release(id));
         }
         id
     }
 
     fn promise_mut(&mut self, id: PromiseId) -> &mut Promise {
-        self.db.promises.get_mut(&id).expect("the caller has it")
+        self.graph.promise_mut(id).expect("the caller has it")
     }
 
     fn own_promise(&mut self, origin: Name) -> Option<PromiseId> {
         let id = PromiseId(origin.number);
         let is_ours = origin.home == self.identity.id && origin == self.promise_name(id);
         let is_known = |promise: &Promise| promise.relay.is_none();
-        (is_ours && self.db.promises.get(&id).is_some_and(is_known)).then_some(id)
+        (is_ours && self.graph.promises().get(&id).is_some_and(is_known)).then_some(id)
     }
 
     pub(crate) fn forget_relay(&mut self, relay: Option<Box<Relay>>) {

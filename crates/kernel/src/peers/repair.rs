@@ -65,7 +65,7 @@ impl Kernel {
         }
         let row = ExportRow { mention: 0, born };
         // A row that was lost leaves its hold behind.
-        if self.exports_of(id).len() < self.object(id).exports as usize {
+        if self.exports_of(id).len() < self.graph.object(id).exports as usize {
             self.list_export(pair, name, row);
         } else {
             self.add_export(pair, name, row);
@@ -98,7 +98,7 @@ impl Kernel {
         if let Some(from) = from {
             self.scheduler.spend_rows(4 * limit);
             let mut imports = Vec::new();
-            let from = self.db.objects.slice(&from, 16 * limit, |id, object| {
+            let from = self.graph.objects().slice(&from, 16 * limit, |id, object| {
                 if let Kind::Import(Import { pair, export, .. }) = object.kind {
                     imports.push((*id, pair, export));
                 }

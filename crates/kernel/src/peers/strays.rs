@@ -28,7 +28,6 @@ impl Kernel {
             }
         }
         let id = *self.db.strays.get(&name)?;
-        self.cycles.touch(id.into());
         Some((id, self.db.stray_names.get(&id).expect("a stray has both rows").is_refuted))
     }
 
@@ -49,8 +48,7 @@ impl Kernel {
             _ => Code::NoSuchObject,
         };
         let code = self.breakage(id).unwrap_or(cause);
-        self.cycles.touch(id.into());
-        self.object_mut(id).kind = Kind::Broken(code);
+        self.graph.object_mut(id).kind = Kind::Broken(code);
         self.fire_watches(id, code);
         self.list_stray(
             id,

@@ -15,7 +15,7 @@ use vatkeep_wire::{Entry, Export, Name, trace::Party};
 
 use crate::{
     Kernel,
-    holds::By,
+    graph::By,
     state::{Claim, ExportRow, Import, Kind, ObjectId, PairId},
 };
 
@@ -23,7 +23,8 @@ impl Kernel {
     /// Our own object with that name, and the branch that made it.
     pub(crate) fn own_object(&mut self, name: Export) -> Option<(ObjectId, u32)> {
         let id = ObjectId(name.number);
-        let born = self.db.objects.get(&id).filter(|object| !matches!(object.kind, Kind::Import(_)))?.born;
+        let born =
+            self.graph.objects().get(&id).filter(|object| !matches!(object.kind, Kind::Import(_)))?.born;
         (self.export_name(id, born) == name).then_some((id, born))
     }
 
@@ -36,7 +37,7 @@ impl Kernel {
 
     /// Notes that the pair's next entry mentions our object, and returns its name.
     pub(super) fn mention(&mut self, pair: PairId, id: ObjectId) -> Export {
-        let object = self.object(id);
+        let object = self.graph.object(id);
         let (born, exported) = (object.born, object.exports > 0);
         let row = ExportRow { mention: self.peers[pair].row.sent + 1, born };
         let name = self.export_name(id, born);
@@ -45,7 +46,6 @@ impl Kernel {
             .flatten()
             .map(|old| std::mem::replace(old, row));
         self.peers[pair].checks.before_mention(id, old);
-        self.cycles.touch(id.into());
         if old.is_none() {
             self.add_export(pair, name, row);
         }
@@ -55,8 +55,8 @@ impl Kernel {
     pub(crate) fn add_export(&mut self, pair: PairId, name: Export, row: ExportRow) {
         let id = ObjectId(name.number);
         self.list_export(pair, name, row);
-        self.object_mut(id).exports += 1;
-        self.hold(id, By::Node);
+        self.graph.object_mut(id).exports += 1;
+        self.graph.hold(id, By::Node);
     }
 
     pub(super) fn list_export(&mut self, pair: PairId, name: Export, row: ExportRow) {
@@ -74,13 +74,13 @@ impl Kernel {
         let id = ObjectId(name.number);
         self.db.exports.remove(&(pair, id));
         self.count_export(pair, name, false);
-        self.object_mut(id).exports -= 1;
-        self.release(id, By::Node);
+        self.graph.object_mut(id).exports -= 1;
+        self.graph.release(id, By::Node);
     }
 
     /// Each pair that the object is exported to.
     pub(crate) fn exports_of(&mut self, id: ObjectId) -> SmallVec<[(PairId, ExportRow); 2]> {
-        let (expected, pairs) = (self.object(id).exports as usize, self.peers.pairs.len() as u32);
+        let (expected, pairs) = (self.graph.object(id).exports as usize, self.peers.pairs.len() as u32);
         let mut found = SmallVec::new();
         for pair in (self.peers.last_exporter.0..pairs).chain(0..self.peers.last_exporter.0).map(PairId) {
             if found.len() == expected {
@@ -118,7 +118,6 @@ impl Kernel {
         self.peers[pair].checks.on_claim(name, found.map(|(_, born)| born));
         self.send(pair, &Entry::Claimed { claim, found: found.is_some() });
         let Some((id, born)) = found else { return self.counters.claims_refused += 1 };
-        self.cycles.touch(id.into());
         if self.db.exports.get(&(pair, id)).is_none() {
             self.counters.claims_making_exports += 1;
             self.add_export(pair, name, ExportRow { mention: 0, born });
@@ -130,9 +129,7 @@ impl Kernel {
 
     pub(super) fn find_import(&mut self, pair: PairId, export: Export) -> Option<ObjectId> {
         let possible = export.number <= self.peers[pair].row.highest_import;
-        let id = *possible.then(|| self.db.imports.get(&(pair, export)))??;
-        self.cycles.touch(id.into());
-        Some(id)
+        possible.then(|| self.db.imports.get(&(pair, export)))?.copied()
     }
 
     pub(crate) fn add_import(&mut self, pair: PairId, export: Export) -> ObjectId {
@@ -216,7 +213,8 @@ impl Kernel {
         self.pair_mut(pair).row.claims -= 1;
         self.release_pin(claim.giver);
         if !found
-            && let Some(&Kind::Import(import)) = self.db.objects.get(&claim.import).map(|object| &object.kind)
+            && let Some(&Kind::Import(import)) =
+                self.graph.objects().get(&claim.import).map(|object| &object.kind)
         {
             self.set_adrift(pair, import.export);
         }
@@ -229,7 +227,7 @@ impl Kernel {
     }
 
     pub(super) fn break_import(&mut self, id: ObjectId, code: Code) {
-        if let Kind::Import(import) = &mut self.object_mut(id).kind {
+        if let Kind::Import(import) = &mut self.graph.object_mut(id).kind {
             import.gone.get_or_insert(code);
             self.fire_watches(id, code);
         }

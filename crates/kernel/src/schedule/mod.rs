@@ -269,7 +269,7 @@ impl Kernel {
         if self.next_timer_us().is_none_or(|due| due > now) {
             self.scheduler.pacers.timers.rest();
         }
-        if self.db.released.is_empty() && self.db.jobs.is_empty() {
+        if self.graph.deferred_count() == 0 && self.db.jobs.is_empty() {
             self.scheduler.pacers.sweeping.rest();
         }
         for (source, ready) in [
@@ -309,7 +309,7 @@ impl Kernel {
     }
 
     fn may_collect(&self) -> bool {
-        !self.db.released.is_empty() && !self.must_wait_for_checkpoint(self.log.spare_collection_steps)
+        self.graph.deferred_count() > 0 && !self.must_wait_for_checkpoint(self.log.spare_collection_steps)
     }
 
     fn take_turn(&mut self, source: Source) {

@@ -7,6 +7,7 @@ mod footprints;
 mod graves;
 mod ids;
 mod key;
+mod reader;
 mod rows;
 mod scan;
 mod small;
@@ -21,6 +22,7 @@ use std::rc::Rc;
 pub(crate) use footprints::{Footprints, Print};
 pub(crate) use ids::*;
 pub(crate) use key::{Key, key_via};
+pub(crate) use reader::Reader;
 pub(crate) use rows::*;
 pub(crate) use small::Body;
 pub(crate) use table::{AnyTable, Backing, Table};
@@ -29,7 +31,7 @@ pub(crate) use unsorted::Scope;
 use vatkeep_abi::CodeId;
 use vatkeep_wire::{Export, KernelId, Question, Token};
 
-use crate::admin::Action;
+use crate::{admin::Action, graph::Graph};
 
 /// The version of this layout and of the types in [`rows`].
 /// It only adds to the one before, which therefore reads as it is.
@@ -45,29 +47,55 @@ pub(crate) type OutcomeKey = (Token, Tail);
 /// A vat, the place of a name among those of its alarms, and a subject.
 pub(crate) type AlarmKey = (VatId, u8, Tail);
 
+/// A table and its tag.
+pub(crate) type Tagged<'a> = (u8, &'a mut dyn AnyTable);
+
 macro_rules! tables {
-    ($($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty, ordered $ordered:literal;)+) => {
-        pub(crate) struct Tables {
+    ($group:ident; $($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty,
+        ordered $ordered:literal $(, families $family:expr)?;)+) => {
+        pub(crate) struct $group {
             $($(#[$doc])* pub $name: Table<$key, $value>,)+
         }
 
-        impl Tables {
-            pub const COUNT: usize = [$($tag),+].len();
+        impl $group {
+            const OWN_COUNT: usize = [$($tag),+].len();
 
             pub fn new(backing: &Rc<Backing>) -> Self {
-                let tables = Self { $($name: Table::new($tag, $ordered, backing),)+ };
-                Self { maps: tables.maps.in_families(|key| (key.0.0, key.1)), ..tables }
+                Self { $($name: Table::<$key, $value>::new($tag, $ordered, backing)$(.in_families($family))?,)+ }
             }
 
-            /// In the order of their tags, from 1.
-            pub fn all(&mut self) -> [&mut dyn AnyTable; Self::COUNT] {
-                [$(&mut self.$name),+]
+            pub fn tagged(&mut self) -> impl Iterator<Item = Tagged<'_>> {
+                [$(($tag, &mut self.$name as &mut dyn AnyTable)),+].into_iter()
             }
         }
     };
 }
 
+impl Tables {
+    pub const COUNT: usize = Self::OWN_COUNT + GraphTables::OWN_COUNT;
+
+    /// These and the graph's, in the order of their tags, from 1.
+    pub fn all<'a>(&'a mut self, graph: &'a mut Graph) -> [&'a mut dyn AnyTable; Self::COUNT] {
+        let mut all = [const { None }; Self::COUNT];
+        self.tagged().chain(graph.tables()).for_each(|(tag, table)| all[usize::from(tag) - 1] = Some(table));
+        all.map(|table| table.expect("tags have no gaps"))
+    }
+}
+
 tables! {
+    GraphTables;
+    7 objects: ObjectId => Object, ordered false;
+    9 promises: PromiseId => Promise, ordered false;
+    /// What lost a hold and has not been looked at yet.
+    29 released: Slot => (), ordered false;
+    /// What may be on a garbage cycle, and the uptime in milliseconds since when.
+    31 suspects: Slot => u64, ordered false;
+    /// Promises that may wait on themselves, likewise.
+    32 waiters: Slot => u64, ordered false;
+}
+
+tables! {
+    Tables;
     /// One row, at 0.
     1 identity: u8 => Identity, ordered false;
     2 branches: u32 => Branch, ordered false;
@@ -76,9 +104,7 @@ tables! {
     5 vats: VatId => VatRow, ordered false;
     /// Deliveries that were still waiting for their vat when a batch was sealed.
     6 tasks: (VatId, u64) => Task, ordered false;
-    7 objects: ObjectId => Object, ordered false;
-    8 maps: MapKey => Message, ordered false;
-    9 promises: PromiseId => Promise, ordered false;
+    8 maps: MapKey => Message, ordered false, families |key| (key.0.0, key.1);
     /// A promise's listeners after its first.
     10 listeners: (PromiseId, Listener) => (), ordered true;
     /// Calls waiting for a promise.
@@ -110,13 +136,7 @@ tables! {
     27 outcomes: OutcomeKey => Recorded, ordered false;
     /// The URLs of objects that operators imported by name.
     28 introductions: ObjectId => Token, ordered false;
-    /// What lost a hold and has not been looked at yet.
-    29 released: Slot => (), ordered false;
     30 jobs: u64 => Job, ordered true;
-    /// What may be on a garbage cycle, and the uptime in milliseconds since when.
-    31 suspects: Slot => u64, ordered false;
-    /// Promises that may wait on themselves, likewise.
-    32 waiters: Slot => u64, ordered false;
     /// Imports that a home says we should have rows for.
     33 missing: (PairId, Export) => Missing, ordered false;
     34 dead_letters: u64 => Letter, ordered false;

@@ -1,0 +1,232 @@
+//! The object graph: objects, promises, the count of holds on each, and which of them the collector suspects.
+//!
+//! Only this type can change a node, and it tells the [`barrier`] whenever it does. A trace therefore learns of every
+//! change to what it has described, and no caller has to remember to tell it.
+//!
+//! A count that wrapped would free a live object, so counts are checked whatever the build's profile.
+
+mod barrier;
+mod forward;
+mod suspects;
+
+use std::rc::Rc;
+
+pub(crate) use barrier::Barrier;
+pub(crate) use barrier::Watch;
+pub(crate) use suspects::Quarry;
+
+use crate::state::{
+    Backing, Decider, GraphTables, Holds, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
+    PromiseState, Reader, Slot, Tagged,
+};
+
+/// What kind of thing holds a reference.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(crate) enum By {
+    /// Something that is never garbage: a vat's root, a URL, a waiting call, a handoff, a peer's question.
+    Root,
+    /// An object, a settled promise or an export, any of which may be on a garbage cycle.
+    Node,
+}
+
+impl By {
+    pub fn object(is_root: bool) -> Self {
+        if is_root { Self::Root } else { Self::Node }
+    }
+}
+
+pub(crate) struct Graph {
+    db: GraphTables,
+    barrier: Barrier,
+    /// What this step made or let go of. A value in transit within a step holds nothing, so these are only looked at
+    /// when the step ends.
+    released: Vec<Slot>,
+}
+
+/// Reading.
+impl Graph {
+    pub fn new(backing: &Rc<Backing>) -> Self {
+        Self { db: GraphTables::new(backing), barrier: Barrier::default(), released: Vec::new() }
+    }
+
+    /// For logging, replaying and evicting rows.
+    pub fn tables(&mut self) -> impl Iterator<Item = Tagged<'_>> {
+        self.db.tagged()
+    }
+
+    pub fn objects(&mut self) -> Reader<'_, ObjectId, Object> {
+        self.db.objects.reader()
+    }
+
+    pub fn promises(&mut self) -> Reader<'_, PromiseId, Promise> {
+        self.db.promises.reader()
+    }
+
+    #[inline]
+    pub fn object(&mut self, id: ObjectId) -> &Object {
+        self.db.objects.get(&id).expect("what is held exists")
+    }
+
+    pub fn pending(&mut self, id: PromiseId) -> Option<&Pending> {
+        match &self.db.promises.get(&id)?.state {
+            PromiseState::Pending(pending) => Some(pending),
+            PromiseState::Settled(_) => None,
+        }
+    }
+
+    pub fn decider(&mut self, id: PromiseId) -> Option<&Decider> {
+        self.pending(id).map(|pending| &pending.decider)
+    }
+
+    pub fn outcome(&mut self, id: PromiseId) -> Option<&Rc<Outcome>> {
+        match &self.db.promises.get(&id)?.state {
+            PromiseState::Settled(outcome) => Some(outcome),
+            PromiseState::Pending(_) => None,
+        }
+    }
+
+    /// Whether a root holds it, or it is a promise that stays until it settles.
+    pub fn is_anchored(&mut self, slot: Slot) -> bool {
+        match slot {
+            Slot::Object(id) => self.db.objects.get(&id).is_some_and(|object| object.holds.rooted > 0),
+            Slot::Promise(id) => (self.db.promises.get(&id)).is_some_and(|promise| {
+                promise.holds.rooted > 0 || matches!(promise.state, PromiseState::Pending(_))
+            }),
+        }
+    }
+
+    /// Begins to watch for changes. It ends when the watch is dropped.
+    pub fn watch(&self) -> Watch {
+        self.barrier.watch()
+    }
+}
+
+/// Changing.
+impl Graph {
+    /// It is collected at the end of the step unless something holds it by then.
+    pub fn create_object(&mut self, id: ObjectId, object: Object) {
+        self.db.objects.create_new(id, object);
+        self.released.push(id.into());
+    }
+
+    pub fn create_promise(&mut self, id: PromiseId, pending: Pending) {
+        let promise = Promise { holds: Holds::default(), state: PromiseState::Pending(pending), relay: None };
+        self.db.promises.create_new(id, promise);
+    }
+
+    #[inline]
+    pub fn object_mut(&mut self, id: ObjectId) -> &mut Object {
+        self.barrier.touch(id.into());
+        self.db.objects.get_mut(&id).expect("what is held exists")
+    }
+
+    #[inline]
+    pub fn promise_mut(&mut self, id: PromiseId) -> Option<&mut Promise> {
+        self.barrier.touch(id.into());
+        self.db.promises.get_mut(&id)
+    }
+
+    pub fn pending_mut(&mut self, id: PromiseId) -> Option<&mut Pending> {
+        match &mut self.promise_mut(id)?.state {
+            PromiseState::Pending(pending) => Some(pending),
+            PromiseState::Settled(_) => None,
+        }
+    }
+
+    /// The object, for the stream entry that is about to name it. A reference in flight keeps its object alive, though
+    /// no count has it.
+    #[inline]
+    pub fn send(&mut self, id: ObjectId) -> &Object {
+        self.barrier.touch(id.into());
+        self.object(id)
+    }
+
+    /// Nothing may hold it.
+    pub fn remove_object(&mut self, id: ObjectId) -> Object {
+        self.before_removal(id.into());
+        self.db.objects.remove(&id).expect("only what exists is removed")
+    }
+
+    /// Nothing may hold it.
+    pub fn remove_promise(&mut self, id: PromiseId) -> Promise {
+        self.before_removal(id.into());
+        self.db.promises.remove(&id).expect("only what exists is removed")
+    }
+
+    fn before_removal(&mut self, slot: Slot) {
+        self.barrier.touch(slot);
+        self.acquit(slot);
+    }
+}
+
+/// Counting.
+impl Graph {
+    #[inline]
+    fn holds_mut(&mut self, slot: Slot) -> &mut Holds {
+        match slot {
+            Slot::Object(id) => &mut self.object_mut(id).holds,
+            Slot::Promise(id) => &mut self.promise_mut(id).expect("what is held exists").holds,
+        }
+    }
+
+    pub fn hold(&mut self, slot: impl Into<Slot>, by: By) {
+        let slot = slot.into();
+        let holds = self.holds_mut(slot);
+        holds.all = holds.all.strict_add(1);
+        holds.rooted += u32::from(by == By::Root);
+        if by == By::Root && holds.suspect {
+            self.acquit(slot);
+        }
+    }
+
+    pub fn release(&mut self, slot: impl Into<Slot>, by: By) {
+        let slot = slot.into();
+        let holds = self.holds_mut(slot);
+        holds.all = holds.all.strict_sub(1);
+        holds.rooted = holds.rooted.strict_sub(u32::from(by == By::Root));
+        if holds.rooted == 0 {
+            self.released.push(slot);
+        }
+    }
+
+    pub fn hold_all(&mut self, slots: &[Slot], by: By) {
+        slots.iter().for_each(|slot| self.hold(*slot, by));
+    }
+
+    pub fn release_all(&mut self, slots: &[Slot], by: By) {
+        slots.iter().for_each(|slot| self.release(*slot, by));
+    }
+
+    /// Has it looked at when the step ends, as if it had lost a hold.
+    pub fn examine_soon(&mut self, slot: Slot) {
+        self.released.push(slot);
+    }
+
+    pub fn has_released(&self) -> bool {
+        !self.released.is_empty()
+    }
+
+    pub fn next_released(&mut self) -> Option<Slot> {
+        self.released.pop()
+    }
+
+    /// Has it looked at in a later step, even after a restart.
+    pub fn defer(&mut self, slot: Slot) {
+        self.released.pop_if(|last| *last == slot);
+        self.db.released.put(slot, ());
+    }
+
+    pub fn deferred_count(&self) -> u64 {
+        self.db.released.len()
+    }
+
+    pub fn first_deferred(&mut self, limit: usize) -> Vec<Slot> {
+        self.db.released.keys(&Slot::FIRST, limit, |_| true)
+    }
+
+    /// Has something that was deferred looked at when this step ends.
+    pub fn take_deferred(&mut self, slot: Slot) {
+        self.db.released.remove(&slot);
+        self.released.push(slot);
+    }
+}
