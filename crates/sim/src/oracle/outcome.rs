@@ -210,6 +210,8 @@ impl Oracle {
         match code {
             Code::Revoked => object.revoked || self.predates_rollback(id),
             Code::VatTerminated => self.doomed.contains(&object.vat),
+            // A forged name may have any home.
+            Code::PeerRetired if object.vat.kernel == usize::MAX => true,
             Code::PeerRetired => self.severance.may_be_retired(id, object.vat.kernel, holder),
             Code::PeerRestarted { state_lost: true } => {
                 object.revoked || self.doomed.contains(&object.vat) || self.may_meet_lost_state(id)
