@@ -10,9 +10,9 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use vatkeep_client::{Bytes, Code, Json, Ref, Request, new_key};
+use vatkeep_client::{Bytes, Code, Json, Ref, Request};
 
-use crate::rig::{Object, Rig};
+use crate::rig::{NewIds, Object, Rig};
 use crate::waits::{ms_since, pieces, together, until};
 
 const OPENING_BALANCE: i64 = 1_000_000_000_000;
@@ -70,6 +70,7 @@ pub struct Bank {
     ledgers: Vec<Ledger>,
     accounts: Zipf<f64>,
     memo: Option<Bytes>,
+    ids: Arc<NewIds>,
 }
 
 impl Bank {
@@ -104,7 +105,13 @@ impl Bank {
             escrows.push(escrow);
         }
         let memo = (memo_bytes > 0).then(|| Bytes((0..memo_bytes).map(|_| rand::random()).collect()));
-        Ok(Arc::new(Self { escrows, ledgers, accounts: Zipf::new(accounts_each as f64, 0.99)?, memo }))
+        Ok(Arc::new(Self {
+            escrows,
+            ledgers,
+            accounts: Zipf::new(accounts_each as f64, 0.99)?,
+            memo,
+            ids: rig.ids.clone(),
+        }))
     }
 
     /// A settlement of `pairs` payments between two ledgers. With one pair it is a swap.
@@ -146,7 +153,7 @@ impl Bank {
 
     async fn submit(&self, deal: &Deal, busy: Busy) -> Result<Option<Status>> {
         let Escrow { object, ledgers } = &self.escrows[deal.escrow];
-        let id = new_key();
+        let id = self.ids.draw();
         let leg = |&(choice, account, amount): &(usize, u64, i64)| Leg {
             ledger: ledgers[choice].1,
             account,

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -12,13 +13,14 @@ use vatkeep_faulty::Control;
 use vatkeep_kernel::Limits;
 use vatkeep_kernel::admin::Status;
 pub use vatkeep_local::Object;
-use vatkeep_local::{Network, Options, Program, Slot};
+use vatkeep_local::{Network, Options, Slot};
 use vatkeep_proxy::{End, Ends, Proxy, Shape};
+use vatkeep_rig::{Ids, Programs};
 
 use crate::report::MIB;
 use crate::waits::{PATIENCE, s_since, together, until};
 
-#[derive(clap::Args, Debug)]
+#[derive(clap::Args, Clone, Debug)]
 #[group(id = "rig")]
 pub struct Args {
     /// Copies of each kernel: 1 or 3.
@@ -30,6 +32,11 @@ pub struct Args {
     /// Keep the kernels' stores and logs here. Without it they go in a temporary directory.
     #[arg(long, global = true, value_name = "DIR")]
     pub keep: Option<PathBuf>,
+    /// Settlements' IDs and keys, which are random UUIDs, are drawn from this.
+    #[arg(long, global = true, default_value_t = 0)]
+    pub seed: u64,
+    #[command(flatten)]
+    pub programs: Programs,
 }
 
 /// A network that has not been started.
@@ -37,16 +44,18 @@ pub struct Plan {
     pub network: Network,
     proxy: Proxy,
     proxy_all: bool,
+    args: Args,
 }
 
 impl Plan {
     pub fn new(args: &Args, kernels: usize, limits: Limits) -> Result<Self> {
-        let options = Options::new(Program::this("kernel")?, kernels);
+        let options = Options::new(Programs::own()?, kernels);
         let network =
             Network::create(Options { copies: args.copies, dir: args.keep.clone(), limits, ..options })?;
+        args.programs.assign(&network)?;
         let proxy = Proxy::start(2)?;
         proxy.shape_all(Shape::half_of(Duration::from_millis(args.rtt_ms), Duration::ZERO));
-        Ok(Self { network, proxy, proxy_all: args.rtt_ms > 0 })
+        Ok(Self { network, proxy, proxy_all: args.rtt_ms > 0, args: args.clone() })
     }
 
     /// Sends the links between `hub` and each of `peers` through the proxy.
@@ -72,7 +81,14 @@ impl Plan {
         }
         self.network.start_all().await?;
         let clients = (0..kernels).map(|kernel| self.network.client(kernel).with_timeout(Some(PATIENCE)));
-        Ok(Arc::new(Rig { clients: clients.collect(), network: self.network, proxy: self.proxy }))
+        let (clients, ids) = (clients.collect(), Arc::new(NewIds::new(self.args.seed)));
+        Ok(Arc::new(Rig {
+            clients,
+            ids,
+            programs: self.args.programs,
+            network: self.network,
+            proxy: self.proxy,
+        }))
     }
 }
 
@@ -88,10 +104,28 @@ fn slots(network: &Network, kernel: usize) -> impl Iterator<Item = Slot> + use<>
     (0..network.copies()).map(move |copy| Slot { kernel, copy })
 }
 
+/// Random UUIDs that are drawn from a seed, and never repeat.
+pub struct NewIds {
+    ids: Ids,
+    drawn: AtomicU64,
+}
+
+impl NewIds {
+    pub fn new(seed: u64) -> Self {
+        Self { ids: Ids { seed }, drawn: AtomicU64::new(0) }
+    }
+
+    pub fn draw(&self) -> String {
+        self.ids.id(self.drawn.fetch_add(1, Relaxed))
+    }
+}
+
 pub struct Rig {
+    pub ids: Arc<NewIds>,
     pub network: Network,
     pub proxy: Proxy,
     clients: Vec<Client>,
+    programs: Programs,
 }
 
 impl Rig {
@@ -121,7 +155,9 @@ impl Rig {
         Ok(self.admin(kernel).await?.status().await?)
     }
 
+    /// With `--modules`, the file of this name takes the module's place.
     pub async fn deploy(&self, kernel: usize, name: &str, module: &[u8]) -> Result<Object> {
+        let module = &self.programs.module(kernel, name, module)?;
         let url = self.admin(kernel).await?.deploy(name, module, &()).await?;
         Ok(Object { kernel, client: self.clients[kernel].clone(), url })
     }

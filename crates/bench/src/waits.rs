@@ -1,33 +1,14 @@
-//! Waiting, pacing, and percentiles of waits.
+//! Waiting and pacing.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+pub use vatkeep_rig::Waits;
 
 /// How long anything may take before a benchmark calls it stuck. It is no limit on speed.
 pub const PATIENCE: Duration = Duration::from_secs(300);
-
-/// Waits in milliseconds. A refusal is an infinite one.
-#[derive(Default)]
-pub struct Waits(Vec<f64>);
-
-impl FromIterator<f64> for Waits {
-    fn from_iter<I: IntoIterator<Item = f64>>(waits: I) -> Self {
-        let mut waits: Vec<_> = waits.into_iter().collect();
-        waits.sort_by(f64::total_cmp);
-        Self(waits)
-    }
-}
-
-impl Waits {
-    /// NaN if there are none.
-    pub fn percentile(&self, percent: f64) -> f64 {
-        let rank = (self.0.len() as f64 * percent / 100.0).ceil() as usize;
-        self.0.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
-    }
-}
 
 pub fn ms_since(start: Instant) -> f64 {
     start.elapsed().as_secs_f64() * 1000.0
@@ -79,18 +60,4 @@ pub async fn together<T: Send + 'static>(
 /// Splits `0..total` into pieces of at most `size`, each as its start and length.
 pub fn pieces(total: u64, size: u64) -> impl Iterator<Item = (u64, u64)> {
     (0..total).step_by(size as usize).map(move |first| (first, size.min(total - first)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn two_refusals_in_a_hundred_make_the_slowest_percent_infinite() {
-        let waits = |refusals| (1..=100).map(move |ms| if ms > refusals { ms.into() } else { f64::INFINITY });
-        assert_eq!(Waits::from_iter(waits(0)).percentile(50.0), 50.0);
-        assert_eq!(Waits::from_iter(waits(1)).percentile(99.0), 100.0);
-        assert_eq!(Waits::from_iter(waits(2)).percentile(99.0), f64::INFINITY);
-        assert!(Waits::default().percentile(99.0).is_nan());
-    }
 }

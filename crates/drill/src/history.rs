@@ -23,11 +23,16 @@ use crate::{
 };
 
 pub const VERSION: u32 = 1;
+pub const FAULTS: &str = "faults";
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
     Start(Start),
+    /// The command line asked to leave this limit unmeasured, or to leave out the [`FAULTS`].
+    Waived {
+        limit: String,
+    },
     /// The disk's own sync time, before the run.
     Probe {
         sync_p99_ms: f64,
@@ -50,10 +55,12 @@ pub enum Event {
         t: Micros,
         id: u64,
     },
-    /// A look-up of the ID's status.
+    /// A look-up of the ID's status. One of those that `old_status_per_s` asks for says when it was `due`.
     Ask {
         t: Micros,
         id: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        due: Option<Micros>,
     },
     /// The answer to the try or look-up that went out at `sent`.
     Reply {
@@ -89,7 +96,7 @@ pub enum Event {
         since: Micros,
         kernels: Vec<usize>,
     },
-    /// From process start to the answer of a call, on an intact disk.
+    /// From process start, on an intact disk, until that process has stored a new crank.
     Restart {
         kernel: usize,
         took_s: f64,

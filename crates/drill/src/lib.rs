@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 pub use check::{Checker, Report};
 pub use drive::Machines;
 use history::Event;
-use vatkeep_local::Program;
+use vatkeep_rig::Programs;
 use workload::Workload;
 
 #[derive(Debug, clap::Args)]
@@ -37,9 +37,20 @@ pub struct Args {
     /// Leave `max_wire_ratio` unchecked, and so skip the second run that it needs, the one without faults.
     #[arg(long)]
     no_twin: bool,
+    /// Run the load with none of the file's faults, and leave the limits that need one unchecked.
+    #[arg(long, conflicts_with = "hosts")]
+    no_faults: bool,
     /// Leave out the proxy, to see what it costs. Only on one box, for a file with no delays and no link faults.
     #[arg(long, conflicts_with = "hosts")]
     direct: bool,
+    /// Print each second's settlements and waits before the report.
+    #[arg(long)]
+    timeline: bool,
+    #[command(flatten)]
+    programs: Programs,
+    /// A process that a fault ends comes back as this program, as in a rolling upgrade.
+    #[arg(long, requires = "program")]
+    upgrade: bool,
     #[command(flatten)]
     machines: Machines,
 }
@@ -52,18 +63,34 @@ pub struct CheckArgs {
     /// End with the report as one line of JSON.
     #[arg(long)]
     json: bool,
+    /// Print each second's settlements and waits before the report.
+    #[arg(long)]
+    timeline: bool,
 }
 
 /// Kernels are started as `kernel` subcommands of the running program.
 pub fn run(args: Args) -> Result<ExitCode> {
     let read = || Workload::parse(&std::fs::read_to_string(&args.file)?, args.seed, args.copies);
-    let workload = read().with_context(|| format!("cannot use {}", args.file.display()))?;
+    let mut workload = read().with_context(|| format!("cannot use {}", args.file.display()))?;
+    let mut waived = Vec::new();
+    if args.no_faults {
+        workload = workload.without_faults();
+        waived.extend([history::FAULTS, "recovery_s", "restart_s", "calm_after_s", "commits_after_s"]);
+    }
+    let has_twin = !args.no_twin && !args.no_faults;
+    waived.extend((!has_twin).then_some("max_wire_ratio"));
+    ensure!(
+        !has_twin || workload.pass.max_wire_ratio.is_none() || !args.machines.are_several(),
+        "`max_wire_ratio` cannot be measured on several machines; give --no-twin"
+    );
     ensure!(
         !args.direct || !workload.needs_proxy(),
         "this workload needs the proxy, so --direct cannot run it"
     );
     let options = drive::Options {
-        program: Program::this("kernel")?,
+        programs: args.programs,
+        upgrade: args.upgrade,
+        waived,
         keep: args.keep,
         direct: args.direct,
         machines: args.machines,
@@ -74,11 +101,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let mut checker = drive::run(&workload, &options, Checker::default())?;
-    if workload.pass.max_wire_ratio.is_some() && !args.no_twin {
+    if workload.pass.max_wire_ratio.is_some() && has_twin {
         let twin = Event::Wire { bytes: drive::twin_wire_bytes(&workload, &options)?, twin: true };
         checker = drive::append(&options, checker, twin)?;
     }
-    announce(&checker.judge()?, args.json)
+    announce(&checker.judge()?, args.json, args.timeline)
 }
 
 /// Directories may hold different runs; each run gets its own report.
@@ -95,7 +122,7 @@ pub fn check(args: CheckArgs) -> Result<ExitCode> {
     );
     let mut code = ExitCode::SUCCESS;
     for (_, checker) in runs.checkers {
-        if announce(&checker.judge()?, args.json)? != ExitCode::SUCCESS {
+        if announce(&checker.judge()?, args.json, args.timeline)? != ExitCode::SUCCESS {
             code = ExitCode::FAILURE;
         }
     }
@@ -124,7 +151,10 @@ impl Extend<Event> for Runs {
     }
 }
 
-fn announce(report: &Report, json: bool) -> Result<ExitCode> {
+fn announce(report: &Report, json: bool, timeline: bool) -> Result<ExitCode> {
+    if timeline {
+        println!("{}", report.timeline);
+    }
     println!("{report}");
     if json {
         println!("{}", serde_json::to_string(report)?);

@@ -43,8 +43,9 @@ impl Network {
             bail!("{slot} is already running");
         }
         self.layout.prepare(slot, &state.routes)?;
-        let mut command = Command::new(&self.program.path);
-        command.args(&self.program.args).args(&state.args).arg(self.dir(slot));
+        let program = state.program.as_ref().unwrap_or(&self.program);
+        let mut command = Command::new(&program.path);
+        command.args(&program.args).args(&state.args).arg(self.dir(slot));
         state.process = Some(self.group.spawn(&mut command, &self.log(slot))?);
         Ok(())
     }

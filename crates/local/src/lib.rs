@@ -43,6 +43,8 @@ struct SlotState {
     process: Option<Process>,
     /// Of the processes before this one.
     earlier: Usage,
+    /// In place of the network's.
+    program: Option<Program>,
     args: Vec<OsString>,
     routes: BTreeMap<Slot, SocketAddr>,
 }
@@ -132,6 +134,11 @@ impl Network {
     /// of another copy of its own. Either end may dial a link, so route both.
     pub fn route(&self, from: impl Into<Slot>, to: impl Into<Slot>, via: SocketAddr) {
         self.state(from).routes.insert(to.into(), via);
+    }
+
+    /// The program that a slot runs from its next start.
+    pub fn set_program(&self, slot: impl Into<Slot>, program: Program) {
+        self.state(slot).program = Some(program);
     }
 
     /// Arguments that go before the directory, from the slot's next start.

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use uuid::Uuid;
 use vatkeep_client::{Client, Json, Ref, Request};
 
 /// An object, and the client that reaches it.
@@ -14,9 +15,9 @@ pub struct Object {
 }
 
 impl Object {
-    /// Calls once, under an idempotency key.
+    /// Calls once, under a random idempotency key.
     pub async fn call<R: DeserializeOwned>(&self, method: &str, args: impl Serialize) -> Result<R> {
-        let answer = self.client.call(self.url, method, &args).await;
+        let answer = self.client.call_with_key(self.url, method, &args, &Uuid::new_v4().to_string()).await;
         answer.with_context(|| format!("`{method}` on kernel {}", self.kernel))
     }
 

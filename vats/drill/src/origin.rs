@@ -41,7 +41,7 @@ pub struct Origin {
     numbers: Map<(u64, u64), u64>,
     standing: Map<BatchKey, Batch>,
     /// Messages from cranks that threw, by ID. There should be none.
-    leaked: Map<u64, ()>,
+    leaked: Map<String, ()>,
 }
 
 /// Throws if backpressure refused the send, so that the client is told to retry and nothing is left behind.
@@ -170,12 +170,12 @@ impl Origin {
         Ok(number)
     }
 
-    pub fn leak(&mut self, id: u64, _export: Ref<Token>) {
+    pub fn leak(&mut self, id: String, _export: Ref<Token>) {
         self.leaked.insert(&id, &());
     }
 
-    pub fn leaks(&self) -> Vec<Notice> {
-        self.leaked.iter().take(PAGE_ROWS).map(|(id, ())| Notice(id, self.kernel, self.place, 0)).collect()
+    pub fn leaks(&self) -> Vec<String> {
+        self.leaked.iter().take(PAGE_ROWS).map(|(id, ())| id).collect()
     }
 
     /// Keeps `count` new objects of `home`, in place of any under the same key.

@@ -75,7 +75,6 @@ impl Thrower {
             ledger.reserve(self.ledger, id.clone(), leg, account, amount, escrow, None)?;
             ledger.adjust(id.clone(), leg, account, amount, "to be rolled back".into())
         })?;
-        let id: u64 = id.parse().map_err(|_| "a drill's IDs are numbers")?;
         self.origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
         bail!("thrown on purpose")
     }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Track, home_machine};
+use super::{Findings, Run, Track, home_machine};
 use crate::{
-    history::Event,
+    history::{self, Event},
     plan::{Micros, Operation, micros},
     workload::{FaultKind, Workload},
 };
@@ -13,6 +13,8 @@ const SECOND: Micros = 1_000_000;
 const NEVER: Micros = Micros::MAX / 2;
 
 pub struct Window {
+    /// Its place among the file's faults, unless a whole machine went.
+    pub fault: Option<usize>,
     pub from: Micros,
     pub until: Micros,
     kernel: usize,
@@ -22,7 +24,7 @@ pub struct Window {
 }
 
 impl Window {
-    fn is_on_path(&self, op: &Operation) -> bool {
+    pub fn is_on_path(&self, op: &Operation) -> bool {
         let Some(peers) = &self.peers else { return op.kernels().any(|kernel| kernel == self.kernel) };
         op.links()
             .any(|(a, b)| a == self.kernel && peers.contains(&b) || b == self.kernel && peers.contains(&a))
@@ -39,7 +41,7 @@ struct Loss {
 }
 
 pub struct Faults {
-    windows: Vec<Window>,
+    pub windows: Vec<Window>,
     lost: BTreeMap<usize, Loss>,
     recovery: Micros,
     state_loss: bool,
@@ -71,7 +73,14 @@ impl Faults {
                     let peers = fault.peers.as_ref().map(|peers| workload.members(peers));
                     // A kernel whose write fails starts again from its disk.
                     let restarts = hit.kind.restarts() || hit.kind == FaultKind::FullDisk;
-                    faults.windows.push(Window { from: *t, until, kernel, peers, restarts });
+                    faults.windows.push(Window {
+                        fault: Some(hit.fault),
+                        from: *t,
+                        until,
+                        kernel,
+                        peers,
+                        restarts,
+                    });
                     if workload.loses_state(fault) {
                         faults.lose(kernel, *t, hit.kind, events);
                     }
@@ -96,8 +105,14 @@ impl Faults {
             } else {
                 // With no history, no one knows when it went. Its kernels may have failed over at any time, but
                 // that touches nothing: their operations are still held to the bystanders' limits.
-                let unknown =
-                    |kernel| Window { from: NEVER, until: -NEVER, kernel, peers: None, restarts: true };
+                let unknown = |kernel| Window {
+                    fault: None,
+                    from: NEVER,
+                    until: -NEVER,
+                    kernel,
+                    peers: None,
+                    restarts: true,
+                };
                 faults.windows.extend(kernels.map(unknown));
             }
         }
@@ -106,6 +121,7 @@ impl Faults {
 
     fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros) {
         self.windows.extend(kernels.map(|kernel| Window {
+            fault: None,
             from,
             until,
             kernel,
@@ -203,5 +219,19 @@ impl Faults {
             || op
                 .kernels()
                 .any(|kernel| self.lost.get(&kernel).is_some_and(|loss| wait_start >= loss.touches_from))
+    }
+}
+
+/// A run that left out one of the file's faults shows nothing about it.
+pub fn check(run: &Run, findings: &mut Findings) {
+    if !run.is_unbroken() || run.waives(history::FAULTS) {
+        return;
+    }
+    for (index, fault) in run.workload.faults.iter().map(|fault| fault.get_ref()).enumerate() {
+        for kernel in run.workload.members(&fault.target) {
+            let is_it = |event: &Event| matches!(event, Event::Fault { hit, .. } if (hit.fault, hit.kernel) == (index, kernel));
+            let example = || format!("{:?} of kernel {kernel} at {} s", fault.kind, fault.at_s);
+            findings.require(run.others.iter().any(is_it), 0, "a planned fault never struck", example);
+        }
     }
 }

@@ -1,11 +1,13 @@
 //! Waits and the other figures, and the limits that they must meet.
 
 use foldhash::HashMap;
+use vatkeep_rig::Waits;
 
 use super::{
     Report, Run, Track,
     outcomes::{OVERDUE, is_backpressure},
     report::{Figure, Limit},
+    timeline::{self, Sample},
 };
 use crate::{
     history::{Answer, Event, Phase},
@@ -17,19 +19,6 @@ use crate::{
 const ASSUMED_SYNC_MS: f64 = 2.0;
 const SYNCS_IN_A_WAIT: f64 = 8.0;
 const MAX_GENERATOR_LATE_MS: f64 = 5.0;
-
-/// Sorted when a percentile is asked for.
-#[derive(Default, Clone)]
-struct Samples(Vec<f64>);
-
-impl Samples {
-    /// The nearest rank.
-    fn percentile(&mut self, percent: f64) -> Option<f64> {
-        self.0.sort_unstable_by(f64::total_cmp);
-        let rank = (self.0.len() as f64 * percent / 100.0).ceil() as usize;
-        self.0.get(rank.saturating_sub(1)).copied()
-    }
-}
 
 fn raise(figure: &mut Option<f64>, value: f64) {
     *figure = Some(figure.map_or(value, |old| old.max(value)));
@@ -93,7 +82,7 @@ pub fn report(run: &Run, violations: Vec<String>) -> Report {
 }
 
 /// Returns each stream's bystanders.
-fn waits(run: &Run, report: &mut Report) -> Vec<Samples> {
+fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
     let workload = &run.workload;
     let mut heard = HashMap::default();
     for event in &run.others {
@@ -103,9 +92,10 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Samples> {
             }
         }
     }
-    let mut streams = vec![Samples::default(); workload.streams.len()];
-    let (mut touched, mut lateness) = (Samples::default(), Samples::default());
+    let mut streams = vec![Vec::new(); workload.streams.len()];
+    let (mut touched, mut lateness) = (Vec::new(), Vec::new());
     let (mut sends, mut resolutions, mut refused, mut refusable) = (0, 0, 0, 0);
+    let mut samples = Vec::with_capacity(run.tracks.len());
     let (mut max_wait_s, mut recovery_s) = (None, None);
     for track in run.tracks.iter().filter(|track| track.sent.is_some()) {
         let op = &track.op;
@@ -127,13 +117,14 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Samples> {
             report.unmeasured += 1;
             continue;
         }
-        lateness.0.extend(track.sent.map(|sent| seconds(sent - op.at) * 1e3));
-        if !workload.streams[op.stream].get_ref().judged {
-            continue;
-        }
+        lateness.extend(track.sent.map(|sent| seconds(sent - op.at) * 1e3));
         let start = wait_start(op);
         let since = |from: Micros| ended.map_or(f64::INFINITY, |ended| seconds((ended - from).max(0)));
         let wait_s = if ended_well(track) { since(start) } else { f64::INFINITY };
+        samples.push(Sample { track, start, wait_ms: wait_s * 1e3 });
+        if !workload.streams[op.stream].get_ref().judged {
+            continue;
+        }
         raise(&mut max_wait_s, wait_s);
         let needs_lost_kernel = run.faults.needs_lost_kernel(track);
         if !needs_lost_kernel {
@@ -141,27 +132,30 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Samples> {
             refused += u64::from(is_refused(track));
         }
         if !run.faults.touches(track, start) {
-            streams[op.stream].0.push(wait_s * 1e3);
+            streams[op.stream].push(wait_s * 1e3);
             continue;
         }
-        touched.0.push(wait_s * 1e3);
+        touched.push(wait_s * 1e3);
         if !needs_lost_kernel {
             let met = run.faults.on_path(op).filter(|window| ended.is_none_or(|ended| window.from <= ended));
             raise(&mut recovery_s, since(met.map(|window| window.until).fold(start, Micros::max)));
         }
     }
-    let mut bystanders = Samples(streams.iter().flat_map(|stream| stream.0.iter().copied()).collect());
+    let bystander_count: usize = streams.iter().map(Vec::len).sum();
+    report.touched_pct = Figure(percent(touched.len() as u64, (touched.len() + bystander_count) as u64));
+    let (bystanders, touched) = (Waits::from_iter(streams.concat()), Waits::from_iter(touched));
     report.sends_per_s = Figure(Some(sends as f64 / workload.time.load_s));
     report.resolutions_per_s = Figure(Some(resolutions as f64 / workload.time.load_s));
-    report.bystander_p50_ms = Figure(bystanders.percentile(50.0));
-    report.bystander_p99_ms = Figure(bystanders.percentile(99.0));
-    report.bystander_p999_ms = Figure(bystanders.percentile(99.9));
-    report.touched_p50_ms = Figure(touched.percentile(50.0));
-    report.touched_p99_ms = Figure(touched.percentile(99.0));
-    report.touched_pct =
-        Figure(percent(touched.0.len() as u64, (touched.0.len() + bystanders.0.len()) as u64));
+    report.bystander_p50_ms = Figure::at(&bystanders, 50.0);
+    report.bystander_p99_ms = Figure::at(&bystanders, 99.0);
+    report.bystander_p999_ms = Figure::at(&bystanders, 99.9);
+    report.touched_p50_ms = Figure::at(&touched, 50.0);
+    report.touched_p99_ms = Figure::at(&touched, 99.0);
     report.refused_pct = Figure(percent(refused, refusable));
-    report.generator_late_p99_ms = Figure(lateness.percentile(99.0));
+    report.generator_late_p99_ms = Figure::at(&Waits::from_iter(lateness), 99.0);
+    report.look_up_late_p99_ms = Figure::at(&run.look_ups.iter().copied().collect(), 99.0);
+    report.look_ups_per_s = Figure(Some(run.look_ups.len() as f64 / workload.time.load_s));
+    timeline::report(run, &samples, report);
     (report.max_wait_s, report.recovery_s) = (Figure(max_wait_s), Figure(recovery_s));
     streams
 }
@@ -199,7 +193,7 @@ fn resources(run: &Run, report: &mut Report) -> Vec<Option<f64>> {
     rss
 }
 
-fn limits(run: &Run, report: &mut Report, streams: Vec<Samples>, rss: &[Option<f64>]) {
+fn limits(run: &Run, report: &mut Report, streams: Vec<Vec<f64>>, rss: &[Option<f64>]) {
     let (workload, pass, time) = (&run.workload, &run.workload.pass, run.workload.time);
     let slow_disk_ms = SYNCS_IN_A_WAIT * (report.sync_p99_ms.0.unwrap_or(0.0) - ASSUMED_SYNC_MS).max(0.0);
     let mut limits = Vec::new();
@@ -213,14 +207,15 @@ fn limits(run: &Run, report: &mut Report, streams: Vec<Samples>, rss: &[Option<f
     };
     limit("bystander_p99_ms", report.bystander_p99_ms, pass.bystander_p99_ms, slow_disk_ms);
     if streams.len() > 1 {
-        for (stream, mut waits) in workload.streams.iter().zip(streams).filter(|(it, _)| it.get_ref().judged)
-        {
+        for (stream, waits) in workload.streams.iter().zip(streams).filter(|(it, _)| it.get_ref().judged) {
             let name = format!("bystander_p99_ms of {}", stream.get_ref().name);
-            limit(&name, Figure(waits.percentile(99.0)), pass.bystander_p99_ms, slow_disk_ms);
+            limit(&name, Figure::at(&Waits::from_iter(waits), 99.0), pass.bystander_p99_ms, slow_disk_ms);
         }
     }
     limit("bystander_p999_ms", report.bystander_p999_ms, pass.bystander_p999_ms, slow_disk_ms);
     limit("recovery_s", report.recovery_s, pass.recovery_s, 0.0);
+    limit("calm_after_s", report.calm_after_s, pass.calm_after_s, 0.0);
+    limit("commits_after_s", report.commits_after_s, pass.commits_after_s, 0.0);
     limit("max_wait_s", report.max_wait_s, pass.max_wait_s, 0.0);
     limit("restart_s", report.restart_s, pass.restart_s, 0.0);
     limit("max_refused_pct", report.refused_pct, pass.max_refused_pct, 0.0);
@@ -243,12 +238,16 @@ fn limits(run: &Run, report: &mut Report, streams: Vec<Samples>, rss: &[Option<f
     limit("setup_s", report.setup_s, Some(time.setup_s), 0.0);
     limit("drain_s", report.drain_s, Some(time.drain_s), 0.0);
     limit("audit_s", report.audit_s, Some(time.audit_s), 0.0);
-    limit("generator_late_p99_ms", report.generator_late_p99_ms, Some(MAX_GENERATOR_LATE_MS), 0.0);
+    let on_time = |applies: bool| applies.then_some(MAX_GENERATOR_LATE_MS);
+    let looks_up = report.operations > 0 && workload.client.old_status_per_s > 0.0;
+    limit("generator_late_p99_ms", report.generator_late_p99_ms, on_time(report.operations > 0), 0.0);
+    limit("look_up_late_p99_ms", report.look_up_late_p99_ms, on_time(looks_up), 0.0);
 
-    report.void = report.generator_late_p99_ms.0.is_some_and(|late| late > MAX_GENERATOR_LATE_MS);
+    let lateness = [report.generator_late_p99_ms, report.look_up_late_p99_ms];
+    report.void = lateness.iter().any(|late| late.0 > Some(MAX_GENERATOR_LATE_MS));
+    let waived = limits.extract_if(.., |limit| limit.figure.0.is_none() && run.waives(&limit.name));
+    report.not_checked = waived.map(|limit| format!("{}: left out on request", limit.name)).collect();
     report.missed_limits = limits.iter().filter(|limit| limit.is_missed()).map(Limit::to_string).collect();
-    let unmeasured = limits.iter().filter(|limit| limit.figure.0.is_none());
-    report.not_checked = unmeasured.map(|limit| format!("{}: nothing was measured", limit.name)).collect();
     match &pass.also {
         Some(Words::One(words)) => report.not_checked.push(words.clone()),
         Some(Words::Many(words)) => report.not_checked.extend(words.iter().cloned()),

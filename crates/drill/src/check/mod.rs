@@ -11,6 +11,7 @@ mod messages;
 mod outcomes;
 mod report;
 mod tables;
+mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +22,7 @@ pub use report::Report;
 
 use crate::{
     history::{Answer, EscrowRecord, Event, LedgerRecord, Start, Tables},
-    plan::{Micros, Operation, Plan},
+    plan::{Micros, Operation, Plan, seconds},
     workload::Workload,
 };
 
@@ -87,6 +88,8 @@ pub struct Checker {
     escrows: BTreeMap<(usize, usize), EscrowRecord>,
     ledgers: BTreeMap<(usize, usize), LedgerRecord>,
     tables: BTreeMap<usize, Tables>,
+    /// How late each look-up of a finished ID went out, in milliseconds.
+    look_ups: Vec<f64>,
     finished_machines: BTreeSet<usize>,
     /// The events that are few.
     others: Vec<Event>,
@@ -101,7 +104,8 @@ impl Extend<Event> for Checker {
                 Event::Request { t, op, late } => {
                     self.tracks.entry(op.id).or_insert_with(|| Track::new(op, Some(t))).client_down |= late;
                 }
-                Event::Retry { .. } | Event::Ask { .. } => {}
+                Event::Ask { t, due, .. } => self.look_ups.extend(due.map(|due| seconds(t - due) * 1e3)),
+                Event::Retry { .. } => {}
                 Event::Reply { t, id, sent, answer } => self.hear(t, id, sent, answer),
                 Event::GaveUp { t, id } => {
                     self.tracks.get_mut(&id).into_iter().for_each(|it| it.gave_up = Some(t))
@@ -126,12 +130,22 @@ struct Run {
     ledgers: BTreeMap<(usize, usize), LedgerRecord>,
     tables: BTreeMap<usize, Tables>,
     others: Vec<Event>,
+    look_ups: Vec<f64>,
     faults: faults::Faults,
     /// Machines whose history has no end.
     vanished: Vec<usize>,
 }
 
 impl Run {
+    fn waives(&self, name: &str) -> bool {
+        self.others.iter().any(|event| matches!(event, Event::Waived { limit } if limit == name))
+    }
+
+    /// Whether every machine ran from start to end, and so did all that the file asks of it.
+    fn is_unbroken(&self) -> bool {
+        self.vanished.is_empty() && !self.others.iter().any(|event| matches!(event, Event::Resumed { .. }))
+    }
+
     fn place(&self, id: u64) -> Option<usize> {
         self.tracks.binary_search_by_key(&id, |track| track.op.id).ok()
     }
@@ -207,12 +221,23 @@ impl Checker {
         }
         let faults = faults::Faults::new(&workload, &self.others, &vanished, start.machines, &tracks);
         let (escrows, ledgers, tables, others) = (self.escrows, self.ledgers, self.tables, self.others);
-        let run = Run { workload, tracks, escrows, ledgers, tables, others, faults, vanished };
+        let run = Run {
+            workload,
+            tracks,
+            escrows,
+            ledgers,
+            tables,
+            others,
+            look_ups: self.look_ups,
+            faults,
+            vanished,
+        };
 
         for (id, kind, example) in self.contradictions {
             let excused = run.track(id).is_some_and(|track| run.faults.excuses(track, track.op.origin));
             findings.require(excused, 1, kind, || example);
         }
+        faults::check(&run, &mut findings);
         outcomes::check(&run, &mut findings);
         books::check(&run, &mut findings);
         messages::check(&run, &mut findings);

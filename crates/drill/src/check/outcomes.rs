@@ -1,5 +1,6 @@
 //! Whether each operation ended, and in a way that its kind and the faults on its path allow.
 
+use foldhash::HashMap;
 use vatkeep_api::Code;
 
 use super::{Findings, Run, Track};
@@ -13,6 +14,7 @@ use crate::{
 pub const OVERDUE: Micros = 30_000_000;
 /// Vats' clocks count milliseconds, and machines' clocks differ.
 const CLOCK_SLACK: Micros = 100_000;
+const NO_FUNDS: &str = "insufficient funds";
 
 /// Whether an error that a vat passed on as text was backpressure.
 pub fn is_backpressure(text: &str) -> bool {
@@ -20,6 +22,11 @@ pub fn is_backpressure(text: &str) -> bool {
 }
 
 pub fn check(run: &Run, findings: &mut Findings) {
+    // By account, the most that could ever have been set aside or paid.
+    let mut debits = HashMap::<_, i64>::default();
+    for leg in run.tracks.iter().flat_map(|track| &track.op.legs).filter(|leg| leg.amount < 0) {
+        *debits.entry((leg.kernel, leg.ledger, leg.account)).or_default() -= leg.amount;
+    }
     for track in &run.tracks {
         let describe = || format!("{:?} got {:?}", track.op, track.answer());
         let Some((ended, answer)) = &track.outcome else {
@@ -29,6 +36,12 @@ pub fn check(run: &Run, findings: &mut Findings) {
             continue;
         };
         findings.require(track.gave_up.is_none(), 3, "a refused operation ran", describe);
+        if matches!(answer, Answer::Refunded(reason) if reason.contains(NO_FUNDS)) {
+            let payer = track.op.legs[0];
+            let could_run_out = debits.get(&(payer.kernel, payer.ledger, payer.account))
+                > Some(&run.workload.opening_balance);
+            findings.require(could_run_out, 2, "an account that had the money was declined", describe);
+        }
         if let Some((invariant, kind)) = flaw(run, track, *ended, answer) {
             findings.add(invariant, kind, describe);
         }
@@ -86,7 +99,7 @@ fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<
         Kind::Throw => reason.contains("thrown on purpose"),
         _ => false,
     };
-    let fine = called_for || ended + CLOCK_SLACK >= deadline || reason.contains("insufficient funds");
+    let fine = called_for || ended + CLOCK_SLACK >= deadline || reason.contains(NO_FUNDS);
     if fine { None } else { error_flaw(run, track, reason) }
 }
 

@@ -3,10 +3,19 @@
 use std::fmt;
 
 use serde::{Serialize, Serializer};
+use vatkeep_rig::Waits;
+
+use super::timeline::{Aftermath, Timeline};
 
 /// In JSON, one that was not measured is `null`, and an infinite one is the largest double.
 #[derive(Clone, Copy, PartialEq, Debug, Default)]
 pub struct Figure(pub Option<f64>);
+
+impl Figure {
+    pub fn at(waits: &Waits, percent: f64) -> Self {
+        Self(Some(waits.percentile(percent)).filter(|wait| !wait.is_nan()))
+    }
+}
 
 impl Serialize for Figure {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -44,14 +53,16 @@ pub struct Limit {
 }
 
 impl Limit {
+    /// A limit that was not measured is not met.
     pub fn is_missed(&self) -> bool {
-        self.figure.0.is_some_and(|figure| figure > self.allowed)
+        self.figure.0.is_none_or(|figure| figure > self.allowed)
     }
 }
 
 impl fmt::Display for Limit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: {}, limit {}", self.name, self.figure, self.stated)?;
+        let figure = self.figure.0.map_or("not measured".into(), |_| self.figure.to_string());
+        write!(f, "{}: {figure}, limit {}", self.name, self.stated)?;
         if self.allowed > self.stated {
             write!(f, " ({:.1} on this disk)", self.allowed)?;
         }
@@ -65,7 +76,7 @@ pub struct Report {
     pub seed: u64,
     pub copies: usize,
     pub pass: bool,
-    /// The generator was too late for the waits to mean anything.
+    /// The operations or look-ups went out too late for the waits to mean anything.
     pub void: bool,
     pub violations: Vec<String>,
     pub missed_limits: Vec<String>,
@@ -86,12 +97,19 @@ pub struct Report {
     pub touched_pct: Figure,
     pub max_wait_s: Figure,
     pub recovery_s: Figure,
+    pub calm_p99_ms: Figure,
+    /// The worst of [`Report::faults`].
+    pub calm_after_s: Figure,
+    pub commits_after_s: Figure,
+    pub faults: Vec<Aftermath>,
     pub restart_s: Figure,
     pub refused_pct: Figure,
     pub max_rss_mib: Figure,
     pub kernel_cpu_s: Figure,
     pub sync_p99_ms: Figure,
     pub generator_late_p99_ms: Figure,
+    pub look_ups_per_s: Figure,
+    pub look_up_late_p99_ms: Figure,
     pub wire_bytes: Option<u64>,
     pub wire_ratio: Figure,
     pub failed_writes: Option<u64>,
@@ -102,6 +120,8 @@ pub struct Report {
     pub machines_lost: Vec<usize>,
     #[serde(skip)]
     pub limits: Vec<Limit>,
+    #[serde(skip)]
+    pub timeline: Timeline,
 }
 
 impl fmt::Display for Report {
@@ -116,6 +136,10 @@ impl fmt::Display for Report {
             let (share, p50, p99) = (self.touched_pct, self.touched_p50_ms, self.touched_p99_ms);
             writeln!(f, "  touched     {share}%, p50 {p50} ms, p99 {p99} ms")?;
         }
+        if !self.faults.is_empty() {
+            writeln!(f, "  calm        p99 {} ms before the first fault", self.calm_p99_ms)?;
+        }
+        self.faults.iter().try_for_each(|fault| writeln!(f, "  fault       {fault}"))?;
         writeln!(f, "  kernels     {} s of CPU, at most {} MiB each", self.kernel_cpu_s, self.max_rss_mib)?;
         writeln!(f, "  disk        sync p99 {} ms before the run", self.sync_p99_ms)?;
         if let Some(count) = self.failed_writes {
@@ -128,7 +152,7 @@ impl fmt::Display for Report {
                 self.machines_lost, self.unmeasured
             )?;
         }
-        for limit in self.limits.iter().filter(|limit| limit.figure.0.is_some()) {
+        for limit in &self.limits {
             writeln!(f, "  {:<11} {limit}", if limit.is_missed() { "MISSED" } else { "met" })?;
         }
         self.not_checked.iter().try_for_each(|words| writeln!(f, "  not checked {words}"))?;

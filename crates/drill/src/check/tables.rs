@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Findings, Run};
-use crate::history::{Event, PeerTable, Tables};
+use crate::{
+    history::{Event, PeerTable, Tables},
+    workload::REFS_IN_A_BATCH,
+};
 
 pub fn check(run: &Run, findings: &mut Findings) {
     let workload = &run.workload;
@@ -16,6 +19,9 @@ pub fn check(run: &Run, findings: &mut Findings) {
             let example = || format!("kernel {} holds {held:?}", record.kernel);
             findings.require(held.error.is_none() || excused, 4, "a standing reference broke", example);
         }
+    }
+    if run.is_unbroken() {
+        stocked(run, &standing, findings);
     }
     // By ledger kernel and escrow kernel: each ledger keeps a reference to each escrow that has reserved in it.
     let mut escrows_known = BTreeMap::<(usize, usize), BTreeSet<usize>>::new();
@@ -81,12 +87,39 @@ pub fn check(run: &Run, findings: &mut Findings) {
                 Event::Baseline { kernel: counted, objects } if *counted == kernel => Some(*objects),
                 _ => None,
             });
+            let counted = baseline.is_some() || !run.is_unbroken();
+            findings.require(counted, 0, "objects were not counted before load", example);
             let lent: u64 =
                 workload.peers[kernel].keys().filter_map(|peer| standing.get(&(*peer, kernel))).sum();
             let needed = baseline.map(|objects| objects + rows.imports + lent);
             let example = || format!("{}, and needs {needed:?} objects", example());
             let is_tidy = needed.is_none_or(|needed| rows.objects <= needed) && rows.promises == 0;
             findings.require(is_tidy, 5, "garbage remains", example);
+        }
+    }
+}
+
+/// The programs hold as many standing references as the file asks for, less those that its events drop.
+fn stocked(run: &Run, standing: &BTreeMap<(usize, usize), u64>, findings: &mut Findings) {
+    let workload = &run.workload;
+    for kernel in (0..workload.kernels).filter(|kernel| !run.faults.may_differ(*kernel)) {
+        let events = workload.events.iter().map(|event| event.get_ref());
+        let events: Vec<_> =
+            events.filter(|event| workload.members(&event.target).contains(&kernel)).collect();
+        let share_kept: f64 = events.iter().map(|event| 1.0 - event.share_pct / 100.0).product();
+        for peer in workload.peers[kernel].keys().filter(|peer| !run.faults.may_differ(**peer)) {
+            let made = workload.plain_refs(kernel, *peer);
+            let (held, due) =
+                (standing.get(&(kernel, *peer)).copied().unwrap_or(0), made as f64 * share_kept);
+            // Each event rounds each batch.
+            let slack = made.div_ceil(REFS_IN_A_BATCH) as f64 * events.len() as f64 / 2.0;
+            let example = || format!("kernel {kernel} holds {held} of kernel {peer}'s, not {due:.0}");
+            findings.require(
+                (held as f64 - due).abs() <= slack,
+                4,
+                "standing references are miscounted",
+                example,
+            );
         }
     }
 }

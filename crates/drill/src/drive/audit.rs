@@ -15,7 +15,7 @@ use vatkeep_kernel::admin::{Answer, Command, Paging, PeerInfo, Status};
 
 use super::{load::Load, setup::Program, site::Site};
 use crate::{
-    history::{Decision, Entry, EscrowRecord, Event, LedgerRecord, PeerTable, Standing, Tables},
+    history::{Decision, Entry, EscrowRecord, Event, LedgerRecord, Notice, PeerTable, Standing, Tables},
     plan::micros,
 };
 
@@ -205,7 +205,13 @@ async fn list<Row: DeserializeOwned>(client: &Client, target: Ref, method: &str)
     }
 }
 
-async fn entries(client: &Client, target: Ref, method: &str, after: serde_json::Value) -> Result<Vec<Entry>> {
+async fn entries(
+    site: &Site,
+    client: &Client,
+    target: Ref,
+    method: &str,
+    after: serde_json::Value,
+) -> Result<Vec<Entry>> {
     #[derive(Deserialize)]
     struct Row {
         id: String,
@@ -214,7 +220,9 @@ async fn entries(client: &Client, target: Ref, method: &str, after: serde_json::
         amount: i64,
     }
     let rows: Vec<Row> = listing(client, target, method, after).await?;
-    rows.into_iter().map(|row| Ok(Entry(row.id.parse()?, row.leg, row.account, row.amount))).collect()
+    rows.into_iter()
+        .map(|row| Ok(Entry(site.operation(&row.id)?, row.leg, row.account, row.amount)))
+        .collect()
 }
 
 async fn records(site: &Site, kernel: usize) -> Result<()> {
@@ -242,18 +250,20 @@ async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> 
     let mut record = EscrowRecord {
         kernel,
         escrow,
-        in_doubt: entries(client, program.example, "in_doubt", ().into()).await?,
+        in_doubt: entries(site, client, program.example, "in_doubt", ().into()).await?,
         failed_sends: list(client, program.root, "failed_sends").await?,
-        notices: call(client, program.helper, "leaks", &()).await?,
         ..EscrowRecord::default()
     };
+    for id in call::<Vec<String>>(client, program.helper, "leaks", &()).await? {
+        record.notices.push(Notice(site.operation(&id)?, kernel, escrow, 0));
+    }
     for Settled { id, outcome } in listing(client, program.example, "settlements", ().into()).await? {
         let ids = match outcome {
             Decision::Committed => &mut record.committed,
             Decision::Refunded => &mut record.refunded,
             Decision::Pending => &mut record.pending,
         };
-        ids.push(id.parse()?);
+        ids.push(site.operation(&id)?);
     }
     let mut after = None;
     loop {
@@ -284,10 +294,10 @@ async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> 
         ledger,
         balances: balances.iter().map(|row| row.balance).collect(),
         held: balances.iter().map(|row| row.held.unsigned_abs() + row.incoming.unsigned_abs()).sum(),
-        entries: entries(client, book, "statement", site.workload.accounts_per_ledger.into()).await?,
+        entries: entries(site, client, book, "statement", site.workload.accounts_per_ledger.into()).await?,
         receipts: call::<Summary>(client, book, "summary", &()).await?.receipts,
-        holds: entries(client, book, "holds", ().into()).await?,
-        in_doubt: entries(client, book, "in_doubt", ().into()).await?,
+        holds: entries(site, client, book, "holds", ().into()).await?,
+        in_doubt: entries(site, client, book, "in_doubt", ().into()).await?,
         notices: list(client, program.helper, "notices").await?,
     })));
     Ok(())

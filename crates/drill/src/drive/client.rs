@@ -17,11 +17,6 @@ use crate::{
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
-/// An ID as a settlement's name and as an idempotency key. Those made close in time sort together.
-pub fn key(id: u64) -> String {
-    format!("{id:010}")
-}
-
 #[derive(Serialize)]
 struct Settlement<'a> {
     id: &'a str,
@@ -40,7 +35,7 @@ struct SettlementLeg {
 
 /// The same operation always gives the same request, as long as its kernels keep their URLs.
 fn request(site: &Site, op: &Operation) -> (Ref, Request) {
-    let (directory, key) = (site.directory(op.origin), key(op.id));
+    let (directory, key) = (site.directory(op.origin), site.ids.id(op.id));
     let mut rng = fastrand::Rng::with_seed(site.workload.seed.rotate_left(32) ^ op.id);
     let mut random = |length: u32| {
         let mut bytes = vec![0; length as usize];
@@ -138,10 +133,11 @@ async fn attempt(site: &Site, kernel: usize, id: u64, sent: Micros, request: &Re
     answer
 }
 
-pub async fn ask(site: &Site, kernel: usize, target: Ref, id: u64) -> Answer {
+/// `due` is the scheduled time of a look-up of a finished ID.
+pub async fn ask(site: &Site, kernel: usize, target: Ref, id: u64, due: Option<Micros>) -> Answer {
     let t = site.clock.now();
-    site.record(Event::Ask { t, id });
-    attempt(site, kernel, id, t, &Request::Outcome { target, key: key(id), wait: false }).await
+    site.record(Event::Ask { t, id, due });
+    attempt(site, kernel, id, t, &Request::Outcome { target, key: site.ids.id(id), wait: false }).await
 }
 
 /// Runs until the operation has ended and every try is answered. `on_outcome` is given the URL that knows its key.
@@ -154,7 +150,7 @@ pub async fn submit(site: &Site, op: Operation, late: bool, on_outcome: impl FnO
     let send = |number: Option<u32>| async move {
         let t = if number == Some(0) { began } else { site.clock.now() };
         match number {
-            None => return (None, ask(site, origin, target, id).await),
+            None => return (None, ask(site, origin, target, id, None).await),
             Some(0) => {}
             Some(_) => site.record(Event::Retry { t, id }),
         }

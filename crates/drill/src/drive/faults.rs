@@ -14,13 +14,14 @@ use tokio::{
     task::{JoinSet, block_in_place},
     time::{sleep, timeout},
 };
-use vatkeep_client::{Client, Connection};
+use vatkeep_client::Connection;
 use vatkeep_faulty::{Control, Faults};
 use vatkeep_kernel::admin::Mode;
 use vatkeep_local::Slot;
 use vatkeep_proxy::Ends;
+use vatkeep_rig::Programs;
 
-use super::{setup, site::Site};
+use super::{restarts, setup, site::Site};
 use crate::{
     history::{Event, Hit},
     workload::{Fault, FaultKind, Which, Workload},
@@ -28,7 +29,7 @@ use crate::{
 
 /// On several machines the leader is chosen this long ahead, so that each chooses before any has struck.
 const CHOOSE_AHEAD_S: f64 = 0.3;
-const POLL: Duration = Duration::from_millis(10);
+pub const POLL: Duration = Duration::from_millis(10);
 /// How long a process may take to have a leader, to open its socket or to notice that it is fenced.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -61,6 +62,10 @@ impl SlotFaults {
             paused: 0,
             full: 0,
         }
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.down > 0
     }
 
     pub fn args(&self) -> Vec<OsString> {
@@ -145,7 +150,6 @@ async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f6
     }
     note(Event::Heal { t: site.clock.now(), hit });
 
-    let intact_whole = !fault.kind.replaces_disk() && here.len() == site.workload.copies;
     match (fault.kind, restarted) {
         (FaultKind::WipeDisk, _) if site.workload.loses_state(fault) => setup::again(site, kernel).await,
         (FaultKind::RestoreOldDisk, _) if site.workload.loses_state(fault) => {
@@ -155,8 +159,7 @@ async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f6
             }
             setup::rename(site, kernel).await
         }
-
-        (_, Some(started)) if intact_whole => time_restart(site, kernel, started).await,
+        (kind, Some(started)) if !kind.replaces_disk() => restarts::time(site, &here, started).await,
         _ => Ok(()),
     }
 }
@@ -278,6 +281,9 @@ async fn take_down(site: &Site, fault: &Fault, slot: Slot, until_s: f64) -> Resu
         network.kill(slot);
         drop(powered_off);
         network.set_args(slot, state.args());
+        if site.upgrade {
+            network.set_program(slot, Programs::own()?);
+        }
         let started = Instant::now();
         network.start(slot)?;
         if state.paused > 0 {
@@ -319,22 +325,6 @@ async fn update_disk(site: &Site, slot: Slot) -> Result<u64> {
         Ok(if full { before } else { disk.counts().await?.failed_writes })
     };
     Ok(order(site, slot, update).await?.unwrap_or(0))
-}
-
-async fn time_restart(site: &Site, kernel: usize, started: Instant) -> Result<()> {
-    let root = site.directory(kernel).escrows[0].root;
-    // A client of its own has no dead connection to find out about first.
-    let client = Client::new(&site.client_addresses(kernel));
-    let touch = vatkeep_client::Request::call(root, "touch", vatkeep_client::Json::of(&[(); 0])?, None);
-    while let Err(error) = client.attempt(&touch).await {
-        // Another fault has overtaken this one.
-        if !error.retry || site.copies_of(kernel).any(|slot| site.slots[&slot].lock().down > 0) {
-            return Ok(());
-        }
-        sleep(POLL).await;
-    }
-    site.record(Event::Restart { kernel, took_s: started.elapsed().as_secs_f64() });
-    Ok(())
 }
 
 /// A restored kernel is left fenced until load ends. Then the drill does what an operator with no newer store would.

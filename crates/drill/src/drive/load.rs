@@ -100,8 +100,12 @@ pub fn start(site: &Arc<Site>, earlier: Earlier) -> Load {
             }
         }
     }
-    tokio::spawn(ask_for_old(site.clone(), finished.clone(), running.clone()));
     let (site, runtime) = (Arc::downgrade(site), Handle::current());
+    std::thread::spawn({
+        let (site, runtime, finished, running) =
+            (site.clone(), runtime.clone(), finished.clone(), running.clone());
+        move || ask_for_old(&site, &runtime, &finished, &running)
+    });
     std::thread::spawn(move || generate(&site, &runtime, &earlier, &finished, &running));
     Load { running: receiver, followers }
 }
@@ -143,20 +147,26 @@ fn generate(
     Some(())
 }
 
-async fn ask_for_old(site: Arc<Site>, finished: Finished, running: Running) {
-    let rate = site.workload.client.old_status_per_s / site.machine.count as f64;
+/// On a thread of its own, like [`generate`].
+fn ask_for_old(weak: &Weak<Site>, runtime: &Handle, finished: &Finished, running: &Running) -> Option<()> {
+    let site = weak.upgrade()?;
+    let (rate, load_s) =
+        (site.workload.client.old_status_per_s / site.machine.count as f64, site.workload.time.load_s);
     let mut rng = fastrand::Rng::with_seed(!site.workload.seed ^ site.machine.place as u64);
     let mut at_s = site.clock.now_s();
+    drop(site);
     loop {
         at_s -= (1.0 - rng.f64()).ln() / rate;
-        if rate == 0.0 || at_s >= site.workload.time.load_s {
-            return;
+        if rate == 0.0 || at_s >= load_s {
+            return Some(());
         }
-        site.clock.until_s(at_s).await;
+        let due = micros(at_s);
+        let wait = weak.upgrade()?.clock.time_until(due);
+        std::thread::sleep(wait);
         let chosen = rng.choice(finished.lock().iter()).copied();
         if let Some((kernel, target, id)) = chosen {
-            let (site, running) = (site.clone(), running.clone());
-            tokio::spawn(async move { (client::ask(&site, kernel, target, id).await, running) });
+            let (site, running) = (weak.upgrade()?, running.clone());
+            runtime.spawn(async move { (client::ask(&site, kernel, target, id, Some(due)).await, running) });
         }
     }
 }

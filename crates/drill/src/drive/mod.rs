@@ -11,6 +11,7 @@ mod faults;
 mod load;
 mod machines;
 mod probe;
+mod restarts;
 mod setup;
 mod site;
 
@@ -23,7 +24,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 pub use machines::Machines;
 use site::Site;
-use vatkeep_local::Program;
+use vatkeep_rig::Programs;
 
 use crate::{
     history::{self, Event, Phase, Recording, Start},
@@ -33,8 +34,12 @@ use crate::{
 /// The least extra time that a phase gets before it is abandoned.
 const LEAST_GRACE_S: f64 = 20.0;
 
+#[derive(Clone, Default)]
 pub struct Options {
-    pub program: Program,
+    pub programs: Programs,
+    pub upgrade: bool,
+    /// Limits that the command line has asked to leave unmeasured.
+    pub waived: Vec<&'static str>,
     pub keep: Option<PathBuf>,
     pub direct: bool,
     pub machines: Machines,
@@ -82,6 +87,9 @@ pub fn run<T: Extend<Event> + Send + 'static>(workload: &Workload, options: &Opt
         machines: machine.count,
         run: machine.run,
     }));
+    for limit in &options.waived {
+        recording.recorder().record(Event::Waived { limit: (*limit).into() });
+    }
     let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 6);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(async {
@@ -101,12 +109,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(workload: &Workload, options: &Opt
 /// What kernels send to their peers in the same run without faults.
 pub fn twin_wire_bytes(workload: &Workload, options: &Options) -> Result<u64> {
     eprintln!("Running again without faults, for max_wire_ratio.");
-    let options = Options {
-        program: options.program.clone(),
-        keep: None,
-        direct: false,
-        machines: Machines::default(),
-    };
+    let options = Options { programs: options.programs.clone(), ..Options::default() };
     run(&workload.without_faults(), &options, WireBytes(None))?
         .0
         .ok_or(anyhow::anyhow!("the twin run never drained"))

@@ -17,10 +17,9 @@ use vatkeep_client::{Admin, Client, Error, Ref};
 use vatkeep_wire::Name;
 
 use super::site::Site;
-use crate::{check::is_backpressure, history::Event};
+use crate::{check::is_backpressure, history::Event, workload::REFS_IN_A_BATCH};
 
 const ACCOUNTS_AT_ONCE: u64 = 1000;
-const REFS_IN_A_BATCH: u64 = 500;
 const CALLS_AT_ONCE: usize = 4;
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -127,10 +126,10 @@ async fn build(site: &Site, kernel: usize) -> Result<Directory> {
 async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Directory> {
     let (workload, client, generation) =
         (&site.workload, &site.kernels[kernel].client, generation(site, kernel));
+    let module = &site.programs.module(kernel, "drill", vatkeep_vats::DRILL)?;
     let deploy = |role: &'static str, count| {
         let one = move |place: usize| async move {
-            let root =
-                admin.deploy(&format!("{role}-{place}"), vatkeep_vats::DRILL, &(role, kernel, place)).await?;
+            let root = admin.deploy(&format!("{role}-{place}"), module, &(role, kernel, place)).await?;
             let (helper, example) = client.call(root, "parts", &()).await?;
             if role == "ledger" {
                 open_accounts(site, client, example, place).await?;
@@ -173,7 +172,7 @@ async fn link(
     let name: Name =
         site.board.read(site.machines_of(peer), &format!("name {peer} {}", generation(site, peer))).await?;
     let roster: Roster = client.call(admin.import(name).await?, "roster", &()).await?;
-    let plain = site.workload.peers[kernel][&peer].refs_each_way.saturating_sub(2 * roster.len() as u64);
+    let plain = site.workload.plain_refs(kernel, peer);
     let stock = |batch: u64| {
         let origin = directory.escrows[(peer + batch as usize) % directory.escrows.len()].helper;
         let (station, _) = roster[(kernel + batch as usize) % roster.len()];

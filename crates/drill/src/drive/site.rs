@@ -11,13 +11,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
 use vatkeep_client::{Address, Client};
 use vatkeep_kernel::Limits;
 use vatkeep_local::{Network, Slot};
 use vatkeep_node::Dir;
 use vatkeep_proxy::{End, Proxy, Shape, source_ip};
+use vatkeep_rig::{Ids, Programs};
 
 use super::{
     Options, board::Board, clock::Clock, faults::SlotFaults, machines::Machine, probe, setup::Directory,
@@ -34,6 +35,10 @@ const DOOR: End = End(u32::MAX - 1);
 
 pub struct Site {
     pub workload: Workload,
+    pub ids: Ids,
+    pub programs: Programs,
+    /// A process that is started again runs this program, whichever it ran before.
+    pub upgrade: bool,
     pub machine: Machine,
     pub network: Network,
     pub proxy: Proxy,
@@ -69,7 +74,7 @@ impl Site {
         recorder: Recorder,
         threads: usize,
     ) -> Result<Arc<Self>> {
-        let mut local = vatkeep_local::Options::new(options.program.clone(), workload.kernels);
+        let mut local = vatkeep_local::Options::new(Programs::own()?, workload.kernels);
         let data = options.machines.data.as_ref().map(|data| data.join(format!("run-{}", machine.run)));
         local.dir = data.clone().or(options.keep.as_ref().map(|keep| keep.join("kernels")));
         (local.copies, local.spread) = (workload.copies, machine.spread.clone());
@@ -79,6 +84,7 @@ impl Site {
         }
         let is_new = local.dir.as_ref().is_none_or(|dir| !dir.exists());
         let network = Network::create(local)?;
+        options.programs.assign(&network)?;
         let clock = Clock::new(machine.start_unix_s);
         if is_new && clock.has_begun() && workload.copies > 1 {
             // This machine takes a lost one's place, so its copies join kernels that are already running.
@@ -101,6 +107,9 @@ impl Site {
                 .collect(),
             proxy: Proxy::start(threads)?,
             workload: workload.clone(),
+            ids: Ids { seed: workload.seed },
+            programs: options.programs.clone(),
+            upgrade: options.upgrade,
             kernels: Vec::new(),
             log_dir: options.keep.clone().filter(|_| data.is_some()),
             machine,
@@ -124,6 +133,11 @@ impl Site {
 
     pub fn record(&self, event: Event) {
         self.recorder.record(event);
+    }
+
+    /// The operation that a vat's records name by this ID.
+    pub fn operation(&self, id: &str) -> Result<u64> {
+        self.ids.number(id).with_context(|| format!("no client was given the ID `{id}`"))
     }
 
     pub fn trouble(&self, what: impl std::fmt::Display) {

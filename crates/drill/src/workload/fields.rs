@@ -250,6 +250,8 @@ pub struct Pass {
     pub bystander_p99_ms: Option<f64>,
     pub bystander_p999_ms: Option<f64>,
     pub recovery_s: Option<f64>,
+    pub calm_after_s: Option<f64>,
+    pub commits_after_s: Option<f64>,
     pub max_wait_s: Option<f64>,
     pub restart_s: Option<f64>,
     pub max_refused_pct: Option<f64>,

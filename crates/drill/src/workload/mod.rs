@@ -9,6 +9,9 @@ use std::{collections::BTreeMap, ops::Deref};
 use anyhow::{Result, anyhow};
 pub use fields::*;
 
+/// How many standing references one call makes, and one record keeps.
+pub const REFS_IN_A_BATCH: u64 = 500;
+
 /// What the proxy adds to one pair, and how many references each side of it exports before load.
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub struct Pair {
@@ -54,6 +57,11 @@ impl Workload {
 
     pub fn escrows(&self) -> usize {
         self.programs_per_kernel - self.ledgers()
+    }
+
+    /// The standing references that `kernel` imports from `peer`, besides those to its ledgers and their programs.
+    pub fn plain_refs(&self, kernel: usize, peer: usize) -> u64 {
+        self.peers[kernel][&peer].refs_each_way.saturating_sub(2 * self.ledgers() as u64)
     }
 
     /// In the order that the file gives.

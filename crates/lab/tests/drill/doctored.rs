@@ -15,7 +15,7 @@ use crate::{assert_sound, drill_in, fault, workload};
 /// Its one fault does nothing, and is there for tests to turn into others.
 static SOUND: LazyLock<Vec<Event>> = LazyLock::new(|| {
     let (dir, mut events) = (TempDir::new().unwrap(), Vec::new());
-    let limits = "pass = { bystander_p99_ms = 60000, recovery_s = 0.5, max_refused_pct = 0 }";
+    let limits = "pass = { bystander_p99_ms = 60000, recovery_s = 0.5, max_refused_pct = 0, restart_s = 9 }";
     assert_sound(&drill_in(
         dir.path(),
         &workload(limits, &fault(2.0, "slow_disk", 3, "sync_ms = 0, for_s = 0.1")),
@@ -109,6 +109,10 @@ fn judge(kind: Kind, edit: impl FnOnce(&mut Doctor, &Operation)) -> Report {
     checker.judge().unwrap()
 }
 
+fn is_missed(report: &Report, limit: &str) -> bool {
+    report.missed_limits.iter().any(|it| it.starts_with(limit))
+}
+
 #[track_caller]
 fn catches(violation: &str, kind: Kind, edit: impl FnOnce(&mut Doctor, &Operation)) {
     let report = judge(kind, edit);
@@ -172,6 +176,10 @@ fn a_rejection_with_no_cause_is_caught() {
         it.answer(op, restarted())
     });
     catches("4: an operation failed with no disk lost", Kind::Churn, |it, op| it.answer(op, restarted()));
+    catches("4: standing references are miscounted", Kind::Swap, |it, op| it.escrow(op).standing.clear());
+    catches("2: an account that had the money was declined", Kind::Swap, |it, op| {
+        it.answer(op, Answer::Refunded("leg 0: insufficient funds".into()))
+    });
     catches("4: a standing reference broke", Kind::Swap, |it, op| {
         it.escrow(op).standing[0].error = Some("gone".into())
     });
@@ -218,6 +226,12 @@ fn a_history_with_parts_left_out_does_not_pass() {
         without(|event| matches!(event, Event::Ledger(it) if it.kernel == 1)),
     );
     catches("tables could not be read", Kind::Swap, without(|event| matches!(event, Event::Tables(_))));
+    catches(
+        "a planned fault never struck",
+        Kind::Swap,
+        without(|event| matches!(event, Event::Fault { .. })),
+    );
+    catches("objects were not counted", Kind::Swap, without(|event| matches!(event, Event::Baseline { .. })));
     catches("never finished", Kind::Swap, without(|event| matches!(event, Event::End { .. })));
     catches(
         "never sent",
@@ -228,8 +242,6 @@ fn a_history_with_parts_left_out_does_not_pass() {
 
 #[test]
 fn a_slow_answer_counts_against_bystanders_unless_a_fault_touched_it() {
-    let is_missed =
-        |report: &Report, limit: &str| report.missed_limits.iter().any(|it| it.starts_with(limit));
     let near_fault = |op: &Operation| op.kind == Kind::Swap && (1_900_000..2_500_000).contains(&op.at);
     let uses_it = |op: &Operation| op.kernels().any(|kernel| kernel == 3);
     let at_planned_times = |it: &mut Doctor| {
@@ -261,4 +273,58 @@ fn a_refund_that_was_not_called_for_is_an_infinite_wait_and_a_late_generator_voi
         });
     });
     assert!(late.void && !late.pass);
+}
+
+#[test]
+fn a_limit_that_was_not_measured_is_missed_unless_the_command_line_waived_it() {
+    let unmeasured = judge(Kind::Swap, |_, _| {});
+    assert!(is_missed(&unmeasured, "restart_s: not measured") && !unmeasured.pass, "{unmeasured}");
+    let waived = judge(Kind::Swap, |it, _| it.0.push(Event::Waived { limit: "restart_s".into() }));
+    assert!(!is_missed(&waived, "restart_s") && waived.not_checked[0].starts_with("restart_s"), "{waived}");
+}
+
+#[test]
+fn look_ups_that_fall_behind_void_the_run() {
+    let with_look_ups_late_by = |late: i64| {
+        judge(Kind::Swap, |it, _| {
+            for event in &mut it.0 {
+                match event {
+                    Event::Request { t, op, .. } => *t = op.at,
+                    Event::Ask { t, due: Some(due), .. } => *t = *due + late,
+                    _ => {}
+                }
+            }
+        })
+    };
+    assert!(!with_look_ups_late_by(4000).void && with_look_ups_late_by(6000).void);
+    let none = judge(Kind::Swap, |it, _| it.0.retain(|event| !matches!(event, Event::Ask { .. })));
+    assert!(is_missed(&none, "look_up_late_p99_ms"), "{none}");
+}
+
+#[test]
+fn the_report_says_how_long_a_fault_was_felt_after_its_end() {
+    // Every answer takes a millisecond, but for those that the fault holds back until `until`.
+    let held_until = |until: i64| {
+        let report = judge(Kind::Swap, |it, _| {
+            let mut answered = std::collections::HashMap::new();
+            for event in &mut it.0 {
+                match event {
+                    Event::Fault { t, .. } => *t = 1_500_000,
+                    Event::Heal { t, .. } => *t = 1_600_000,
+                    Event::Heard { t, .. } => *t = 0,
+                    Event::Request { op, .. } => {
+                        let start = op.release.unwrap_or(op.at);
+                        answered
+                            .insert(op.id, if start < 1_500_000 { start } else { start.max(until) } + 1000);
+                    }
+                    Event::Reply { t, id, .. } => *t = answered[id],
+                    _ => {}
+                }
+            }
+        });
+        (report.calm_after_s.0.unwrap(), report.commits_after_s.0.unwrap())
+    };
+    assert_eq!(held_until(0).0, 0.0);
+    assert_eq!(held_until(2_500_000), (1.0, 0.901));
+    assert_eq!(held_until(9_000_000), (f64::INFINITY, 7.401));
 }

@@ -5,6 +5,7 @@ mod machines;
 
 use std::{
     fs,
+    os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Output},
     sync::Mutex,
@@ -12,6 +13,7 @@ use std::{
 
 use serde_json::Value;
 use tempfile::TempDir;
+use vatkeep_drill::history::{self, Event};
 
 const EVERY_OPERATION: &str = "swap = 20, open_promise = 5, multi_party = 10, pipelined = 10, long_hold = 5, \
                                refund = 5, throw = 5, churn = 10, handoff = 10, notice = 20";
@@ -73,10 +75,14 @@ fn assert_sound(report: &Value) {
 static TURN: Mutex<()> = Mutex::new(());
 
 fn drill_in(dir: &Path, workload: &str) -> Value {
+    drill_with(dir, workload, &[])
+}
+
+fn drill_with(dir: &Path, workload: &str, options: &[&str]) -> Value {
     let _turn = TURN.lock().unwrap_or_else(|failed| failed.into_inner());
     let file = dir.join("workload.toml");
     fs::write(&file, workload).unwrap();
-    report(&lab().arg("drill").arg(file).arg("--json").arg("--keep").arg(dir).output().unwrap())
+    report(&lab().arg("drill").arg(file).arg("--json").arg("--keep").arg(dir).args(options).output().unwrap())
 }
 
 fn sound_drill(workload: &str) -> Value {
@@ -149,6 +155,45 @@ fn three_copies_lose_nothing_with_a_disk_or_a_leader() {
         fault(1.5, "power_loss", 3, "copy = \"all\", for_s = 0.2"),
     ];
     assert_eq!(sound_drill(&workload("copies = 3", &faults.concat()))["in_doubt"], 0);
+}
+
+#[test]
+fn the_restart_of_one_copy_is_timed() {
+    let crash = fault(1.0, "crash", 0, "for_s = 0.2");
+    let report = sound_drill(&workload("copies = 3\npass = { restart_s = 0.000001 }", &crash));
+    assert!(report["restart_s"].is_f64() && report["missed_limits"].to_string().contains("restart_s"));
+}
+
+#[test]
+fn look_ups_keep_a_rate_above_one_a_millisecond() {
+    let often = workload("", "").replace("old_status_per_s = 50", "old_status_per_s = 2500");
+    let (dir, mut events) = (TempDir::new().unwrap(), Vec::new());
+    assert_sound(&drill_in(dir.path(), &often));
+    history::read(&history::files_in(dir.path()).unwrap()[0], &mut events).unwrap();
+    let times = events.iter().filter_map(|event| match event {
+        Event::Ask { t, due: Some(_), .. } => Some(*t),
+        _ => None,
+    });
+    // Timers that count milliseconds could send 4,000 at most by a second after the load.
+    assert!(times.filter(|t| *t < 4_000_000).count() > 5000);
+}
+
+#[test]
+fn chosen_kernels_run_another_program_until_they_are_upgraded() {
+    let dir = TempDir::new().unwrap();
+    let other = dir.path().join("other");
+    let script =
+        format!("#!/bin/sh\necho the other program\nexec '{}' \"$@\"\n", env!("CARGO_BIN_EXE_vatkeep-lab"));
+    fs::write(&other, script).unwrap();
+    fs::set_permissions(&other, fs::Permissions::from_mode(0o700)).unwrap();
+    // A hub that restarts while its peers reconnect.
+    let faults = [fault(0.5, "cut", 1, "for_s = 1"), fault(1.52, "crash", 1, "for_s = 0.1")].concat();
+    let options = ["--program", other.to_str().unwrap(), "--only", "1-2", "--upgrade"];
+    let report = drill_with(dir.path(), &workload("", &faults), &options);
+    assert_sound(&report);
+    assert!(report["restart_s"].is_f64() && report["faults"][1]["commits_after_s"].is_f64());
+    let log = |kernel| fs::read_to_string(dir.path().join(format!("kernels/k{kernel}/kernel.log"))).unwrap();
+    assert_eq!([0, 1, 2, 3].map(|kernel| log(kernel).matches("the other program").count()), [0, 1, 1, 0]);
 }
 
 #[test]

@@ -1,0 +1,62 @@
+//! Which program each kernel runs and which modules its vats run, so that releases can be compared and mixed.
+
+use std::{borrow::Cow, ops::RangeInclusive, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use vatkeep_local::{Network, Program};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Another release")]
+pub struct Programs {
+    /// Run kernels from this `vatkeep-lab` program.
+    #[arg(long, global = true, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// Only these kernels run it and the other modules, as in `0,7-150`.
+    #[arg(long, global = true, value_name = "KERNELS", value_delimiter = ',', value_parser = kernels)]
+    only: Vec<RangeInclusive<usize>>,
+    /// Deploy the modules in this directory (`escrow.wasm`, `ledger.wasm`, `bench.wasm`, `drill.wasm`).
+    #[arg(long, global = true, value_name = "DIR")]
+    modules: Option<PathBuf>,
+}
+
+fn kernels(text: &str) -> Result<RangeInclusive<usize>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let range = first.parse()?..=last.parse()?;
+    ensure!(!range.is_empty(), "the lower number comes first");
+    Ok(range)
+}
+
+impl Programs {
+    /// The running program. Kernels are its `kernel` subcommand.
+    pub fn own() -> Result<Program> {
+        Ok(Program::this("kernel")?)
+    }
+
+    fn chooses(&self, kernel: usize) -> bool {
+        self.only.is_empty() || self.only.iter().any(|range| range.contains(&kernel))
+    }
+
+    /// Gives the other program to the chosen kernels, from their next start.
+    pub fn assign(&self, network: &Network) -> Result<()> {
+        let (last, kernels) = (self.only.iter().map(|range| *range.end()).max(), network.kernels());
+        ensure!(last < Some(kernels), "--only must name kernels from 0 to {}", kernels - 1);
+        let Some(path) = &self.program else {
+            ensure!(last.is_none() || self.modules.is_some(), "--only needs --program or --modules");
+            return Ok(());
+        };
+        let path = path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
+        for slot in network.slots().into_iter().filter(|slot| self.chooses(slot.kernel)) {
+            network.set_program(slot, Program::new(&path, &["kernel"]));
+        }
+        Ok(())
+    }
+
+    /// The module to deploy on `kernel` in place of the built-in one of this name.
+    pub fn module<'a>(&self, kernel: usize, name: &str, built_in: &'a [u8]) -> Result<Cow<'a, [u8]>> {
+        let Some(dir) = self.modules.as_ref().filter(|_| self.chooses(kernel)) else {
+            return Ok(built_in.into());
+        };
+        let path = dir.join(format!("{name}.wasm"));
+        Ok(std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?.into())
+    }
+}
