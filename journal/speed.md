@@ -16,6 +16,17 @@ The lone operations were first timed from the thread that blocks on the runtime,
 probe does not have. They are now timed inside a task. `idle_ratio` went from 1.56 to 1.45 over the commits that
 include this, so that gain is at least partly the benchmark's and not the kernel's.
 
+### Four figures that flattered
+
+A review of `5359b7c` found these in the README. None was a wrong measurement; each was the wrong thing to measure or to quote.
+
+| What it said | What was wrong | Measured again |
+|---|---|---|
+| Calls at 2.2 to 3.8 times Cap'n Proto | Cap'n Proto had 256 calls in flight and `TCP_NODELAY`, against our 2,048. We had tuned our side only. Every rate of its in this journal is of that setting. | 1.3 to 1.7 times, with 2,048 in flight and Nagle's algorithm on |
+| 6 million calls settle in 17 to 43 s | They were an echo vat's. A settlement also has a timer, a record, and a commit or release behind each reserve. | The shipped escrow took 88 s, beside the echo vat's 27 |
+| Ranges such as 183,000 to 424,000 calls, and a p99 of 5.5 to 15 ms | They left out runs that the tables below have | 129,000 calls; 4,800 settlements a core-second; a p99 of 24 ms, and once of 2.5 s |
+| Everything | IDs and keys were in time order, so each new row went beside the last | Drills and benchmarks now draw random UUIDs |
+
 ## On an idle 32-core Zen 3
 
 Each column was a fresh machine of the same kind.
