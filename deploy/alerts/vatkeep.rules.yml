@@ -69,10 +69,10 @@ groups:
           summary: "A table of {{ $labels.kernel }} differed from its peer's. Run `vatkeep audit`."
 
       - alert: VatkeepDiskFailing
-        expr: increase(vatkeep_disk_errors_total[10m]) > 0
+        expr: increase(vatkeep_disk_errors_total[10m]) > 0 or vatkeep_disk_failing > 0
         labels: { severity: critical }
         annotations:
-          summary: "The disk of {{ $labels.instance }} is full or failing."
+          summary: "The disk of {{ $labels.instance }} is full, failing or hung."
 
       - alert: VatkeepSlowSyncs
         expr: histogram_quantile(0.99, rate(vatkeep_sync_seconds_bucket[5m])) > 0.05

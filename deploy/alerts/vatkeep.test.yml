@@ -37,3 +37,14 @@ tests:
         exp_alerts:
           - exp_labels: { kernel: a, vat: ledger, severity: critical }
             exp_annotations: { summary: Vat ledger on a has raised an alarm. `vatkeep check` shows it. }
+
+  - name: a disk that stays hung stays an alert
+    input_series:
+      - { series: 'vatkeep_disk_errors_total{kernel="a",instance="a2"}', values: 0 1x30 }
+      - { series: 'vatkeep_disk_failing{kernel="a",instance="a2"}', values: 0 1x30 }
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: VatkeepDiskFailing
+        exp_alerts:
+          - exp_labels: { kernel: a, instance: a2, severity: critical }
+            exp_annotations: { summary: "The disk of a2 is full, failing or hung." }

@@ -62,6 +62,9 @@ pub struct CopiesInfo {
     pub waiting_for: Vec<u64>,
     /// This one included.
     pub copies: Vec<CopyInfo>,
+    /// This copy knows of a change to the roster that two copies have not yet saved.
+    #[serde(default)]
+    pub roster_unsaved: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -71,7 +74,7 @@ pub enum CopyRole {
     Follower,
     /// It has not yet heard from every other copy, or has not caught up with them.
     Rejoining,
-    /// Its store cannot be opened.
+    /// Its store cannot be used.
     Down,
 }
 
@@ -80,8 +83,11 @@ pub struct CopyInfo {
     pub number: u64,
     pub voter: bool,
     pub reachable: bool,
-    /// It is reachable, and has finished rejoining.
+    /// It is reachable, has finished rejoining, and has no trouble.
     pub sound: bool,
+    /// Why it cannot do its job, such as a full disk.
+    #[serde(default)]
+    pub trouble: Option<String>,
     /// Committed entries that it has not acknowledged. Only the leader knows.
     pub behind: Option<u64>,
 }

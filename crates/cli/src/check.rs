@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use vatkeep_client::Code;
-use vatkeep_client::node::NodeInfo;
+use vatkeep_client::node::{CopiesInfo, CopyRole, NodeInfo};
 use vatkeep_kernel::Limits;
 use vatkeep_kernel::admin::{Mode, PromiseInfo, Status};
 
@@ -72,12 +72,26 @@ impl Survey {
             Err(error) if error.code == Code::NotLeader => {}
             Err(error) => survey.add(Severity::Critical, error.message),
         }
+        if let Some(copies) = survey.node.copies.clone() {
+            survey.judge_copy(&copies);
+        }
         survey.problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         Ok(survey)
     }
 
     fn add(&mut self, severity: Severity, text: String) {
         self.problems.push(Problem { severity, text });
+    }
+
+    /// A copy that redirects its clients may still be of no use to them, or to the other copies.
+    fn judge_copy(&mut self, copies: &CopiesInfo) {
+        let this = copies.copies.iter().find(|copy| copy.number == copies.this);
+        if let Some(trouble) = this.and_then(|copy| copy.trouble.as_ref()) {
+            self.add(Severity::Critical, format!("this copy is not sound: {trouble}"));
+        }
+        if copies.leader.is_none() && copies.role != CopyRole::Down {
+            self.add(Severity::Critical, "no copy is known to lead; see `vatkeep copies status`".into());
+        }
     }
 
     fn judge_kernel(&mut self, operator: &Operator, status: &Status) {

@@ -16,6 +16,7 @@ use crate::operator::Operator;
 use crate::output::{Consent, cells, or_dash, with_progress};
 use crate::place::Place;
 
+const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
@@ -94,7 +95,7 @@ pub fn role(info: &CopiesInfo) -> String {
         (CopyRole::Follower, None) => "with no leader".into(),
         (CopyRole::Rejoining, _) if info.waiting_for.is_empty() => "catching up".into(),
         (CopyRole::Rejoining, _) => format!("rejoining, and waiting to hear from {:?}", info.waiting_for),
-        (CopyRole::Down, _) => "unable to open its store".into(),
+        (CopyRole::Down, _) => "unable to use its store".into(),
     };
     format!("{}, {doing}; {} of 3 are sound", info.this, sound(info))
 }
@@ -131,6 +132,7 @@ async fn status(operator: &Operator, wait: bool) -> Result<()> {
     operator.output.rows(&["COPY", "STATE", "VOTES", "BEHIND"], &info.copies, |copy: &CopyInfo| {
         let state = match copy {
             CopyInfo { reachable: false, .. } => "out of reach",
+            CopyInfo { trouble: Some(trouble), .. } => trouble,
             CopyInfo { sound: false, .. } => "rejoining",
             _ if info.leader == Some(copy.number) => "leader",
             _ => "follower",
@@ -242,7 +244,10 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
 }
 
 async fn hand_over(operator: &Operator, to: Option<u64>) -> Result<()> {
-    let NodeAnswer::HandingOver { to } = operator.admin.node(NodeCommand::HandOver { to }).await? else {
+    let asked =
+        tokio::time::timeout(ANSWER_PATIENCE, operator.admin.node(NodeCommand::HandOver { to })).await;
+    let stuck = "this copy does not answer; run `vatkeep copies status` at another to see which leads";
+    let NodeAnswer::HandingOver { to } = asked.ok().context(stuck)?? else {
         bail!("the node gave the wrong kind of answer");
     };
     let passed = async {

@@ -5,10 +5,11 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use bytes::Bytes;
 use fastrand::Rng;
 use vatkeep_store::{Disk, Error, Options, Result, SimDisk, Store};
 
-use crate::{Config, Output, Status, running::Running, transfer::Reading};
+use crate::{Config, Output, Status, Trouble, running::Running, transfer::Reading};
 
 const RETRY_TICKS: u64 = 5;
 const PIECES_PER_MAINTENANCE: u32 = 64;
@@ -22,11 +23,29 @@ pub(crate) struct Context {
     pub tenures: u64,
     pub elections_won: u64,
     pub checkpoints_received: u64,
+    pub disk_errors: u64,
+    /// The tick at which the store last failed, and how.
+    pub failure: Option<(u64, Trouble)>,
+    /// As the operator was last told.
+    noted_trouble: Option<Trouble>,
+    /// How many notices there have been, and the last.
+    pub notice: (u64, Bytes),
 }
 
 impl Context {
     pub fn note(&mut self, text: String) {
         self.outputs.push_back(Output::Note(text));
+    }
+
+    /// Returns whether it is news.
+    pub fn set_trouble(&mut self, trouble: Option<Trouble>) -> bool {
+        let is_news = std::mem::replace(&mut self.noted_trouble, trouble) != trouble;
+        if is_news {
+            self.note(trouble.map_or("this copy's trouble has passed".into(), |it| {
+                format!("this copy is not sound: {it}")
+            }));
+        }
+        is_news
     }
 }
 
@@ -97,6 +116,10 @@ impl Core {
             tenures: 0,
             elections_won: 0,
             checkpoints_received: 0,
+            disk_errors: 0,
+            failure: None,
+            noted_trouble: None,
+            notice: Default::default(),
         };
         let mut core = Self {
             disk,
@@ -141,7 +164,7 @@ impl Core {
             self.context.note("erasing the damaged store, which the other copies will refill".into());
             self.running = None;
             match Store::erase(&*self.disk) {
-                Ok(()) => self.trouble = None,
+                Ok(()) => (self.trouble, self.context.failure) = (None, None),
                 Err(error) => self.close(error),
             }
         }
@@ -160,6 +183,8 @@ impl Core {
     }
 
     fn close(&mut self, error: Error) {
+        self.context.disk_errors += 1;
+        self.context.failure = Some((self.context.tick, Trouble::from(&error)));
         if let Some(mut running) = self.running.take() {
             running.stop(&mut self.context, &error);
             self.context.config.trusted = running.has_joined();
@@ -279,6 +304,15 @@ impl Core {
         self.context.config.wanted = wanted;
     }
 
+    /// Every other copy gets the latest notice as an [`Output::Notice`], once it is in touch with this one.
+    pub fn set_notice(&mut self, bytes: Bytes) {
+        self.context.notice = (self.context.notice.0 + 1, bytes);
+        self.step(|running, context| {
+            running.spread_notice(context);
+            Ok(())
+        });
+    }
+
     /// Asks the given copy, or the one that is least behind, to lead. Returns which was asked.
     pub fn hand_over(&mut self, to: Option<u64>) -> Result<u64, String> {
         let asked = self.step(|running, context| Ok(running.hand_over(context, to)));
@@ -297,7 +331,12 @@ impl Core {
             self.running.as_ref().map(|running| running.status(&self.context)).unwrap_or_default();
         (status.this, status.elections_won) = (config.this, *elections_won);
         status.checkpoints_received = *checkpoints_received;
-        status.alarm = self.trouble.as_ref().map(Error::to_string).or(status.alarm);
+        status.disk_errors = self.context.disk_errors;
+        match (&self.trouble, &self.running) {
+            (Some(error), None) => status.go_down(&config.wanted, error.into(), error.to_string()),
+            (Some(error), Some(_)) => status.alarm = Some(error.to_string()),
+            (None, _) => {}
+        }
         status
     }
 }

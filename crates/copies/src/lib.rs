@@ -24,7 +24,7 @@ use vatkeep_store::Store;
 pub use crate::{
     core::{Core, Done, Job, Lane},
     runtime::{Copies, Post},
-    status::{CopyStatus, Role, Status},
+    status::{CopyStatus, Role, Status, Trouble},
 };
 
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -50,7 +50,7 @@ impl Config {
     }
 }
 
-/// What a [`Core`] asks of its owner, in order. All but `Send` and `Note` mean what [`vatkeep_store::Event`] says.
+/// What a [`Core`] asks of its owner, in order. Most mean what [`vatkeep_store::Event`] says.
 pub enum Output {
     Send {
         to: u64,
@@ -74,6 +74,8 @@ pub enum Output {
     },
     /// For the operator's log.
     Note(String),
+    /// See [`Core::set_notice`].
+    Notice(bytes::Bytes),
 }
 
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {

@@ -5,7 +5,10 @@
 //! receiver's current stamp, and the stamp changes whenever a new session is met. A dead session never learns the
 //! new stamp, so it is never heard again.
 
-use crate::message::{Envelope, Report, Stamp};
+use crate::{
+    Trouble,
+    message::{Envelope, Report, Stamp, Vitals},
+};
 
 /// A copy that has been silent for this long is reported as unreachable.
 const SILENT_TICKS: u64 = 30;
@@ -18,6 +21,7 @@ pub(crate) struct Link {
     pub report: Option<Report>,
     /// Its log is of another lineage.
     pub foreign: bool,
+    pub notice_taken: u64,
 }
 
 #[derive(PartialEq, Eq)]
@@ -32,7 +36,14 @@ pub(crate) enum Verdict {
 impl Link {
     pub fn new(session: u64) -> Self {
         let ours = Stamp { session, met: 0 };
-        Self { ours, theirs: Stamp::default(), heard_at_tick: None, report: None, foreign: false }
+        Self {
+            ours,
+            theirs: Stamp::default(),
+            heard_at_tick: None,
+            report: None,
+            foreign: false,
+            notice_taken: 0,
+        }
     }
 
     pub fn admit(&mut self, envelope: &Envelope, tick: u64) -> Verdict {
@@ -46,6 +57,7 @@ impl Link {
         }
         self.ours.met += 1;
         self.theirs = envelope.stamp;
+        self.notice_taken = 0;
         Verdict::NewSession
     }
 
@@ -55,6 +67,14 @@ impl Link {
 
     pub fn is_reachable(&self, now_tick: u64) -> bool {
         self.heard_within(SILENT_TICKS, now_tick) && !self.foreign
+    }
+
+    pub fn vitals(&self) -> Option<&Vitals> {
+        self.report.as_ref()?.vitals.as_ref()
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.vitals()?.trouble
     }
 
     /// It would vote, and its store can be relied on.

@@ -1,4 +1,7 @@
 //! What copies say to each other. Each message is the postcard encoding of one [`Envelope`].
+//!
+//! Copies of two releases work together during an upgrade. A copy ignores a kind of message that it does not know, and
+//! any bytes after those that it does, so the format grows only by new kinds and by what follows a report.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +10,10 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use vatkeep_store::{Entry, Position};
 
-use crate::raft_log::{from_raft, to_raft};
+use crate::{
+    Trouble, encode,
+    raft_log::{from_raft, to_raft},
+};
 
 pub(crate) const VERSION: u8 = 1;
 
@@ -22,6 +28,23 @@ pub(crate) struct Envelope {
     pub echo: Stamp,
     pub lineage: Option<Lineage>,
     pub body: Body,
+}
+
+impl Envelope {
+    pub fn encode(&self) -> Bytes {
+        match &self.body {
+            Body::Report(report) => encode(&(self, &report.vitals)),
+            _ => encode(self),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut envelope, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        if let Body::Report(report) = &mut envelope.body {
+            report.vitals = postcard::from_bytes(rest).unwrap_or_default();
+        }
+        Some(envelope)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Default, Serialize, Deserialize)]
@@ -53,6 +76,11 @@ pub(crate) enum Body {
         transfer: TransferId,
         next: u64,
     },
+    /// The sender's notice. Each of its process has a higher number than the last.
+    Notice {
+        number: u64,
+        bytes: Bytes,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,12 +90,22 @@ pub(crate) struct Report {
     pub committed: Position,
     /// Where the sender's log last changes the members, and every copy that may belong at that point.
     pub members: (Position, BTreeSet<u64>),
-    /// It has finished rejoining, and its disk has not hung.
+    /// It has finished rejoining, and has no trouble.
     pub joined: bool,
     /// Its store holds something, and is no backup or copy of the files.
     pub original: bool,
     /// A leader keeps its log from here on for a slow copy. Followers do too, in case they lead next.
     pub keep_from: u64,
+    /// It follows the envelope. A copy of 0.3.0 sends none.
+    #[serde(skip)]
+    pub vitals: Option<Vitals>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Vitals {
+    pub trouble: Option<Trouble>,
+    /// The number of the receiver's notice that the sender has.
+    pub notice_taken: u64,
 }
 
 /// A term, and a count within it.

@@ -5,8 +5,10 @@
 //! so that a slow disk causes no election.
 
 mod electing;
+mod health;
 mod hearing;
 mod leading;
+mod notices;
 mod reporting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -37,8 +39,6 @@ const HEARTBEAT_TICKS: usize = 2;
 const LEASE_TICKS: usize = 11;
 const ELECTION_TICKS: usize = 12;
 const REPORT_TICKS: u64 = 10;
-/// A disk that finishes no sync for this long has hung.
-const HUNG_TICKS: u64 = 40;
 /// Appends in flight to one copy. Past this, later entries share messages.
 const WINDOW_MESSAGES: usize = 32;
 
@@ -75,9 +75,7 @@ pub(crate) struct Running {
     receiving: Receiving,
     keep_from: u64,
     committed_at_last_tick: u64,
-    /// Ticks since the last sync in which this copy had entries to sync. A leader counts only those in which the
-    /// other two had already synced some, because a stall that all three share is no reason to hand over.
-    stalled_ticks: u64,
+    health: health::Health,
 }
 
 /// One of Raft's batches, which waits for a sync.
@@ -147,7 +145,7 @@ impl Running {
             receiving: Receiving::default(),
             keep_from: u64::MAX,
             committed_at_last_tick: 0,
-            stalled_ticks: 0,
+            health: Default::default(),
         };
         if running.has_joined() {
             running.hurry_election();
@@ -167,10 +165,6 @@ impl Running {
         self.may_erase
     }
 
-    fn disk_has_hung(&self) -> bool {
-        self.stalled_ticks >= HUNG_TICKS
-    }
-
     pub fn leads(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }
@@ -182,18 +176,15 @@ impl Running {
     /// Returns how much longer than usual to wait for the next tick.
     pub fn tick(&mut self, context: &mut Context) -> Result<u64> {
         if context.tick.is_multiple_of(REPORT_TICKS) || !self.has_joined() || self.links.is_empty() {
-            for copy in self.others(context) {
-                self.report_to(context, copy);
-            }
+            self.report_to_all(context);
         }
+        self.count_stall();
+        self.check_health(context);
         if self.rejoin.phase == Phase::Listening {
             self.try_to_finish_listening(context)?;
             return Ok(0);
         }
         self.watch_leader(context);
-        let raft = &self.node.raft;
-        let is_behind = raft.state != StateRole::Leader || raft.raft_log.committed > raft.raft_log.persisted;
-        self.stalled_ticks += u64::from(is_behind && !self.unsynced.is_empty());
         self.node.tick();
         let (store, term) = (self.store().clone(), self.node.raft.term);
         self.receiving.tick(&store, term);
@@ -221,7 +212,7 @@ impl Running {
             if self.node.raft.leader_id == raft::INVALID_ID {
                 self.hurry_election();
             }
-            self.others(context).into_iter().for_each(|copy| self.report_to(context, copy));
+            self.report_to_all(context);
         }
         self.follow_role(context);
         Ok(())
@@ -325,7 +316,7 @@ impl Running {
         }
         if let Some(number) = ready_number {
             self.node.on_persist_ready(number);
-            self.stalled_ticks = 0;
+            self.health.stalled_ticks = 0;
         }
     }
 
@@ -336,13 +327,13 @@ impl Running {
         self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder))?;
         self.node = new_node(store, ballot, &self.history, context);
         self.unsynced.clear();
-        self.stalled_ticks = 0;
+        self.health.stalled_ticks = 0;
         Ok(())
     }
 
     fn seal_raft(&mut self, context: &Context, message: Message) -> (u64, Bytes) {
         let to = message.to;
-        (to, encode(&self.envelope(context, to, Body::Raft(RaftMessage::new(message)))))
+        (to, self.envelope(context, to, Body::Raft(RaftMessage::new(message))).encode())
     }
 
     fn envelope(&mut self, context: &Context, to: u64, body: Body) -> Envelope {
@@ -352,7 +343,7 @@ impl Running {
     }
 
     fn send(&mut self, context: &mut Context, to: u64, body: Body) {
-        let bytes = encode(&self.envelope(context, to, body));
+        let bytes = self.envelope(context, to, body).encode();
         context.outputs.push_back(Output::Send { to, bytes });
     }
 }

@@ -4,6 +4,9 @@
 //! lock and queues the outputs before letting go, which keeps them in order and costs no hop between threads. Sockets
 //! are written after that. A busy kernel takes no lock and writes no socket: it leaves its records in an inbox.
 //! A follower with a quick disk syncs on the thread that read the entries.
+//!
+//! A disk that hangs can do so under the lock. So nothing that the kernel's thread calls waits long for it, and that
+//! thread stays free to redirect clients and to say what is wrong.
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -16,12 +19,18 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Tenure, spawn};
 
-use crate::{Config, Core, Job, Lane, Output, Status};
+use crate::{Config, Core, Job, Lane, Output, Status, Trouble};
 
 /// While the kernel has traffic, each piece of a checkpoint is followed by a rest this many times as long as it took.
 const REST_PER_PIECE: u32 = 3;
 /// A sync that takes longer is left to the sync thread next time, so that messages are read meanwhile.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
+/// How long a status and a hand-over wait for the core's lock.
+const STATUS_PATIENCE: Duration = Duration::from_millis(10);
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+/// How often the status is saved for those who cannot get the lock, and the age at which that shows a hung disk.
+const STATUS_GAP: Duration = Duration::from_millis(500);
+const HUNG: Duration = Duration::from_millis(2500);
 
 /// A copy's way out. None of these may wait for a socket or a disk: heartbeats would wait too.
 pub trait Post: Send + Sync {
@@ -31,6 +40,8 @@ pub trait Post: Send + Sync {
     fn flush(&self, to: u64);
     /// For the operator's log.
     fn note(&self, text: String);
+    /// See [`Core::set_notice`]. It is called under the core's lock.
+    fn notice(&self, bytes: Bytes);
     /// Called within [`Copies::receive`], it runs `job` on that thread once no more messages are waiting. Called from
     /// elsewhere, it wakes a spare thread, which runs `job` and takes over the reading if the first is stuck.
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>);
@@ -45,6 +56,7 @@ pub struct Copies {
 struct Shared {
     state: Mutex<State>,
     inbox: Mutex<Inbox>,
+    last_status: Mutex<(Instant, Status)>,
     threads: OnceLock<Threads>,
     events: Events,
     post: Arc<dyn Post>,
@@ -69,9 +81,12 @@ struct State {
 struct Inbox {
     /// Each is a tenure and its records. No records make a barrier.
     appends: Vec<(u64, Vec<Vec<u8>>)>,
+    chores: Vec<Chore>,
     /// Otherwise the sync thread empties the inbox, since it would have to be woken for these records anyway.
     is_syncing: bool,
 }
+
+type Chore = Box<dyn FnOnce(&mut Core) + Send>;
 
 impl Copies {
     /// `events` is called under a lock, so it must only queue.
@@ -83,10 +98,18 @@ impl Copies {
         post: Arc<dyn Post>,
     ) -> Self {
         let began = Instant::now();
-        let core = Some(Core::new(disk, options, config, RandomState::new().hash_one(0), 0));
-        let state = Mutex::new(State { core, last_sync_time: Duration::ZERO, reader_syncs_since: None });
-        let shared =
-            Arc::new(Shared { state, inbox: Mutex::default(), threads: OnceLock::new(), events, post });
+        let core = Core::new(disk, options, config, RandomState::new().hash_one(0), 0);
+        let last_status = Mutex::new((Instant::now(), core.status()));
+        let state =
+            Mutex::new(State { core: Some(core), last_sync_time: Duration::ZERO, reader_syncs_since: None });
+        let shared = Arc::new(Shared {
+            state,
+            inbox: Mutex::default(),
+            last_status,
+            threads: OnceLock::new(),
+            events,
+            post,
+        });
         let [for_sync, for_checkpoints, for_clock] = [(); 3].map(|()| shared.clone());
         let threads = [
             spawn("sync", move || for_sync.sync()),
@@ -124,21 +147,35 @@ impl Copies {
 
     /// See [`Config::wanted`].
     pub fn set_wanted(&self, wanted: Vec<u64>) {
-        self.shared.with(|core| core.set_wanted(wanted));
+        self.shared.soon(|core| core.set_wanted(wanted));
+    }
+
+    /// See [`Core::set_notice`].
+    pub fn set_notice(&self, bytes: Bytes) {
+        self.shared.soon(|core| core.set_notice(bytes));
     }
 
     /// See [`Core::hand_over`].
     pub fn hand_over(&self, to: Option<u64>) -> Result<u64, String> {
-        self.shared.with(|core| core.hand_over(to)).expect("only `drop` stops the core")
+        let asked = self.shared.within(HAND_OVER_PATIENCE, |core| core.hand_over(to));
+        asked.unwrap_or_else(|| Err("this copy is waiting for its disk".into()))
     }
 
     /// See [`Core::join_without_the_others`].
     pub fn join_without_the_others(&self) {
-        self.shared.with(Core::join_without_the_others);
+        self.shared.soon(Core::join_without_the_others);
     }
 
     pub fn status(&self) -> Status {
-        self.shared.with(|core| core.status()).expect("only `drop` stops the core")
+        self.shared.within(STATUS_PATIENCE, |core| core.status()).unwrap_or_else(|| {
+            let (at, mut status) = self.shared.last_status.lock().clone();
+            if at.elapsed() > HUNG {
+                let numbers: Vec<_> = status.copies.iter().map(|copy| copy.number).collect();
+                let alarm = format!("this copy has waited {} s for its disk", at.elapsed().as_secs());
+                status.go_down(&numbers, Trouble::Hung, alarm);
+            }
+            status
+        })
     }
 }
 
@@ -159,6 +196,20 @@ impl Shared {
         let value = step(state.core.as_mut()?);
         self.release(state);
         Some(value)
+    }
+
+    /// Like `with`, after all that is in the inbox. Returns `None` too if the lock is not to be had in time.
+    fn within<T>(self: &Arc<Self>, patience: Duration, step: impl FnOnce(&mut Core) -> T) -> Option<T> {
+        let mut state = self.state.try_lock_for(patience)?;
+        let core = state.core.as_mut()?;
+        self.empty_inbox(core);
+        let value = step(core);
+        self.release(state);
+        Some(value)
+    }
+
+    fn soon(&self, chore: impl FnOnce(&mut Core) + Send + 'static) {
+        self.change_inbox(|inbox| inbox.chores.push(Box::new(chore)));
     }
 
     /// Follows every step of the core.
@@ -185,6 +236,7 @@ impl Shared {
                     }
                 }
                 Output::Note(text) => self.post.note(text),
+                Output::Notice(bytes) => self.post.notice(bytes),
                 Output::Lead { tenure, store, copied } => {
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
                     (self.events)(Event::Lead(Tenure { store, copied, log: Box::new(log) }));
@@ -200,7 +252,9 @@ impl Shared {
     }
 
     fn empty_inbox(&self, core: &mut Core) {
-        let appends = std::mem::take(&mut self.inbox.lock().appends);
+        let mut inbox = self.inbox.lock();
+        let (appends, chores) = (std::mem::take(&mut inbox.appends), std::mem::take(&mut inbox.chores));
+        drop(inbox);
         for (tenure, records) in appends {
             if records.is_empty() {
                 core.barrier(tenure)
@@ -208,6 +262,7 @@ impl Shared {
                 core.append_all(tenure, records)
             };
         }
+        chores.into_iter().for_each(|chore| chore(core));
     }
 
     /// Wakes a thread that is free to empty the inbox, if there is anything in it after `change`.
@@ -215,7 +270,8 @@ impl Shared {
         let mut inbox = self.inbox.lock();
         change(&mut inbox);
         let Threads { sync, clock, .. } = self.threads.wait();
-        let free = (!inbox.appends.is_empty()).then_some(if inbox.is_syncing { clock } else { sync });
+        let has_mail = !inbox.appends.is_empty() || !inbox.chores.is_empty();
+        let free = has_mail.then_some(if inbox.is_syncing { clock } else { sync });
         drop(inbox);
         free.inspect(|thread| thread.unpark());
     }
@@ -277,6 +333,10 @@ impl Shared {
         let tick = |core: &mut Core| {
             self.empty_inbox(core);
             core.tick(began.elapsed().as_micros() as u64);
+            let last_status = &mut *self.last_status.lock();
+            if last_status.0.elapsed() >= STATUS_GAP {
+                *last_status = (Instant::now(), core.status());
+            }
             Duration::from_micros(core.wake_at())
         };
         while let Some(wake_at) = self.with(tick) {
@@ -319,7 +379,9 @@ impl Append for LeaderLog {
         self.stage(record);
         let staged = self.take_staged();
         self.shared.inbox.lock().appends.push(staged);
-        self.shared.with(|core| self.shared.empty_inbox(core));
+        if self.shared.within(Duration::ZERO, |_| {}).is_none() {
+            self.shared.change_inbox(|_| {});
+        }
         self.last_ticket
     }
 
@@ -330,6 +392,7 @@ impl Append for LeaderLog {
     }
 
     fn fail(&mut self, error: Error) {
-        self.shared.with(|core| core.fail(self.tenure, error));
+        let tenure = self.tenure;
+        self.shared.soon(move |core| core.fail(tenure, error));
     }
 }

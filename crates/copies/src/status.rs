@@ -1,6 +1,9 @@
 //! What one copy can tell an operator.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
+use vatkeep_store::Error;
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -19,6 +22,64 @@ pub struct Status {
     /// Since this process started.
     pub elections_won: u64,
     pub checkpoints_received: u64,
+    /// Times that this copy's disk failed, filled or hung.
+    pub disk_errors: u64,
+}
+
+/// Why a copy that answers is not sound. The order is part of the format of messages.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub enum Trouble {
+    Full,
+    Failing,
+    Hung,
+    Damaged,
+}
+
+impl Trouble {
+    pub fn is_of_disk(self) -> bool {
+        matches!(self, Self::Full | Self::Failing | Self::Hung | Self::Damaged)
+    }
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Full => "its disk is full",
+            Self::Failing => "its disk is failing",
+            Self::Hung => "its disk has hung",
+            Self::Damaged => "its store is damaged",
+        })
+    }
+}
+
+impl From<&Error> for Trouble {
+    fn from(error: &Error) -> Self {
+        match error {
+            Error::Damaged(_) => Self::Damaged,
+            _ if error.is_disk_full() => Self::Full,
+            _ => Self::Failing,
+        }
+    }
+}
+
+impl Status {
+    pub fn own_trouble(&self) -> Option<Trouble> {
+        self.copies.iter().find(|copy| copy.number == self.this)?.trouble
+    }
+
+    /// For a copy whose store is closed or does not answer, and which therefore hears nothing of the others.
+    pub(crate) fn go_down(&mut self, numbers: &[u64], trouble: Trouble, alarm: String) {
+        let describe = |&number: &u64| CopyStatus {
+            number,
+            voter: self.copies.iter().any(|copy| copy.number == number && copy.voter),
+            reachable: number == self.this,
+            sound: false,
+            trouble: (number == self.this).then_some(trouble),
+            behind: None,
+        };
+        self.copies = numbers.iter().map(describe).collect();
+        (self.role, self.leader, self.alarm) = (Role::Down, None, Some(alarm));
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -28,7 +89,7 @@ pub enum Role {
     Follower,
     /// It has not yet heard from every other copy, or has not caught up with them.
     Rejoining,
-    /// Its store cannot be opened.
+    /// Its store cannot be used.
     #[default]
     Down,
 }
@@ -38,8 +99,9 @@ pub struct CopyStatus {
     pub number: u64,
     pub voter: bool,
     pub reachable: bool,
-    /// It is reachable, and has finished rejoining.
+    /// It is reachable, has finished rejoining, and has no trouble.
     pub sound: bool,
+    pub trouble: Option<Trouble>,
     /// Committed entries that it has not acknowledged. Only the leader knows.
     pub behind: Option<u64>,
 }

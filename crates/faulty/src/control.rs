@@ -23,6 +23,7 @@ enum Order {
     Count,
     SyncDelay(Duration),
     Full(bool),
+    Hung(bool),
     Detached(bool),
     Image(PathBuf),
     LosePower,
@@ -49,6 +50,11 @@ impl Control {
 
     pub async fn set_full(&self, full: bool) -> Result<()> {
         self.order(Order::Full(full)).await.map(drop)
+    }
+
+    /// While hung, every read, write and sync waits.
+    pub async fn set_hung(&self, hung: bool) -> Result<()> {
+        self.order(Order::Hung(hung)).await.map(drop)
     }
 
     /// While detached, a sync takes only its added delay and does not reach the real disk. So a kernel that only makes
@@ -103,6 +109,7 @@ fn obey(mut socket: &UnixStream, disk: &FaultyDisk) -> Result<()> {
         Order::Count => {}
         Order::SyncDelay(delay) => disk.set_sync_delay(*delay),
         Order::Full(full) => disk.set_full(*full),
+        Order::Hung(hung) => disk.set_hung(*hung),
         Order::Detached(detached) => disk.set_detached(*detached),
         Order::Image(to) => result = disk.save_image(to),
         Order::LosePower => result = disk.lose_power(),

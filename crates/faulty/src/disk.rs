@@ -46,6 +46,7 @@ struct Shared {
     may_lose_power: bool,
     sync_delay_us: AtomicU64,
     full: AtomicBool,
+    hung: AtomicBool,
     detached: AtomicBool,
     syncs: AtomicU64,
     failed_writes: AtomicU64,
@@ -53,6 +54,12 @@ struct Shared {
 }
 
 impl Shared {
+    fn wait_while_hung(&self) {
+        while self.hung.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     fn claim_space(&self) -> io::Result<()> {
         if !self.full.load(Relaxed) {
             return Ok(());
@@ -96,6 +103,10 @@ impl FaultyDisk {
 
     pub fn set_full(&self, full: bool) {
         self.shared.full.store(full, Relaxed);
+    }
+
+    pub fn set_hung(&self, hung: bool) {
+        self.shared.hung.store(hung, Relaxed);
     }
 
     pub fn set_detached(&self, detached: bool) {
@@ -197,6 +208,7 @@ impl FaultyFile {
         needs: u64,
         apply: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
+        self.shared.wait_while_hung();
         let _running = self.shared.running.read();
         let mut replaced = self.replaced.lock();
         let remembers = self.shared.may_lose_power || replaced.since_image_began.is_some();
@@ -217,6 +229,7 @@ impl FaultyFile {
 
 impl File for FaultyFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.shared.wait_while_hung();
         let _running = self.shared.running.read();
         self.real.read_at(offset, buffer)
     }
@@ -241,6 +254,7 @@ impl File for FaultyFile {
             replaced.synced + replaced.since_sync.len() as u64
         };
         std::thread::sleep(Duration::from_micros(self.shared.sync_delay_us.load(Relaxed)));
+        self.shared.wait_while_hung();
         if !self.shared.detached.load(Relaxed) {
             self.real.sync()?;
         }

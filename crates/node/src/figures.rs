@@ -2,7 +2,7 @@
 
 use std::{sync::Weak, time::Duration};
 
-use vatkeep_copies::Copies;
+use vatkeep_copies::{Copies, Status, Trouble};
 use vatkeep_engine::Counters;
 use vatkeep_gateway::Metrics;
 use vatkeep_store::Store;
@@ -38,13 +38,15 @@ impl Figures {
         );
         let links = self.links;
         let store = self.store.as_ref().map(Store::stats).unwrap_or_default();
+        let status = self.copies.upgrade().map(|copies| copies.status());
+        let disk_errors = self.disk_errors + status.as_ref().map_or(0, |status| status.disk_errors);
         let counters = [
             (
                 "boots",
                 "Kernels booted by this process; it rises after a disk failure or an election.",
                 self.boots,
             ),
-            ("disk_errors", "Times that the store stopped because the disk failed.", self.disk_errors),
+            ("disk_errors", "Times that the disk failed, filled or hung.", disk_errors),
             ("link_sent_bytes", "Bytes sent to peers, before TLS.", links.bytes_sent),
             ("link_received_bytes", "Bytes received from peers, after TLS.", links.bytes_received),
             ("link_dials", "Attempts to connect to peers.", links.dials),
@@ -58,14 +60,17 @@ impl Figures {
         for (name, help, value) in counters {
             to.counter(name, help, value);
         }
-        let copies = self.copies.upgrade().map(|copies| copies.status().copies);
+        let is_failing = status.as_ref().and_then(Status::own_trouble).is_some_and(Trouble::is_of_disk);
+        let is_failing = is_failing || self.store.as_ref().is_some_and(Store::is_space_low);
+        to.gauge("disk_failing", "1 while the disk is full, failing, hung or damaged.", u8::from(is_failing));
+        let copies = status.map(|status| status.copies);
         let sound = copies.as_ref().map_or(1, |copies| copies.iter().filter(|copy| copy.sound).count());
         to.gauge(
             "copies",
             "Copies that this kernel has or should have.",
             copies.map_or(1, |copies| copies.len()),
         );
-        to.gauge("copies_healthy", "Copies that are reachable and have caught up.", sound);
+        to.gauge("copies_healthy", "Copies that are reachable, have caught up and can store.", sound);
         to.gauge("log_bytes", "Entries that are still in the log.", store.log_bytes_held);
         to.gauge("store_bytes", "The space that the log and the checkpoint take up.", store.disk_bytes);
     }

@@ -43,6 +43,8 @@ impl vatkeep_copies::Post for Post {
         self.side.spawn(async move { tracing::info!("{text}") });
     }
 
+    fn notice(&self, _: Bytes) {}
+
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
         self.readers.spawn(async { job() });
     }
@@ -112,6 +114,7 @@ pub(crate) fn describe(status: vatkeep_copies::Status) -> CopiesInfo {
         voter: copy.voter,
         reachable: copy.reachable,
         sound: copy.sound,
+        trouble: copy.trouble.map(|trouble| trouble.to_string()),
         behind: copy.behind,
     };
     CopiesInfo {
@@ -121,5 +124,6 @@ pub(crate) fn describe(status: vatkeep_copies::Status) -> CopiesInfo {
         term: status.term,
         waiting_for: status.waiting_for,
         copies: status.copies.into_iter().map(copy).collect(),
+        roster_unsaved: false,
     }
 }

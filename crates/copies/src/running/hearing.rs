@@ -7,7 +7,6 @@ use super::{Running, own_lineage};
 use crate::{
     Output,
     core::Context,
-    encode,
     link::{Link, Verdict},
     message::{Body, Content, Envelope, Lineage, Piece, RaftMessage, Report, VERSION},
     rejoin::Phase,
@@ -15,7 +14,7 @@ use crate::{
 
 impl Running {
     pub fn receive(&mut self, context: &mut Context, bytes: &[u8]) -> Result<()> {
-        let Ok(envelope) = postcard::from_bytes::<Envelope>(bytes) else { return Ok(()) };
+        let Some(envelope) = Envelope::decode(bytes) else { return Ok(()) };
         let (from, this) = (envelope.from, context.config.this);
         if envelope.version != VERSION || envelope.to != this || from == this || from == raft::INVALID_ID {
             return Ok(());
@@ -24,7 +23,7 @@ impl Running {
         let verdict = link.admit(&envelope, context.tick);
         if verdict == Verdict::Stale {
             let knock = Envelope { echo: envelope.stamp, ..self.envelope(context, from, Body::Knock) };
-            context.outputs.push_back(Output::Send { to: from, bytes: encode(&knock) });
+            context.outputs.push_back(Output::Send { to: from, bytes: knock.encode() });
             return Ok(());
         }
         link.foreign = envelope.lineage.zip(self.lineage).is_some_and(|(theirs, ours)| theirs != ours);
@@ -38,6 +37,10 @@ impl Running {
         }
         match envelope.body {
             Body::Report(report) => self.hear_report(context, from, report, envelope.lineage),
+            Body::Notice { number, bytes } => {
+                self.hear_notice(context, from, number, bytes);
+                Ok(())
+            }
             _ if self.rejoin.phase == Phase::Listening || envelope.lineage != self.lineage => Ok(()),
             Body::Knock => Ok(()),
             Body::Raft(message) => {
@@ -55,6 +58,8 @@ impl Running {
     fn hear_raft(&mut self, from: u64, this: u64, message: RaftMessage) {
         let Some(message) = message.open(from, this) else { return };
         let allowed = match message.msg_type {
+            // Saving a new term would hang the whole copy, which could then not even say what is wrong.
+            _ if self.disk_has_hung() && message.term > self.node.raft.term => false,
             MessageType::MsgRequestPreVote if self.outranks(&message) => false,
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.rejoin.may_vote_for(Position { index: message.index, term: message.log_term })
@@ -82,6 +87,9 @@ impl Running {
             self.rejoin.phase == Phase::Listening && report.original && lineage == self.lineage;
         if from == self.node.raft.leader_id {
             self.store().keep_log_from(report.keep_from);
+        }
+        if report.vitals.as_ref().is_some_and(|vitals| vitals.notice_taken < context.notice.0) {
+            self.send_notice(context, from);
         }
         self.links.get_mut(&from).expect("it was just admitted").report = Some(report);
         self.try_to_finish_listening(context)

@@ -103,7 +103,9 @@ impl Running {
     }
 
     pub fn maintained(&mut self, context: &mut Context, moved: bool) {
-        let low = self.store().is_space_low();
+        self.check_health(context);
+        // A kernel that is handing over should redirect its clients, and not refuse them.
+        let low = self.store().is_space_low() && self.node.raft.lead_transferee.is_none();
         let Some(tickets) = &mut self.tickets else { return };
         if moved {
             context.outputs.push_back(Output::Checkpointed);
@@ -115,6 +117,7 @@ impl Running {
 
     /// The store has failed.
     pub fn stop(&mut self, context: &mut Context, error: &Error) {
+        self.report_to_all(context);
         if self.tickets.take().is_some() {
             context.outputs.push_back(Output::Stopped { why: error.to_string() });
         }
@@ -139,8 +142,7 @@ impl Running {
         self.change_members(context);
         let config = &context.config;
         let is_unwanted = !config.wanted.contains(&config.this) && config.wanted.len() >= 3;
-        // With a hung disk it could commit for a while yet, but never checkpoint, and its kernel would stall.
-        if is_unwanted || self.disk_has_hung() {
+        if is_unwanted {
             // If no copy can take over yet, the next tick tries again.
             let _ = self.hand_over(context, None);
         }

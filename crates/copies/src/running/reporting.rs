@@ -6,7 +6,8 @@ use super::Running;
 use crate::{
     CopyStatus, Role, Status,
     core::Context,
-    message::{Body, Report},
+    link::Link,
+    message::{Body, Report, Vitals},
     rejoin::Phase,
 };
 
@@ -18,16 +19,22 @@ impl Running {
         all.filter(|&copy| copy != config.this).collect()
     }
 
+    pub(super) fn report_to_all(&mut self, context: &mut Context) {
+        self.others(context).into_iter().for_each(|copy| self.report_to(context, copy));
+    }
+
     pub(super) fn report_to(&mut self, context: &mut Context, copy: u64) {
-        let (store, raft) = (self.store(), &self.node.raft);
+        let (store, raft, trouble) = (self.store(), &self.node.raft, self.trouble(context));
+        let notice_taken = self.links.get(&copy).map_or(0, |link| link.notice_taken);
         let report = Report {
             term: raft.term,
             last: store.last(),
             committed: self.position(raft.raft_log.committed),
             members: self.history.possible(),
-            joined: self.has_joined() && !self.disk_has_hung(),
+            joined: self.has_joined() && trouble.is_none(),
             original: !store.is_empty() && !store.is_copied(),
             keep_from: self.keep_from,
+            vitals: Some(Vitals { trouble, notice_taken }),
         };
         self.send(context, copy, Body::Report(report));
     }
@@ -37,15 +44,17 @@ impl Running {
         let committed = raft.raft_log.committed;
         let describe = |number: u64| {
             let (link, is_this) = (self.links.get(&number), number == config.this);
+            let trouble = if is_this { self.trouble(context) } else { link.and_then(Link::trouble) };
             CopyStatus {
                 number,
                 voter: self.history.current.voters.contains(&number),
                 reachable: is_this || link.is_some_and(|link| link.is_reachable(context.tick)),
                 sound: if is_this {
-                    self.has_joined()
+                    self.has_joined() && trouble.is_none()
                 } else {
                     link.is_some_and(|link| link.is_sound(context.tick))
                 },
+                trouble,
                 behind: raft
                     .prs()
                     .get(number)
@@ -110,10 +119,15 @@ impl Running {
         } else if self.receiving.is_open() {
             "this copy is receiving a checkpoint".into()
         } else if sound < 3 {
-            let others = status.copies.iter().filter(|copy| !is_sound_voter(copy)).map(|copy| copy.number);
-            match list(others.collect()) {
+            let explain = |copy: &CopyStatus| match copy.trouble {
+                Some(trouble) => format!("copy {}: {trouble}", copy.number),
+                None if copy.reachable => format!("copy {} is catching up", copy.number),
+                None => format!("copy {} is away", copy.number),
+            };
+            let others = status.copies.iter().filter(|copy| !is_sound_voter(copy)).map(explain);
+            match others.collect::<Vec<_>>().join("; ") {
                 none if none.is_empty() => format!("the kernel has only {sound} of three copies"),
-                some => format!("the kernel is down to {sound} of three copies; away or catching up: {some}"),
+                some => format!("the kernel is down to {sound} of three copies; {some}"),
             }
         } else {
             stop_it?

@@ -1,4 +1,5 @@
 mod backing_up;
+mod health;
 mod operating;
 mod random;
 mod rejoining;

@@ -248,3 +248,15 @@ fn the_alarm_is_raised_as_soon_as_a_copy_hangs_up() {
     world.core(leader).lost(gone);
     assert!(world.status(leader).alarm.unwrap().contains("down to 2 of three"));
 }
+
+#[test]
+fn a_notice_reaches_a_copy_that_was_down_when_it_was_set_and_is_not_repeated() {
+    let mut world = World::with_seed(16);
+    world.kill(3);
+    world.core(2).set_notice("first".into());
+    world.core(2).set_notice("second".into());
+    world.run_ms(100);
+    world.heal();
+    world.run_ms(5000);
+    assert_eq!(world.notices, [(1, "first".into()), (1, "second".into()), (3, "second".into())]);
+}

@@ -23,6 +23,8 @@ impl Post for Postbox {
 
     fn note(&self, _: String) {}
 
+    fn notice(&self, _: Bytes) {}
+
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
         _ = self.0.send(Mail::Job(job));
     }

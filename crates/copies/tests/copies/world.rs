@@ -34,6 +34,10 @@ pub struct World {
     pub kept_log_bytes: u64,
     /// For each tenure, whether its kernel was told that the store is a copy.
     pub told_copied: Vec<bool>,
+    /// Times that a kernel was told to refuse work.
+    pub told_space_low: u64,
+    /// Each notice that a copy was given.
+    pub notices: Vec<(u64, Bytes)>,
     in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
     messages_sent: u64,
 }
@@ -102,6 +106,8 @@ impl World {
             delay_us: STEP_US,
             kept_log_bytes: 4096,
             told_copied: Vec::new(),
+            told_space_low: 0,
+            notices: Vec::new(),
             in_flight: BTreeMap::new(),
             messages_sent: 0,
         }
@@ -302,6 +308,8 @@ impl World {
                 (Output::Durable { ticket }, Some(kernel)) => self.check(kernel, ticket),
                 (Output::Checkpointed, Some(kernel)) => _ = kernel.reader.advance(),
                 (Output::Stopped { .. }, kernel) => *kernel = None,
+                (Output::Notice(bytes), _) => self.notices.push((copy, bytes)),
+                (Output::SpaceLow(true), _) => self.told_space_low += 1,
                 _ => {}
             }
         }

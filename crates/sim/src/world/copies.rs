@@ -175,7 +175,7 @@ impl World {
                     self.note_damage(machine, &text);
                 }
             }
-            Output::SpaceLow(_) | Output::Follow { .. } => {}
+            Output::SpaceLow(_) | Output::Follow { .. } | Output::Notice(_) => {}
         }
     }
 }
