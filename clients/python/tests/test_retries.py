@@ -2,11 +2,11 @@
 
 import time
 from collections.abc import Iterable
-from itertools import repeat
+from itertools import chain, repeat
 
 import pytest
 
-from vatkeep import Client, Effect, Error, Ref, Refused, Rejected
+from vatkeep import Client, Effect, Error, OutcomeUnknown, Ref, Refused, Rejected
 from vatkeep._transport import Answer, Transport
 
 
@@ -16,7 +16,9 @@ def failure(status: int, code: str, effect: Effect = Effect.DID_NOT_RUN) -> Answ
     )
 
 
-def call_until_it_fails(patch: pytest.MonkeyPatch, answers: Iterable[Answer]) -> tuple[Error, list[float]]:
+def call_until_it_fails(
+    patch: pytest.MonkeyPatch, answers: Iterable[Answer], key: str | None = None
+) -> tuple[Error, list[float]]:
     """Returns the error, and each pause between two tries."""
     pauses: list[float] = []
     script = iter(answers)
@@ -24,7 +26,7 @@ def call_until_it_fails(patch: pytest.MonkeyPatch, answers: Iterable[Answer]) ->
     patch.setattr(time, "monotonic", lambda: sum(pauses))
     patch.setattr(Transport, "exchange", lambda *_: next(script))
     with pytest.raises(Error) as raised:
-        Client(["127.0.0.1:1"], timeout_s=60).call(Ref("0" * 32), "pay")
+        Client(["127.0.0.1:1"], timeout_s=60).call(Ref("0" * 32), "pay", key=key)
     return raised.value, pauses
 
 
@@ -49,3 +51,14 @@ def test_a_lost_peer_is_in_doubt_if_an_earlier_try_was(
     error, _ = call_until_it_fails(monkeypatch, answers)
     assert isinstance(error, Rejected)
     assert error.effect is first_try
+
+
+@pytest.mark.parametrize("effect", [Effect.DID_NOT_RUN, Effect.IN_DOUBT])
+def test_a_key_that_the_caller_chose_is_in_doubt_unless_the_kernel_has_read_it(
+    monkeypatch: pytest.MonkeyPatch, effect: Effect
+) -> None:
+    away = failure(503, "Unavailable", effect)
+    assert isinstance(call_until_it_fails(monkeypatch, repeat(away), "saved")[0], OutcomeUnknown)
+    assert isinstance(call_until_it_fails(monkeypatch, repeat(away))[0], Refused)
+    busy = chain([away], repeat(failure(429, "OutboxFull")))
+    assert isinstance(call_until_it_fails(monkeypatch, busy, "saved")[0], Refused)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use vatkeep_abi::{Effect, Rejection};
-use vatkeep_kernel::Refusal;
+use vatkeep_kernel::{Refusal, Shortage};
 
 use crate::{Json, transcode};
 
@@ -102,7 +102,7 @@ impl<'de> Deserialize<'de> for Code {
 #[error("{code} ({effect}): {message}")]
 pub struct Error {
     pub code: Code,
-    /// What became of the call. A look-up that fails has learned nothing, so it says [`Effect::InDoubt`].
+    /// What became of the call, by any try under its key. Whoever has not seen the key says [`Effect::InDoubt`].
     pub effect: Effect,
     pub message: String,
     /// Whether the same request, under the same key, may get another answer later.
@@ -146,6 +146,11 @@ impl Error {
         self.code <= Code::BadResult && !self.retry
     }
 
+    /// Whether this try was turned away before its key was read. It changed nothing, but an earlier one may have.
+    pub fn is_turned_away(&self) -> bool {
+        matches!(self.code, Code::NotLeader | Code::Unavailable | Code::UnknownUrl | Code::UrlRevoked)
+    }
+
     /// Whether the kernel turned the request away because something was full.
     pub fn is_backpressure(&self) -> bool {
         self.retry && matches!(self.code, Code::Busy | Code::OutboxFull | Code::QueueFull)
@@ -174,12 +179,20 @@ impl From<Rejection> for Error {
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
-        let code = match refusal {
+        let code = match &refusal {
             Refusal::UnknownUrl => Code::UnknownUrl,
             Refusal::UrlRevoked => Code::UrlRevoked,
             Refusal::UnknownKey => Code::UnknownKey,
             Refusal::KeyReused => Code::KeyReused,
-            Refusal::Busy(_) => Code::Busy,
+            Refusal::Busy(busy) => {
+                let code = match busy.cause {
+                    Shortage::Overload | Shortage::DoorFull | Shortage::DiskFull => Code::Busy,
+                    Shortage::OutboxFull => Code::OutboxFull,
+                    Shortage::QueueFull => Code::QueueFull,
+                };
+                return Self { retry: true, ..Self::refused(code, refusal.to_string()) };
+            }
+            Refusal::Evicted => return Self::new(Code::Busy, Effect::InDoubt, refusal.to_string()),
             Refusal::Invalid(_) => Code::BadRequest,
             Refusal::Unavailable(_) => Code::Unavailable,
             Refusal::InDoubt(why) => return Self::interrupted(why),

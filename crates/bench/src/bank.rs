@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use vatkeep_client::{Bytes, Code, Json, Ref, Request};
+use vatkeep_client::{Bytes, Json, Ref, Request};
 
 use crate::rig::{NewIds, Object, Rig};
 use crate::waits::{ms_since, pieces, together, until};
@@ -167,7 +167,7 @@ impl Bank {
             Busy::GiveUp => object.client.attempt(&request).await,
         };
         let status: Status = match reply {
-            Err(error) if error.code == Code::Busy => return Ok(None),
+            Err(error) if error.is_backpressure() => return Ok(None),
             reply => reply?.decode()?,
         };
         ensure!(status.id == id && status.applied, "settlement {id} was answered with {status:?}");

@@ -1,8 +1,9 @@
 //! Calls that are retried, under one idempotency key, until their outcome is known.
 //!
-//! An error says "did not run" only if that holds for every try: once one try is in doubt, so is any later failure
-//! that is not the call's own outcome. So is the loss of a peer, which may have been the only witness to a first try
-//! that the kernel's disk has forgotten.
+//! An error says "did not run" only if that holds for every try under the key, an earlier process's included. So a
+//! key that the caller chose needs the kernel's word for it. And once one try here may have been admitted, any later
+//! failure that is not the call's own outcome is in doubt. So is the loss of a peer, which may have been the only
+//! witness to a first try that the kernel's disk has forgotten.
 
 use std::{sync::Arc, time::Duration};
 
@@ -80,7 +81,8 @@ impl Client {
         args: &(impl Serialize + ?Sized),
     ) -> Result<R, Error> {
         let key = new_key();
-        self.call_with_key(target, method, args, &key).await.map_err(|mut error| {
+        let request = Request::call(target, method, Json::of(args)?, Some(key.clone()));
+        self.insist(&request, Key::Fresh).await.and_then(Reply::decode).map_err(|mut error| {
             if error.effect == Effect::InDoubt && !error.is_outcome() {
                 error.message += &format!("; its idempotency key is {key}");
             }
@@ -88,8 +90,7 @@ impl Client {
         })
     }
 
-    /// Calls a method. Repeating it with the same target and key gives the same outcome, and runs nothing. If the key
-    /// may have been used before, only an error that [`Error::is_outcome`] says anything about that earlier use.
+    /// Calls a method. Repeating it with the same target and key gives the same outcome, and runs nothing.
     pub async fn call_with_key<R: DeserializeOwned>(
         &self,
         target: Ref,
@@ -143,6 +144,10 @@ impl Client {
     /// Sends a request until it gets a final answer or the time limit passes. A call with no key is not sent again
     /// once a try is in doubt.
     pub async fn request(&self, request: &Request) -> Result<Reply, Error> {
+        self.insist(request, Key::Given).await
+    }
+
+    async fn insist(&self, request: &Request, key: Key) -> Result<Reply, Error> {
         let mut tries = Tries { doubted: request.is_look_up(), waiting: false, last: None };
         let retrying = self.retry(request, &mut tries);
         let ended = match self.timeout {
@@ -153,17 +158,19 @@ impl Client {
             Some(Ok(reply)) => return Ok(reply),
             Some(Err(error)) => error,
             None => tries.last.take().filter(|_| !tries.waiting).unwrap_or_else(|| {
-                Error::refused(
-                    Code::TimedOut,
-                    format!("no outcome within {:?}", self.timeout.unwrap_or_default()),
-                )
+                let why = format!("no outcome within {:?}", self.timeout.unwrap_or_default());
+                request.not_sent(Error::refused(Code::TimedOut, why))
             }),
         };
         let may_be_forgotten = !request.is_look_up()
             && error.effect == Effect::DidNotRun
             && matches!(error.code, Code::PeerRestarted | Code::PeerRetired);
         let is_unsure = (tries.doubted || tries.waiting) && (may_be_forgotten || !error.is_outcome());
-        Err(if is_unsure { error.in_doubt() } else { error })
+        Err(match key {
+            _ if is_unsure => error.in_doubt(),
+            Key::Fresh if !error.is_outcome() => Error { effect: Effect::DidNotRun, ..error },
+            _ => error,
+        })
     }
 
     async fn retry(&self, request: &Request, tries: &mut Tries) -> Result<Reply, Error> {
@@ -177,35 +184,44 @@ impl Client {
                     tries.waiting = false;
                     match answer {
                         Ok(reply) => return Ok(reply),
-                        Err(error) => error,
+                        Err(error) => {
+                            tries.doubted |= error.effect != Effect::DidNotRun && !error.is_turned_away();
+                            error
+                        }
                     }
                 }
-                Err(error) => error,
+                Err(error) => request.not_sent(error),
             };
-            tries.doubted |= error.effect != Effect::DidNotRun;
             if !error.retry || (tries.doubted && !repeatable) {
                 return Err(error);
             }
-            let pause = backoff.after(error.code);
+            let pause = backoff.after(&error);
             tries.last = Some(error);
             sleep(pause).await;
         }
     }
 }
 
+#[derive(Clone, Copy)]
+enum Key {
+    /// Made for this call, so there has been no other try.
+    Fresh,
+    Given,
+}
+
 struct Backoff(Duration);
 
 impl Backoff {
-    /// How long to wait after a try that failed with `code`.
-    fn after(&mut self, code: Code) -> Duration {
-        let pause = self.0.min(if code == Code::Busy { LAST_BUSY_BACKOFF } else { LAST_BACKOFF });
+    /// How long to wait after a try that failed.
+    fn after(&mut self, error: &Error) -> Duration {
+        let pause = self.0.min(if error.is_backpressure() { LAST_BUSY_BACKOFF } else { LAST_BACKOFF });
         self.0 = 2 * pause;
         pause.mul_f64(0.5 + fastrand::f64())
     }
 }
 
 struct Tries {
-    /// An earlier try may have run.
+    /// One of these tries may have been admitted.
     doubted: bool,
     /// A try has been sent and not answered.
     waiting: bool,
@@ -220,11 +236,11 @@ mod tests {
     fn a_busy_kernel_is_asked_seldom_and_one_that_is_failing_over_is_asked_soon() {
         let (mut backoff, mut waited, mut tries) = (Backoff(FIRST_BACKOFF), Duration::ZERO, 0);
         while waited < Duration::from_secs(60) {
-            waited += backoff.after(Code::Busy);
+            waited += backoff.after(&Error::refused(Code::Busy, ""));
             tries += 1;
         }
 
         assert!((15..=35).contains(&tries), "{tries} tries in a minute");
-        assert!(backoff.after(Code::NotLeader) <= Duration::from_millis(300));
+        assert!(backoff.after(&Error::refused(Code::NotLeader, "")) <= Duration::from_millis(300));
     }
 }

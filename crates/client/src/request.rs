@@ -31,9 +31,10 @@ impl Request {
         matches!(self, Self::Outcome { .. } | Self::Promise { .. })
     }
 
-    /// A look-up that was never sent has learned nothing about its call.
+    /// A look-up or a repeat that was never sent has learned nothing about its call.
     pub(crate) fn not_sent(&self, error: Error) -> Error {
-        if self.is_look_up() { error.in_doubt() } else { error }
+        let may_be_repeat = matches!(self, Self::Call { key: Some(_), .. }) && error.code != Code::TooLarge;
+        if self.is_look_up() || may_be_repeat { error.in_doubt() } else { error }
     }
 
     pub(crate) fn line(&self, id: u64) -> RequestLine<'_> {

@@ -20,14 +20,12 @@ use vatkeep_wire::Token;
 
 const TARGET: Ref = Ref(Token([1; 16]));
 
-/// With no port it answers nothing, so the gateway fills up and refuses.
-struct AtOnce(Option<Port>);
+struct AtOnce(Port);
 
 impl Backend for AtOnce {
     fn submit(&self, batch: Batch) {
-        let Some(port) = &self.0 else { return };
         let body = b"\xa3\x62id\x6ainvoice-17\x67outcome\x69committed\x67applied\xf5";
-        port.reply(batch.into_iter().filter_map(|input| match input {
+        self.0.reply(batch.into_iter().filter_map(|input| match input {
             Input::Request(id, _) => {
                 Some((id, Reply::Outcome(Ok(ClientValue { body: body.into(), refs: Vec::new() }))))
             }
@@ -47,17 +45,17 @@ fn thread_cpu_us() -> f64 {
     text.split(' ').next().unwrap().parse::<f64>().unwrap() / 1000.0
 }
 
-fn serve(runtime: &Handle, directory: &tempfile::TempDir, answers: bool) -> SocketAddr {
+fn serve(runtime: &Handle, directory: &tempfile::TempDir) -> SocketAddr {
     let gateway = Gateway::bind(Config {
         listen: ([127, 0, 0, 1], 0).into(),
-        admin_socket: directory.path().join(answers.to_string()),
+        admin_socket: directory.path().join("admin.sock"),
         tls: None,
-        limits: Limits { open_requests: if answers { 200_000 } else { 1 }, ..Limits::default() },
+        limits: Limits::default(),
     });
     let gateway = gateway.unwrap();
     let (address, port) = (gateway.address(), gateway.port());
     port.set_role(Role::Serving);
-    runtime.spawn(gateway.serve(Arc::new(AtOnce(answers.then_some(port)))));
+    runtime.spawn(gateway.serve(Arc::new(AtOnce(port))));
     address
 }
 
@@ -71,14 +69,13 @@ async fn measure(server: &Handle, name: &str, calls: usize, work: impl Future<Ou
     println!("{name:26} {gateway:8.2} µs gateway {client:8.2} µs client {rate:9.0} a second");
 }
 
-async fn stream(address: SocketAddr, args: &Json, calls: usize, window: usize, accepted: bool) {
+async fn stream(address: SocketAddr, args: &Json, calls: usize, window: usize) {
     let connection = Client::new(&[address.into()]).connection().await.unwrap();
     let send = || connection.send(&Request::call(TARGET, "settle", args.clone(), Some(new_key())));
-    let _fills_a_limit_of_one = send();
     let mut open = VecDeque::<vatkeep_client::Answer>::new();
     for sent in 0..calls + window {
         if sent >= window {
-            assert_eq!(open.pop_front().unwrap().await.is_ok(), accepted);
+            open.pop_front().unwrap().await.unwrap();
         }
         if sent < calls {
             open.push_back(send());
@@ -109,7 +106,7 @@ async fn main() {
     let server = runtime.handle().clone();
     std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
     let directory = tempfile::TempDir::new().unwrap();
-    let (open, full) = (serve(&server, &directory, true), serve(&server, &directory, false));
+    let open = serve(&server, &directory);
 
     let leg =
         |amount| json!({"ledger": TARGET, "account": 417, "amount": amount, "memo": Bytes(vec![7; 128])});
@@ -117,19 +114,13 @@ async fn main() {
     let args = Json::of(&[settlement]).unwrap();
     println!("{} bytes of arguments", args.as_str().len());
     for (window, calls) in [(1, 30_000), (16, 200_000), (1024, 500_000)] {
-        measure(
-            &server,
-            &format!("stream, {window} at a time"),
-            calls,
-            stream(open, &args, calls, window, true),
-        )
-        .await;
+        measure(&server, &format!("stream, {window} at a time"), calls, stream(open, &args, calls, window))
+            .await;
     }
-    measure(&server, "stream, refused", 500_000, stream(full, &args, 500_000, 1024, false)).await;
     let connections: JoinSet<_> = (0..64).map(|_| http(open, args.clone(), 1000)).collect();
     measure(&server, "HTTP, 64 connections", 64_000, async { drop(connections.join_all().await) }).await;
     let large = Json::of(&[Bytes(vec![7; 1 << 20])]).unwrap();
-    measure(&server, "stream, 1 MiB of bytes", 300, stream(open, &large, 300, 4, true)).await;
+    measure(&server, "stream, 1 MiB of bytes", 300, stream(open, &large, 300, 4)).await;
     let many = Json::of(&[vec![TARGET; 10_000]]).unwrap();
-    measure(&server, "stream, 10,000 references", 300, stream(open, &many, 300, 4, true)).await;
+    measure(&server, "stream, 10,000 references", 300, stream(open, &many, 300, 4)).await;
 }

@@ -1,7 +1,8 @@
 //! Writes a reply as JSON, in the one shape that HTTP bodies and stream lines share.
 //!
-//! An error's `effect` is always about the call. A look-up that fails has learned nothing about its call, so it says
-//! in doubt: otherwise a client could read "unknown key, did not run" as leave to pay again.
+//! An error's `effect` is always about the call, by any try under its key. A look-up that fails has learned nothing of
+//! that, nor has a repeat that is turned away before its key is read. They say in doubt: otherwise a client could read
+//! "did not run" as leave to pay again.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,7 +13,9 @@ use crate::port::{Charge, Shared, no_room_for_result};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Asked {
+    /// A call with no key, a pin or a revocation.
     Change,
+    KeyedCall,
     KeyLookUp,
     PromiseLookUp,
 }
@@ -20,9 +23,19 @@ pub(crate) enum Asked {
 impl Asked {
     pub fn by(request: &Request) -> Self {
         match request {
+            Request::Call { key: Some(_), .. } => Self::KeyedCall,
             Request::Outcome { .. } => Self::KeyLookUp,
             Request::Promise { .. } => Self::PromiseLookUp,
             _ => Self::Change,
+        }
+    }
+
+    /// What an error that is not the call's outcome may say of the call.
+    fn qualify(self, error: Error) -> Error {
+        match self {
+            Self::Change => error,
+            Self::KeyedCall if !error.is_turned_away() => error,
+            _ => error.in_doubt(),
         }
     }
 }
@@ -35,8 +48,7 @@ pub(crate) struct Outcome {
 
 impl Outcome {
     /// An answer that the gateway gives itself.
-    pub fn of(reply: Result<Reply, Error>, look_up: bool) -> Self {
-        let asked = if look_up { Asked::KeyLookUp } else { Asked::Change };
+    pub fn of(reply: Result<Reply, Error>, asked: Asked) -> Self {
         Self { reply: reply.map_err(Box::new), asked, charge: None }
     }
 
@@ -85,8 +97,7 @@ fn write_reply(
     url_prefix: &str,
     out: &mut Vec<u8>,
 ) -> Result<u16, Error> {
-    let unanswered = |error: Error| if asked == Asked::Change { error } else { error.in_doubt() };
-    match reply.map_err(|error| unanswered(*error))? {
+    match reply.map_err(|error| asked.qualify(*error))? {
         Reply::Outcome(Ok(value)) => {
             out.extend_from_slice(b"\"result\":");
             transcode::write_json(&value.body, &value.refs, url_prefix, out).map(|()| 200)
@@ -104,7 +115,7 @@ fn write_reply(
             out.extend_from_slice(b"\"done\":true");
             Ok(200)
         }
-        Reply::Refused(refusal) => Err(unanswered(refusal.into())),
+        Reply::Refused(refusal) => Err(asked.qualify(refusal.into())),
         Reply::Admin(_) => unreachable!("the client port sends no admin commands"),
     }
 }

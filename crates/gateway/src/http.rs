@@ -20,7 +20,7 @@ use vatkeep_kernel::{Refusal, Reply, Request};
 use vatkeep_wire::Token;
 
 use crate::{
-    answer::Outcome,
+    answer::{Asked, Outcome},
     health,
     patience::{LINGER, PATIENCE},
     port::Charge,
@@ -46,7 +46,9 @@ impl Http {
         if request.method() == Method::GET && request.uri().path() == vatkeep_api::stream::PATH {
             match self.clone().upgrade(&mut request) {
                 Ok(response) => return response,
-                Err(error) => return self.json(&request.into_parts().0, Outcome::of(Err(error), false)),
+                Err(error) => {
+                    return self.json(&request.into_parts().0, Outcome::of(Err(error), Asked::Change));
+                }
             }
         }
         let (head, body) = request.into_parts();
@@ -66,8 +68,12 @@ impl Http {
             _ => self.use_url(&head, body).await,
         };
         let outcome = outcome.unwrap_or_else(|error| {
-            let look_up = reads && error.code != Code::NoSuchRoute;
-            Outcome::of(Err(error), look_up)
+            let asked = match Options::read(&head) {
+                _ if reads && error.code != Code::NoSuchRoute => Asked::KeyLookUp,
+                Ok(Options { key: Some(_), .. }) if head.method == Method::POST => Asked::KeyedCall,
+                _ => Asked::Change,
+            };
+            Outcome::of(Err(error), asked)
         });
         self.json(&head, outcome)
     }
@@ -104,7 +110,7 @@ impl Http {
         let target: Token = token.parse().map_err(|_| Refusal::UnknownUrl)?;
         let Options { key, wait } = Options::read(head)?;
         let key = key.as_deref();
-        shared.check_room()?;
+        shared.untaken_bytes.has_room(shared.limits.untaken_bytes).await;
         let request = match (&head.method, method) {
             (&Method::POST, Some(_)) if wait.is_some() && key.is_none() => {
                 return Err(bad(
@@ -177,8 +183,12 @@ impl Http {
             }
             Ok(())
         };
-        let slow =
-            || Error::refused(Code::Busy, format!("the body was not read within {} s", PATIENCE.as_secs()));
+        let slow = || {
+            Error::refused(
+                Code::Unavailable,
+                format!("the body was not read within {} s", PATIENCE.as_secs()),
+            )
+        };
         if let Err(error) = timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(slow())) {
             tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = body.frame().await {} }));
             return Err(error);

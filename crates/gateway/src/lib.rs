@@ -2,7 +2,7 @@
 //!
 //! The gateway runs on its owner's Tokio runtime, with no thread of its own and no timer while idle. It passes
 //! requests to a [`Backend`] and takes the replies through a [`Port`]. It keeps nothing durable and decides no
-//! outcome: it only refuses what cannot be passed on.
+//! outcome, and never says that a kernel is busy: when it has no room, it stops reading.
 
 // An error is an ordinary outcome here, and is moved once, so boxing it would only add an allocation.
 #![allow(clippy::result_large_err)]

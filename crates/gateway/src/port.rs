@@ -8,7 +8,7 @@ use std::{
     mem,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
 };
 
@@ -29,32 +29,53 @@ pub(crate) fn no_room_for_result() -> Box<Error> {
 
 /// How much of something is in use.
 #[derive(Default)]
-pub(crate) struct Meter(Arc<AtomicUsize>);
+pub(crate) struct Meter(Arc<Level>);
+
+#[derive(Default)]
+struct Level {
+    used: AtomicUsize,
+    is_awaited: AtomicBool,
+    fallen: Notify,
+}
 
 /// A share of a [`Meter`], given back on drop.
-pub(crate) struct Charge(Arc<AtomicUsize>, usize);
+pub(crate) struct Charge(Arc<Level>, usize);
 
 impl Meter {
     pub fn used(&self) -> usize {
-        self.0.load(Relaxed)
+        self.0.used.load(SeqCst)
     }
 
     pub fn charge(&self, amount: usize) -> Charge {
-        self.0.fetch_add(amount, Relaxed);
+        self.0.used.fetch_add(amount, SeqCst);
         Charge(self.0.clone(), amount)
+    }
+
+    /// Waits until less than `limit` is in use.
+    pub async fn has_room(&self, limit: usize) {
+        while self.used() >= limit {
+            let fallen = self.0.fallen.notified();
+            self.0.is_awaited.store(true, SeqCst);
+            if self.used() >= limit {
+                fallen.await;
+            }
+        }
     }
 }
 
 impl Charge {
     pub fn add(&mut self, amount: usize) {
-        self.0.fetch_add(amount, Relaxed);
+        self.0.used.fetch_add(amount, SeqCst);
         self.1 += amount;
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
+        self.0.used.fetch_sub(self.1, SeqCst);
+        if self.0.is_awaited.load(SeqCst) && self.0.is_awaited.swap(false, SeqCst) {
+            self.0.fallen.notify_waiters();
+        }
     }
 }
 
@@ -189,16 +210,8 @@ impl Shared {
         self.table.lock().check_serving()
     }
 
-    /// Cheap enough to ask before a request's arguments are read.
-    pub fn check_room(&self) -> Result<(), Error> {
-        let why = if self.open_requests.used() >= self.limits.open_requests {
-            "too many requests are open; try again later"
-        } else if self.untaken_bytes.used() >= self.limits.untaken_bytes {
-            "the kernel is behind; try again later"
-        } else {
-            return Ok(());
-        };
-        Err(Error::refused(Code::Busy, why))
+    pub fn has_too_many_unread(&self) -> bool {
+        self.open_requests.used() > self.table.lock().waiters.len().saturating_add(self.limits.open_requests)
     }
 
     pub fn open(&self, mailbox: &Arc<Mailbox>, tag: u64) -> Result<RequestId, Error> {

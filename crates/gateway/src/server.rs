@@ -36,9 +36,9 @@ const MAX_TURNING_AWAY: usize = 64;
 pub struct Limits {
     /// Connections to the client port.
     pub connections: usize,
-    /// Requests whose answers have not been written.
+    /// Answers that their clients have not yet read. Past it, streams that are not being read are closed.
     pub open_requests: usize,
-    /// Requests that the kernel has not yet taken, each counted as 1 KiB and its arguments.
+    /// Requests that the kernel has not yet taken, each counted as 1 KiB and its arguments. Past it, no more are read.
     pub untaken_bytes: usize,
     /// Results that their clients have not yet read.
     pub reply_bytes: usize,
@@ -188,7 +188,7 @@ fn listen_on(address: SocketAddr) -> io::Result<(std::net::TcpListener, SocketAd
 }
 
 async fn turn_away(mut socket: TcpStream, _place: Charge) {
-    let error = Error::refused(Code::Busy, "too many connections are open; try again later");
+    let error = Error::refused(Code::Busy, "too many connections are open; try again later").in_doubt();
     let body = serde_json::json!({ "error": error }).to_string();
     let head = "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nconnection: close";
     let response = format!("{head}\r\nretry-after: 1\r\ncontent-length: {}\r\n\r\n{body}", body.len());

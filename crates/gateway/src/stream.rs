@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{OwnedSemaphorePermit, watch},
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use vatkeep_api::{
     Error, MAX_REQUEST_BYTES, Ref,
@@ -19,7 +19,7 @@ use vatkeep_api::{
 use vatkeep_kernel::{Reply, Request};
 
 use crate::{
-    answer::Outcome,
+    answer::{Asked, Outcome},
     patience::{LINGER, PATIENCE},
     port::Charge,
     requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
@@ -50,6 +50,11 @@ pub(crate) async fn serve(
                 stream.answer(Some(tag), outcome);
                 stream.answer_ready();
             }
+            () = async { sleep(LINGER).await }, if !has_room => {
+                if context.shared.has_too_many_unread() {
+                    return;
+                }
+            }
             _ = stops.changed() => break None,
             read = input.read(context, &mut reader), if has_room => {
                 let handled = match read {
@@ -69,7 +74,7 @@ pub(crate) async fn serve(
     };
     stream.answer_ready();
     if let Some(error) = last_word {
-        stream.answer(None, Outcome::of(Err(error), false));
+        stream.answer(None, Outcome::of(Err(error), Asked::Change));
     }
     let Stream { session, output, .. } = stream;
     drop((session, input));
@@ -92,6 +97,7 @@ struct Input {
 impl Input {
     /// Safe to cancel.
     async fn read(&mut self, context: &Context, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+        context.shared.untaken_bytes.has_room(context.shared.limits.untaken_bytes).await;
         if self.bytes.len() > SMALL_REQUEST_BYTES && self.long.is_none() {
             let place =
                 context.shared.large_requests.clone().acquire_owned().await.map_err(io::Error::other)?;
@@ -196,9 +202,13 @@ impl Stream<'_> {
         if self.session.is_open(id) {
             return Err(bad(format!("the id {id} belongs to a request that is still open")));
         }
-        let look_up = line.as_ref().is_ok_and(|line| line.op == Op::Outcome);
+        let asked = match &line {
+            Ok(RequestLine { op: Op::Outcome, .. }) => Asked::KeyLookUp,
+            Ok(RequestLine { op: Op::Call, key: Some(_), .. }) => Asked::KeyedCall,
+            _ => Asked::Change,
+        };
         if let Some(reply) = line.and_then(|line| self.start(line)).transpose() {
-            self.answer(Some(id), Outcome::of(reply, look_up));
+            self.answer(Some(id), Outcome::of(reply, asked));
         }
         Ok(())
     }
@@ -208,7 +218,6 @@ impl Stream<'_> {
         if line.op == Op::Ping {
             return Ok(Some(Reply::Done));
         }
-        self.context.shared.check_room()?;
         let Ref(target) = line.target.ok_or_else(|| bad("the request has no `ref`"))?.0.parse()?;
         let key = line.key.as_ref().map(|key| &*key.0);
         let request = match line.op {

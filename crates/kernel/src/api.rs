@@ -78,7 +78,7 @@ pub struct Limits {
     pub promise_queue_entries: u32,
     /// Clients' calls that are waiting for their turn. Under lasting overload far fewer are kept.
     pub client_queue_entries: u64,
-    /// Clients' requests that have no reply yet.
+    /// Clients' requests that wait for an outcome. Past it, the one that has waited longest is evicted.
     pub open_requests: usize,
     /// Fuel for one crank, before `fuel_per_byte` for each byte delivered.
     pub crank_fuel: u64,
@@ -127,7 +127,7 @@ impl Default for Limits {
     }
 }
 
-/// Chosen by the caller of [`crate::Kernel::request`], and unique among its open requests.
+/// Chosen by the caller of [`crate::Kernel::request`], unique among its open requests, and higher for later ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub struct RequestId(pub u64);
 
@@ -160,12 +160,23 @@ pub enum Request {
     Admin(Box<Command>),
 }
 
+impl Request {
+    /// The URL on whose authority a client asks.
+    pub fn target(&self) -> Token {
+        match *self {
+            Self::Call { target, .. } | Self::Outcome { target, .. } => target,
+            Self::Promise { promise: url, .. } | Self::Pin(url) | Self::Revoke(url) => url,
+            Self::Admin(_) => unreachable!("a command has the socket's authority"),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Reply {
     Outcome(ClientOutcome),
     Pending,
     Done,
-    /// Nothing was changed or recorded, unless it is [`Refusal::InDoubt`].
+    /// Nothing was changed or recorded, unless it is [`Refusal::InDoubt`] or [`Refusal::Evicted`].
     Refused(Refusal),
     Admin(Box<Result<Answer, AdminError>>),
 }
@@ -182,17 +193,38 @@ pub enum Refusal {
     UnknownKey,
     #[error("this idempotency key was used with another method or other arguments")]
     KeyReused,
-    /// Backpressure.
+    /// Backpressure. No call has the request's key.
     #[error("{0}; try again later")]
-    Busy(String),
+    Busy(Busy),
+    /// The request has given up its place. Its call, if it has begun, carries on.
+    #[error("too many requests are waiting, and this one gave up its place; ask again under the same key")]
+    Evicted,
     #[error("{0}")]
     Invalid(String),
     /// The kernel is fenced, or its store is a copy that has not been confirmed.
     #[error("{0}")]
     Unavailable(String),
-    /// The kernel was fenced after it had admitted the call. Unlike every other refusal, the call may have run.
+    /// The kernel was fenced after it had admitted the call. The call may have run.
     #[error("{0}")]
     InDoubt(String),
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct Busy {
+    pub cause: Shortage,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Shortage {
+    /// Calls wait for their turn with a standing delay.
+    Overload,
+    /// As many calls wait for their turn as may.
+    DoorFull,
+    DiskFull,
+    OutboxFull,
+    QueueFull,
 }
 
 /// Why a connection must close. The outbox and tables are untouched.

@@ -173,7 +173,7 @@ impl EventLoop {
             (Event::Durable { ticket, sync_time }, Some(running)) => running.synced(ticket, sync_time)?,
             (Event::Checkpointed, Some(running)) => running.checkpointed(),
             (Event::SpaceLow(is_low), Some(running)) => {
-                running.is_space_low = is_low;
+                running.engine.kernel_mut().set_space_low(is_low);
                 let text = "the disk is full; new calls are refused until there is space";
                 self.shared.alarm(Condition::Space, is_low.then(|| text.into()));
             }

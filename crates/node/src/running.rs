@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use vatkeep_engine::{Action, Closing, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
-    LinkError, Refusal, Reply, Request, RequestId,
+    LinkError, Reply, Request, RequestId,
     admin::{AdminError, Command},
 };
 use vatkeep_store::Reader;
@@ -41,7 +41,6 @@ pub(crate) struct Running {
     unnoted: Option<Incarnation>,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
-    pub is_space_low: bool,
 }
 
 impl Running {
@@ -53,18 +52,7 @@ impl Running {
     ) -> Self {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());
-        Self {
-            shared,
-            port,
-            tenure,
-            engine,
-            committer,
-            reader,
-            sockets,
-            unnoted,
-            busy_since_us: None,
-            is_space_low: false,
-        }
+        Self { shared, port, tenure, engine, committer, reader, sockets, unnoted, busy_since_us: None }
     }
 
     pub fn take(&mut self, input: KernelInput) {
@@ -101,8 +89,6 @@ impl Running {
                 let compiled = shared.compiler.prepare(module_of(&request).expect("checked above"));
                 shared.mailbox.tell(KernelInput::Compiled { tenure, id, request: compiled.map(|_| request) });
             });
-        } else if self.is_space_low && matches!(request, Request::Call { .. }) {
-            self.port.reply([(id, Reply::Refused(Refusal::Busy("the kernel's disk is full".into())))]);
         } else {
             self.engine.request(id, request);
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, marker::PhantomData};
 
 use vatkeep_abi::{Code, Effect, Handle, Rejection, Value, ValueBuf};
 use vatkeep_kernel::{
-    ClientValue, Refusal, Reply, Request, RequestId,
+    Busy, ClientValue, Refusal, Reply, Request, RequestId, Shortage,
     admin::{Answer, Command},
 };
 use vatkeep_sdk::{Arguments, Data, Error, Promise, Ref, Target, cbor};
@@ -149,8 +149,9 @@ impl<R: Data> Pending<'_, R> {
                 Ok(cbor::decode(Value { body: &body, refs: &refs }).expect("the result has the wrong type"))
             }
             Reply::Outcome(Err(rejection)) => Err((&rejection).into()),
-            Reply::Refused(Refusal::Busy(why)) => {
-                Err((&Rejection::new(Code::QueueFull, Effect::DidNotRun, why)).into())
+            Reply::Refused(Refusal::Busy(Busy { cause, message })) => {
+                let code = if cause == Shortage::OutboxFull { Code::OutboxFull } else { Code::QueueFull };
+                Err((&Rejection::new(code, Effect::DidNotRun, message)).into())
             }
             Reply::Refused(refusal) => Err(Error::new(refusal.to_string())),
             other => unreachable!("a call was answered with {other:?}"),

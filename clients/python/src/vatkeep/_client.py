@@ -1,6 +1,7 @@
 """Calls that are retried, under one idempotency key, until their outcome is known.
 
-`Refused` is raised only if every try was refused. Once one may have run, a failure is `OutcomeUnknown`.
+`Refused` is raised only if no try under the key ran, an earlier process's included. So a key that the caller
+chose needs the kernel's word for it. Once a try may have run, a failure is `OutcomeUnknown`.
 """
 
 import math
@@ -25,6 +26,8 @@ _LAST_BACKOFF_S = 0.2
 # Calls pile up while a kernel refuses them, and refusing quick retries would take nearly all of its time.
 _LAST_BUSY_BACKOFF_S = 5.0
 _MAX_REQUEST_BYTES = 4 << 20
+# A try that fails with one of these changed nothing, but its key was not read.
+_TURNED_AWAY: Final = ("NotLeader", "Unavailable", "UnknownUrl", "UrlRevoked")
 
 
 class Pending(Enum):
@@ -77,12 +80,13 @@ class Client:
 
         Pass a `key` that you have saved if the call must not be repeated after this process restarts.
         """
+        is_given = key is not None
         key = new_key() if key is None else key
         body = dumps(args)
         if len(body) > _MAX_REQUEST_BYTES:
             message = f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON"
             raise Refused("TooLarge", Effect.DID_NOT_RUN, message, key)
-        return self._request("POST", target, key=key, wait=True, method=method, body=body)
+        return self._request("POST", target, key=key, wait=True, method=method, body=body, is_given=is_given)
 
     def outcome(self, target: Ref, key: str, *, wait: bool = True) -> Any:
         """The result of the call that had this key. Unless `wait`, an open call gives `PENDING`."""
@@ -109,6 +113,7 @@ class Client:
         wait: bool = False,
         method: str = "",
         body: bytes | None = None,
+        is_given: bool = False,
     ) -> Any:
         deadline = time.monotonic() + (math.inf if self.timeout_s is None else self.timeout_s)
         doubted = verb == "GET"
@@ -122,14 +127,14 @@ class Client:
             try:
                 status, answer = self._transport.exchange(verb, path, body, wait_s + _OVERRUN_S)
             except Refused as refusal:
-                raise _unanswered(refusal.code, refusal.message, key, doubted) from None
+                raise _unanswered(refusal.code, refusal.message, key, doubted or is_given) from None
             if status == 200:
                 return answer.get("result")
             if status == 202:
                 if not wait:
                     return PENDING
                 # Repeating the call, rather than looking it up, also covers backpressure met on its way.
-                doubted = True
+                doubted, may_be_forgotten = True, verb == "POST"
                 if time.monotonic() >= deadline:
                     raise _unanswered("TimedOut", f"no outcome within {self.timeout_s} s", key, doubted)
                 continue
@@ -144,11 +149,11 @@ class Client:
                 ):
                     effect = Effect.IN_DOUBT
                 raise Rejected(code, effect, message, key, error.get("data"), error.get("state_lost"))
-            doubted |= effect is not Effect.DID_NOT_RUN
+            doubted |= effect is not Effect.DID_NOT_RUN and code not in _TURNED_AWAY
             may_be_forgotten = doubted and verb == "POST"
             if not error["retry"] or time.monotonic() >= deadline:
-                raise _unanswered(code, message, key, doubted)
-            backoff_s = min(backoff_s, _LAST_BUSY_BACKOFF_S if code == "Busy" else _LAST_BACKOFF_S)
+                raise _unanswered(code, message, key, doubted or (is_given and code in _TURNED_AWAY))
+            backoff_s = min(backoff_s, _LAST_BUSY_BACKOFF_S if status == 429 else _LAST_BACKOFF_S)
             time.sleep(max(0.0, min(backoff_s * random.uniform(0.5, 1.5), deadline - time.monotonic())))
             backoff_s *= 2
 

@@ -41,7 +41,7 @@ class Rejected(Error):
 
 
 class Refused(Error):
-    """No try was accepted, so this request changed nothing. An earlier use of its key may have."""
+    """Nothing ran, by this request or by an earlier one for the same call under its key."""
 
 
 class OutcomeUnknown(Error):

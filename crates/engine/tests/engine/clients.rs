@@ -1,6 +1,7 @@
 //! Clients who come faster than the kernel, or than its peer, can serve them.
 
-use vatkeep_kernel::{Limits, Refusal, Reply, Request, RequestId};
+use vatkeep_engine::Options;
+use vatkeep_kernel::{Limits, Refusal, Reply, Request, RequestId, Shortage};
 use vatkeep_wire::Token;
 
 use crate::support::{World, no_arguments, now};
@@ -18,6 +19,20 @@ impl World {
 
     fn queue_own(&mut self, method: &str, key: impl ToString) -> RequestId {
         self.queue(0, call(self.members[0].own_url, method, key))
+    }
+
+    /// A call that stays open while the other member is away.
+    fn call_peer(&mut self, key: impl ToString) -> RequestId {
+        self.request(0, call(self.members[0].url, "echo", key))
+    }
+
+    fn shortage(&self, id: RequestId) -> Option<Shortage> {
+        if let Refusal::Busy(busy) = self.refusal(id)? { Some(busy.cause) } else { None }
+    }
+
+    fn heal(&mut self) {
+        self.is_reachable = true;
+        self.run(2000);
     }
 
     fn cranks(&mut self, member: usize) -> u64 {
@@ -88,6 +103,19 @@ fn overload_refuses_new_calls_and_never_the_repeat_of_one_that_ran() {
     world.turn(0);
     let refused = calls.iter().filter(|&&id| matches!(world.refusal(id), Some(Refusal::Busy(_)))).count();
     assert!(refused > 1000 && repeats.iter().all(|&id| world.is_fulfilled(0, id)), "{refused}");
+}
+
+#[test]
+fn a_full_disk_refuses_new_calls_and_never_a_repeat() {
+    let mut world = World::new(Options::default());
+    world.queue_own("echo", "ran");
+    world.call_peer("open");
+    world.members[0].engine.kernel_mut().set_space_low(true);
+    let [new, ran] = ["new", "ran"].map(|key| world.queue_own("echo", key));
+    let open = world.call_peer("open");
+    world.heal();
+    assert_eq!(world.shortage(new), Some(Shortage::DiskFull));
+    assert!(world.is_fulfilled(0, ran) && world.is_fulfilled(0, open));
 }
 
 #[test]

@@ -6,11 +6,11 @@ use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_api::MAX_REQUEST_BYTES;
 use vatkeep_gateway::{BindError, Config, Gateway, Input, Role};
 use vatkeep_kernel::{
-    Refusal, Reply, Request,
+    Refusal, Reply, Request, Shortage,
     admin::{Answer, Mode, Status},
 };
 
-use crate::stage::{Stage, TARGET, config};
+use crate::stage::{Stage, TARGET, busy, config};
 
 #[tokio::test]
 async fn a_reference_in_a_result_is_a_url_at_the_host_that_was_asked() {
@@ -87,6 +87,30 @@ async fn a_failed_look_up_never_says_that_the_call_did_not_run() {
 }
 
 #[tokio::test]
+async fn only_a_kernel_that_has_read_the_key_says_that_its_call_did_not_run() {
+    let mut stage = Stage::new();
+    for (refusal, expected) in [
+        (busy(Shortage::DiskFull), "429 Busy did_not_run"),
+        (busy(Shortage::OutboxFull), "429 OutboxFull did_not_run"),
+        (busy(Shortage::QueueFull), "429 QueueFull did_not_run"),
+        (Refusal::Evicted, "429 Busy in_doubt"),
+        (Refusal::Unavailable("fenced".into()), "503 Unavailable in_doubt"),
+        (Refusal::UrlRevoked, "410 UrlRevoked in_doubt"),
+        (Refusal::UnknownUrl, "404 UnknownUrl in_doubt"),
+    ] {
+        let response = stage.http("POST URL/m?key=k", "", b"");
+        stage.answer(Reply::Refused(refusal)).await;
+        assert_eq!(response.await.unwrap().failure(), expected);
+    }
+    for role in [Role::Unavailable("starting".into()), Role::Follower { leader: None }] {
+        stage.port.set_role(role);
+        let keyed = stage.http("POST URL/m", "Idempotency-Key: k\r\n", b"").await.unwrap();
+        assert_eq!(keyed.failure(), "503 Unavailable in_doubt");
+        assert_eq!(stage.http("POST URL/m", "", b"").await.unwrap().failure(), "503 Unavailable did_not_run");
+    }
+}
+
+#[tokio::test]
 async fn backpressure_is_429_only_for_a_call_that_did_not_run() {
     let mut stage = Stage::new();
     for (line, effect, expected) in [
@@ -110,7 +134,7 @@ async fn a_deposed_leader_fails_open_calls_as_in_doubt_and_redirects_new_ones() 
     assert_eq!(open.await.unwrap().failure(), "503 Interrupted in_doubt");
 
     let response = old.http("POST URL/m?key=k", "", b"").await.unwrap();
-    assert_eq!(response.failure(), "307 NotLeader did_not_run");
+    assert_eq!(response.failure(), "307 NotLeader in_doubt");
     assert!(
         response
             .head
@@ -132,7 +156,7 @@ async fn a_client_that_hangs_up_has_its_request_cancelled() {
 async fn a_connection_past_the_limit_is_told_why() {
     let stage = Stage::with(|config| config.limits.connections = 1);
     let _first = TcpStream::connect(stage.address).await.unwrap();
-    assert_eq!(stage.http("POST URL/m", "", b"[]").await.unwrap().failure(), "429 Busy did_not_run");
+    assert_eq!(stage.http("POST URL/m", "", b"[]").await.unwrap().failure(), "429 Busy in_doubt");
 }
 
 #[tokio::test]

@@ -7,9 +7,9 @@ use tokio::{
 use vatkeep_abi::Rejection;
 use vatkeep_client::{Client, Code, Effect, Error, Json, Request, new_key};
 use vatkeep_gateway::{Input, Role};
-use vatkeep_kernel::{Refusal, Reply, Request as KernelRequest};
+use vatkeep_kernel::{Refusal, Reply, Request as KernelRequest, Shortage};
 
-use crate::stage::{Stage, TARGET};
+use crate::stage::{Stage, TARGET, busy};
 
 fn start_call(client: Client) -> JoinHandle<Result<(u8,), Error>> {
     tokio::spawn(async move { client.call(TARGET, "m", &(5,)).await })
@@ -31,7 +31,7 @@ fn restart(stage: &Stage) {
 async fn a_call_keeps_its_key_through_backpressure_and_a_restart() {
     let mut stage = Stage::new();
     let call = start_call(stage.client());
-    let key = key_of(stage.answer(Reply::Refused(Refusal::Busy("full".into()))).await);
+    let key = key_of(stage.answer(Reply::Refused(busy(Shortage::Overload))).await);
     assert_eq!(key_of(stage.request().await.1), key);
     restart(&stage);
     assert_eq!(stage.echo().await, key);
@@ -86,6 +86,38 @@ async fn a_call_that_never_reached_a_kernel_did_not_run() {
     stage.port.set_role(Role::Follower { leader: None });
     let call = start_call(stage.client().with_timeout(Some(Duration::from_millis(100))));
     assert_eq!(call.await.unwrap().unwrap_err().effect, Effect::DidNotRun);
+}
+
+#[tokio::test]
+async fn a_key_that_the_caller_chose_is_in_doubt_unless_the_kernel_has_read_it() {
+    let mut stage = Stage::new();
+    let call = |stage: &Stage| {
+        let client = stage.client().with_timeout(Some(Duration::from_millis(300)));
+        tokio::spawn(async move { client.call_with_key::<Json>(TARGET, "m", &(), "k").await.unwrap_err() })
+    };
+    let revoked = call(&stage);
+    stage.answer(Reply::Refused(Refusal::UrlRevoked)).await;
+    assert_eq!(revoked.await.unwrap().effect, Effect::InDoubt);
+
+    let reused = call(&stage);
+    stage.answer(Reply::Refused(Refusal::KeyReused)).await;
+    assert_eq!(reused.await.unwrap().effect, Effect::DidNotRun);
+
+    stage.port.set_role(Role::Follower { leader: None });
+    assert_eq!(call(&stage).await.unwrap().effect, Effect::InDoubt);
+    stage.serving.abort();
+    assert_eq!(call(&stage).await.unwrap().effect, Effect::InDoubt);
+    let request = Request::call(TARGET, "m", Json::of(&()).unwrap(), Some("k".into()));
+    assert_eq!(stage.client().attempt(&request).await.unwrap_err().effect, Effect::InDoubt);
+}
+
+#[tokio::test]
+async fn a_call_that_gave_up_its_place_stays_in_doubt_through_a_later_refusal() {
+    let mut stage = Stage::new();
+    let call = start_call(stage.client());
+    let key = key_of(stage.answer(Reply::Refused(Refusal::Evicted)).await);
+    assert_eq!(key_of(stage.answer(Reply::Refused(Refusal::UnknownUrl)).await), key);
+    assert_eq!(call.await.unwrap().unwrap_err().effect, Effect::InDoubt);
 }
 
 #[tokio::test]

@@ -15,10 +15,14 @@ use vatkeep_gateway::{
     Backend, Batch, BoxFuture, Config, Gateway, Input, Limits, Metrics, Port, Role,
     node::{NodeAnswer, NodeCommand},
 };
-use vatkeep_kernel::{Reply, Request, RequestId, admin::AdminError};
+use vatkeep_kernel::{Busy, Refusal, Reply, Request, RequestId, Shortage, admin::AdminError};
 use vatkeep_wire::Token;
 
 pub const TARGET: Ref = Ref(Token([0xaa; 16]));
+
+pub fn busy(cause: Shortage) -> Refusal {
+    Refusal::Busy(Busy { cause, message: "full".into() })
+}
 
 struct Script(mpsc::UnboundedSender<Batch>);
 
@@ -118,6 +122,10 @@ impl Stage {
             }
         }
         panic!("the place was never freed");
+    }
+
+    pub fn untaken_batches(&self) -> usize {
+        self.batches.len()
     }
 
     pub fn is_untouched(&self) -> bool {

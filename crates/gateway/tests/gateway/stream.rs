@@ -7,7 +7,7 @@ use tokio::{
     net::TcpStream,
 };
 use vatkeep_api::{MAX_REQUEST_BYTES, transcode::arguments};
-use vatkeep_client::{Bytes, Client, Code, Effect, Json, Options, Request, Trust};
+use vatkeep_client::{Bytes, Client, Effect, Json, Options, Request, Trust};
 use vatkeep_gateway::Input;
 use vatkeep_kernel::{Reply, Request as KernelRequest};
 
@@ -99,27 +99,27 @@ async fn an_id_used_again_after_a_cancel_never_gets_the_old_reply() {
 }
 
 #[tokio::test]
-async fn requests_past_the_limit_are_refused_until_there_is_room() {
+async fn however_many_requests_are_open_only_the_kernel_refuses_one() {
     let mut stage = Stage::with(|config| config.limits.open_requests = 2);
     let connection = stage.client().connection().await.unwrap();
-    let [first, _second, third] = [1, 2, 3].map(|number| connection.send(&call(&(number,))));
-    let refusal = third.await.unwrap_err();
-    assert!(refusal.is_backpressure() && refusal.effect == Effect::DidNotRun);
-
-    stage.echo().await;
-    first.await.unwrap();
-    let fourth = connection.send(&call(&(4,)));
+    let [_first, _second, third] = [1, 2, 3].map(|number| connection.send(&call(&(number,))));
+    stage.request().await;
     stage.request().await;
     stage.echo().await;
-    assert_eq!(fourth.await.unwrap().decode::<(u8,)>(), Ok((4,)));
+    assert_eq!(third.await.unwrap().decode::<(u8,)>(), Ok((3,)));
 }
 
 #[tokio::test]
 async fn a_kernel_that_takes_nothing_is_handed_only_a_bounded_backlog() {
-    let stage = Stage::with(|config| config.limits.untaken_bytes = 1 << 20);
+    let mut stage = Stage::with(|config| config.limits.untaken_bytes = 1 << 20);
     let connection = stage.client().connection().await.unwrap();
-    let [_first, _second, third] = [(); 3].map(|()| connection.send(&call(&("x".repeat(600_000),))));
-    assert_eq!(third.await.unwrap_err().code, Code::Busy);
+    let answers = [(); 5].map(|()| connection.send(&call(&("x".repeat(600_000),))));
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    assert!(stage.untaken_batches() <= 2);
+    for answer in answers {
+        stage.echo().await;
+        answer.await.unwrap();
+    }
 }
 
 #[tokio::test]

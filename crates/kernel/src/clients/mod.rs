@@ -3,19 +3,21 @@
 //! A request waits in memory for its turn, and nothing of it is stored until then. A key is recorded in the same
 //! step that admits its call, so a call runs at most once for each key, and a refusal leaves no record.
 
+mod admission;
 mod door;
 mod pressure;
+mod waiters;
 
-use smallvec::SmallVec;
 use vatkeep_abi::{Effect, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::Token;
 
+use self::waiters::Lane;
 use crate::{
-    ClientOutcome, ClientValue, Kernel, Lookup, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request,
+    ClientOutcome, ClientValue, Kernel, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request,
     RequestId,
     admin::Mode,
     holds::By,
-    route::{Way, undeliverable},
+    route::Way,
     state::{
         Call, Decider, Load, Message, Outcome, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail,
         Timer, Url,
@@ -28,16 +30,15 @@ const OUTCOMES_PER_TIMER: usize = 16;
 #[derive(Default)]
 pub(crate) struct Clients {
     door: door::Door,
-    /// Each request that is owed a reply, and the promise that it waits for, if it has got that far.
-    open: Lookup<RequestId, Option<PromiseId>>,
-    waiting: Lookup<PromiseId, SmallVec<[RequestId; 1]>>,
+    admission: admission::Admission,
+    waiters: waiters::Waiters,
     /// Outcomes of this batch that have no timer yet.
     untimed: Vec<OutcomeKey>,
 }
 
 impl Clients {
     pub fn awaits(&self, promise: PromiseId) -> bool {
-        self.waiting.contains_key(&promise)
+        self.waiters.awaits(promise)
     }
 }
 
@@ -72,7 +73,8 @@ impl Kernel {
         if let Request::Admin(command) = request {
             return self.command(id, *command);
         }
-        self.clients.open.insert(id, None);
+        let is_keyless = matches!(request, Request::Call { key: None, .. });
+        self.clients.waiters.open(id, if is_keyless { Lane::Keyless } else { Lane::Repeatable });
         match self.unavailable() {
             Some(refusal) => self.reply(id, Reply::Refused(refusal)),
             None => self.queue_request(id, request),
@@ -82,14 +84,12 @@ impl Kernel {
     /// The client has gone. Its call carries on.
     pub fn cancel_request(&mut self, id: RequestId) {
         self.audits.cancel(id);
-        if let Some(promise) = self.clients.open.remove(&id).flatten()
-            && let Some(waiting) = self.clients.waiting.get_mut(&promise)
-        {
-            waiting.retain(|other| *other != id);
-            if waiting.is_empty() {
-                self.clients.waiting.remove(&promise);
-            }
-        }
+        self.clients.waiters.close(id);
+    }
+
+    /// Whether this token is a live URL. The answer tells its holder nothing, so it need not wait for the gate.
+    pub fn knows_url(&mut self, token: Token) -> bool {
+        self.url(token).is_ok()
     }
 
     pub(crate) fn unavailable(&self) -> Option<Refusal> {
@@ -108,7 +108,7 @@ impl Kernel {
     }
 
     fn reply(&mut self, id: RequestId, reply: Reply) {
-        if self.clients.open.remove(&id).is_some() {
+        if self.clients.waiters.close(id) {
             self.counters.requests_refused += u64::from(matches!(reply, Reply::Refused(_)));
             self.outputs.push(Output::Reply(id, reply));
         }
@@ -117,12 +117,12 @@ impl Kernel {
     /// The kernel has been fenced. Calls that it had admitted may have run, which the refusal says.
     pub(crate) fn refuse_open_requests(&mut self) {
         self.time_outcomes();
-        let mut open = Vec::from_iter(std::mem::take(&mut self.clients).open);
-        open.sort_unstable_by_key(|(id, _)| *id);
+        self.clients.door = Default::default();
+        let open = std::mem::take(&mut self.clients.waiters).into_open();
         let refusal = self.unavailable().expect("the kernel is not running");
-        self.outputs.extend(open.into_iter().map(|(id, promise)| {
+        self.outputs.extend(open.into_iter().map(|(id, was_admitted)| {
             let doubt = || Refusal::InDoubt(format!("{refusal}; the call had been admitted and is in doubt"));
-            Output::Reply(id, Reply::Refused(promise.map_or_else(|| refusal.clone(), |_| doubt())))
+            Output::Reply(id, Reply::Refused(if was_admitted { doubt() } else { refusal.clone() }))
         }));
     }
 
@@ -133,11 +133,13 @@ impl Kernel {
     }
 
     fn wait_for(&mut self, ids: &[RequestId], promise: PromiseId) {
-        for id in ids {
-            if let Some(awaited) = self.clients.open.get_mut(id) {
-                *awaited = Some(promise);
-                self.clients.waiting.entry(promise).or_default().push(*id);
-            }
+        ids.iter().for_each(|&id| self.clients.waiters.wait(id, promise));
+    }
+
+    /// After the step, since a call that has ended in it needs no place.
+    fn evict_excess(&mut self) {
+        while let Some(id) = self.clients.waiters.excess(self.limits.open_requests) {
+            self.reply(id, Reply::Refused(Refusal::Evicted));
         }
     }
 
@@ -210,16 +212,7 @@ impl Kernel {
         }
         let target = self.url(target)?;
         let (way, args) = (self.way(target), self.client_message(args)?);
-        let load = Load { entries: 1, bytes: args.size_bytes() };
-        let refusal = match way {
-            Way::Peer(pair, ..) if !self.outbox_has_room(pair, load, load) => {
-                Some(vatkeep_abi::Code::OutboxFull)
-            }
-            _ => self.refuses_outsider(way, load.bytes),
-        };
-        if let Some(code) = refusal {
-            return Err(Refusal::Busy(undeliverable(code).message));
-        }
+        self.admit_new_call(way, Load { entries: 1, bytes: args.size_bytes() }).map_err(Refusal::Busy)?;
         let result =
             self.new_promise(Decider::Queued, key.as_ref().map(|(key, _)| Report::Client(key.clone())));
         if let Some((key, call)) = key {
@@ -230,8 +223,7 @@ impl Kernel {
 
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.
     pub(crate) fn answer_clients(&mut self, promise: PromiseId, key: Option<OutcomeKey>, outcome: &Outcome) {
-        let waiting =
-            if self.clients.waiting.is_empty() { None } else { self.clients.waiting.remove(&promise) };
+        let waiting = self.clients.waiters.take(promise);
         if waiting.is_none() && key.is_none() {
             return;
         }
@@ -239,7 +231,7 @@ impl Kernel {
         let reply = match (outcome, key) {
             (Err(error), Some(key)) if error.code.is_backpressure() && error.effect == Effect::DidNotRun => {
                 self.db.outcomes.remove(&key);
-                Reply::Refused(Refusal::Busy(error.message.clone()))
+                Reply::Refused(Refusal::Busy(error.clone().into()))
             }
             (_, key) => {
                 let outcome = self.for_clients(outcome);

@@ -1,16 +1,15 @@
-//! Tells a burst from overload. Both make a long queue, but only overload goes on adding to it while it is served.
+//! Tells a burst from overload, as CoDel does. Both make a long queue, but only overload leaves a standing delay.
+//!
+//! A delay stands if the queue holds [`TARGET_US`] of work and has not shrunk for a second of service. A queue that
+//! shrinks is left alone however long it is, since refusing a payment costs its sender more than a wait.
 
+const TARGET_US: u64 = 500_000;
 const CHECK_US: u64 = 250_000;
+const STANDING_CHECKS: u32 = 4;
 /// A longer gap between two signs of service was a pause or a stall, and counts for only this long.
 const LONGEST_GAP_US: u64 = 25_000;
-/// A queue is overloaded once it has grown at this many checks in a row, and holds this much work.
-const GROWTHS: u32 = 4;
-const OVERLOADED_US: u64 = 500_000;
-/// So is one that holds as much and has hardly shrunk in this many checks: its clients add a call for each that ends.
-const STANDING_CHECKS: u32 = 12;
-/// It is then kept to this much work, until there has been nothing to refuse for `RELIEF_US`.
+/// A queue with a standing delay is kept to this much work, until there has been nothing to refuse for `TARGET_US`.
 const KEPT_US: u64 = 100_000;
-const RELIEF_US: u64 = 500_000;
 /// A queue this short is never overloaded.
 pub(super) const SHORT_ENTRIES: u64 = 256;
 
@@ -23,9 +22,8 @@ pub(super) struct Pressure {
     busy_us: u64,
     served_at_check: u64,
     length_at_check: u64,
-    growths: u32,
-    /// Checks for which the queue has been long, and its length and `served` at the first of them.
-    standing: (u32, u64, u64),
+    /// Checks in a row at which the queue had not shrunk.
+    standing: u32,
     kept_entries: u64,
     overloaded_until_us: u64,
 }
@@ -34,8 +32,7 @@ impl Pressure {
     /// Whether to refuse one entry of a queue that is `length` long, and has served `served` in all.
     pub fn refuses(&mut self, now_us: u64, length: u64, served: u64) -> bool {
         if length <= SHORT_ENTRIES {
-            (self.busy_us, self.growths, self.served_at_check, self.length_at_check) = (0, 0, served, 0);
-            self.standing = Default::default();
+            (self.busy_us, self.standing, self.served_at_check, self.length_at_check) = (0, 0, served, 0);
             return false;
         }
         if std::mem::replace(&mut self.served, served) != served {
@@ -46,7 +43,7 @@ impl Pressure {
         }
         let refuses = now_us < self.overloaded_until_us && length > self.kept_entries;
         if refuses {
-            self.overloaded_until_us = now_us + RELIEF_US;
+            self.overloaded_until_us = now_us + TARGET_US;
         }
         refuses
     }
@@ -55,24 +52,14 @@ impl Pressure {
         let served = self.served - std::mem::replace(&mut self.served_at_check, self.served);
         let busy_us = std::mem::take(&mut self.busy_us);
         let served_in = |us: u64| served * us / busy_us;
-        let has_grown = length > std::mem::replace(&mut self.length_at_check, length);
-        self.growths = if has_grown { self.growths + 1 } else { 0 };
-        let is_long = length > served_in(OVERLOADED_US);
-        let (checks, first_length, first_served) = self.standing;
-        let has_stood =
-            checks == STANDING_CHECKS && length + (self.served - first_served) / 32 > first_length;
-        self.standing = match checks {
-            _ if !is_long => Default::default(),
-            0 | STANDING_CHECKS => (1, length, self.served),
-            // The burst was still arriving.
-            _ if length > first_length + first_length / 8 => (1, length, self.served),
-            _ => (checks + 1, first_length, first_served),
-        };
+        // Clients who add a call for each that ends keep a queue nearly, but not exactly, level.
+        let has_shrunk = length + served / 32 < std::mem::replace(&mut self.length_at_check, length);
+        self.standing = if has_shrunk { 0 } else { self.standing + 1 };
         if now_us < self.overloaded_until_us {
             // Never lower: the limit itself may be what slowed the service, as it would over a long round trip.
             self.kept_entries = self.kept_entries.max(served_in(KEPT_US));
-        } else if is_long && (self.growths >= GROWTHS || has_stood) {
-            (self.kept_entries, self.overloaded_until_us) = (served_in(KEPT_US), now_us + RELIEF_US);
+        } else if self.standing >= STANDING_CHECKS && length > served_in(TARGET_US) {
+            (self.kept_entries, self.overloaded_until_us) = (served_in(KEPT_US), now_us + TARGET_US);
         }
     }
 }
@@ -133,8 +120,8 @@ mod tests {
     #[test]
     fn a_long_queue_that_neither_grows_nor_shrinks_is_cut_too() {
         let mut queue = Queue::default();
-        assert_eq!(queue.run(100, 200, 10) + queue.run(2000, 10, 10), 0);
-        queue.run(8000, 10, 10);
+        assert_eq!(queue.run(100, 200, 10) + queue.run(800, 10, 10), 0);
+        queue.run(4000, 10, 10);
         assert!(queue.length < 1100, "{}", queue.length);
     }
 

@@ -169,7 +169,7 @@ impl World {
             Reply::Refused(refusal @ (Refusal::KeyReused | Refusal::Invalid(_))) => {
                 panic!("clients: the proper request about {id:?} was refused: {refusal}")
             }
-            Reply::Refused(Refusal::InDoubt(_)) => None,
+            Reply::Refused(Refusal::InDoubt(_) | Refusal::Evicted) => None,
             Reply::Refused(_) => {
                 self.count("requests refused");
                 if !was_repeated {

@@ -50,6 +50,7 @@ impl World {
         self.run_until_content(60_000, |world| match world.call(target, args, task).1 {
             Reply::Outcome(Ok(_)) => None,
             Reply::Refused(Refusal::Busy(why)) => Some(format!("backpressure: it does not pass: {why}")),
+            Reply::Refused(evicted @ Refusal::Evicted) => Some(evicted.to_string()),
             Reply::Refused(Refusal::InDoubt(why)) => Some(why),
             Reply::Outcome(Err(error)) if error.code.is_backpressure() => Some(error.to_string()),
             other => panic!("a call that must work was answered with {other:?}"),

@@ -1,0 +1,85 @@
+//! The one place that refuses a client's call for want of room.
+//!
+//! It is asked only once the call's key has been found absent, so its "did not run" holds for every try, and a repeat
+//! of a known call is never refused. The rule is that a call may not join a queue that is full, or that has a
+//! standing delay: the door's, or the outbox's to a peer that its first crank sends to.
+
+use vatkeep_abi::{Code, Rejection};
+
+use super::pressure::Pressure;
+use crate::{
+    Busy, Kernel, Lookup, Shortage,
+    route::{Way, undeliverable},
+    state::{Load, PairId},
+};
+
+/// How far an outbox may grow towards a connected peer. One that takes nothing has no rate to judge its delay by.
+const PEER_GROWTH_ENTRIES: u64 = 65_536;
+
+#[derive(Default)]
+pub(super) struct Admission {
+    door: Pressure,
+    admitted: u64,
+    peers: Lookup<PairId, Pressure>,
+    is_space_low: bool,
+}
+
+impl Busy {
+    fn new(cause: Shortage, message: &str) -> Self {
+        Self { cause, message: message.to_owned() }
+    }
+
+    pub(super) fn door_is_full() -> Self {
+        Self::new(Shortage::DoorFull, "too many calls are waiting for their turn")
+    }
+}
+
+/// The call was undone, or never delivered, because a queue on its way had no room.
+impl From<Rejection> for Busy {
+    fn from(Rejection { code, message, .. }: Rejection) -> Self {
+        Self {
+            cause: if code == Code::OutboxFull { Shortage::OutboxFull } else { Shortage::QueueFull },
+            message,
+        }
+    }
+}
+
+impl Kernel {
+    /// The store is living on its reserve, which is for finishing what has begun.
+    pub fn set_space_low(&mut self, is_low: bool) {
+        self.clients.admission.is_space_low = is_low;
+    }
+
+    pub fn is_space_low(&self) -> bool {
+        self.clients.admission.is_space_low
+    }
+
+    /// Judges a new call at the head of the door's queue, so that those which have waited longest are the ones to go.
+    pub(super) fn admit_new_call(&mut self, way: Way, load: Load) -> Result<(), Busy> {
+        let (length, admission) = (self.clients.door.len(), &mut self.clients.admission);
+        if admission.is_space_low {
+            return Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full"));
+        }
+        if admission.door.refuses(self.clock.now.steady_us, length, admission.admitted) {
+            return Err(Busy::new(
+                Shortage::Overload,
+                "calls are coming faster than the kernel can run them",
+            ));
+        }
+        admission.admitted += 1;
+        let full = match way {
+            Way::Peer(pair, ..) if !self.outbox_has_room(pair, load, load) => Some(Code::OutboxFull),
+            _ => self.refuses_outsider(way, load.bytes),
+        };
+        full.map_or(Ok(()), |code| Err(undeliverable(code).into()))
+    }
+
+    /// Whether clients' calls that would add to this outbox are refused. Slowing the whole door instead would let one
+    /// slow peer hold up every client.
+    pub(crate) fn is_peer_swamped(&mut self, id: PairId) -> bool {
+        let (pair, now_us) = (&self.peers[id], self.clock.now.steady_us);
+        let growth = pair.outbox_growth();
+        self.clients.admission.peers.entry(id).or_default().refuses(now_us, growth, pair.row.acknowledged)
+            || growth > PEER_GROWTH_ENTRIES
+    }
+}
