@@ -17,10 +17,6 @@ impl Kernel {
         self.graph.pending(id)
     }
 
-    pub(crate) fn pending_mut(&mut self, id: PromiseId) -> Option<&mut Pending> {
-        self.graph.pending_mut(id)
-    }
-
     pub(crate) fn decider(&mut self, id: PromiseId) -> Option<&Decider> {
         self.graph.decider(id)
     }

@@ -6,7 +6,7 @@ use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference, Ta
 
 use crate::{
     Kernel, Lookup,
-    holds::By,
+    graph::By,
     state::{Call, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot},
 };
 
@@ -31,12 +31,15 @@ impl Kernel {
         call: &Call,
         hops: u8,
     ) {
-        self.cycles.touch(stands_for);
-        if let Slot::Promise(id) = stands_for
-            && let Some(Decider::Peer { pipelined, .. }) =
-                self.pending_mut(id).map(|pending| &mut pending.decider)
-        {
-            *pipelined = true;
+        match stands_for {
+            Slot::Object(id) => _ = self.graph.send(id),
+            Slot::Promise(id) => {
+                if let Some(Decider::Peer { pipelined, .. }) =
+                    self.graph.pending_mut(id).map(|it| &mut it.decider)
+                {
+                    *pipelined = true;
+                }
+            }
         }
         let reply = match call.reply {
             ReplyTo::Promise(result) => {
@@ -91,7 +94,7 @@ impl Kernel {
     fn send_sequel(&mut self, pair: PairId, mut sequel: Sequel) {
         let mut next = 0;
         while let Some(&(number, id)) = sequel.settled.get(next) {
-            let outcome = self.outcome(id).expect("it had settled").clone();
+            let outcome = self.graph.outcome(id).expect("it had settled").clone();
             self.resolve_question(pair, Question::Passed(number), &outcome, true, &mut sequel);
             next += 1;
         }
@@ -114,11 +117,8 @@ impl Kernel {
     }
 
     fn pass_object(&mut self, pair: PairId, id: ObjectId, sequel: &mut Sequel) -> Reference {
-        let name = match self.object(id).kind {
-            Kind::Import(import) if import.pair == pair => {
-                self.cycles.touch(id.into());
-                return Reference::Yours(import.export);
-            }
+        let name = match self.graph.send(id).kind {
+            Kind::Import(import) if import.pair == pair => return Reference::Yours(import.export),
             Kind::Import(import) => Some(self.import_name(import.pair, import.export)),
             Kind::Broken(_) => self.db.stray_names.get(&id).map(|stray| stray.name),
             Kind::Local(_) | Kind::Resolver { .. } => None,
@@ -131,7 +131,7 @@ impl Kernel {
         let pin = self.next_id();
         self.db.pins.create((pair, pin), id);
         self.pair_mut(pair).row.held += 1;
-        self.hold(id, By::Root);
+        self.graph.hold(id, By::Root);
         self.counters.handoffs += 1;
         Reference::Third { name, pin }
     }

@@ -2,6 +2,7 @@
 //! of order, a mark is wrong, an object has two IDs, or anything leaves before it is durable.
 
 mod backpressure;
+mod barrier;
 mod copies;
 mod cycles;
 mod disks;

@@ -58,9 +58,3 @@ fn the_first_seeds_with_three_copies_lose_nothing() {
     }
     assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);
 }
-
-/// A copy that is sent one checkpoint after another keeps the leader's own behind, and jobs once waited for ever.
-#[test]
-fn jobs_end_while_other_work_keeps_checkpoints_behind() {
-    assert_eq!(run_seeds(303_734..303_735, 3, 1, 1).failures, []);
-}
