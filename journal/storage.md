@@ -81,6 +81,20 @@ The first mark was one file's inode number and birth time, on the belief that no
 existing files keeps both, and that is the usual way to put a copy back: a kernel restored so served a stale balance
 until it met a peer. The mark now includes the time at which the lock file last changed, which `cp` cannot set.
 
+But `chmod -R`, `chown -R` and `cp -al` change that time too, and a healthy kernel then waited for all its peers. After
+`cp -a` onto the old files, every field of `stat` looks as it does after `chmod`. The marks weighed:
+
+| Mark | Why not |
+|---|---|
+| Excuse a new time of change if the mode, owner or link count changed | `chown -R` to the same owner changes none of them, and a copy followed by `chmod` would pass |
+| A file whose name counts the boots, which a copy over the directory leaves behind | It misses a copy taken earlier in the same boot |
+| A symbolic link's birth time | `cp -p old/* store` follows the link |
+| **An empty file with space set aside past its end** | Chosen. Writing over a file truncates it, which frees that space, and copying does not bring it back |
+
+The seal is tried once when it is made, and the old mark stays where it would not break. Both halves of a `cp -al` have
+the same inodes, so the directory's birth time tells them apart, and the half that is a copy takes its own files before
+it writes.
+
 ## The log
 
 **Torn or damaged?** The usual rule, that a bad last entry is a torn tail, silently drops a confirmed record if a bit

@@ -18,7 +18,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Disk, File};
+use vatkeep_store::{Disk, File, Identity};
 
 const COPY_BYTES: usize = 256 << 10;
 
@@ -194,8 +194,14 @@ impl Disk for FaultyDisk {
         self.real.names()
     }
 
-    fn identity(&self) -> io::Result<u128> {
+    fn identity(&self) -> io::Result<Identity> {
         self.real.identity()
+    }
+
+    fn unshare(&self) -> io::Result<bool> {
+        let any = self.real.unshare()?;
+        self.files.lock().retain(|_, _| !any);
+        Ok(any)
     }
 }
 

@@ -10,8 +10,10 @@ use walkdir::WalkDir;
 
 use crate::{Network, Slot};
 
-/// The store takes a new or touched lock file to mean that its files were copied.
-const LOCK: &str = "lock";
+/// The store takes a new or touched lock file or seal to mean that its files were copied.
+fn is_mark(entry: &walkdir::DirEntry) -> bool {
+    entry.file_name() == "lock" || entry.file_name() == "seal"
+}
 
 impl Network {
     /// Kills the process and empties its store.
@@ -66,14 +68,14 @@ fn is_paused(pid: u32) -> bool {
     stats.all(|stat| stat.rsplit_once(") ").is_none_or(|(_, state)| state.starts_with(['T', 't', 'Z', 'X'])))
 }
 
-/// Makes `to` equal `from`, but for its lock file. Files that are in both keep their inodes.
+/// Makes `to` equal `from`, but for its lock file and seal. Files that are in both keep their inodes.
 fn mirror(from: &Path, to: &Path) -> Result<()> {
     for entry in WalkDir::new(from) {
         let entry = entry?;
         let target = to.join(entry.path().strip_prefix(from)?);
         if entry.file_type().is_dir() {
             fs::create_dir_all(target)
-        } else if entry.file_name() == LOCK && target.exists() {
+        } else if is_mark(&entry) && target.exists() {
             Ok(())
         } else {
             fs::copy(entry.path(), target).map(drop)
@@ -81,7 +83,7 @@ fn mirror(from: &Path, to: &Path) -> Result<()> {
     }
     for entry in WalkDir::new(to).contents_first(true) {
         let entry = entry?;
-        if entry.file_name() != LOCK && !from.join(entry.path().strip_prefix(to)?).exists() {
+        if !is_mark(&entry) && !from.join(entry.path().strip_prefix(to)?).exists() {
             if entry.file_type().is_dir() {
                 fs::remove_dir(entry.path())
             } else {

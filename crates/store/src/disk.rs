@@ -4,6 +4,7 @@
 //! 512-byte sector of an unsynced write either old or new (or leaves a prefix of the write). It assumes no order
 //! between unsynced writes, and does not assume that what it reads is what it wrote.
 
+mod identity;
 mod real;
 mod sim;
 
@@ -21,8 +22,21 @@ pub trait Disk: Send + Sync {
     /// A missing file is made, empty, and exists durably when this returns.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     fn names(&self) -> io::Result<Vec<String>>;
-    /// Lasts across restarts, and differs in a copy of the files. Never zero.
-    fn identity(&self) -> io::Result<u128>;
+    fn identity(&self) -> io::Result<Identity>;
+
+    /// Gives this directory files of its own in place of any that it shares with another. Returns whether there were
+    /// any, in which case they must be opened again.
+    fn unshare(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+}
+
+/// Lasts across restarts, and differs in a copy of the files. Neither is zero.
+#[derive(Clone, Copy)]
+pub struct Identity {
+    pub present: u128,
+    /// What a store may have recorded for this same disk before it had `present`.
+    pub former: u128,
 }
 
 pub trait File: Send + Sync {

@@ -365,6 +365,12 @@ impl Log {
         }
     }
 
+    /// The new space that a checkpoint of the log might take, and the next two segments.
+    pub fn bytes_to_drain(&self) -> u64 {
+        let state = self.state.lock();
+        state.index.held_bytes / 2 + 2 * state.current().room_bytes.min(self.options.segment_bytes)
+    }
+
     pub fn file_bytes(&self) -> u64 {
         let state = self.state.lock();
         state.written.iter().chain(&state.spares).map(|segment| segment.room_bytes).sum()

@@ -14,10 +14,10 @@ impl Reserve {
         Ok(Self { file: disk.open("reserve")?, most_bytes })
     }
 
-    /// Holds about as much as the rows use, up to the limit: the log recycles its own space. After a shortage it
-    /// asks for twice that, so that the space it gave up is not mistaken for space that has come back.
-    pub fn fill(&self, rows_bytes: u64, after_shortage: bool) -> Result<()> {
-        let wanted = (1 << rows_bytes.max(1).ilog2()).min(self.most_bytes);
+    /// Holds about `needed_bytes`, up to the limit. After a shortage it asks for twice that, so that the space it gave
+    /// up is not mistaken for space that has come back.
+    pub fn fill(&self, needed_bytes: u64, after_shortage: bool) -> Result<()> {
+        let wanted = needed_bytes.next_multiple_of(self.most_bytes.div_ceil(64).max(1)).min(self.most_bytes);
         if after_shortage {
             self.file.allocate(2 * wanted)?;
             self.file.truncate(wanted)?;

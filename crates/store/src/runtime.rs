@@ -94,6 +94,14 @@ impl Bell {
         state.failure.take().map_or(Ok(!state.stop), Err)
     }
 
+    /// Like `wait`, for a thread that is never told of a failure.
+    fn wait_for(&self, time: Duration) -> bool {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |ring| !ring.rung && !ring.stop, time);
+        state.rung = false;
+        !state.stop
+    }
+
     /// Returns whether to go on.
     fn pause(&self, time: Duration) -> bool {
         let mut state = self.state.lock();
@@ -114,7 +122,7 @@ fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
         }
         let go_on = match (moved, store.is_space_low()) {
             (true, _) => bell.pause(Duration::ZERO),
-            (false, true) => bell.pause(RETRY),
+            (false, true) => bell.wait_for(RETRY),
             (false, false) => bell.wait()?,
         };
         if !go_on {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_wire::record::{self, Change};
 
 use crate::{
-    Disk, Entry, Error, FORMAT_VERSION, Kind, Options, Position, Reader, Result, Tail,
+    Disk, Entry, Error, FORMAT_VERSION, Identity, Kind, Options, Position, Reader, Result, Tail,
     log::{Cursor, Entries, Log},
     net::Net,
     pace::Pace,
@@ -45,7 +45,7 @@ struct Shared {
     state: Mutex<(Twin, State)>,
     identity: u128,
     copied: AtomicBool,
-    /// `state` still has an earlier format's number, so an earlier program would try to read the log.
+    /// `state` has a former identity, or a format's number that would let an earlier program try to read the log.
     is_outdated: AtomicBool,
     confirmed: AtomicU64,
     reserve: Reserve,
@@ -100,16 +100,25 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         let (twin, saved) = Twin::open(disk.open(STATE_FILE)?, STATE_FILE)?;
         let state = saved.as_ref().map(Saved::decode::<State>).transpose()?;
+        disk.open(ROWS_FILE)?;
+        let Identity { present: identity, former } = disk.identity()?;
+        let copied = state.as_ref().is_some_and(|state| ![identity, former].contains(&state.identity));
+        // A copy made of hard links would write to the store that it was made from.
+        if copied && disk.unshare()? {
+            return Self::open(disk, options);
+        }
         if state.as_ref().is_some_and(|state| state.restoring) {
             Self::erase(&*disk)?;
             return Self::open(disk, options);
         }
         let tree = Tree::open(&*disk, &options)?;
-        let identity = disk.identity()?;
         let version = tree.version();
         let log = Log::open(disk.clone(), options, version.header.position, version.header.log_start)?;
+        let is_outdated = saved.is_some_and(|saved| saved.version < FORMAT_VERSION)
+            || state.as_ref().is_some_and(|state| !copied && state.identity != identity);
         let state = match state {
-            Some(state) => state,
+            Some(state) if copied => state,
+            Some(state) => State { identity, ..state },
             None if log.last().index > 0 => return Err(Error::Damaged(format!("`{STATE_FILE}` is missing"))),
             None => {
                 let state = State { identity, restoring: false, ballot: Bytes::new() };
@@ -123,8 +132,8 @@ impl Store {
             latest: tree.latest.clone(),
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
             rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None }),
-            copied: (state.identity != identity).into(),
-            is_outdated: saved.is_some_and(|saved| saved.version < FORMAT_VERSION).into(),
+            copied: copied.into(),
+            is_outdated: is_outdated.into(),
             confirmed: 0.into(),
             state: Mutex::new((twin, state)),
             identity,
@@ -231,12 +240,15 @@ impl Store {
                 let idle_bytes = if short.get() || self.is_space_low() { u64::MAX } else { rows_bytes() };
                 unless_full(self.0.log.prepare_segments(idle_bytes).map(|()| false))
             };
-            prepare_segments()?;
+            // Space that the reserve has given up goes to the checkpoint first, since that frees segments.
+            if !self.is_space_low() {
+                prepare_segments()?;
+            }
             let moved = unless_full(self.checkpoint())?;
             prepare_segments()?;
             if !short.get() {
-                let rows_bytes = rows_bytes() + self.0.options.first_segment_bytes;
-                unless_full(self.0.reserve.fill(rows_bytes, self.is_space_low()).map(|()| false))?;
+                let needed_bytes = rows_bytes() + self.0.log.bytes_to_drain();
+                unless_full(self.0.reserve.fill(needed_bytes, self.is_space_low()).map(|()| false))?;
             }
             self.0.space_low.store(short.get(), Relaxed);
             Ok(moved)

@@ -29,7 +29,7 @@ impl Disk for Slow<SimDisk> {
         self.inner.names()
     }
 
-    fn identity(&self) -> io::Result<u128> {
+    fn identity(&self) -> io::Result<vatkeep_store::Identity> {
         self.inner.identity()
     }
 }

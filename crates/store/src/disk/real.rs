@@ -3,10 +3,9 @@
 use std::{
     fs::{self, TryLockError},
     io,
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::UNIX_EPOCH,
 };
 
 use rustix::{
@@ -14,10 +13,12 @@ use rustix::{
     io::{pread, retry_on_intr},
 };
 
-use super::{Disk, File};
-use crate::{store::STATE_FILE, sum::xxh3_128, tree::ROWS_FILE};
+use super::{
+    Disk, File, Identity,
+    identity::{self, SEAL, UNFINISHED},
+};
 
-const LOCK: &str = "lock";
+pub(super) const LOCK: &str = "lock";
 
 pub struct RealDisk {
     directory: PathBuf,
@@ -36,7 +37,7 @@ impl RealDisk {
         // Its time of change is part of the disk's identity, so that must survive power loss.
         lock.sync_all()?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { directory, lock: Arc::new(lock) }),
+            Ok(()) => identity::seal(&directory).map(|()| Self { directory, lock: Arc::new(lock) }),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::WouldBlock,
@@ -46,7 +47,7 @@ impl RealDisk {
     }
 }
 
-fn open_private(path: &Path) -> io::Result<fs::File> {
+pub(super) fn open_private(path: &Path) -> io::Result<fs::File> {
     fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
@@ -63,22 +64,23 @@ impl Disk for RealDisk {
     fn names(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.directory)? {
-            names.extend(entry?.file_name().into_string().ok().filter(|name| name != LOCK));
+            names.extend(
+                entry?
+                    .file_name()
+                    .into_string()
+                    .ok()
+                    .filter(|name| ![LOCK, SEAL, UNFINISHED].contains(&&**name)),
+            );
         }
         Ok(names)
     }
 
-    /// Files copied to a new place have new inodes and birth times. Files copied over the old ones do not, but that
-    /// touches the lock file, which nothing else writes. The device number is left out: it can change at a reboot.
-    fn identity(&self) -> io::Result<u128> {
-        let lock = self.lock.metadata()?;
-        let mut marks = vec![lock.ctime() as u64, lock.ctime_nsec() as u64];
-        for name in [STATE_FILE, ROWS_FILE] {
-            let metadata = fs::metadata(self.directory.join(name))?;
-            let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-            marks.extend([metadata.ino(), born.unwrap_or_default().as_nanos() as u64]);
-        }
-        Ok(xxh3_128(&marks.into_iter().flat_map(u64::to_le_bytes).collect::<Vec<_>>()) | 1)
+    fn identity(&self) -> io::Result<Identity> {
+        identity::read(&self.directory)
+    }
+
+    fn unshare(&self) -> io::Result<bool> {
+        self.names()?.iter().try_fold(false, |any, name| Ok(identity::unshare(&self.directory, name)? || any))
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Disk, File, SECTOR_BYTES};
+use super::{Disk, File, Identity, SECTOR_BYTES};
 
 /// Clones share one disk.
 #[derive(Clone)]
@@ -228,8 +228,9 @@ impl Disk for SimDisk {
         Ok(self.0.lock().names.keys().cloned().collect())
     }
 
-    fn identity(&self) -> io::Result<u128> {
-        Ok(self.0.lock().identity)
+    fn identity(&self) -> io::Result<Identity> {
+        let present = self.0.lock().identity;
+        Ok(Identity { present, former: present })
     }
 }
 
