@@ -8,7 +8,7 @@ mod identity;
 mod real;
 mod sim;
 
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 pub use real::RealDisk;
 pub use sim::SimDisk;
@@ -55,6 +55,17 @@ pub trait File: Send + Sync {
         let mut buffer = vec![0; bytes];
         self.read_at(offset, &mut buffer).map(|()| buffer)
     }
+
+    /// Like `read_new`, but `None` if that would wait for the disk, or if there is no telling.
+    fn read_cached(&self, offset: u64, bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        self.read_new(offset, bytes).map(Some)
+    }
+
+    /// A hint that these bytes will soon be read.
+    fn read_ahead(&self, _: Range<u64>) {}
+
+    /// A hint to read these bytes from the disk next time, and not from a cache.
+    fn forget(&self, _: Range<u64>) {}
 
     /// Lengthens the file to `size` with zeros that take up space.
     fn allocate(&self, size: u64) -> io::Result<()> {

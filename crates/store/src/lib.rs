@@ -23,6 +23,7 @@ mod store;
 mod sum;
 mod tree;
 mod twin;
+mod upkeep;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -33,7 +34,7 @@ pub use disk::{Disk, File, Identity, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
 pub use runtime::{Append, Event, Events, Solo, Tenure, spawn};
 pub use store::{Snapshot, Stats, Store};
-pub use tree::Reader;
+pub use tree::{Miss, Reader};
 
 /// The version of a store's files. Every earlier one is read too.
 pub const FORMAT_VERSION: u32 = 2;
@@ -81,7 +82,7 @@ pub struct Options {
     pub segment_bytes: u64,
     /// The unit of space in `rows`. It is fixed when the store is made.
     pub page_bytes: u32,
-    /// Checked blocks kept by each [`Reader`].
+    /// The most that the cache of checked blocks may grow to.
     pub cache_bytes: usize,
     /// A checkpoint that is behind skips cuts, but nets no more than this at once unless one cut is longer.
     pub net_bytes: u64,
@@ -90,6 +91,8 @@ pub struct Options {
     /// [`Store::keep_log_from`] holds back this much log, or as much as the checkpoint's size if that is more. A
     /// fixed limit would let the log run out each time that a large checkpoint is sent.
     pub kept_log_bytes: u64,
+    /// The least time between two checks of a stored page, and how long a cached block may go unused.
+    pub upkeep_us: u64,
     /// Mixed into the log's checksums, so that no message can pass for an entry.
     pub salt: u64,
 }
@@ -104,6 +107,7 @@ impl Default for Options {
             net_bytes: 36 << 20,
             reserve_bytes: 64 << 20,
             kept_log_bytes: 1 << 30,
+            upkeep_us: 60_000_000,
             salt: RandomState::new().hash_one(0),
         }
     }
@@ -120,6 +124,7 @@ impl Options {
             net_bytes: 16 << 10,
             reserve_bytes: 4096,
             kept_log_bytes: 32 << 10,
+            upkeep_us: 60_000_000,
             salt: 0,
         }
     }

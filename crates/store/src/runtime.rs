@@ -111,8 +111,10 @@ impl Bell {
 }
 
 fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
+    let began = Instant::now();
     loop {
         let was_low = store.is_space_low();
+        store.set_time(began.elapsed().as_micros() as u64);
         let moved = store.maintain()?;
         if moved {
             report(Event::Checkpointed);
@@ -123,7 +125,7 @@ fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
         let go_on = match (moved, store.is_space_low()) {
             (true, _) => bell.pause(Duration::ZERO),
             (false, true) => bell.wait_for(RETRY),
-            (false, false) => bell.wait()?,
+            (false, false) => bell.wait_for(Duration::from_micros(store.upkeep_due_in_us())),
         };
         if !go_on {
             return Ok(());

@@ -23,8 +23,9 @@ use crate::{
     net::Net,
     pace::Pace,
     reserve::Reserve,
-    tree::{Draft, Latest, ROWS_FILE, Tree, Version, View},
+    tree::{Draft, Latest, Pages, ROWS_FILE, Tree, Version, View},
     twin::{Saved, Twin},
+    upkeep::{SLICE_BYTES, Upkeep},
 };
 
 pub(crate) const STATE_FILE: &str = "state";
@@ -42,6 +43,10 @@ struct Shared {
     rows: Mutex<Rows>,
     /// Held while the log is trimmed, so that a checkpoint and its tail can be taken together.
     latest: Latest,
+    pages: Arc<Pages>,
+    upkeep: Mutex<Upkeep>,
+    /// What a check of the only copy has found.
+    damage: Mutex<Option<Error>>,
     state: Mutex<(Twin, State)>,
     identity: u128,
     copied: AtomicBool,
@@ -78,15 +83,25 @@ struct Counters {
     checkpoints: AtomicU64,
     checkpoint_bytes: AtomicU64,
     rows_file_bytes: AtomicU64,
+    checked_bytes: AtomicU64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub struct Stats {
-    /// These four count from when the store was opened.
+    /// These count from when the store was opened.
     pub syncs: u64,
     pub log_bytes_written: u64,
     pub checkpoints: u64,
     pub checkpoint_bytes_written: u64,
+    /// Stored pages that were read only to find damage.
+    pub checked_bytes: u64,
+    /// Blocks that a [`crate::Miss`] fetched.
+    pub fetches: u64,
+    /// Reads in which a [`Reader`] waited for the disk, and how long they took in all.
+    pub waits: u64,
+    pub waited_us: u64,
+
+    pub cache_bytes: u64,
     /// Entries that are still in the log.
     pub log_bytes_held: u64,
     /// The space that the log and the checkpoint take up.
@@ -130,6 +145,9 @@ impl Store {
             options,
             log,
             latest: tree.latest.clone(),
+            pages: version.pages.clone(),
+            upkeep: Mutex::new(Upkeep::new(&options)),
+            damage: Mutex::default(),
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
             rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None }),
             copied: copied.into(),
@@ -170,7 +188,7 @@ impl Store {
     /// The checkpoint, and every record after it.
     pub fn recover(&self) -> (Reader, Tail) {
         let (version, entries) = self.version_and_log(u64::MAX - 1);
-        (Reader::new(version, self.0.latest.clone(), self.0.options.cache_bytes), Tail(entries))
+        (Reader::new(version, self.0.latest.clone()), Tail(entries))
     }
 
     fn version_and_log(&self, last: u64) -> (Arc<Version>, Entries) {
@@ -218,7 +236,51 @@ impl Store {
 
     /// While space is low this stays true, so pause between tries.
     pub fn needs_maintenance(&self) -> bool {
-        self.is_space_low() || self.0.log.wants_segment() || self.0.log.ready_cuts() > 0
+        self.is_space_low()
+            || self.0.log.wants_segment()
+            || self.0.log.ready_cuts() > 0
+            || self.upkeep_due_in_us() == 0
+    }
+
+    /// Lets time pass, by any steady clock. Without it, stored pages are not checked.
+    pub fn set_time(&self, now_us: u64) {
+        self.0.upkeep.lock().set_time(now_us);
+    }
+
+    /// How long after the last [`Store::set_time`] the store will need maintenance, even if nothing is appended.
+    pub fn upkeep_due_in_us(&self) -> u64 {
+        self.0.upkeep.lock().due_in_us()
+    }
+
+    /// Damage in a page that no call has needed yet. The only copy serves on until one does. One of several fails at
+    /// once, since the others can refill it.
+    pub fn damage(&self) -> Option<Error> {
+        self.0.damage.lock().clone()
+    }
+
+    fn keep_up(&self) -> Result<()> {
+        let mut upkeep = self.0.upkeep.lock();
+        let (ages, progress) = (upkeep.take_ageing(), upkeep.is_check_due().then(|| upkeep.progress.clone()));
+        drop(upkeep);
+        if ages {
+            self.0.pages.age();
+        }
+        let Some(progress) = progress else { return Ok(()) };
+        let version = self.0.latest.lock().clone();
+        let (bytes, next) = match version.check(&progress, SLICE_BYTES) {
+            Ok((bytes, None)) => {
+                *self.0.damage.lock() = None;
+                (bytes, None)
+            }
+            Err(error) if self.ballot().is_empty() => {
+                *self.0.damage.lock() = Some(error);
+                (0, None)
+            }
+            checked => checked?,
+        };
+        self.0.counters.checked_bytes.fetch_add(bytes, Relaxed);
+        self.0.upkeep.lock().checked(bytes, next);
+        Ok(())
     }
 
     /// One round of background work: at most one checkpoint, then segments and the reserve. Returns whether there
@@ -251,6 +313,9 @@ impl Store {
                 unless_full(self.0.reserve.fill(needed_bytes, self.is_space_low()).map(|()| false))?;
             }
             self.0.space_low.store(short.get(), Relaxed);
+            if short.get() || self.0.log.ready_cuts() == 0 {
+                self.keep_up()?;
+            }
             Ok(moved)
         })
     }
@@ -307,12 +372,18 @@ impl Store {
     }
 
     pub fn stats(&self) -> Stats {
-        let Shared { counters, log, .. } = &*self.0;
+        let Shared { counters, log, pages, .. } = &*self.0;
+        let cache_bytes = pages.cache.lock().bytes() as u64;
         Stats {
             syncs: counters.syncs.load(Relaxed),
             log_bytes_written: counters.log_bytes.load(Relaxed),
             checkpoints: counters.checkpoints.load(Relaxed),
             checkpoint_bytes_written: counters.checkpoint_bytes.load(Relaxed),
+            checked_bytes: counters.checked_bytes.load(Relaxed),
+            fetches: pages.fetches.load(Relaxed),
+            waits: pages.waits.load(Relaxed),
+            waited_us: pages.waited_us.load(Relaxed),
+            cache_bytes,
             log_bytes_held: log.held_bytes(),
             disk_bytes: log.file_bytes() + counters.rows_file_bytes.load(Relaxed),
             torn_tail: log.was_torn,
@@ -473,7 +544,7 @@ impl Snapshot {
     pub fn next_chunk(&mut self, bytes: usize) -> Result<Option<Vec<u8>>> {
         let Some(from) = self.next_key.take() else { return Ok(None) };
         let mut chunk = record::Writer::with_capacity(bytes + bytes / 8);
-        View::new(self.version.clone(), 1 << 16).scan(&from, &mut |key, value| {
+        View::bulk(self.version.clone()).scan(&from, &mut |key, value| {
             chunk.push(Change::Put { key, value });
             self.next_key = (chunk.size_bytes() >= bytes).then(|| [key, &[0]].concat());
             self.next_key.is_none()

@@ -6,27 +6,28 @@
 //! and every byte served has been checked against a chain of checksums that starts at the header.
 
 mod block;
+mod cache;
+mod check;
+mod cursor;
 mod draft;
 mod reader;
+mod source;
 mod space;
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, Weak},
-};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::reader::Reader;
+pub use self::reader::{Miss, Reader};
 use self::{
     block::Pointer,
     space::{Extent, Space},
 };
-pub(crate) use self::{draft::Draft, reader::View};
+pub(crate) use self::{check::Progress, draft::Draft, reader::View, source::Pages};
 use crate::{
-    Disk, Error, File, Options, Position, Result,
+    Disk, Error, Options, Position, Result,
     log::{Cursor, Log},
     pace::Pace,
     twin::{TWIN_BYTES, Twin},
@@ -50,7 +51,7 @@ pub(crate) struct Header {
 /// A published checkpoint. Its pages stay as they are while it is held.
 pub(crate) struct Version {
     pub header: Header,
-    file: Arc<dyn File>,
+    pub pages: Arc<Pages>,
 }
 
 pub(crate) type Latest = Arc<Mutex<Arc<Version>>>;
@@ -59,8 +60,16 @@ pub(crate) struct Tree {
     pub latest: Latest,
     twin: Twin,
     space: Space,
-    /// Oldest first: a replaced version, and the pages that no later one uses.
-    retired: VecDeque<(Weak<Version>, Vec<Extent>)>,
+    /// Oldest first.
+    retired: Vec<Retired>,
+}
+
+/// A version that has been replaced, and may still be read.
+struct Retired {
+    version: Weak<Version>,
+    unused: Space,
+    /// Pages that it uses, and no later version that is still read does.
+    held: Vec<Extent>,
 }
 
 impl Header {
@@ -100,8 +109,9 @@ impl Tree {
             space = postcard::from_bytes(&list.read(&*file)?).expect("the list passed its checksum");
             space.take_exactly(header.free_list_extent().expect("there is a list"));
         }
-        let latest = Arc::new(Mutex::new(Arc::new(Version { header, file })));
-        Ok(Self { latest, twin, space, retired: VecDeque::new() })
+        let pages = Pages::new(file, options.cache_bytes);
+        let latest = Arc::new(Mutex::new(Arc::new(Version { header, pages })));
+        Ok(Self { latest, twin, space, retired: Vec::new() })
     }
 
     pub fn version(&self) -> Arc<Version> {
@@ -114,10 +124,9 @@ impl Tree {
 
     /// Starts from the latest version's rows. Only one draft may exist at a time.
     pub fn draft(&mut self, pace: Pace) -> Result<Draft> {
-        while let Some((_, pages)) = self.retired.pop_front_if(|(version, _)| version.strong_count() == 0) {
-            self.space.give(pages);
-        }
-        let Version { header, file } = &*self.version();
+        self.free_unread();
+        let Version { header, pages } = &*self.version();
+        let file = &pages.file;
         // Shrinking by less would give up space that the next checkpoint needs, perhaps on a full disk.
         if file.size()? > 2 * self.file_bytes() + (1 << 26) {
             file.truncate(self.file_bytes() + (1 << 26))?;
@@ -125,6 +134,24 @@ impl Tree {
         let mut draft = Draft::new(file.clone(), header.page_bytes, header.root, self.space.clone(), pace);
         draft.freed.extend(header.free_list_extent());
         Ok(draft)
+    }
+
+    /// An old version that is read for long holds only its own pages, and not all that have been freed since.
+    fn free_unread(&mut self) {
+        let (mut read, mut unread) = (Vec::<Retired>::new(), Vec::new());
+        for retired in self.retired.drain(..) {
+            match read.last_mut() {
+                _ if retired.version.strong_count() > 0 => read.push(retired),
+                Some(older) => {
+                    let (newer, shared) = older.unused.split(&retired.held);
+                    unread.extend(newer);
+                    older.held.extend(shared);
+                }
+                None => unread.extend(retired.held),
+            }
+        }
+        self.retired = read;
+        self.space.give(unread);
     }
 
     /// Starts from no rows.
@@ -137,7 +164,7 @@ impl Tree {
 
     fn space_once_unread(&self, space: &Space, freed: &[Extent]) -> Space {
         let mut space = space.clone();
-        space.give(self.retired.iter().flat_map(|(_, pages)| pages).chain(freed).copied());
+        space.give(self.retired.iter().flat_map(|retired| &retired.held).chain(freed).copied());
         space
     }
 
@@ -153,7 +180,7 @@ impl Tree {
         let free_list = Some(draft.write(&list.expect("our types all have a postcard encoding"))?);
         draft.write_run()?;
         let version = self.version();
-        version.file.sync()?;
+        version.pages.file.sync()?;
         Ok(Header {
             position,
             log_start,
@@ -172,12 +199,18 @@ impl Tree {
     /// Shows readers a draft whose header has been saved, at one moment with what `meanwhile` does. Returns how
     /// many bytes the draft wrote.
     pub fn publish(&mut self, draft: Draft, header: Header, meanwhile: impl FnOnce()) -> u64 {
+        let unused = self.space_once_unread(&self.space, &[]);
         self.space = draft.space;
         self.space.give([]);
+        let (pages, page_bytes) = (self.version().pages.clone(), u64::from(header.page_bytes));
         let mut latest = self.latest.lock();
         meanwhile();
-        let next = Arc::new(Version { header, file: latest.file.clone() });
-        self.retired.push_back((Arc::downgrade(&std::mem::replace(&mut *latest, next)), draft.freed));
+        let old = std::mem::replace(&mut *latest, Arc::new(Version { header, pages: pages.clone() }));
+        drop(latest);
+        for page in draft.freed.iter().flat_map(|&(first, count)| first..first + count) {
+            pages.cache.lock().remove(page * page_bytes);
+        }
+        self.retired.push(Retired { version: Arc::downgrade(&old), unused, held: draft.freed });
         draft.written_bytes
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, TryLockError},
     io,
+    ops::Range,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
@@ -123,6 +124,26 @@ impl File for RealFile {
         self.file.sync_data().inspect_err(|_| self.forget_cache())
     }
 
+    /// Any failure is left for the read that waits to meet.
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, offset: u64, bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        let mut buffer = vec![0; bytes];
+        let flags = rustix::io::ReadWriteFlags::NOWAIT;
+        let read = rustix::io::preadv2(&self.file, &mut [io::IoSliceMut::new(&mut buffer)], offset, flags);
+        Ok((read == Ok(bytes)).then_some(buffer))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_ahead(&self, range: Range<u64>) {
+        self.advise(range, rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn forget(&self, range: Range<u64>) {
+        // Only whole pages are dropped.
+        self.advise(range.start..range.end.next_multiple_of(4096), rustix::fs::Advice::DontNeed);
+    }
+
     #[cfg(target_os = "linux")]
     fn allocate(&self, size: u64) -> io::Result<()> {
         match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size) {
@@ -149,6 +170,13 @@ impl File for RealFile {
 }
 
 impl RealFile {
+    #[cfg(target_os = "linux")]
+    fn advise(&self, range: Range<u64>, advice: rustix::fs::Advice) {
+        if let Some(bytes) = std::num::NonZeroU64::new(range.end - range.start) {
+            let _ = rustix::fs::fadvise(&self.file, range.start, Some(bytes), advice);
+        }
+    }
+
     /// Linux marks pages clean when it fails to write them, and would go on serving them as if they were on disk.
     fn forget_cache(&self) {
         #[cfg(target_os = "linux")]

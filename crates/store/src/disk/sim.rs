@@ -29,6 +29,7 @@ struct State {
     dies_at: Option<u64>,
     fail_next_sync: bool,
     full: bool,
+    cold: bool,
     capacity: Option<u64>,
     refused_writes: u64,
     reads: u64,
@@ -85,6 +86,7 @@ impl SimDisk {
             dies_at: None,
             fail_next_sync: false,
             full: false,
+            cold: false,
             capacity: None,
             refused_writes: 0,
             reads: 0,
@@ -125,6 +127,11 @@ impl SimDisk {
     /// While set, every write that lengthens a file fails, whatever space has been given back.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// While set, the operating system has nothing cached: every read would wait.
+    pub fn set_cold(&self, cold: bool) {
+        self.0.lock().cold = cold;
     }
 
     /// Limits the sum of the files' sizes.
@@ -258,6 +265,12 @@ impl File for SimFile {
         let bytes = state.files[self.file].seen.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn read_cached(&self, offset: u64, bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        let is_cold = self.begin(0)?.cold;
+        let is_there = !is_cold && offset + bytes as u64 <= self.size()?;
+        is_there.then(|| self.read_new(offset, bytes)).transpose()
     }
 
     /// A write that finds no space still changes the part of the file that exists.

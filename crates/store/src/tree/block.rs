@@ -41,8 +41,15 @@ impl Pointer {
         Self { offset: long(0), bytes: word(encoded, 8) as u32, sum: long(12) }
     }
 
+    pub fn end(self) -> u64 {
+        self.offset + u64::from(self.bytes)
+    }
+
     pub fn read(self, file: &dyn File) -> Result<Vec<u8>> {
-        let bytes = read_vec(file, ROWS_FILE, self.offset, self.bytes as usize)?;
+        self.check(read_vec(file, ROWS_FILE, self.offset, self.bytes as usize)?)
+    }
+
+    pub fn check(self, bytes: Vec<u8>) -> Result<Vec<u8>> {
         if xxh3_64(&bytes) != self.sum {
             return Err(Error::Damaged(format!("`{ROWS_FILE}` fails a checksum at byte {}", self.offset)));
         }
@@ -75,6 +82,10 @@ impl<'a> Row<'a> {
         compare(self.prefix, start).then_with(|| compare(self.suffix, rest))
     }
 
+    pub fn key(&self) -> Vec<u8> {
+        [self.prefix, self.suffix].concat()
+    }
+
     pub fn copy_key(&self, to: &mut Vec<u8>) {
         to.clear();
         to.extend_from_slice(self.prefix);
@@ -91,13 +102,21 @@ pub(super) struct Block {
 
 impl Block {
     pub fn read(file: &dyn File, pointer: Pointer) -> Result<Self> {
-        let bytes = pointer.read(file)?;
-        Ok(Self {
-            level: bytes[0],
-            count: word(&bytes, 2),
-            ends_at: BLOCK_HEADER_BYTES + usize::from(bytes[1]),
-            bytes,
-        })
+        pointer.read(file).map(Self::parse)
+    }
+
+    pub fn parse(bytes: Vec<u8>) -> Self {
+        let ends_at = BLOCK_HEADER_BYTES + usize::from(bytes[1]);
+        Self { level: bytes[0], count: word(&bytes, 2), ends_at, bytes }
+    }
+
+    /// Bytes that are not rows, in a form that the cache can hold.
+    pub fn raw(bytes: Vec<u8>) -> Self {
+        Self { level: 0, count: 0, ends_at: BLOCK_HEADER_BYTES, bytes }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// Draws the block's first page into the processor's cache. A search would miss ten times, one after another.

@@ -1,17 +1,22 @@
 //! Reads one version of the tree, through a bounded cache of blocks that have passed their checksums.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc};
-
-use foldhash::HashMap;
+use std::{cell::RefCell, io, rc::Rc, sync::Arc};
 
 use super::{
     Latest, Version,
     block::{Block, Pointer},
+    cache::Keep,
+    source::{Mode, Pages, Source},
 };
 use crate::{
-    File, Result,
+    Error, Result,
     keys::{compare, table},
 };
+
+/// A scan that missed is fetched this far past where it stopped.
+const FETCHED_BYTES: usize = 32 << 10;
+/// The cache of a reader that goes through everything, which is for the blocks above its leaf.
+const BULK_CACHE_BYTES: usize = 512 << 10;
 
 /// How many places in one table are followed at once. All of a kernel's maps share a table, and most are appended to.
 const FINGERS: usize = 8;
@@ -25,19 +30,57 @@ pub struct Reader {
     latest: Latest,
 }
 
+/// A read that would have waited for the disk.
+pub struct Miss {
+    version: Arc<Version>,
+    key: Vec<u8>,
+    is_scan: bool,
+}
+
+impl Miss {
+    /// Waits, on any thread, for what the read lacked, so that another try will most likely find it. An error is left
+    /// for the next read that waits.
+    pub fn fetch(self) {
+        let pages = self.version.pages.clone();
+        let (mut view, mut bytes) = (View::new(self.version, Source { pages, mode: Mode::Fetch }), 0);
+        let _ = match self.is_scan {
+            false => view.get(&self.key, &mut |_| {}),
+            true => view.scan(&self.key, &mut |key, value| {
+                bytes += key.len() + value.len();
+                bytes < FETCHED_BYTES
+            }),
+        };
+    }
+}
+
 impl Reader {
-    pub(crate) fn new(version: Arc<Version>, latest: Latest, cache_bytes: usize) -> Self {
-        Self { view: Rc::new(RefCell::new(View::new(version, cache_bytes))), latest }
+    pub(crate) fn new(version: Arc<Version>, latest: Latest) -> Self {
+        let source = Source { pages: version.pages.clone(), mode: Mode::Wait };
+        Self { view: Rc::new(RefCell::new(View::new(version, source))), latest }
     }
 
     /// Shows `found` the value at `key`, if there is one.
     pub fn get(&self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<()> {
-        self.view.borrow_mut().get(key, found)
+        self.view.borrow_mut().in_mode(Mode::Wait).get(key, found)
     }
 
     /// Shows `visit` each key and value from `from` on, in byte order, until it returns false.
     pub fn scan(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
-        self.view.borrow_mut().scan(from, visit)
+        self.view.borrow_mut().in_mode(Mode::Wait).scan(from, visit)
+    }
+
+    /// Like `get`, but never waits for the disk.
+    pub fn try_get(&self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<Option<Miss>> {
+        let view = &mut *self.view.borrow_mut();
+        let result = view.in_mode(Mode::Try).get(key, found);
+        view.unless_missed(result, key, false)
+    }
+
+    /// Like `scan`, but never waits for the disk. It may visit some rows before it misses.
+    pub fn try_scan(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<Option<Miss>> {
+        let view = &mut *self.view.borrow_mut();
+        let result = view.in_mode(Mode::Try).scan(from, visit);
+        view.unless_missed(result, &view.scanned, true)
     }
 
     /// Moves to the newest checkpoint. Returns whether that is a move.
@@ -54,7 +97,9 @@ impl Reader {
 
 pub(crate) struct View {
     version: Arc<Version>,
-    cache: Cache,
+    source: Source,
+    /// How far the last scan got.
+    scanned: Vec<u8>,
     /// For each table, by its keys' first byte, the leaves that were last read.
     fingers: Vec<Fingers>,
 }
@@ -64,7 +109,7 @@ type Fingers = Vec<Box<Finger>>;
 
 /// A leaf, and the keys that would be in it: from `low`, and before `high` if there is a later leaf.
 struct Finger {
-    leaf: Rc<Block>,
+    leaf: Arc<Block>,
     pointer: Pointer,
     low: Vec<u8>,
     high: Vec<u8>,
@@ -88,66 +133,88 @@ impl Finger {
 }
 
 impl View {
-    pub fn new(version: Arc<Version>, cache_bytes: usize) -> Self {
-        Self {
-            version,
-            cache: Cache { half_bytes: cache_bytes / 2, ..Cache::default() },
-            fingers: Vec::new(),
+    fn new(version: Arc<Version>, source: Source) -> Self {
+        Self { version, source, scanned: Vec::new(), fingers: Vec::new() }
+    }
+
+    /// For one pass over many rows, which leaves the store's cache alone.
+    pub fn bulk(version: Arc<Version>) -> Self {
+        let pages = Pages::new(version.pages.file.clone(), BULK_CACHE_BYTES);
+        Self::new(version, Source { pages, mode: Mode::Bulk })
+    }
+
+    #[inline]
+    fn in_mode(&mut self, mode: Mode) -> &mut Self {
+        self.source.mode = mode;
+        self
+    }
+
+    #[inline]
+    fn unless_missed(&self, result: Result<()>, key: &[u8], is_scan: bool) -> Result<Option<Miss>> {
+        match result {
+            Err(Error::Io { kind: io::ErrorKind::WouldBlock, .. }) => {
+                Ok(Some(Miss { version: self.version.clone(), key: key.to_vec(), is_scan }))
+            }
+            result => result.map(|()| None),
         }
     }
 
     fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<()> {
-        let Some((finger, file)) = self.seek(key)? else { return Ok(()) };
-        finger.find(key).map_or(Ok(()), |nth| with_value(file, &finger.leaf, nth, found))
+        let Self { version, source, fingers, .. } = self;
+        let Some(root) = version.header.root else { return Ok(()) };
+        let finger = seek(fingers, source, root, key, Keep::IfRepeated)?;
+        finger.find(key).map_or(Ok(()), |nth| with_value(source, &finger.leaf, nth, found))
     }
 
     pub fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
-        let mut key = from.to_vec();
-        while let Some((finger, file)) = self.seek(&key)? {
-            let (Ok(first) | Err(first)) = finger.find(&key);
+        let Self { version, source, fingers, scanned: key } = self;
+        let Some(root) = version.header.root else { return Ok(()) };
+        from.clone_into(key);
+        loop {
+            let finger = seek(fingers, source, root, key, Keep::OnTrial)?;
+            let (Ok(first) | Err(first)) = finger.find(key);
             for nth in first..finger.leaf.count() {
-                finger.leaf.row(nth).copy_key(&mut key);
-                if !with_value(file, &finger.leaf, nth, |value| visit(&key, value))? {
+                finger.leaf.row(nth).copy_key(key);
+                if !with_value(source, &finger.leaf, nth, |value| visit(key, value))? {
                     return Ok(());
                 }
             }
             if finger.is_last {
-                break;
+                return Ok(());
             }
             key.clone_from(&finger.high);
         }
-        Ok(())
-    }
-
-    /// A finger at the key's leaf. `None` if the tree is empty.
-    #[inline]
-    fn seek(&mut self, key: &[u8]) -> Result<Option<(&mut Finger, &dyn File)>> {
-        let Some(root) = self.version.header.root else { return Ok(None) };
-        let table = table(key);
-        if table >= self.fingers.len() {
-            self.fingers.resize_with(table + 1, Fingers::new);
-        }
-        let (fingers, file) = (&mut self.fingers[table], &*self.version.file);
-        let place = match fingers.iter().position(|finger| finger.covers(key)) {
-            Some(place) => {
-                (0..place).rev().for_each(|earlier| fingers.swap(earlier, earlier + 1));
-                0
-            }
-            None => descend(&mut self.cache, file, root, key, fingers)?,
-        };
-        Ok(Some((&mut fingers[place], file)))
     }
 }
 
-/// Adds a finger at the key's leaf, and returns its place.
-fn descend(
-    cache: &mut Cache,
-    file: &dyn File,
+/// A finger at the key's leaf.
+#[inline]
+fn seek<'a>(
+    tables: &'a mut Vec<Fingers>,
+    source: &Source,
     root: Pointer,
     key: &[u8],
-    fingers: &mut Fingers,
-) -> Result<usize> {
-    let mut block = cache.read(file, root)?;
+    keep: Keep,
+) -> Result<&'a mut Finger> {
+    let table = table(key);
+    if table >= tables.len() {
+        tables.resize_with(table + 1, Fingers::new);
+    }
+    let fingers = &mut tables[table];
+    let place = match fingers.iter().position(|finger| finger.covers(key)) {
+        Some(place) => {
+            (0..place).rev().for_each(|earlier| fingers.swap(earlier, earlier + 1));
+            0
+        }
+        None => descend(source, root, key, keep, fingers)?,
+    };
+    Ok(&mut fingers[place])
+}
+
+/// Adds a finger at the key's leaf, and returns its place.
+fn descend(source: &Source, root: Pointer, key: &[u8], keep: Keep, fingers: &mut Fingers) -> Result<usize> {
+    let keep_above = if keep == Keep::IfRepeated { Keep::Always } else { keep };
+    let mut block = source.block(root, keep_above)?;
     let is_full = fingers.len() == FINGERS;
     let mut finger = fingers.pop_if(|_| is_full).unwrap_or_else(|| {
         Box::new(Finger {
@@ -171,20 +238,28 @@ fn descend(
             block.row(nth + 1).copy_key(&mut finger.high);
             finger.is_last = false;
         }
+        finger.pointer = block.child(nth);
+        let mut keep_child = keep_above;
         if block.level() == 1 {
             behind = fingers.iter().position(|old| !old.is_last && compare(&old.high, &finger.low).is_eq());
+            // A leaf that is reached in key order is seldom wanted again, and a backlog would flush the cache.
+            keep_child = if behind.is_some() { Keep::Never } else { keep };
+            if nth == 0 || behind.is_none() {
+                source.will_read(&block, nth);
+            }
         }
-        finger.pointer = block.child(nth);
-        // A leaf that is reached in key order is seldom wanted again, and a backlog would flush the cache.
-        block = match behind {
-            Some(_) => cache.read_once(file, finger.pointer)?,
-            None => cache.read(file, finger.pointer)?,
-        };
+        block = source.block(finger.pointer, keep_child)?;
+        // Higher blocks are few, and already near.
+        if block.level() < 2 && keep_child != Keep::Never {
+            block.fetch();
+        }
     }
     finger.leaf = block;
     // A run in key order begins like a random read, so its first leaf was cached.
-    if let Some(old) = behind.map(|place| &fingers[place]).filter(|old| old.next == old.leaf.count()) {
-        cache.forget(old.pointer);
+    if let Some(old) = behind.map(|place| &fingers[place]).filter(|old| old.next == old.leaf.count())
+        && source.mode != Mode::Fetch
+    {
+        source.pages.cache.lock().end_trial(old.pointer);
     }
     let place = behind.unwrap_or(fingers.len().min(FINGERS / 2));
     fingers.insert(place, finger);
@@ -192,58 +267,7 @@ fn descend(
 }
 
 #[inline]
-fn with_value<T>(file: &dyn File, leaf: &Block, nth: usize, show: impl FnOnce(&[u8]) -> T) -> Result<T> {
+fn with_value<T>(source: &Source, leaf: &Block, nth: usize, show: impl FnOnce(&[u8]) -> T) -> Result<T> {
     let row = leaf.row(nth);
-    Ok(if row.indirect { show(&Pointer::decode(row.value).read(file)?) } else { show(row.value) })
-}
-
-/// Two generations: a block that is not used while the young one fills is dropped. A pointer holds its block's
-/// checksum, so entries stay right from one checkpoint to the next.
-#[derive(Default)]
-struct Cache {
-    young: HashMap<Pointer, Rc<Block>>,
-    old: HashMap<Pointer, Rc<Block>>,
-    /// Blocks that aged out. Each miss frees one, so that no read pays for freeing thousands.
-    dropped: Vec<Rc<Block>>,
-    young_bytes: usize,
-    half_bytes: usize,
-}
-
-impl Cache {
-    fn read_once(&self, file: &dyn File, pointer: Pointer) -> Result<Rc<Block>> {
-        match self.young.get(&pointer).or_else(|| self.old.get(&pointer)) {
-            Some(block) => Ok(block.clone()),
-            None => Block::read(file, pointer).map(Rc::new),
-        }
-    }
-
-    fn forget(&mut self, pointer: Pointer) {
-        if self.young.remove(&pointer).is_some() {
-            self.young_bytes -= pointer.bytes as usize;
-        }
-    }
-
-    fn read(&mut self, file: &dyn File, pointer: Pointer) -> Result<Rc<Block>> {
-        if let Some(block) = self.young.get(&pointer) {
-            // Higher blocks are few, and already near.
-            if block.level() < 2 {
-                block.fetch();
-            }
-            return Ok(block.clone());
-        }
-        self.dropped.pop();
-        let block = match self.old.remove(&pointer) {
-            Some(block) => block,
-            None => Rc::new(Block::read(file, pointer)?),
-        };
-        if self.young_bytes >= self.half_bytes {
-            self.dropped.clear();
-            self.dropped.extend(self.old.drain().map(|(_, block)| block));
-            std::mem::swap(&mut self.young, &mut self.old);
-            self.young_bytes = 0;
-        }
-        self.young_bytes += pointer.bytes as usize;
-        self.young.insert(pointer, block.clone());
-        Ok(block)
-    }
+    Ok(if row.indirect { show(source.blob(leaf.child(nth), Keep::Never)?.bytes()) } else { show(row.value) })
 }

@@ -67,6 +67,24 @@ impl Space {
         self.searched = [0; 32];
     }
 
+    /// Cuts `extents` into the parts that are free here, and those that are not.
+    pub fn split(&self, extents: &[Extent]) -> (Vec<Extent>, Vec<Extent>) {
+        let (mut free, mut used) = (Vec::new(), Vec::new());
+        for &(mut first, count) in extents {
+            let end = first + count;
+            while first < end {
+                let place = self.free.partition_point(|&(start, length)| start + length <= first);
+                let (start, length) =
+                    self.free.get(place).copied().unwrap_or((self.end, u64::MAX - self.end));
+                let (parts, until) =
+                    if start <= first { (&mut free, start + length) } else { (&mut used, start) };
+                parts.push((first, until.min(end) - first));
+                first = until.min(end);
+            }
+        }
+        (free, used)
+    }
+
     /// Every used extent from `first_page` on.
     pub fn used(&self, mut first_page: u64) -> Vec<Extent> {
         let gaps = self.free.iter().copied().chain([(self.end, 0)]);

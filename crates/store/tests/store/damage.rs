@@ -110,3 +110,28 @@ fn a_store_of_a_later_format_is_refused_by_number() {
     disk.open("state").unwrap().write_at(0, &header).unwrap();
     assert_eq!(open(&disk).err(), Some(Error::Format(7)));
 }
+
+#[test]
+fn damage_that_a_read_would_meet_is_found_in_the_background() {
+    let original = SimDisk::new(1);
+    filled(&original, 1, 200);
+    let mut found = 0;
+    for offset in (8192..original.open("rows").unwrap().size().unwrap()).step_by(61) {
+        let (disk, is_one_of_several) = (original.image(), offset % 2 == 0);
+        let store = open(&disk).unwrap();
+        if is_one_of_several {
+            store.save_ballot("term 1".into()).unwrap();
+        }
+        disk.flip_bit_at("rows", offset, 0);
+        let is_damaged = open(&disk.image()).and_then(|store| recovered(&store)).is_err();
+        let failure = (0..40).find_map(|second| {
+            store.set_time(second * 1_000_000);
+            store.needs_maintenance().then(|| store.maintain().err())?
+        });
+        let (expected, unexpected) =
+            if is_one_of_several { (failure, store.damage()) } else { (store.damage(), failure) };
+        assert!(unexpected.is_none() && (expected.is_some() || !is_damaged), "byte {offset}");
+        found += u32::from(matches!(expected, Some(Error::Damaged(_))));
+    }
+    assert!(found > 100, "only {found} flips did damage");
+}

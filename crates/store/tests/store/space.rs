@@ -100,3 +100,22 @@ fn a_small_store_that_goes_idle_after_a_burst_gives_its_log_back_whenever_power_
         }
     }
 }
+
+#[test]
+fn a_snapshot_that_is_held_for_long_keeps_only_its_own_pages() {
+    let disk = SimDisk::new(1);
+    let (store, mut rows) = (open(&disk).unwrap(), Rows::new());
+    let write_all = |round: u8| {
+        (0..2000)
+            .for_each(|number| _ = store.append_record(put(&key(1, number), &[round; 40], number == 1999)));
+        settle(&store).unwrap();
+    };
+    (0..3).for_each(write_all);
+    let (mut snapshot, expected, before) = (store.snapshot(), recovered(&store).unwrap(), disk.used_bytes());
+    (3..40).for_each(write_all);
+    assert!(disk.used_bytes() < 2 * before, "{before} bytes became {}", disk.used_bytes());
+    while let Some(chunk) = snapshot.next_chunk(1000).unwrap() {
+        apply(&mut rows, &chunk);
+    }
+    assert!(rows == expected);
+}

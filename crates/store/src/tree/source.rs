@@ -1,0 +1,130 @@
+//! Where a reader gets its blocks: the cache, then the operating system's, then the disk.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use parking_lot::Mutex;
+
+use super::{
+    block::{Block, Pointer},
+    cache::{Cache, Keep},
+};
+use crate::{Error, File, Result};
+
+/// The `rows` file, and what all of its readers share.
+pub(crate) struct Pages {
+    pub file: Arc<dyn File>,
+    pub cache: Mutex<Cache>,
+    /// Reads in [`Mode::Wait`] that went to the disk.
+    pub waits: AtomicU64,
+    pub waited_us: AtomicU64,
+    /// Reads in [`Mode::Fetch`].
+    pub fetches: AtomicU64,
+}
+
+impl Pages {
+    pub fn new(file: Arc<dyn File>, cache_bytes: usize) -> Arc<Self> {
+        let cache = Mutex::new(Cache::new(cache_bytes));
+        Arc::new(Self { file, cache, waits: 0.into(), waited_us: 0.into(), fetches: 0.into() })
+    }
+
+    /// Drops the blocks that have not been used since the last call.
+    pub fn age(&self) {
+        for is_kept in [false, true] {
+            let turns = self.cache.lock().round(is_kept);
+            (0..turns).for_each(|_| self.cache.lock().turn(is_kept));
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Mode {
+    /// The kernel's thread, which counts its waits for the disk.
+    Wait,
+    /// Fails with `WouldBlock` rather than wait.
+    Try,
+    /// Another thread, which leaves all that it reads in the cache for the next try.
+    Fetch,
+    /// A background job that goes on in key order, and reads ahead.
+    Bulk,
+    /// The same, past every cache.
+    Check,
+}
+
+#[derive(Clone)]
+pub(super) struct Source {
+    pub pages: Arc<Pages>,
+    pub mode: Mode,
+}
+
+impl Source {
+    #[inline]
+    pub fn block(&self, pointer: Pointer, keep: Keep) -> Result<Arc<Block>> {
+        self.load(pointer, keep, Block::parse)
+    }
+
+    /// A value or the like, which has no rows.
+    pub fn blob(&self, pointer: Pointer, keep: Keep) -> Result<Arc<Block>> {
+        self.load(pointer, keep, Block::raw)
+    }
+
+    fn load(&self, pointer: Pointer, keep: Keep, parse: fn(Vec<u8>) -> Block) -> Result<Arc<Block>> {
+        if self.mode != Mode::Check
+            && let Some(block) = self.pages.cache.lock().get(pointer)
+        {
+            return Ok(block.clone());
+        }
+        let block = Arc::new(parse(self.read(pointer)?));
+        let keep = if keep == Keep::Never && self.mode == Mode::Fetch { Keep::OnTrial } else { keep };
+        if keep != Keep::Never {
+            self.pages.cache.lock().insert(pointer, &block, keep);
+        }
+        Ok(block)
+    }
+
+    fn read(&self, pointer: Pointer) -> Result<Vec<u8>> {
+        let Pages { file, waits, waited_us, fetches, .. } = &*self.pages;
+        if let Mode::Fetch | Mode::Bulk | Mode::Check = self.mode {
+            fetches.fetch_add((self.mode == Mode::Fetch).into(), Relaxed);
+            return pointer.read(&**file);
+        }
+        match file.read_cached(pointer.offset, pointer.bytes as usize)? {
+            Some(bytes) => pointer.check(bytes),
+            None if self.mode == Mode::Try => {
+                Err(Error::Io { kind: io::ErrorKind::WouldBlock, message: String::new() })
+            }
+            None => {
+                let (began, bytes) = (Instant::now(), pointer.read(&**file));
+                waits.fetch_add(1, Relaxed);
+                waited_us.fetch_add(began.elapsed().as_micros() as u64, Relaxed);
+                bytes
+            }
+        }
+    }
+
+    /// A reader is about to go through the leaves of `parent` from the `nth` on.
+    pub fn will_read(&self, parent: &Block, nth: usize) {
+        if let Mode::Bulk | Mode::Check = self.mode {
+            read_ahead(&*self.pages.file, parent, nth, self.mode == Mode::Check);
+        }
+    }
+}
+
+/// Children that nearly adjoin are asked for together.
+pub(super) fn read_ahead(file: &dyn File, parent: &Block, nth: usize, afresh: bool) {
+    let children: Vec<_> = (nth..parent.count()).map(|nth| parent.child(nth)).collect();
+    let adjoin = |left: &Pointer, right: &Pointer| (left.end()..left.end() + 8192).contains(&right.offset);
+    for stretch in children.chunk_by(adjoin) {
+        let range = stretch[0].offset..stretch[stretch.len() - 1].end();
+        if afresh {
+            file.forget(range.clone());
+        }
+        file.read_ahead(range);
+    }
+}
