@@ -240,6 +240,19 @@ impl File for FaultyFile {
         self.real.read_at(offset, buffer)
     }
 
+    fn read_cached(&self, offset: u64, bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        let _running = self.shared.running.read();
+        self.real.read_cached(offset, bytes)
+    }
+
+    fn read_ahead(&self, range: std::ops::Range<u64>) {
+        self.real.read_ahead(range);
+    }
+
+    fn forget(&self, range: std::ops::Range<u64>) {
+        self.real.forget(range);
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let end = offset + bytes.len() as u64;
         self.change(offset, end, end, || self.real.write_at(offset, bytes))

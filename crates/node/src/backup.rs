@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tempfile::NamedTempFile;
-use vatkeep_store::{Options, RealDisk, Store};
+use vatkeep_store::{Options, PacedFile, RealDisk, Store};
 
 use crate::{Dir, boot, files};
 
@@ -23,12 +23,12 @@ pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
 
 pub(crate) fn write(
     to: &Path,
-    fill: impl FnOnce(BufWriter<&File>) -> vatkeep_store::Result<u64>,
+    fill: impl FnOnce(BufWriter<PacedFile>) -> vatkeep_store::Result<u64>,
 ) -> Result<()> {
     ensure!(!to.exists(), "{} already exists", to.display());
     let write = || -> Result<()> {
         let file = NamedTempFile::new_in(files::parent(to))?;
-        fill(BufWriter::new(file.as_file()))?;
+        fill(BufWriter::new(PacedFile::new(file.as_file().try_clone()?)))?;
         file.as_file().sync_all()?;
         file.persist_noclobber(to)?;
         files::sync_parent(to)

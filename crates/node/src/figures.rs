@@ -56,12 +56,16 @@ impl Figures {
             ("log_written_bytes", "Bytes written to the log.", store.log_bytes_written),
             ("checkpoints", "Checkpoints written.", store.checkpoints),
             ("checkpoint_written_bytes", "Bytes written by checkpoints.", store.checkpoint_bytes_written),
+            ("store_checked_bytes", "Stored pages that were read only to find damage.", store.checked_bytes),
+            ("store_fetches", "Blocks read from the disk while the kernel went on.", store.fetches),
+            ("store_waits", "Reads of the disk that the kernel's thread waited for.", store.waits),
         ];
         for (name, help, value) in counters {
             to.counter(name, help, value);
         }
         let is_failing = status.as_ref().and_then(Status::own_trouble).is_some_and(Trouble::is_of_disk);
-        let is_failing = is_failing || self.store.as_ref().is_some_and(Store::is_space_low);
+        let is_failing = is_failing
+            || self.store.as_ref().is_some_and(|store| store.is_space_low() || store.damage().is_some());
         to.gauge("disk_failing", "1 while the disk is full, failing, hung or damaged.", u8::from(is_failing));
         let copies = status.map(|status| status.copies);
         let sound = copies.as_ref().map_or(1, |copies| copies.iter().filter(|copy| copy.sound).count());
@@ -72,6 +76,7 @@ impl Figures {
         );
         to.gauge("copies_healthy", "Copies that are reachable, have caught up and can store.", sound);
         to.gauge("log_bytes", "Entries that are still in the log.", store.log_bytes_held);
+        to.gauge("store_cache_bytes", "Blocks of the checkpoint that are held in memory.", store.cache_bytes);
         to.gauge("store_bytes", "The space that the log and the checkpoint take up.", store.disk_bytes);
     }
 }

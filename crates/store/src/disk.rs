@@ -10,7 +10,7 @@ mod sim;
 
 use std::{io, ops::Range, sync::Arc};
 
-pub use real::RealDisk;
+pub use real::{PacedFile, RealDisk};
 pub use sim::SimDisk;
 
 use crate::pace::Pace;

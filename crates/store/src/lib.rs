@@ -30,7 +30,7 @@ use std::{
     io,
 };
 
-pub use disk::{Disk, File, Identity, RealDisk, SimDisk};
+pub use disk::{Disk, File, Identity, PacedFile, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
 pub use runtime::{Append, Event, Events, Solo, Tenure, spawn};
 pub use store::{Snapshot, Stats, Store};

@@ -18,6 +18,7 @@ use super::{
     Disk, File, Identity,
     identity::{self, SEAL, UNFINISHED},
 };
+use crate::pace::PIECE_BYTES;
 
 pub(super) const LOCK: &str = "lock";
 
@@ -59,7 +60,7 @@ impl Disk for RealDisk {
         if file.metadata()?.len() == 0 {
             fs::File::open(&self.directory)?.sync_all()?;
         }
-        Ok(Arc::new(RealFile { file, _lock: self.lock.clone() }))
+        Ok(Arc::new(RealFile { file, _lock: Some(self.lock.clone()) }))
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
@@ -87,7 +88,38 @@ impl Disk for RealDisk {
 
 struct RealFile {
     file: fs::File,
-    _lock: Arc<fs::File>,
+    _lock: Option<Arc<fs::File>>,
+}
+
+/// Fills an empty file a piece at a time, and leaves none of it in the operating system's cache. Written all at
+/// once, a backup would hold up the log's syncs for seconds, and push the store's pages out of memory.
+pub struct PacedFile {
+    file: RealFile,
+    size: u64,
+}
+
+impl PacedFile {
+    pub fn new(file: fs::File) -> Self {
+        Self { file: RealFile { file, _lock: None }, size: 0 }
+    }
+}
+
+impl io::Write for PacedFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let room = PIECE_BYTES - self.size as usize % PIECE_BYTES;
+        let piece = &bytes[..bytes.len().min(room)];
+        self.file.write_at(self.size, piece)?;
+        self.size += piece.len() as u64;
+        if piece.len() == room {
+            self.file.write_back()?;
+            self.file.forget(self.size - PIECE_BYTES as u64..self.size);
+        }
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl File for RealFile {
