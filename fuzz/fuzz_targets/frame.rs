@@ -2,6 +2,7 @@
 #![no_main]
 
 use vatkeep_link::{Decoder, Frame, Link, PREFACE, Settings, Violation};
+use vatkeep_wire::Protocol;
 
 fn decode(bytes: &[u8], piece_bytes: usize) -> (Vec<Frame>, Option<Violation>) {
     let (mut decoder, mut frames) = (Decoder::default(), vec![]);
@@ -27,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     frames.iter().for_each(|frame| frame.encode(&mut again));
     assert_eq!(decode(&again, again.len()), (frames, None));
 
-    let (mut link, mut rest) = (Link::new(0, Settings::default()), &bytes[..]);
+    let (mut link, mut rest) = (Link::new(0, Settings::default(), Protocol::NEWEST), &bytes[..]);
     while let Ok(Some(_)) = link.receive(0, &mut rest) {}
     link.room_bytes(1 << 20);
 });

@@ -22,7 +22,7 @@ pub enum Code {
     /// The object's vat revoked it.
     Revoked,
     VatTerminated,
-    /// The promise was left open past its deadline.
+    /// The promise was left open past its deadline. With [`Effect::DidNotRun`], the call expired before it had left.
     Overdue,
     /// The promise's resolver was dropped.
     Abandoned,
@@ -34,7 +34,7 @@ pub enum Code {
     },
     /// An operator retired the peer.
     PeerRetired,
-    /// The outbox to the target's kernel is full. Try again later.
+    /// The outbox to the target's kernel is full, or too far behind for the call's expiry. Try again later.
     OutboxFull,
     /// The queue of the target's vat or promise is full. Try again later.
     QueueFull,

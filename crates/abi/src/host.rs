@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Handle, Rejection, Time, Value};
+use crate::{Code, Deadline, Handle, Moment, Rejection, Time, Value};
 
 /// A misuse of the host, such as a forged handle or an oversized value. The crank must end as a trap with this text.
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -76,6 +76,8 @@ pub enum Raise {
 pub trait Host {
     /// Fixed for the whole crank.
     fn now(&mut self) -> Time;
+    /// Fixed for the whole crank.
+    fn moment(&mut self) -> Moment;
     /// Unpredictable to other vats and kernels.
     fn random(&mut self) -> u64;
     /// The kernel's incarnation. If it has changed, the vat's state came from a backup and later history was lost.
@@ -113,6 +115,15 @@ pub trait Host {
     /// Sends a call to an object or a promise, and returns the promise of its result. If backpressure refuses the
     /// call, that promise is already rejected. Method names are not empty.
     fn call(&mut self, target: Handle, method: &str, args: Value<'_>) -> Result<Handle, Fault>;
+    /// Like [`Host::call`], for a call that is not wanted after `span_ms`. If it is still in an outbox by then, it may
+    /// be withdrawn and rejected as [`Code::Overdue`]. If that outbox is already too far behind, it is refused.
+    fn call_expiring(
+        &mut self,
+        target: Handle,
+        method: &str,
+        args: Value<'_>,
+        span_ms: u64,
+    ) -> Result<Handle, Fault>;
     /// Sends a call with no result. Returns the code if backpressure refuses it. Any later failure comes back as
     /// [`crate::Delivery::SendFailed`], with `label`.
     fn notify(
@@ -125,7 +136,7 @@ pub trait Host {
 
     /// Opens a promise, and returns it and its resolver. A resolver is stored like any reference, but only this
     /// vat can use it. With no deadline the promise lasts 30 s, and does not survive a restart.
-    fn open(&mut self, deadline: Option<Time>) -> Result<(Handle, Handle), Fault>;
+    fn open(&mut self, deadline: Option<Deadline>) -> Result<(Handle, Handle), Fault>;
     /// Returns false if it is too late: the promise has been resolved or has expired.
     fn fulfil(&mut self, resolver: Handle, value: Value<'_>) -> Result<bool, Fault>;
     /// Rejects as [`Code::Threw`]. Returns false if it is too late.

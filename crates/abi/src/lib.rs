@@ -48,6 +48,20 @@ pub struct Handle(pub u32);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Default, Serialize, Deserialize)]
 pub struct Time(pub u64);
 
+/// Milliseconds by the kernel's steady clock, which means nothing to any other kernel. No jump of the wall clock
+/// moves it, and across restarts and failovers it neither goes back nor runs faster than real time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Default, Serialize, Deserialize)]
+pub struct Moment(pub u64);
+
+/// When a wait or an open promise ends.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Deadline {
+    /// A stated instant, which follows the wall clock.
+    Wall(Time),
+    /// The end of a span.
+    Steady(Moment),
+}
+
 /// A body and the references in it. The kernel never parses a body.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub struct Value<'a> {
@@ -118,7 +132,7 @@ pub enum End {
     /// Commit, and deliver `state` back when `until` holds of `promises` or at `deadline`, whichever is first.
     /// With no promises it sleeps until the deadline; with no deadline either, it wakes at once. `label` is what
     /// operators see, such as the method's name.
-    Wait { state: ValueBuf, promises: Vec<Handle>, until: Until, deadline: Option<Time>, label: String },
+    Wait { state: ValueBuf, promises: Vec<Handle>, until: Until, deadline: Option<Deadline>, label: String },
     /// Roll back, and reject the result as [`Code::Threw`]. If the crank had a send refused, the code is that of
     /// the refusal instead, so that a caller knows to retry.
     Throw { message: String, data: Vec<u8> },

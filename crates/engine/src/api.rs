@@ -110,6 +110,9 @@ pub struct LinkInfo {
     pub down_ms: Option<u64>,
     pub given_up: bool,
     pub last_error: Option<String>,
+    /// The version of the peer protocol on the present connection.
+    pub protocol: Option<u16>,
+    pub round_trip_us: Option<u64>,
 }
 
 /// Events since the engine was made.

@@ -6,7 +6,7 @@
 
 use vatkeep_kernel::LinkError;
 use vatkeep_link::{ConnId, Greeting, Link, Message};
-use vatkeep_wire::{Hello, KernelId};
+use vatkeep_wire::{Hello, KernelId, Protocol};
 
 use crate::{
     Action, Closing, Engine, Side,
@@ -17,8 +17,9 @@ use crate::{
 const MAX_SPARE_CONNECTIONS: usize = 8;
 
 impl Engine {
-    /// A connection has been made and the peer has proved who it is. With `None`, close it: it is not needed.
-    pub fn opened(&mut self, peer: KernelId, side: Side) -> Option<ConnId> {
+    /// A connection has been made and the peer has proved who it is and agreed on `protocol`. With `None`, close
+    /// it: it is not needed.
+    pub fn opened(&mut self, peer: KernelId, side: Side, protocol: Protocol) -> Option<ConnId> {
         if !self.roster.contains(&peer) {
             return None;
         }
@@ -32,7 +33,7 @@ impl Engine {
         state.conns.push(conn);
         let mut spare = state.conns.iter().filter(|&&other| Some(other) != state.live);
         let oldest = spare.next().copied().filter(|_| spare.count() >= MAX_SPARE_CONNECTIONS);
-        let link = Link::new(self.now_us, links);
+        let link = Link::new(self.now_us, links, protocol);
         let stage = match side {
             Side::Accepted => Stage::Accepted,
             Side::Dialled => {
@@ -71,7 +72,9 @@ impl Engine {
     fn greet(&mut self, conn: ConnId, peer: KernelId, window_bytes: u64) -> Hello {
         let hello = self.kernel_mut().greet(peer);
         self.serial.number += 1;
-        self.unsealed.push((conn, Message::Greeting(Greeting { hello, serial: self.serial, window_bytes })));
+        let greeting = Greeting { hello, serial: self.serial, window_bytes };
+        let known_ms = self.kernel.known_ms(peer);
+        self.unsealed.push((conn, Message::Greeting { greeting, known_ms }));
         hello
     }
 
@@ -86,7 +89,8 @@ impl Engine {
             // The greeting goes out even if the kernel refuses: it is how a rolled-back peer finds that out.
             _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes()),
         };
-        self.kernel_mut().connect(peer, ours, theirs.hello).map_err(Closing::Kernel)?;
+        let terms = self.sessions[&conn].link.terms();
+        self.kernel_mut().connect(peer, ours, theirs.hello, terms).map_err(Closing::Kernel)?;
 
         let state = self.peers.get_mut(&peer).expect("made by `opened`");
         let replaced = [state.live.replace(conn), state.dialled.take().filter(|&dialled| dialled != conn)];

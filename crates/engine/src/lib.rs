@@ -20,7 +20,7 @@ use dial::Dialler;
 use sessions::{Peer, Session};
 use vatkeep_kernel::{Kernel, Now, Output, Request, RequestId};
 pub use vatkeep_link::{ConnId, Settings};
-use vatkeep_link::{Gate, Held, Message, Pool, Serial};
+use vatkeep_link::{Gate, Held, Link, Message, Pool, Serial};
 use vatkeep_wire::KernelId;
 
 pub struct Engine {
@@ -169,7 +169,10 @@ impl Engine {
     pub fn links(&self) -> Vec<LinkInfo> {
         let describe = |(&peer, state): (&KernelId, &Peer)| {
             let (down_since_us, given_up) = self.dialler.outage(peer);
+            let link = state.live.map(|conn| &self.sessions[&conn].link);
             LinkInfo {
+                protocol: link.map(|link| link.terms().protocol as u16),
+                round_trip_us: link.and_then(Link::round_trip_us),
                 peer,
                 connected: state.live.is_some(),
                 down_ms: down_since_us.map(|since| (self.now_us - since) / 1000),

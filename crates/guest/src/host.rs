@@ -4,8 +4,8 @@ use std::mem::ManuallyDrop;
 use std::panic::{self, PanicHookInfo};
 
 use vatkeep_abi::{
-    AlarmId, Code, Delivery, End, Fault, Handle, Host, Key, Level, MapEntry, MapId, Raise, Rejection,
-    Settled, Time, Value,
+    AlarmId, Code, Deadline, Delivery, End, Fault, Handle, Host, Key, Level, MapEntry, MapId, Moment, Raise,
+    Rejection, Settled, Time, Value,
 };
 
 use crate::imports::{self, raw, raw_key, span};
@@ -22,13 +22,19 @@ pub fn run(delivery_bytes: usize, crank: impl FnOnce(Delivery<'_>, &mut WasmHost
     let end = ManuallyDrop::new(crank(inbox.take(delivery_bytes).delivery(&mut rejection), &mut host));
     match &*end {
         End::Return(value) => imports::end_return(&raw(value.as_value())),
-        End::Wait { state, promises, until, deadline, label } => imports::end_wait(
-            &raw(state.as_value()),
-            &span(promises),
-            place(&UNTILS, *until),
-            raw_deadline(*deadline),
-            &span(label.as_bytes()),
-        ),
+        End::Wait { state, promises, until, deadline, label } => {
+            let (state, promises, label) = (raw(state.as_value()), span(promises), span(label.as_bytes()));
+            let until = place(&UNTILS, *until);
+            match *deadline {
+                None => imports::end_wait(&state, &promises, until, NONE, &label),
+                Some(Deadline::Wall(time)) => {
+                    imports::end_wait(&state, &promises, until, raw_time(time), &label)
+                }
+                Some(Deadline::Steady(moment)) => {
+                    imports::end_wait_steady(&state, &promises, until, moment.0, &label)
+                }
+            }
+        }
         End::Throw { message, data } => fail(failure::THROW, message, data),
         End::NoSuchMethod(message) => fail(failure::NO_SUCH_METHOD, message, &[]),
         End::BadArguments(message) => fail(failure::BAD_ARGUMENTS, message, &[]),
@@ -40,8 +46,8 @@ pub fn run(delivery_bytes: usize, crank: impl FnOnce(Delivery<'_>, &mut WasmHost
 
 /// The latest time there is must still be a deadline.
 #[inline]
-fn raw_deadline(deadline: Option<Time>) -> u64 {
-    deadline.map_or(NONE, |time| time.0.min(NONE - 1))
+fn raw_time(time: Time) -> u64 {
+    time.0.min(NONE - 1)
 }
 
 fn fail(failure: u32, message: &str, data: &[u8]) {
@@ -71,6 +77,11 @@ impl Host for WasmHost {
     #[inline]
     fn now(&mut self) -> Time {
         Time(imports::now())
+    }
+
+    #[inline]
+    fn moment(&mut self) -> Moment {
+        Moment(imports::moment())
     }
 
     #[inline]
@@ -181,6 +192,17 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn call_expiring(
+        &mut self,
+        target: Handle,
+        method: &str,
+        args: Value<'_>,
+        span_ms: u64,
+    ) -> Result<Handle, Fault> {
+        Ok(imports::call_expiring(target, &span(method.as_bytes()), &raw(args), span_ms))
+    }
+
+    #[inline]
     fn notify(
         &mut self,
         target: Handle,
@@ -193,8 +215,12 @@ impl Host for WasmHost {
     }
 
     #[inline]
-    fn open(&mut self, deadline: Option<Time>) -> Result<(Handle, Handle), Fault> {
-        let pair = imports::open(raw_deadline(deadline));
+    fn open(&mut self, deadline: Option<Deadline>) -> Result<(Handle, Handle), Fault> {
+        let pair = match deadline {
+            None => imports::open(NONE),
+            Some(Deadline::Wall(time)) => imports::open(raw_time(time)),
+            Some(Deadline::Steady(moment)) => imports::open_steady(moment.0),
+        };
         Ok((Handle(pair as u32), Handle((pair >> 32) as u32)))
     }
 

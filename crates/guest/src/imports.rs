@@ -38,6 +38,7 @@ unsafe extern "C" {
     pub unsafe fn take(reply: *mut u32);
 
     pub safe fn now() -> u64;
+    pub safe fn moment() -> u64;
     pub safe fn random() -> u64;
     pub safe fn incarnation() -> u64;
     pub safe fn log_line(level: u32, text: &Span<'_, u8>);
@@ -64,11 +65,18 @@ unsafe extern "C" {
     pub unsafe fn map_next(from: &RawKey<'_>, inclusive: u32, reply: *mut u32, room_bytes: usize) -> usize;
 
     pub safe fn call(target: Handle, method: &Span<'_, u8>, args: &RawValue<'_>) -> Handle;
+    pub safe fn call_expiring(
+        target: Handle,
+        method: &Span<'_, u8>,
+        args: &RawValue<'_>,
+        span_ms: u64,
+    ) -> Handle;
     /// Returns the refusal's code, if there is one.
     pub safe fn notify(target: Handle, method: &Span<'_, u8>, args: &RawValue<'_>, label: u64) -> u64;
 
     /// Returns the promise in the low half and its resolver in the high half.
     pub safe fn open(deadline: u64) -> u64;
+    pub safe fn open_steady(moment: u64) -> u64;
     pub safe fn fulfil(resolver: Handle, value: &RawValue<'_>) -> u32;
     pub safe fn reject(resolver: Handle, message: &Span<'_, u8>, data: &Span<'_, u8>) -> u32;
     pub unsafe fn outcome(promise: Handle, reply: *mut u32, room_bytes: usize) -> usize;
@@ -80,6 +88,13 @@ unsafe extern "C" {
         promises: &Span<'_, Handle>,
         until: u32,
         deadline: u64,
+        label: &Span<'_, u8>,
+    );
+    pub safe fn end_wait_steady(
+        state: &RawValue<'_>,
+        promises: &Span<'_, Handle>,
+        until: u32,
+        moment: u64,
         label: &Span<'_, u8>,
     );
     pub safe fn end_failed(failure: u32, message: &Span<'_, u8>, data: &Span<'_, u8>);

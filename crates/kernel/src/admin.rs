@@ -188,6 +188,12 @@ pub struct Counters {
     pub drops_sent: u64,
     pub entries_received: u64,
     pub sends_refused: u64,
+    /// Those of them that had an expiry which their outbox was too far behind to meet.
+    #[serde(default)]
+    pub sends_refused_as_late: u64,
+    /// Calls that were sent as expired, without their bodies.
+    #[serde(default)]
+    pub calls_expired: u64,
     pub requests_refused: u64,
     pub objects_collected: u64,
     pub handoffs: u64,
@@ -251,6 +257,9 @@ pub struct PeerInfo {
     pub received: u64,
     pub outbox_entries: u64,
     pub outbox_bytes: u64,
+    /// How long the oldest unacknowledged entry has waited.
+    #[serde(default)]
+    pub oldest_entry_ms: Option<u64>,
     pub imports: u64,
     pub exports: u64,
     /// Digests of the two tables. When nothing is in flight, each equals the peer's opposite one.

@@ -3,7 +3,7 @@
 //! An alarm is either pending, with a timer, or raised, and counted by its kind. One that is cleared in time, as
 //! nearly all are, costs two small rows and no crank.
 
-use vatkeep_abi::Raise;
+use vatkeep_abi::{Deadline, Moment, Raise};
 
 use crate::{
     Kernel,
@@ -18,17 +18,21 @@ impl Kernel {
     pub(crate) fn set_alarm(&mut self, key: AlarmKey, when: Raise) {
         match self.db.pending_alarms.remove(&key) {
             Some(AlarmTimer::Deadline(timer)) => drop(self.db.deadlines.remove(&timer)),
-            Some(AlarmTimer::Expiry(timer)) => drop(self.db.expiries.remove(&timer)),
+            Some(AlarmTimer::Span(timer)) => drop(self.db.spans.remove(&timer)),
             None if self.db.raised_alarms.remove(&key).is_some() => self.alarm_kind(&key).raised -= 1,
             None => {}
         }
         let timer = match when {
             Raise::Never => return,
             Raise::Now => return self.raise_alarm(key),
-            Raise::AfterMs(ms) => AlarmTimer::Expiry(self.expire_after(ms, Timer::Alarm(key.clone()))),
+            Raise::AfterMs(ms) => {
+                let (moment, number) = (Moment(self.clock.moment().0.saturating_add(ms)), self.next_id());
+                self.set_deadline(Deadline::Steady(moment), number, Timer::Alarm(key.clone()));
+                AlarmTimer::Span((moment.0, number))
+            }
             Raise::At(time) => {
                 let number = self.next_id();
-                self.set_deadline(time, number, Timer::Alarm(key.clone()));
+                self.set_deadline(Deadline::Wall(time), number, Timer::Alarm(key.clone()));
                 AlarmTimer::Deadline((time.0, number))
             }
         };
@@ -39,7 +43,7 @@ impl Kernel {
     pub(crate) fn alarm_is_due(&mut self, key: AlarmKey) {
         let has_later_timer = match self.db.pending_alarms.get(&key) {
             Some(AlarmTimer::Deadline(timer)) => self.db.deadlines.get(timer).is_some(),
-            Some(AlarmTimer::Expiry(timer)) => self.db.expiries.get(timer).is_some(),
+            Some(AlarmTimer::Span(timer)) => self.db.spans.get(timer).is_some(),
             None => return,
         };
         if !has_later_timer {

@@ -9,13 +9,14 @@ use vatkeep_wire::{
 };
 
 use crate::{
-    Boot, BootError, Kernel, Limits, Start, Storage,
+    Boot, BootError, Kernel, Limits, MachineTime, Start, Storage,
     admin::Mode,
+    clock::Clock,
     commit::Log,
     graph::Graph,
+    peers::incarnation_after,
     secrets::Secrets,
     state::{Backing, Branch, FORMAT, Identity, META_KEY, Meta, PromiseId, Tables, Work},
-    timers::Clock,
 };
 
 /// A kernel that is reading its log.
@@ -26,6 +27,7 @@ pub struct Recovery {
     vm: Box<dyn Vm>,
     limits: Limits,
     boot: Boot,
+    machine: Option<MachineTime>,
     secrets: Secrets,
     meta: Result<Meta, BootError>,
 }
@@ -53,7 +55,13 @@ impl Recovery {
         let mut secrets = Secrets::new(&boot.entropy, boot.key);
         let backing = Backing::new(storage, checkpointed, secrets.random());
         let (db, graph) = (Tables::new(&backing), Graph::new(&backing));
-        Self { db, graph, log: Log::new(backing), vm, limits, boot, secrets, meta }
+        Self { db, graph, log: Log::new(backing), vm, limits, boot, machine: None, secrets, meta }
+    }
+
+    /// Lets spans count the time since the last boot, if that had the same clock. Read `machine` just after `boot.now`.
+    #[must_use]
+    pub fn on_machine(self, machine: Option<MachineTime>) -> Self {
+        Self { machine, ..self }
     }
 
     /// Applies the next record after the checkpoint.
@@ -75,7 +83,7 @@ impl Recovery {
 
     /// `roster` is every other member. Seal before anything else: each boot starts a branch of history.
     pub fn boot(self, roster: &[KernelId]) -> Result<Kernel, BootError> {
-        let Self { mut db, mut graph, log, vm, limits, boot, mut secrets, meta } = self;
+        let Self { mut db, mut graph, log, vm, limits, boot, machine, mut secrets, meta } = self;
         let mut meta = meta?;
         meta.format = FORMAT;
         meta.rows.resize(Tables::COUNT, 0);
@@ -94,16 +102,18 @@ impl Recovery {
             (None, _) => return Err(BootError::Empty),
         };
         if let Start::NewIncarnation { after } = boot.start {
-            let earlier = identity.incarnation.max(after).0.max(boot.now.wall.0);
-            identity.incarnation = Incarnation(earlier.saturating_add(1));
+            let heard = db.successor.get(&0).copied().unwrap_or_default();
+            let earlier = identity.incarnation.max(after).max(heard);
+            identity.incarnation = incarnation_after(earlier, boot.now.wall, &mut secrets);
         }
         db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));
-        let branch = Branch { id: secrets.new_branch(&identity), start: meta.position };
-        secrets.branches.push(branch);
-        db.branches.create(secrets.branch(), branch);
+        let last_anchor = db.anchor.get(&0).copied().unwrap_or_default();
+        let (clock, anchor) = Clock::resume(boot.now, machine, meta.uptime_ms, last_anchor);
+        db.anchor.put(0, anchor);
 
         let mut kernel = Kernel {
-            clock: Clock::new(boot.now, meta.uptime_ms),
+            clock,
+            timers: Default::default(),
             runner: crate::crank::Runner::new(vm, &mut db),
             limits,
             identity,
@@ -132,12 +142,17 @@ impl Recovery {
 }
 
 impl Kernel {
-    fn start(&mut self, start: Start) {
+    /// Begins a branch of history.
+    pub(crate) fn start(&mut self, start: Start) {
+        let branch = Branch { id: self.secrets.new_branch(&self.identity), start: self.meta.position };
+        self.secrets.branches.push(branch);
+        self.db.branches.create(self.secrets.branch(), branch);
         match start {
             Start::Resume => {}
             Start::Copied if matches!(self.identity.mode, Mode::Fenced { .. }) => {}
             Start::Copied => self.await_confirmation(),
             Start::NewIncarnation { .. } => {
+                self.peers.succession.has_begun = true;
                 self.set_mode(Mode::Running);
                 self.end_every_pair(Code::PeerRestarted { state_lost: true });
                 self.record_action(format!("begin incarnation {}", self.identity.incarnation));

@@ -15,6 +15,7 @@ mod api;
 mod boot;
 pub mod census;
 mod clients;
+mod clock;
 mod commit;
 mod crank;
 mod cycles;
@@ -37,6 +38,7 @@ use std::collections::VecDeque;
 
 pub use api::*;
 pub use boot::Recovery;
+pub use clock::MachineTime;
 pub use schedule::Pace;
 use vatkeep_abi::Time;
 
@@ -52,7 +54,8 @@ pub struct Kernel {
     graph: graph::Graph,
     log: commit::Log,
     secrets: secrets::Secrets,
-    clock: timers::Clock,
+    clock: clock::Clock,
+    timers: timers::Timers,
     scheduler: schedule::Scheduler,
     vats: vats::Vats,
     runner: crank::Runner,

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use vatkeep_abi::{Code, Effect, REF_BODY, Rejection, Time};
+use vatkeep_abi::{Code, Deadline, Effect, REF_BODY, Rejection};
 use vatkeep_wire::Question;
 
 use crate::{
@@ -65,10 +65,13 @@ impl Kernel {
     }
 
     /// Makes a promise that a program leaves open.
-    pub(crate) fn open_promise(&mut self, id: PromiseId, vat: VatId, deadline: Option<Time>) {
+    pub(crate) fn open_promise(&mut self, id: PromiseId, vat: VatId, deadline: Option<Deadline>) {
         let expiry = if let Some(deadline) = deadline {
             self.set_deadline(deadline, id.0, Timer::Overdue(id));
-            Expiry::Stated(deadline)
+            match deadline {
+                Deadline::Wall(time) => Expiry::Stated(time),
+                Deadline::Steady(moment) => Expiry::Span(moment),
+            }
         } else {
             let uptime_ms = self.clock.uptime_ms().saturating_add(self.limits.open_promise_ms);
             self.set_expiry((uptime_ms, id.0), Timer::Overdue(id));
@@ -89,7 +92,9 @@ impl Kernel {
         match expiry {
             Expiry::Default { branch, .. } if branch != self.secrets.branch() => Some(restarted()),
             Expiry::Default { uptime_ms, .. } => (uptime_ms <= self.clock.uptime_ms()).then(overdue),
-            Expiry::Stated(deadline) => (deadline <= self.wall()).then(overdue),
+            Expiry::Stated(_) | Expiry::Span(_) => {
+                (self.clock.ms_until(expiry.deadline()?) == 0).then(overdue)
+            }
         }
     }
 
@@ -108,8 +113,11 @@ impl Kernel {
     /// Undoes whatever was kept for a promise's former decider.
     fn dismiss(&mut self, id: PromiseId, decider: Decider) {
         match decider {
-            Decider::Open { expiry: Expiry::Stated(deadline), .. } => {
-                drop(self.db.deadlines.remove(&(deadline.0, id.0)))
+            Decider::Open { expiry: Expiry::Stated(time), .. } => {
+                self.cancel_deadline(Deadline::Wall(time), id.0)
+            }
+            Decider::Open { expiry: Expiry::Span(moment), .. } => {
+                self.cancel_deadline(Deadline::Steady(moment), id.0)
             }
             Decider::Open { expiry: Expiry::Default { uptime_ms, .. }, .. } => {
                 self.db.expiries.remove(&(uptime_ms, id.0));

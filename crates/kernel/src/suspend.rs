@@ -91,7 +91,7 @@ impl Kernel {
             self.unlisten(promise, Listener::Call(id));
         }
         if let Some(deadline) = deadline {
-            self.db.deadlines.remove(&(deadline.0, id.0));
+            self.cancel_deadline(deadline, id.0);
         }
     }
 

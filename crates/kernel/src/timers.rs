@@ -1,9 +1,6 @@
-//! The two clocks and their timers.
-//!
-//! Deadlines that programs state follow the wall clock. The kernel's own timers follow its uptime, which only ever
-//! advances as fast as real time, so no clock jump can expire an idempotency key or a lease early.
+//! Timers, in one table for each of the kernel's [clocks](crate::clock).
 
-use vatkeep_abi::Time;
+use vatkeep_abi::{Deadline, Moment};
 
 use crate::{
     Kernel, Now,
@@ -13,30 +10,19 @@ use crate::{
 /// The wall clock may jump while the kernel sleeps, so it looks at least this often while a deadline is set.
 const WALL_CHECK_MS: u64 = 10_000;
 const TIMERS_PER_STEP: usize = 16;
+/// A boot on another machine loses the time since the last record. So while a span runs, even an idle kernel writes one
+/// after this share of what is left of it, within these bounds.
+const SAVE_SHARE: u64 = 8;
+const SAVE_GAP_MS: (u64, u64) = (250, 60_000);
 
-pub(crate) struct Clock {
-    pub now: Now,
-    boot_steady_us: u64,
-    boot_uptime_ms: u64,
+#[derive(Default)]
+pub(crate) struct Timers {
     /// No timer in each table is due before these. Timers are mostly cancelled, so they are not kept exact.
     deadline_floor: u64,
+    span_floor: u64,
     expiry_floor: u64,
-}
-
-impl Clock {
-    pub fn new(now: Now, uptime_ms: u64) -> Self {
-        Self {
-            now,
-            boot_steady_us: now.steady_us,
-            boot_uptime_ms: uptime_ms,
-            deadline_floor: 0,
-            expiry_floor: 0,
-        }
-    }
-
-    pub fn uptime_ms(&self) -> u64 {
-        self.boot_uptime_ms + (self.now.steady_us - self.boot_steady_us) / 1000
-    }
+    /// The uptime at which a record was last asked for.
+    saved_ms: u64,
 }
 
 /// Takes some of the timers that are due, and moves `floor` up to the next.
@@ -57,13 +43,26 @@ impl Kernel {
     }
 
     /// `number` is the ID of what the timer is for.
-    pub(crate) fn set_deadline(&mut self, at: Time, number: u64, timer: Timer) {
-        self.clock.deadline_floor = self.clock.deadline_floor.min(at.0);
-        self.db.deadlines.create_new((at.0, number), timer);
+    pub(crate) fn set_deadline(&mut self, deadline: Deadline, number: u64, timer: Timer) {
+        let (table, floor, at_ms) = self.timers_for(deadline);
+        *floor = at_ms.min(*floor);
+        table.create_new((at_ms, number), timer);
+    }
+
+    pub(crate) fn cancel_deadline(&mut self, deadline: Deadline, number: u64) {
+        let (table, _, at_ms) = self.timers_for(deadline);
+        table.remove(&(at_ms, number));
+    }
+
+    fn timers_for(&mut self, deadline: Deadline) -> (&mut Table<TimerKey, Timer>, &mut u64, u64) {
+        match deadline {
+            Deadline::Wall(time) => (&mut self.db.deadlines, &mut self.timers.deadline_floor, time.0),
+            Deadline::Steady(moment) => (&mut self.db.spans, &mut self.timers.span_floor, moment.0),
+        }
     }
 
     pub(crate) fn set_expiry(&mut self, key: TimerKey, timer: Timer) {
-        self.clock.expiry_floor = self.clock.expiry_floor.min(key.0);
+        self.timers.expiry_floor = self.timers.expiry_floor.min(key.0);
         self.db.expiries.create_new(key, timer);
     }
 
@@ -73,23 +72,37 @@ impl Kernel {
         key
     }
 
+    /// How long until the first span ends, and until the time must be saved for its sake.
+    fn next_span_ms(&self) -> Option<[u64; 2]> {
+        if self.db.spans.is_empty() {
+            return None;
+        }
+        let left_ms = self.clock.ms_until(Deadline::Steady(Moment(self.timers.span_floor)));
+        let unsaved_ms = self.clock.uptime_ms() - self.meta.uptime_ms.max(self.timers.saved_ms);
+        let gap_ms = (left_ms.saturating_add(unsaved_ms) / SAVE_SHARE).clamp(SAVE_GAP_MS.0, SAVE_GAP_MS.1);
+        Some([left_ms, gap_ms.saturating_sub(unsaved_ms)])
+    }
+
     pub(crate) fn next_timer_us(&self) -> Option<u64> {
-        let Clock { now, deadline_floor, expiry_floor, .. } = self.clock;
+        let (now, Timers { deadline_floor, expiry_floor, .. }) = (self.clock.now, &self.timers);
         let deadline = (!self.db.deadlines.is_empty())
             .then(|| deadline_floor.saturating_sub(now.wall.0).min(WALL_CHECK_MS));
         let expiry =
             (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(self.clock.uptime_ms()));
-        deadline
-            .into_iter()
-            .chain(expiry)
-            .min()
-            .map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)))
+        let span = self.next_span_ms().map(|[left_ms, save_ms]| left_ms.min(save_ms));
+        let first_ms = [deadline, expiry, span].into_iter().flatten().min();
+        first_ms.map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)))
     }
 
     pub(crate) fn fire_timers(&mut self) -> bool {
-        let (wall, uptime) = (self.wall().0, self.clock.uptime_ms());
-        let mut timers = take_due(&mut self.db.deadlines, &mut self.clock.deadline_floor, wall);
-        timers.extend(take_due(&mut self.db.expiries, &mut self.clock.expiry_floor, uptime));
+        let (wall, moment, uptime) = (self.wall().0, self.clock.moment().0, self.clock.uptime_ms());
+        if let Some([_, 0]) = self.next_span_ms() {
+            self.timers.saved_ms = uptime;
+            self.log.note_change();
+        }
+        let mut timers = take_due(&mut self.db.deadlines, &mut self.timers.deadline_floor, wall);
+        timers.extend(take_due(&mut self.db.spans, &mut self.timers.span_floor, moment));
+        timers.extend(take_due(&mut self.db.expiries, &mut self.timers.expiry_floor, uptime));
         self.scheduler.spend_rows(2 * timers.len());
         let fired = !timers.is_empty();
         for timer in timers {

@@ -4,13 +4,10 @@
 //! The decoder accepts the bytes split anywhere, and checks a frame's length before it keeps any of it.
 
 use serde::{Deserialize, Serialize};
-use vatkeep_wire::{Ack, Batch, Hello, PROTOCOL_VERSION, record};
+use vatkeep_wire::{Ack, Batch, Hello, Protocol, record};
 
-/// `vatkp\n`, then the protocol version as two little-endian bytes.
-pub const PREFACE: [u8; 8] = {
-    let version = PROTOCOL_VERSION.to_le_bytes();
-    [b'v', b'a', b't', b'k', b'p', b'\n', version[0], version[1]]
-};
+/// `vatkp\n`, then the version of the framing as two little-endian bytes. It is the same for every [`Protocol`].
+pub const PREFACE: [u8; 8] = *b"vatkp\n\x01\x00";
 
 /// No frame is longer than this, a batch's entries aside.
 pub(crate) const OVERHEAD_BYTES: usize = 512;
@@ -61,9 +58,28 @@ pub enum Frame {
     Pong,
     /// The last frame. The reason is for operators.
     Goodbye(String),
+    /// Just before a greeting: [`vatkeep_wire::Terms::known_ms`].
+    Known {
+        ms: u64,
+    },
+    /// Asks for an `Echo` of the sender's clock, to time the round trip.
+    Timed {
+        at_us: u64,
+    },
+    Echo {
+        at_us: u64,
+    },
 }
 
 impl Frame {
+    /// The first version that has this frame.
+    pub fn since(&self) -> Protocol {
+        match self {
+            Self::Known { .. } | Self::Timed { .. } | Self::Echo { .. } => Protocol::V2,
+            _ => Protocol::V1,
+        }
+    }
+
     pub fn encode(&self, to: &mut Vec<u8>) {
         let start = to.len();
         if let Self::Batch { batch, .. } = self {
@@ -81,7 +97,7 @@ impl Frame {
 pub enum Violation {
     #[error("it does not speak Vatkeep's protocol")]
     Preface,
-    #[error("it speaks protocol version {0}, and this kernel speaks {PROTOCOL_VERSION}")]
+    #[error("it frames its messages by version {0}, which this kernel cannot read")]
     Version(u16),
     #[error("it sent a malformed frame")]
     Malformed,

@@ -7,6 +7,7 @@ mod credit;
 mod frame;
 mod gate;
 mod pulse;
+mod round_trip;
 mod session;
 mod settings;
 

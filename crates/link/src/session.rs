@@ -6,12 +6,13 @@
 
 use std::collections::VecDeque;
 
-use vatkeep_wire::{Ack, Batch};
+use vatkeep_wire::{Ack, Batch, Protocol, Terms};
 
 use crate::{
     Decoder, Durable, Expired, Frame, Greeting, Interest, Message, PREFACE, Pool, Settings, Violation,
     credit::{Inflow, Outflow},
     pulse::Pulse,
+    round_trip::RoundTrip,
 };
 
 const MAX_REASON_BYTES: usize = 400;
@@ -30,9 +31,11 @@ pub enum Event {
 #[derive(Debug)]
 pub struct Link {
     settings: Settings,
+    terms: Terms,
     opened_at_us: u64,
     decoder: Decoder,
     pulse: Pulse,
+    round_trip: RoundTrip,
     inflow: Inflow,
     outflow: Outflow,
     is_greeted: bool,
@@ -50,9 +53,11 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now_us: u64, settings: Settings) -> Self {
+    pub fn new(now_us: u64, settings: Settings, protocol: Protocol) -> Self {
         Self {
             settings,
+            terms: Terms { protocol, known_ms: 0 },
+            round_trip: RoundTrip::default(),
             opened_at_us: now_us,
             decoder: Decoder::default(),
             pulse: Pulse::new(now_us),
@@ -71,6 +76,16 @@ impl Link {
         }
     }
 
+    /// Complete once the peer has greeted.
+    pub fn terms(&self) -> Terms {
+        self.terms
+    }
+
+    /// As last timed. A peer that speaks [`Protocol::V1`] cannot be timed.
+    pub fn round_trip_us(&self) -> Option<u64> {
+        self.round_trip.last_us
+    }
+
     /// What our greeting must offer.
     pub fn base_window_bytes(&self) -> u64 {
         self.settings.base_window_bytes
@@ -82,7 +97,7 @@ impl Link {
             self.pulse.hear(now_us);
         }
         while let Some(frame) = self.decoder.next(input, self.inflow.room_bytes())? {
-            if let Some(event) = self.take_frame(frame)? {
+            if let Some(event) = self.take_frame(now_us, frame)? {
                 return Ok(Some(event));
             }
         }
@@ -90,8 +105,9 @@ impl Link {
         Ok(None)
     }
 
-    fn take_frame(&mut self, frame: Frame) -> Result<Option<Event>, Violation> {
+    fn take_frame(&mut self, now_us: u64, frame: Frame) -> Result<Option<Event>, Violation> {
         match frame {
+            _ if frame.since() > self.terms.protocol => return Err(Violation::Malformed),
             // Bytes that are still waiting to be written will do as the answer.
             Frame::Ping if self.outbound().is_empty() => self.write(&Frame::Pong),
             Frame::Ping | Frame::Pong => {}
@@ -99,9 +115,14 @@ impl Link {
             Frame::Greeting(greeting) if !self.is_greeted => {
                 self.is_greeted = true;
                 self.outflow.start(greeting.window_bytes);
+                self.time_round_trip(now_us);
                 return Ok(Some(Event::Greeting(greeting)));
             }
-            Frame::Greeting(_) => return Err(Violation::OutOfTurn),
+            Frame::Known { ms } if !self.is_greeted => self.terms.known_ms = ms,
+            Frame::Greeting(_) | Frame::Known { .. } => return Err(Violation::OutOfTurn),
+            Frame::Timed { at_us } if self.round_trip.echoes(now_us) => self.write(&Frame::Echo { at_us }),
+            Frame::Timed { .. } => {}
+            Frame::Echo { at_us } => self.round_trip.hear_echo(now_us, at_us),
             _ if !self.is_greeted => return Err(Violation::OutOfTurn),
             // An empty batch would cost the receiver memory and the sender no credit.
             Frame::Batch { batch, .. } if batch.entries.is_empty() => return Err(Violation::Malformed),
@@ -147,8 +168,9 @@ impl Link {
 
     pub fn offer(&mut self, message: Durable<Message>) {
         match message.into_inner() {
-            Message::Greeting(greeting) => {
+            Message::Greeting { greeting, known_ms } => {
                 self.last_ack_sent = greeting.hello.received;
+                self.write(&Frame::Known { ms: known_ms });
                 self.write(&Frame::Greeting(greeting));
             }
             Message::Batch { batch, backlog } => {
@@ -188,7 +210,17 @@ impl Link {
         }
     }
 
+    fn time_round_trip(&mut self, now_us: u64) {
+        if self.round_trip.asks(now_us) {
+            self.write(&Frame::Timed { at_us: now_us });
+        }
+    }
+
+    /// Leaves out a frame that the peer's version lacks.
     fn write(&mut self, frame: &Frame) {
+        if frame.since() > self.terms.protocol {
+            return;
+        }
         self.write_ack();
         frame.encode(&mut self.outbound);
         self.pulse.owes_answer = false;
@@ -225,6 +257,9 @@ impl Link {
         }
         if self.pulse.tick(now_us, self.is_owed_answer(), interest, &self.settings)? {
             self.write(&Frame::Ping);
+        }
+        if self.is_greeted && (self.is_owed_answer() || self.pulse.is_active()) {
+            self.time_round_trip(now_us);
         }
         self.inflow.tick(&self.settings);
         if let Some(bytes) = self.outflow.tick(self.backlog > 0) {

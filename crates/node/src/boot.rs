@@ -1,11 +1,15 @@
 //! From a store to a running kernel.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::{
+    fs,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    time::Duration,
+};
 
 use anyhow::{Result, anyhow, ensure};
 use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
 use vatkeep_engine::{Engine, Options};
-use vatkeep_kernel::{Boot, BootError, Kernel, Now, Recovery, Start, Storage};
+use vatkeep_kernel::{Boot, BootError, Kernel, MachineTime, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_store::{Reader, Store};
 use vatkeep_wire::{Incarnation, KernelId};
@@ -96,6 +100,9 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
         ),
         other => anyhow!("cannot use the store in {}: {other}", dir.store_path().display()),
     })?;
+    if start == afresh {
+        kernel.greet_every_member();
+    }
     let incarnation = kernel.status().incarnation;
     let last = dir.last_incarnation();
     ensure!(
@@ -118,6 +125,16 @@ pub(crate) fn check(config: &Config, store: &Store) -> Result<()> {
     Ok(())
 }
 
+/// The monotonic clock, which every process shares from one start of the operating system to the next, unless a time
+/// namespace shifts it.
+fn machine_time() -> Option<MachineTime> {
+    let read = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    let us = Duration::try_from(read).ok()?.as_micros() as u64;
+    let mut name = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    name.extend(fs::read("/proc/self/timens_offsets").unwrap_or_default());
+    Some(MachineTime { clock: *blake3::hash(&name).as_bytes().first_chunk()?, us })
+}
+
 fn recover(
     config: &Config,
     runner: Runner,
@@ -127,10 +144,12 @@ fn recover(
     key: [u8; 32],
     roster: &[KernelId],
 ) -> Result<(Kernel, Reader), BootError> {
+    let machine = machine_time();
     let (reader, tail) = store.recover();
 
     let boot = Boot { id: config.id, now, entropy: random(), key, start };
-    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(runner), config.limits, boot);
+    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(runner), config.limits, boot)
+        .on_machine(machine);
     for record in tail {
         recovery.replay(&record.unwrap_or_else(unwind))?;
     }

@@ -18,14 +18,14 @@ use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle, Runtime},
     sync::mpsc,
-    task::AbortHandle,
+    task::{AbortHandle, JoinSet},
     time::{sleep, timeout},
 };
 use vatkeep_copies::Copies;
 
 use crate::{
     CopyMember, PublicKey,
-    connect::{Connection, Connector, Stream, accept_forever},
+    connect::{Connection, Connector, HANDSHAKE_TIMEOUT, Stream, accept_forever},
     outlets::{MODULE, RAFT},
     pipe::Pipe,
     shared::{Shared, lock},
@@ -36,7 +36,8 @@ const MAX_MESSAGE_BYTES: u32 = 1 << 30;
 /// The copy is told each time that this much of a longer message has come.
 const SIGN_OF_LIFE_BYTES: usize = 128 << 10;
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
-const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A dial that takes longer has another started beside it: it may have gone into a cut, or the path may only be slow.
+const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
 /// A connection whose bytes go unacknowledged for this long is replaced, rather than left to TCP's backoff.
 const STALL_MS: u32 = 2000;
@@ -119,16 +120,20 @@ impl Drop for Carrier {
 
 impl Ends {
     async fn keep_dialling(self, to: u64) {
+        let (mut attempts, kernel) = (JoinSet::new(), self.shared.config.id);
         while let Some(address) = self.address_or_forget(to) {
             let connector = Connector { home: self.home.clone(), ..self.shared.connector() };
-            if let Ok(Ok(connection)) =
-                timeout(DIAL_TIMEOUT, connector.dial(self.shared.config.id, &[address])).await
-            {
+            attempts.spawn(async move { connector.dial(kernel, &[address]).await });
+            let Ok(Some(Ok(dialled))) = timeout(DIAL_PATIENCE, attempts.join_next()).await else { continue };
+            lock(&self.shared.alarms).note_dial(to, dialled.as_ref().err().cloned());
+            if let Ok(connection) = dialled {
+                attempts = JoinSet::new();
                 self.write_to(to, connection).await;
                 self.copies.lost(to);
             }
             sleep(REDIAL).await;
         }
+        lock(&self.shared.alarms).note_dial(to, None);
     }
 
     fn address_or_forget(&self, to: u64) -> Option<String> {
@@ -162,11 +167,11 @@ impl Ends {
 
     /// A copy's new connection ends the reading of its last one.
     async fn listen_to(self, connection: Connection, readers: Arc<Mutex<HashMap<u64, AbortHandle>>>) {
-        let Connection { member, key, mut stream } = connection;
+        let Connection { member, key, mut stream, .. } = connection;
         if member != self.shared.config.id {
             return;
         }
-        let Ok(Ok(from)) = timeout(DIAL_TIMEOUT, self.read_preface(&mut stream)).await else { return };
+        let Ok(Ok(from)) = timeout(HANDSHAKE_TIMEOUT, self.read_preface(&mut stream)).await else { return };
         let reader = tokio::spawn(async move {
             tokio::select! {
                 biased;

@@ -11,17 +11,17 @@ use std::{
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use tokio::{
     io::BufReader,
-    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
     task::JoinSet,
     time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-use vatkeep_wire::KernelId;
+use vatkeep_wire::{KernelId, Protocol};
 
-use crate::{Members, PublicKey};
+use crate::{Members, Names, PublicKey, names::Found};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// rustls alone would read 4 KiB a system call.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
@@ -35,6 +35,7 @@ pub type Stream = TlsStream<BufReader<TcpStream>>;
 pub struct Connection {
     pub member: KernelId,
     pub key: PublicKey,
+    pub protocol: Protocol,
     pub stream: Box<Stream>,
 }
 
@@ -42,48 +43,45 @@ pub struct Connection {
 #[derive(Clone)]
 pub struct Connector {
     pub members: Arc<Members>,
+    pub names: Arc<Names>,
     pub dial_from: Option<IpAddr>,
     /// The runtime that will poll the connection.
     pub home: Handle,
 }
 
 impl Connector {
-    /// Tries every address at once, and gives the first that answers as `member`.
+    /// Tries every address of every name at once, and gives the first that answers as `member`.
     pub async fn dial(&self, member: KernelId, addresses: &[String]) -> Result<Connection, String> {
-        let mut attempts = JoinSet::new();
-        for address in addresses {
-            let (connector, address) = (self.clone(), address.clone());
-            attempts.spawn(async move {
-                let dialled = in_time(connector.dial_address(member, &address)).await;
-                dialled.map_err(|error| format!("{address}: {}", explain(&error)))
-            });
+        if addresses.is_empty() {
+            return Err("the roster gives it no address".into());
         }
-        let mut failures = Vec::new();
-        while let Some(Ok(attempt)) = attempts.join_next().await {
-            match attempt {
-                Ok(connection) => return Ok(connection),
-                Err(failure) => failures.push(failure),
-            }
-        }
-        failures.sort();
-        Err(if failures.is_empty() { "the roster gives it no address".into() } else { failures.join("; ") })
+        let attempts = addresses.iter().map(|address| self.clone().dial_name(member, address.clone()));
+        first_connection(attempts.collect()).await.map_err(|failures| failures.join("; "))
     }
 
-    async fn dial_address(&self, member: KernelId, address: &str) -> io::Result<Connection> {
-        let mut connected = Err(io::Error::other("the name has no address"));
-        for target in lookup_host(address).await? {
-            let socket = socket_for(target)?;
-            if let Some(ip) = self.dial_from.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
-                socket.bind(SocketAddr::new(ip, 0))?;
-            }
-            connected = socket.connect(target).await;
-            if connected.is_ok() {
-                break;
-            }
+    async fn dial_name(self, member: KernelId, address: String) -> Result<Connection, String> {
+        let Found { addresses, trouble } = self.names.find(&address).await;
+        let attempts =
+            addresses.into_iter().map(|target| {
+                let connector = self.clone();
+                async move {
+                    in_time(connector.dial_address(member, target)).await.map_err(|error| explain(&error))
+                }
+            });
+        first_connection(attempts.collect()).await.map_err(|failures| {
+            format!("{address}: {}", Vec::from_iter(trouble.into_iter().chain(failures)).join(", and "))
+        })
+    }
+
+    async fn dial_address(&self, member: KernelId, target: SocketAddr) -> io::Result<Connection> {
+        let socket = socket_for(target)?;
+        if let Some(ip) = self.dial_from.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
+            socket.bind(SocketAddr::new(ip, 0))?;
         }
+        let connected = socket.connect(target).await?;
         let unused_name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
         let connector = TlsConnector::from(self.members.client.clone());
-        let mut stream = connector.connect(unused_name, self.adopt(connected?)?).await?;
+        let mut stream = connector.connect(unused_name, self.adopt(connected)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         let connection = self.identify(stream.into())?;
         if connection.member != member {
@@ -110,8 +108,25 @@ impl Connector {
         let key = stream.get_ref().1.peer_certificates().and_then(|keys| PublicKey::from_spki(keys.first()?));
         let owned = key.and_then(|key| Some((key, self.members.owner(key)?)));
         let (key, member) = owned.ok_or_else(|| io::Error::other("it showed no key"))?;
-        Ok(Connection { member, key, stream: Box::new(stream) })
+        let protocol = Protocol::agreed(stream.get_ref().1.alpn_protocol());
+        Ok(Connection { member, key, protocol, stream: Box::new(stream) })
     }
+}
+
+/// The first attempt to succeed, or each different failure.
+async fn first_connection(
+    mut attempts: JoinSet<Result<Connection, String>>,
+) -> Result<Connection, Vec<String>> {
+    let mut failures = Vec::new();
+    while let Some(Ok(attempt)) = attempts.join_next().await {
+        match attempt {
+            Ok(connection) => return Ok(connection),
+            Err(failure) => failures.push(failure),
+        }
+    }
+    failures.sort();
+    failures.dedup();
+    Err(failures)
 }
 
 async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
@@ -186,3 +201,6 @@ pub(crate) fn explain(error: &io::Error) -> String {
         _ => error.to_string(),
     }
 }
+
+#[cfg(test)]
+mod tests;

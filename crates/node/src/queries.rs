@@ -42,10 +42,16 @@ impl View<'_> {
 
     fn info(&self) -> NodeInfo {
         let config = &self.shared.config;
-        let copies = self.copies.map(Copies::status);
+        let copies = self.copies.map(Copies::status).map(|mut status| {
+            status.alarm = status.alarm.map(|alarm| lock(&self.shared.alarms).with_causes(&alarm));
+            status
+        });
         let mut alarms = lock(&self.shared.alarms).list();
         alarms.extend(copies.as_ref().and_then(|status| status.alarm.clone()));
-        alarms.extend(self.links().iter().filter(|link| link.given_up).map(|link| given_up(&link.name)));
+        alarms.extend(self.links().iter().filter(|link| link.given_up).map(|link| {
+            let cause = link.last_error.as_ref().map(|why| format!(" ({why})"));
+            given_up(&link.name) + &cause.unwrap_or_default()
+        }));
         NodeInfo {
             id: config.id,
             name: config.name.clone(),

@@ -17,7 +17,7 @@ use vatkeep_kernel::Now;
 use vatkeep_sandbox::Compiler;
 
 use crate::{
-    Config, Copies, Dir, Members, Roster,
+    Config, Copies, Dir, Members, Names, Roster,
     connect::Connector,
     figures::Figures,
     mailbox::{Input, KernelInput, Mailbox},
@@ -65,9 +65,25 @@ pub(crate) enum Condition {
 pub(crate) struct Alarms {
     conditions: BTreeMap<Condition, String>,
     events: VecDeque<(Instant, String)>,
+    /// Why the last dial of each copy that is not connected failed.
+    unreached: BTreeMap<u64, String>,
 }
 
 impl Alarms {
+    pub fn note_dial(&mut self, copy: u64, failure: Option<String>) {
+        let Some(why) = failure else { return drop(self.unreached.remove(&copy)) };
+        if self.unreached.insert(copy, why.clone()).as_ref() != Some(&why) {
+            tracing::warn!("no link to copy {copy}: {why}");
+        }
+    }
+
+    /// The copies' alarm, which cannot tell a copy that is away from one that this machine cannot dial.
+    pub fn with_causes(&self, alarm: &str) -> String {
+        let causes =
+            self.unreached.iter().map(|(copy, why)| format!("; copy {copy} cannot be dialled: {why}"));
+        causes.fold(alarm.to_owned(), |alarm, cause| alarm + &cause)
+    }
+
     pub fn set(&mut self, condition: Condition, text: Option<String>) {
         match text {
             Some(text) => {
@@ -117,7 +133,12 @@ impl Shared {
     }
 
     pub fn connector(&self) -> Connector {
-        Connector { members: self.members(), dial_from: self.config.dial_from, home: self.home.clone() }
+        Connector {
+            members: self.members(),
+            names: Names::system(),
+            dial_from: self.config.dial_from,
+            home: self.home.clone(),
+        }
     }
 
     pub fn alarm(&self, condition: Condition, text: Option<String>) {

@@ -127,8 +127,8 @@ impl Sockets {
         if self.shared.members().owner(connection.key) != Some(connection.member) {
             return;
         }
-        if let Some(conn) = engine.opened(connection.member, side) {
-            let Connection { member, key, stream } = connection;
+        if let Some(conn) = engine.opened(connection.member, side, connection.protocol) {
+            let Connection { member, key, stream, .. } = connection;
             let pipe = Pipe::new(stream, self.shared.mailbox.waker_for(conn));
             let line = Arc::new(Mutex::new(Line { pipe, has_more: false, failure: None }));
             self.open.insert(conn, Socket { member, key, line });

@@ -20,7 +20,7 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use vatkeep_wire::KernelId;
+use vatkeep_wire::{KernelId, Protocol};
 
 use crate::{ClientTls, Key, PublicKey, Roster, files};
 
@@ -52,6 +52,7 @@ impl Members {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(ours.clone())));
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
+        client.alpn_protocols = Protocol::ALL.map(Protocol::alpn_name).into();
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
@@ -60,6 +61,7 @@ impl Members {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
+        server.alpn_protocols = client.alpn_protocols.clone();
 
         Self {
             roster,

@@ -6,7 +6,8 @@
 use std::{mem, slice};
 
 use vatkeep_abi::{
-    AlarmId, End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Raise, Time, Value, ValueBuf,
+    AlarmId, Deadline, End, Fault, Handle, Host, Key, MAX_TEXT_BYTES, MapId, Moment, Raise, Time, Value,
+    ValueBuf,
 };
 use vatkeep_guest::layout::{CODES, Given, LEVELS, NONE, UNTILS, failure, place, raise};
 use wasmtime::{Caller, Engine, Linker, Result};
@@ -105,8 +106,34 @@ fn listed<T: Copy>(list: &[T], place: u32) -> Result<T, Fault> {
     list.get(place as usize).copied().ok_or_else(|| misuse("a number that names nothing"))
 }
 
-fn deadline(time: u64) -> Option<Time> {
-    (time != NONE).then_some(Time(time))
+fn deadline(time: u64) -> Option<Deadline> {
+    (time != NONE).then_some(Deadline::Wall(Time(time)))
+}
+
+fn steady(moment: u64) -> Option<Deadline> {
+    Some(Deadline::Steady(Moment(moment)))
+}
+
+fn open(host: &mut dyn Host, deadline: Option<Deadline>) -> Result<u64, Fault> {
+    let (promise, resolver) = host.open(deadline)?;
+    Ok(u64::from(promise.0) | u64::from(resolver.0) << 32)
+}
+
+#[inline(always)]
+fn end_wait(
+    vat: &mut Vat<'_>,
+    [state, promises, until, label]: [u32; 4],
+    deadline: Option<Deadline>,
+) -> Result<()> {
+    end(vat, |args, spare| {
+        Ok(End::Wait {
+            state: refill_value(&mut spare.value, args.value(state)?),
+            promises: refill(&mut spare.promises, args.handles(args.words(promises)?)?),
+            until: listed(&UNTILS, until)?,
+            deadline,
+            label: refill(&mut spare.label, args.short_text(label)?),
+        })
+    })
 }
 
 #[cold]
@@ -221,6 +248,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         take(to: u32) => take(to);
 
         now() => act(|_, host| Ok(host.now().0));
+        moment() => act(|_, host| Ok(host.moment().0));
         random() => act(|_, host| Ok(host.random()));
         incarnation() => act(|_, host| Ok(host.incarnation()));
         log_line(level: u32, text: u32) => act(|args, host| {
@@ -268,15 +296,16 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         call(target: u32, method: u32, value: u32) => act(|args, host| {
             Ok(host.call(Handle(target), args.text(method)?, args.value(value)?)?.0)
         });
+        call_expiring(target: u32, method: u32, value: u32, span_ms: u64) => act(|args, host| {
+            Ok(host.call_expiring(Handle(target), args.text(method)?, args.value(value)?, span_ms)?.0)
+        });
         notify(target: u32, method: u32, value: u32, label: u64) => act(|args, host| {
             let refusal = host.notify(Handle(target), args.text(method)?, args.value(value)?, label)?;
             Ok(refusal.map_or(NONE, |code| place(&CODES, code).into()))
         });
 
-        open(time: u64) => act(|_, host| {
-            let (promise, resolver) = host.open(deadline(time))?;
-            Ok(u64::from(promise.0) | u64::from(resolver.0) << 32)
-        });
+        open(time: u64) => act(|_, host| open(host, deadline(time)));
+        open_steady(moment: u64) => act(|_, host| open(host, steady(moment)));
         fulfil(resolver: u32, value: u32) => act(|args, host| {
             host.fulfil(Handle(resolver), args.value(value)?).map(u32::from)
         });
@@ -288,15 +317,10 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         end_return(value: u32) => end(|args, spare| {
             Ok(End::Return(refill_value(&mut spare.value, args.value(value)?)))
         });
-        end_wait(state: u32, promises: u32, until: u32, time: u64, label: u32) => end(|args, spare| {
-            Ok(End::Wait {
-                state: refill_value(&mut spare.value, args.value(state)?),
-                promises: refill(&mut spare.promises, args.handles(args.words(promises)?)?),
-                until: listed(&UNTILS, until)?,
-                deadline: deadline(time),
-                label: refill(&mut spare.label, args.short_text(label)?),
-            })
-        });
+        end_wait(state: u32, promises: u32, until: u32, time: u64, label: u32) =>
+            end_wait([state, promises, until, label], deadline(time));
+        end_wait_steady(state: u32, promises: u32, until: u32, moment: u64, label: u32) =>
+            end_wait([state, promises, until, label], steady(moment));
         end_failed(kind: u32, message: u32, data: u32) => end(|args, _| {
             let message = args.short_text(message)?.to_owned();
             Ok(match kind {

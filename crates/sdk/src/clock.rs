@@ -3,6 +3,7 @@
 use std::{ops::Add, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use vatkeep_abi::Deadline;
 
 use crate::{crank, history};
 
@@ -15,8 +16,61 @@ impl Add<Duration> for Time {
     type Output = Self;
 
     fn add(self, span: Duration) -> Self {
-        let ms = span.as_secs().saturating_mul(1000).saturating_add(span.subsec_millis().into());
-        Self(self.0.saturating_add(ms))
+        Self(self.0.saturating_add(whole_ms(span)))
+    }
+}
+
+pub(crate) fn whole_ms(span: Duration) -> u64 {
+    span.as_secs().saturating_mul(1000).saturating_add(span.subsec_millis().into())
+}
+
+/// Milliseconds by this kernel's steady clock, for measuring spans. It can be stored, but means nothing to any other
+/// kernel. No jump of the wall clock moves it, and it never runs faster than real time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Moment(pub u64);
+
+impl Moment {
+    /// The moment of this crank.
+    pub fn now() -> Self {
+        history::value_step(Self::unrecorded_now)
+    }
+
+    pub(crate) fn unrecorded_now() -> Self {
+        crank::host(|host| Ok(Self(host.moment().0)))
+    }
+
+    /// At least this much time has passed since.
+    pub fn elapsed(self) -> Duration {
+        Duration::from_millis(Self::now().0.saturating_sub(self.0))
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(whole_ms(span)))
+    }
+}
+
+impl From<Moment> for Deadline {
+    fn from(moment: Moment) -> Self {
+        Self::Steady(vatkeep_abi::Moment(moment.0))
+    }
+}
+
+impl From<Time> for Deadline {
+    fn from(time: Time) -> Self {
+        Self::Wall(time.into())
+    }
+}
+
+/// What a replay must ask for again.
+pub(crate) fn deadline_ms(deadline: Deadline) -> u64 {
+    match deadline {
+        Deadline::Wall(time) => time.0,
+        Deadline::Steady(moment) => moment.0,
     }
 }
 
@@ -26,13 +80,9 @@ impl From<Time> for vatkeep_abi::Time {
     }
 }
 
-/// The time of this crank.
+/// The time of this crank by the wall clock, which may jump either way. To measure a span, use [`Moment`].
 pub fn now() -> Time {
-    history::value_step(unrecorded_now)
-}
-
-pub(crate) fn unrecorded_now() -> Time {
-    crank::host(|host| Ok(Time(host.now().0)))
+    history::value_step(|| crank::host(|host| Ok(Time(host.now().0))))
 }
 
 /// A number that changes when this kernel starts again from a backup. A call that sees it change may already have

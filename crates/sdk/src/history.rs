@@ -16,7 +16,7 @@
 
 use std::mem;
 
-use vatkeep_abi::{Handle, Time, Until, Value, ValueBuf};
+use vatkeep_abi::{Deadline, Handle, Until, Value, ValueBuf};
 
 use crate::{
     Data,
@@ -48,7 +48,7 @@ pub(crate) struct Head<'a> {
 
 /// Why a method stopped before its end.
 pub(crate) enum Stop {
-    Wait { promises: Vec<Handle>, until: Until, deadline: Option<Time> },
+    Wait { promises: Vec<Handle>, until: Until, deadline: Option<Deadline> },
     Tail { class: u32, target: Handle, method: &'static str, args: ValueBuf },
 }
 

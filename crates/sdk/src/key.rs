@@ -3,7 +3,7 @@
 
 use vatkeep_abi::{Handle, Key};
 
-use crate::{Bytes, Ref, Time};
+use crate::{Bytes, Moment, Ref, Time};
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct KeyBuf {
@@ -90,6 +90,7 @@ through_u64! {
     u32: |own| u64::from(own), |number| number.try_into().expect(CHANGED);
     i64: |own| (own ^ i64::MIN).cast_unsigned(), |number| number.cast_signed() ^ i64::MIN;
     Time: |own| own.0, |number| Time(number);
+    Moment: |own| own.0, |number| Moment(number);
 }
 
 /// Ends with 0. Within it, 0 and 1 become 1 1 and 1 2.

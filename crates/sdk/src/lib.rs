@@ -55,12 +55,12 @@ mod wait;
 
 pub use alarm::Alarm;
 pub use args::{Args, Arguments};
-pub use clock::{Time, incarnation, now, random};
+pub use clock::{Moment, Time, incarnation, now, random};
 pub use error::{Error, Result};
 pub use key::{KeyBuf, KeyPart, KeyReader, MapKey};
 pub use map::{Entries, Map};
 pub use promise::{Promise, Resolver};
-pub use reference::{Any, OneWay, Ref, Target};
+pub use reference::{Any, Expiring, OneWay, Ref, Target};
 pub use serde;
 /// Bytes, which JSON shows as `{"$bytes": "base64"}`. A `Vec<u8>` would be a list of numbers.
 pub use serde_bytes::ByteBuf as Bytes;
@@ -75,9 +75,9 @@ pub mod prelude {
     pub use std::time::Duration;
 
     pub use crate::{
-        Alarm, Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Promise, Ref, Reply, Resolver, Result,
-        SendFailure, Target, Time, Vat, bail, debug, ensure, error, export, first, incarnation, info, join,
-        join_all, methods, now, object, random, record, sleep, sleep_until, tail, timeout, timeout_at,
+        Alarm, Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Moment, Promise, Ref, Reply, Resolver,
+        Result, SendFailure, Target, Time, Vat, bail, debug, ensure, error, export, first, incarnation, info,
+        join, join_all, methods, now, object, random, record, sleep, sleep_until, tail, timeout, timeout_at,
         try_join_all, vat, warn,
     };
 }

@@ -1,12 +1,12 @@
 //! Promises, and the resolvers of those that a program leaves open.
 
-use std::borrow::Borrow;
+use std::{borrow::Borrow, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
-use vatkeep_abi::Settled;
+use vatkeep_abi::{Deadline, Settled};
 
 use crate::{
-    Error, Ref, Result, Time, cbor, crank, history,
+    Error, Moment, Ref, Result, cbor, clock, crank, history,
     reference::{handle_type, trace_use},
 };
 
@@ -31,15 +31,21 @@ impl<T> Promise<T> {
         Self::open_with(None)
     }
 
-    /// Opens a promise that survives restarts, and is rejected as `Overdue` at `deadline`.
-    pub fn open_until(deadline: Time) -> (Self, Resolver<T>) {
-        Self::open_with(Some(deadline))
+    /// Opens a promise that survives restarts, and is rejected as `Overdue` at `deadline`: a [`crate::Time`] by the
+    /// wall clock, or a [`Moment`].
+    pub fn open_until(deadline: impl Into<Deadline>) -> (Self, Resolver<T>) {
+        Self::open_with(Some(deadline.into()))
     }
 
-    fn open_with(deadline: Option<Time>) -> (Self, Resolver<T>) {
-        history::trace(|trail| _ = trail.number(deadline.map_or(0, |deadline| deadline.0)));
+    /// Opens a promise that survives restarts, and is rejected as `Overdue` after `span`, whatever the wall clock does.
+    pub fn open_for(span: Duration) -> (Self, Resolver<T>) {
+        Self::open_until(Moment::now() + span)
+    }
+
+    fn open_with(deadline: Option<Deadline>) -> (Self, Resolver<T>) {
+        history::trace(|trail| _ = trail.number(deadline.map_or(0, clock::deadline_ms)));
         history::value_step(|| {
-            let (promise, resolver) = crank::host(|host| host.open(deadline.map(Time::into)));
+            let (promise, resolver) = crank::host(|host| host.open(deadline));
             (Self::from_handle(promise), Resolver::from_handle(resolver))
         })
     }

@@ -2,7 +2,7 @@
 //!
 //! A reference's type is a claim that only its object's own vat can check. It is checked before any state is lent.
 
-use std::{marker::PhantomData, panic::Location};
+use std::{marker::PhantomData, panic::Location, time::Duration};
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use vatkeep_abi::{Handle, Value};
@@ -10,7 +10,7 @@ use vatkeep_abi::{Handle, Value};
 use crate::{
     Arguments, Data, Error, Object, Promise, Result,
     cbor::{self, Form},
-    crank, history, lending, stored,
+    clock, crank, history, lending, stored,
 };
 
 /// The type of an object or value that this vat knows nothing about. It reads as any value, and writes as `null`.
@@ -194,6 +194,15 @@ pub trait Target<T>: Copy {
     #[doc(hidden)]
     fn __reference(self) -> Ref<T>;
 
+    /// Sends a call that is not wanted after `span`: `target.with_expiry(span).add(1)`.
+    ///
+    /// A call that is still in an outbox by then is withdrawn, and rejected as `Overdue` once the peer has confirmed
+    /// that it did not run. One that has left may run late. If the outbox is already too far behind for `span`, the
+    /// call is refused at once as `OutboxFull`. An expiry ends no wait: use [`crate::timeout`] for that.
+    fn with_expiry(self, span: Duration) -> Expiring<T> {
+        Expiring { target: self.__reference(), span_ms: clock::whole_ms(span) }
+    }
+
     /// Sends with no result: `target.notify().add(1)?`. The error is a refusal by backpressure. Any later failure
     /// goes to [`crate::Vat::send_failed`].
     fn notify(self) -> OneWay<T> {
@@ -241,6 +250,40 @@ impl<T> Target<T> for Promise<Ref<T>> {
 
     fn __reference(self) -> Ref<T> {
         self.pipeline()
+    }
+}
+
+/// What [`Target::with_expiry`] gives.
+pub struct Expiring<T> {
+    target: Ref<T>,
+    span_ms: u64,
+}
+
+impl<T> Clone for Expiring<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Expiring<T> {}
+
+#[inline(never)]
+fn send_expiring(target: Handle, span_ms: u64, method: &str, args: Value<'_>) -> Handle {
+    trace_send(target, method, args);
+    history::reference_step(|| crank::host(|host| host.call_expiring(target, method, args, span_ms)))
+}
+
+impl<T> Target<T> for Expiring<T> {
+    type Sent<R> = Promise<R>;
+
+    fn call<R>(self, method: &str, args: impl Arguments) -> Promise<R> {
+        Promise::from_handle(cbor::with_encoded(Form::Plain, args.as_list(), |args| {
+            send_expiring(self.target.0, self.span_ms, method, args)
+        }))
+    }
+
+    fn __reference(self) -> Ref<T> {
+        self.target
     }
 }
 

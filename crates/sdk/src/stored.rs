@@ -13,7 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Handle, Value, ValueBuf};
 
 use crate::{
-    Bytes, Time,
+    Bytes, Moment, Time,
     buffer::{Draft, Room},
     cbor::{
         self, Decoder, Encoder, Form,
@@ -57,7 +57,7 @@ pub trait Stored: Data {
 macro_rules! stored {
     ($($plain:ty),+) => { $(impl Stored for $plain {})+ };
 }
-stored!((), bool, u8, u16, u32, u64, u128, i8, i16, i32, i64, i128, f64, String, Bytes, Time);
+stored!((), bool, u8, u16, u32, u64, u128, i8, i16, i32, i64, i128, f64, String, Bytes, Time, Moment);
 impl<T: Data> Stored for Option<T> {}
 impl<T: Data> Stored for Vec<T> {}
 impl<T: Data + Ord> Stored for BTreeSet<T> {}

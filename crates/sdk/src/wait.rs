@@ -10,10 +10,10 @@ use std::{
 };
 
 use serde::de::DeserializeOwned;
-use vatkeep_abi::{Handle, Settled, Until};
+use vatkeep_abi::{Deadline, Handle, Settled, Until};
 
 use crate::{
-    Promise, Result, Time, clock, crank,
+    Moment, Promise, Result, clock, crank,
     history::{self, Stop},
 };
 
@@ -42,9 +42,9 @@ impl fmt::Display for Elapsed {
 impl std::error::Error for Elapsed {}
 
 #[derive(Clone, Copy)]
-enum Deadline {
+enum Limit {
     Never,
-    At(Time),
+    At(Deadline),
     After(Duration),
 }
 
@@ -76,20 +76,20 @@ struct Asked<'a> {
     /// `Until::First` of none is a sleep.
     promises: &'a [Handle],
     until: Until,
-    deadline: Deadline,
+    limit: Limit,
 }
 
 #[inline(never)]
-fn poll_wait(&Asked { promises, until, deadline }: &Asked<'_>) -> Poll<usize> {
+fn poll_wait(&Asked { promises, until, limit }: &Asked<'_>) -> Poll<usize> {
     assert!(crank::with(|crank| crank.recording.get()), "only an `async` method can await");
     let (replayed, timed_out) = history::with(|history| {
         history.count_await();
-        let limit = match deadline {
-            Deadline::Never => 0,
-            Deadline::At(time) => time.0,
-            Deadline::After(span) => (Time(0) + span).0,
+        let limit_ms = match limit {
+            Limit::Never => 0,
+            Limit::At(deadline) => clock::deadline_ms(deadline),
+            Limit::After(span) => clock::whole_ms(span),
         };
-        history.trail.number(until as u64).number(limit).handles(promises);
+        history.trail.number(until as u64).number(limit_ms).handles(promises);
         let timed_out = history.reach_wait();
         (history.replay_number(), timed_out)
     });
@@ -106,18 +106,18 @@ fn poll_wait(&Asked { promises, until, deadline }: &Asked<'_>) -> Poll<usize> {
         history::with(|history| history.record_number(verdict));
         return Poll::Ready(verdict);
     }
-    let deadline = match deadline {
-        Deadline::Never => None,
-        Deadline::At(time) => Some(time.into()),
-        Deadline::After(span) => Some((clock::unrecorded_now() + span).into()),
+    let deadline = match limit {
+        Limit::Never => None,
+        Limit::At(deadline) => Some(deadline),
+        Limit::After(span) => Some((Moment::unrecorded_now() + span).into()),
     };
     history::with(|history| history.stop(Stop::Wait { promises: promises.to_vec(), until, deadline }));
     Poll::Pending
 }
 
 #[inline(always)]
-fn poll<W: Wait>(wait: &W, deadline: Deadline) -> Poll<Result<W::Output, Elapsed>> {
-    poll_wait(&Asked { promises: wait.handles().as_ref(), until: W::UNTIL, deadline }).map(|verdict| {
+fn poll<W: Wait>(wait: &W, limit: Limit) -> Poll<Result<W::Output, Elapsed>> {
+    poll_wait(&Asked { promises: wait.handles().as_ref(), until: W::UNTIL, limit }).map(|verdict| {
         match verdict {
             TIMED_OUT => Err(Elapsed),
             _ => Ok(wait.output(verdict.checked_sub(FIRST_DECIDER))),
@@ -133,33 +133,36 @@ impl<W: Wait> Future for Waiting<W> {
 
     #[inline(always)]
     fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<W::Output> {
-        poll(&self.0, Deadline::Never).map(|output| output.expect("a wait with no deadline cannot time out"))
+        poll(&self.0, Limit::Never).map(|output| output.expect("a wait with no deadline cannot time out"))
     }
 }
 
-/// Waits, but for no longer than `span`.
+/// Waits, but for no longer than `span`, whatever the wall clock does.
 pub fn timeout<W: Wait>(span: Duration, wait: W) -> impl Future<Output = Result<W::Output, Elapsed>> {
-    std::future::poll_fn(move |_| poll(&wait, Deadline::After(span)))
+    std::future::poll_fn(move |_| poll(&wait, Limit::After(span)))
 }
 
-/// Waits, but not past `deadline`.
-pub fn timeout_at<W: Wait>(deadline: Time, wait: W) -> impl Future<Output = Result<W::Output, Elapsed>> {
-    std::future::poll_fn(move |_| poll(&wait, Deadline::At(deadline)))
+/// Waits, but not past `deadline`: a [`crate::Time`] by the wall clock, or a [`Moment`].
+pub fn timeout_at<W: Wait>(
+    deadline: impl Into<Deadline>,
+    wait: W,
+) -> impl Future<Output = Result<W::Output, Elapsed>> {
+    let limit = Limit::At(deadline.into());
+    std::future::poll_fn(move |_| poll(&wait, limit))
 }
 
 /// Always ends the crank, so `sleep(Duration::ZERO)` commits what has been done and lets other work run.
 pub fn sleep(span: Duration) -> impl Future<Output = ()> {
-    sleep_for(Deadline::After(span))
+    sleep_for(Limit::After(span))
 }
 
-pub fn sleep_until(time: Time) -> impl Future<Output = ()> {
-    sleep_for(Deadline::At(time))
+/// Sleeps until a [`crate::Time`] by the wall clock, or a [`Moment`].
+pub fn sleep_until(deadline: impl Into<Deadline>) -> impl Future<Output = ()> {
+    sleep_for(Limit::At(deadline.into()))
 }
 
-fn sleep_for(deadline: Deadline) -> impl Future<Output = ()> {
-    std::future::poll_fn(move |_| {
-        poll_wait(&Asked { promises: &[], until: Until::First, deadline }).map(drop)
-    })
+fn sleep_for(limit: Limit) -> impl Future<Output = ()> {
+    std::future::poll_fn(move |_| poll_wait(&Asked { promises: &[], until: Until::First, limit }).map(drop))
 }
 
 impl<T: DeserializeOwned> Wait for Promise<T> {

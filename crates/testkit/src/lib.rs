@@ -185,6 +185,16 @@ impl World {
         self.restart(kernel);
     }
 
+    /// Sets a kernel's wall clock this far ahead of [`World::now`], or with a negative number, behind it.
+    pub fn skew_clock(&self, kernel: Kernel, skew_ms: i64) {
+        self.network().skew_clock(kernel, skew_ms);
+    }
+
+    /// Crashes a kernel, and has it start next on another machine, which cannot tell how long it was down.
+    pub fn change_machine(&self, kernel: Kernel) {
+        self.network().change_machine(kernel);
+    }
+
     pub fn backup(&self, kernel: Kernel) -> Backup {
         self.network().backup(kernel)
     }

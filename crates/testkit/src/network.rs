@@ -10,9 +10,9 @@ use std::{
 
 use vatkeep_abi::Time;
 use vatkeep_kernel::{
-    Boot, Limits, LinkError, Now, Output, Recovery, Reply, Request, RequestId, Start, Want,
+    Boot, Limits, LinkError, MachineTime, Now, Output, Recovery, Reply, Request, RequestId, Start, Want,
 };
-use vatkeep_wire::{Incarnation, KernelId};
+use vatkeep_wire::{Incarnation, KernelId, Protocol, Terms};
 
 use crate::{
     Kernel,
@@ -33,6 +33,9 @@ struct Member {
     kernel: Option<vatkeep_kernel::Kernel>,
     disk: Rc<RefCell<Disk>>,
     incarnation: Incarnation,
+    /// How far its wall clock is ahead, and how many machines it has had before this one.
+    clock_skew_ms: i64,
+    moves: u8,
     /// It has had input since its last turn, or had more to do then.
     due: bool,
 }
@@ -73,6 +76,23 @@ impl Network {
         Now { wall: Time(EPOCH_MS + self.elapsed_us / 1000), steady_us: self.elapsed_us }
     }
 
+    fn now_at(&self, kernel: Kernel) -> Now {
+        let now = self.now();
+        Now { wall: Time(now.wall.0.saturating_add_signed(self.members[kernel.0].clock_skew_ms)), ..now }
+    }
+
+    pub fn skew_clock(&mut self, kernel: Kernel, skew_ms: i64) {
+        let member = &mut self.members[kernel.0];
+        (member.clock_skew_ms, member.due) = (skew_ms, true);
+    }
+
+    /// The machine that it next starts on knows nothing of the last.
+    pub fn change_machine(&mut self, kernel: Kernel) {
+        self.crash(kernel);
+        let member = &mut self.members[kernel.0];
+        (member.moves, member.incarnation) = (member.moves.wrapping_add(1), Incarnation(0));
+    }
+
     fn all(&self) -> impl Iterator<Item = Kernel> + use<> {
         (0..self.members.len()).map(Kernel)
     }
@@ -83,7 +103,7 @@ impl Network {
 
     #[track_caller]
     pub fn running(&mut self, kernel: Kernel) -> &mut vatkeep_kernel::Kernel {
-        let now = self.now();
+        let now = self.now_at(kernel);
         let running =
             self.members[kernel.0].kernel.as_mut().expect("this kernel has crashed; restart it first");
         running.set_time(now);
@@ -106,6 +126,8 @@ impl Network {
             kernel: None,
             disk: Rc::default(),
             incarnation: Incarnation(0),
+            clock_skew_ms: 0,
+            moves: 0,
             due: false,
         });
         for kernel in self.all() {
@@ -123,14 +145,19 @@ impl Network {
         self.boots += 1;
         let mut entropy = [0; 32];
         entropy[..8].copy_from_slice(&self.boots.to_le_bytes());
-        let boot = Boot { id: kernel.id(), now: self.now(), entropy, key: [0; 32], start };
+        let boot = Boot { id: kernel.id(), now: self.now_at(kernel), entropy, key: [0; 32], start };
+        let machine = MachineTime { clock: [self.members[kernel.0].moves; 16], us: self.elapsed_us };
         let disk = self.members[kernel.0].disk.clone();
         let mut recovery =
-            Recovery::new(Box::new(Checkpoint(disk.clone())), self.programs.vm(), self.limits, boot);
+            Recovery::new(Box::new(Checkpoint(disk.clone())), self.programs.vm(), self.limits, boot)
+                .on_machine(Some(machine));
         for record in &disk.borrow().log {
             recovery.replay(record).expect("the log is whole");
         }
         let mut running = recovery.boot(&self.roster(kernel)).expect("the store is the kernel's own");
+        if matches!(start, Start::NewIncarnation { .. }) && self.members[kernel.0].moves > 0 {
+            running.greet_every_member();
+        }
         self.members[kernel.0].incarnation = running.status().incarnation;
         self.members[kernel.0].kernel = Some(running);
         self.commit(kernel);
@@ -187,8 +214,12 @@ impl Network {
             self.commit(kernel);
             hello
         });
-        let first = self.input(a).connect(b.id(), hellos[0], hellos[1]);
-        let second = self.input(b).connect(a.id(), hellos[1], hellos[0]);
+        let terms = [(a, b), (b, a)].map(|(kernel, peer)| Terms {
+            protocol: Protocol::NEWEST,
+            known_ms: self.running(kernel).known_ms(peer.id()),
+        });
+        let first = self.input(a).connect(b.id(), hellos[0], hellos[1], terms[1]);
+        let second = self.input(b).connect(a.id(), hellos[1], hellos[0], terms[0]);
         self.links.insert((a, b));
         let Err(error) = first.and(second) else { return true };
         self.refuse(a, b, &error);

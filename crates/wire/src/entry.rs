@@ -165,6 +165,13 @@ pub enum Entry<'a> {
         behind: Vec<Party>,
         trace: Trace,
     },
+    /// Since [`crate::Protocol::V2`]. It takes the place and number of a call whose expiry has passed by the sender's
+    /// clock. The receiver takes the references, which the call's commit has counted, and rejects `result` as
+    /// [`Code::Overdue`]. An earlier connection may have delivered the whole call; this is then skipped as a repeat.
+    Expired {
+        result: u64,
+        refs: SmallVec<[Reference; 1]>,
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -191,6 +198,7 @@ impl<'a> Entry<'a> {
         match self {
             Self::Call { reply: ReplyTo::Result(_), .. } => "call",
             Self::Call { reply: ReplyTo::OneWay(_), .. } => "one-way",
+            Self::Expired { .. } => "expired",
             Self::Resolve { .. } => "resolution",
             Self::Finish(_) => "finish",
             Self::Forget(_) => "forget",

@@ -2,6 +2,7 @@
 
 mod entry;
 mod ids;
+mod protocol;
 pub mod reconcile;
 pub mod record;
 mod session;
@@ -9,7 +10,5 @@ pub mod trace;
 
 pub use entry::{Entry, Export, Passed, Payload, Question, Receipt, Reference, ReplyTo, Target};
 pub use ids::{Incarnation, KernelId, Name, ParseIdError, Tag, Token};
-pub use session::{Ack, Batch, Hello, Mark};
-
-/// The version of everything sent between kernels.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub use protocol::Protocol;
+pub use session::{Ack, Batch, Hello, Mark, Terms};

@@ -6,7 +6,7 @@ use tokio::{
     runtime::Handle,
 };
 use vatkeep_link::{Frame, Greeting, PREFACE, Serial};
-use vatkeep_node::{Key, Members, connect::Connector};
+use vatkeep_node::{Key, Members, Names, connect::Connector};
 use vatkeep_wire::{Batch, Hello, Mark, Tag};
 
 use crate::support::{Bank, until};
@@ -14,7 +14,7 @@ use crate::support::{Bank, until};
 /// Connects to kernel 0 with `key` and sends `bytes`. Gives what came back before it hung up, or the error.
 async fn say(bank: &Bank, key: &Key, bytes: &[u8]) -> std::io::Result<String> {
     let members = Arc::new(Members::new(bank.dir(0).roster().unwrap(), key));
-    let connector = Connector { members, dial_from: None, home: Handle::current() };
+    let connector = Connector { members, names: Names::system(), dial_from: None, home: Handle::current() };
     let address = bank.network.addresses(0).peer.to_string();
     let mut stream = connector.dial(bank.network.id(0), &[address]).await.unwrap().stream;
     stream.write_all(bytes).await?;

@@ -1,5 +1,5 @@
 use vatkeep_engine::{Closing, Options, Side};
-use vatkeep_wire::KernelId;
+use vatkeep_wire::{KernelId, Protocol};
 
 use crate::support::{IDS, World};
 
@@ -89,10 +89,10 @@ fn nonsense_costs_a_member_its_connection_and_no_call() {
 #[test]
 fn only_members_get_a_connection_and_one_that_leaves_loses_it() {
     let mut world = World::connected();
-    assert_eq!(world.members[0].engine.opened(KernelId([9; 8]), Side::Accepted), None);
+    assert_eq!(world.members[0].engine.opened(KernelId([9; 8]), Side::Accepted, Protocol::NEWEST), None);
     world.members[0].engine.set_roster(&[]);
     assert!(!world.members[0].engine.links()[0].connected);
-    assert_eq!(world.members[0].engine.opened(IDS[1], Side::Accepted), None);
+    assert_eq!(world.members[0].engine.opened(IDS[1], Side::Accepted, Protocol::NEWEST), None);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use vatkeep_kernel::{
     Boot, ClientValue, Limits, Now, Recovery, Reply, Request, RequestId, Start, Storage,
     admin::{Answer, Command},
 };
-use vatkeep_wire::{Incarnation, KernelId, Token};
+use vatkeep_wire::{Incarnation, KernelId, Protocol, Token};
 
 pub const IDS: [KernelId; 2] = [KernelId([1; 8]), KernelId([2; 8])];
 
@@ -145,9 +145,11 @@ impl World {
 
     /// Returns the wire, unless the dialler no longer wants it.
     pub fn open(&mut self, dialler: usize) -> Option<[ConnId; 2]> {
-        let dialled = self.members[dialler].engine.opened(IDS[1 - dialler], Side::Dialled)?;
+        let dialled =
+            self.members[dialler].engine.opened(IDS[1 - dialler], Side::Dialled, Protocol::NEWEST)?;
         let mut wire = [dialled; 2];
-        wire[1 - dialler] = self.members[1 - dialler].engine.opened(IDS[dialler], Side::Accepted)?;
+        wire[1 - dialler] =
+            self.members[1 - dialler].engine.opened(IDS[dialler], Side::Accepted, Protocol::NEWEST)?;
         self.wires.push(wire);
         self.turn(dialler);
         Some(wire)

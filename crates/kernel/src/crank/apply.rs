@@ -206,6 +206,7 @@ impl Kernel {
                 }
                 self.route(target, call);
             }
+            Act::Expire { target, span_ms } => self.expire_next_call(target, span_ms),
             Act::Resolve(promise, Ok(value)) => self.fulfil(promise, value),
             Act::Resolve(promise, Err(error)) => self.reject(promise, error),
             Act::Watch { target, watcher } => self.watch(target, watcher),

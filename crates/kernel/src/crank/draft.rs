@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use vatkeep_abi::{
-    Code, End, Fault, Handle, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES, MAX_STATE_REFS,
-    Raise, Rejection, Time, Until, Value,
+    Code, Deadline, End, Fault, Handle, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES,
+    MAX_STATE_REFS, Raise, Rejection, Until, Value,
 };
 
 use super::Cause;
@@ -45,7 +45,7 @@ pub(super) enum Change {
     Resolver(PromiseId),
     /// A new promise that is left open.
     Opened {
-        deadline: Option<Time>,
+        deadline: Option<Deadline>,
     },
     /// The result of a new call. Calls to it go to the same outbox, if there is one.
     Result {
@@ -61,6 +61,11 @@ pub(super) enum Act {
         target: Slot,
         call: Call,
         report: Option<Report>,
+    },
+    /// The send that comes next expires after this long.
+    Expire {
+        target: Slot,
+        span_ms: u64,
     },
     Resolve(PromiseId, Outcome),
     Watch {
@@ -79,7 +84,7 @@ pub(super) enum Ending {
         state: Message,
         promises: SmallVec<[PromiseId; 2]>,
         until: Until,
-        deadline: Option<Time>,
+        deadline: Option<Deadline>,
         label: SmolStr,
     },
 }

@@ -6,8 +6,9 @@
 use std::ops::Bound;
 
 use vatkeep_abi::{
-    AlarmId, Code, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES, MAX_KEY_BYTES,
-    MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Raise, Rejection, Settled, Time, Value,
+    AlarmId, Code, Deadline, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES,
+    MAX_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise, Rejection, Settled,
+    Time, Value,
 };
 
 use super::draft::{Act, Change, Draft, Queue, too_many_bytes};
@@ -105,9 +106,9 @@ impl Crank<'_> {
         next
     }
 
-    /// Makes room for a send, or says why there is none. Returns the queue that it will join.
-    fn reserve(&mut self, target: Handle, bytes: u64) -> Result<Result<Option<Queue>, Code>, Fault> {
-        let queue = match self.draft.entry(target)? {
+    /// The bounded queue that a send to `target` would join.
+    fn queue_for(&mut self, target: Handle) -> Result<Option<Queue>, Fault> {
+        Ok(match self.draft.entry(target)? {
             (_, Change::Created { .. }) => Some(Queue::Vat(self.draft.vat)),
             (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
             (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
@@ -116,8 +117,12 @@ impl Crank<'_> {
                 Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
                 Way::Behind(_) | Way::Broken(_) => None,
             },
-        };
-        let Some(queue) = queue else { return Ok(Ok(None)) };
+        })
+    }
+
+    /// Makes room for a send, or says why there is none. Returns the queue that it will join.
+    fn reserve(&mut self, target: Handle, bytes: u64) -> Result<Result<Option<Queue>, Code>, Fault> {
+        let Some(queue) = self.queue_for(target)? else { return Ok(Ok(None)) };
         let draft = &mut *self.draft;
         let place = *draft.queue_index.entry(queue).or_insert(draft.queued.len());
         if place == draft.queued.len() {
@@ -216,6 +221,10 @@ fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
 impl Host for Crank<'_> {
     fn now(&mut self) -> Time {
         self.kernel.wall()
+    }
+
+    fn moment(&mut self) -> Moment {
+        self.kernel.clock.moment()
     }
 
     fn incarnation(&mut self) -> u64 {
@@ -382,6 +391,29 @@ impl Host for Crank<'_> {
         Ok(self.draft.add(result.into(), change))
     }
 
+    fn call_expiring(
+        &mut self,
+        target: Handle,
+        method: &str,
+        args: Value<'_>,
+        span_ms: u64,
+    ) -> Result<Handle, Fault> {
+        if let Some(Queue::Outbox(pair)) = self.queue_for(target)?
+            && let Some(refusal) = self.kernel.refuse_if_late(pair, span_ms)
+        {
+            self.new_call(method, args)?;
+            self.draft.refusal = Some(refusal.code);
+            let result = PromiseId(self.kernel.next_id());
+            return Ok(self.draft.add(result.into(), Change::Refused(Box::new(refusal))));
+        }
+        let (place, slot) = (self.draft.acts.len(), self.draft.slot(target)?);
+        let result = self.call(target, method, args)?;
+        if self.draft.acts.len() > place {
+            self.draft.acts.insert(place, Act::Expire { target: slot, span_ms });
+        }
+        Ok(result)
+    }
+
     fn notify(
         &mut self,
         target: Handle,
@@ -404,7 +436,7 @@ impl Host for Crank<'_> {
         Ok(None)
     }
 
-    fn open(&mut self, deadline: Option<Time>) -> Result<(Handle, Handle), Fault> {
+    fn open(&mut self, deadline: Option<Deadline>) -> Result<(Handle, Handle), Fault> {
         self.charge(CALL_BYTES)?;
         let (promise, resolver) = (PromiseId(self.kernel.next_id()), ObjectId(self.kernel.next_id()));
         Ok((

@@ -80,7 +80,7 @@ impl Kernel {
                         label: call.label.to_string(),
                         old_code,
                         waits_on: call.promises.iter().take(100).map(|promise| promise.0).collect(),
-                        deadline: call.deadline,
+                        deadline: call.deadline.map(|deadline| self.clock.wall_at(deadline)),
                         trapped,
                     },
                 )
@@ -157,7 +157,8 @@ impl Kernel {
             }
             Decider::Suspended(call_id) => {
                 let call = self.db.suspended.get(&call_id)?;
-                (info.vat, info.deadline) = (Some(self.vats[call.vat].row.name.clone()), call.deadline);
+                info.vat = Some(self.vats[call.vat].row.name.clone());
+                info.deadline = call.deadline.map(|deadline| self.clock.wall_at(deadline));
                 let label = call.label.to_string();
                 awaited.extend(call.promises.iter().take(MAX_PAGE_ROWS));
                 awaited.retain(|id| self.graph.pending(*id).is_some());
@@ -174,7 +175,7 @@ impl Kernel {
             Decider::Open { vat, expiry } => {
                 info.vat = Some(self.vats[vat].row.name.clone());
                 info.deadline = Some(match expiry {
-                    Expiry::Stated(deadline) => deadline,
+                    Expiry::Stated(_) | Expiry::Span(_) => self.clock.wall_at(expiry.deadline()?),
                     Expiry::Default { uptime_ms, .. } => vatkeep_abi::Time(
                         self.wall().0.saturating_add(uptime_ms.saturating_sub(self.clock.uptime_ms())),
                     ),

@@ -4,7 +4,7 @@
 //! us at once. Only our own mark is such evidence, so no one peer's lie can fence us.
 
 use vatkeep_abi::Code;
-use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, trace::Party};
+use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Terms, trace::Party};
 
 use super::Link;
 use crate::{
@@ -49,8 +49,15 @@ impl Kernel {
     }
 
     /// Completes a handshake, in place of any earlier connection. `ours` is what `greet` gave for this connection.
-    pub fn connect(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<(), LinkError> {
-        let their_received = self.check_hello(peer, ours, theirs)?;
+    pub fn connect(
+        &mut self,
+        peer: KernelId,
+        ours: Hello,
+        theirs: Hello,
+        terms: Terms,
+    ) -> Result<(), LinkError> {
+        self.peers.succession.ungreeted.remove(&peer);
+        let their_received = self.check_hello(peer, ours, theirs, terms.known_ms)?;
         if ours.probe {
             self.note_confirmation(peer);
         }
@@ -64,9 +71,12 @@ impl Kernel {
         };
         // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
         let next_chunk = self.chunk_holding(id, their_received + 1);
+        let since = self.clock.moment();
         let pair = self.pair_mut(id);
         pair.row.open = true;
         pair.link = Some(Link {
+            protocol: terms.protocol,
+            since,
             next: their_received + 1,
             next_chunk,
             sealed: None,
@@ -84,7 +94,13 @@ impl Kernel {
     }
 
     /// Returns how much of our stream the peer has.
-    fn check_hello(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<u64, LinkError> {
+    fn check_hello(
+        &mut self,
+        peer: KernelId,
+        ours: Hello,
+        theirs: Hello,
+        known_ms: u64,
+    ) -> Result<u64, LinkError> {
         let violation = |text: &str| Err(LinkError::Violation(text.to_owned()));
         if matches!(self.identity.mode, Mode::Fenced { .. }) {
             return Err(LinkError::Fenced);
@@ -96,8 +112,7 @@ impl Kernel {
             return violation("its hello names no incarnation");
         }
         if theirs.knows > self.identity.incarnation {
-            self.hear_of_successor(peer, theirs.knows, theirs.mark);
-            return Err(LinkError::Superseded(theirs.knows));
+            return Err(self.hear_of_successor(peer, theirs, known_ms));
         }
         let knows_us = theirs.knows == self.identity.incarnation;
         match theirs.mark.filter(|_| knows_us).map(|mark| self.check_mark(mark)) {
@@ -133,24 +148,6 @@ impl Kernel {
         Ok(received)
     }
 
-    /// A peer says that our incarnation has ended. We stop if it shows a mark that the later one made with our key,
-    /// or, since the key may have been replaced, if a second peer agrees. That fence is not saved.
-    fn hear_of_successor(&mut self, peer: KernelId, later: Incarnation, mark: Option<Mark>) {
-        if !self.peers.superseded_by.insert(peer) {
-            return;
-        }
-        self.alarm(format!(
-            "peer {peer} knows incarnation {later} of this kernel, and refuses this store's earlier one, {}; \
-             bring the newer store or start a new incarnation",
-            self.identity.incarnation
-        ));
-        let is_ours = |mark: Mark| mark.branch == self.secrets.vouched(mark.branch, self.identity.id, later);
-        if mark.is_some_and(is_ours) || self.peers.superseded_by.len() > 1 {
-            self.identity.mode = Mode::Fenced { by: peer };
-            self.fence(peer);
-        }
-    }
-
     /// The peer has shown an incarnation with which we have no live pair.
     fn meet_incarnation(
         &mut self,
@@ -165,6 +162,9 @@ impl Kernel {
         }
         let id = rumoured.unwrap_or_else(|| self.new_pair(peer, incarnation, Standing::Live));
         self.pair_mut(id).row.standing = Standing::Live;
+        if incarnation > self.latest_incarnation(peer) {
+            self.db.met.put(peer, self.clock.moment());
+        }
         self.change_peer(peer, |row| row.latest = incarnation);
         let entry = self.peers.by_id.entry(peer).or_default();
         entry.live = Some(id);

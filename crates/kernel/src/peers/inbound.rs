@@ -7,7 +7,9 @@ use std::rc::Rc;
 
 use bytes::Buf;
 use vatkeep_abi::{Code, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_TEXT_BYTES, Rejection};
-use vatkeep_wire::{self as wire, Batch, Entry, KernelId, Payload, Question, Reference, Target, record};
+use vatkeep_wire::{
+    self as wire, Batch, Entry, KernelId, Payload, Protocol, Question, Reference, Target, record,
+};
 
 use crate::{
     Kernel, LinkError,
@@ -151,6 +153,15 @@ impl Kernel {
                     ),
                 }
             }
+            Entry::Expired { result, refs } => {
+                let is_known =
+                    self.peers[pair].link.as_ref().is_some_and(|link| link.protocol >= Protocol::V2);
+                require(is_known && refs.len() <= MAX_REFS, "an entry is malformed")?;
+                require(
+                    self.db.answers.get(&(pair, Question::Result(*result))).is_none(),
+                    "a result's number is in use",
+                )
+            }
             Entry::Resolve { question, outcome, keep } => {
                 require(
                     self.asked(pair, *question).is_some(),
@@ -213,6 +224,10 @@ impl Kernel {
         match entry {
             Entry::Call { target, method, args, reply, hops } => {
                 self.take_call(pair, target, method, &args, reply, hops)
+            }
+            Entry::Expired { result, refs } => {
+                self.message(pair, &Payload { body: &[], refs });
+                self.send_resolution(pair, Question::Result(result), &Err(super::expiry::expired()));
             }
             Entry::Resolve { question, outcome, keep } => self.take_resolution(pair, question, outcome, keep),
             Entry::Finish(question) => self.forget_answer(pair, question),

@@ -5,6 +5,7 @@
 
 mod doubt;
 mod ending;
+mod expiry;
 mod handshake;
 mod inbound;
 mod outbound;
@@ -13,6 +14,7 @@ mod passing;
 mod reconcile;
 mod repair;
 mod strays;
+mod succession;
 mod tables;
 
 use std::{
@@ -22,7 +24,9 @@ use std::{
 
 pub(crate) use outbox::MAX_ENTRY_BYTES;
 pub(crate) use reconcile::Tally;
-use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, trace::Party};
+pub(crate) use succession::incarnation_after;
+use vatkeep_abi::Moment;
+use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, trace::Party};
 
 use crate::{
     Kernel, Output, Want,
@@ -32,6 +36,8 @@ use crate::{
 
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
+    protocol: Protocol,
+    since: Moment,
     /// The next entry to hand out, and the key of the chunk that holds it.
     next: u64,
     next_chunk: u64,
@@ -57,6 +63,10 @@ pub(crate) struct Pair {
     /// The newest entries, not yet made into a chunk.
     tail: Vec<u8>,
     tail_count: u32,
+    /// As [`crate::state::Chunk::expiries`].
+    tail_expiries: smallvec::SmallVec<[(u32, u32); 2]>,
+    /// When the first unacknowledged entry was made, if there is one.
+    oldest: Moment,
     last_urgent: u64,
     /// An acknowledgement that has not been applied to the outbox yet.
     heard: Option<Ack>,
@@ -85,6 +95,8 @@ impl Pair {
             changed: false,
             tail: Vec::new(),
             tail_count: 0,
+            tail_expiries: Default::default(),
+            oldest: Moment(0),
             heard: None,
             rumours: 0,
             checks: Default::default(),
@@ -140,8 +152,7 @@ pub(crate) struct Peers {
     pub pairs: Vec<Pair>,
     pub by_id: BTreeMap<KernelId, Peer>,
     roster: BTreeSet<KernelId>,
-    /// Peers that have said, since boot, that this incarnation has ended.
-    pub superseded_by: BTreeSet<KernelId>,
+    pub succession: succession::Succession,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,
     changed: Vec<PairId>,
@@ -213,6 +224,10 @@ impl Kernel {
             }
             peers.pairs.push(pair);
         });
+        for (pair, id) in peers.pairs.iter_mut().zip(0..).filter(|(pair, _)| pair.outbox().entries > 0) {
+            let first = self.db.outbox.get(&(PairId(id), pair.row.first_chunk));
+            pair.oldest = first.expect("unacknowledged entries are stored").made;
+        }
         self.set_roster(roster);
     }
 
@@ -310,6 +325,7 @@ impl Kernel {
                 Want::Nothing
             }
         };
-        self.peers.by_id.get(&peer).and_then(|peer| peer.pairs().map(want).max()).unwrap_or(Want::Nothing)
+        let least = if self.peers.succession.ungreeted.contains(&peer) { Want::Table } else { Want::Nothing };
+        self.peers.by_id.get(&peer).into_iter().flat_map(Peer::pairs).map(want).fold(least, Want::max)
     }
 }

@@ -4,8 +4,9 @@
 //! of the pair, removes one. Limits refuse new sends before they are made, and never apply here.
 
 use bytes::Bytes;
-use vatkeep_wire::{Ack, Batch, Entry, KernelId, record};
+use vatkeep_wire::{Ack, Batch, Entry, KernelId, Protocol, record};
 
+use super::expiry::withdraw;
 use crate::{
     Kernel, LinkError,
     state::{Chunk, Load, PairId, VatId},
@@ -35,7 +36,11 @@ impl Kernel {
         if self.peers[id].has_ended() {
             return 0;
         }
+        let now = self.clock.moment();
         let pair = self.pair_mut(id);
+        if pair.row.sent == pair.row.acknowledged {
+            pair.oldest = now;
+        }
         let before = pair.tail.len();
         let length = record::write_sized(&mut pair.tail, |out| record::append(out, entry));
         assert!(length <= MAX_ENTRY_BYTES, "limits on values keep entries short");
@@ -63,7 +68,12 @@ impl Kernel {
         let pair = &mut self.peers[id];
         let count = std::mem::take(&mut pair.tail_count);
         if count > 0 {
-            let chunk = Chunk { count, entries: Bytes::copy_from_slice(&pair.tail) };
+            let chunk = Chunk {
+                count,
+                entries: Bytes::copy_from_slice(&pair.tail),
+                made: self.clock.moment(),
+                expiries: std::mem::take(&mut pair.tail_expiries),
+            };
             pair.tail.clear();
             pair.tail.shrink_to(4096);
             self.db.outbox.create_new((id, pair.row.sent + 1 - u64::from(count)), chunk);
@@ -135,7 +145,8 @@ impl Kernel {
         while link.next <= sealed {
             let chunk =
                 self.db.outbox.get(&(id, link.next_chunk)).expect("unacknowledged entries are stored");
-            let entries = skip_entries(&chunk.entries, link.next - link.next_chunk);
+            let place = link.next - link.next_chunk;
+            let entries = skip_entries(&chunk.entries, place);
             if entries.len() > room_bytes && !parts.is_empty() {
                 break;
             }
@@ -152,7 +163,12 @@ impl Kernel {
             {
                 (rest, link.next) = (skip_entries(rest, 1), link.next + 1);
             }
-            parts.push(chunk.entries.slice_ref(&entries[..entries.len() - rest.len()]));
+            let part = &entries[..entries.len() - rest.len()];
+            let rewritten = (link.protocol >= Protocol::V2)
+                .then(|| withdraw(chunk, place as u32, part, self.clock.moment()));
+            let (part, withdrawn) = rewritten.flatten().unwrap_or_else(|| (chunk.entries.slice_ref(part), 0));
+            self.counters.calls_expired += withdrawn;
+            parts.push(part);
             if link.next < end {
                 break;
             }
@@ -204,10 +220,13 @@ impl Kernel {
         let pair = &mut self.peers[id];
         let before = pair.outbox();
         pair.row.acknowledged = ack.received;
-        while pair.row.first_chunk <= ack.received {
+        // Whatever is left after the last chunk is in the tail, and new.
+        pair.oldest = self.clock.moment();
+        while pair.row.first_chunk + u64::from(pair.tail_count) <= pair.row.sent {
             let key = (id, pair.row.first_chunk);
             let chunk = self.db.outbox.get(&key).expect("unacknowledged entries are stored");
             if key.1 + u64::from(chunk.count) > ack.received + 1 {
+                pair.oldest = chunk.made;
                 break;
             }
             pair.row.first_chunk += u64::from(chunk.count);

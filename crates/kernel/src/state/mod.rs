@@ -3,6 +3,7 @@
 //! A row's key is its table's tag, then the key's parts, big-endian. Its value is postcard. Tag 0 is [`Meta`].
 
 mod cache;
+mod chunk;
 mod footprints;
 mod graves;
 mod ids;
@@ -19,6 +20,7 @@ mod unsorted;
 
 use std::rc::Rc;
 
+pub(crate) use chunk::Chunk;
 pub(crate) use footprints::{Footprints, Print};
 pub(crate) use ids::*;
 pub(crate) use key::{Key, key_via};
@@ -151,4 +153,12 @@ tables! {
     /// Alarms that wait for their time.
     41 pending_alarms: AlarmKey => AlarmTimer, ordered false;
     42 raised_alarms: AlarmKey => (), ordered true;
+    /// The ends of programs' spans, by the steady clock.
+    43 spans: TimerKey => Timer, ordered true;
+    /// One row, at 0.
+    44 anchor: u8 => Anchor, ordered false;
+    /// When each peer's latest incarnation was first met.
+    45 met: KernelId => vatkeep_abi::Moment, ordered false;
+    /// At 0, the latest incarnation of this kernel that any peer has claimed to know.
+    46 successor: u8 => vatkeep_wire::Incarnation, ordered false;
 }

@@ -2,18 +2,17 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
-use vatkeep_abi::{Code, NULL_BODY, REF_BODY, Rejection, Time, Until};
+use vatkeep_abi::{Code, Deadline, Moment, NULL_BODY, REF_BODY, Rejection, Time, Until};
 use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Question, Tag, Token, reconcile::Digest};
 
 use super::{
     AlarmKey, CallId, CodeNo, Footprints, ObjectId, OutcomeKey, PairId, Print, PromiseId, Slot, TimerKey,
     VatId, key_via,
 };
-use crate::{ClientOutcome, admin::Mode};
+use crate::{ClientOutcome, MachineTime, admin::Mode};
 
 /// In every record.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +37,14 @@ pub(crate) struct Identity {
     /// The key of tags, marks and argument hashes.
     pub secret: [u8; 16],
     pub mode: Mode,
+}
+
+/// The steady clock as it stood at the last boot.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    pub machine: Option<MachineTime>,
+    pub moment: Moment,
+    pub downtime_ms: u64,
 }
 
 /// The history written by one boot: the records after position `start`, up to the next branch's.
@@ -218,6 +225,46 @@ pub(crate) enum Expiry {
         uptime_ms: u64,
         branch: u32,
     },
+    Span(Moment),
+}
+
+impl Expiry {
+    pub fn deadline(self) -> Option<Deadline> {
+        match self {
+            Self::Stated(time) => Some(Deadline::Wall(time)),
+            Self::Span(moment) => Some(Deadline::Steady(moment)),
+            Self::Default { .. } => None,
+        }
+    }
+}
+
+/// Stores an optional deadline so that the `Option<Time>` of formats 1 and 2 reads as one.
+mod optional_deadline {
+    use super::{Deadline, Deserialize, Moment, Serialize, Time};
+
+    #[derive(Serialize, Deserialize)]
+    enum Stored {
+        None,
+        Wall(Time),
+        Steady(Moment),
+    }
+
+    pub fn serialize<S: serde::Serializer>(deadline: &Option<Deadline>, to: S) -> Result<S::Ok, S::Error> {
+        let stored = match *deadline {
+            None => Stored::None,
+            Some(Deadline::Wall(time)) => Stored::Wall(time),
+            Some(Deadline::Steady(moment)) => Stored::Steady(moment),
+        };
+        stored.serialize(to)
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Deadline>, D::Error> {
+        Ok(match Stored::deserialize(from)? {
+            Stored::None => None,
+            Stored::Wall(time) => Some(Deadline::Wall(time)),
+            Stored::Steady(moment) => Some(Deadline::Steady(moment)),
+        })
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
@@ -311,7 +358,8 @@ pub(crate) struct Suspended {
     pub state: Message,
     pub promises: SmallVec<[PromiseId; 2]>,
     pub until: Until,
-    pub deadline: Option<Time>,
+    #[serde(with = "optional_deadline")]
+    pub deadline: Option<Deadline>,
     pub stage: Stage,
 }
 
@@ -345,7 +393,7 @@ pub(crate) struct AlarmKind {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum AlarmTimer {
     Deadline(TimerKey),
-    Expiry(TimerKey),
+    Span(TimerKey),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -431,12 +479,6 @@ pub(crate) struct PairRow {
     pub held: u64,
     /// What each vat has sent past the limit since the outbox last had room.
     pub overdrafts: Vec<(VatId, Load)>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Chunk {
-    pub count: u32,
-    pub entries: Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

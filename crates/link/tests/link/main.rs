@@ -4,3 +4,4 @@ mod gate;
 mod heartbeats;
 mod released;
 mod support;
+mod versions;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use vatkeep_link::{ConnId, Event, Expired, Gate, Greeting, Interest, Link, Message, Pool, Serial, Settings};
-use vatkeep_wire::{Ack, Batch, Hello, Incarnation, Mark, Tag};
+use vatkeep_wire::{Ack, Batch, Hello, Incarnation, Mark, Protocol, Tag};
 
 pub const MARK: Mark = Mark { branch: 1, position: 1, proof: Tag([7; 16]) };
 static ZEROS: [u8; Batch::MAX_BYTES] = [0; Batch::MAX_BYTES];
@@ -48,9 +48,9 @@ pub struct End {
 }
 
 impl End {
-    fn new(settings: Settings) -> Self {
-        let mut link = Link::new(0, settings);
-        offer(&mut link, Message::Greeting(greeting(settings.base_window_bytes)));
+    fn new(settings: Settings, protocol: Protocol) -> Self {
+        let mut link = Link::new(0, settings, protocol);
+        offer(&mut link, Message::Greeting { greeting: greeting(settings.base_window_bytes), known_ms: 77 });
         Self {
             link,
             settings,
@@ -137,7 +137,11 @@ impl Pair {
     }
 
     pub fn with(round_trip_ms: u64, settings: Settings) -> Self {
-        let (near, far) = (End::new(settings), End::new(settings));
+        Self::speaking(Protocol::NEWEST, round_trip_ms, settings)
+    }
+
+    pub fn speaking(protocol: Protocol, round_trip_ms: u64, settings: Settings) -> Self {
+        let (near, far) = (End::new(settings, protocol), End::new(settings, protocol));
         Self { near, far, now_ms: 0, delay_ms: round_trip_ms / 2, near_pool: Pool::default() }
     }
 

@@ -78,6 +78,8 @@ impl Host for OneObject {
         }
     }
     fn now(&mut self) -> Time { Time(1) }
+    fn moment(&mut self) -> vatkeep_abi::Moment { vatkeep_abi::Moment(1) }
+    fn call_expiring(&mut self, _: Handle, _: &str, _: Value<'_>, _: u64) -> Result<Handle, Fault> { refused() }
     fn random(&mut self) -> u64 { 4 }
     fn incarnation(&mut self) -> u64 { 1 }
     fn log(&mut self, _: Level, _: &str) {}
@@ -94,7 +96,7 @@ impl Host for OneObject {
     fn map_next(&mut self, _: MapId, _: Key<'_>, _: bool) -> Result<Option<MapEntry<'_>>, Fault> { refused() }
     fn call(&mut self, _: Handle, _: &str, _: Value<'_>) -> Result<Handle, Fault> { refused() }
     fn notify(&mut self, _: Handle, _: &str, _: Value<'_>, _: u64) -> Result<Option<Code>, Fault> { refused() }
-    fn open(&mut self, _: Option<Time>) -> Result<(Handle, Handle), Fault> { refused() }
+    fn open(&mut self, _: Option<vatkeep_abi::Deadline>) -> Result<(Handle, Handle), Fault> { refused() }
     fn fulfil(&mut self, _: Handle, _: Value<'_>) -> Result<bool, Fault> { refused() }
     fn reject(&mut self, _: Handle, _: &str, _: &[u8]) -> Result<bool, Fault> { refused() }
     fn outcome(&mut self, _: Handle) -> Result<Option<Settled<'_>>, Fault> { refused() }

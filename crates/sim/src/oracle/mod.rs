@@ -58,6 +58,14 @@ impl Oracle {
         *latest = wall.max(*latest);
     }
 
+    /// Kernels count in whole milliseconds.
+    fn has_come(&self, kernel: usize, due: Due) -> bool {
+        match due {
+            Due::Wall(time) => time <= self.kernels[kernel].latest_wall,
+            Due::TrueUs(at_us) => at_us <= self.now_us + 1000,
+        }
+    }
+
     pub fn latest_wall(&self, kernel: usize) -> Time {
         self.kernels[kernel].latest_wall
     }
@@ -233,7 +241,7 @@ impl Oracle {
         }
     }
 
-    pub fn open(&mut self, vat: Vat, deadline: Option<Time>) -> Id {
+    pub fn open(&mut self, vat: Vat, deadline: Option<Due>) -> Id {
         let boot = self.kernels[vat.kernel].boots;
         let id = self.add_promise(Origin::Open { vat, deadline, opened_us: self.now_us, boot });
         self.severance.reaches(id, vat.kernel);
@@ -385,7 +393,7 @@ impl Oracle {
         vat: Vat,
         promises: Vec<Id>,
         until: Until,
-        deadline: Option<Time>,
+        deadline: Option<Due>,
     ) -> u32 {
         let wait = self.waits.len() as u32;
         self.waits.push(Wait { call, vat, promises, until, deadline, state: WaitState::Waiting });
@@ -405,7 +413,7 @@ impl Oracle {
         let wait = self.waiting(wait);
         let all = found.iter().all(Option::is_some);
         let due = match wait.until {
-            _ if timed_out => wait.deadline.is_some_and(|at| at <= self.kernels[wait.vat.kernel].latest_wall),
+            _ if timed_out => wait.deadline.is_some_and(|due| self.has_come(wait.vat.kernel, due)),
             _ if found.is_empty() => wait.deadline.is_none(),
             Until::All => all,
             Until::AllOrRejection => all || found.contains(&Some(false)),

@@ -89,7 +89,7 @@ pub struct Promise {
 #[derive(Debug)]
 pub enum Origin {
     Call(Call),
-    Open { vat: Vat, deadline: Option<Time>, opened_us: u64, boot: u32 },
+    Open { vat: Vat, deadline: Option<Due>, opened_us: u64, boot: u32 },
 }
 
 #[derive(Debug)]
@@ -139,6 +139,13 @@ pub enum Seen {
     Rejected(Code, Effect),
 }
 
+/// A deadline: by its kernel's wall clock, or for a span, by the true time.
+#[derive(Clone, Copy, Debug)]
+pub enum Due {
+    Wall(Time),
+    TrueUs(u64),
+}
+
 /// One suspension of a call.
 #[derive(Debug)]
 pub struct Wait {
@@ -146,7 +153,7 @@ pub struct Wait {
     pub vat: Vat,
     pub promises: Vec<Id>,
     pub until: Until,
-    pub deadline: Option<Time>,
+    pub deadline: Option<Due>,
     pub state: WaitState,
 }
 

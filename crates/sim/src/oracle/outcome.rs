@@ -161,7 +161,7 @@ impl Oracle {
         let Origin::Open { vat, deadline, opened_us, boot } = self.promise(id).origin else { return false };
         let kernel = &self.kernels[vat.kernel];
         match (code, deadline) {
-            (Code::Overdue, Some(deadline)) => kernel.latest_wall >= deadline,
+            (Code::Overdue, Some(due)) => self.has_come(vat.kernel, due),
             (Code::Overdue, None) => self.now_us + 1000 >= opened_us + self.open_promise_ms * 1000,
             (Code::PeerRestarted { state_lost: false }, None) => kernel.boots > boot,
             (Code::VatTerminated, _) => self.doomed.contains(&vat),

@@ -3,11 +3,13 @@
 
 use std::fmt;
 
-use vatkeep_abi::{Code, Effect, Fault, Handle, Host, Key, MapId, REF_BODY, Settled, Time, Value, ValueBuf};
+use vatkeep_abi::{
+    Code, Deadline, Effect, Fault, Handle, Host, Key, MapId, Moment, REF_BODY, Settled, Time, Value, ValueBuf,
+};
 
 use super::{Finish, Payload, Task};
 use crate::{
-    oracle::{Cell, Decision, Id, Kind, Label, Place, Seen, Vat},
+    oracle::{Cell, Decision, Due, Id, Kind, Label, Place, Seen, Vat},
     stage::Stage,
 };
 
@@ -153,8 +155,26 @@ impl<'a> Crank<'a> {
     }
 
     /// The wall clock's time after this many seconds.
-    pub fn in_s(&mut self, seconds: u64) -> Time {
-        Time(self.now().0 + seconds * 1000)
+    pub fn in_s(&mut self, seconds: u64) -> Deadline {
+        self.wall_in_ms(seconds * 1000)
+    }
+
+    pub fn wall_in_ms(&mut self, ms: u64) -> Deadline {
+        Deadline::Wall(Time(self.now().0 + ms))
+    }
+
+    /// The end of a span.
+    pub fn after_ms(&mut self, ms: u64) -> Deadline {
+        Deadline::Steady(Moment(self.host.moment().0 + ms))
+    }
+
+    pub(super) fn due(&mut self, deadline: Option<Deadline>) -> Option<Due> {
+        Some(match deadline? {
+            Deadline::Wall(time) => Due::Wall(time),
+            Deadline::Steady(end) => {
+                Due::TrueUs(self.stage.oracle.now_us + end.0.saturating_sub(self.host.moment().0) * 1000)
+            }
+        })
     }
 
     pub fn script(&mut self, script: impl Fn(&mut Crank<'_>) -> Finish + 'static) -> Task {
@@ -336,8 +356,9 @@ impl<'a> Crank<'a> {
     }
 
     /// Returns a promise and its resolver.
-    pub fn open(&mut self, deadline: Option<Time>) -> (Ref, Ref) {
-        let id = self.stage.oracle.open(self.vat, deadline);
+    pub fn open(&mut self, deadline: Option<Deadline>) -> (Ref, Ref) {
+        let due = self.due(deadline);
+        let id = self.stage.oracle.open(self.vat, due);
         self.stage.say(format_args!("  opens {id:?} until {deadline:?}"));
         let (promise, resolver) = sure(self.host.open(deadline));
         (

@@ -12,7 +12,9 @@ use std::{cell::Cell, rc::Rc};
 pub use crank::{Answer, Crank, Ref};
 pub use payload::{Payload, Task};
 pub use random::{FIRST_FRIEND, Mood};
-use vatkeep_abi::{Code, CodeId, Delivery, End, Handle, Host, NULL_BODY, Time, Until, Value, ValueBuf, Vm};
+use vatkeep_abi::{
+    Code, CodeId, Deadline, Delivery, End, Handle, Host, NULL_BODY, Until, Value, ValueBuf, Vm,
+};
 
 use crate::{
     oracle::{self, Decision, Id, Kind, Label, Place, Seen},
@@ -32,7 +34,7 @@ pub enum Finish {
     Wait {
         promises: Vec<Ref>,
         until: Until,
-        deadline: Option<Time>,
+        deadline: Option<Deadline>,
         keep: Vec<Ref>,
         then: Task,
     },
@@ -244,7 +246,8 @@ impl Crank<'_> {
             Finish::Wait { promises, until, deadline, keep, then } => {
                 self.stage.say(format_args!("  waits for {until:?} of {promises:?} until {deadline:?}"));
                 let awaited = promises.iter().map(Ref::id).collect();
-                let number = self.stage.oracle.wait(call, vat, awaited, until, deadline);
+                let due = self.due(deadline);
+                let number = self.stage.oracle.wait(call, vat, awaited, until, due);
                 let refs = [&[self.root, self.this], &promises[..], &keep[..]].concat();
                 let state = Payload::pack(number, then, &refs, 0);
                 let promises = promises.iter().map(|promise| promise.handle).collect();

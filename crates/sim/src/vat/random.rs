@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use vatkeep_abi::{Code, Level, Time, Until};
+use vatkeep_abi::{Code, Deadline, Level, Until};
 
 use super::{Answer, Crank, Finish, Ref, Task};
 use crate::oracle::{Id, Kind, Place};
@@ -139,7 +139,8 @@ pub fn wander(vat: &mut Crank<'_>, steps: u32) -> Finish {
         }
         Finish::DONE
     });
-    let deadline = Some(Time(vat.now().0 + vat.stage.rng.u64(..30)));
+    let pause_ms = vat.stage.rng.u64(..30);
+    let deadline = Some(vat.after_ms(pause_ms));
     Finish::Wait { promises: vec![], until: Until::All, deadline, keep: vec![], then: go_on }
 }
 
@@ -220,9 +221,10 @@ impl Actor<'_, '_> {
         Some(Task::Random(share))
     }
 
-    fn deadline(&mut self) -> Time {
+    fn deadline(&mut self) -> Deadline {
         let most_ms = [5, 100, 3000][self.below(3) as usize];
-        Time(self.vat.now().0 + u64::from(self.below(most_ms)))
+        let ms = u64::from(self.below(most_ms));
+        if ms % 2 == 0 { self.vat.wall_in_ms(ms) } else { self.vat.after_ms(ms) }
     }
 
     fn answer(&mut self) -> Answer {

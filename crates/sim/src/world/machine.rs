@@ -7,6 +7,7 @@ use vatkeep_abi::Time;
 use vatkeep_copies::Core;
 use vatkeep_kernel::Now;
 use vatkeep_store::{Error, SimDisk};
+use vatkeep_wire::Protocol;
 
 use super::{
     Event, World,
@@ -47,6 +48,8 @@ pub struct Machine {
     pub may_be_old: bool,
     pub disks_swapped: u32,
     pub clock_skew_ms: i64,
+    /// The newest that its program speaks.
+    pub protocol: Protocol,
     pub process: Option<Process>,
     pub elected: Option<Elected>,
     pub leader: Option<Box<Leader>>,
@@ -67,6 +70,7 @@ impl Machine {
             may_be_old: false,
             disks_swapped: 0,
             clock_skew_ms: 0,
+            protocol: Protocol::NEWEST,
             process: None,
             elected: None,
             leader: None,

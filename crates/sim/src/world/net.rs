@@ -81,13 +81,20 @@ impl World {
         }
         let dialler = kernel_id(self.machines[from].kernel);
         let accepted = candidates.into_iter().find_map(|to| {
-            Some((to, self.with_engine(to, |engine| engine.opened(dialler, Side::Accepted))??))
+            let protocol = self.machines[from].protocol.min(self.machines[to].protocol);
+            Some((
+                to,
+                protocol,
+                self.with_engine(to, |engine| engine.opened(dialler, Side::Accepted, protocol))??,
+            ))
         });
-        let Some((to, theirs)) = accepted else {
+        let Some((to, protocol, theirs)) = accepted else {
             self.with_engine(from, |engine| engine.dial_failed(kernel_id(peer), "refused".into()));
             return;
         };
-        let ours = self.with_engine(from, |engine| engine.opened(kernel_id(peer), Side::Dialled)).flatten();
+        let ours = self
+            .with_engine(from, |engine| engine.opened(kernel_id(peer), Side::Dialled, protocol))
+            .flatten();
         let first = self.net.ends.len();
         for (machine, conn) in [(from, ours), (to, Some(theirs))] {
             if let Some((conn, leader)) = conn.zip(self.machines[machine].leader.as_mut()) {

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use vatkeep_engine::{ConnId, Side};
 use vatkeep_link::{Decoder, Frame, Greeting, PREFACE, Serial};
 use vatkeep_wire::{
-    Ack, Batch, Entry, Export, Hello, Incarnation, Mark, Name, Payload, Receipt, Reference, ReplyTo, Tag,
-    Target, record, trace::Trace,
+    Ack, Batch, Entry, Export, Hello, Incarnation, Mark, Name, Payload, Protocol, Receipt, Reference,
+    ReplyTo, Tag, Target, record, trace::Trace,
 };
 
 use super::{World, babble::Babble, kernel_id};
@@ -103,7 +103,9 @@ impl World {
         frames.iter().for_each(|frame| frame.encode(&mut bytes));
         bytes.extend(trailer);
         self.with_engine(machine, |engine| {
-            let conn = engine.opened(kernel_id(rogue), Side::Accepted).expect("the rogue is on the roster");
+            let conn = engine
+                .opened(kernel_id(rogue), Side::Accepted, Protocol::NEWEST)
+                .expect("the rogue is on the roster");
             engine.received(conn, &bytes);
         });
     }

@@ -279,7 +279,7 @@ fn a_cycle_whose_one_holder_keeps_moving_survives() {
             });
             hop = world.script(move |vat| {
                 vat.keep(vat.this);
-                let deadline = Some(vatkeep_abi::Time(vat.now().0 + seed));
+                let deadline = Some(vat.wall_in_ms(seed));
                 Finish::Wait { promises: vec![], until: Until::All, deadline, keep: vec![], then: go_on }
             });
         }

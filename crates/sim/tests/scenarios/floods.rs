@@ -81,7 +81,8 @@ fn timers_that_drop_references_at_a_slow_peer_make_no_other_timer_over_fifteen_s
     let setup = large(limits);
     let (mut world, [a, b]) = World::with_setup(1, setup);
     let root = world.introduce(a, b);
-    let (due, due_ms) = (world.crank(a, |vat| vat.in_s(100)), world.now_ms() + 100_000);
+    let ([due, just_after], due_ms) =
+        (world.crank(a, |vat| [100_000, 100_001].map(|ms| vat.wall_in_ms(ms))), world.now_ms() + 100_000);
     let sleep = world.script(move |vat| Finish::Wait {
         promises: vec![],
         until: vatkeep_abi::Until::All,
@@ -99,7 +100,7 @@ fn timers_that_drop_references_at_a_slow_peer_make_no_other_timer_over_fifteen_s
         });
     }
     let promise = world.crank(a, move |vat| {
-        let (promise, resolver) = vat.open(Some(vatkeep_abi::Time(due.0 + 1)));
+        let (promise, resolver) = vat.open(Some(just_after));
         vat.keep(resolver);
         vat.follow(promise);
         vat.keep(promise)

@@ -1,6 +1,8 @@
 //! The SDK's behaviour, on real kernels.
 
 mod alarms;
+mod clocks;
+mod expiry;
 mod fingerprints;
 mod new_fields;
 mod objects;

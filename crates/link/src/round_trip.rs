@@ -1,0 +1,36 @@
+//! A link's round trip, from one kernel's thread to the other's and back, without a sync.
+//!
+//! It is timed only while the link has other business, so it keeps no link open and no kernel awake.
+
+const TIMING_GAP_US: u64 = 1_000_000;
+/// A peer that asks more often is not answered, so it cannot fill our buffer.
+const ECHO_GAP_US: u64 = TIMING_GAP_US / 10;
+
+#[derive(Debug, Default)]
+pub(crate) struct RoundTrip {
+    pub last_us: Option<u64>,
+    asked_at_us: Option<u64>,
+    echoed_at_us: Option<u64>,
+}
+
+fn is_due(last_us: &mut Option<u64>, gap_us: u64, now_us: u64) -> bool {
+    let is_due = last_us.is_none_or(|last_us| now_us >= last_us + gap_us);
+    if is_due {
+        *last_us = Some(now_us);
+    }
+    is_due
+}
+
+impl RoundTrip {
+    pub fn asks(&mut self, now_us: u64) -> bool {
+        is_due(&mut self.asked_at_us, TIMING_GAP_US, now_us)
+    }
+
+    pub fn echoes(&mut self, now_us: u64) -> bool {
+        is_due(&mut self.echoed_at_us, ECHO_GAP_US, now_us)
+    }
+
+    pub fn hear_echo(&mut self, now_us: u64, at_us: u64) {
+        self.last_us = now_us.checked_sub(at_us).or(self.last_us);
+    }
+}
