@@ -12,6 +12,7 @@ mod cycles;
 mod drops;
 mod features;
 mod flow;
+mod hub;
 mod pair;
 mod plant;
 mod probe;
@@ -51,6 +52,8 @@ enum Benchmark {
     Backlog(backlog::Args),
     /// A hub whose peers all reconnect, are audited and start again.
     Storm(storm::Args),
+    /// The fastest rate of settlements that a full-size hub holds.
+    Hub(hub::Args),
     /// Garbage cycles across kernels, beside live ones.
     Cycles(cycles::Args),
     /// A steady stream of dropped references on one pair.
@@ -71,6 +74,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Commit(args) => commit::run(args, rig, out).await,
             Benchmark::Backlog(args) => backlog::run(args, rig, out).await,
             Benchmark::Storm(args) => storm::run(args, rig, out).await,
+            // A drill has runtimes of its own.
+            Benchmark::Hub(args) => tokio::task::block_in_place(|| hub::run(args, rig, out)),
             Benchmark::Cycles(args) => cycles::run(args, rig, out).await,
             Benchmark::Drops(args) => drops::run(args, rig, out).await,
             Benchmark::Features(args) => features::run(args, rig, out).await,

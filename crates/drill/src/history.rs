@@ -82,6 +82,10 @@ pub enum Event {
         first: usize,
         ids: Vec<u64>,
     },
+    /// The load was ended early, as asked. Operations due from `t` on were not sent.
+    Stopped {
+        t: Micros,
+    },
     Fault {
         t: Micros,
         hit: Hit,

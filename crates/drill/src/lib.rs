@@ -12,9 +12,10 @@ pub mod workload;
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
-pub use check::{Checker, Report};
-pub use drive::Machines;
+pub use check::{Checker, Report, Timeline};
+pub use drive::{Machines, Options};
 use history::Event;
+use vatkeep_local::Network;
 use vatkeep_rig::Programs;
 use workload::Workload;
 
@@ -87,25 +88,35 @@ pub fn run(args: Args) -> Result<ExitCode> {
         !args.direct || !workload.needs_proxy(),
         "this workload needs the proxy, so --direct cannot run it"
     );
-    let options = drive::Options {
+    let options = Options {
         programs: args.programs,
         upgrade: args.upgrade,
         waived,
+        stop_when_behind: false,
         keep: args.keep,
         direct: args.direct,
         machines: args.machines,
     };
     if options.machines.are_several() {
-        drive::run(&workload, &options, drive::Discard)?;
+        drive::run(&workload, &options, drive::Discard, async |_| Ok(()))?;
         eprintln!("This machine has finished. Gather every machine's history for `vatkeep-lab check`.");
         return Ok(ExitCode::SUCCESS);
     }
-    let mut checker = drive::run(&workload, &options, Checker::default())?;
+    let mut checker = drive::run(&workload, &options, Checker::default(), async |_| Ok(()))?;
     if workload.pass.max_wire_ratio.is_some() && has_twin {
         let twin = Event::Wire { bytes: drive::twin_wire_bytes(&workload, &options)?, twin: true };
         checker = drive::append(&options, checker, twin)?;
     }
     announce(&checker.judge()?, args.json, args.timeline)
+}
+
+/// Runs a workload on this machine. `afterwards` is given the kernels once they have been audited.
+pub fn judged(
+    workload: &Workload,
+    options: &Options,
+    afterwards: impl AsyncFnOnce(&Network) -> Result<()>,
+) -> Result<Report> {
+    drive::run(workload, options, Checker::default(), afterwards)?.judge()
 }
 
 /// Directories may hold different runs; each run gets its own report.

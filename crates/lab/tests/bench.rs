@@ -68,6 +68,12 @@ fn a_hub_reconciles_repairs_restarts_and_sweeps() {
 }
 
 #[test]
+fn a_hub_is_timed_with_full_and_small_tables_and_collects_a_cycle() {
+    let args = "hub --peers 2 --references 2000 --from 100 --to 115 --step-s 1";
+    bench(args, "swaps_per_s p99_ms peak_table_ratio collect_s");
+}
+
+#[test]
 fn garbage_cycles_go_and_live_ones_stay() {
     bench("cycles --cycles 1000 --live 5", "collect_s collect_released_s");
 }

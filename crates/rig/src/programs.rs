@@ -5,6 +5,8 @@ use std::{borrow::Cow, ops::RangeInclusive, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use vatkeep_local::{Network, Program};
 
+use crate::priority;
+
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Another release")]
 pub struct Programs {
@@ -29,7 +31,7 @@ fn kernels(text: &str) -> Result<RangeInclusive<usize>> {
 impl Programs {
     /// The running program. Kernels are its `kernel` subcommand.
     pub fn own() -> Result<Program> {
-        Ok(Program::this("kernel")?)
+        Ok(priority::kernel(&std::env::current_exe()?))
     }
 
     fn chooses(&self, kernel: usize) -> bool {
@@ -46,7 +48,7 @@ impl Programs {
         };
         let path = path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
         for slot in network.slots().into_iter().filter(|slot| self.chooses(slot.kernel)) {
-            network.set_program(slot, Program::new(&path, &["kernel"]));
+            network.set_program(slot, priority::kernel(&path));
         }
         Ok(())
     }

@@ -74,8 +74,9 @@ pub fn report(run: &Run, violations: Vec<String>) -> Report {
     let mut report =
         Report { name: workload.name.clone(), seed: workload.seed, violations, ..Report::default() };
     (report.copies, report.machines_lost) = (workload.copies, run.vanished.clone());
-    let streams = waits(run, &mut report);
+    report.load_s = run.load_s;
     let rss_by_kernel = resources(run, &mut report);
+    let streams = waits(run, &mut report);
     limits(run, &mut report, streams, &rss_by_kernel);
     report.pass = report.violations.is_empty() && report.missed_limits.is_empty();
     report
@@ -106,7 +107,7 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
         };
         report.refused += u64::from(is_refused(track));
         report.in_doubt += u64::from(matches!(track.answer(), Some(Answer::InDoubt { .. })));
-        if ended_well(track) && ended.is_some_and(|ended| ended <= micros(workload.time.load_s)) {
+        if ended_well(track) && ended.is_some_and(|ended| ended <= micros(run.load_s)) {
             sends += messages(op).0;
             resolutions += messages(op).1;
         }
@@ -144,8 +145,8 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
     let bystander_count: usize = streams.iter().map(Vec::len).sum();
     report.touched_pct = Figure(percent(touched.len() as u64, (touched.len() + bystander_count) as u64));
     let (bystanders, touched) = (Waits::from_iter(streams.concat()), Waits::from_iter(touched));
-    report.sends_per_s = Figure(Some(sends as f64 / workload.time.load_s));
-    report.resolutions_per_s = Figure(Some(resolutions as f64 / workload.time.load_s));
+    report.sends_per_s = Figure(Some(sends as f64 / run.load_s));
+    report.resolutions_per_s = Figure(Some(resolutions as f64 / run.load_s));
     report.bystander_p50_ms = Figure::at(&bystanders, 50.0);
     report.bystander_p99_ms = Figure::at(&bystanders, 99.0);
     report.bystander_p999_ms = Figure::at(&bystanders, 99.9);
@@ -154,8 +155,10 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
     report.refused_pct = Figure(percent(refused, refusable));
     report.generator_late_p99_ms = Figure::at(&Waits::from_iter(lateness), 99.0);
     report.look_up_late_p99_ms = Figure::at(&run.look_ups.iter().copied().collect(), 99.0);
-    report.look_ups_per_s = Figure(Some(run.look_ups.len() as f64 / workload.time.load_s));
-    timeline::report(run, &samples, report);
+    report.look_ups_per_s = Figure(Some(run.look_ups.len() as f64 / run.load_s));
+    let worst_calm_ms =
+        workload.pass.bystander_p99_ms.map_or(f64::INFINITY, |stated| stated + slow_disk_ms(report));
+    timeline::report(run, &samples, worst_calm_ms, report);
     (report.max_wait_s, report.recovery_s) = (Figure(max_wait_s), Figure(recovery_s));
     streams
 }
@@ -193,9 +196,14 @@ fn resources(run: &Run, report: &mut Report) -> Vec<Option<f64>> {
     rss
 }
 
+/// What this disk adds to the limits on waits.
+fn slow_disk_ms(report: &Report) -> f64 {
+    SYNCS_IN_A_WAIT * (report.sync_p99_ms.0.unwrap_or(0.0) - ASSUMED_SYNC_MS).max(0.0)
+}
+
 fn limits(run: &Run, report: &mut Report, streams: Vec<Vec<f64>>, rss: &[Option<f64>]) {
     let (workload, pass, time) = (&run.workload, &run.workload.pass, run.workload.time);
-    let slow_disk_ms = SYNCS_IN_A_WAIT * (report.sync_p99_ms.0.unwrap_or(0.0) - ASSUMED_SYNC_MS).max(0.0);
+    let slow_disk_ms = slow_disk_ms(report);
     let mut limits = Vec::new();
     let mut limit = |name: &str, figure: Figure, stated: Option<f64>, allowance: f64| {
         limits.extend(stated.map(|stated| Limit {

@@ -19,6 +19,7 @@ use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 pub use outcomes::is_backpressure;
 pub use report::Report;
+pub use timeline::Timeline;
 
 use crate::{
     history::{Answer, EscrowRecord, Event, LedgerRecord, Start, Tables},
@@ -131,6 +132,7 @@ struct Run {
     tables: BTreeMap<usize, Tables>,
     others: Vec<Event>,
     look_ups: Vec<f64>,
+    load_s: f64,
     faults: faults::Faults,
     /// Machines whose history has no end.
     vanished: Vec<usize>,
@@ -209,7 +211,14 @@ impl Checker {
 
         // The plan says what a vanished machine's clients may have sent, and that no request was left out.
         let mut tracks = Vec::with_capacity(self.tracks.len());
+        let stopped = self.others.iter().find_map(|event| match event {
+            Event::Stopped { t } => Some(*t),
+            _ => None,
+        });
         for op in Plan::new(&workload) {
+            if stopped.is_some_and(|t| op.at >= t) && !self.tracks.contains_key(&op.id) {
+                break;
+            }
             let gone = vanished.contains(&home_machine(op.origin, start.machines));
             let track = self.tracks.remove(&op.id).filter(|track| track.op == op);
             findings.require(gone || track.is_some(), 0, "a planned operation was never sent", || {
@@ -222,6 +231,7 @@ impl Checker {
         let faults = faults::Faults::new(&workload, &self.others, &vanished, start.machines, &tracks);
         let (escrows, ledgers, tables, others) = (self.escrows, self.ledgers, self.tables, self.others);
         let run = Run {
+            load_s: stopped.map_or(workload.time.load_s, seconds),
             workload,
             tracks,
             escrows,

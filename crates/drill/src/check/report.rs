@@ -113,6 +113,7 @@ pub struct Report {
     pub wire_bytes: Option<u64>,
     pub wire_ratio: Figure,
     pub failed_writes: Option<u64>,
+    pub load_s: f64,
     pub setup_s: Figure,
     pub drain_s: Figure,
     pub audit_s: Figure,

@@ -1,6 +1,6 @@
 //! Waits second by second, and how long each fault's effects outlived it. Every stream counts, judged or not.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, ops::Range};
 
 use serde::Serialize;
 use vatkeep_rig::Waits;
@@ -55,20 +55,29 @@ pub struct Timeline(BTreeMap<Micros, Second>);
 
 #[derive(Clone, PartialEq, Debug, Default)]
 struct Second {
-    started: usize,
-    /// Of those that started, the ones with an infinite wait.
-    failed: usize,
-    p50_ms: Figure,
-    p99_ms: Figure,
+    /// Those that start in it.
+    waits_ms: Vec<f64>,
     /// Whenever they started.
     committed: usize,
+}
+
+impl Timeline {
+    /// The waits that start in these seconds, and how many settlements commit in them.
+    pub fn over(&self, seconds: Range<i64>) -> (Waits, usize) {
+        let seconds = self.0.range(seconds).map(|(_, second)| second);
+        let waits = seconds.clone().flat_map(|second| second.waits_ms.iter().copied());
+        (waits.collect(), seconds.map(|second| second.committed).sum())
+    }
 }
 
 impl fmt::Display for Timeline {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "second  started   failed    p50 ms    p99 ms  committed")?;
-        for (at, Second { started, failed, p50_ms, p99_ms, committed }) in &self.0 {
-            let [p50, p99] = [p50_ms, p99_ms].map(Figure::to_string);
+        for (&at, Second { waits_ms, committed }) in &self.0 {
+            let (started, failed) =
+                (waits_ms.len(), waits_ms.iter().filter(|wait| wait.is_infinite()).count());
+            let (waits, _) = self.over(at..at + 1);
+            let [p50, p99] = [50.0, 99.0].map(|percent| Figure::at(&waits, percent).to_string());
             write!(f, "\n{at:>6} {started:>8} {failed:>8} {p50:>9} {p99:>9} {committed:>10}")?;
         }
         Ok(())
@@ -88,12 +97,10 @@ fn by_second<'a>(samples: impl Iterator<Item = &'a Sample<'a>>, from: Micros) ->
     waits
 }
 
-pub fn report(run: &Run, samples: &[Sample<'_>], report: &mut Report) {
-    for (at, waits) in by_second(samples.iter(), 0) {
-        let (started, failed) = (waits.len(), waits.iter().filter(|wait| wait.is_infinite()).count());
-        let waits = Waits::from_iter(waits);
-        let (p50_ms, p99_ms) = (Figure::at(&waits, 50.0), Figure::at(&waits, 99.0));
-        report.timeline.0.insert(at, Second { started, failed, p50_ms, p99_ms, committed: 0 });
+/// A network that was already slower than `worst_calm_ms` before the first fault must come back to that.
+pub fn report(run: &Run, samples: &[Sample<'_>], worst_calm_ms: f64, report: &mut Report) {
+    for (at, waits_ms) in by_second(samples.iter(), 0) {
+        report.timeline.0.insert(at, Second { waits_ms, committed: 0 });
     }
     for ended in samples.iter().filter_map(committed_at) {
         report.timeline.0.entry(ended / SECOND).or_default().committed += 1;
@@ -104,7 +111,12 @@ pub fn report(run: &Run, samples: &[Sample<'_>], report: &mut Report) {
     // A wait that the fault caught is no part of the calm, however early it began.
     let before = before.filter(|sample| sample.track.ended().is_some_and(|ended| ended < first));
     report.calm_p99_ms = Figure::at(&before.map(|sample| sample.wait_ms).collect(), 99.0);
-    let calm_ms = report.calm_p99_ms.0.filter(|p99| p99.is_finite()).map(|p99| (2.0 * p99).max(p99 + 5.0));
+    let calm_ms = report
+        .calm_p99_ms
+        .0
+        .map(|p99| p99.min(worst_calm_ms))
+        .filter(|p99| p99.is_finite())
+        .map(|p99| (2.0 * p99).max(p99 + 5.0));
     for (index, fault) in run.workload.faults.iter().enumerate() {
         let windows: Vec<_> =
             run.faults.windows.iter().filter(|window| window.fault == Some(index)).collect();
@@ -135,7 +147,7 @@ fn calm_again(
     calm_ms: f64,
 ) -> Option<(f64, usize)> {
     let is_on_path = |sample: &&Sample<'_>| windows.iter().any(|window| window.is_on_path(&sample.track.op));
-    let load = micros(run.workload.time.load_s);
+    let load = micros(run.load_s);
     let during_load = samples.iter().filter(|sample| (ended..load).contains(&sample.start));
     let is_calm = |(at, waits)| (at, Waits::from_iter(waits).percentile(CALM_PERCENTILE) <= calm_ms);
     let calm: Vec<(Micros, bool)> =

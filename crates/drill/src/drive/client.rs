@@ -6,7 +6,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 use vatkeep_api::{Bytes, Code, Effect, Error, Json, Ref};
-use vatkeep_client::{Reply, Request};
+use vatkeep_client::{Client, Reply, Request};
 
 use super::site::Site;
 use crate::{
@@ -15,7 +15,9 @@ use crate::{
     workload::Kind,
 };
 
-const ASK_EVERY: Duration = Duration::from_secs(1);
+const ASK_EVERY: Micros = 1_000_000;
+/// One kernel's overdue operations ask in rounds this far apart, so that they share system calls.
+const ASK_ROUND: Micros = 50_000;
 
 #[derive(Serialize)]
 struct Settlement<'a> {
@@ -121,8 +123,8 @@ fn interpret(reply: Result<Reply, Error>) -> Result<Answer, Error> {
 }
 
 /// Sends once, and records the answer.
-async fn attempt(site: &Site, kernel: usize, id: u64, sent: Micros, request: &Request) -> Answer {
-    let answer = interpret(site.kernels[kernel].client.attempt(request).await).unwrap_or_else(|error| {
+async fn attempt(site: &Site, client: &Client, id: u64, sent: Micros, request: &Request) -> Answer {
+    let answer = interpret(client.attempt(request).await).unwrap_or_else(|error| {
         site.record(Event::Trouble { t: site.clock.now(), what: format!("operation {id} got {error}") });
         Answer::Refused(error.code)
     });
@@ -137,7 +139,14 @@ async fn attempt(site: &Site, kernel: usize, id: u64, sent: Micros, request: &Re
 pub async fn ask(site: &Site, kernel: usize, target: Ref, id: u64, due: Option<Micros>) -> Answer {
     let t = site.clock.now();
     site.record(Event::Ask { t, id, due });
-    attempt(site, kernel, id, t, &Request::Outcome { target, key: site.ids.id(id), wait: false }).await
+    let client = if due.is_some() { &site.kernels[kernel].client } else { &site.kernels[kernel].asker };
+    attempt(site, client, id, t, &Request::Outcome { target, key: site.ids.id(id), wait: false }).await
+}
+
+/// Until the round that is nearest to [`ASK_EVERY`] from now. Kernels' rounds are staggered.
+fn until_next_ask(site: &Site, kernel: usize) -> Duration {
+    let (latest, offset) = (site.clock.now() + ASK_EVERY + ASK_ROUND / 2, kernel as Micros * 1000);
+    site.clock.time_until(latest - (latest + offset) % ASK_ROUND)
 }
 
 /// Runs until the operation has ended and every try is answered. `on_outcome` is given the URL that knows its key.
@@ -154,7 +163,7 @@ pub async fn submit(site: &Site, op: Operation, late: bool, on_outcome: impl FnO
             Some(0) => {}
             Some(_) => site.record(Event::Retry { t, id }),
         }
-        (number, attempt(site, origin, id, t, request).await)
+        (number, attempt(site, &site.kernels[origin].client, id, t, request).await)
     };
     let mut waiting: FuturesUnordered<_> =
         (0..=u32::from(duplicate)).map(|number| send(Some(number))).collect();
@@ -188,7 +197,7 @@ pub async fn submit(site: &Site, op: Operation, late: bool, on_outcome: impl FnO
             () = sleep_until(next) => {
                 let retrying = retries_left > 0;
                 retries_left -= u32::from(retrying);
-                next = Instant::now() + if retrying { retry_after } else { ASK_EVERY };
+                next = Instant::now() + if retrying { retry_after } else { until_next_ask(site, origin) };
                 if !retrying && !std::mem::replace(&mut asking, true) {
                     waiting.push(send(None));
                 }

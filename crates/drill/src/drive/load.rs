@@ -1,6 +1,7 @@
 //! The open-loop generator, and the other clients that run during load. An arrival waits for nothing but its time.
 
 use std::{
+    collections::VecDeque,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -9,8 +10,9 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, mpsc, watch},
     task::JoinSet,
+    time::timeout,
 };
 use vatkeep_api::{Error, Json, Ref};
 use vatkeep_client::Request;
@@ -18,12 +20,14 @@ use vatkeep_client::Request;
 use super::{client, site::Site};
 use crate::{
     history::{Event, Notice},
-    plan::{Micros, Plan, micros},
+    plan::{Micros, Plan, micros, seconds},
     workload::Kind,
 };
 
 /// How many operations that fell due while this machine was down are submitted at once.
 const LATE_AT_ONCE: usize = 1024;
+/// Fewer open operations than this are no sign of falling behind, however low the rate.
+const LEAST_BEHIND: usize = 1000;
 const RETRY: Duration = Duration::from_millis(20);
 
 /// What this machine's history says from before it was started again.
@@ -53,12 +57,23 @@ type Running = mpsc::Sender<()>;
 /// The kernel, URL and ID of each operation that has an outcome.
 type Finished = Arc<Mutex<Vec<(usize, Ref, u64)>>>;
 
+/// When the load was ended early, if it was.
+type Stop = watch::Sender<Option<Micros>>;
+
 pub struct Load {
+    stop: Stop,
     running: mpsc::Receiver<()>,
     followers: JoinSet<()>,
 }
 
 impl Load {
+    /// Returns the time of the last arrival, once that has come.
+    pub async fn until_over(&mut self, site: &Site) -> f64 {
+        let (load_s, mut stopped) = (site.workload.time.load_s, self.stop.subscribe());
+        let _ = timeout(site.clock.time_until(micros(load_s)), stopped.wait_for(Option::is_some)).await;
+        self.stop.borrow().map_or(load_s, seconds)
+    }
+
     pub async fn ended(&mut self) {
         self.running.recv().await;
     }
@@ -69,7 +84,8 @@ impl Load {
     }
 }
 
-pub fn start(site: &Arc<Site>, earlier: Earlier) -> Load {
+pub fn start(site: &Arc<Site>, earlier: Earlier, stop_when_behind: bool) -> Load {
+    let stop = Stop::new(None);
     let (running, receiver) = mpsc::channel(1);
     let (workload, finished) = (&site.workload, Finished::default());
     let mut followers = JoinSet::new();
@@ -104,10 +120,14 @@ pub fn start(site: &Arc<Site>, earlier: Earlier) -> Load {
     std::thread::spawn({
         let (site, runtime, finished, running) =
             (site.clone(), runtime.clone(), finished.clone(), running.clone());
-        move || ask_for_old(&site, &runtime, &finished, &running)
+        let stop = stop.clone();
+        move || ask_for_old(&site, &runtime, &finished, &running, &stop)
     });
-    std::thread::spawn(move || generate(&site, &runtime, &earlier, &finished, &running));
-    Load { running: receiver, followers }
+    let load = Load { stop: stop.clone(), running: receiver, followers };
+    std::thread::spawn(move || {
+        generate(&site, &runtime, &earlier, &finished, &running, &stop, stop_when_behind)
+    });
+    load
 }
 
 /// On a thread of its own, since the runtime's timers count whole milliseconds. It stops if the site has gone.
@@ -117,8 +137,13 @@ fn generate(
     earlier: &Earlier,
     finished: &Finished,
     running: &Running,
+    stop: &Stop,
+    stop_when_behind: bool,
 ) -> Option<()> {
     let (workload, began) = weak.upgrade().map(|site| (site.workload.clone(), site.clock.now()))?;
+    let patience = Duration::from_secs_f64(workload.client.retry_after_ms / 1e3).mul_f64(0.9);
+    // The times of its arrivals.
+    let mut last_second = stop_when_behind.then(VecDeque::new);
     let was_down = began > micros(1.0);
     let late_slots = Arc::new(Semaphore::new(LATE_AT_ONCE));
     for op in Plan::new(&workload).filter(|op| !earlier.ended.contains(&op.id)) {
@@ -133,7 +158,17 @@ fn generate(
         // Catching up with the plan takes a moment too.
         let late = (was_down && op.at < began + micros(1.0)).then(|| late_slots.clone());
         let (site, finished, running) = (weak.upgrade()?, finished.clone(), running.clone());
-        runtime.spawn(async move {
+        if let Some(last_second) = &mut last_second {
+            last_second.push_back(op.at);
+            while last_second.pop_front_if(|at| *at < op.at - micros(1.0)).is_some() {}
+            if op.at > micros(1.0) && running.strong_count() > last_second.len().max(LEAST_BEHIND) {
+                site.record(Event::Stopped { t: op.at });
+                stop.send_replace(Some(op.at));
+                break;
+            }
+        }
+        let overdue = site.overdue.clone();
+        let mut operation = Box::pin(async move {
             let _slot = match &late {
                 Some(slots) => slots.acquire().await.ok(),
                 None => None,
@@ -143,12 +178,23 @@ fn generate(
                 .await;
             drop(running);
         });
+        runtime.spawn(async move {
+            if timeout(patience, &mut operation).await.is_err() {
+                overdue.spawn(operation);
+            }
+        });
     }
     Some(())
 }
 
 /// On a thread of its own, like [`generate`].
-fn ask_for_old(weak: &Weak<Site>, runtime: &Handle, finished: &Finished, running: &Running) -> Option<()> {
+fn ask_for_old(
+    weak: &Weak<Site>,
+    runtime: &Handle,
+    finished: &Finished,
+    running: &Running,
+    stop: &Stop,
+) -> Option<()> {
     let site = weak.upgrade()?;
     let (rate, load_s) =
         (site.workload.client.old_status_per_s / site.machine.count as f64, site.workload.time.load_s);
@@ -157,7 +203,7 @@ fn ask_for_old(weak: &Weak<Site>, runtime: &Handle, finished: &Finished, running
     drop(site);
     loop {
         at_s -= (1.0 - rng.f64()).ln() / rate;
-        if rate == 0.0 || at_s >= load_s {
+        if rate == 0.0 || at_s >= load_s || stop.borrow().is_some() {
             return Some(());
         }
         let due = micros(at_s);

@@ -24,6 +24,8 @@ use std::{
 use anyhow::{Result, bail, ensure};
 pub use machines::Machines;
 use site::Site;
+use tokio::runtime::Builder;
+use vatkeep_local::Network;
 use vatkeep_rig::Programs;
 
 use crate::{
@@ -40,6 +42,8 @@ pub struct Options {
     pub upgrade: bool,
     /// Limits that the command line has asked to leave unmeasured.
     pub waived: Vec<&'static str>,
+    /// End the load early once more operations are open than arrived in the last second.
+    pub stop_when_behind: bool,
     pub keep: Option<PathBuf>,
     pub direct: bool,
     pub machines: Machines,
@@ -64,7 +68,12 @@ impl Extend<Event> for WireBytes {
 }
 
 /// Gives every event to `sink`, and writes it to the history if that is to be kept.
-pub fn run<T: Extend<Event> + Send + 'static>(workload: &Workload, options: &Options, sink: T) -> Result<T> {
+pub fn run<T: Extend<Event> + Send + 'static>(
+    workload: &Workload,
+    options: &Options,
+    sink: T,
+    afterwards: impl AsyncFnOnce(&Network) -> Result<()>,
+) -> Result<T> {
     let machine = options.machines.this(workload)?;
     let mut earlier = load::Earlier::default();
     let mut file = None;
@@ -90,18 +99,27 @@ pub fn run<T: Extend<Event> + Send + 'static>(workload: &Workload, options: &Opt
     for limit in &options.waived {
         recording.recorder().record(Event::Waived { limit: (*limit).into() });
     }
-    let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 6);
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    vatkeep_rig::run_ahead();
+    let threads = (std::thread::available_parallelism()?.get() / 4).clamp(1, 4);
+    let runtime =
+        |name| Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build();
+    let (runtime, overdue) = (runtime("clients")?, runtime("overdue")?);
     let result = runtime.block_on(async {
         let began = Instant::now();
-        let site = Site::build(workload, options, machine, recording.recorder(), threads).await?;
+        let site =
+            Site::build(workload, options, machine, recording.recorder(), threads, overdue.handle().clone())
+                .await?;
+        let all = async {
+            phases(&site, began, earlier, options.stop_when_behind).await?;
+            afterwards(&site.network).await
+        };
         tokio::select! {
-            result = phases(&site, began, earlier) => result,
+            result = all => result,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         }
     });
     // This drops the tasks that still hold the site, and with it the kernels.
-    drop(runtime);
+    drop((overdue, runtime));
     let sink = recording.finish();
     result.and(sink)
 }
@@ -110,7 +128,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(workload: &Workload, options: &Opt
 pub fn twin_wire_bytes(workload: &Workload, options: &Options) -> Result<u64> {
     eprintln!("Running again without faults, for max_wire_ratio.");
     let options = Options { programs: options.programs.clone(), ..Options::default() };
-    run(&workload.without_faults(), &options, WireBytes(None))?
+    run(&workload.without_faults(), &options, WireBytes(None), async |_| Ok(()))?
         .0
         .ok_or(anyhow::anyhow!("the twin run never drained"))
 }
@@ -127,7 +145,12 @@ fn patience(limit_s: f64) -> Duration {
     Duration::from_secs_f64(limit_s + limit_s.max(LEAST_GRACE_S))
 }
 
-async fn phases(site: &Arc<Site>, began: Instant, earlier: load::Earlier) -> Result<()> {
+async fn phases(
+    site: &Arc<Site>,
+    began: Instant,
+    earlier: load::Earlier,
+    stop_when_behind: bool,
+) -> Result<()> {
     let time = site.workload.time;
     let resumed = site.clock.has_begun();
     tokio::spawn(faults::watch_processes(site.clone()));
@@ -146,10 +169,10 @@ async fn phases(site: &Arc<Site>, began: Instant, earlier: load::Earlier) -> Res
         site.clock.until_s(0.0).await;
     }
     let before = site.usage();
-    let (faults, load) = (faults::start(site), load::start(site, earlier));
-    site.clock.until_s(time.load_s).await;
+    let (faults, mut load) = (faults::start(site), load::start(site, earlier, stop_when_behind));
+    let load_s = load.until_over(site).await;
     let drained = tokio::time::timeout(patience(time.drain_s), audit::drain(site, faults, load)).await;
-    end_phase(site, Phase::Drain, site.clock.now_s() - time.load_s, drained.is_ok());
+    end_phase(site, Phase::Drain, site.clock.now_s() - load_s, drained.is_ok());
     site.record_usage(&before);
 
     let began = Instant::now();

@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
 use vatkeep_client::{Address, Client};
 use vatkeep_kernel::Limits;
 use vatkeep_local::{Network, Slot};
@@ -46,6 +47,9 @@ pub struct Site {
     pub clock: Clock,
     pub slots: BTreeMap<Slot, Mutex<SlotFaults>>,
     pub kernels: Vec<Kernel>,
+    /// Where operations go on once they are overdue. After a long cut there are hundreds of thousands, each asking
+    /// for its status, and arrivals must not queue behind them.
+    pub overdue: Handle,
     recorder: Recorder,
     /// Where logs go, if not beside the stores.
     log_dir: Option<PathBuf>,
@@ -55,6 +59,8 @@ pub struct Site {
 pub struct Kernel {
     /// It connects on first use, and has no time limit.
     pub client: Client,
+    /// For overdue operations' look-ups, with a connection of its own.
+    pub asker: Client,
     /// How often the kernel has been wiped.
     pub generation: AtomicU32,
     /// For a kernel whose clients run here, once it is set up.
@@ -73,6 +79,7 @@ impl Site {
         machine: Machine,
         recorder: Recorder,
         threads: usize,
+        overdue: Handle,
     ) -> Result<Arc<Self>> {
         let mut local = vatkeep_local::Options::new(Programs::own()?, workload.kernels);
         let data = options.machines.data.as_ref().map(|data| data.join(format!("run-{}", machine.run)));
@@ -116,10 +123,12 @@ impl Site {
             network,
             clock,
             recorder,
+            overdue,
         };
         let patient = vatkeep_client::Options { timeout: None, trust: None };
         let kernel = |kernel| Kernel {
             client: Client::with_options(&site.client_addresses(kernel), patient.clone()),
+            asker: Client::with_options(&site.client_addresses(kernel), patient.clone()),
             generation: AtomicU32::new(0),
             directory: RwLock::new(None),
         };
