@@ -1,5 +1,7 @@
 //! The example escrow and ledger vats, swaps on them, and what every balance must then be.
 
+mod stranded;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -9,6 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
 use serde::{Deserialize, Serialize};
+pub use stranded::Stranded;
 use tokio::sync::mpsc;
 use vatkeep_client::{Bytes, Json, Ref, Request};
 
@@ -21,6 +24,8 @@ const OPENING_BALANCE: i64 = 1_000_000_000_000;
 struct Settlement<'a> {
     id: &'a str,
     legs: Vec<Leg<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timeout_ms: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -134,12 +139,17 @@ impl Bank {
     pub async fn settle(&self, deal: &Deal, busy: Busy) -> Result<bool> {
         let Some(status) = self.submit(deal, busy).await? else { return Ok(false) };
         ensure!(status.outcome == "committed", "a good settlement ended as {status:?}");
+        self.expect(deal);
+        Ok(true)
+    }
+
+    /// Counts a deal as committed.
+    fn expect(&self, deal: &Deal) {
         for &(choice, account, amount) in &deal.legs {
             let ledger = &self.ledgers[self.escrows[deal.escrow].ledgers[choice].0];
             ledger.changes[account as usize].fetch_add(amount, Relaxed);
             ledger.legs.fetch_add(1, Relaxed);
         }
-        Ok(true)
     }
 
     /// Settles a swap whose payer cannot pay, which must release the other leg.
@@ -151,17 +161,22 @@ impl Bank {
         }
     }
 
-    async fn submit(&self, deal: &Deal, busy: Busy) -> Result<Option<Status>> {
+    fn request(&self, deal: &Deal, id: &str, timeout: Option<Duration>) -> Result<Request> {
         let Escrow { object, ledgers } = &self.escrows[deal.escrow];
-        let id = self.ids.draw();
         let leg = |&(choice, account, amount): &(usize, u64, i64)| Leg {
             ledger: ledgers[choice].1,
             account,
             amount,
             memo: self.memo.as_ref(),
         };
-        let args = Json::of(&(Settlement { id: &id, legs: deal.legs.iter().map(leg).collect() },))?;
-        let request = Request::call(object.url, "settle", args, Some(id.clone()));
+        let timeout_ms = timeout.map(|timeout| timeout.as_millis() as u64);
+        let args = Json::of(&(Settlement { id, legs: deal.legs.iter().map(leg).collect(), timeout_ms },))?;
+        Ok(Request::call(object.url, "settle", args, Some(id.into())))
+    }
+
+    async fn submit(&self, deal: &Deal, busy: Busy) -> Result<Option<Status>> {
+        let (object, id) = (&self.escrows[deal.escrow].object, self.ids.draw());
+        let request = self.request(deal, &id, None)?;
         let reply = match busy {
             Busy::Retry => object.client.request(&request).await,
             Busy::GiveUp => object.client.attempt(&request).await,

@@ -14,12 +14,18 @@ use crate::waits::{s_since, time_in, together};
 pub struct Tally {
     pub asked: u64,
     pub answered: u64,
-    sum: u64,
+    pub sum: u64,
     pub refused: u64,
-    wrong: u64,
+    pub wrong: u64,
 }
 
 impl Tally {
+    pub async fn of(source: &Object) -> Result<Self> {
+        let tally: Self = source.ask("tally", ()).await?;
+        ensure!(tally.wrong == 0, "{} calls had a wrong answer; see `vatkeep vat logs`", tally.wrong);
+        Ok(tally)
+    }
+
     pub fn waiting(&self) -> u64 {
         self.asked - self.answered - self.refused - self.wrong
     }
@@ -53,9 +59,7 @@ impl Flow {
     }
 
     pub async fn tally(&self) -> Result<Tally> {
-        let tally: Tally = self.source.ask("tally", ()).await?;
-        ensure!(tally.wrong == 0, "{} calls had a wrong answer; see `vatkeep vat logs`", tally.wrong);
-        Ok(tally)
+        Tally::of(&self.source).await
     }
 
     /// Once nothing is waiting: the sink has run exactly the calls that were answered.

@@ -155,10 +155,16 @@ impl Rig {
         Ok(self.admin(kernel).await?.status().await?)
     }
 
-    /// With `--modules`, the file of this name takes the module's place.
+    /// With `--modules`, the file of this name takes the module's place. A kernel's second vat of a name is `NAME-2`.
     pub async fn deploy(&self, kernel: usize, name: &str, module: &[u8]) -> Result<Object> {
         let module = &self.programs.module(kernel, name, module)?;
-        let url = self.admin(kernel).await?.deploy(name, module, &()).await?;
+        let admin = self.admin(kernel).await?;
+        let name =
+            match admin.vats().await?.iter().filter(|vat| vat.name.split('-').next() == Some(name)).count() {
+                0 => name.into(),
+                earlier => format!("{name}-{}", earlier + 1),
+            };
+        let url = admin.deploy(&name, module, &()).await?;
         Ok(Object { kernel, client: self.clients[kernel].clone(), url })
     }
 

@@ -28,11 +28,19 @@ pub fn time_in(delay: Duration) -> u64 {
 }
 
 /// Polls until `done`.
-pub async fn until(what: &str, mut done: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
+pub async fn until(what: &str, done: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
+    until_within(PATIENCE, what, done).await
+}
+
+pub async fn until_within(
+    patience: Duration,
+    what: &str,
+    mut done: impl AsyncFnMut() -> Result<bool>,
+) -> Result<()> {
     let start = Instant::now();
     while !done().await? {
-        if start.elapsed() > PATIENCE {
-            bail!("waited {PATIENCE:?} in vain until {what}");
+        if start.elapsed() > patience {
+            bail!("waited {patience:?} in vain until {what}");
         }
         sleep(Duration::from_millis(20)).await;
     }

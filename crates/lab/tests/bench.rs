@@ -43,14 +43,28 @@ fn nothing_that_was_seen_is_erased_by_a_power_loss() {
 
 #[test]
 fn a_backlog_survives_a_crash_and_drains_through_cuts() {
-    let args = format!("backlog --calls 20000 --cuts 3 --new-per-s 200 {BYSTANDERS}");
+    let args = format!("backlog --load echo --calls 20000 --cuts 3 --new-per-s 200 {BYSTANDERS}");
     let figures = bench(&args, "max_rss_mib disk_bytes_per_entry restart_s settle_s wire_ratio");
     assert_eq!((figures["entries"].as_u64(), figures["refused"].as_u64()), (Some(20_000), Some(0)));
 }
 
 #[test]
+fn a_backlog_of_the_shipped_vats_ends_with_every_balance_right() {
+    for load in ["refunds --timeout-s 1", "commits", "payments"] {
+        let args = format!("backlog --load {load} --calls 4000 --cuts 1 --new-per-s 200 {BYSTANDERS}");
+        let figures = bench(&args, "settle_s wire_ratio");
+        assert!(
+            figures["entries"].as_u64() >= Some(4000 - figures["refused"].as_u64().unwrap()),
+            "{figures}"
+        );
+        assert_eq!(figures["reserves_answered_s"].is_number(), load == "commits");
+    }
+}
+
+#[test]
 fn full_outboxes_refuse_new_calls_and_lose_none() {
-    let args = format!("backlog --calls 30000 --peers 3 --outbox-entries 20000 --cuts 0 {BYSTANDERS}");
+    let args =
+        format!("backlog --load echo --calls 30000 --peers 3 --outbox-entries 20000 --cuts 0 {BYSTANDERS}");
     let figures = bench(&args, "settle_s");
     let [entries, refused] = ["entries", "refused"].map(|key| figures[key].as_u64().unwrap());
     assert!(entries <= 20_000 && entries + refused == 30_000, "{figures}");
@@ -58,7 +72,10 @@ fn full_outboxes_refuse_new_calls_and_lose_none() {
 
 #[test]
 fn backlogs_that_converge_on_one_kernel_all_drain() {
-    bench(&format!("backlog --calls 20000 --peers 3 --inbound --cuts 0 {BYSTANDERS}"), "small_settle_s");
+    bench(
+        &format!("backlog --load echo --calls 20000 --peers 3 --inbound --cuts 0 {BYSTANDERS}"),
+        "small_settle_s",
+    );
 }
 
 #[test]

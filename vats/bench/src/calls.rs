@@ -106,10 +106,11 @@ impl Source {
 }
 
 #[record]
+#[derive(Clone, Copy, Default)]
 pub struct Tally {
-    asked: u64,
-    answered: u64,
-    sum: u64,
-    refused: u64,
-    wrong: u64,
+    pub asked: u64,
+    pub answered: u64,
+    pub sum: u64,
+    pub refused: u64,
+    pub wrong: u64,
 }

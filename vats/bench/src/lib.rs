@@ -3,6 +3,7 @@
 //! Every object keeps enough of a count for a benchmark to check, afterwards, that nothing was lost or repeated.
 
 mod calls;
+mod payments;
 mod references;
 mod rings;
 mod sizes;
@@ -11,6 +12,7 @@ mod stamps;
 use vatkeep_sdk::prelude::*;
 
 use calls::{Sink, Source};
+use payments::Payer;
 use references::{Item, Keeper};
 use rings::{Link, Smith};
 use sizes::Sizes;
@@ -27,6 +29,10 @@ impl Bench {
 
     pub fn source(&self, sink: Ref<Sink>, payload_bytes: u32) -> Ref<Source> {
         Ref::new(Source::new(sink, payload_bytes))
+    }
+
+    pub fn payer(&self, ledger: Ref, memo_bytes: u32) -> Ref<Payer> {
+        Ref::new(Payer::new(ledger, memo_bytes))
     }
 
     pub fn keeper(&self) -> Ref<Keeper> {
@@ -52,5 +58,5 @@ impl Vat for Bench {
     }
 }
 
-vat!(Bench, Sink, Source, Keeper, Item, Smith, Link, Sizes, Stamper);
+vat!(Bench, Sink, Source, Payer, Keeper, Item, Smith, Link, Sizes, Stamper);
 export!(run);

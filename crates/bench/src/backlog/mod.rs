@@ -1,8 +1,10 @@
 //! A cut leaves millions of calls in outboxes, each awaited by a vat. Kernel 0 is killed once while they are full.
-//! After the heal new calls keep coming, and the links are reset again and again as they drain.
+//! After the heal new calls to an echo vat keep coming, and the links are reset again and again as they drain.
 //!
 //! Kernel 0 sends to its peers, or with `--inbound` they send to it. The bytes that a call needs are measured
 //! first, on a small backlog that drains with no cut.
+
+mod pile;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,25 +12,35 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use pile::{Load, Pile};
 use tokio::time::{sleep, sleep_until};
 use vatkeep_kernel::Limits;
 use vatkeep_proxy::{Ends, Fault};
 
 use crate::bystanders::{self, Bystanders};
-use crate::flow::{Flow, Tally};
+use crate::flow::Tally;
 use crate::report::{MIB, Report};
 use crate::rig::{self, Object, Plan, Rig, end, ends};
-use crate::waits::{pieces, s_since, together, until};
+use crate::waits::{pieces, s_since, seconds, together, until, until_within};
 
 /// With `--inbound`, the first peer's backlog is this much smaller than the others'.
 const SMALL_SHARE: u64 = 100;
+const DRAIN_PATIENCE: Duration = Duration::from_secs(900);
+/// Calls that may be open for the bystanders and the new calls, when the backlog has ended.
+const OTHERS_CALLS: u64 = 10_000;
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
+    /// What fills the outboxes.
+    #[arg(long, value_enum, default_value_t = Load::Refunds)]
+    load: Load,
+    /// The timeout of the settlements that are refunded.
+    #[arg(long, default_value = "10", value_parser = seconds)]
+    timeout_s: Duration,
     /// Calls to make during the cut. Those past the outbox's limits must be refused.
     #[arg(long, default_value_t = 6_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     calls: u64,
-    /// The payload of each.
+    /// The payload of each echo, or the memo of each reserve.
     #[arg(long, default_value_t = 128)]
     bytes: u32,
     /// Peers that are cut off, and that share the calls.
@@ -66,35 +78,42 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     if let Some(entries) = args.outbox_entries {
         (limits.peer_outbox_entries, limits.kernel_outbox_entries) = (entries, entries);
     }
-    let plan = Plan::new(rig, peers.end + bystanders::KERNELS, limits)?;
+    let plan = Plan::new(rig, peers.end + 1 + bystanders::KERNELS, limits)?;
     let rig = plan.proxy(0, peers.clone())?.start().await?;
     let backlog =
         Backlog { args, roots: rig.roots(0..peers.end).await?, rig: rig.clone(), peers: peers.clone() };
-    let senders = if args.inbound { peers.clone() } else { 0..1 };
+    let senders = backlog.senders();
 
-    let needed_bytes = backlog.sample(args.calls.div_ceil(30)).await?;
+    let needed_bytes = backlog.sample(args.load, args.calls.div_ceil(30)).await?;
+    let echo_bytes = backlog.sample(Load::Echo, args.calls.div_ceil(300)).await?;
     report.figure("wire_bytes_per_call", needed_bytes);
-    let (flows, new) = (backlog.flows().await?, backlog.flow(1).await?);
+    let (piles, new) = (backlog.piles().await?, backlog.pile(Load::Echo, 1).await?);
+    let each = args.load.entries();
     let mut bystanders = Bystanders::start(&args.bystanders, &rig).await?;
 
     let (cut, start, bytes_at_cut) = (backlog.cut(), Instant::now(), backlog.wire_bytes());
     let disk_mib = || senders.clone().map(|kernel| rig.disk_mib(kernel..kernel + 1)).sum::<Result<f64>>();
     let disk_before_mib = disk_mib()?;
-    backlog.fill(&flows, args.calls, args.fill_per_s).await?;
+    backlog.fill(args.load, &piles, args.calls, args.fill_per_s).await?;
     report.figure("fill_s", s_since(start));
     bystanders.watched("fill", start);
-    let full = tallies(&flows).await?;
+    let full = tallies(&piles).await?;
     let waiting: u64 = full.iter().map(Tally::waiting).sum();
-    report.count("entries", waiting);
-    report.count("refused", full.iter().map(|tally| tally.refused).sum());
+    let entries = if args.load == Load::Echo { waiting } else { backlog.outbox_entries().await? };
+    report.count("entries", entries);
+    report.count("refused", full.iter().map(|tally| tally.refused * each).sum());
     ensure!(full.iter().all(|tally| tally.answered == 0), "a call was answered across the cut");
     bystanders.bank.refund().await?;
 
     bystanders.gap().await;
     // The bystanders' own records are in this figure too.
     let disk_full_mib = disk_mib()?;
-    let entry_bytes = (disk_full_mib - disk_before_mib) * MIB / waiting as f64;
-    report.at_most("disk_bytes_per_entry", entry_bytes, f64::from(args.bytes) + 384.0);
+    let entry_bytes = (disk_full_mib - disk_before_mib) * MIB / entries as f64;
+    match args.load {
+        Load::Echo => report.at_most("disk_bytes_per_entry", entry_bytes, f64::from(args.bytes) + 384.0),
+        // Settlements' own records are in it too.
+        _ => report.figure("disk_bytes_per_entry", entry_bytes),
+    }
     rig.kill(0);
     report.at_most("restart_s", rig.restart(&backlog.roots[0]).await?, 2.0);
     bystanders.gap().await;
@@ -109,44 +128,72 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let new_calls = tokio::spawn(keep_calling(new.clone(), args.new_per_s, stop.clone()));
     let start = Instant::now();
     drop(cut);
-    backlog.drain(&flows, waiting, report).await?;
+    backlog.drain(&piles, waiting, report).await?;
     bystanders.watched("drain", start);
     stop.store(true, Relaxed);
     new_calls.await??;
-    until("the new calls are answered", async || Ok(new.tally().await?.waiting() == 0)).await?;
-
-    let mut answered = new.check().await?.answered;
-    report.count("new_calls", answered);
-    for flow in &flows {
-        answered += flow.check().await?.answered;
-    }
+    let new_calls = new.check().await?;
+    report.count("new_calls", new_calls);
     let sent_bytes = (backlog.wire_bytes() - bytes_at_cut) as f64;
-    report.at_most("wire_ratio", sent_bytes / (needed_bytes * answered as f64), 1.1);
+    let all_needed = needed_bytes * (waiting * each) as f64 + echo_bytes * new_calls as f64;
+    report.at_most("wire_ratio", sent_bytes / all_needed, 1.1);
     bystanders.finish(report).await?;
     report.at_most("max_rss_mib", rig.peak_rss_mib(0..peers.end), 256.0);
+    for pile in &piles {
+        pile.check().await?;
+    }
     rig.check_tables().await?;
     report.figure("disk_full_mib", disk_full_mib);
     let disk_after_mib = disk_mib()?;
     report.figure("disk_after_mib", disk_after_mib);
     // The space need not be given back, but then a later backlog must fit in it.
-    backlog.sample(args.calls.div_ceil(6)).await?;
+    backlog.sample(args.load, args.calls.div_ceil(6)).await?;
     report.figure("disk_growth_in_next_backlog_mib", disk_mib()? - disk_after_mib);
     rig.stop().await
 }
 
 impl Backlog<'_> {
-    async fn flow(&self, peer: usize) -> Result<Flow> {
+    async fn pile(&self, load: Load, peer: usize) -> Result<Pile> {
         let (from, to) = if self.args.inbound { (peer, 0) } else { (0, peer) };
-        Flow::new(&self.rig, &self.roots[from], &self.roots[to], self.args.bytes).await
+        let (from, to, healthy) = (&self.roots[from], &self.roots[to], self.peers.end);
+        let (bytes, timeout) = (self.args.bytes, self.args.timeout_s);
+        Pile::new(&self.rig, pile::Plan { load, from, to, healthy, bytes, timeout }).await
     }
 
-    async fn flows(&self) -> Result<Vec<Flow>> {
-        let mut flows = Vec::new();
+    async fn piles(&self) -> Result<Vec<Pile>> {
+        let mut piles = Vec::new();
         for peer in self.peers.clone() {
-            flows.push(self.flow(peer).await?);
+            piles.push(self.pile(self.args.load, peer).await?);
         }
         self.rig.quiet(0..self.peers.end).await?;
-        Ok(flows)
+        Ok(piles)
+    }
+
+    fn senders(&self) -> Range<usize> {
+        if self.args.inbound { self.peers.clone() } else { 0..1 }
+    }
+
+    /// Those that wait for the kernels on the other side of the cut.
+    async fn outbox_entries(&self) -> Result<u64> {
+        let cut_off: Vec<_> = (0..self.peers.end).map(|kernel| self.rig.network.id(kernel)).collect();
+        let mut entries = 0;
+        for kernel in self.senders() {
+            let peers = self.rig.admin(kernel).await?.peers().await?;
+            entries += peers
+                .iter()
+                .filter(|peer| cut_off.contains(&peer.id))
+                .map(|peer| peer.outbox_entries)
+                .sum::<u64>();
+        }
+        Ok(entries)
+    }
+
+    async fn suspended_calls(&self) -> Result<u64> {
+        let mut calls = 0;
+        for kernel in self.senders() {
+            calls += self.rig.status(kernel).await?.rows.suspended_calls;
+        }
+        Ok(calls)
     }
 
     fn cut(&self) -> Fault {
@@ -160,51 +207,63 @@ impl Backlog<'_> {
 
     /// Fills and drains a backlog with no cuts, and returns the bytes that each call took on the wire. It waits
     /// behind a refusal, which leaves nothing in a socket to be sent twice.
-    async fn sample(&self, calls: u64) -> Result<f64> {
-        let flow = self.flow(1).await?;
+    async fn sample(&self, load: Load, calls: u64) -> Result<f64> {
+        let pile = self.pile(load, 1).await?;
         let down = self.rig.proxy.refuse(end(0), end(1));
-        self.fill(std::slice::from_ref(&flow), calls, None).await?;
+        self.fill(load, std::slice::from_ref(&pile), calls, None).await?;
         let before = self.wire_bytes();
         drop(down);
-        until("the sample has drained", async || Ok(flow.tally().await?.waiting() == 0)).await?;
-        Ok((self.wire_bytes() - before) as f64 / flow.check().await?.answered as f64)
+        until("the sample has drained", async || Ok(pile.tally().await?.waiting() == 0)).await?;
+        self.rig.quiet(self.peers.clone()).await?;
+        let bytes = self.wire_bytes() - before;
+        Ok(bytes as f64 / (pile.check().await? * load.entries()) as f64)
     }
 
-    async fn fill(&self, flows: &[Flow], calls: u64, per_s: Option<u64>) -> Result<()> {
-        let small = self.args.inbound && flows.len() > 1;
-        let weight = |flow: usize| if small && flow == 0 { 1 } else { SMALL_SHARE };
-        let weights: u64 = (0..flows.len()).map(weight).sum();
+    /// Returns once the calls are all in outboxes, the releases of settlements that time out included.
+    async fn fill(&self, load: Load, piles: &[Pile], calls: u64, per_s: Option<u64>) -> Result<()> {
+        let (calls, per_s) =
+            (calls.div_ceil(load.entries()), per_s.map(|per_s| per_s.div_ceil(load.entries())));
+        let small = self.args.inbound && piles.len() > 1;
+        let weight = |pile: usize| if small && pile == 0 { 1 } else { SMALL_SHARE };
+        let weights: u64 = (0..piles.len()).map(weight).sum();
         let size = per_s.map_or(200, |per_s| per_s.div_ceil(100));
         let size = size.min((1 << 20) / u64::from(self.args.bytes.max(1))).max(1);
-        let mut batches: Vec<_> = (0..flows.len())
-            .flat_map(|flow| {
-                pieces((calls * weight(flow)).div_ceil(weights), size).map(move |piece| (piece, flow))
+        let mut batches: Vec<_> = (0..piles.len())
+            .flat_map(|pile| {
+                pieces((calls * weight(pile)).div_ceil(weights), size).map(move |piece| (piece, pile))
             })
             .collect();
         batches.sort();
 
         let (start, mut sent) = (Instant::now(), 0);
-        let jobs = batches.into_iter().map(|((_, count), flow)| {
+        let jobs = batches.into_iter().map(|((_, count), pile)| {
             let due = start + Duration::from_secs_f64(per_s.map_or(0.0, |per_s| sent as f64 / per_s as f64));
-            let flow = flows[flow].clone();
+            let pile = piles[pile].clone();
             sent += count;
             async move {
                 if per_s.is_some() {
                     sleep_until(due.into()).await;
                 }
-                flow.fill(count).await.map(drop)
+                pile.fill(count).await
             }
         });
-        let senders = if self.args.inbound { flows.len() } else { 1 };
-        together(4 * senders, jobs).await.map(drop)
+        let senders = if self.args.inbound { piles.len() } else { 1 };
+        together(4 * senders, jobs).await?;
+        for pile in piles.iter().filter(|_| load == Load::Refunds) {
+            until("the settlements have timed out", async || pile.is_decided().await).await?;
+        }
+        Ok(())
     }
 
-    async fn drain(&self, flows: &[Flow], full: u64, report: &mut Report) -> Result<()> {
+    async fn drain(&self, piles: &[Pile], full: u64, report: &mut Report) -> Result<()> {
         let start = Instant::now();
-        let (mut cuts, mut first_s, mut estimate_s) = (0, f64::NAN, f64::NAN);
-        until("the backlog has settled", async || {
-            let tallies = tallies(flows).await?;
+        let (mut cuts, mut first_s, mut estimate_s, mut answered_s) = (0, f64::NAN, f64::NAN, f64::NAN);
+        until_within(DRAIN_PATIENCE, "the backlog has settled", async || {
+            let tallies = tallies(piles).await?;
             let left: u64 = tallies.iter().map(Tally::waiting).sum();
+            if self.args.load == Load::Commits && answered_s.is_nan() && all_decided(piles).await? {
+                answered_s = s_since(start);
+            }
             if tallies[0].waiting() == 0 {
                 first_s = first_s.min(s_since(start));
             }
@@ -215,14 +274,20 @@ impl Backlog<'_> {
                 self.rig.proxy.reset(end(0), ends(self.peers.clone()));
                 cuts += 1;
             }
-            // Asking many flows at every poll would be a load of its own.
-            sleep(Duration::from_millis(flows.len() as u64)).await;
-            Ok(left == 0)
+            // Asking many piles at every poll would be a load of its own.
+            sleep(Duration::from_millis(piles.len() as u64)).await;
+            // A tally of settlements is a sample, so the kernels must agree that no crowd of calls still waits.
+            Ok(left == 0 && (self.args.load == Load::Echo || self.suspended_calls().await? <= OTHERS_CALLS))
         })
         .await?;
         // Any other shape of backlog is held to the promise, not to the target for the standard one.
-        let standard = self.rig.network.copies() == 1 && flows.len() == 1 && full <= 6_000_000;
-        report.at_most("settle_s", s_since(start), if standard { 45.0 } else { 60.0 });
+        let standard = self.rig.network.copies() == 1 && piles.len() == 1 && self.args.calls <= 6_000_000;
+        if self.args.load == Load::Commits {
+            report.at_most("reserves_answered_s", answered_s, 60.0);
+            report.figure("settle_s", s_since(start));
+        } else {
+            report.at_most("settle_s", s_since(start), if standard { 20.0 } else { 60.0 });
+        }
         report.figure("settle_s_expected_half_way", estimate_s);
         if self.args.inbound {
             report.figure("small_settle_s", first_s);
@@ -232,15 +297,20 @@ impl Backlog<'_> {
     }
 }
 
-async fn tallies(flows: &[Flow]) -> Result<Vec<Tally>> {
-    together(64, flows.iter().cloned().map(|flow| async move { flow.tally().await })).await
+async fn tallies(piles: &[Pile]) -> Result<Vec<Tally>> {
+    together(64, piles.iter().cloned().map(|pile| async move { pile.tally().await })).await
 }
 
-async fn keep_calling(flow: Flow, per_s: u64, stop: Arc<AtomicBool>) -> Result<()> {
+async fn all_decided(piles: &[Pile]) -> Result<bool> {
+    let asks = piles.iter().cloned().map(|pile| async move { pile.is_decided().await });
+    Ok(together(64, asks).await?.into_iter().all(|decided| decided))
+}
+
+async fn keep_calling(pile: Pile, per_s: u64, stop: Arc<AtomicBool>) -> Result<()> {
     let (start, mut made) = (Instant::now(), 0);
     while !stop.load(Relaxed) {
         let count = ((s_since(start) * per_s as f64) as u64 - made).min(1000);
-        flow.fill(count).await?;
+        pile.fill(count).await?;
         made += count;
         sleep(Duration::from_millis(5)).await;
     }

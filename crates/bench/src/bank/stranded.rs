@@ -1,0 +1,150 @@
+//! Settlements whose clients hang up once they are saved, so that millions can wait for a ledger that is cut off.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::FutureExt;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::Deserialize;
+use tokio::task::unconstrained;
+use tokio::time::sleep;
+use vatkeep_client::{Code, Json};
+
+use super::{Bank, Status};
+use crate::flow::Tally;
+use crate::rig::Object;
+
+const RETRY: Duration = Duration::from_millis(20);
+/// The timeout of settlements that are to commit.
+const A_DAY: Duration = Duration::from_secs(86_400);
+
+/// The bank has one escrow.
+pub struct Stranded {
+    bank: Arc<Bank>,
+    /// With one, every settlement must be refunded. Without, every one must commit.
+    timeout: Option<Duration>,
+    book: Mutex<Book>,
+}
+
+#[derive(Default)]
+struct Book {
+    refused: u64,
+    /// Settlements that were refunded at once, and so wait for nothing.
+    declined: u64,
+    waited: u64,
+    /// The last settlement of each batch that waits, and how many waited up to it.
+    marks: Vec<(String, u64)>,
+}
+
+impl Stranded {
+    pub fn new(bank: Arc<Bank>, timeout: Option<Duration>) -> Self {
+        Self { bank, timeout, book: Mutex::default() }
+    }
+
+    pub fn escrow(&self) -> &Object {
+        &self.bank.escrows[0].object
+    }
+
+    fn book(&self) -> std::sync::MutexGuard<'_, Book> {
+        self.book.lock().expect("nothing panics under this lock")
+    }
+
+    async fn status(&self, id: &str) -> Result<Option<Status>> {
+        self.escrow().ask("status", (id,)).await
+    }
+
+    /// Submits `count` swaps, and returns once each has been saved or refused for a full outbox.
+    pub async fn fill(&self, count: u64) -> Result<()> {
+        let mut swaps = Vec::new();
+        for _ in 0..count {
+            let id = self.bank.ids.draw();
+            let mut rng = SmallRng::seed_from_u64(u64::from_str_radix(&id[..8], 16)?);
+            let deal = self.bank.draw(&mut rng, 1);
+            swaps.push((self.bank.request(&deal, &id, Some(self.timeout.unwrap_or(A_DAY)))?, deal, id));
+        }
+        while let Some((.., last)) = swaps.last() {
+            let connection = self.escrow().client.connection().await?;
+            let answers: Vec<_> = swaps.iter().map(|(request, ..)| connection.send(request)).collect();
+            // A vat takes one client's calls in order, so whatever was refused has been by the time this is answered.
+            self.status(last).await?;
+            let (mut again, mut waiting) = (Vec::new(), Vec::new());
+            for ((request, deal, id), answer) in swaps.into_iter().zip(answers) {
+                match unconstrained(answer).now_or_never() {
+                    None => waiting.push((deal, id)),
+                    Some(Ok(_)) => self.book().declined += 1,
+                    Some(Err(error))
+                        if error.code == Code::OutboxFull || error.message.contains("OutboxFull") =>
+                    {
+                        self.book().refused += 1
+                    }
+                    Some(Err(error)) if error.retry => again.push((request, deal, id)),
+                    Some(Err(error)) => return Err(error.into()),
+                }
+            }
+            waiting.iter().filter(|_| self.timeout.is_none()).for_each(|(deal, _)| self.bank.expect(deal));
+            if let Some((_, id)) = waiting.last() {
+                let book = &mut *self.book();
+                book.waited += waiting.len() as u64;
+                book.marks.push((id.clone(), book.waited));
+            }
+            swaps = again;
+            if !swaps.is_empty() {
+                sleep(RETRY).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the newest settlement has been decided.
+    pub async fn is_decided(&self) -> Result<bool> {
+        let Some((last, _)) = self.book().marks.last().cloned() else { return Ok(true) };
+        Ok(self.status(&last).await?.is_some_and(|status| status.outcome != "pending"))
+    }
+
+    /// Settlements end roughly in order, so a few of them show how many have.
+    pub async fn tally(&self) -> Result<Tally> {
+        let (mut ended, mut open) = (0, self.book().marks.len());
+        while ended < open {
+            let middle = (ended + open) / 2;
+            let id = self.book().marks[middle].0.clone();
+            let status = self.status(&id).await?;
+            ensure!(status.is_some(), "settlement {id} was taken, and is not known");
+            (ended, open) = if status.is_some_and(|status| status.applied) {
+                (middle + 1, open)
+            } else {
+                (ended, middle)
+            };
+        }
+        let book = self.book();
+        let answered = book.marks[..ended].last().map_or(0, |(_, count)| *count);
+        let refused = book.refused + book.declined;
+        Ok(Tally { asked: book.waited + refused, answered, refused, ..Tally::default() })
+    }
+
+    /// Once nothing waits: the escrow lists each settlement as ended in the right way, and the ledgers agree.
+    pub async fn check(&self) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Page {
+            rows: Vec<Status>,
+            next: Option<Json>,
+        }
+        let right = if self.timeout.is_some() { "refunded" } else { "committed" };
+        let (mut after, mut listed) = (None, 0);
+        loop {
+            let page: Page = self.escrow().ask("settlements", (after,)).await?;
+            for status in &page.rows {
+                ensure!(status.outcome == right && status.applied, "{status:?} should have been {right}");
+            }
+            listed += page.rows.len() as u64;
+            after = page.next;
+            if after.is_none() {
+                break;
+            }
+        }
+        let taken = Some(self.book()).map_or(0, |book| book.waited + book.declined);
+        ensure!(listed == taken, "the escrow lists {listed} of its {taken} settlements");
+        self.bank.check().await
+    }
+}
