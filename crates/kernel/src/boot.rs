@@ -133,7 +133,6 @@ impl Recovery {
             outputs: Default::default(),
             counters: Default::default(),
         };
-        kernel.cycles.barrier = kernel.graph.barrier();
         kernel.load_vats();
         kernel.load_peers(roster);
         kernel.start(boot.start);

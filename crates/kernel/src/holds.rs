@@ -3,9 +3,9 @@
 //! Every stored reference is one hold. Whatever a step makes or lets go of is only looked at when the step ends, so it
 //! may be picked up again before that.
 
-pub(crate) use crate::graph::By;
 use crate::{
     Kernel,
+    graph::By,
     schedule::ROW_NS,
     state::{Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId},
     vats::Vats,

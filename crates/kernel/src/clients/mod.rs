@@ -16,7 +16,7 @@ use crate::{
     ClientOutcome, ClientValue, Kernel, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request,
     RequestId,
     admin::Mode,
-    holds::By,
+    graph::By,
     route::Way,
     state::{
         Call, Decider, Load, Message, Outcome, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail,
@@ -164,7 +164,7 @@ impl Kernel {
                 let Slot::Promise(promise) = self.url(promise)? else {
                     return Err(Refusal::Invalid("the URL is that of an object, not a promise".to_owned()));
                 };
-                let outcome = self.outcome(promise).cloned();
+                let outcome = self.graph.outcome(promise).cloned();
                 Ok(outcome.map_or(pending(promise, wait), |outcome| {
                     Verdict::Reply(Reply::Outcome(self.for_clients(&outcome)))
                 }))
@@ -282,7 +282,7 @@ impl Kernel {
         let token = Token(self.secrets.random_bytes());
         let lease = (!pinned).then(|| self.expire_after(self.limits.lease_ms, Timer::Lease(token)));
         self.db.urls.create(token, Url { target: Some(target), lease });
-        self.hold(target, By::Root);
+        self.graph.hold(target, By::Root);
         token
     }
 
@@ -311,7 +311,7 @@ impl Kernel {
     }
 
     fn release_url(&mut self, token: Token, target: Slot) {
-        self.release(target, By::Root);
+        self.graph.release(target, By::Root);
         if let Slot::Object(id) = target
             && self.db.introductions.get(&id) == Some(&token)
         {

@@ -52,7 +52,6 @@ impl From<u32> for Reach {
 
 #[derive(Default)]
 pub(crate) struct Cycles {
-    pub barrier: crate::graph::Barrier,
     /// Our parts of traces: at most one for each tracer, route and quarry.
     sessions: Vec<explore::Session>,
     /// The traces that we are running, one for each quarry, so that a long search for garbage holds up no promise.

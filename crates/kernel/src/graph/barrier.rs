@@ -18,7 +18,7 @@ struct Watched {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Barrier(Rc<RefCell<Lookup<Slot, Watched>>>);
+pub(super) struct Barrier(Rc<RefCell<Lookup<Slot, Watched>>>);
 
 impl Barrier {
     #[inline]

@@ -6,12 +6,11 @@
 //! A count that wrapped would free a live object, so counts are checked whatever the build's profile.
 
 mod barrier;
-mod forward;
 mod suspects;
 
 use std::rc::Rc;
 
-pub(crate) use barrier::Barrier;
+use barrier::Barrier;
 pub(crate) use barrier::Watch;
 pub(crate) use suspects::Quarry;
 

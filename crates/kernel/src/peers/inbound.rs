@@ -13,7 +13,7 @@ use vatkeep_wire::{
 
 use crate::{
     Kernel, LinkError,
-    holds::By,
+    graph::By,
     route::Way,
     schedule::Source,
     state::{
@@ -182,7 +182,7 @@ impl Kernel {
             Entry::Finish(question) => {
                 let answer = self.db.answers.get(&(pair, *question)).copied();
                 require(
-                    answer.is_some_and(|id| self.pending(id).is_none()),
+                    answer.is_some_and(|id| self.graph.pending(id).is_none()),
                     "it finished with a promise that has not resolved",
                 )
             }
@@ -216,7 +216,7 @@ impl Kernel {
             Question::Result(number) => PromiseId(number),
             Question::Passed(number) => *self.db.passed.get(&(pair, number))?,
         };
-        matches!(*self.decider(id)?, Decider::Peer { pair: owner, question: owed, .. } if (owner, owed) == (pair, question))
+        matches!(*self.graph.decider(id)?, Decider::Peer { pair: owner, question: owed, .. } if (owner, owed) == (pair, question))
             .then_some(id)
     }
 
@@ -322,7 +322,7 @@ impl Kernel {
         let outcome = outcome.map(|payload| self.message(pair, &payload));
         let outcome = outcome.map_err(|error| self.doubt_answer(id, error));
         let object = outcome.as_ref().ok().and_then(Message::as_reference);
-        let pipelined = matches!(self.decider(id), Some(Decider::Peer { pipelined: true, .. }));
+        let pipelined = matches!(self.graph.decider(id), Some(Decider::Peer { pipelined: true, .. }));
         match object {
             Some(Slot::Object(object)) if pipelined && !self.keeps_order(pair, object) => {
                 self.embargo(pair, question, id, object)
@@ -340,7 +340,7 @@ impl Kernel {
     /// Whether direct calls to `object` stay behind those already sent along the pair's stream.
     fn keeps_order(&mut self, pair: PairId, object: ObjectId) -> bool {
         self.breakage(object).is_some()
-            || matches!(self.object(object).kind, Kind::Import(import) if import.pair == pair)
+            || matches!(self.graph.object(object).kind, Kind::Import(import) if import.pair == pair)
     }
 
     /// Holds the promise back until a flush has followed the earlier calls along the old path.
@@ -350,7 +350,7 @@ impl Kernel {
         // It goes ahead of any calls that wait here, since those wait for it.
         let call = Call { method: "".into(), args: Message::null(), reply: ReplyTo::Promise(flush) };
         self.send_call(pair, Target::Promise(question), id.into(), &call, 0);
-        self.hold(object, By::Root);
+        self.graph.hold(object, By::Root);
         self.set_decider(id, Decider::Embargo(object));
         self.counters.embargoes += 1;
     }
@@ -361,11 +361,7 @@ impl Kernel {
             Reference::Mine(export) => {
                 self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into()
             }
-            Reference::Yours(name) => {
-                let id = self.own_or_broken(name);
-                self.cycles.touch(id.into());
-                id.into()
-            }
+            Reference::Yours(name) => self.own_or_broken(name).into(),
             Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
             Reference::Promise(passed) => self.take_passed(pair, passed).into(),
         });
@@ -375,28 +371,28 @@ impl Kernel {
     pub(super) fn add_answer(&mut self, pair: PairId, question: Question, id: PromiseId) {
         self.db.answers.create((pair, question), id);
         self.pair_mut(pair).row.held += 1;
-        self.hold(id, By::Root);
+        self.graph.hold(id, By::Root);
     }
 
     pub(super) fn forget_answer(&mut self, pair: PairId, question: Question) {
         if let Some(id) = self.db.answers.remove(&(pair, question)) {
             self.pair_mut(pair).row.held -= 1;
             self.unlisten(id, Listener::peer(pair, question));
-            self.release(id, By::Root);
+            self.graph.release(id, By::Root);
         }
     }
 
     pub(super) fn forget_passed(&mut self, pair: PairId, number: u64) {
         if let Some(id) = self.db.passed.remove(&(pair, number)) {
             self.pair_mut(pair).row.held -= 1;
-            self.release(id, By::Root);
+            self.graph.release(id, By::Root);
         }
     }
 
     pub(super) fn unpin(&mut self, pair: PairId, pin: u64) {
         if let Some(id) = self.db.pins.remove(&(pair, pin)) {
             self.pair_mut(pair).row.held -= 1;
-            self.release(id, By::Root);
+            self.graph.release(id, By::Root);
         }
     }
 }
