@@ -91,8 +91,25 @@ paths:
       summary: Turn the connection into a pipelined stream of JSON lines
       parameters:
         - { name: Upgrade, in: header, required: true, schema: { const: vatkeep-stream/1 } }
+        - $ref: "#/components/parameters/After"
       responses:
-        "101": { description: The stream has begun. }
+        "101": { description: The stream has begun. The header Vatkeep-Term gives the term in which this copy serves. }
+        "307": { $ref: "#/components/responses/NotLeader" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/leader:
+    get:
+      operationId: leader
+      summary: The term in which this copy serves
+      parameters:
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: This copy serves. A later leader has a higher term.
+          content:
+            application/json:
+              schema: { type: object, required: [term], properties: { term: { type: integer } } }
         "307": { $ref: "#/components/responses/NotLeader" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -122,6 +139,11 @@ paths:
 components:
   parameters:
     Token: { name: token, in: path, required: true, schema: { type: string, pattern: "^[0-9a-fA-F]{32}$" } }
+    After:
+      name: after
+      in: query
+      description: Waits up to 20 s for this copy to serve in a later term than this.
+      schema: { type: integer, minimum: 0 }
     Key: { name: key, in: query, schema: { $ref: "#/components/schemas/Key" } }
 
   responses:

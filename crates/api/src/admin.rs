@@ -28,6 +28,8 @@ pub const MAX_FRAME_BYTES: usize = 256 << 20;
 pub enum AdminRequest {
     Kernel(Command),
     Node(NodeCommand),
+    /// [`NodeAnswer::Done`] if a call sent to this copy would be run, as at `/health/ready`.
+    Ready,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

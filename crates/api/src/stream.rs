@@ -2,7 +2,7 @@
 //!
 //! Requests reach the kernel in line order. Each gets one answer, with its `id`, in the order in which they settle.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, time::Duration};
 
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
@@ -12,6 +12,10 @@ use crate::{Error, Json};
 pub const PATH: &str = "/v1/stream";
 /// The value of the `Upgrade` header.
 pub const PROTOCOL: &str = "vatkeep-stream/1";
+/// The header of the 101 that gives the term in which the copy serves.
+pub const TERM_HEADER: &str = "vatkeep-term";
+/// How long a request with `after=TERM` waits for its copy to serve in a later term.
+pub const STANDBY: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

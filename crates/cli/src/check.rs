@@ -58,12 +58,20 @@ impl Survey {
             .take(NAMED)
             .map(|alarm| Problem { severity: Severity::Warning, text: alarm.clone() });
         let mut survey = Self { problems: problems.collect(), node, kernel: None, peers: Vec::new() };
+        if let Some(more @ 1..) = survey.node.alarms.len().checked_sub(NAMED) {
+            survey
+                .add(Severity::Warning, format!("there are {more} more alarms; see `vatkeep status --json`"));
+        }
         match operator.admin.status().await {
             Ok(status) => {
                 survey.peers = peers(operator).await?;
                 survey.judge_kernel(operator, &status);
                 survey.judge_peers(&operator.config.limits);
                 if status.mode == Mode::Running {
+                    // A kernel from before this question refuses it.
+                    if let Ok(Some(why)) = operator.admin.hindrance().await {
+                        survey.add(Severity::Critical, format!("new calls are not run: {why}"));
+                    }
                     let fetch = async |paging| Ok(operator.admin.promises(paging).await?);
                     survey.judge_promises(&Pages::first(OLDEST).collect(fetch).await?);
                 }

@@ -84,6 +84,14 @@ impl Admin {
         expect!(self.exchange(AdminRequest::Node(command)), AdminAnswer::Node(answer) => answer)
     }
 
+    /// Why a call sent to this copy would not be run, if it would not.
+    pub async fn hindrance(&self) -> Result<Option<String>, Error> {
+        match self.exchange(AdminRequest::Ready).await {
+            Err(error) if error.code == Code::Unavailable => Ok(Some(error.message)),
+            answer => answer.map(|_| None),
+        }
+    }
+
     pub async fn info(&self) -> Result<NodeInfo, Error> {
         expect!(self.node(NodeCommand::Info), NodeAnswer::Info(info) => info)
     }

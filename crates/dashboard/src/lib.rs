@@ -7,6 +7,7 @@ mod sample;
 mod view;
 
 use std::{
+    collections::VecDeque,
     convert::Infallible,
     io,
     net::SocketAddr,
@@ -19,13 +20,16 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::{Method, Request, Response, body::Incoming, header, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, task::JoinHandle};
 
 use crate::sample::Network;
 
 /// Only the page's own files may load, so even text that slipped through as markup could run nothing.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; \
                       frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
+
+/// Past this many, the oldest is closed.
+const MAX_CONNECTIONS: usize = 64;
 
 /// One kernel to watch.
 #[derive(Clone, Debug)]
@@ -66,6 +70,7 @@ impl Dashboard {
     /// Runs until it is dropped.
     pub async fn serve(self) {
         let accept = async {
+            let mut connections = VecDeque::<JoinHandle<_>>::new();
             loop {
                 match self.listener.accept().await {
                     Ok((socket, _)) => {
@@ -73,11 +78,15 @@ impl Dashboard {
                         let service = service_fn(move |request| {
                             std::future::ready(Ok::<_, Infallible>(site.respond(&request)))
                         });
-                        tokio::spawn(
+                        connections.retain(|task| !task.is_finished());
+                        if connections.len() == MAX_CONNECTIONS {
+                            connections.pop_front().inspect(JoinHandle::abort);
+                        }
+                        connections.push_back(tokio::spawn(
                             http1::Builder::new()
                                 .timer(TokioTimer::new())
                                 .serve_connection(TokioIo::new(socket), service),
-                        );
+                        ));
                     }
                     Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
                 }

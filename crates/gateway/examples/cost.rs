@@ -33,6 +33,14 @@ impl Backend for AtOnce {
         }));
     }
 
+    fn knows_any(&self, _: Vec<Token>) -> BoxFuture<bool> {
+        Box::pin(async { true })
+    }
+
+    fn hindrance(&self, _: bool) -> BoxFuture<Option<String>> {
+        Box::pin(async { None })
+    }
+
     fn admin(&self, _: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>> {
         Box::pin(async { Ok(NodeAnswer::Done) })
     }

@@ -18,9 +18,10 @@ use tokio::{
 use vatkeep_api::{
     Code, Error,
     admin::{AdminAnswer, AdminRequest, SocketName, read_frame, write_frame},
+    node::NodeAnswer,
 };
 
-use crate::session::Context;
+use crate::{health, session::Context};
 
 pub(crate) struct AdminSocket<L = unix::net::UnixListener> {
     listener: L,
@@ -76,6 +77,10 @@ async fn serve(context: &Context, mut socket: UnixStream) -> io::Result<()> {
                 answer = context.command(command) => answer.map(AdminAnswer::Kernel),
                 // An audit may wait for days, and should not outlast its operator's Ctrl-C.
                 _ = socket.read_u8() => return Ok(()),
+            },
+            AdminRequest::Ready => match health::ready(context).await {
+                Ok(()) => Ok(AdminAnswer::Node(NodeAnswer::Done)),
+                Err(why) => Err(Error::refused(Code::Unavailable, why)),
             },
             // The node's commands run to their end, so that a backup is never left half made.
             AdminRequest::Node(command) => match context.backend.admin(command).await {

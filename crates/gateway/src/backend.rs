@@ -4,6 +4,7 @@ use std::{pin::Pin, vec};
 
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
 use vatkeep_kernel::{Request, RequestId, admin::AdminError};
+use vatkeep_wire::Token;
 
 use crate::{Metrics, port::Charge};
 
@@ -15,6 +16,13 @@ pub trait Backend: Send + Sync + 'static {
     /// [`crate::Port::reply`] or be cancelled; at other times a batch may be dropped. The gateway bounds the batches
     /// that have not been consumed, so they may wait in an unbounded queue.
     fn submit(&self, batch: Batch);
+
+    /// Whether a kernel is running, and one of these is a live URL of its.
+    fn knows_any(&self, tokens: Vec<Token>) -> BoxFuture<bool>;
+
+    /// What keeps a running kernel from running new calls, besides its mode. With `probe`, it also writes to its store,
+    /// so that the next reply waits for a disk that has failed while it was idle.
+    fn hindrance(&self, probe: bool) -> BoxFuture<Option<String>>;
 
     fn admin(&self, command: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>>;
 

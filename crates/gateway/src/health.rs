@@ -1,11 +1,15 @@
 //! Readiness and metrics. The kernel's figures come through its output gate like any reply, so a kernel that cannot
 //! sync shows as not ready. No token, tag or text from a vat appears here.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::{sync::Mutex, time::timeout};
 use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand};
 use vatkeep_kernel::{
     Want,
@@ -28,19 +32,34 @@ async fn ask_node(context: &Context, command: NodeCommand) -> Option<NodeAnswer>
 }
 
 /// Whether a call sent here now would be run, or why not.
-pub(crate) async fn running(context: &Context) -> Result<(), String> {
+pub(crate) async fn ready(context: &Context) -> Result<(), String> {
+    let hindrance = context.backend.hindrance(true).await;
     let Answer::Status(status) = ask(context, Command::Status).await? else {
         unreachable!("asked for the status")
     };
     match status.mode {
-        Mode::Running => Ok(()),
+        Mode::Running => hindrance.map_or(Ok(()), Err),
         Mode::Unconfirmed { .. } => Err("its store is a copy that its peers have not all confirmed".into()),
         Mode::Fenced { .. } => Err("it is fenced, because its store has gone back in time".into()),
     }
 }
 
-pub(crate) async fn scrape(context: &Context) -> String {
-    let (status, peers, promises, info, links) = tokio::join!(
+/// The last scrape, and when it began. Scrapes need no authority, so those that wait together share one.
+#[derive(Default)]
+pub(crate) struct Scrapes(Mutex<Option<(Instant, Bytes)>>);
+
+pub(crate) async fn scrape(context: &Context) -> Bytes {
+    let asked = Instant::now();
+    let mut last = context.shared.scrapes.0.lock().await;
+    match &*last {
+        Some((began, text)) if *began > asked => text.clone(),
+        _ => last.insert((Instant::now(), gather(context).await.into())).1.clone(),
+    }
+}
+
+async fn gather(context: &Context) -> String {
+    let (hindrance, status, peers, promises, info, links) = tokio::join!(
+        context.backend.hindrance(false),
         ask(context, Command::Status),
         ask(context, Command::Peers),
         ask(context, Command::Promises { paging: Paging { from: 0, limit: 1 } }),
@@ -60,9 +79,12 @@ pub(crate) async fn scrape(context: &Context) -> String {
         );
     }
     metrics.gauge("serving", "1 if this copy runs the kernel.", u8::from(shared.check_serving().is_ok()));
-    let ready = matches!(&status, Ok(Answer::Status(status)) if status.mode == Mode::Running);
+    let ready =
+        matches!(&status, Ok(Answer::Status(status)) if status.mode == Mode::Running) && hindrance.is_none();
     metrics.gauge("ready", "1 if a call sent to this copy would be run.", u8::from(ready));
-    metrics.gauge("client_connections", "Open connections to the client port.", shared.connections.used());
+    metrics.gauge("client_connections", "Open connections to the client port.", shared.places.taken());
+    let evictions = shared.places.evictions.load(Relaxed);
+    metrics.counter("client_connections_evicted", "Connections closed to make room for new ones.", evictions);
     metrics.gauge("client_open_requests", "Requests that have no answer yet.", shared.open_requests.used());
     metrics.counter("client_answers", "Answers sent to clients.", shared.answered.load(Relaxed));
     metrics.counter(

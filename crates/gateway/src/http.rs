@@ -8,14 +8,17 @@ use std::{borrow::Cow, sync::Arc, time::Duration};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{
-    Method, StatusCode,
+    Method, StatusCode, Uri,
     body::{Body, Incoming},
     header::{self, HeaderValue},
     http::request::Parts,
 };
 use hyper_util::rt::TokioIo;
 use tokio::{sync::OwnedSemaphorePermit, time::timeout};
-use vatkeep_api::{Code, Error, MAX_REQUEST_BYTES, REFS_PATH, stream::PROTOCOL};
+use vatkeep_api::{
+    Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
+    stream::{PROTOCOL, TERM_HEADER},
+};
 use vatkeep_kernel::{Refusal, Reply, Request};
 use vatkeep_wire::Token;
 
@@ -23,28 +26,28 @@ use crate::{
     answer::{Asked, Outcome},
     health,
     patience::{LINGER, PATIENCE},
+    places::Place,
     port::Charge,
     requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
-    session::{Context, Session},
+    session::Session,
     stream,
 };
 
 pub(crate) type Response = hyper::Response<Full<Bytes>>;
 
 pub(crate) struct Http {
-    pub context: Context,
+    /// It outlives HTTP if the connection becomes a stream.
+    pub place: Place,
     pub scheme: &'static str,
     pub public_address: Option<Arc<str>>,
     /// `HOST:PORT` for URLs, when a request has no usable `Host`.
     pub own_host: String,
-    /// This connection's place, which outlives HTTP if it becomes a stream.
-    pub _place: Charge,
 }
 
 impl Http {
     pub async fn respond(self: Arc<Self>, mut request: hyper::Request<Incoming>) -> Response {
         if request.method() == Method::GET && request.uri().path() == vatkeep_api::stream::PATH {
-            match self.clone().upgrade(&mut request) {
+            match self.clone().upgrade(&mut request).await {
                 Ok(response) => return response,
                 Err(error) => {
                     return self.json(&request.into_parts().0, Outcome::of(Err(error), Asked::Change));
@@ -52,20 +55,32 @@ impl Http {
             }
         }
         let (head, body) = request.into_parts();
+        let context = &self.place.context;
         let reads = matches!(head.method, Method::GET | Method::HEAD);
         let outcome = match head.uri.path() {
             "/metrics" if reads => {
-                return respond(200, "text/plain; version=0.0.4", health::scrape(&self.context).await.into());
+                return respond(200, "text/plain; version=0.0.4", health::scrape(context).await);
             }
             "/health/live" if reads => return respond(200, "text/plain; charset=utf-8", "live\n".into()),
             "/health/ready" if reads => {
-                let (status, text) = match health::running(&self.context).await {
+                let (status, text) = match health::ready(context).await {
                     Ok(()) => (200, "ready\n".into()),
                     Err(why) => (503, format!("not ready: {why}\n")),
                 };
                 return respond(status, "text/plain; charset=utf-8", text.into());
             }
-            _ => self.use_url(&head, body).await,
+            "/v1/leader" if reads => match self.serving_term(&head.uri).await {
+                Ok(term) => return respond(200, "application/json", format!("{{\"term\":{term}}}\n").into()),
+                Err(error) => Err(error),
+            },
+            _ => {
+                let target = split_path(&head).and_then(|(token, _)| token.parse().ok());
+                self.place.note_use(true);
+                let (outcome, ()) =
+                    tokio::join!(self.use_url(&head, target, body), self.place.show(target.as_slice()));
+                self.place.note_use(false);
+                outcome
+            }
         };
         let outcome = outcome.unwrap_or_else(|error| {
             let asked = match Options::read(&head) {
@@ -78,36 +93,44 @@ impl Http {
         self.json(&head, outcome)
     }
 
-    fn upgrade(self: Arc<Self>, request: &mut hyper::Request<Incoming>) -> Result<Response, Error> {
+    async fn serving_term(&self, uri: &Uri) -> Result<u64, Error> {
+        let after = uri.query().map(|query| {
+            let term = query.strip_prefix("after=").and_then(|term| term.parse().ok());
+            term.ok_or_else(|| bad("the only query parameter is `after`, a term"))
+        });
+        self.place.context.shared.serving_term(after.transpose()?).await
+    }
+
+    async fn upgrade(self: Arc<Self>, request: &mut hyper::Request<Incoming>) -> Result<Response, Error> {
         if request.headers().get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
             return Err(bad(format!("a stream needs the header `Upgrade: {PROTOCOL}`")));
         }
-        let stops = self.context.shared.stops.subscribe();
-        self.context.shared.check_serving()?;
+        let uri = request.uri().clone();
+        self.serving_term(&uri).await?;
+        let stops = self.place.context.shared.stops.subscribe();
+        let term = self.place.context.shared.serving_term(None).await?;
         let upgraded = hyper::upgrade::on(request);
         tokio::spawn(async move {
             if let Ok(socket) = upgraded.await {
-                stream::serve(&self.context, TokioIo::new(socket), stops).await;
+                self.place.hold(stream::serve(&self.place, TokioIo::new(socket), stops)).await;
             }
         });
         let response = hyper::Response::builder().status(StatusCode::SWITCHING_PROTOCOLS);
         let response = response.header(header::CONNECTION, "upgrade").header(header::UPGRADE, PROTOCOL);
-        Ok(response.body(Full::default()).expect("the headers are constants"))
+        Ok(response.header(TERM_HEADER, term).body(Full::default()).expect("the headers are well formed"))
     }
 
-    async fn use_url(&self, head: &Parts, body: Incoming) -> Result<Outcome, Error> {
-        let shared = &self.context.shared;
+    async fn use_url(&self, head: &Parts, target: Option<Token>, body: Incoming) -> Result<Outcome, Error> {
+        let shared = &self.place.context.shared;
         // The body comes first: closing a socket with unread bytes resets it, and the refusal would be lost.
-        let (body, room) = self.read_body(head, body).await?;
+        let (body, room) = self.read_body(head, target, body).await?;
         let no_route = || {
             let help =
                 "call a method with POST URL/METHOD; look up, pin or revoke with GET, PUT or DELETE URL";
             Error::refused(Code::NoSuchRoute, help)
         };
-        let rest = head.uri.path().strip_prefix(REFS_PATH).ok_or_else(no_route)?;
-        let (token, method) =
-            rest.split_once('/').map_or((rest, None), |(token, method)| (token, Some(method)));
-        let target: Token = token.parse().map_err(|_| Refusal::UnknownUrl)?;
+        let (_, method) = split_path(head).ok_or_else(no_route)?;
+        let target = target.ok_or(Refusal::UnknownUrl)?;
         let Options { key, wait } = Options::read(head)?;
         let key = key.as_deref();
         shared.untaken_bytes.has_room(shared.limits.untaken_bytes).await;
@@ -131,7 +154,7 @@ impl Http {
         drop((body, room));
 
         let waits = matches!(head.method, Method::POST | Method::GET);
-        let mut session = Session::new(self.context.clone());
+        let mut session = Session::new(self.place.context.clone());
         session.stage(0, request)?;
         if let Some(wait) = wait.filter(|_| waits) {
             if let Ok((_, outcome)) = timeout(wait, session.next()).await {
@@ -154,6 +177,7 @@ impl Http {
     async fn read_body(
         &self,
         head: &Parts,
+        target: Option<Token>,
         mut body: Incoming,
     ) -> Result<(Vec<u8>, Option<OwnedSemaphorePermit>), Error> {
         let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
@@ -177,7 +201,7 @@ impl Http {
                     return Err(too_large());
                 }
                 if length > SMALL_REQUEST_BYTES && room.is_none() {
-                    room = self.context.shared.large_requests.clone().acquire_owned().await.ok();
+                    room = Some(self.place.room_for_large(target).await);
                 }
                 bytes.extend_from_slice(data);
             }
@@ -214,7 +238,7 @@ impl Http {
         }
         let leader = outcome.reply.as_ref().err().and_then(|error| error.leader.clone());
         let mut text = Vec::with_capacity(256);
-        let (status, body) = match outcome.write(&self.context.shared, None, &url_prefix, &mut text) {
+        let (status, body) = match outcome.write(&self.place.context.shared, None, &url_prefix, &mut text) {
             (status, None) => (status, text.into()),
             (status, Some(charge)) => (status, Bytes::from_owner(Charged(text, charge))),
         };
@@ -228,6 +252,12 @@ impl Http {
         }
         response
     }
+}
+
+/// A capability URL's token, and the method after it.
+fn split_path(head: &Parts) -> Option<(&str, Option<&str>)> {
+    let rest = head.uri.path().strip_prefix(REFS_PATH)?;
+    Some(rest.split_once('/').map_or((rest, None), |(token, method)| (token, Some(method))))
 }
 
 struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is held for its drop")] Charge);

@@ -14,6 +14,7 @@ mod health;
 mod http;
 mod metrics;
 mod patience;
+mod places;
 mod port;
 mod requests;
 mod server;

@@ -14,11 +14,14 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, watch};
-use vatkeep_api::{Code, Error};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
+use vatkeep_api::{Code, Error, stream::STANDBY};
 use vatkeep_kernel::{Reply, RequestId};
 
-use crate::{Limits, Role};
+use crate::{Limits, Role, health::Scrapes, places::Places};
 
 /// A reply this small is bounded by its request's place among the open ones, and is never turned away.
 const SMALL_REPLY_BYTES: usize = 512;
@@ -110,6 +113,7 @@ impl Waiter {
 
 struct Table {
     role: Role,
+    term: u64,
     last_id: u64,
     waiters: HashMap<RequestId, Waiter>,
 }
@@ -119,11 +123,13 @@ pub(crate) struct Shared {
     pub limits: Limits,
     /// Marked as changed each time this copy stops serving.
     pub stops: watch::Sender<()>,
+    /// The term in which this copy serves, while it does.
+    serving: watch::Sender<Option<u64>>,
     pub open_requests: Meter,
     pub untaken_bytes: Meter,
     pub reply_bytes: Meter,
-    pub large_requests: Arc<Semaphore>,
-    pub connections: Meter,
+    pub places: Places,
+    pub scrapes: Scrapes,
     pub answered: AtomicU64,
     pub refused_busy: AtomicU64,
 }
@@ -136,14 +142,15 @@ impl Port {
     pub(crate) fn new(limits: Limits) -> Self {
         let role = Role::Unavailable("the kernel is starting".into());
         Self(Arc::new(Shared {
-            table: Mutex::new(Table { role, last_id: 0, waiters: HashMap::default() }),
+            table: Mutex::new(Table { role, term: 0, last_id: 0, waiters: HashMap::default() }),
             limits,
             stops: watch::Sender::new(()),
+            serving: watch::Sender::new(None),
             open_requests: Meter::default(),
             untaken_bytes: Meter::default(),
             reply_bytes: Meter::default(),
-            large_requests: Semaphore::new(limits.large_requests).into(),
-            connections: Meter::default(),
+            places: Places::new(limits.connections, limits.large_requests),
+            scrapes: Scrapes::default(),
             answered: AtomicU64::new(0),
             refused_busy: AtomicU64::new(0),
         }))
@@ -185,7 +192,13 @@ impl Port {
             }
             self.0.stops.send_replace(());
         }
+        self.0.serving.send_replace((role == Role::Serving).then_some(table.term));
         table.role = role;
+    }
+
+    /// The copies' term in which this one is about to serve. Clients tell the later of two leaders by it.
+    pub fn set_term(&self, term: u64) {
+        self.0.table.lock().term = term;
     }
 }
 
@@ -208,6 +221,15 @@ impl Table {
 impl Shared {
     pub fn check_serving(&self) -> Result<(), Error> {
         self.table.lock().check_serving()
+    }
+
+    /// The term in which this copy serves. With `after`, first waits a while for it to serve in a later one.
+    pub async fn serving_term(&self, after: Option<u64>) -> Result<u64, Error> {
+        if after.is_some() {
+            drop(timeout(STANDBY, self.serving.subscribe().wait_for(|term| *term > after)).await);
+        }
+        let table = self.table.lock();
+        table.check_serving().map(|()| table.term)
     }
 
     pub fn has_too_many_unread(&self) -> bool {

@@ -6,35 +6,34 @@ use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc, ti
 
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use vatkeep_api::{Code, Error};
 
 use crate::{
     Backend, Port, Role,
     admin::AdminSocket,
     http::Http,
-    patience::{LINGER, PATIENCE, Patient},
-    port::{Charge, Meter},
+    patience::{PATIENCE, Patient},
+    places::Place,
     session::Context,
 };
 
 /// The most bytes in a request's head, and in one read of its body.
 const HTTP_BUFFER_BYTES: usize = 32 << 10;
-/// How many connections past the limit are told why at once. The rest are just closed.
-const MAX_TURNING_AWAY: usize = 64;
+const ACCEPTS_AT_ONCE: u64 = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Connections to the client port.
+    /// Connections to the client port. No more than half of the files that the process may open are used for them.
     pub connections: usize,
     /// Answers that their clients have not yet read. Past it, streams that are not being read are closed.
     pub open_requests: usize,
@@ -91,7 +90,7 @@ pub struct Gateway {
 impl Gateway {
     /// Needs no runtime.
     pub fn bind(config: Config) -> Result<Self, BindError> {
-        let Config { listen, admin_socket, tls, limits } = config;
+        let Config { listen, admin_socket, tls, mut limits } = config;
         if tls.is_none() && !listen.ip().to_canonical().is_loopback() {
             return Err(BindError::NeedsTls(listen));
         }
@@ -99,6 +98,8 @@ impl Gateway {
         if [connections, open_requests, untaken_bytes, reply_bytes, large_requests].contains(&0) {
             return Err(BindError::ZeroLimit);
         }
+        let files = getrlimit(Resource::Nofile).current.and_then(|files| usize::try_from(files).ok());
+        limits.connections = connections.min(files.map_or(usize::MAX, |files| files / 2));
         let (listener, address) = listen_on(listen).map_err(|error| BindError::ClientPort(listen, error))?;
         let admin =
             AdminSocket::bind(&admin_socket).map_err(|error| BindError::AdminSocket(admin_socket, error))?;
@@ -135,22 +136,17 @@ impl Gateway {
         let listener = TcpListener::from_std(self.listener).expect("the runtime has I/O enabled");
         let admin = self.admin.listen();
         let mut connections = JoinSet::new();
-        let turning_away = Meter::default();
+        let mut turns = 0;
         loop {
             let accepted = tokio::select! {
                 accepted = listener.accept() => accepted.map(|(socket, _)| {
-                    if context.shared.connections.used() < context.shared.limits.connections {
-                        let http = Http {
-                            context: context.clone(),
-                            scheme: if self.tls.is_some() { "https" } else { "http" },
-                            public_address: self.public_address.clone(),
-                            own_host: socket.local_addr().unwrap_or(self.address).to_string(),
-                            _place: context.shared.connections.charge(1),
-                        };
-                        connections.spawn(serve_client(http, socket, self.tls.clone()));
-                    } else if self.tls.is_none() && turning_away.used() < MAX_TURNING_AWAY {
-                        connections.spawn(turn_away(socket, turning_away.charge(1)));
-                    }
+                    let http = Http {
+                        place: Place::take(context.clone()),
+                        scheme: if self.tls.is_some() { "https" } else { "http" },
+                        public_address: self.public_address.clone(),
+                        own_host: socket.local_addr().unwrap_or(self.address).to_string(),
+                    };
+                    connections.spawn(serve_client(http.into(), socket, self.tls.clone()));
                 }),
                 accepted = admin.accept(&context) => accepted.map(|task| drop(connections.spawn(task))),
                 Some(_) = connections.join_next() => Ok(()),
@@ -159,6 +155,11 @@ impl Gateway {
                 // Most likely the process is out of file descriptors, and trying again at once would spin.
                 tracing::warn!("cannot accept a client: {error}");
                 sleep(Duration::from_millis(100)).await;
+            }
+            // Connections that have been evicted close, and new ones are read, before many more are accepted.
+            turns += 1;
+            if turns % ACCEPTS_AT_ONCE == 0 {
+                tokio::task::yield_now().await;
             }
         }
     }
@@ -187,33 +188,22 @@ fn listen_on(address: SocketAddr) -> io::Result<(std::net::TcpListener, SocketAd
     Ok((listener, address))
 }
 
-async fn turn_away(mut socket: TcpStream, _place: Charge) {
-    let error = Error::refused(Code::Busy, "too many connections are open; try again later").in_doubt();
-    let body = serde_json::json!({ "error": error }).to_string();
-    let head = "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nconnection: close";
-    let response = format!("{head}\r\nretry-after: 1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-    let refuse = async {
-        socket.write_all(response.as_bytes()).await?;
-        socket.shutdown().await?;
-        tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
-    };
-    drop(timeout(LINGER, refuse).await);
-}
-
-async fn serve_client(http: Http, socket: TcpStream, tls: Option<TlsAcceptor>) {
+async fn serve_client(http: Arc<Http>, socket: TcpStream, tls: Option<TlsAcceptor>) {
     let socket = Patient::new(socket);
-    match tls {
-        None => serve_http(http, socket).await,
-        Some(tls) => {
-            if let Ok(Ok(socket)) = timeout(PATIENCE, tls.accept(socket)).await {
-                serve_http(http, socket).await;
+    let serve = async {
+        match tls {
+            None => serve_http(http.clone(), socket).await,
+            Some(tls) => {
+                if let Ok(Ok(socket)) = timeout(PATIENCE, tls.accept(socket)).await {
+                    serve_http(http.clone(), socket).await;
+                }
             }
         }
-    }
+    };
+    http.place.hold(serve).await;
 }
 
-async fn serve_http(http: Http, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-    let http = Arc::new(http);
+async fn serve_http(http: Arc<Http>, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
     let service = service_fn(move |request| {
         let response = http.clone().respond(request);
         async move { Ok::<_, Infallible>(response.await) }

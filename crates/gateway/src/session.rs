@@ -63,6 +63,10 @@ impl Session {
         self.open.contains_key(&tag)
     }
 
+    pub fn open_requests(&self) -> usize {
+        self.open.len()
+    }
+
     /// Adds a request to the next batch. `tag` must not be open.
     pub fn stage(&mut self, tag: u64, request: Request) -> Result<(), Error> {
         let shared = &self.context.shared;

@@ -17,28 +17,38 @@ use vatkeep_api::{
     stream::{Op, RequestLine},
 };
 use vatkeep_kernel::{Reply, Request};
+use vatkeep_wire::Token;
 
 use crate::{
     answer::{Asked, Outcome},
     patience::{LINGER, PATIENCE},
+    places::Place,
     port::Charge,
     requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
-    session::{Context, Session},
+    session::Session,
 };
 
 const READ_BYTES: usize = 32 << 10;
 const FULL_OUTPUT_BYTES: usize = 64 << 10;
+/// A stranger is read this much at a time, and not while it has this many requests open.
+const STRANGERS_READ_BYTES: usize = 4 << 10;
+const STRANGERS_REQUESTS: usize = 64;
 
 pub(crate) async fn serve(
-    context: &Context,
+    place: &Place,
     socket: impl AsyncRead + AsyncWrite,
     mut stops: watch::Receiver<()>,
 ) {
     let (mut reader, mut writer) = tokio::io::split(socket);
     let mut input = Input::default();
-    let mut stream = Stream { context, session: Session::new(context.clone()), output: Output::default() };
+    let context = &place.context;
+    let session = Session::new(context.clone());
+    let mut stream = Stream { place, session, output: Output::default(), shown: Vec::new() };
     let last_word = loop {
         let has_room = stream.output.bytes.len() < FULL_OUTPUT_BYTES;
+        let may_read =
+            has_room && !(place.is_stranger() && stream.session.open_requests() >= STRANGERS_REQUESTS);
+        place.note_use(stream.session.open_requests() > 0);
         tokio::select! {
             biased;
             written = stream.output.write(&mut writer), if !stream.output.bytes.is_empty() => {
@@ -56,7 +66,7 @@ pub(crate) async fn serve(
                 }
             }
             _ = stops.changed() => break None,
-            read = input.read(context, &mut reader), if has_room => {
+            read = input.read(place, &mut reader), if may_read => {
                 let handled = match read {
                     Ok(0) | Err(_) => return,
                     Ok(count) => input.lines(count, |line| stream.handle(line)),
@@ -65,6 +75,7 @@ pub(crate) async fn serve(
                 if let Err(error) = handled {
                     break Some(error);
                 }
+                place.show(&std::mem::take(&mut stream.shown)).await;
                 // The kernel may share this thread, and a busy socket is always readable.
                 if input.filled_read {
                     tokio::task::yield_now().await;
@@ -96,19 +107,26 @@ struct Input {
 
 impl Input {
     /// Safe to cancel.
-    async fn read(&mut self, context: &Context, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
-        context.shared.untaken_bytes.has_room(context.shared.limits.untaken_bytes).await;
+    async fn read(&mut self, place: &Place, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+        let shared = &place.context.shared;
+        shared.untaken_bytes.has_room(shared.limits.untaken_bytes).await;
         if self.bytes.len() > SMALL_REQUEST_BYTES && self.long.is_none() {
-            let place =
-                context.shared.large_requests.clone().acquire_owned().await.map_err(io::Error::other)?;
-            self.long = Some((place, Instant::now() + PATIENCE));
+            self.long = Some((place.room_for_large(self.first_ref()).await, Instant::now() + PATIENCE));
         }
-        self.bytes.reserve(READ_BYTES);
-        let mut socket = socket.take(READ_BYTES as u64);
+        let most_bytes = if place.is_stranger() { STRANGERS_READ_BYTES } else { READ_BYTES };
+        self.bytes.reserve(most_bytes);
+        let mut socket = socket.take(most_bytes as u64);
         match self.long {
             Some((_, deadline)) => timeout_at(deadline, socket.read_buf(&mut self.bytes)).await?,
             None => socket.read_buf(&mut self.bytes).await,
         }
+    }
+
+    /// The target of a line that has yet to end, if that has come.
+    fn first_ref(&self) -> Option<Token> {
+        let after_name = &self.bytes[memchr::memmem::find(&self.bytes, b"\"ref\"")? + 5..];
+        let Ref(token) = str::from_utf8(after_name.split(|&byte| byte == b'"').nth(1)?).ok()?.parse().ok()?;
+        Some(token)
     }
 
     /// Hands over each line that the last `count` bytes completed.
@@ -117,7 +135,7 @@ impl Input {
         count: usize,
         mut handle: impl FnMut(&[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        self.filled_read = count == READ_BYTES;
+        self.filled_read = count == READ_BYTES || count == STRANGERS_READ_BYTES;
         let old = self.bytes.len() - count;
         let mut start = 0;
         for end in memchr::memchr_iter(b'\n', &self.bytes[old..]).map(|at| old + at) {
@@ -161,14 +179,16 @@ impl Output {
 }
 
 struct Stream<'a> {
-    context: &'a Context,
+    place: &'a Place,
     session: Session,
     output: Output,
+    /// The URLs that a stranger has named in this read.
+    shown: Vec<Token>,
 }
 
 impl Stream<'_> {
     fn answer(&mut self, id: Option<u64>, outcome: Outcome) {
-        let (_, charge) = outcome.write(&self.context.shared, id, "", &mut self.output.bytes);
+        let (_, charge) = outcome.write(&self.place.context.shared, id, "", &mut self.output.bytes);
         self.output.charges.extend(charge);
     }
 
@@ -219,6 +239,7 @@ impl Stream<'_> {
             return Ok(Some(Reply::Done));
         }
         let Ref(target) = line.target.ok_or_else(|| bad("the request has no `ref`"))?.0.parse()?;
+        self.shown.extend(self.place.is_stranger().then_some(target));
         let key = line.key.as_ref().map(|key| &*key.0);
         let request = match line.op {
             Op::Call => {

@@ -7,6 +7,7 @@ use tokio::sync::oneshot;
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
 use vatkeep_gateway::{Batch, BoxFuture, Metrics};
 use vatkeep_kernel::admin::AdminError;
+use vatkeep_wire::Token;
 
 use crate::{
     backup,
@@ -19,6 +20,18 @@ pub(crate) struct Backend(pub Arc<Shared>);
 impl vatkeep_gateway::Backend for Backend {
     fn submit(&self, batch: Batch) {
         self.0.mailbox.tell(KernelInput::Clients(batch));
+    }
+
+    fn knows_any(&self, tokens: Vec<Token>) -> BoxFuture<bool> {
+        let (answerer, answer) = oneshot::channel();
+        self.0.mailbox.tell(KernelInput::Shown(tokens, answerer));
+        Box::pin(async { answer.await.unwrap_or(false) })
+    }
+
+    fn hindrance(&self, probe: bool) -> BoxFuture<Option<String>> {
+        let (answerer, answer) = oneshot::channel();
+        self.0.mailbox.tell(KernelInput::Hindrance { probe, answerer });
+        Box::pin(async { answer.await.unwrap_or_else(|_| Some("the kernel is not running".into())) })
     }
 
     fn admin(&self, command: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>> {

@@ -2,18 +2,20 @@
 //! holds up cranks; the socket is registered with the thread that will use it.
 
 use std::{
+    collections::VecDeque,
     io::{self, ErrorKind},
     net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use rustix::process::{Resource, getrlimit};
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use tokio::{
     io::BufReader,
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
-    task::JoinSet,
+    task::{AbortHandle, JoinSet},
     time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -26,7 +28,9 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
-const MAX_HANDSHAKES: usize = 2048;
+/// Each port has this many handshakes at once, within this share of the files that the process may open.
+const MAX_HANDSHAKES: u64 = 2048;
+const HANDSHAKES_SHARE: u64 = 8;
 const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
@@ -147,24 +151,32 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Passes on each connection that proves a member's key. While `connector` gives none, connections are closed at once.
+/// When too many handshakes are open the oldest is evicted, so strangers who say nothing keep no member waiting.
 pub(crate) async fn accept_forever(
     listener: TcpListener,
     connector: impl Fn() -> Option<Connector>,
     take: impl Fn(Connection),
 ) {
-    let mut handshakes = JoinSet::new();
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let places = MAX_HANDSHAKES.min(files / HANDSHAKES_SHARE) as usize;
+    let (mut handshakes, mut oldest_first) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     let mut logged_at: Option<Instant> = None;
     loop {
         tokio::select! {
-            (socket, from) = next_socket(&listener), if handshakes.len() < MAX_HANDSHAKES => {
+            (socket, from) = next_socket(&listener), if handshakes.len() <= places => {
                 if let Some(connector) = connector() {
-                    handshakes.spawn(async move { (connector.accept(socket).await, from) });
+                    oldest_first.retain(|handshake| !handshake.is_finished());
+                    if oldest_first.len() >= places {
+                        oldest_first.pop_front().inspect(AbortHandle::abort);
+                    }
+                    oldest_first.push_back(handshakes.spawn(async move { (connector.accept(socket).await, from) }));
                 }
             }
-            Some(Ok((accepted, from))) = handshakes.join_next() => match accepted {
-                Ok(connection) => take(connection),
+            Some(ended) = handshakes.join_next() => match ended {
+                Ok((Ok(connection), _)) => take(connection),
+                Err(_evicted) => {}
                 // Other errors mean that the dialler went away, perhaps because another copy answered first.
-                Err(error) => {
+                Ok((Err(error), from)) => {
                     if error.kind() == ErrorKind::InvalidData && logged_at.is_none_or(|at| at.elapsed() >= REFUSAL_LOG_GAP) {
                         logged_at = Some(Instant::now());
                         tracing::warn!("refused a connection from {from}: {}", explain(&error));

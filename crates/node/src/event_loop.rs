@@ -216,6 +216,7 @@ impl EventLoop {
         self.running.insert(running).turn(false)?;
         self.shared.alarm(Condition::Store, None);
         self.shared.is_serving.store(true, Relaxed);
+        self.port.set_term(self.copies().map_or(0, |copies| copies.status().term));
         self.port.set_role(Role::Serving);
         Ok(())
     }

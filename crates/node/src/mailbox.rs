@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
 use vatkeep_engine::ConnId;
 use vatkeep_kernel::{Request, RequestId, admin::AdminError};
-use vatkeep_wire::KernelId;
+use vatkeep_wire::{KernelId, Token};
 
 use crate::connect::Connection;
 
@@ -32,6 +32,13 @@ pub(crate) enum Input {
 /// These mean nothing unless a kernel is running.
 pub(crate) enum KernelInput {
     Clients(vatkeep_gateway::Batch),
+    /// A connection has named these URLs, and is a client's if any is live.
+    Shown(Vec<Token>, oneshot::Sender<bool>),
+    /// See [`vatkeep_gateway::Backend::hindrance`].
+    Hindrance {
+        probe: bool,
+        answerer: oneshot::Sender<Option<String>>,
+    },
     /// The socket may be readable or writable.
     Ready(ConnId),
     Accepted(Connection),

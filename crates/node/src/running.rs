@@ -39,6 +39,9 @@ pub(crate) struct Running {
     reader: Reader,
     sockets: Sockets,
     unnoted: Option<Incarnation>,
+    is_superseded: bool,
+    /// A health check waits for the next sync, which must not hold this thread if the disk has hung.
+    is_probing: bool,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
 }
@@ -52,7 +55,19 @@ impl Running {
     ) -> Self {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());
-        Self { shared, port, tenure, engine, committer, reader, sockets, unnoted, busy_since_us: None }
+        Self {
+            shared,
+            port,
+            tenure,
+            engine,
+            committer,
+            reader,
+            sockets,
+            unnoted,
+            is_superseded: false,
+            is_probing: false,
+            busy_since_us: None,
+        }
     }
 
     pub fn take(&mut self, input: KernelInput) {
@@ -65,6 +80,17 @@ impl Running {
                         ClientInput::Cancel(id) => self.engine.cancel_request(id),
                     }
                 }
+            }
+            KernelInput::Shown(tokens, answerer) => {
+                _ = answerer.send(tokens.into_iter().any(|token| engine.kernel_mut().knows_url(token)));
+            }
+            KernelInput::Hindrance { probe, answerer } => {
+                if probe {
+                    self.is_probing |= engine.kernel_mut().probe_store();
+                }
+                let superseded =
+                    self.is_superseded.then_some("a peer knows a later incarnation of this kernel");
+                drop(answerer.send(engine.kernel().hindrance().or(superseded).map(str::to_owned)));
             }
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
             KernelInput::Accepted(connection) => self.sockets.adopt(engine, connection, Side::Accepted),
@@ -107,6 +133,7 @@ impl Running {
 
     pub fn synced(&mut self, ticket: u64, time: Duration) -> Result<()> {
         lock(&self.shared.figures).synced(time);
+        self.is_probing = false;
         self.committer.synced(ticket, time);
         self.open_gate()
     }
@@ -141,7 +168,7 @@ impl Running {
         self.committer.append_due(
             now.steady_us,
             |number| self.engine.waiting_for(number),
-            !self.engine.is_ready(),
+            !self.engine.is_ready() && !self.is_probing,
         );
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()
@@ -188,6 +215,7 @@ impl Running {
                         let text = format!(
                             "a peer knows a later incarnation of this kernel, {later}; stop this process, or start a new incarnation"
                         );
+                        self.is_superseded = true;
                         self.shared.alarm(Condition::Superseded, Some(text));
                     }
 

@@ -153,17 +153,10 @@ async fn a_client_that_hangs_up_has_its_request_cancelled() {
 }
 
 #[tokio::test]
-async fn a_connection_past_the_limit_is_told_why() {
-    let stage = Stage::with(|config| config.limits.connections = 1);
-    let _first = TcpStream::connect(stage.address).await.unwrap();
-    assert_eq!(stage.http("POST URL/m", "", b"[]").await.unwrap().failure(), "429 Busy in_doubt");
-}
-
-#[tokio::test]
 async fn a_client_that_stalls_at_any_step_gives_up_its_place() {
     let call = format!("POST {}/m HTTP/1.1\r\nContent-Length:", TARGET.url(""));
     for sent in ["", "POST /v1/re", "GET /health/live HTTP/1.1\r\n\r\n", &format!("{call} 9\r\n\r\n[")] {
-        let stage = Stage::with(|config| config.limits.connections = 1);
+        let mut stage = Stage::new();
         let mut stalled = TcpStream::connect(stage.address).await.unwrap();
         stalled.write_all(sent.as_bytes()).await.unwrap();
         stage.wait_for_a_free_place().await;

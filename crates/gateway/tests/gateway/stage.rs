@@ -31,6 +31,14 @@ impl Backend for Script {
         drop(self.0.send(batch));
     }
 
+    fn knows_any(&self, tokens: Vec<Token>) -> BoxFuture<bool> {
+        Box::pin(async move { tokens.contains(&TARGET.0) })
+    }
+
+    fn hindrance(&self, _: bool) -> BoxFuture<Option<String>> {
+        Box::pin(async { None })
+    }
+
     fn admin(&self, _: NodeCommand) -> BoxFuture<Result<NodeAnswer, AdminError>> {
         Box::pin(async { Ok(NodeAnswer::Links(Vec::new())) })
     }
@@ -109,19 +117,28 @@ impl Stage {
         key
     }
 
-    /// Asserts that the port is full, and that it has room again within five virtual minutes.
-    pub async fn wait_for_a_free_place(&self) {
-        let probe = async || self.http("GET /health/live", "", b"").await.unwrap().status;
-        assert_eq!(probe().await, 429);
+    /// Asserts that one connection is open, and that it is closed within five virtual minutes.
+    pub async fn wait_for_a_free_place(&mut self) {
+        assert_eq!(self.other_connections().await, 1);
         for _ in 0..30 {
             tokio::time::pause();
             tokio::time::sleep(Duration::from_secs(10)).await;
             tokio::time::resume();
-            if probe().await == 200 {
+            if self.other_connections().await == 0 {
                 return;
             }
         }
         panic!("the place was never freed");
+    }
+
+    async fn other_connections(&mut self) -> usize {
+        let scrape = self.http("GET /metrics", "", b"");
+        for _ in 0..3 {
+            self.answer(Reply::Refused(Refusal::Unavailable("no status".into()))).await;
+        }
+        let text = scrape.await.unwrap().body;
+        let count = text.lines().find_map(|line| line.strip_prefix("vatkeep_client_connections "));
+        count.unwrap().parse::<usize>().unwrap() - 1
     }
 
     pub fn untaken_batches(&self) -> usize {

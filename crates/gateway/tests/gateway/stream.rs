@@ -143,7 +143,7 @@ async fn results_past_the_memory_limit_are_dropped_as_in_doubt() {
 
 #[tokio::test]
 async fn a_stream_that_reads_no_answers_is_closed() {
-    let mut stage = Stage::with(|config| config.limits.connections = 1);
+    let mut stage = Stage::new();
     let mut raw = Raw::open(&stage).await;
     let result = arguments(&format!("[\"{}\"]", "x".repeat(1 << 20))).unwrap();
     raw.send(

@@ -15,6 +15,8 @@ use crate::{
 
 /// How far an outbox may grow towards a connected peer. One that takes nothing has no rate to judge its delay by.
 const PEER_GROWTH_ENTRIES: u64 = 65_536;
+/// Anyone may ask for a probe, so the store is written for one no more often than this.
+const PROBE_GAP_US: u64 = 1_000_000;
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -22,6 +24,7 @@ pub(super) struct Admission {
     admitted: u64,
     peers: Lookup<PairId, Pressure>,
     is_space_low: bool,
+    next_probe_us: u64,
 }
 
 impl Busy {
@@ -52,6 +55,25 @@ impl Kernel {
 
     pub fn is_space_low(&self) -> bool {
         self.clients.admission.is_space_low
+    }
+
+    /// Why no new call would be run now, whatever its target and the load.
+    pub fn hindrance(&self) -> Option<&'static str> {
+        let stalled = self.is_stalled().then_some("checkpoints are too far behind");
+        self.is_space_low().then_some("the disk is full").or(stalled)
+    }
+
+    /// Has the next seal write a record, so that the replies which follow show that the store still takes one.
+    /// Returns whether it will.
+    pub fn probe_store(&mut self) -> bool {
+        let now_us = self.clock.now.steady_us;
+        let is_due =
+            now_us >= self.clients.admission.next_probe_us && self.is_running() && !self.is_space_low();
+        if is_due {
+            self.clients.admission.next_probe_us = now_us + PROBE_GAP_US;
+            self.log.note_change();
+        }
+        is_due
     }
 
     /// Judges a new call at the head of the door's queue, so that those which have waited longest are the ones to go.

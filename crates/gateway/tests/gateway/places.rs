@@ -1,0 +1,99 @@
+//! Connections that have shown no authority, or do nothing, shut no one out.
+
+use std::time::Duration;
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+use vatkeep_client::{Bytes, Connection, Json, Request};
+use vatkeep_kernel::Reply;
+
+use crate::stage::{Stage, TARGET};
+
+const UPGRADE: &str = "GET /v1/stream HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\n\r\n";
+
+async fn stranger(stage: &Stage, says: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(stage.address).await.unwrap();
+    socket.write_all(says.as_bytes()).await.unwrap();
+    if says == UPGRADE {
+        assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+    }
+    socket
+}
+
+fn call() -> Request {
+    Request::call(TARGET, "m", Json::of(&()).unwrap(), None)
+}
+
+async fn used_connection(stage: &mut Stage) -> Connection {
+    let connection = stage.client().connection().await.unwrap();
+    let answer = connection.send(&call());
+    stage.echo().await;
+    answer.await.unwrap();
+    connection
+}
+
+#[tokio::test]
+async fn strangers_displace_only_each_other() {
+    let mut stage = Stage::with(|config| config.limits.connections = 8);
+    let idle_client = used_connection(&mut stage).await;
+    let mut strangers = Vec::new();
+    for says in [UPGRADE, "", "POST /v1/re"].repeat(20) {
+        strangers.push(stranger(&stage, says).await);
+    }
+
+    assert_eq!(stage.http("GET /health/live", "", b"").await.unwrap().status, 200);
+    used_connection(&mut stage).await;
+    assert!(!idle_client.is_closed());
+    for mut socket in strangers.drain(..58) {
+        assert!(matches!(socket.read(&mut [0]).await, Ok(0) | Err(_)));
+    }
+}
+
+#[tokio::test]
+async fn an_idle_client_is_evicted_before_one_that_waits() {
+    let mut stage = Stage::with(|config| config.limits.connections = 2);
+    let waiting = stage.http("POST URL/m", "", b"");
+    let (id, _) = stage.request().await;
+    let idle = used_connection(&mut stage).await;
+
+    used_connection(&mut stage).await;
+    assert!(idle.send(&call()).await.is_err());
+    stage.port.reply([(id, Reply::Done)]);
+    assert_eq!(waiting.await.unwrap().status, 200);
+}
+
+#[tokio::test]
+async fn strangers_cannot_keep_a_large_request_from_being_read() {
+    let mut stage = Stage::with(|config| config.limits.large_requests = 1);
+    let unending = "x".repeat(100_000);
+    let head = format!("POST /v1/refs/{}/m HTTP/1.1\r\nContent-Length: 200000\r\n\r\n", "0".repeat(32));
+    let _by_http = stranger(&stage, &(head + &unending)).await;
+    let mut by_stream = stranger(&stage, UPGRADE).await;
+    by_stream.write_all(unending.as_bytes()).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(50)).await;
+
+    let (client, payload) = (stage.client(), (Bytes(vec![7; 1 << 20]),));
+    let calls = async {
+        tokio::join!(client.call::<(Bytes,)>(TARGET, "m", &payload), stage.echo()).0.unwrap();
+        let response = stage.http("POST URL/m", "", format!("[\"{unending}\"]").as_bytes());
+        stage.echo().await;
+        response.await.unwrap().status
+    };
+    assert_eq!(timeout(Duration::from_secs(20), calls).await, Ok(200));
+}
+
+#[tokio::test]
+async fn a_stranger_has_few_requests_open_at_once() {
+    let mut stage = Stage::new();
+    let mut socket = stranger(&stage, UPGRADE).await;
+    let line = |id| format!("{{\"id\":{id},\"op\":\"pin\",\"ref\":\"{}\"}}\n", "0".repeat(32));
+    socket.write_all((0..1000).map(line).collect::<String>().as_bytes()).await.unwrap();
+    let mut open = 0;
+    while open == 0 || timeout(Duration::from_millis(100), stage.request()).await.is_ok() {
+        open += 1;
+    }
+    assert!(open < 200, "{open}");
+}
