@@ -185,3 +185,17 @@ async fn a_wrong_module_is_refused_and_leaves_no_vat() {
     assert!(bank.network.deploy(0, "wrong", b"not WebAssembly", json!([])).await.is_err());
     assert_eq!(bank.network.admin(0).vats().await.unwrap().len(), 2);
 }
+
+#[tokio::test]
+async fn a_store_whose_modes_or_links_were_changed_serves_while_its_peer_is_away() {
+    let bank = Bank::open().await;
+    bank.pay().await;
+    bank.network.stop_all().await.unwrap();
+    let change = "chmod -R g+r store && chown -R $(id -u) store && cp -al store links";
+    assert!(
+        Command::new("sh").args(["-c", change]).current_dir(bank.network.dir(0)).status().unwrap().success()
+    );
+    bank.network.start(0).unwrap();
+    bank.network.ready(0).await.unwrap();
+    assert_eq!(mode(&bank, 0).await, Mode::Running);
+}
