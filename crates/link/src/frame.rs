@@ -97,7 +97,7 @@ impl Frame {
 pub enum Violation {
     #[error("it does not speak Vatkeep's protocol")]
     Preface,
-    #[error("it frames its messages by version {0}, which this kernel cannot read")]
+    #[error("its preface gives protocol version {0}, which this kernel cannot read")]
     Version(u16),
     #[error("it sent a malformed frame")]
     Malformed,

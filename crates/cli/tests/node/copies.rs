@@ -14,7 +14,7 @@ async fn bank() -> Bank {
 }
 
 /// Waits until each copy says that it has rejoined, and gives the leader. Until then another fault is a second one.
-async fn whole(bank: &Bank, kernel: usize) -> Slot {
+pub async fn whole(bank: &Bank, kernel: usize) -> Slot {
     let is_whole = |info: &CopiesInfo| {
         matches!(info.role, CopyRole::Leader | CopyRole::Follower)
             && info.copies.iter().all(|copy| copy.voter && copy.sound)

@@ -2,6 +2,7 @@
 
 mod copies;
 mod keys;
+mod odd_machines;
 mod starting;
 mod strangers;
 mod support;

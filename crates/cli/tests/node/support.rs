@@ -45,9 +45,9 @@ pub async fn until<T: Debug>(look: impl AsyncFn() -> T, is_done: impl Fn(&T) -> 
 pub struct Bank {
     pub network: Network,
     client: Client,
-    escrow: Ref,
-    ledgers: [Ref; 2],
-    remote_ledger: Ref,
+    pub escrow: Ref,
+    pub ledgers: [Ref; 2],
+    pub remote_ledger: Ref,
     pub payments: AtomicU64,
 }
 

@@ -46,6 +46,8 @@ pub struct Oracle {
     pub open_promise_ms: u64,
     /// The limits are low enough for backpressure to refuse calls.
     pub tight_limits: bool,
+    /// A call has been refused because its outbox was too far behind for its expiry.
+    pub has_refused_as_late: bool,
 }
 
 impl Oracle {
@@ -252,7 +254,17 @@ impl Oracle {
         let id = self.next_id();
         let sent = sender.map_or(Sent::Maybe, |vat| Sent::At(self.note(vat.kernel, Fact::Sent(id))));
         let (delivery, ran_in_lost_history, waits) = (None, false, vec![]);
-        let call = Call { sender, sent, target, method, one_way, delivery, ran_in_lost_history, waits };
+        let call = Call {
+            sender,
+            sent,
+            target,
+            method,
+            one_way,
+            expiry: None,
+            delivery,
+            ran_in_lost_history,
+            waits,
+        };
         match sender.filter(|_| target.kind == Kind::Object) {
             Some(vat) => [vat, self.object(target.id).vat]
                 .iter()
@@ -260,6 +272,14 @@ impl Oracle {
             None => self.severance.goes_with(id, target.id),
         }
         self.add_promise(Origin::Call(call))
+    }
+
+    pub fn set_expiry(&mut self, id: Id, expiry: Option<Due>) {
+        self.call_mut(id).expiry = expiry;
+    }
+
+    fn may_refuse(&self) -> bool {
+        self.tight_limits || self.has_refused_as_late
     }
 
     /// A client's call was refused, so it must not have run and must never run.
@@ -306,7 +326,7 @@ impl Oracle {
 
     /// A refusal is not recorded under a client's key, so a retry is a fresh delivery.
     fn may_be_delivered(&self, call: &Call) -> bool {
-        call.delivery.is_none_or(|earlier| call.sender.is_none() && !earlier.committed && self.tight_limits)
+        call.delivery.is_none_or(|earlier| call.sender.is_none() && !earlier.committed && self.may_refuse())
     }
 
     fn check_delivery(&self, id: Id, object: Id, vat: Vat, committed: bool) {

@@ -100,6 +100,7 @@ pub struct Call {
     pub target: Label,
     pub method: &'static str,
     pub one_way: bool,
+    pub expiry: Option<Due>,
     pub delivery: Option<Delivered>,
     /// It committed on a disk that has since been lost.
     pub ran_in_lost_history: bool,

@@ -124,7 +124,7 @@ impl Oracle {
 
     /// Whether this promise itself, rather than one that it follows, may have been rejected with `code`.
     fn may_reject(&self, id: Id, observer: Option<usize>, code: Code) -> bool {
-        let refused = code.is_backpressure() && self.tight_limits;
+        let refused = code.is_backpressure() && self.may_refuse();
         let thrown = |decision| decision == Decision::Rejected(if refused { Code::Threw } else { code });
         let promise = self.promise(id);
         match code {
@@ -150,8 +150,11 @@ impl Oracle {
                     .decision
                     .zip(call.delivery)
                     .is_some_and(|((decided, _), delivery)| decided.index < delivery.stamp.index);
+                let refused = refused && (self.tight_limits || call.expiry.is_some());
+                let has_expired = |(due, sender): (Due, Vat)| self.has_come(sender.kernel, due);
+                let expired = code == Code::Overdue && call.expiry.zip(call.sender).is_some_and(has_expired);
                 (undecided || following || is_retry) && terminated
-                    || undelivered && (refused || self.may_miss(call, code))
+                    || undelivered && (refused || expired || self.may_miss(call, code))
             }
         }
     }
@@ -279,6 +282,7 @@ impl Oracle {
             let failures = [Code::BadTarget, Code::NoSuchObject, Code::PeerRetired];
             call.delivery.is_none()
                 && !self.tight_limits
+                && call.expiry.is_none()
                 && !failures.iter().any(|&code| self.may_miss(call, code))
         };
         let (id, call) = self.calls().find(unaccounted)?;

@@ -337,6 +337,25 @@ impl<'a> Crank<'a> {
         self.meet(handle, Label::new(id, Kind::Promise))
     }
 
+    pub fn call_expiring(
+        &mut self,
+        target: Ref,
+        method: &'static str,
+        refs: &[Ref],
+        task: Task,
+        span_ms: u64,
+    ) -> Ref {
+        let id = self.stage.oracle.send(Some(self.vat), target.label, method, false);
+        self.stage
+            .say(format_args!("  calls {target:?}.{method}{refs:?} as {id:?}, to expire in {span_ms} ms"));
+        let (args, end) = (self.pack_to_send(id.0, task, refs), self.after_ms(span_ms));
+        let due = self.due(Some(end));
+        self.stage.oracle.set_expiry(id, due);
+        let handle = sure(self.host.call_expiring(target.handle, method, args.as_value(), span_ms));
+        self.stage.oracle.has_refused_as_late |= sure(self.host.outcome(handle)).is_some();
+        self.meet(handle, Label::new(id, Kind::Promise))
+    }
+
     pub fn notify(&mut self, target: Ref, method: &'static str, refs: &[Ref], task: Task) -> Id {
         let id = self.stage.oracle.send(Some(self.vat), target.label, method, true);
         self.stage.say(format_args!("  notifies {target:?}.{method}{refs:?} as {id:?}"));

@@ -238,7 +238,10 @@ impl Actor<'_, '_> {
 
     fn call(&mut self, target: Ref, refs: &[Ref]) -> Option<Ref> {
         let task = self.spend()?;
-        let result = self.vat.call(target, "go", refs, task);
+        let result = match [0, 5, 100, 3000].get(self.below(12) as usize) {
+            Some(&span_ms) => self.vat.call_expiring(target, "go", refs, task, span_ms),
+            None => self.vat.call(target, "go", refs, task),
+        };
         self.pool.push(result);
         self.results.push(result);
         Some(result)

@@ -12,6 +12,8 @@ impl Leader {
             ("cranks rolled back", kernel.cranks_rolled_back),
             ("entries received", kernel.entries_received),
             ("sends refused", kernel.sends_refused),
+            ("sends refused as late", kernel.sends_refused_as_late),
+            ("calls expired", kernel.calls_expired),
             ("drops sent", kernel.drops_sent),
             ("handoffs", kernel.handoffs),
             ("stale drops", kernel.stale_drops),

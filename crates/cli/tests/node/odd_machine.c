@@ -1,0 +1,30 @@
+// Preloaded into a kernel. Its wall clock is off by the seconds that the link at $CLOCK_SKEW names, and a look-up of
+// slow.test takes 1.2 s and gives the loopback address.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    const char *link = clock == CLOCK_REALTIME ? getenv("CLOCK_SKEW") : NULL;
+    char seconds[32] = {0};
+    if (link && readlink(link, seconds, sizeof seconds - 1) > 0) {
+        time->tv_sec += atol(seconds);
+    }
+    return result;
+}
+
+typedef int LookUp(const char *, const char *, const struct addrinfo *, struct addrinfo **);
+
+int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
+    if (name && strcmp(name, "slow.test") == 0) {
+        usleep(1200000);
+        name = "127.0.0.1";
+    }
+    return ((LookUp *)dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, found);
+}

@@ -1,0 +1,148 @@
+//! Kernels whose wall clocks jump and whose name server is slow, by way of `odd_machine.c`.
+
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    process::Command,
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
+
+use serde_json::{Value, json};
+use vatkeep_client::Ref;
+use vatkeep_local::{Network, Options, Program, Slot};
+
+use crate::{
+    copies::whole,
+    support::{Bank, options, until},
+};
+
+const HOUR_S: i64 = 3600;
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+static LIBRARY: LazyLock<String> = LazyLock::new(|| {
+    let library = format!("{}/odd_machine.so", env!("CARGO_TARGET_TMPDIR"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/odd_machine.c");
+    assert!(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-o", &library, source, "-ldl"])
+            .status()
+            .unwrap()
+            .success()
+    );
+    library
+});
+
+fn odd_network(copies: usize) -> Network {
+    let script = r#"LD_PRELOAD="$0" CLOCK_SKEW="$2/skew" exec "$1" run "$2""#;
+    let program = Program::new("/bin/sh", &["-c", script, &LIBRARY, env!("CARGO_BIN_EXE_vatkeep")]);
+    Network::create(Options { program, copies, ..options(2) }).unwrap()
+}
+
+async fn bank_on(network: Network) -> Bank {
+    network.start_all().await.unwrap();
+    Bank::on(network).await
+}
+
+fn skew_clock(network: &Network, slot: impl Into<Slot>, seconds: i64) {
+    let dir = network.dir(slot);
+    symlink(seconds.to_string(), dir.join("next-skew")).unwrap();
+    fs::rename(dir.join("next-skew"), dir.join("skew")).unwrap();
+}
+
+/// With the remote ledger down, has `fault` strike while the other leg is held, and waits for the refund.
+async fn is_refunded_on_time(bank: &Bank, id: &str, fault: impl AsyncFnOnce()) {
+    let client = bank.network.client(0);
+    let leg = |ledger: Ref, amount: i64| json!({ "ledger": ledger, "account": 1, "amount": amount });
+    let legs = [leg(bank.remote_ledger, 1), leg(bank.ledgers[0], -1)];
+    let settlement = (json!({ "id": id, "legs": legs, "timeout_ms": TIMEOUT.as_millis() as u64 }),);
+    let holds = async || {
+        let page: Value = client.call(bank.ledgers[0], "holds", &json!([])).await.unwrap();
+        page["rows"].as_array().unwrap().len()
+    };
+    let began = Instant::now();
+    let refunded = async {
+        until(holds, |&holds| holds == 1).await;
+        fault().await;
+        until(holds, |&holds| holds == 0).await;
+    };
+    tokio::select! {
+        status = client.call::<Value>(bank.escrow, "settle", &settlement) => panic!("{status:?}"),
+        () = refunded => assert!(began.elapsed() >= TIMEOUT, "refunded after {:?}", began.elapsed()),
+    }
+}
+
+#[tokio::test]
+async fn a_settlement_times_out_after_its_span_whichever_way_the_clock_jumps() {
+    let strike = async |skew_s, restarts| {
+        let bank = bank_on(odd_network(1)).await;
+        bank.pay().await;
+        bank.network.kill(1);
+        is_refunded_on_time(&bank, "stuck", async || {
+            skew_clock(&bank.network, 0, skew_s);
+            if restarts {
+                bank.network.kill(0);
+                bank.network.start(0).unwrap();
+            }
+        })
+        .await;
+    };
+    tokio::join!(strike(HOUR_S, false), strike(-HOUR_S, false), strike(-HOUR_S, true));
+}
+
+#[tokio::test]
+async fn a_settlement_times_out_after_its_span_at_a_new_leader_with_another_clock() {
+    for skew_s in [HOUR_S, -HOUR_S] {
+        let bank = bank_on(odd_network(3)).await;
+        bank.pay().await;
+        let leader = whole(&bank, 0).await;
+        for slot in bank.network.slots().into_iter().filter(|&slot| slot != leader) {
+            if slot.kernel == 0 { skew_clock(&bank.network, slot, skew_s) } else { bank.network.kill(slot) }
+        }
+        is_refunded_on_time(&bank, "stuck", async || bank.network.kill(leader)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_incarnation_begun_on_a_new_machine_with_a_slow_clock_is_accepted() {
+    let bank = bank_on(odd_network(1)).await;
+    bank.pay().await;
+    let (network, earlier) = (&bank.network, bank.network.status(1).await.unwrap().incarnation);
+    network.wipe(1).unwrap();
+    fs::remove_file(network.dir(1).join("incarnation")).unwrap();
+    skew_clock(network, 1, -HOUR_S);
+    network.new_incarnation(1).unwrap();
+    network.start_all().await.unwrap();
+
+    until(async || bank.link(1).await, |link| link.connected).await;
+    assert!(network.status(1).await.unwrap().incarnation > earlier);
+    let ledger = network.deploy(1, "ledger", vatkeep_vats::LEDGER, json!([])).await.unwrap();
+    let imported = Ref(network.introduce(1, ledger, 0).await.unwrap());
+    network.client(0).call::<Value>(imported, "open_accounts", &(1, 1, 5)).await.unwrap();
+}
+
+#[tokio::test]
+async fn copies_and_peers_find_each_other_through_a_slow_name_server() {
+    let network = odd_network(3);
+    let by_name = |address: &mut String| *address = address.replace("127.0.0.1", "slow.test");
+    for slot in network.slots() {
+        let edit = |config: &mut vatkeep_node::Config| {
+            let members = config.copies.iter_mut().flat_map(|copies| &mut copies.members);
+            members.for_each(|member| by_name(&mut member.address));
+        };
+        network.configure(slot, edit).unwrap();
+    }
+    let path = network.root().join("roster.toml");
+    let mut roster = vatkeep_node::Roster::load(&path).unwrap();
+    roster.members.iter_mut().flat_map(|member| &mut member.addresses).for_each(by_name);
+    assert!(roster.members[0].addresses[0].starts_with("slow.test:"));
+    roster.save(&path).unwrap();
+
+    let bank = bank_on(network).await;
+    bank.pay().await;
+    let leader = whole(&bank, 1).await;
+    bank.network.kill(leader);
+    bank.network.start(leader).unwrap();
+    whole(&bank, 1).await;
+    bank.pay().await;
+}
