@@ -171,11 +171,19 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
 
     let member = own(operator, &mut roster)?;
     let (mut members, mut addresses) = (Vec::new(), Vec::new());
-    for Wanted { number, place } in &wanted {
+    // The roster is shared, so it is in the new order already if this has been run at another copy.
+    let is_listed =
+        |(copy, listed): (&Wanted, &String)| copy.place.as_ref().is_none_or(|it| it.to_string() == *listed);
+    let is_reordered = wanted.iter().zip(&member.addresses).all(is_listed);
+    for (index, Wanted { number, place }) in wanted.iter().enumerate() {
+        let listed = match is_reordered {
+            true => member.addresses.get(index).cloned(),
+            false => peer_address(operator, &member.addresses, *number),
+        };
         let (copy, address) = match place {
             Some(place) => (place.copy(*number, config.client_tls.is_some()), place.to_string()),
             None => (was.clone().find(|member| member.number == *number).cloned())
-                .zip(peer_address(operator, &member.addresses, *number))
+                .zip(listed)
                 .with_context(|| format!("say where copy {number} is, as {number}=HOST:PORT"))?,
         };
         members.push(copy);

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use vatkeep_node::{Key, Member, PublicKey, Roster};
+use vatkeep_node::{History, Key, Member, PublicKey, Roster};
 
 use crate::files;
 use crate::operator::Operator;
@@ -66,7 +66,10 @@ impl MemberVerb {
             Self::Card => return print_card(output, own(operator, &mut roster)?),
             Self::Reload => {
                 operator.reload().await?;
-                return output.done("The roster is in force.");
+                let history = History::read(&operator.dir, &operator.config)?;
+                history.relapse.as_ref().map_or(Ok(()), |relapse| Err(anyhow::anyhow!("{relapse}")))?;
+                warn_of_withdrawn(&history, &Roster::load(&operator.dir.roster_path(&operator.config))?);
+                return finish(operator, "The roster is in force.").await;
             }
             Self::Add { file, consent } => {
                 add(&mut roster, Roster::load(files::input(&file))?.members, consent)?
@@ -88,12 +91,29 @@ impl MemberVerb {
             }
         };
         operator.save_roster(&roster).await?;
-        output.done(done)
+        finish(operator, &done).await
+    }
+}
+
+/// A change that a failover would undo is not done. At a stopped copy it is as done as it can be.
+async fn finish(operator: &Operator, done: &str) -> Result<()> {
+    if let Some(shortfall) = operator.roster_shortfall().await {
+        ensure!(!operator.is_running().await, "{shortfall}");
+        eprintln!("Note: {shortfall}.");
+    }
+    operator.output.done(done)
+}
+
+pub fn warn_of_withdrawn(history: &History, listed: &Roster) {
+    for (name, key) in history.withdrawn_in(listed) {
+        eprintln!(
+            "The file lists {name}'s key {key}, which was withdrawn and stays so. Only `vatkeep member set {name} \
+             --add-key` admits it again."
+        );
     }
 }
 
 fn add(roster: &mut Roster, cards: Vec<Member>, consent: Consent) -> Result<String> {
-    ensure!(!cards.is_empty(), "the file holds no `[[member]]` card");
     let describe =
         |it: &Member| printable(&format!("{} at {} with {}", it.name, it.addresses.join(" "), keys(it)));
     let (mut done, mut changes) = (Vec::new(), Vec::new());
@@ -159,7 +179,7 @@ impl KeyVerb {
                 let (mut roster, next) = (operator.roster()?, dir.prepare_key()?);
                 list_key(own(operator, &mut roster)?, next);
                 operator.save_roster(&roster).await?;
-                eprintln!("Have every other member and copy run `vatkeep member set {name} --add-key KEY`.");
+                eprintln!("Have every other member run `vatkeep member set {name} --add-key KEY`.");
                 eprintln!("Then run `vatkeep key switch` here.");
                 operator.output.either(&json!({ "key": key, "next": next }), next)
             }

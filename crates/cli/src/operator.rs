@@ -4,16 +4,19 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::geteuid;
 use serde_json::json;
 use vatkeep_client::node::NodeCommand;
 use vatkeep_client::{Admin, Ref};
-use vatkeep_node::{Config, Dir, Roster};
+use vatkeep_node::{Config, Dir, History, Roster, Withdrawn};
 use vatkeep_wire::KernelId;
 
 use crate::output::Output;
+
+const ROSTER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Gives a command to the kernel, and unwraps the variant of `Answer` that it is answered by.
 macro_rules! ask {
@@ -73,7 +76,7 @@ impl Operator {
     }
 
     pub fn roster(&self) -> Result<Roster> {
-        Roster::load(&self.dir.roster_path(&self.config))
+        Ok(History::read(&self.dir, &self.config)?.in_force())
     }
 
     /// A member's name; the ID of a kernel that is not on the roster.
@@ -110,7 +113,27 @@ impl Operator {
     }
 
     pub async fn save_roster(&self, roster: &Roster) -> Result<()> {
-        roster.save(&self.dir.roster_path(&self.config))?;
+        History::change(&self.dir, &self.config, &self.roster()?, roster, Withdrawn::MayReturn)?;
         self.reload().await
+    }
+
+    /// Waits until what this copy knows of the roster would outlast a failover. If it would not, says why.
+    pub async fn roster_shortfall(&self) -> Option<&'static str> {
+        self.config.copies.as_ref()?;
+        let saved = async {
+            while self.admin.info().await?.copies.is_some_and(|copies| copies.roster_unsaved) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            anyhow::Ok(())
+        };
+        match tokio::time::timeout(ROSTER_PATIENCE, saved).await {
+            Ok(Ok(())) => None,
+            Ok(Err(_)) => {
+                Some("this copy is not running, so the others will hear of the change only once it is")
+            }
+            Err(_) => Some(
+                "the change is in force at this copy, but no leader has saved it; see `vatkeep copies status`",
+            ),
+        }
     }
 }

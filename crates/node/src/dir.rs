@@ -3,6 +3,7 @@
 //! ```text
 //! kernel.toml       the [`Config`]
 //! roster.toml       the [`Roster`], unless the config names another file
+//! roster.history    with copies, the roster's [`History`]; `roster.lock` guards it
 //! key.pem           the private key
 //! key.next.pem      the key that will replace it, during a rotation
 //! store/            the log and checkpoints
@@ -22,7 +23,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use vatkeep_wire::Incarnation;
 
-use crate::{Config, Key, PublicKey, Roster, files};
+use crate::{Config, History, Key, PublicKey, Roster, files};
 
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Dir(PathBuf);
@@ -72,6 +73,10 @@ impl Dir {
         self.0.join(&config.roster)
     }
 
+    pub(crate) fn roster_history_path(&self) -> PathBuf {
+        self.0.join("roster.history")
+    }
+
     pub fn key_path(&self) -> PathBuf {
         self.0.join("key.pem")
     }
@@ -107,8 +112,9 @@ impl Dir {
         Config::load(&self.config_path())
     }
 
+    /// The file, with every change that this copy knows of.
     pub fn roster(&self) -> Result<Roster> {
-        Roster::load(&self.roster_path(&self.config()?))
+        Ok(History::read(self, &self.config()?)?.in_force())
     }
 
     pub fn key(&self) -> Result<Key> {

@@ -214,6 +214,7 @@ impl EventLoop {
         let running = Running::new(self.shared.clone(), self.port.clone(), booted, Committer::new(log));
         // The boot's own record comes before any input.
         self.running.insert(running).turn(false)?;
+        self.running.iter_mut().for_each(Running::reload);
         self.shared.alarm(Condition::Store, None);
         self.shared.is_serving.store(true, Relaxed);
         self.port.set_term(self.copies().map_or(0, |copies| copies.status().term));

@@ -13,7 +13,6 @@ use crate::{
     carrier::Carrier,
     connect::listen,
     mailbox::Input,
-    outlets::Outlets,
     shared::{Shared, lock},
 };
 
@@ -24,26 +23,28 @@ pub(crate) enum Keeper {
 }
 
 struct Post {
-    outlets: Outlets,
-    side: Handle,
+    shared: Arc<Shared>,
     readers: Handle,
 }
 
 impl vatkeep_copies::Post for Post {
     fn queue(&self, to: u64, message: Bytes) {
-        self.outlets.queue(to, message);
+        self.shared.outlets.queue(to, message);
     }
 
     fn flush(&self, to: u64) {
-        self.outlets.flush(to);
+        self.shared.outlets.flush(to);
     }
 
     /// The log may be a file on a busy disk, where one write can take longer than an election timeout.
     fn note(&self, text: String) {
-        self.side.spawn(async move { tracing::info!("{text}") });
+        self.shared.side.spawn(async move { tracing::info!("{text}") });
     }
 
-    fn notice(&self, _: Bytes) {}
+    fn notice(&self, bytes: Bytes) {
+        let shared = self.shared.clone();
+        self.shared.side.spawn(async move { shared.hear_roster_notice(&bytes) });
+    }
 
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
         self.readers.spawn(async { job() });
@@ -74,13 +75,10 @@ impl Keeper {
         let listener = listen(config.listen)
             .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
         let threads = Carrier::threads()?;
-        let post = Arc::new(Post {
-            outlets: shared.outlets.clone(),
-            side: shared.side.clone(),
-            readers: threads.handle().clone(),
-        });
+        let post = Arc::new(Post { shared: shared.clone(), readers: threads.handle().clone() });
         let copies = Arc::new(Copies::start(disk, Options::default(), settings, events, post));
         lock(&shared.figures).copies = Arc::downgrade(&copies);
+        shared.announce_roster();
         Ok(Self::WithCopies {
             carrier: Carrier::start(shared.clone(), &config, copies.clone(), threads, listener),
             copies,
@@ -102,7 +100,7 @@ impl Keeper {
     }
 }
 
-pub(crate) fn describe(status: vatkeep_copies::Status) -> CopiesInfo {
+pub(crate) fn describe(shared: &Shared, status: vatkeep_copies::Status) -> CopiesInfo {
     let role = match status.role {
         Role::Leader => CopyRole::Leader,
         Role::Follower => CopyRole::Follower,
@@ -124,6 +122,6 @@ pub(crate) fn describe(status: vatkeep_copies::Status) -> CopiesInfo {
         term: status.term,
         waiting_for: status.waiting_for,
         copies: status.copies.into_iter().map(copy).collect(),
-        roster_unsaved: false,
+        roster_unsaved: !shared.roster.is_logged(),
     }
 }

@@ -34,5 +34,5 @@ pub use dir::{Dir, DirLock};
 pub use key::{Key, ParseKeyError, PublicKey, random};
 pub use names::Names;
 pub use process::{run, run_on};
-pub use roster::{Member, Roster};
+pub use roster::{History, Member, Roster, Withdrawn};
 pub use tls::Members;

@@ -24,7 +24,8 @@ use crate::{
     connect::{accept_forever, listen},
     event_loop::EventLoop,
     mailbox::{Input, KernelInput},
-    shared::{Shared, read_members},
+    roster,
+    shared::Shared,
     tls,
 };
 
@@ -86,8 +87,10 @@ fn raise_file_limit() {
 fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
     let config = dir.config()?;
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let roster = roster::Live::read(dir, &config)?;
     let shared = Arc::new(Shared {
-        members: watch::Sender::new(Arc::new(read_members(dir, &config)?)),
+        members: watch::Sender::new(Arc::new(roster.members())),
+        roster,
         copies: Mutex::new(config.copies.clone()),
         compiler: Compiler::new(Some(dir.path().join(&config.code_cache))).map_err(|error| anyhow!(error))?,
         dir: dir.clone(),
@@ -102,7 +105,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
         alarms: Default::default(),
     });
     let config = &shared.config;
-    shared.check_own_key();
+    shared.announce_roster();
     start_side_tasks(&shared)?;
     let gateway = Gateway::bind(vatkeep_gateway::Config {
         listen: config.client_listen,

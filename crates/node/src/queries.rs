@@ -57,7 +57,7 @@ impl View<'_> {
             name: config.name.clone(),
             client_address: config.client_url(),
             alarms,
-            copies: copies.map(describe),
+            copies: copies.map(|status| describe(self.shared, status)),
         }
     }
 

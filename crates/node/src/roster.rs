@@ -1,11 +1,21 @@
 //! The roster: who is in the network. No two members share an ID, a name or a key, so a key says who a peer is.
 
-use std::{collections::HashSet, path::Path};
+mod amendments;
+mod history;
+mod live;
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    path::Path,
+    time::SystemTime,
+};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
+pub(crate) use self::live::{Live, Row};
+pub use self::{amendments::Withdrawn, history::History};
 use crate::{
     PublicKey,
     config::{FORMAT_VERSION, check_address, check_name, check_version, format_version},
@@ -40,19 +50,57 @@ impl Roster {
     }
 
     pub fn load(path: &Path) -> Result<Self> {
-        let text = files::read_text(path)?;
-        let roster: Self = files::parse_toml(path, &text)?;
-        roster.check().map_err(|mistake| mistake.locate(path, &text))?;
+        Self::parse(path, &files::read_text(path)?)
+    }
+
+    fn parse(path: &Path, text: &str) -> Result<Self> {
+        let roster: Self = files::parse_toml(path, text)?;
+        roster.check().map_err(|mistake| mistake.locate(path, text))?;
         Ok(roster)
     }
 
+    /// No two saves have the same text, so a change that is undone cannot be taken for an old file.
     pub fn save(&self, path: &Path) -> Result<()> {
         self.check()?;
-        files::write_toml(path, self)
+        let saved_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
+        files::write_file(
+            path,
+            format!("# Revision {saved_us}\n{}", toml::to_string(self)?).as_bytes(),
+            0o644,
+        )
     }
 
     pub fn member(&self, id: KernelId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    fn owners(&self) -> BTreeMap<PublicKey, KernelId> {
+        self.members.iter().flat_map(|member| member.keys.iter().map(|&key| (key, member.id))).collect()
+    }
+
+    /// Each member, key and address that differs, in words.
+    pub fn changes_since(&self, before: &Self) -> Vec<String> {
+        let mut changes = Vec::new();
+        for Member { id, name, keys, addresses } in &self.members {
+            let was = before.member(*id);
+            let (old_keys, old_addresses) = was.map_or((&[][..], &[][..]), |was| (&was.keys, &was.addresses));
+            changes.extend(match was {
+                None => Some(format!("Added member {name} ({id}).")),
+                Some(was) => (was.name != *name).then(|| format!("Renamed member {} to {name}.", was.name)),
+            });
+            let added = keys.iter().filter(|key| !old_keys.contains(key));
+            changes.extend(added.map(|key| format!("Added {name}'s key {key}.")));
+            let withdrawn = old_keys.iter().filter(|key| !keys.contains(key));
+            changes.extend(withdrawn.map(|key| format!("Withdrew {name}'s key {key}.")));
+            if addresses != old_addresses {
+                changes.push(format!("Set {name}'s addresses to [{}].", addresses.join(", ")));
+            }
+        }
+        let gone = before.members.iter().filter(|member| self.member(member.id).is_none());
+        changes.extend(
+            gone.map(|member| format!("Removed member {} ({}), and its keys.", member.name, member.id)),
+        );
+        changes
     }
 
     /// Finds a member by its name or its ID.
@@ -63,6 +111,9 @@ impl Roster {
 
     pub fn check(&self) -> Result<(), Mistake> {
         check_version(self.version)?;
+        if self.members.is_empty() {
+            return Err(Mistake::new("member", "the file holds no `[[member]]` card"));
+        }
         let (mut ids, mut names, mut keys) = (HashSet::new(), HashSet::new(), HashSet::new());
         for (index, member) in self.members.iter().enumerate() {
             let mistake = |key: &str, problem: String| Mistake::new(format!("member.{index}.{key}"), problem);

@@ -19,6 +19,7 @@ use crate::{
     commit::Committer,
     logs::VatLogs,
     mailbox::KernelInput,
+    roster,
     shared::{Condition, Shared, lock},
     sockets::Sockets,
 };
@@ -39,6 +40,7 @@ pub(crate) struct Running {
     reader: Reader,
     sockets: Sockets,
     unnoted: Option<Incarnation>,
+    roster: roster::Row,
     is_superseded: bool,
     /// A health check waits for the next sync, which must not hold this thread if the disk has hung.
     is_probing: bool,
@@ -64,6 +66,7 @@ impl Running {
             reader,
             sockets,
             unnoted,
+            roster: Default::default(),
             is_superseded: false,
             is_probing: false,
             busy_since_us: None,
@@ -120,7 +123,9 @@ impl Running {
         }
     }
 
+    /// Call it after the boot's record too, and before any peer is let in.
     pub fn reload(&mut self) {
+        self.roster.exchange(&self.shared, &mut self.engine, &mut self.committer);
         self.engine.set_roster(&self.shared.members().others(self.shared.config.id));
         self.sockets.close_withdrawn(&mut self.engine);
     }
@@ -143,6 +148,7 @@ impl Running {
         if let Some(incarnation) = self.unnoted.take() {
             self.shared.dir.began_incarnation(incarnation).context("cannot note the new incarnation")?;
         }
+        self.roster.durable(&self.shared, number);
         self.engine.durable(number);
         Ok(())
     }

@@ -17,11 +17,12 @@ use vatkeep_kernel::Now;
 use vatkeep_sandbox::Compiler;
 
 use crate::{
-    Config, Copies, Dir, Members, Names, Roster,
+    Config, Copies, Dir, Members, Names,
     connect::Connector,
     figures::Figures,
     mailbox::{Input, KernelInput, Mailbox},
     outlets::Outlets,
+    roster,
 };
 
 /// How long something that happened once stays among the alarms, and how many such there may be.
@@ -40,6 +41,8 @@ pub(crate) struct Shared {
     pub started: Instant,
     /// A kernel is running, so peers are welcome.
     pub is_serving: AtomicBool,
+    pub roster: roster::Live,
+    /// The roster in force, and this copy's key.
     pub members: watch::Sender<Arc<Members>>,
     /// `[copies]`, as last read.
     pub copies: Mutex<Option<Copies>>,
@@ -114,10 +117,6 @@ impl Alarms {
     }
 }
 
-pub(crate) fn read_members(dir: &Dir, config: &Config) -> Result<Members> {
-    Ok(Members::new(Roster::load(&dir.roster_path(config))?, &dir.key()?))
-}
-
 impl Shared {
     pub fn now(&self) -> Now {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -150,22 +149,27 @@ impl Shared {
         // Held throughout, so that a slow reload cannot put back what a later one withdrew.
         static RELOADING: Mutex<()> = Mutex::new(());
         let _one_at_a_time = lock(&RELOADING);
-        let read = || -> Result<_> { Ok((read_members(&self.dir, &self.config)?, self.read_copies()?)) };
-        let (members, copies) = read().inspect_err(|error| {
+        let read = || -> Result<_> {
+            let copies = self.read_copies()?;
+            self.reload_roster(&Config { copies: copies.clone(), ..self.config.clone() })?;
+            Ok(copies)
+        };
+        let copies = read().inspect_err(|error| {
             self.alarm(Condition::Roster, Some(format!("the last reload changed nothing: {error:#}")));
         })?;
-        let mut changes = members.changes_since(&self.members());
-        self.members.send_replace(Arc::new(members));
-        if std::mem::replace(&mut *lock(&self.copies), copies.clone()) != copies {
-            changes.extend(copies.map(|copies| format!("set the copies to {:?}", copies.numbers())));
-        }
-        self.check_own_key();
-        self.mailbox.send(Input::Reloaded);
-        for change in changes {
-            tracing::info!("{change}");
-            self.mailbox.tell(KernelInput::Acted(change));
+        if std::mem::replace(&mut *lock(&self.copies), copies.clone()) != copies
+            && let Some(copies) = copies
+        {
+            self.mailbox.send(Input::Reloaded);
+            self.record(format!("set the copies to {:?}", copies.numbers()));
         }
         Ok(())
+    }
+
+    /// For the log, and for the kernel's record of admin actions.
+    pub fn record(&self, action: String) {
+        tracing::info!("{action}");
+        self.mailbox.tell(KernelInput::Acted(action));
     }
 
     fn read_copies(&self) -> Result<Option<Copies>> {
@@ -182,13 +186,5 @@ impl Shared {
             ),
         }
         Ok(copies)
-    }
-
-    pub fn check_own_key(&self) {
-        let members = self.members();
-        let key = members.our_key();
-        let problem =
-            format!("the roster does not list this kernel's key, {key}, under its ID, {}", self.config.id);
-        self.alarm(Condition::Roster, (members.owner(key) != Some(self.config.id)).then_some(problem));
     }
 }

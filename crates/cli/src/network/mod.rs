@@ -15,9 +15,10 @@ use anyhow::{Context, Result, bail, ensure};
 use file::{Kernel, NetworkFile, Reference};
 use serde::Serialize;
 use vatkeep_client::{Client, Code, Options, Ref, Trust};
-use vatkeep_node::Config;
+use vatkeep_node::{Config, History, Roster, Withdrawn};
 use vatkeep_wire::Name;
 
+use crate::members::warn_of_withdrawn;
 use crate::operator::Operator;
 use crate::output::printable;
 use crate::{Exit, files, vat};
@@ -112,11 +113,9 @@ impl Apply {
             );
         }
 
-        let roster = file.roster();
-        if operator.roster().ok().as_ref() != Some(&roster) {
-            roster.save(&operator.dir.roster_path(&config))?;
-            report.changed.push(format!("Wrote the roster of {} members.", roster.members.len()));
-        }
+        let changes = write_roster(operator, file.roster())?;
+        let has_new_roster = !changes.is_empty();
+        report.changed.extend(changes);
         let listening =
             |config: &Config| (config.peer_listen, config.client_listen, config.client_tls.clone());
         let moved = listening(&config) != listening(&operator.config);
@@ -125,6 +124,10 @@ impl Apply {
             report.changed.push("Wrote kernel.toml.".into());
         }
         operator.reload().await?;
+        if has_new_roster && operator.is_running().await {
+            let shortfall = operator.roster_shortfall().await;
+            report.waiting.extend(shortfall.map(|shortfall| format!("{shortfall}.")));
+        }
 
         let has_work = file.vats.iter().any(|it| it.kernel == kernel.name)
             || file.references.iter().any(|it| it.to.contains(&kernel.name));
@@ -149,6 +152,24 @@ impl Apply {
         report.waiting.push(format!("{wait}, then apply again."));
         Ok(false)
     }
+}
+
+/// Returns what it changed, in words.
+fn write_roster(operator: &Operator, mut roster: Roster) -> Result<Vec<String>> {
+    let history = History::read(&operator.dir, &operator.config).ok();
+    if let Some(history) = &history {
+        warn_of_withdrawn(history, &roster);
+        let withdrawn: Vec<_> = history.withdrawn_in(&roster).into_iter().map(|(_, key)| key).collect();
+        roster.members.iter_mut().for_each(|member| member.keys.retain(|key| !withdrawn.contains(key)));
+    }
+    let has_relapsed = history.as_ref().is_some_and(|history| history.relapse.is_some());
+    let before = history.map_or(Roster::new(Vec::new()), |history| history.in_force());
+    let mut changes = roster.changes_since(&before);
+    if !changes.is_empty() || has_relapsed {
+        History::change(&operator.dir, &operator.config, &before, &roster, Withdrawn::Stay)?;
+        changes.push(format!("Wrote the roster of {} members.", roster.members.len()));
+    }
+    Ok(changes)
 }
 
 /// One kernel's vats and references.

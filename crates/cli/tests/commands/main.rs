@@ -12,6 +12,7 @@ mod fixtures;
 mod local;
 mod network_file;
 mod operators;
+mod roster;
 mod stuck;
 mod under_load;
 mod upgrade;

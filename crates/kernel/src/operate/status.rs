@@ -21,6 +21,15 @@ pub(crate) struct DrainRate {
 }
 
 impl Kernel {
+    /// What [`Kernel::set_roster_amendments`] last stored.
+    pub fn roster_amendments(&mut self) -> Option<&[u8]> {
+        self.db.roster.get(&0).map(|bytes| &bytes[..])
+    }
+
+    pub fn set_roster_amendments(&mut self, bytes: Vec<u8>) {
+        self.db.roster.put(0, bytes.into());
+    }
+
     pub fn status(&mut self) -> Status {
         let db = &self.db;
         let rows = RowCounts {

@@ -161,4 +161,6 @@ tables! {
     45 met: KernelId => vatkeep_abi::Moment, ordered false;
     /// At 0, the latest incarnation of this kernel that any peer has claimed to know.
     46 successor: u8 => vatkeep_wire::Incarnation, ordered false;
+    /// At 0, the changes to the roster that the kernel's copies share. Only the node reads inside it.
+    47 roster: u8 => serde_bytes::ByteBuf, ordered false;
 }

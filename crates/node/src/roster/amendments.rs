@@ -1,0 +1,189 @@
+//! The changes that have been made to a roster, in a form that copies can merge in any order.
+//!
+//! Each key, name and list of addresses keeps its latest change, with a version. A withdrawn key keeps a tombstone, so
+//! no file that still lists it can bring it back. Of two changes with one version, the one that admits less wins.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use vatkeep_wire::KernelId;
+
+use crate::{Member, PublicKey, Roster};
+
+#[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Amendments {
+    members: Latest<KernelId, Presence>,
+    names: Latest<KernelId, String>,
+    addresses: Latest<KernelId, Vec<String>>,
+    keys: Latest<PublicKey, Standing>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Presence {
+    Added,
+    Removed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Standing {
+    Of(KernelId),
+    /// Its member was removed, and may bring it back.
+    Left,
+    Withdrawn,
+}
+
+/// Whether a change may admit a key that was withdrawn. A file that lists one may only be old.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Withdrawn {
+    Stay,
+    MayReturn,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+struct Latest<K: Ord, V>(BTreeMap<K, (u32, V)>);
+
+impl<K: Ord, V> Default for Latest<K, V> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord + Copy, V: Ord + Clone> Latest<K, V> {
+    fn get(&self, key: K) -> Option<&V> {
+        self.0.get(&key).map(|(_, value)| value)
+    }
+
+    fn set(&mut self, key: K, value: V) {
+        if self.get(key) != Some(&value) {
+            let version = self.0.get(&key).map_or(0, |(version, _)| *version);
+            self.0.insert(key, (version + 1, value));
+        }
+    }
+
+    fn merge(&mut self, other: &Self) {
+        for (key, theirs) in &other.0 {
+            if self.0.get(key) < Some(theirs) {
+                self.0.insert(*key, theirs.clone());
+            }
+        }
+    }
+}
+
+impl Amendments {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.members.merge(&other.members);
+        self.names.merge(&other.names);
+        self.addresses.merge(&other.addresses);
+        self.keys.merge(&other.keys);
+    }
+
+    /// Adds whatever differs between the two.
+    pub fn record(&mut self, before: &Roster, after: &Roster, withdrawn: Withdrawn) {
+        let (owners_before, owners_after) = (before.owners(), after.owners());
+        for (&key, &owner) in owners_before.iter().filter(|(key, _)| !owners_after.contains_key(key)) {
+            let has_left = after.member(owner).is_none() && !self.is_withdrawn(key);
+            self.keys.set(key, if has_left { Standing::Left } else { Standing::Withdrawn });
+        }
+        for (&key, &owner) in
+            owners_after.iter().filter(|&(key, owner)| owners_before.get(key) != Some(owner))
+        {
+            if withdrawn == Withdrawn::MayReturn || !self.is_withdrawn(key) {
+                self.keys.set(key, Standing::Of(owner));
+            }
+        }
+        for gone in before.members.iter().filter(|member| after.member(member.id).is_none()) {
+            self.members.set(gone.id, Presence::Removed);
+        }
+        for Member { id, name, addresses, .. } in &after.members {
+            let was = before.member(*id);
+            if was.is_none() {
+                self.members.set(*id, Presence::Added);
+            }
+            if was.is_none_or(|was| was.name != *name) {
+                self.names.set(*id, name.clone());
+            }
+            if was.is_none_or(|was| was.addresses != *addresses) {
+                self.addresses.set(*id, addresses.clone());
+            }
+        }
+    }
+
+    pub fn is_withdrawn(&self, key: PublicKey) -> bool {
+        self.keys.get(key) == Some(&Standing::Withdrawn)
+    }
+
+    /// The roster in force, given a file of any age.
+    pub fn apply(&self, file: &Roster) -> Roster {
+        let added = self.members.0.keys().filter(|&&id| file.member(id).is_none());
+        let added = added.map(|&id| Member { id, name: id.to_string(), keys: vec![], addresses: vec![] });
+        let mut members: Vec<_> = file.members.iter().cloned().chain(added).collect();
+        members.retain(|member| self.members.get(member.id) != Some(&Presence::Removed));
+        for member in &mut members {
+            let (id, own) = (member.id, Standing::Of(member.id));
+            self.names.get(id).inspect(|name| member.name.clone_from(name));
+            self.addresses.get(id).inspect(|addresses| member.addresses.clone_from(addresses));
+            member.keys.retain(|&key| self.keys.get(key).is_none_or(|standing| *standing == own));
+            for (key, _) in self.keys.0.iter().filter(|(_, (_, standing))| *standing == own) {
+                if !member.keys.contains(key) {
+                    member.keys.push(*key);
+                }
+            }
+        }
+        Roster::new(members)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Key;
+
+    /// Each member's number, and those of its keys.
+    fn roster(members: &[(u8, &[u8])]) -> Roster {
+        let member = |&(number, keys): &(u8, &[u8])| Member {
+            id: KernelId([number; 8]),
+            name: format!("k{number}"),
+            keys: keys.iter().map(|&seed| Key::from_seed([seed; 32]).public()).collect(),
+            addresses: vec![format!("host:{number}")],
+        };
+        Roster::new(members.iter().map(member).collect())
+    }
+
+    fn amendments(history: &[&Roster], withdrawn: Withdrawn) -> Amendments {
+        let mut amendments = Amendments::default();
+        history.windows(2).for_each(|pair| amendments.record(pair[0], pair[1], withdrawn));
+        toml::from_str(&toml::to_string(&amendments).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn an_old_file_is_brought_up_to_date() {
+        let (old, mut new) = (roster(&[(1, &[1]), (2, &[2])]), roster(&[(1, &[4]), (3, &[3])]));
+        (new.members[0].name, new.members[0].addresses) = ("moved".into(), vec!["elsewhere:1".into()]);
+        assert_eq!(amendments(&[&old, &new], Withdrawn::Stay).apply(&old), new);
+    }
+
+    #[test]
+    fn a_withdrawn_key_returns_only_when_asked_for_but_a_removed_member_brings_back_the_rest() {
+        let history = [&[(1, &[1, 2][..])][..], &[(1, &[1])], &[], &[(1, &[1, 2])]].map(roster);
+        let history = history.each_ref();
+        assert_eq!(amendments(&history, Withdrawn::Stay).apply(history[0]), *history[1]);
+        assert_eq!(amendments(&history, Withdrawn::MayReturn).apply(history[0]), *history[0]);
+    }
+
+    #[test]
+    fn a_copy_that_adds_a_key_without_knowing_of_its_withdrawal_does_not_bring_it_back() {
+        let (with, without) = (roster(&[(1, &[1, 2])]), roster(&[(1, &[1])]));
+        let withdrawal = amendments(&[&with, &without], Withdrawn::MayReturn);
+        let addition = amendments(&[&without, &with], Withdrawn::MayReturn);
+        for (mut ours, theirs) in [(withdrawal.clone(), &addition), (addition.clone(), &withdrawal)] {
+            ours.merge(theirs);
+            assert_eq!(ours.apply(&with), without);
+        }
+    }
+}

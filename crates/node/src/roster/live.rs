@@ -1,0 +1,182 @@
+//! The roster in force in a running process: its own file, with the amendments of every copy.
+//!
+//! Copies tell each other their amendments, and the leader writes them to the log. A change holds once that record is
+//! durable, because every later leader reads it before it lets anyone in.
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use vatkeep_engine::Engine;
+
+use super::{History, amendments::Amendments};
+use crate::{
+    Config, Dir, Key, Members,
+    commit::Committer,
+    mailbox::Input,
+    shared::{Condition, Shared, lock},
+};
+
+pub(crate) struct Live(Mutex<State>);
+
+struct State {
+    history: History,
+    key: Key,
+    /// Those that are known to be durable in the log.
+    logged: Amendments,
+}
+
+/// What a copy tells the others.
+#[derive(Serialize, Deserialize)]
+struct Notice {
+    is_logged: bool,
+    amendments: Amendments,
+}
+
+impl State {
+    fn members(&self) -> Members {
+        Members::new(self.history.in_force(), &self.key)
+    }
+
+    fn is_logged(&self) -> bool {
+        self.logged == self.history.amendments
+    }
+}
+
+/// A disk that is too full for the history must not keep a kernel from starting, or a key from being withdrawn.
+fn read_history(dir: &Dir, config: &Config, known: &Amendments) -> Result<History> {
+    History::update(dir, config, known).or_else(|error| {
+        let history = History::read(dir, config)?;
+        tracing::warn!("{error:#}");
+        Ok(history)
+    })
+}
+
+impl Live {
+    pub fn read(dir: &Dir, config: &Config) -> Result<Self> {
+        let history = read_history(dir, config, &Amendments::default())?;
+        Ok(Self(Mutex::new(State { history, key: dir.key()?, logged: Amendments::default() })))
+    }
+
+    pub fn members(&self) -> Members {
+        lock(&self.0).members()
+    }
+
+    /// Whether every change that this copy knows of would outlast a failover.
+    pub fn is_logged(&self) -> bool {
+        lock(&self.0).is_logged()
+    }
+
+    fn amendments(&self) -> Amendments {
+        lock(&self.0).history.amendments.clone()
+    }
+}
+
+impl Shared {
+    /// Reads the roster and the key again. This blocks.
+    pub fn reload_roster(&self, config: &Config) -> Result<()> {
+        let key = self.dir.key()?;
+        let mut history = read_history(&self.dir, config, &self.roster.amendments())?;
+        let state = &mut *lock(&self.roster.0);
+        history.amendments.merge(&state.history.amendments);
+        (state.history, state.key) = (history, key);
+        self.enforce(state);
+        Ok(())
+    }
+
+    /// Raises or clears the roster's alarm, and tells the other copies what this one knows.
+    pub fn announce_roster(&self) {
+        self.announce(&lock(&self.roster.0));
+    }
+
+    pub fn hear_roster_notice(self: &Arc<Self>, bytes: &[u8]) {
+        if let Ok(notice) = toml::from_slice(bytes) {
+            self.amend(notice);
+        }
+    }
+
+    fn amend(self: &Arc<Self>, Notice { is_logged, amendments }: Notice) {
+        let state = &mut *lock(&self.roster.0);
+        let (before, was_logged) = (state.history.amendments.clone(), state.is_logged());
+        state.history.amendments.merge(&amendments);
+        if is_logged {
+            state.logged.merge(&amendments);
+        }
+        if state.history.amendments != before {
+            self.enforce(state);
+            let shared = self.clone();
+            self.side.spawn_blocking(move || {
+                if let Err(error) =
+                    History::remember(&shared.dir, &shared.config, &shared.roster.amendments())
+                {
+                    tracing::warn!("{error:#}");
+                }
+            });
+        } else if state.is_logged() != was_logged {
+            self.announce(state);
+        }
+    }
+
+    fn enforce(&self, state: &State) {
+        let members = state.members();
+        let changes = members.changes_since(&self.members());
+        self.members.send_replace(Arc::new(members));
+        self.mailbox.send(Input::Reloaded);
+        changes.into_iter().for_each(|change| self.record(change));
+        self.announce(state);
+    }
+
+    fn announce(&self, state: &State) {
+        let (key, id) = (state.key.public(), self.config.id);
+        let unlisted = (self.members().owner(key) != Some(id))
+            .then(|| format!("the roster does not list this kernel's key, {key}, under its ID, {id}"));
+        self.alarm(Condition::Roster, unlisted.or(state.history.relapse.clone()));
+        let copies = lock(&self.figures).copies.upgrade();
+        if let Some(copies) = copies.filter(|_| !state.history.amendments.is_empty()) {
+            let notice =
+                Notice { is_logged: state.is_logged(), amendments: state.history.amendments.clone() };
+            copies.set_notice(encode(&notice).into());
+        }
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    toml::to_string(value).expect("its keys are all text").into_bytes()
+}
+
+/// The amendments in one running kernel's store.
+#[derive(Default)]
+pub(crate) struct Row {
+    /// `None` until it has been read.
+    stored: Option<Amendments>,
+    /// The record that they wait for.
+    unlogged: Option<u64>,
+}
+
+impl Row {
+    /// Brings the row and the roster in force up to each other. Call it at the boot, and after each change.
+    pub fn exchange(&mut self, shared: &Arc<Shared>, engine: &mut Engine, committer: &mut Committer) {
+        let stored = self.stored.get_or_insert_with(|| {
+            let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
+            let amendments = engine.kernel_mut().roster_amendments().map(read).unwrap_or_default();
+            shared.amend(Notice { is_logged: false, amendments: amendments.clone() });
+            // It may have come from the end of the log, which is committed along with the boot's record.
+            self.unlogged = Some(0);
+            amendments
+        });
+        let amendments = shared.roster.amendments();
+        if *stored != amendments {
+            engine.kernel_mut().set_roster_amendments(encode(&amendments));
+            let record = engine.seal().expect("a row has changed");
+            (*stored, self.unlogged) = (amendments, Some(record.number));
+            committer.take(record);
+            committer.hurry();
+        }
+    }
+
+    pub fn durable(&mut self, shared: &Arc<Shared>, number: u64) {
+        if self.unlogged.take_if(|awaited| *awaited <= number).is_some() {
+            shared.amend(Notice { is_logged: true, amendments: self.stored.clone().unwrap_or_default() });
+        }
+    }
+}
