@@ -3,11 +3,12 @@
 //! The driver repeats one loop: [`Engine::set_time`]; give inputs; [`Engine::work`]; [`Engine::seal`], and append
 //! the record; carry out each [`Engine::next_action`]. It calls [`Engine::durable`] when records are synced, and goes
 //! round again on any input, at once if [`Engine::is_ready`], and otherwise at [`Engine::wake_at`]. It may work
-//! several times for one seal, which makes fewer and larger records.
+//! several times for one seal, which makes fewer and larger records: a [`Committer`] says when to seal and to append.
 //!
 //! After a failed write or sync, drop the engine and recover from disk: what it held never leaves.
 
 mod api;
+mod commit;
 mod dial;
 mod handshake;
 mod seal;
@@ -16,6 +17,7 @@ mod sessions;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use api::*;
+pub use commit::{Committer, Handover};
 use dial::Dialler;
 use sessions::{Peer, Session};
 use vatkeep_kernel::{Kernel, Now, Output, Request, RequestId};

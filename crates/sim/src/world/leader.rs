@@ -10,7 +10,7 @@ use std::{
     rc::Rc,
 };
 
-use vatkeep_engine::{Action, Closing, ConnId, Engine, Options};
+use vatkeep_engine::{Action, Closing, Committer, ConnId, Engine, Options};
 use vatkeep_kernel::{Boot, LinkError, Recovery, Request, Start, admin::Command};
 use vatkeep_store::{Error, Reader, Store};
 
@@ -29,9 +29,12 @@ pub struct Leader {
     /// A peer has said that it knows a later incarnation.
     pub is_superseded: bool,
     pub rogue: Ears,
+    committer: Committer,
     reader: Reader,
     /// How many records the kernel has ever written.
     position: u64,
+    /// The position of each record that the committer has kept back.
+    kept: VecDeque<u64>,
     waiting: VecDeque<Waiting>,
     is_deposed: Rc<Cell<bool>>,
     /// Once it is deposed, how much of its history its successor has.
@@ -41,7 +44,7 @@ pub struct Leader {
     /// When its steady clock read zero.
     born_us: u64,
     step_at_us: Option<u64>,
-    /// Work takes the time that the kernel estimates.
+    /// Work takes as long as its budget.
     busy_until_us: u64,
 }
 
@@ -114,8 +117,10 @@ impl World {
             tenure,
             is_superseded: false,
             rogue: Ears::default(),
+            committer: Committer::default(),
             reader,
             position,
+            kept: VecDeque::new(),
             waiting: VecDeque::new(),
             is_deposed,
             kept_position: if self.machines[machine].is_twin { u64::MAX } else { position },
@@ -125,6 +130,8 @@ impl World {
             busy_until_us: 0,
         }));
         self.seal(machine)?;
+        self.leader(machine).committer.hurry();
+        self.append_due(machine);
         self.wake(machine);
         self.send_waiting_requests(kernel);
         Ok(())
@@ -209,10 +216,16 @@ impl World {
         }
         let budget_us = self.rng.u64(1..=self.setup.budget_us);
         let has_more = self.drive(machine, |engine| engine.work(budget_us))?;
-        self.leader(machine).busy_until_us = now_us + if has_more { budget_us } else { 0 };
-        if !has_more || self.rng.bool() {
+        // A node's turns are far more even than these, so batches must also be safe if they end anywhere.
+        let ends_early = self.rng.u32(..8) == 0;
+        let Leader { engine, committer, busy_until_us, born_us, .. } = self.leader(machine);
+        *busy_until_us = now_us + if has_more { budget_us } else { 0 };
+        committer.note_work(now_us - *born_us);
+        let pace = engine.is_ready().then(|| engine.kernel().pace());
+        if committer.ends_batch(now_us - *born_us, pace) || ends_early {
             self.seal(machine)?;
         }
+        self.append_due(machine);
         self.act(machine);
         Ok(())
     }
@@ -224,19 +237,39 @@ impl World {
                 leader.position += 1;
                 add_position(&mut record.bytes, leader.position);
             }
-            let (position, tenure) = (leader.position, leader.tenure);
+            leader.kept.push_back(leader.position);
             self.fingerprint.write(&record.bytes);
-            let ticket = match self.setup.copies {
-                1 => self.append_solo(machine, record.bytes),
-                _ => self.append_to_copies(machine, tenure, record.bytes),
-            };
-            self.leader(machine).waiting.push_back(Waiting { ticket, number: record.number, position });
+            self.leader(machine).committer.take(record);
         }
         let leader = self.leader(machine);
         if let Some(position) = Some(leader.position).filter(|_| !leader.is_deposed.get()) {
             self.stage.borrow_mut().oracle.sealed(self.machines[machine].kernel, position);
         }
         Ok(())
+    }
+
+    /// Has the kernel sync what it has done, though no one waits for that.
+    pub fn hurry_log(&mut self, kernel: usize) {
+        let machine = self.machine_of(kernel);
+        self.leader(machine).committer.hurry();
+        self.wake(machine);
+    }
+
+    fn append_due(&mut self, machine: usize) {
+        let (now_us, mut due) = (self.now_us, Vec::new());
+        let Leader { engine, committer, born_us, tenure, .. } = self.leader(machine);
+        let (waiting_for, tenure) = (|number| engine.waiting_for(number), *tenure);
+        committer
+            .append_due(now_us - *born_us, waiting_for, !engine.is_ready(), |record, _| due.push(record));
+        for record in due {
+            let ticket = match self.setup.copies {
+                1 => self.append_solo(machine, record.bytes),
+                _ => self.append_to_copies(machine, tenure, record.bytes),
+            };
+            let leader = self.leader(machine);
+            let position = leader.kept.pop_front().expect("it was sealed");
+            leader.waiting.push_back(Waiting { ticket, number: record.number, position });
+        }
     }
 
     /// The records up to this ticket have become durable, whether or not the engine knows yet.
@@ -266,6 +299,11 @@ impl World {
             self.operator.has_begun(self.machines[machine].kernel, incarnation);
         }
         self.drive(machine, |engine| engine.durable(number))?;
+        let committer = &mut self.leader(machine).committer;
+        committer.durable(number);
+        if committer.has_batch() {
+            self.wake(machine);
+        }
         self.act(machine);
         Ok(())
     }
@@ -285,7 +323,8 @@ impl World {
                 self.take_action(machine, action);
                 continue;
             }
-            let wake_at_us = leader.engine.wake_at().map(|at_us| at_us.saturating_add(leader.born_us));
+            let wake_at_us = leader.engine.wake_at().into_iter().chain(leader.committer.wake_at()).min();
+            let wake_at_us = wake_at_us.map(|at_us| at_us.saturating_add(leader.born_us));
             if leader.engine.is_ready() || wake_at_us.is_some_and(|at_us| at_us <= self.now_us) {
                 self.wake(machine);
             } else if let Some(at_us) = wake_at_us {

@@ -1,0 +1,232 @@
+//! When to seal, when to sync, and on which thread.
+//!
+//! Nothing that a client or a peer's stream waits for ever waits for a timer. A batch ends once the log is free, so
+//! batches are as small as one call on an idle kernel and grow by themselves under load. A kernel whose queues are long
+//! runs on for longer first. Records that no one waits for, such as a trimmed outbox, are kept back to share the next
+//! sync.
+
+use std::time::Duration;
+
+use vatkeep_kernel::Pace;
+use vatkeep_wire::record::is_cut;
+
+use crate::{Record, Waiting};
+
+/// A batch ends after this long even if the log is busy, or after the second if all that it served are in long queues.
+const LONGEST_BATCH_US: u64 = 1000;
+const LONGEST_BULK_BATCH_US: u64 = 2000;
+/// Each batch costs a kernel tens of microseconds, which one that has a backlog to clear cannot pay at any rate.
+const SHORTEST_BUSY_BATCH_US: u64 = 400;
+
+/// A kernel with nothing more to run syncs on its own thread, which saves two wake-ups, unless its recent batches
+/// have been larger or its disk slower than this. Then more input is likely during the sync, and worth running at once.
+const INLINE_BYTES: usize = 2 << 10;
+const INLINE_SYNC_TIME: Duration = Duration::from_millis(1);
+
+/// How long records are kept back while only acknowledgements wait for them, and while nothing does.
+const BOOKKEEPING_DELAY_US: u64 = 20_000;
+const UNWAITED_DELAY_US: u64 = 1_000_000;
+const MAX_KEPT_BYTES: usize = 32 << 10;
+
+/// How a record is to be given to the log.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Handover {
+    /// It is empty: confirm that the records before it are still this copy's to commit.
+    Barrier,
+    /// Another follows at once, so begin no sync yet.
+    Stage,
+    Sync,
+    /// Sync on the kernel's own thread.
+    SyncHere,
+}
+
+pub struct Committer {
+    /// Sealed, and not yet given to the log.
+    kept: Vec<Record>,
+    kept_bytes: usize,
+    append_by_us: Option<u64>,
+    /// The newest record that the log has, until it is durable.
+    unsynced: Option<u64>,
+    batch_began_us: Option<u64>,
+    recent_bytes: usize,
+    recent_sync_time: Duration,
+}
+
+impl Default for Committer {
+    /// The boot is its first batch.
+    fn default() -> Self {
+        Self {
+            kept: Vec::new(),
+            kept_bytes: 0,
+            append_by_us: None,
+            unsynced: None,
+            batch_began_us: Some(0),
+            recent_bytes: 0,
+            recent_sync_time: Duration::ZERO,
+        }
+    }
+}
+
+impl Committer {
+    /// Cranks have run, or input has been taken, since the last seal.
+    pub fn note_work(&mut self, now_us: u64) {
+        self.batch_began_us.get_or_insert(now_us);
+    }
+
+    pub fn has_batch(&self) -> bool {
+        self.batch_began_us.is_some()
+    }
+
+    /// Whether to seal now. If not, ask again after more work, or when the sync in progress ends.
+    /// `pace` is `None` if the kernel has nothing more to run.
+    pub fn ends_batch(&mut self, now_us: u64, pace: Option<Pace>) -> bool {
+        let length_us = match pace {
+            None | Some(Pace::Now) if self.unsynced.is_none() => 0,
+            Some(Pace::Soon) if self.unsynced.is_none() => SHORTEST_BUSY_BATCH_US,
+            Some(Pace::Later) => LONGEST_BULK_BATCH_US,
+            _ => LONGEST_BATCH_US,
+        };
+        self.batch_began_us.take_if(|began_us| now_us >= *began_us + length_us).is_some()
+    }
+
+    pub fn take(&mut self, record: Record) {
+        self.kept_bytes += record.bytes.len();
+        if self.kept_bytes > MAX_KEPT_BYTES || is_cut(&record.bytes) {
+            self.hurry();
+        }
+        self.kept.push(record);
+    }
+
+    /// Keeps nothing back at the next `append_due`.
+    pub fn hurry(&mut self) {
+        self.append_by_us = Some(0);
+    }
+
+    pub fn wake_at(&self) -> Option<u64> {
+        self.append_by_us.filter(|_| !self.kept.is_empty())
+    }
+
+    /// Gives `append` the records that should go to the log now. `waiting_for` says who waits for a record or a later
+    /// one; `is_idle`, that the kernel has nothing more to run.
+    pub fn append_due(
+        &mut self,
+        now_us: u64,
+        waiting_for: impl Fn(u64) -> Waiting,
+        is_idle: bool,
+        mut append: impl FnMut(Record, Handover),
+    ) {
+        let Some(first) = self.kept.first() else { return };
+        let by_us = now_us
+            + match waiting_for(first.number) {
+                Waiting::Someone => 0,
+                Waiting::Bookkeeping => BOOKKEEPING_DELAY_US,
+                Waiting::NoOne => UNWAITED_DELAY_US,
+            };
+        self.append_by_us = Some(self.append_by_us.map_or(by_us, |planned_us| planned_us.min(by_us)));
+        if self.append_by_us.take_if(|by_us| *by_us <= now_us).is_none() {
+            return;
+        }
+        self.recent_bytes = (self.recent_bytes * 7 + std::mem::take(&mut self.kept_bytes)) / 8;
+        let is_cheap = self.recent_bytes <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
+        let is_inline = is_cheap && self.unsynced.is_none() && is_idle;
+        let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
+        for (index, record) in self.kept.drain(..).enumerate() {
+            let handover = match record.bytes.is_empty() {
+                true => Handover::Barrier,
+                false if Some(index) != last => Handover::Stage,
+                false if is_inline => Handover::SyncHere,
+                false => Handover::Sync,
+            };
+            self.unsynced = Some(record.number);
+            append(record, handover);
+        }
+    }
+
+    /// Every record up to this number is durable.
+    pub fn durable(&mut self, number: u64) {
+        self.unsynced.take_if(|last| *last <= number);
+    }
+
+    pub fn note_sync_time(&mut self, time: Duration) {
+        self.recent_sync_time = (self.recent_sync_time * 7 + time) / 8;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Handover::*, *};
+
+    #[derive(Default)]
+    struct Rig(Committer, u64);
+
+    impl Rig {
+        fn new() -> Self {
+            Self::default()
+        }
+
+        fn seal(&mut self, bytes: usize) -> &mut Self {
+            self.1 += 1;
+            self.0.take(Record { number: self.1, bytes: vec![0; bytes] });
+            self
+        }
+
+        fn turn(&mut self, now_us: u64, waiting: Waiting, is_idle: bool) -> Vec<Handover> {
+            let mut handovers = Vec::new();
+            self.0.append_due(now_us, |_| waiting, is_idle, |_, handover| handovers.push(handover));
+            handovers
+        }
+    }
+
+    #[test]
+    fn records_that_no_one_waits_for_share_the_next_sync() {
+        let mut rig = Rig::new();
+        assert!(rig.seal(10).turn(0, Waiting::NoOne, true).is_empty());
+        assert!(rig.seal(10).turn(1, Waiting::Bookkeeping, true).is_empty());
+        assert_eq!(rig.seal(10).turn(2, Waiting::Someone, true), [Stage, Stage, SyncHere]);
+        rig.0.durable(2);
+        assert!(!rig.0.ends_batch(3, None), "the log is still busy");
+        rig.0.durable(3);
+        assert_eq!((rig.0.ends_batch(3, None), rig.0.wake_at()), (true, None));
+    }
+
+    #[test]
+    fn a_kept_record_goes_when_a_read_waits_for_it_or_its_time_is_up() {
+        for (now_us, waiting) in [(1, Waiting::Someone), (UNWAITED_DELAY_US, Waiting::NoOne)] {
+            let mut rig = Rig::new();
+            rig.seal(10).turn(0, Waiting::NoOne, true);
+            assert_eq!(rig.0.wake_at(), Some(UNWAITED_DELAY_US));
+            assert_eq!(rig.turn(now_us, waiting, true), [SyncHere]);
+        }
+    }
+
+    #[test]
+    fn the_kernel_thread_syncs_only_when_it_would_otherwise_sleep_and_the_disk_is_quick() {
+        assert_eq!(Rig::new().seal(10).turn(0, Waiting::Someone, false), [Sync]);
+        assert_eq!(Rig::new().seal(MAX_KEPT_BYTES + 1).turn(0, Waiting::NoOne, true), [Sync]);
+        let mut rig = Rig::new();
+        rig.0.note_sync_time(20 * INLINE_SYNC_TIME);
+        assert_eq!(rig.seal(10).turn(0, Waiting::Someone, true), [Sync]);
+    }
+
+    #[test]
+    fn a_batch_grows_while_there_is_work_or_the_log_is_busy_but_not_for_ever() {
+        let mut rig = Rig::new();
+        assert!(!rig.0.ends_batch(1, Some(Pace::Soon)) && rig.0.ends_batch(2, None));
+        rig.seal(10).turn(2, Waiting::Someone, false);
+        rig.0.note_work(5);
+        assert!(!rig.0.ends_batch(6, None) && rig.0.ends_batch(5 + LONGEST_BATCH_US, Some(Pace::Soon)));
+    }
+
+    #[test]
+    fn a_backlog_makes_batches_longer_only_while_no_one_else_is_served() {
+        let length_us = |pace| (0..).find(|&now_us| Rig::new().0.ends_batch(now_us, Some(pace))).unwrap();
+        assert!(
+            length_us(Pace::Now) < length_us(Pace::Soon) && length_us(Pace::Soon) < length_us(Pace::Later)
+        );
+    }
+
+    #[test]
+    fn a_read_barrier_follows_the_records_kept_before_it() {
+        assert_eq!(Rig::new().seal(10).seal(0).turn(0, Waiting::Someone, false), [Sync, Barrier]);
+    }
+}
