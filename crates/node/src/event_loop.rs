@@ -178,6 +178,14 @@ impl EventLoop {
                 self.shared.alarm(Condition::Space, is_low.then(|| text.into()));
             }
             (Event::Durable { .. } | Event::Checkpointed | Event::SpaceLow(_), None) => {}
+            (Event::Damage(error), _) => {
+                let text = |error| {
+                    format!(
+                        "a check in the background found that {error}. The kernel will stop when it needs that page"
+                    )
+                };
+                self.shared.alarm(Condition::Damage, error.map(text));
+            }
             (Event::Lead(tenure), _) => self.lead(tenure)?,
             (Event::Stopped { why, fatal: true }, _) => {
                 bail!("{}: {why}", self.shared.dir.store_path().display())

@@ -7,6 +7,8 @@ use vatkeep_engine::Counters;
 use vatkeep_gateway::Metrics;
 use vatkeep_store::Store;
 
+use crate::stalls::Stalls;
+
 const SYNC_BOUNDS_S: [f64; 13] =
     [0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 2.0, f64::INFINITY];
 
@@ -14,6 +16,7 @@ const SYNC_BOUNDS_S: [f64; 13] =
 pub(crate) struct Figures {
     sync_counts: [u64; SYNC_BOUNDS_S.len()],
     sync_time: Duration,
+    pub stalls: Stalls,
     pub boots: u64,
     pub disk_errors: u64,
     /// Of the running kernel.
@@ -26,6 +29,7 @@ impl Figures {
     pub fn synced(&mut self, time: Duration) {
         self.sync_counts[SYNC_BOUNDS_S.partition_point(|&bound| bound < time.as_secs_f64())] += 1;
         self.sync_time += time;
+        self.stalls.synced(time);
     }
 
     pub fn write(&self, to: &mut Metrics) {
@@ -36,6 +40,7 @@ impl Figures {
             buckets,
             self.sync_time.as_secs_f64(),
         );
+        self.stalls.write(to);
         let links = self.links;
         let store = self.store.as_ref().map(Store::stats).unwrap_or_default();
         let status = self.copies.upgrade().map(|copies| copies.status());

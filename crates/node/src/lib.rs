@@ -25,6 +25,7 @@ mod roster;
 mod running;
 mod shared;
 mod sockets;
+mod stalls;
 mod tls;
 
 pub use backup::{backup_stopped, restore};

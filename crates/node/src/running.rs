@@ -234,7 +234,10 @@ impl Running {
                 }
             }
         }
-        lock(&self.shared.figures).links = self.engine.counters();
+        let figures = &mut *lock(&self.shared.figures);
+        figures.links = self.engine.counters();
+        let is_behind = self.engine.kernel().is_stalled();
+        figures.stalls.note(|| self.shared.now().steady_us, is_behind, self.reader.waited_us());
         has_replied
     }
 

@@ -60,6 +60,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) enum Condition {
     Store,
     Space,
+    Damage,
     Roster,
     Superseded,
 }

@@ -25,6 +25,8 @@ pub enum Event {
     Checkpointed,
     /// While true, refuse new work. Each tenure starts with it false.
     SpaceLow(bool),
+    /// See [`Store::damage`].
+    Damage(Option<Error>),
     /// Drop the kernel, its reader and every output that it still holds. Unless `fatal`, a new tenure may follow.
     Stopped { why: String, fatal: bool },
     /// The number of the other copy that leads, if one is known to. It never comes during a tenure.
@@ -113,7 +115,7 @@ impl Bell {
 fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
     let began = Instant::now();
     loop {
-        let was_low = store.is_space_low();
+        let (was_low, damage) = (store.is_space_low(), store.damage());
         store.set_time(began.elapsed().as_micros() as u64);
         let moved = store.maintain()?;
         if moved {
@@ -121,6 +123,9 @@ fn maintain(store: &Store, bell: &Bell, report: impl Fn(Event)) -> Result<()> {
         }
         if store.is_space_low() != was_low {
             report(Event::SpaceLow(!was_low));
+        }
+        if store.damage() != damage {
+            report(Event::Damage(store.damage()));
         }
         let go_on = match (moved, store.is_space_low()) {
             (true, _) => bell.pause(Duration::ZERO),

@@ -83,6 +83,11 @@ impl Reader {
         view.unless_missed(result, &view.scanned, true)
     }
 
+    /// How long `get` and `scan` have waited for the disk since the store was opened.
+    pub fn waited_us(&self) -> u64 {
+        self.view.borrow().source.pages.waited_us.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Moves to the newest checkpoint. Returns whether that is a move.
     pub fn advance(&self) -> bool {
         let (view, latest) = (&mut *self.view.borrow_mut(), self.latest.lock().clone());

@@ -73,3 +73,19 @@ fn one_of_several_copies_does_not_run_alone() {
     let refusal = Solo::start(Arc::new(disk), Options::tiny(), Arc::new(drop)).err();
     assert_eq!(refusal, Some(vatkeep_store::Error::OneOfSeveral));
 }
+
+#[test]
+fn an_idle_store_reports_damage_that_nothing_has_read_and_serves_on() {
+    let (disk, (sender, events)) = (SimDisk::new(1), mpsc::channel());
+    let store = open(&disk).unwrap();
+    (0..500).for_each(|number| _ = store.append_record(put(&key(1, number), &[1; 50], number == 499)));
+    settle(&store).unwrap();
+    disk.flip_bit_at("rows", 8192 + 10, 0);
+    let options = Options { upkeep_us: 10_000, ..Options::tiny() };
+    let solo = Solo::start(Arc::new(disk), options, Arc::new(move |event| _ = sender.send(event)));
+    let node = Node { events, _solo: solo.unwrap() };
+    let mut tenure = node.tenure();
+    let Ok(Event::Damage(Some(error))) = node.events.recv() else { panic!("another event came") };
+    assert!(error.to_string().contains("`rows` fails a checksum at byte 8192"), "{error}");
+    assert!(node.confirms(tenure.log.append(put(b"later", b"", false))));
+}
