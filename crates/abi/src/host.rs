@@ -82,6 +82,8 @@ pub trait Host {
     fn random(&mut self) -> u64;
     /// The kernel's incarnation. If it has changed, the vat's state came from a backup and later history was lost.
     fn incarnation(&mut self) -> u64;
+    /// Whether any call of this vat is suspended, and has not trapped. Only the crank of an upgrade may ask.
+    fn has_open_calls(&mut self) -> Result<bool, Fault>;
     /// Lines are shown to operators even if the crank is rolled back.
     fn log(&mut self, level: Level, text: &str);
     /// Says when an alarm is raised, in place of whatever was said of it before. Once raised, it is shown to

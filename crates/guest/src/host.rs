@@ -95,6 +95,11 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn has_open_calls(&mut self) -> Result<bool, Fault> {
+        Ok(imports::has_open_calls() != 0)
+    }
+
+    #[inline]
     fn log(&mut self, level: Level, text: &str) {
         imports::log_line(place(&LEVELS, level), &span(text.as_bytes()));
     }

@@ -41,6 +41,7 @@ unsafe extern "C" {
     pub safe fn moment() -> u64;
     pub safe fn random() -> u64;
     pub safe fn incarnation() -> u64;
+    pub safe fn has_open_calls() -> u32;
     pub safe fn log_line(level: u32, text: &Span<'_, u8>);
     pub safe fn set_alarm(
         name: &Span<'_, u8>,

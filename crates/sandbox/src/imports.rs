@@ -251,6 +251,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         moment() => act(|_, host| Ok(host.moment().0));
         random() => act(|_, host| Ok(host.random()));
         incarnation() => act(|_, host| Ok(host.incarnation()));
+        has_open_calls() => act(|_, host| host.has_open_calls().map(u32::from));
         log_line(level: u32, text: u32) => act(|args, host| {
             host.log(listed(&LEVELS, level)?, args.text(text)?);
             Ok(())

@@ -2,7 +2,7 @@
 
 mod captures;
 mod methods;
-mod names;
+mod shape;
 mod state;
 
 use proc_macro::TokenStream;

@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
 
-use crate::names;
+use crate::shape;
 
 #[derive(Default)]
 struct Options {
@@ -54,8 +54,13 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
             }
         }
     });
-    let (fields, label) = (names::of_item(item)?, format!("v{version}"));
-    let earlier = options.from.as_ref().map(names::of_type);
+    let (imports, shape) = (shape::imports(), shape::of_item(item)?);
+    let from = options.from.as_ref().map(shape::of_type).map_or(quote!(None), |from| quote!(Some(#from)));
+    let mut described = item.generics.clone();
+    described
+        .type_params_mut()
+        .for_each(|param| param.bounds.push(parse_quote!(::vatkeep_sdk::__private::Described)));
+    let (described, _, bounds) = described.split_for_impl();
     let (generics, arguments, _) = item.generics.split_for_impl();
     Ok(quote! {
         #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize)]
@@ -65,14 +70,14 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
         impl #generics ::vatkeep_sdk::Stored for #name #arguments where Self: ::vatkeep_sdk::Data {
             const VERSION: u8 = #version;
             #migrate
+        }
 
+        impl #described ::vatkeep_sdk::__private::Described for #name #arguments #bounds {
             #[allow(unused)]
-            fn describe(names: &mut ::vatkeep_sdk::__private::Names) {
-                use ::vatkeep_sdk::__private::DescribeHeld as _;
-                names.record(::core::any::type_name::<Self>(), |names| {
-                    names.within(#label, |names| { #fields });
-                    #earlier
-                });
+            fn shape() -> ::vatkeep_sdk::__private::Shape {
+                #imports
+                let type_name = ::core::any::type_name::<Self>();
+                __Shape::Record { type_name, version: #version, from: ::core::option::Option::#from, shape: #shape }
             }
         }
     })
@@ -112,40 +117,43 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
             return Err(Error::new_spanned(name, "an object is a struct with braces and no type parameters"));
         }
     };
-    let (mut maps, mut numbers, mut described) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut maps, mut numbers, mut names, mut shapes) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for field in fields {
         let Some(stored_name) = map_name(field)? else { continue };
-        let (number, entries) = (hash(&stored_name), names::of_type(&field.ty));
+        let number = hash(&stored_name);
         if stored_name.is_empty() {
             return Err(Error::new_spanned(field, "a map's name cannot be empty"));
         }
-        described.push(quote!(names.field(#stored_name, |names| { #entries });));
         if numbers.contains(&number) {
             return Err(Error::new_spanned(field, "this map has the same number as another; rename it"));
         }
         field.attrs.push(parse_quote!(#[serde(skip)]));
         maps.push(field.ident.clone());
         numbers.push(number);
+        names.push(stored_name);
+        shapes.push(shape::of_type(&field.ty));
     }
     let text = options.name.as_ref().map_or_else(|| name.to_string(), LitStr::value);
     let class = hash(&text);
-    let stored = stored(&options, &item)?;
+    let (stored, imports) = (stored(&options, &item)?, shape::imports());
     Ok(quote! {
         #stored
 
         impl ::vatkeep_sdk::Object for #name {
             const NAME: &'static str = #text;
             const CLASS: u32 = #class;
+            #[allow(unused)]
+            const MAPS: &'static [(&'static str, ::vatkeep_sdk::__private::Type)] = {
+                #imports
+                &[#((#names, #shapes)),*]
+            };
 
             fn bind(&mut self, _owner: ::vatkeep_sdk::abi::Handle) {
                 #(self.#maps.bind(_owner, #numbers);)*
             }
 
-            #[allow(unused)]
-            fn describe_all(names: &mut ::vatkeep_sdk::__private::Names) {
-                use ::vatkeep_sdk::__private::DescribeHeld as _;
-                <Self as ::vatkeep_sdk::Stored>::describe(names);
-                names.within("maps", |names| { #(#described)* });
+            fn sample_maps(&self, _is_wanted: fn(&str) -> bool) {
+                #(if _is_wanted(#names) { self.#maps.sample(#names) })*
             }
         }
     })

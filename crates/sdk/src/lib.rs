@@ -45,9 +45,9 @@ mod history;
 mod key;
 mod lending;
 mod map;
-mod names;
 mod promise;
 mod reference;
+mod schema;
 mod stored;
 mod trail;
 mod vat;
@@ -89,7 +89,7 @@ pub mod __private {
 
     pub use crate::{
         crank::log,
-        names::{DescribeHeld, Held, Names},
+        schema::{DescribeHeld, Described, Held, Part, Shape, Type, Usage},
         stored::unknown_version,
         trail::{Capture, TraceCapture},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run, tail},

@@ -9,6 +9,10 @@ use vatkeep_abi::{Handle, Key, MapId, Value, ValueBuf};
 
 use crate::{KeyBuf, KeyPart, KeyReader, MapKey, Stored, crank, stored};
 
+/// How much of each of the root's maps an upgrade reads.
+const SAMPLED_ENTRIES: usize = 16;
+const SAMPLED_BYTES: usize = 16 << 10;
+
 /// A field of an `#[object]` whose entries are stored one by one. It is known by its field's name.
 pub struct Map<K, V> {
     id: Option<MapId>,
@@ -102,6 +106,28 @@ impl<K: MapKey, V: Stored> Map<K, V> {
         }
         crank::host(|host| host.map_set(self.id(), key.as_key(), None));
         Some(value)
+    }
+
+    /// Reads the first few entries, and traps if it cannot.
+    #[doc(hidden)]
+    pub fn sample(&self, name: &str) {
+        let (mut from, mut bytes) = (KeyBuf::copy(Key { object: None, bytes: &[] }), 0);
+        for nth in 0..SAMPLED_ENTRIES {
+            let entry = crank::host(|host| {
+                let entry = host.map_next(self.id(), from.as_key(), nth == 0)?;
+                Ok(entry.map(|entry| (KeyBuf::copy(entry.key), entry.value.to_buf())))
+            });
+            let Some((key, value)) = entry else { return };
+            let mut rest = KeyReader(key.as_key());
+            let is_same = KeyBuf::of(&K::read(&mut rest)) == key;
+            assert!(is_same, "a stored key of the map `{name}` is not of its key type");
+            bytes += value.body.len();
+            if bytes > SAMPLED_BYTES {
+                return;
+            }
+            stored::load::<V>(value.as_value());
+            from = key;
+        }
     }
 
     /// Entries in key order, each read as it is reached.

@@ -21,7 +21,7 @@ use crate::{
     },
     crank,
     lending::lend,
-    names::Names,
+    schema::{Described, Type},
 };
 
 /// Anything that can be an argument, a result or a field.
@@ -34,9 +34,6 @@ impl<T: Serialize + DeserializeOwned> Data for T {}
 pub trait Stored: Data {
     #[doc(hidden)]
     const VERSION: u8 = 1;
-
-    #[doc(hidden)]
-    fn describe(_: &mut Names) {}
 
     /// Reads a record of any other version.
     #[doc(hidden)]
@@ -66,17 +63,20 @@ impl<A: Data, B: Data> Stored for (A, B) {}
 impl<A: Data, B: Data, C: Data> Stored for (A, B, C) {}
 
 /// The state of an object. `#[object]` implements it.
-pub trait Object: Stored {
+pub trait Object: Stored + Described {
     #[doc(hidden)]
     const NAME: &'static str;
     #[doc(hidden)]
     const CLASS: u32;
+    /// Each map's stored name and type.
+    #[doc(hidden)]
+    const MAPS: &'static [(&'static str, Type)];
     /// Tells the object's maps whose they are.
     #[doc(hidden)]
     fn bind(&mut self, owner: Handle);
-    /// Its maps too.
+    /// Reads a little of each map whose stored name is wanted.
     #[doc(hidden)]
-    fn describe_all(names: &mut Names);
+    fn sample_maps(&self, is_wanted: fn(&str) -> bool);
 }
 
 #[cold]

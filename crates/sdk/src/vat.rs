@@ -15,12 +15,19 @@ use vatkeep_guest::AnyHost;
 use crate::{
     Args, Arguments, Error, Object, Ref, Result, cbor, crank,
     history::{self, Head, History, Stop},
-    names::{self, Names},
+    schema::{self, Type},
     stored,
 };
 
 /// The root object's type, and what the vat does when the kernel rather than a caller speaks to it.
 pub trait Vat: Object {
+    /// Places that the check of an upgrade passes over, such as `"Shop.maps.orders.v1"` once no record has that version.
+    /// A refusal gives the place's path, and a path covers all that is under it.
+    const UNCHECKED: &'static [&'static str] = &[];
+    /// Places that may change beyond what older code can read although calls are open on it, since they never read
+    /// them. A call that does read one traps, and is kept for [`Vat::cancel`].
+    const DESPITE_OPEN_CALLS: &'static [&'static str] = &[];
+
     /// Makes the root. `args` are those of the deploy.
     fn start(args: Args<'_>) -> Result<Ref<Self>>;
 
@@ -126,7 +133,8 @@ pub trait Methods: Object {
 pub struct Class {
     id: u32,
     pub(crate) name: &'static str,
-    pub(crate) describe: fn(&mut Names),
+    pub(crate) shape: Type,
+    pub(crate) maps: &'static [(&'static str, Type)],
     methods: &'static str,
     dispatch: fn(&Call<'_>) -> Result<Flow>,
     broken: fn(Handle, Ref, Error) -> Result<()>,
@@ -137,7 +145,8 @@ impl Class {
         Self {
             id: T::CLASS,
             name: T::NAME,
-            describe: T::describe_all,
+            shape: T::shape,
+            maps: T::MAPS,
             methods: T::NAMES,
             dispatch: T::dispatch,
             broken: |this, target, error| T::broken(Ref::from_handle(this), target, error),
@@ -269,14 +278,13 @@ fn hook<V: Vat>(delivery: Delivery<'_>) -> Result<ValueBuf> {
     match delivery {
         Delivery::Call { .. } | Delivery::Resume { .. } => unreachable!("these go to methods"),
         Delivery::Start { args } => {
-            let root = Args::new(args).and_then(V::start)?.handle();
-            names::save(root).map(|()| ValueBuf::reference(root))
+            let root = Args::new(args).and_then(V::start)?;
+            schema::adopt(root).map(|()| ValueBuf::reference(root.handle()))
         }
         Delivery::Upgrade { root, args } => {
             let root = Ref::<V>::from_handle(root);
             assert!(root.is_own(), "the vat's root is not a `{}`; is this the right module?", V::NAME);
-            root.read(|_| ());
-            names::save(root.handle())?;
+            schema::adopt(root)?;
             Args::new(args).and_then(|args| V::upgrade(root, args)).map(null)
         }
         Delivery::SendFailed { root, label, method, error } => {

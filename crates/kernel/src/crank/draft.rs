@@ -93,6 +93,7 @@ pub(super) enum Ending {
 pub(super) struct Draft {
     pub vat: VatId,
     pub finishing: bool,
+    pub is_upgrade: bool,
     /// The result of the call that this crank begins, if it begins one.
     pub new_result: Option<PromiseId>,
     pub first_new_id: u64,

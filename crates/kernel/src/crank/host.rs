@@ -235,6 +235,13 @@ impl Host for Crank<'_> {
         self.kernel.secrets.random()
     }
 
+    fn has_open_calls(&mut self) -> Result<bool, Fault> {
+        match self.draft.is_upgrade {
+            true => Ok(self.kernel.has_open_calls(self.draft.vat)),
+            false => fault("only an upgrade may ask whether calls are open"),
+        }
+    }
+
     fn log(&mut self, level: Level, text: &str) {
         if self.draft.log_lines < MAX_LOG_LINES {
             self.draft.log_lines += 1;

@@ -149,6 +149,7 @@ impl Kernel {
     ) -> Result<(), Rejection> {
         let mut draft = self.runner.draft.take().expect("cranks do not nest");
         draft.begin(vat, cause.is_finishing(), self.meta.last_id + 1);
+        draft.is_upgrade = matches!(cause, Cause::Upgrade { .. });
         draft.new_result = match (cause, reply) {
             (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
             _ => None,

@@ -9,7 +9,7 @@ use crate::{
     admin::{AdminError, Answer},
     clients::check_size,
     crank::Cause,
-    state::{CodeNo, Message, ObjectId, ReplyTo, VatId, VatRow},
+    state::{CallId, CodeNo, Message, ObjectId, ReplyTo, Stage, VatId, VatRow},
     vats::Vat,
 };
 
@@ -70,6 +70,16 @@ impl Kernel {
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
         }
         Ok(Answer::Done)
+    }
+
+    /// Whether a call of this vat is suspended, and has not trapped.
+    pub(crate) fn has_open_calls(&mut self, vat: VatId) -> bool {
+        let mut found = false;
+        self.db.suspended.scan(&CallId(0), |_, call| {
+            found = call.vat == vat && !matches!(call.stage, Stage::Trapped { .. });
+            !found
+        });
+        found
     }
 
     pub(super) fn code_of(&self, vat: VatId) -> CodeId {

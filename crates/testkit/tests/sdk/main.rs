@@ -8,5 +8,6 @@ mod new_fields;
 mod objects;
 mod renames;
 mod replay;
+mod schemas;
 mod upgrades;
 mod waiting;

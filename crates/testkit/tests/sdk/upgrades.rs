@@ -112,6 +112,8 @@ mod other_units {
     }
 
     impl Vat for Shop {
+        const DESPITE_OPEN_CALLS: &[&str] = &["Shop.v2"];
+
         fn start(_: Args) -> Result<Ref<Self>> {
             bail!("only an upgrade leads here")
         }

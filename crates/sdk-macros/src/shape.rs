@@ -1,0 +1,123 @@
+//! Describing a type's stored form, as serde will read and write it. Each function gives an expression of type `Type`.
+
+use proc_macro2::TokenStream;
+use quote::{ToTokens, quote};
+use serde_derive_internals::{
+    Ctxt, Derive,
+    ast::{Container, Data, Field, Style, Variant},
+    attr::TagType,
+};
+use syn::{DeriveInput, ExprPath, GenericArgument, PathArguments, Result, Type};
+
+/// Each with its number of arguments. They are taken apart here, so that an opaque argument leaves the rest described.
+const CONTAINERS: &[(&str, usize)] = &[
+    ("BTreeMap", 2),
+    ("BTreeSet", 1),
+    ("Box", 1),
+    ("Map", 2),
+    ("Option", 1),
+    ("Result", 2),
+    ("Vec", 1),
+    ("VecDeque", 1),
+];
+
+/// The names that these expressions use.
+pub fn imports() -> TokenStream {
+    quote! {
+        use ::vatkeep_sdk::__private::{DescribeHeld as _, Held as __Held, Part as __Part, Shape as __Shape, Usage as __Usage};
+    }
+}
+
+fn container(of: &Type) -> Option<TokenStream> {
+    let last = crate::methods::last_segment(of)?;
+    let PathArguments::AngleBracketed(arguments) = &last.arguments else { return None };
+    let sized = |argument: &GenericArgument| match argument {
+        GenericArgument::Type(Type::Slice(_)) => None,
+        GenericArgument::Type(inner) if inner.to_token_stream().to_string() != "str" => Some(of_type(inner)),
+        _ => None,
+    };
+    let inner: Vec<_> = arguments.args.iter().filter_map(sized).collect();
+    let (name, _) = CONTAINERS.iter().find(|(name, count)| last.ident == name && *count == inner.len())?;
+    Some(quote!(|| __Shape::container(#name, &[#(#inner),*])))
+}
+
+pub fn of_type(of: &Type) -> TokenStream {
+    match of {
+        Type::Group(group) => of_type(&group.elem),
+        Type::Tuple(tuple) => of_tuple(tuple.elems.iter().map(of_type)),
+        _ => {
+            container(of).unwrap_or_else(|| quote!(|| (&&__Held::<#of>(::core::marker::PhantomData)).shape()))
+        }
+    }
+}
+
+fn of_tuple(items: impl Iterator<Item = TokenStream>) -> TokenStream {
+    quote!(|| __Shape::tuple(&[#(#items),*]))
+}
+
+fn read_with(function: &ExprPath) -> TokenStream {
+    let kind = format!("whatever `{}` reads", function.to_token_stream()).replace(" :: ", "::");
+    quote!(|| __Shape::leaf(#kind))
+}
+
+fn of_field(field: &Field<'_>) -> TokenStream {
+    field.attrs.deserialize_with().map_or_else(|| of_type(field.ty), read_with)
+}
+
+/// `whole` is the type that has the fields, for its attributes.
+fn of_fields(style: Style, fields: &[Field<'_>], whole: &Container<'_>) -> TokenStream {
+    let read: Vec<_> = fields.iter().filter(|field| !field.attrs.skip_deserializing()).collect();
+    match (style, &read[..]) {
+        (Style::Newtype, [only]) => return of_field(only),
+        (Style::Struct, _) => {}
+        _ => return of_tuple(read.into_iter().map(of_field)),
+    }
+    let parts = read.into_iter().map(|field| {
+        let attrs = &field.attrs;
+        let (names, of, may_be_skipped) =
+            (attrs.aliases(), of_field(field), attrs.skip_serializing_if().is_some());
+        let names = names.iter();
+        let written_as = if attrs.skip_serializing() { "" } else { attrs.name().serialize_name() };
+        let has_default = !attrs.default().is_none() || !whole.attrs.default().is_none();
+        let usage = match attrs.flatten() {
+            true => quote!(Flattened),
+            false => quote!(Field { has_default: #has_default, may_be_skipped: #may_be_skipped }),
+        };
+        quote!(__Part { names: &[#(#names),*], written_as: #written_as, usage: __Usage::#usage, of: #of })
+    });
+    let kind = if whole.attrs.deny_unknown_fields() { "a struct with no other fields" } else { "a struct" };
+    quote!(|| __Shape::Of(#kind, ::std::vec![#(#parts),*]))
+}
+
+fn of_variants(variants: &[Variant<'_>], whole: &Container<'_>) -> TokenStream {
+    let parts = variants.iter().filter(|variant| !variant.attrs.skip_deserializing()).map(|variant| {
+        let (names, written_as) = (variant.attrs.aliases().iter(), variant.attrs.name().serialize_name());
+        let of = variant.attrs.deserialize_with();
+        let of = of.map_or_else(|| of_fields(variant.style, &variant.fields, whole), read_with);
+        quote!(__Part { names: &[#(#names),*], written_as: #written_as, usage: __Usage::Variant, of: #of })
+    });
+    let kind = match whole.attrs.tag() {
+        TagType::External => "an enum".to_owned(),
+        TagType::Internal { tag } => format!("an enum tagged by `{tag}`"),
+        TagType::Adjacent { tag, content } => format!("an enum tagged by `{tag}` beside `{content}`"),
+        TagType::None => "an untagged enum".to_owned(),
+    };
+    quote!(|| __Shape::Of(#kind, ::std::vec![#(#parts),*]))
+}
+
+pub fn of_item(item: &DeriveInput) -> Result<TokenStream> {
+    let errors = Ctxt::new();
+    let whole = Container::from_ast(&errors, item, Derive::Deserialize);
+    errors.check()?;
+    let whole = whole.expect("serde gives an error for what it cannot take");
+    if let Some(stored) = whole.attrs.type_from().or(whole.attrs.type_try_from()) {
+        return Ok(of_type(stored));
+    }
+    Ok(match &whole.data {
+        Data::Struct(_, fields) if let Some(only) = fields.iter().find(|field| field.attrs.transparent()) => {
+            of_field(only)
+        }
+        Data::Struct(style, fields) => of_fields(*style, fields, &whole),
+        Data::Enum(variants) => of_variants(variants, &whole),
+    })
+}

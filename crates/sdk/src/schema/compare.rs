@@ -1,0 +1,127 @@
+//! Whether one code can read all that another may store.
+
+use super::places::{Place, Role};
+
+/// A path, and what is wrong there.
+pub(super) type Complaint = (String, String);
+
+/// In the order of their paths. Of two with one path, the later stays.
+pub(super) struct Index<'a>(Vec<&'a Place>);
+
+impl<'a> Index<'a> {
+    #[inline(never)]
+    pub fn of(places: &'a [Place], keep: fn(&Place) -> bool) -> Self {
+        let mut index = Self(Vec::new());
+        for place in places.iter().filter(|place| keep(place)) {
+            match index.search(&place.path) {
+                Ok(nth) => index.0[nth] = place,
+                Err(nth) => index.0.insert(nth, place),
+            }
+        }
+        index
+    }
+
+    #[inline(never)]
+    fn search(&self, path: &str) -> Result<usize, usize> {
+        self.0.binary_search_by(|place| place.path.as_str().cmp(path))
+    }
+
+    pub fn get(&self, path: &str) -> Option<&'a Place> {
+        self.search(path).ok().map(|nth| self.0[nth])
+    }
+
+    /// Whether it has the parent of `place`, which is then read or written field by field.
+    fn reaches(&self, place: &Place) -> bool {
+        place.role == Role::Class || self.get(place.parent()).is_some()
+    }
+
+    fn places(&self) -> impl Iterator<Item = &'a Place> {
+        self.0.iter().copied()
+    }
+}
+
+/// The bits of an integer's magnitude, and whether it may be negative.
+fn integer(kind: &str) -> Option<(u32, bool)> {
+    let is_signed = kind.starts_with('i');
+    let bits: u32 = kind.strip_prefix(['u', 'i'])?.parse().ok()?;
+    Some((bits - u32::from(is_signed), is_signed))
+}
+
+fn can_read(reader: &Place, writer: &Place) -> bool {
+    let (read, written) = (reader.kind.as_str(), writer.kind.as_str());
+    let is_wider = match (integer(read), integer(written)) {
+        (Some(read), Some(written)) => read.0 >= written.0 && read.1 >= written.1,
+        _ => matches!((read, written), ("f64", "f32") | ("String", "char")),
+    };
+    let is_struct = |kind: &str| kind.starts_with("a struct");
+    // `null` would be read as `None`.
+    let options_agree =
+        reader.options == writer.options || (reader.options, writer.options) == (1, 0) && written != "null";
+    read.is_empty()
+        || written.is_empty()
+        || read == "Any"
+        || options_agree
+            && (read == written
+                || is_struct(read) && is_struct(written)
+                || is_wider && reader.role != Role::Map)
+}
+
+fn describe(place: &Place) -> String {
+    let around = |text: &str| text.repeat(place.options.into());
+    [around("Option<"), place.kind.clone(), around(">")].concat()
+}
+
+/// What `reader` could not read of what `writer` has. `is_there` says whether a field is in all of its records.
+pub(super) fn unreadable(
+    reader: &Index<'_>,
+    writer: &Index<'_>,
+    is_there: fn(required: &Place, written: &Place) -> bool,
+) -> Vec<Complaint> {
+    let mut complaints = Vec::new();
+    let mut complain = |place: &Place, what: String| complaints.push((place.path.clone(), what));
+    for written in writer.places() {
+        let is_strict =
+            || reader.get(written.parent()).is_some_and(|parent| parent.kind.ends_with("other fields"));
+        match (reader.get(&written.path), written.role) {
+            (Some(read), _) if can_read(read, written) => {}
+            (Some(read), role) => {
+                let what = if role == Role::Map { "has keys of" } else { "is" };
+                complain(
+                    read,
+                    format!("{what} {}, and would be read as {}", describe(written), describe(read)),
+                );
+            }
+            (None, _) if !reader.reaches(written) => {}
+            (None, Role::Version) => complain(written, "is a version that it does not have".to_owned()),
+            (None, Role::Variant) => complain(written, "is a variant that it does not have".to_owned()),
+            (None, Role::Field) if is_strict() => complain(written, "is a field that it denies".to_owned()),
+            (None, _) => {}
+        }
+    }
+    for required in reader.places().filter(|place| place.is_required && writer.reaches(place)) {
+        let written = |name: &String| writer.get(&[required.parent(), name].join("."));
+        let mut candidates = required.names.iter().filter_map(written).chain(writer.get(&required.path));
+        if !candidates.any(|written| is_there(required, written)) {
+            complain(required, "is a field that it requires, and may be missing".to_owned());
+        }
+    }
+    complaints
+}
+
+/// Each name that is lost beside one that is gained. Under a new name, a map or an optional field would read as empty.
+pub(super) fn renamed(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
+    let only_in = |these: &Index<'_>, those: &Index<'_>| -> Vec<Place> {
+        let is_named = |place: &Place| matches!(place.role, Role::Class | Role::Map | Role::Field);
+        let is_alone =
+            |place: &&Place| is_named(place) && those.reaches(place) && those.get(&place.path).is_none();
+        these.places().filter(is_alone).cloned().collect()
+    };
+    let gained = only_in(new, old);
+    let complain = |lost: Place| {
+        let gained = gained.iter().find(|gained| gained.parent() == lost.parent())?;
+        let whole =
+            if lost.role == Role::Class { "the vat".to_owned() } else { format!("`{}`", lost.parent()) };
+        Some((lost.path.clone(), format!("{whole} loses `{}` and gains `{}`", lost.name(), gained.name())))
+    };
+    only_in(old, new).into_iter().filter_map(complain).collect()
+}

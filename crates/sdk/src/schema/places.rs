@@ -1,0 +1,245 @@
+//! A schema: every place at which a vat's code stores something, by its path.
+//!
+//! `Shop.v1.recent[].paid` is a field of the items of a list in version 1 of an object, and `Shop.maps.orders.v2.paid`
+//! a field of a map's values.
+//!
+//! Every module has this code, so it is kept small: a place is stored as one line of text, not through serde.
+
+use super::shape::{Part, Shape, TUPLE, Type, Usage};
+use crate::vat::Class;
+
+#[derive(Clone, Copy, PartialEq, Eq, Default)]
+pub(super) enum Role {
+    Class,
+    Map,
+    Version,
+    Field,
+    Variant,
+    #[default]
+    Item,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Place {
+    pub path: String,
+    /// How much of the path is its parent's.
+    pub parent_bytes: usize,
+    pub role: Role,
+    /// What is stored here, or for a map, its key. It is empty if that is not known.
+    pub kind: String,
+    /// How many `Option`s are around it.
+    pub options: u8,
+    /// A field's names, this one among them.
+    pub names: Vec<String>,
+    /// A field that the code cannot read a record without.
+    pub is_required: bool,
+    /// The code writes it, and does not only read it as it does an alias or an earlier version.
+    pub is_written: bool,
+    pub may_be_skipped: bool,
+    /// Only earlier code had it. Records may have it still.
+    pub is_retired: bool,
+}
+
+impl Place {
+    #[inline(never)]
+    pub fn new(parent: &str, name: &str, role: Role) -> Self {
+        let (open, close) = match role {
+            Role::Class => ("", ""),
+            Role::Item => ("[", "]"),
+            _ => (".", ""),
+        };
+        let path = [parent, open, name, close].concat();
+        Self { path, parent_bytes: parent.len(), role, is_written: true, ..Self::default() }
+    }
+
+    pub fn parent(&self) -> &str {
+        &self.path[..self.parent_bytes]
+    }
+
+    pub fn name(&self) -> &str {
+        let rest = &self.path[self.parent_bytes..];
+        rest.strip_prefix('.').unwrap_or(rest)
+    }
+}
+
+/// Stored as their places here.
+const ROLES: [Role; 6] = [Role::Class, Role::Map, Role::Version, Role::Field, Role::Variant, Role::Item];
+const END_OF_PLACE: u8 = 0x1e;
+const END_OF_TEXT: u8 = 0x1f;
+
+/// Each place is its parent, the rest of its path, its kind, some digits, and its names. Later SDKs may add digits.
+pub(super) fn write(places: &[Place]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for place in places {
+        let Place { options, is_required, is_written, may_be_skipped, is_retired, .. } = *place;
+        let [a, b, c, d] = [is_required, is_written, may_be_skipped, is_retired].map(u8::from);
+        let digits = [place.role as u8, options, a, b, c, d].map(|number| b'0' + number);
+        let (parent, rest) = place.path.as_bytes().split_at(place.parent_bytes);
+        let names = place.names.iter().map(String::as_bytes);
+        for text in [parent, rest, place.kind.as_bytes(), &digits].into_iter().chain(names) {
+            bytes.extend_from_slice(text);
+            bytes.push(END_OF_TEXT);
+        }
+        bytes.pop();
+        bytes.push(END_OF_PLACE);
+    }
+    bytes
+}
+
+pub(super) fn read(bytes: &[u8]) -> Vec<Place> {
+    let read_place = |line: &[u8]| {
+        let mut texts = line.split(|byte| *byte == END_OF_TEXT).filter_map(vatkeep_guest::text);
+        let (parent, rest, kind) = (texts.next()?, texts.next()?, texts.next()?);
+        let [role, options, a, b, c, d] = texts.next()?.as_bytes().first_chunk()?.map(|digit| digit - b'0');
+        Some(Place {
+            path: [parent, rest].concat(),
+            parent_bytes: parent.len(),
+            role: *ROLES.get(usize::from(role))?,
+            kind: kind.to_owned(),
+            options,
+            names: texts.map(str::to_owned).collect(),
+            is_required: a == 1,
+            is_written: b == 1,
+            may_be_skipped: c == 1,
+            is_retired: d == 1,
+        })
+    };
+    bytes.split(|byte| *byte == END_OF_PLACE).filter_map(read_place).collect()
+}
+
+#[derive(Default)]
+struct Lister {
+    places: Vec<Place>,
+    /// The records that the present place is inside, and their paths.
+    within: Vec<(&'static str, String)>,
+}
+
+pub(super) fn of_classes(classes: &[Class]) -> Vec<Place> {
+    let mut lister = Lister::default();
+    for class in classes {
+        let place = Place::new("", class.name, Role::Class);
+        lister.add_versions(&place.path, class.shape);
+        let maps = [class.name, ".maps"].concat();
+        for (name, of) in class.maps {
+            let mut map = Place::new(&maps, name, Role::Map);
+            match of() {
+                Shape::Map(key, value) => {
+                    map.kind = key_kind(key);
+                    lister.add_versions(&map.path, value);
+                }
+                _ => map.kind = key_kind(*of),
+            }
+            lister.places.push(map);
+        }
+        lister.places.push(Place { path: maps, parent_bytes: place.path.len(), ..Place::default() });
+        lister.places.push(place);
+    }
+    lister.places
+}
+
+/// A key's whole shape as one text, since no part of it may change.
+fn key_kind(key: Type) -> String {
+    let mut lister = Lister::default();
+    lister.add(Place::default(), key);
+    let kinds = lister.places.iter().filter(|place| !place.kind.starts_with(TUPLE));
+    kinds.map(|place| place.kind.as_str()).collect::<Vec<_>>().join(", ")
+}
+
+/// `a::b::C<d::E>` as `C<E>`, so that a type may move.
+fn without_modules(type_name: &str) -> String {
+    let (mut short, mut name_at) = (String::new(), 0);
+    for letter in type_name.chars() {
+        match letter {
+            ':' => short.truncate(name_at),
+            '<' | '>' | '(' | ')' | '[' | ']' | ',' | ' ' | '&' => {
+                short.push(letter);
+                name_at = short.len();
+            }
+            _ => short.push(letter),
+        }
+    }
+    short
+}
+
+impl Lister {
+    /// Only what is stored directly has a version.
+    fn add_versions(&mut self, parent: &str, newest: Type) {
+        let (mut next, mut is_written) = (Some(newest), true);
+        while let Some(of) = next {
+            let (version, from) = match of() {
+                Shape::Record { version, from, .. } => (version, from),
+                _ => (1, None),
+            };
+            self.add(Place { is_written, ..Place::new(parent, &format!("v{version}"), Role::Version) }, of);
+            (next, is_written) = (from, false);
+        }
+    }
+
+    fn add(&mut self, mut place: Place, mut of: Type) {
+        let depth = self.within.len();
+        let (kind, parts) = loop {
+            match of() {
+                Shape::Option(inner) => {
+                    (place.options, place.is_required, of) = (place.options + 1, false, inner);
+                }
+                Shape::Record { type_name, shape, .. } => {
+                    if let Some((_, path)) = self.within.iter().find(|(name, _)| *name == type_name) {
+                        break (format!("the same as {path}"), Vec::new());
+                    }
+                    self.within.push((type_name, place.path.clone()));
+                    of = shape;
+                }
+                Shape::Of(TUPLE, parts) => break (format!("{TUPLE} of {}", parts.len()), parts),
+                Shape::Of(kind, parts) => break (kind.to_owned(), parts),
+                Shape::Opaque(name, bytes) => {
+                    let name = without_modules(name);
+                    break (format!("{name} ({bytes} bytes, and not a #[record])"), Vec::new());
+                }
+                Shape::Map(..) => break ("Map".to_owned(), Vec::new()),
+            }
+        };
+        place.kind = kind;
+        self.add_parts(&place, &parts);
+        self.places.push(place);
+        self.within.truncate(depth);
+    }
+
+    fn add_parts(&mut self, whole: &Place, parts: &[Part]) {
+        for (nth, part) in parts.iter().enumerate() {
+            for name in part.names {
+                let new = |name, role| Place {
+                    is_written: whole.is_written && (role == Role::Item || name == part.written_as),
+                    ..Place::new(&whole.path, name, role)
+                };
+                let number = nth.to_string();
+                let place = match part.usage {
+                    Usage::Field { has_default, may_be_skipped } => Place {
+                        names: part.names.iter().map(|name| (*name).to_owned()).collect(),
+                        is_required: !has_default,
+                        may_be_skipped,
+                        ..new(name, Role::Field)
+                    },
+                    Usage::Flattened if let Some(fields) = fields_of(part.of) => {
+                        self.add_parts(whole, &fields);
+                        continue;
+                    }
+                    // Any other is checked as if it were a field.
+                    Usage::Flattened => Place { is_required: true, ..new(name, Role::Field) },
+                    Usage::Variant => new(name, Role::Variant),
+                    Usage::Item => {
+                        new(if whole.kind.starts_with(TUPLE) { &number } else { name }, Role::Item)
+                    }
+                };
+                self.add(place, part.of);
+            }
+        }
+    }
+}
+
+fn fields_of(of: Type) -> Option<Vec<Part>> {
+    match of() {
+        Shape::Record { shape, .. } => fields_of(shape),
+        Shape::Of("a struct", fields) => Some(fields),
+        _ => None,
+    }
+}

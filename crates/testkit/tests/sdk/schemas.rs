@@ -1,0 +1,324 @@
+//! An upgrade is refused if stored records or open calls would not survive it, and otherwise they do.
+
+use std::collections::BTreeMap;
+
+use vatkeep_sdk::{
+    abi::{Delivery, End, Host, Key, MapId, Value},
+    prelude::*,
+    serde::{Deserialize, Serialize},
+};
+use vatkeep_testkit::{Kernel, Program, Remote, World};
+
+/// One version of a vat whose drawer, which is not its root, keeps `$value` in a map, as a `$stored`.
+macro_rules! vat_of {
+    ($module:ident, $key:ty => $stored:ty = $value:expr $(, $item:item)* $(; $($constant:tt)*)?) => {
+        mod $module {
+            use super::*;
+
+            vat!(Desk, Drawer);
+
+            $(#[allow(dead_code)] $item)*
+
+            #[object]
+            pub struct Desk {
+                drawer: Ref<Drawer>,
+            }
+
+            #[object]
+            pub struct Drawer {
+                things: Map<$key, $stored>,
+            }
+
+            impl Vat for Desk {
+                $($($constant)*)?
+
+                fn start(_: Args) -> Result<Ref<Self>> {
+                    let desk = Ref::new(Self { drawer: Ref::new(Drawer { things: Map::new() }) });
+                    desk.read(Desk::put);
+                    Ok(desk)
+                }
+            }
+
+            #[methods]
+            impl Desk {
+                pub fn put(&self) {
+                    self.drawer.update(|drawer| drawer.things.insert(&<$key>::default(), &$value));
+                }
+
+                pub fn get(&self) -> bool {
+                    self.drawer.read(|drawer| drawer.things.get(&<$key>::default()).is_some())
+                }
+
+                pub async fn get_later(this: Ref<Self>) -> bool {
+                    sleep(Duration::from_secs(3600)).await;
+                    this.read(Desk::get)
+                }
+            }
+
+            #[methods]
+            impl Drawer {}
+        }
+    };
+}
+
+/// A record with these fields, within the same others.
+macro_rules! vat_with {
+    ($module:ident, [$($options:tt)*] { $($fields:tt)* }, { $($inner:tt)* }, { $($variants:tt)* } $(, $item:item)* $(; $($constant:tt)*)?) => {
+        vat_of!(
+            $module,
+            u64 => Thing = Thing { inner: vec![(1, Inner::default())], ..Thing::default() },
+            #[record($($options)*)] #[derive(Default)] pub struct Thing { inner: Inners, state: State, $($fields)* },
+            type Inners = Vec<(u8, Inner)>;,
+            #[record] #[derive(Default)] pub struct Inner { next: Option<Box<Inner>>, $($inner)* },
+            #[record] #[derive(Default)] pub enum State { #[default] Open, $($variants)* }
+            $(, $item)*
+            $(; $($constant)*)?
+        );
+    };
+}
+
+vat_with!(first, [] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(required, [] { paid: u32, tip: u64 }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(nested, [] { paid: u32 }, { size: u32, colour: String }, { Shut, Held { by: u64 } });
+vat_with!(in_variant, [] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64, until: Time } });
+vat_with!(no_shut, [] { paid: u32 }, { size: u32 }, { Held { by: u64 } });
+vat_with!(no_held, [] { paid: u32 }, { size: u32 }, { Shut });
+vat_with!(text, [] { paid: String }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(signed, [] { paid: i32 }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(no_from, [version = 2] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(optional, [] { paid: u32, #[serde(default)] tip: u64 }, { size: u32, colour: Option<String> }, { Shut, Held { by: u64 } });
+vat_with!(wider, [] { paid: Option<i64> }, { size: u128 }, { Shut, Held { by: u64 } });
+vat_with!(more_states, [] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 }, Lost });
+vat_with!(unpaid, [] {}, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(paid_again, [] { paid: Option<String> }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(
+    versioned, [version = 2, from = first::Thing] { paid: String }, {}, {},
+    impl From<first::Thing> for Thing { fn from(_: first::Thing) -> Self { Self::default() } }
+);
+vat_with!(
+    insistent, [version = 2, from = first::Thing] { paid: String }, {}, {},
+    impl From<first::Thing> for Thing { fn from(_: first::Thing) -> Self { Self::default() } };
+    const DESPITE_OPEN_CALLS: &[&str] = &["Drawer.maps.things"];
+);
+vat_with!(forgetful, [version = 2] { paid: String }, {}, {});
+vat_with!(sure, [version = 2] { paid: String }, {}, {}; const UNCHECKED: &[&str] = &["Drawer.maps.things.v1"];);
+vat_of!(by_text, String => first::Thing = first::Thing::default());
+vat_of!(by_signed, i64 => first::Thing = first::Thing::default());
+vat_of!(listed, u64 => Vec<first::Thing> = vec![]);
+
+fn desk(world: &World, program: impl Program) -> (Kernel, Remote<'_, first::Desk>) {
+    let [kernel] = world.kernels();
+    (kernel, world.deploy(kernel, "desk", program, ()))
+}
+
+type Run = fn(Delivery<'_>, &mut (dyn Host + '_)) -> End;
+
+/// Deploys the first of `codes` and upgrades to each other. Gives the last refusal, or checks that all can be read.
+fn refusal(codes: &[Run], with_open_call: bool) -> Option<String> {
+    use first::DeskCalls as _;
+    let world = World::new();
+    let (kernel, desk) = desk(&world, codes[0]);
+    let open = with_open_call.then(|| desk.get_later());
+    world.run();
+    let (last, others) = codes[1..].split_last().unwrap();
+    others.iter().for_each(|code| world.upgrade(kernel, "desk", *code, ()).unwrap());
+    let refusal = world.upgrade(kernel, "desk", *last, ()).err();
+    assert_eq!(desk.get().wait(), Ok(true));
+    desk.put().wait().unwrap();
+    assert_eq!(open.map_or(Ok(true), |open| open.wait()), Ok(true));
+    refusal.map(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_refused(codes: &[Run], with_open_call: bool, why: &str) {
+    let refusal = refusal(codes, with_open_call).unwrap_or_default();
+    assert!(refusal.contains(why), "expected {why:?}, but: {refusal:?}");
+}
+
+const BREAK_RECORDS: [(Run, &str); 5] = [
+    (required::run, "things.v1.tip` is a field that it requires"),
+    (nested::run, ".colour` is a field that it requires"),
+    (in_variant::run, "things.v1.state.Held.until` is a field that it requires"),
+    (no_held::run, "things.v1.state.Held` is a variant that it does not have"),
+    (no_from::run, "things.v1` is a version that it does not have"),
+];
+
+#[test]
+fn what_would_leave_a_record_unreadable_is_refused_by_name() {
+    let of_types: [(Run, &str); 6] = [
+        (no_shut::run, "state.Shut` is a variant"),
+        (text::run, "things.v1.paid` is u32, and would be read as String"),
+        (signed::run, "things.v1.paid` is u32, and would be read as i32"),
+        (by_text::run, "things` has keys of u64, and would be read as String"),
+        (by_signed::run, "things` has keys of u64, and would be read as i64"),
+        (listed::run, "things.v1` is a struct, and would be read as a list"),
+    ];
+    for (code, why) in BREAK_RECORDS.into_iter().chain(of_types) {
+        assert_refused(&[first::run, code], false, why);
+    }
+}
+
+#[test]
+fn what_every_record_can_be_read_as_is_accepted() {
+    for code in [optional::run, wider::run, more_states::run, unpaid::run, versioned::run] {
+        assert_eq!(refusal(&[first::run, code], false), None);
+    }
+    assert_eq!(refusal(&[first::run, optional::run, first::run], true), None);
+}
+
+#[test]
+fn what_an_earlier_code_stored_still_counts() {
+    assert_refused(&[first::run, optional::run, required::run], false, "tip` is a field that it requires");
+    assert_refused(&[first::run, unpaid::run, first::run], false, "paid` is a field that it requires");
+    assert_refused(&[first::run, unpaid::run, paid_again::run], false, "paid` is u32");
+    assert_refused(&[first::run, versioned::run, forgetful::run], false, "things.v1` is a version");
+}
+
+#[test]
+fn a_version_that_its_author_knows_to_be_gone_is_forgotten() {
+    use first::DeskCalls as _;
+    let world = World::new();
+    let (kernel, desk) = desk(&world, first::run);
+    world.upgrade(kernel, "desk", versioned::run, ()).unwrap();
+    desk.put().wait().unwrap();
+    world.upgrade(kernel, "desk", sure::run, ()).unwrap();
+    world.upgrade(kernel, "desk", forgetful::run, ()).unwrap();
+    assert_eq!(desk.get().wait(), Ok(true));
+}
+
+const STRAND_CALLS: [(Run, &str); 2] = [
+    (versioned::run, "things.v2` is a version that it does not have"),
+    (unpaid::run, "things.v1.paid` is a field that it requires"),
+];
+
+#[test]
+fn what_would_trap_an_open_call_is_refused_and_the_call_finishes() {
+    let of_types: [(Run, &str); 2] =
+        [(more_states::run, "state.Lost` is a variant"), (wider::run, "is u128, and would be read as u32")];
+    for (code, why) in STRAND_CALLS.into_iter().chain(of_types) {
+        assert_refused(&[first::run, code], true, why);
+    }
+}
+
+#[test]
+fn only_the_vats_own_calls_hold_back_its_upgrade_and_its_author_may_overrule_them() {
+    use first::DeskCalls as _;
+    let world = World::new();
+    let (kernel, desk) = desk(&world, first::run);
+    world.deploy::<first::Desk>(kernel, "other", first::run, ());
+    let _open = desk.get_later();
+    world.run();
+    world.upgrade(kernel, "other", versioned::run, ()).unwrap();
+    world.upgrade(kernel, "desk", insistent::run, ()).unwrap();
+}
+
+/// Runs `code`, and leaves the list of names that SDK 0.3 would have saved in place of the schema.
+fn as_sdk_3(code: Run, names: &str, delivery: Delivery<'_>, host: &mut dyn Host) -> End {
+    let end = code(delivery, host);
+    if let (Delivery::Start { .. }, End::Return(root)) = (delivery, &end) {
+        let map = MapId { owner: root.refs[0], number: 0x811c_9dc5 };
+        let names = Value { body: names.as_bytes(), refs: &[] };
+        host.map_set(map, Key { object: None, bytes: b"schema" }, None).unwrap();
+        host.map_set(map, Key { object: None, bytes: b"" }, Some(names)).unwrap();
+    }
+    end
+}
+
+#[test]
+fn the_names_that_an_older_sdk_saved_are_checked_too() {
+    // That SDK did not look through the alias of `inner`.
+    const NAMES: &str = "Desk.v1\tdrawer\nDrawer.maps\tthings\nDrawer.maps.things.v1\tinner\n\
+        Drawer.maps.things.v1\tstate\nDrawer.maps.things.v1.state.v1.Held\tby\nDrawer.maps.things.v1\tpaid\n";
+    let old: Run = |delivery, host| as_sdk_3(first::run, NAMES, delivery, host);
+    for (code, why) in BREAK_RECORDS.into_iter().filter(|(_, why)| !why.contains("colour")) {
+        assert_refused(&[old, code], false, why);
+    }
+    for (code, why) in STRAND_CALLS {
+        assert_refused(&[old, code], true, why);
+        assert_eq!(refusal(&[old, code], false), None);
+    }
+    assert_eq!(refusal(&[old, optional::run], true), None);
+    assert_refused(&[old, first::run, text::run], false, "paid` is u32");
+}
+
+/// A root with a map of its own.
+macro_rules! shelf {
+    ($module:ident, $key:ty => $stored:ty = $value:expr) => {
+        mod $module {
+            use super::*;
+
+            vat!(Shelf);
+
+            #[object]
+            pub struct Shelf {
+                things: Map<$key, $stored>,
+            }
+
+            impl Vat for Shelf {
+                fn start(_: Args) -> Result<Ref<Self>> {
+                    let shelf = Ref::new(Self { things: Map::new() });
+                    shelf.update(|shelf| shelf.things.insert(&<$key>::default(), &$value));
+                    Ok(shelf)
+                }
+            }
+
+            #[methods]
+            impl Shelf {}
+        }
+    };
+}
+
+shelf!(numbers, (u64, u64) => first::Thing = first::Thing::default());
+shelf!(words, (u64, u64) => text::Thing = text::Thing::default());
+shelf!(shorter, u64 => first::Thing = first::Thing::default());
+
+#[test]
+fn with_no_schema_to_go_by_the_roots_own_entries_are_tried() {
+    let world = World::new();
+    let (kernel, _) = desk(&world, |delivery: Delivery<'_>, host: &mut dyn Host| {
+        as_sdk_3(numbers::run, "", delivery, host)
+    });
+    let refusal = world.upgrade(kernel, "desk", words::run, ()).unwrap_err().to_string();
+    assert!(refusal.contains("Thing` cannot be read") && refusal.contains("paid"), "{refusal}");
+    let refusal = world.upgrade(kernel, "desk", shorter::run, ()).unwrap_err().to_string();
+    assert!(refusal.contains("a stored key of the map `things`"), "{refusal}");
+    world.upgrade(kernel, "desk", numbers::run, ()).unwrap();
+}
+
+/// Serde's other forms, around `Part`.
+macro_rules! vat_around {
+    ($module:ident, { $($part:tt)* }, { $($flat:tt)* }, { $($plain:tt)* }) => {
+        vat_of!(
+            $module,
+            u64 => Whole = Whole { page: Page { rows: [Tagged::One(Part::default())].into() }, ..Whole::default() },
+            #[record] #[derive(Default)] pub struct Whole {
+                page: Page<Tagged>,
+                by_name: BTreeMap<String, Plain>,
+                #[serde(flatten)] flat: Flat,
+            },
+            #[record] pub struct Page<T> { rows: Vec<T> },
+            impl<T> Default for Page<T> { fn default() -> Self { Self { rows: Vec::new() } } },
+            #[record] #[serde(tag = "kind")] pub enum Tagged { One(Part) },
+            #[record] #[derive(Default)] pub struct Part { $($part)* },
+            #[record] #[derive(Default)] pub struct Flat { $($flat)* },
+            #[derive(Serialize, Deserialize)] #[serde(crate = "vatkeep_sdk::serde")] pub struct Plain { $($plain)* }
+        );
+    };
+}
+
+vat_around!(around, { a: u64 }, { b: u64 }, { c: u64 });
+vat_around!(in_generic, { a: u64, more: u64 }, { b: u64 }, { c: u64 });
+vat_around!(in_flattened, { a: u64 }, { b: u64, more: u64 }, { c: u64 });
+vat_around!(in_plain, { a: u64 }, { b: u64 }, { c: u64, more: u64 });
+vat_around!(aliased, { #[serde(alias = "a")] z: u64 }, { b: u64, more: Option<u64> }, { c: u64 });
+vat_around!(unaliased, { z: u64 }, { b: u64, more: Option<u64> }, { c: u64 });
+
+#[test]
+fn the_check_sees_through_generic_tagged_and_flattened_records() {
+    assert_refused(&[around::run, in_generic::run], false, "page.rows[].One.more` is a field");
+    assert_refused(&[around::run, in_flattened::run], false, "things.v1.more` is a field");
+    assert_refused(&[around::run, in_plain::run], false, "by_name[value]` is Plain (8 bytes");
+    assert_eq!(refusal(&[around::run, aliased::run], false), None);
+    assert_refused(&[around::run, aliased::run], true, "One.a` is a field that it requires");
+    assert_refused(&[around::run, aliased::run, unaliased::run], false, "One.z` is a field that it requires");
+}
