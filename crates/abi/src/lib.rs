@@ -144,8 +144,11 @@ pub enum End {
     Trap(String),
     /// Like a trap, as [`Code::OutOfFuel`].
     OutOfFuel,
-    /// Like a trap, as [`Code::OutOfMemory`].
+    /// Like a trap, as [`Code::OutOfMemory`]. The vat passed its own limit, as it would on any machine.
     OutOfMemory,
+    /// The machine could not run the crank, which says nothing of the vat. Nothing is kept, and the delivery is made
+    /// again later. Only a [`Vm`] can end a crank so.
+    HostFailed(String),
 }
 
 /// The BLAKE3 hash of a module.
@@ -155,7 +158,8 @@ pub struct CodeId(pub [u8; 32]);
 /// Runs vats' code. It keeps nothing from one crank to the next, so vats with the same code may share an instance.
 pub trait Vm {
     /// Makes `module` ready to run, or says what is wrong with it. The kernel calls this once a boot for each
-    /// module, before it first runs it.
+    /// module, before it first runs it. If a module that it has stored fails, that is the machine's failure, and the
+    /// kernel tries again.
     fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String>;
 
     /// Runs one crank. Returns its end and the fuel that it used.

@@ -38,7 +38,7 @@ pub fn run(delivery_bytes: usize, crank: impl FnOnce(Delivery<'_>, &mut WasmHost
         End::Throw { message, data } => fail(failure::THROW, message, data),
         End::NoSuchMethod(message) => fail(failure::NO_SUCH_METHOD, message, &[]),
         End::BadArguments(message) => fail(failure::BAD_ARGUMENTS, message, &[]),
-        End::Trap(message) => fail(failure::TRAP, message, &[]),
+        End::Trap(message) | End::HostFailed(message) => fail(failure::TRAP, message, &[]),
         End::OutOfFuel => fail(failure::OUT_OF_FUEL, "", &[]),
         End::OutOfMemory => fail(failure::OUT_OF_MEMORY, "", &[]),
     }

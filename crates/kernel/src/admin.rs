@@ -134,6 +134,21 @@ pub struct Status {
     pub alarms: Vec<VatAlarm>,
 }
 
+/// A vat that this machine cannot run. Its deliveries wait, and the first is tried again every 2 s or sooner.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct HostFailure {
+    pub vat: String,
+    pub why: String,
+    pub queued: u64,
+}
+
+impl std::fmt::Display for HostFailure {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { vat, why, queued } = self;
+        write!(f, "this machine cannot run vat {vat}, and {queued} deliveries wait for it: {why}")
+    }
+}
+
 /// The alarms of one name that a vat has raised and not cleared.
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct VatAlarm {
@@ -181,6 +196,9 @@ pub struct RowCounts {
 pub struct Counters {
     pub cranks: u64,
     pub cranks_rolled_back: u64,
+    /// Cranks that the machine could not run, and that were put off.
+    #[serde(default)]
+    pub host_failures: u64,
     pub records: u64,
     pub record_bytes: u64,
     pub calls_sent: u64,

@@ -109,14 +109,19 @@ impl Kernel {
     }
 
     /// Keeps a call whose crank trapped, for an operator to retry. Its result has been rejected.
-    pub(crate) fn park(&mut self, id: CallId, call: Suspended, timed_out: bool, error: String) {
+    pub(crate) fn keep_trapped(&mut self, id: CallId, call: Suspended, timed_out: bool, error: String) {
         self.alarm(format!(
             "call {} ({}) of vat {} trapped and is kept for a retry: {error}",
             id.0, call.label, self.vats[call.vat].row.name
         ));
-        self.hold_suspended(&call);
-        self.meta.trapped_calls += 1;
         let stage = Stage::Trapped { timed_out, error: error.into() };
-        self.db.suspended.create(id, Suspended { reply: ReplyTo::Nobody, stage, ..call });
+        self.put_back_suspended(id, Suspended { reply: ReplyTo::Nobody, stage, ..call });
+    }
+
+    /// Undoes [`Self::take_suspended`] for a call that is not waiting.
+    pub(crate) fn put_back_suspended(&mut self, id: CallId, call: Suspended) {
+        self.hold_suspended(&call);
+        self.meta.trapped_calls += u64::from(matches!(call.stage, Stage::Trapped { .. }));
+        self.db.suspended.create(id, call);
     }
 }

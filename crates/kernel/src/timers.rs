@@ -91,10 +91,12 @@ impl Kernel {
             (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(self.clock.uptime_ms()));
         let span = self.next_span_ms().map(|[left_ms, save_ms]| left_ms.min(save_ms));
         let first_ms = [deadline, expiry, span].into_iter().flatten().min();
-        first_ms.map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)))
+        let first_us = first_ms.map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)));
+        first_us.into_iter().chain(self.runner.parking.retry_at_us).min()
     }
 
     pub(crate) fn fire_timers(&mut self) -> bool {
+        self.retry_failed_vats();
         let (wall, moment, uptime) = (self.wall().0, self.clock.moment().0, self.clock.uptime_ms());
         if let Some([_, 0]) = self.next_span_ms() {
             self.timers.saved_ms = uptime;

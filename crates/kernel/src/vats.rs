@@ -34,6 +34,8 @@ pub(crate) struct Vat {
     /// The tasks after the stored ones.
     unstored: VecDeque<Task>,
     changed: bool,
+    /// Its first task cannot run yet.
+    pub is_parked: bool,
     /// What its cranks cost lately, with any rest that they earned.
     pub average_ns: u64,
     slow_streak: u32,
@@ -49,6 +51,7 @@ impl Vat {
             row,
             unstored: VecDeque::new(),
             changed: false,
+            is_parked: false,
             average_ns: 0,
             slow_streak: 0,
             rested_at: 0,
@@ -180,10 +183,24 @@ impl Kernel {
         self.scheduler.wake(Source::Vat(id));
     }
 
-    /// Returns false if the vat has no task, or is resting.
+    /// Puts a task ahead of the vat's others.
+    pub(crate) fn enqueue_first(&mut self, id: VatId, task: Task) {
+        task.each_slot(|slot| self.graph.hold(slot, By::Root));
+        let vat = self.vat_mut(id);
+        vat.row.queued_bytes += task.size_bytes();
+        if vat.row.first_task == vat.row.next_task {
+            return vat.unstored.push_front(task);
+        }
+        // Others are stored, so this one was too, and its place is free.
+        vat.row.first_task -= 1;
+        let key = (id, vat.row.first_task);
+        self.db.tasks.create(key, task);
+    }
+
+    /// Returns false if the vat has no task, or is parked or resting.
     pub(crate) fn run_next_task(&mut self, id: VatId) -> bool {
         let vat = &self.vats[id];
-        if vat.queue().entries == 0 {
+        if vat.queue().entries == 0 || vat.is_parked {
             return false;
         }
         if vat.is_resting(self.clock.now.steady_us) {
@@ -207,12 +224,17 @@ impl Kernel {
             }
             task => self.run_task(id, task),
         }
+        if !self.vats[id].is_parked {
+            self.note_progress(id);
+        }
         true
     }
 
     /// Whether a peer or client should run this vat in its own turn.
     pub(crate) fn is_brisk(&self, id: VatId) -> bool {
-        !self.vats[id].is_slow() && !self.vats[id].is_resting(self.clock.now.steady_us)
+        !self.vats[id].is_parked
+            && !self.vats[id].is_slow()
+            && !self.vats[id].is_resting(self.clock.now.steady_us)
     }
 
     /// Whether a call from a peer or client would be refused.

@@ -134,8 +134,11 @@ impl ResourceLimiter for State {
         if desired > MAX_MEMORY_BYTES { Err(Stop(End::OutOfMemory).into()) } else { Ok(true) }
     }
 
-    fn memory_grow_failed(&mut self, _: wasmtime::Error) -> wasmtime::Result<()> {
-        Err(Stop(End::OutOfMemory).into())
+    /// The system has refused, or else the module has passed a maximum of its own.
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        let refusal = error.downcast_ref::<rustix::io::Errno>();
+        let failed = |refusal| End::HostFailed(format!("cannot grow its memory: {refusal}"));
+        Err(Stop(refusal.map_or(End::OutOfMemory, failed)).into())
     }
 
     fn table_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> wasmtime::Result<bool> {
@@ -236,7 +239,9 @@ fn cut_short(error: wasmtime::Error, announced: Option<End>, charged: u64, fuel:
             (Some(Trap::MemoryOutOfBounds), _) => {
                 (End::Trap("the vat overflowed its stack, or reached outside its memory".into()), fuel)
             }
-            _ => (End::Trap(format!("{error:#}")), fuel),
+            (Some(_), _) => (End::Trap(format!("{error:#}")), fuel),
+            // Whatever the vat does wrong is a trap or a `Stop`.
+            (None, _) => (End::HostFailed(format!("{error:#}")), charged),
         },
     }
 }

@@ -53,28 +53,37 @@ impl Sandbox {
     pub fn new(compiler: Compiler) -> Self {
         Self { compiler, modules: HashMap::default(), spare: Spare::default() }
     }
+
+    /// The other modules' instances make way if there are too many, or too few addresses are left.
+    #[cold]
+    fn instantiate(&mut self, code: CodeId) -> wasmtime::Result<()> {
+        let instances = self.modules.values().filter(|loaded| loaded.instance.is_some()).count();
+        let made = (instances < MAX_INSTANCES).then(|| Instance::new(&self.modules[&code].compiled));
+        let instance = made.and_then(Result::ok).map(Ok).unwrap_or_else(|| {
+            self.modules.values_mut().for_each(|loaded| loaded.instance = None);
+            Instance::new(&self.modules[&code].compiled)
+        })?;
+        self.modules.get_mut(&code).expect("it is loaded").instance = Some(instance);
+        Ok(())
+    }
 }
 
 impl Vm for Sandbox {
     fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
         let compiled = self.compiler.compiled(code, module)?;
-        if self.modules.values().filter(|loaded| loaded.instance.is_some()).count() >= MAX_INSTANCES {
-            self.modules.values_mut().for_each(|loaded| loaded.instance = None);
-        }
         self.modules.entry(code).or_insert(Loaded { compiled, instance: None });
         Ok(())
     }
 
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
-        let loaded = self.modules.get_mut(&code).expect("a module is loaded before it is run");
-        let mut instance = match loaded.instance.take().map_or_else(|| Instance::new(&loaded.compiled), Ok) {
-            Ok(instance) => instance,
-            // The compiler has made one before, so it is the machine that has no room.
-            Err(error) => {
-                tracing::error!("cannot make an instance of a vat's module: {error:#}");
-                return (End::OutOfMemory, 0);
+        let mut loaded = self.modules.get_mut(&code).expect("a module is loaded before it is run");
+        if loaded.instance.is_none() {
+            if let Err(error) = self.instantiate(code) {
+                return (End::HostFailed(format!("cannot make an instance of its module: {error:#}")), 0);
             }
-        };
+            loaded = self.modules.get_mut(&code).expect("it was just found");
+        }
+        let mut instance = loaded.instance.take().expect("one was made");
         let outcome = instance.crank(fuel, &delivery, host, &mut self.spare);
         loaded.instance = instance.reset();
         outcome

@@ -42,6 +42,8 @@ pub struct Stage {
     pub vats: Vec<(Vat, Option<Id>)>,
     /// The references that vats have been told are broken, and why.
     pub breaks: Vec<(Id, Code)>,
+    /// The kernels whose machines can neither load nor run a vat.
+    pub sick: std::collections::BTreeSet<usize>,
     pub counters: Counters,
     pub trace: Option<String>,
 }

@@ -6,10 +6,12 @@
 mod apply;
 mod draft;
 mod host;
+mod parking;
 
 use vatkeep_abi::{Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Rejection, Value, Vm};
 
-use self::{draft::Draft, host::Crank};
+pub(crate) use self::parking::Obstacle;
+use self::{draft::Draft, host::Crank, parking::Parking};
 use crate::{
     Kernel, Output, clipped,
     objects::broken,
@@ -30,6 +32,7 @@ pub(crate) struct Runner {
     lent: Lent,
     /// Each module's hash, and whether the VM has it yet.
     pub codes: Vec<(CodeId, bool)>,
+    pub parking: Parking,
 }
 
 /// What a delivery borrows. The tables may change while it does.
@@ -43,7 +46,13 @@ impl Runner {
     pub fn new(vm: Box<dyn Vm>, db: &mut Tables) -> Self {
         let mut codes = Vec::new();
         db.codes.slice(&CodeNo(0), usize::MAX, |_, code| codes.push((*code, false)));
-        Self { vm: Some(vm), draft: Some(Box::default()), lent: Lent::default(), codes }
+        Self {
+            vm: Some(vm),
+            draft: Some(Box::default()),
+            lent: Lent::default(),
+            codes,
+            parking: Parking::default(),
+        }
     }
 
     pub fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
@@ -79,74 +88,85 @@ impl<'a> Cause<'a> {
 }
 
 impl Kernel {
+    /// Runs a task that nothing is ahead of. If it cannot run yet, it is then at the head of its vat's queue.
     pub(crate) fn run_task(&mut self, vat: VatId, task: Task) {
-        let (code, terminated) = (self.vats[vat].row.code, self.vats[vat].row.terminated);
-        match task {
-            Task::Call { target, call } => {
-                let error = match (self.breakage(target), call.reply) {
-                    (Some(code), _) => broken(code),
-                    (None, ReplyTo::Promise(flush)) if call.method.is_empty() => {
-                        return self.fulfil(flush, Message::null());
-                    }
-                    (None, _) => {
-                        let cause = Cause::Call { target, method: &call.method, args: &call.args };
-                        let Err(error) = self.crank(vat, code, cause, call.reply) else { return };
-                        error
-                    }
-                };
-                self.fail(call.reply, &call.method, error);
-            }
-            Task::Resume(id) if terminated => self.end_terminated_call(id),
-            Task::Resume(id) => self.resume(id),
-            _ if terminated => {}
-            // No one is left to tell if these fail; the vat's log has the error.
-            Task::SendFailed { label, method, error } => {
-                let _ = self.crank(
-                    vat,
-                    code,
-                    Cause::SendFailed { label, method: &method, error: &error },
-                    ReplyTo::Nobody,
-                );
-            }
-            Task::Broken { watcher, target, code: why } => {
-                if self.breakage(watcher).is_none() {
-                    let _ = self.crank(
-                        vat,
-                        code,
-                        Cause::Broken { watcher, target, error: &broken(why) },
-                        ReplyTo::Nobody,
-                    );
-                }
-            }
+        if let Err(obstacle) = self.try_task(vat, &task) {
+            self.postpone(vat, task, obstacle);
         }
     }
 
-    fn resume(&mut self, id: CallId) {
-        let Some(call) = self.take_suspended(id) else { return };
+    /// After an obstacle, nothing has changed.
+    pub(crate) fn try_task(&mut self, vat: VatId, task: &Task) -> Result<(), Obstacle> {
+        let (code, terminated) = (self.vats[vat].row.code, self.vats[vat].row.terminated);
+        match *task {
+            Task::Call { target, ref call } => {
+                let ran = match (self.breakage(target), call.reply) {
+                    (Some(code), _) => Err(broken(code)),
+                    (None, ReplyTo::Promise(flush)) if call.method.is_empty() => {
+                        self.fulfil(flush, Message::null());
+                        Ok(())
+                    }
+                    (None, _) => {
+                        let cause = Cause::Call { target, method: &call.method, args: &call.args };
+                        self.crank(vat, code, cause, call.reply)?
+                    }
+                };
+                ran.unwrap_or_else(|error| self.fail(call.reply, &call.method, error));
+            }
+            Task::Resume(id) if terminated => self.end_terminated_call(id),
+            Task::Resume(id) => self.resume(id)?,
+            _ if terminated => {}
+            // No one is left to tell if these fail; the vat's log has the error.
+            Task::SendFailed { label, ref method, ref error } => {
+                _ = self.crank(vat, code, Cause::SendFailed { label, method, error }, ReplyTo::Nobody)?;
+            }
+            Task::Broken { watcher, target, code: why } => {
+                if self.breakage(watcher).is_none() {
+                    let cause = Cause::Broken { watcher, target, error: &broken(why) };
+                    _ = self.crank(vat, code, cause, ReplyTo::Nobody)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, id: CallId) -> Result<(), Obstacle> {
+        let Some(call) = self.take_suspended(id) else { return Ok(()) };
         let (Stage::Woken { timed_out } | Stage::Trapped { timed_out, .. }) = call.stage else {
             unreachable!("only a call that has woken is resumed")
         };
-        let Err(error) =
-            self.crank(call.vat, call.code, Cause::Resume { state: &call.state, timed_out }, call.reply)
-        else {
-            return;
+        let error = match self.crank(
+            call.vat,
+            call.code,
+            Cause::Resume { state: &call.state, timed_out },
+            call.reply,
+        ) {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => error,
+            Err(obstacle) => {
+                self.put_back_suspended(id, call);
+                return Err(obstacle);
+            }
         };
         let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
             .then(|| error.message.clone());
         self.fail(call.reply, &call.label, Rejection { effect: Effect::Ran, ..error });
         if let Some(trap) = trap {
-            self.park(id, call, timed_out, trap);
+            self.keep_trapped(id, call, timed_out, trap);
         }
+        Ok(())
     }
 
-    /// Runs one crank and, if it commits, applies it and answers `reply`. Otherwise nothing has changed.
+    /// Runs one crank and, if it commits, applies it and answers `reply`. Otherwise nothing has changed, and the error
+    /// is the vat's verdict only if it is a rejection.
     pub(crate) fn crank(
         &mut self,
         vat: VatId,
         code: CodeNo,
         cause: Cause<'_>,
         reply: ReplyTo,
-    ) -> Result<(), Rejection> {
+    ) -> Result<Result<(), Rejection>, Obstacle> {
+        let (id, outputs) = (self.loaded_code(code)?, self.outputs.len());
         let mut draft = self.runner.draft.take().expect("cranks do not nest");
         draft.begin(vat, cause.is_finishing(), self.meta.last_id + 1);
         draft.is_upgrade = matches!(cause, Cause::Upgrade { .. });
@@ -154,12 +174,14 @@ impl Kernel {
             (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
             _ => None,
         };
-        let (end, fuel) = match self.loaded_code(code) {
-            Ok(code) => self.deliver(&mut draft, code, cause),
-            Err(error) => (End::Trap(error), 0),
-        };
+        let (end, fuel) = self.deliver(&mut draft, id, cause);
         let cost_ns = CRANK_NS + fuel / FUEL_PER_NS + draft.cost_ns();
         self.scheduler.spent_ns += cost_ns;
+        if let End::HostFailed(why) = end {
+            self.outputs.truncate(outputs);
+            self.keep_draft(draft);
+            return Err(Obstacle::Host(why));
+        }
         self.counters.cranks += 1;
         let rest_ns =
             if matches!(end, End::OutOfFuel | End::OutOfMemory) { REST_FACTOR * cost_ns } else { 0 };
@@ -174,15 +196,20 @@ impl Kernel {
             }
             Err(end) => Err(self.roll_back(vat, end, draft.refusal)),
         };
-        draft.clear();
-        self.runner.draft = Some(draft);
-        result
+        self.keep_draft(draft);
+        Ok(result)
     }
 
-    fn loaded_code(&mut self, code: CodeNo) -> Result<CodeId, String> {
+    fn keep_draft(&mut self, mut draft: Box<Draft>) {
+        draft.clear();
+        self.runner.draft = Some(draft);
+    }
+
+    fn loaded_code(&mut self, code: CodeNo) -> Result<CodeId, Obstacle> {
         let (id, loaded) = self.runner.codes[code.0 as usize];
         if !loaded {
-            self.runner.load(id, self.db.modules.get(&code).expect("modules are never deleted"))?;
+            let module = self.db.modules.get(&code).expect("modules are never deleted");
+            self.runner.load(id, module).map_err(Obstacle::Host)?;
             self.runner.codes[code.0 as usize].1 = true;
         }
         Ok(id)
@@ -255,6 +282,7 @@ impl Kernel {
             End::OutOfFuel => (Code::OutOfFuel, "the crank ran out of fuel".to_owned(), Vec::new()),
             End::OutOfMemory => (Code::OutOfMemory, "the crank ran out of memory".to_owned(), Vec::new()),
             End::Return(_) | End::Wait { .. } => unreachable!("these commit"),
+            End::HostFailed(_) => unreachable!("this is no verdict"),
         };
         let message = clipped(&message).to_owned();
         if matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory) {

@@ -107,9 +107,12 @@ impl Kernel {
                 .map_err(|error| AdminError(format!("the module is not a vat: {error}")))?;
             self.runner.codes.push((id, true));
         }
-        if let Err(error) = self.crank(vat, code, cause(&args), ReplyTo::Nobody) {
+        let ran = self.crank(vat, code, cause(&args), ReplyTo::Nobody).map_err(AdminError::from);
+        let failed =
+            |error| AdminError(format!("the code's first crank failed, so nothing changed: {error}"));
+        if let Err(error) = ran.and_then(|ran| ran.map_err(failed)) {
             self.runner.codes.truncate(self.runner.codes.len() - usize::from(known.is_none()));
-            return refuse(format!("the code's first crank failed, so nothing changed: {error}"));
+            return Err(error);
         }
         if known.is_none() {
             self.db.codes.create(code, id);

@@ -13,7 +13,7 @@ use vatkeep_wire::{Name, Token};
 use crate::{
     Kernel, Output, Refusal, Reply, RequestId,
     admin::{Action, AdminError, Answer, Command},
-    crank::Cause,
+    crank::{Cause, Obstacle},
     state::{CallId, Kind, Slot, Stage, VatId},
 };
 
@@ -26,6 +26,12 @@ fn refuse<T>(text: impl Into<String>) -> Result<T, AdminError> {
 impl From<Refusal> for AdminError {
     fn from(refusal: Refusal) -> Self {
         Self(refusal.to_string())
+    }
+}
+
+impl From<Obstacle> for AdminError {
+    fn from(obstacle: Obstacle) -> Self {
+        Self(obstacle.to_string())
     }
 }
 
@@ -104,7 +110,7 @@ impl Kernel {
         };
         let vat = call.vat;
         self.record_action(format!("retry call {}", id.0));
-        self.run_task(vat, crate::state::Task::Resume(id));
+        self.try_task(vat, &crate::state::Task::Resume(id))?;
         match self.db.suspended.get(&id).map(|call| &call.stage) {
             Some(Stage::Trapped { error, .. }) => refuse(format!("the call trapped again: {error}")),
             _ => Ok(Answer::Done),
@@ -118,7 +124,7 @@ impl Kernel {
             return refuse(format!("no suspended call has ID {}", id.0));
         };
         let code = self.vats[call.vat].row.code;
-        match self.crank(call.vat, code, Cause::Cancel { state: &call.state }, call.reply) {
+        match self.crank(call.vat, code, Cause::Cancel { state: &call.state }, call.reply)? {
             Ok(()) => {}
             // The handler's own error is a choice of outcome. Any other failure leaves the call as it was.
             Err(error) if error.code == vatkeep_abi::Code::Threw => {

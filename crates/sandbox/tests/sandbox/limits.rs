@@ -42,6 +42,16 @@ fn memory_stops_at_its_limit() {
 }
 
 #[test]
+fn a_maximum_that_a_module_sets_itself_is_its_own_limit() {
+    let text = r#"(module (memory (export "memory") 1 2)
+        (func (export "vatkeep_crank_v1") (param i32) (drop (memory.grow (i32.const 2)))))"#;
+    assert_eq!(
+        Vat::with(vatkeep_sandbox::Compiler::new(None).unwrap(), &wat::parse_str(text).unwrap()).run(0).0,
+        End::OutOfMemory
+    );
+}
+
+#[test]
 fn endless_recursion_is_a_trap() {
     assert!(trap_of("(call $down)").contains("overflowed its stack"));
 }

@@ -21,6 +21,7 @@ fn victim(world: &mut World, kernel: usize) -> usize {
 impl Run {
     /// With one copy, most seeds lose no state, so that the oracle is at its strictest. With three, none does.
     pub(super) fn plan_faults(&self, world: &mut World, load_us: u64) {
+        self.plan_sickness(world, load_us);
         let count = world.rng.u32(4..14);
         self.plan_disturbances(world, load_us, count);
         for _ in 0..if world.rng.u32(..8) == 0 { 60 } else { 0 } {
@@ -40,6 +41,18 @@ impl Run {
             let (kernel, at_us) = (world.rng.usize(world.all_kernels()), world.rng.u64(..load_us));
             let (run, age_us) = (self.clone(), world.rng.u64(..=at_us) / [1, 20][world.rng.usize(..2)]);
             world.later(at_us - age_us, move |world| run.plan_loss(world, kernel, age_us));
+        }
+    }
+
+    /// In a quarter of runs. It draws apart from the other faults, so as not to shift them.
+    fn plan_sickness(&self, world: &mut World, load_us: u64) {
+        let mut rng = world.rng.clone().fork();
+        for _ in 0..if rng.u32(..4) == 0 { rng.u32(1..5) } else { 0 } {
+            let (run, kernel) = (self.clone(), rng.usize(world.all_kernels()));
+            world.later(rng.u64(..load_us), move |world| {
+                world.set_sick(kernel, true);
+                run.undo_later(world, move |world| world.set_sick(kernel, false));
+            });
         }
     }
 

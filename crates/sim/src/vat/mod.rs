@@ -63,7 +63,10 @@ pub struct NativeVm {
 
 impl Vm for NativeVm {
     fn load(&mut self, _: CodeId, _: &[u8]) -> Result<(), String> {
-        Ok(())
+        match self.stage.borrow().sick.contains(&self.kernel) {
+            true => Err("the machine is sick".into()),
+            false => Ok(()),
+        }
     }
 
     fn run(&mut self, _: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
@@ -71,7 +74,7 @@ impl Vm for NativeVm {
             return (End::Trap("this crank ran in a deposed process".into()), 1);
         }
         let mut stage = self.stage.borrow_mut();
-        let savepoint = stage.oracle.savepoint(self.kernel);
+        let (savepoint, breaks) = (stage.oracle.savepoint(self.kernel), stage.breaks.len());
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),
@@ -96,6 +99,14 @@ impl Vm for NativeVm {
             }
             Delivery::Upgrade { .. } => nothing(),
         };
+        // It fails last, so that the kernel has all of the crank to drop.
+        if crank.stage.sick.contains(&self.kernel) {
+            crank.stage.say(format_args!("  is lost to a failure of the host"));
+            crank.stage.oracle.abort(self.kernel, savepoint);
+            crank.stage.breaks.truncate(breaks);
+            crank.stage.count("cranks that the host failed");
+            return (End::HostFailed("the machine is sick".into()), 2000);
+        }
         // Some vats keep running long, so that their calls queue apart.
         let slow = crank.vat.number % 3 == 2 && crank.stage.mood.slow_vats;
         let used = if end == End::OutOfFuel {

@@ -144,6 +144,7 @@ impl World {
     /// Ends every fault.
     pub(crate) fn mend(&mut self) {
         self.heal();
+        self.stage.borrow_mut().sick.clear();
         for machine in 0..self.machines.len() {
             let host = &mut self.machines[machine];
             host.disk.set_full(false);
@@ -159,6 +160,15 @@ impl World {
                 self.scrub(machine);
             }
         }
+    }
+}
+
+impl World {
+    /// While a kernel is sick, its machines fail to load any module and to finish any crank.
+    pub fn set_sick(&mut self, kernel: usize, is_sick: bool) {
+        self.say(format_args!("FAULT: k{kernel} is sick: {is_sick}"));
+        let sick = &mut self.stage.borrow_mut().sick;
+        _ = if is_sick { sick.insert(kernel) } else { sick.remove(&kernel) };
     }
 }
 

@@ -14,6 +14,7 @@ mod nonsense;
 mod open_promises;
 mod prior_art;
 mod seeds;
+mod sick_hosts;
 mod tables;
 
 use vatkeep_abi::{Code, Effect};

@@ -29,6 +29,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "cycle objects collected",
         "cycle traces cancelled",
         "promise cycles",
+        "cranks that the host failed",
     ] {
         assert!(report.counters.get(path) > 0, "no seed reached: {path}");
     }
