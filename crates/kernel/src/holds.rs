@@ -23,6 +23,11 @@ impl Object {
             Kind::Resolver { .. } | Kind::Broken(_) => false,
         }
     }
+
+    /// Whether it can be on no garbage cycle.
+    pub(crate) fn is_dead_end(&self, vats: &Vats) -> bool {
+        self.holds.rooted > 0 || !self.has_edges(vats)
+    }
 }
 
 impl Promise {
@@ -33,23 +38,31 @@ impl Promise {
             PromiseState::Pending(_) => &[],
         }
     }
+
+    /// Whether it can be on no garbage cycle.
+    pub(crate) fn is_dead_end(&self) -> bool {
+        self.holds.rooted > 0 || self.slots().is_empty()
+    }
 }
 
 impl Kernel {
     /// A vat's record or map entry has gone from holding `old` to holding `new`. The cost is that of the difference.
-    pub(crate) fn exchange_holds(&mut self, vat: VatId, is_root: bool, old: &[Slot], new: &[Slot]) {
+    pub(crate) fn exchange_holds(&mut self, vat: VatId, by: By, old: &[Slot], new: &[Slot]) {
         let head = old.iter().zip(new).take_while(|(old, new)| old == new).count();
         let (old, new) = (&old[head..], &new[head..]);
         let tail = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
         let (old, new) = (&old[..old.len() - tail], &new[..new.len() - tail]);
-        self.graph.hold_all(new, By::object(is_root));
         if old.len() <= self.limits.slice_rows {
-            return self.graph.release_all(old, By::object(is_root));
+            self.graph.hold_all(new, by);
+            return self.graph.release_all(old, by);
         }
+        self.graph.forget_keepers();
+        self.graph.hold_all(new, by);
         // Each release may read a row from disk. These holds pass to objects that nothing holds, to be collected in turn.
         for slots in old.chunks(self.limits.slice_rows.div_ceil(4)) {
             let state = Message { body: Default::default(), slots: slots.into() };
-            let local = Local { vat, class: 0, root: is_root, has_maps: false, maps_hold: false, state };
+            let local =
+                Local { vat, class: 0, root: by == By::Root, has_maps: false, maps_hold: false, state };
             let id = self.new_object(Kind::Local(local));
             self.graph.defer(id.into());
             self.scheduler.spend_rows(2);
@@ -96,7 +109,7 @@ impl Kernel {
         };
         let Some((holds, has_edges, is_watched)) = found else { return };
         if holds.all > 0 {
-            if holds.rooted == 0 && has_edges && !holds.suspect {
+            if holds.rooted == 0 && has_edges {
                 self.graph.suspect(slot, self.clock.uptime_ms());
             }
             return;
@@ -109,7 +122,7 @@ impl Kernel {
 
     fn collect_promise(&mut self, id: PromiseId) {
         let promise = self.graph.remove_promise(id);
-        self.graph.release_all(promise.slots(), By::Node);
+        self.graph.release_all(promise.slots(), By::Node(id.into()));
         self.forget_relay(promise.relay);
     }
 

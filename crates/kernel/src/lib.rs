@@ -95,6 +95,7 @@ impl Kernel {
             self.carry_out_consequences();
             self.collect_released(&mut allowance);
         }
+        self.graph.forget_keepers();
     }
 }
 

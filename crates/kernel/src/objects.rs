@@ -75,7 +75,11 @@ impl Kernel {
     pub(crate) fn dismantle(&mut self, id: ObjectId, kind: Kind) {
         match kind {
             Kind::Local(local) => {
-                self.exchange_holds(local.vat, local.root, &local.state.slots, &[]);
+                // Its maps may be left to a job.
+                if local.maps_hold {
+                    self.graph.forget_keepers();
+                }
+                self.exchange_holds(local.vat, By::object(id, local.root), &local.state.slots, &[]);
                 if local.has_maps && self.clear_maps(id, local.root, 8) {
                     self.add_job(Work::Maps { owner: id, rooted: local.root });
                 }
@@ -112,8 +116,8 @@ impl Kernel {
             }
             let value = self.db.maps.remove(key).expect("it was just listed");
             holds += value.slots.len();
-            self.graph.release_all(&value.slots, By::object(rooted));
-            self.graph.release_all(key_slot(key).as_slice(), By::object(rooted));
+            self.graph.release_all(&value.slots, By::object(owner, rooted));
+            self.graph.release_all(key_slot(key).as_slice(), By::object(owner, rooted));
         }
         keys.len() == limit
     }

@@ -211,7 +211,7 @@ impl Kernel {
         self.meta.open_promises -= 1;
         self.scheduler.spent_ns += 300;
         if let Ok(value) = &*outcome {
-            self.graph.hold_all(&value.slots, By::Node);
+            self.graph.hold_all(&value.slots, By::Node(id.into()));
         }
         self.graph.examine_soon(id.into());
         self.dismiss(id, pending.decider);

@@ -160,11 +160,11 @@ impl Kernel {
                 Change::Created { revoked: true, .. } | Change::Revoked => revoked.push(id),
                 Change::Created { state, .. } | Change::Written { state, .. } => {
                     let local = self.local_mut(id);
-                    let (vat, is_root) = (local.vat, local.root);
+                    let (vat, by) = (local.vat, By::object(id, local.root));
                     let changed_slots = (local.state.slots != state.slots).then(|| state.slots.clone());
                     let old = std::mem::replace(&mut local.state, state);
                     if let Some(slots) = changed_slots {
-                        self.exchange_holds(vat, is_root, &old.slots, &slots);
+                        self.exchange_holds(vat, by, &old.slots, &slots);
                     }
                 }
                 _ => {}
@@ -176,7 +176,7 @@ impl Kernel {
     fn write_map_entry(&mut self, key: MapKey, value: Option<Message>, first_new_id: u64) {
         let (owner, key_slot) = (key.0, key_slot(&key));
         let Kind::Local(local) = &self.graph.object(owner).kind else { unreachable!("the host checked it") };
-        let (vat, is_root, flags) = (local.vat, local.root, (local.has_maps, local.maps_hold));
+        let (vat, by, flags) = (local.vat, By::object(owner, local.root), (local.has_maps, local.maps_hold));
         let slots = value.as_ref().map(|value| value.slots.clone());
         let old = if let Some(value) = value {
             let needed = (true, flags.1 || key_slot.is_some() || !value.slots.is_empty());
@@ -194,8 +194,8 @@ impl Kernel {
             self.db.maps.remove(&key)
         };
         let (old_key, new_key) = (key_slot.filter(|_| old.is_some()), key_slot.filter(|_| slots.is_some()));
-        self.exchange_holds(vat, is_root, old_key.as_slice(), new_key.as_slice());
-        self.exchange_holds(vat, is_root, &old.unwrap_or_default().slots, &slots.unwrap_or_default());
+        self.exchange_holds(vat, by, old_key.as_slice(), new_key.as_slice());
+        self.exchange_holds(vat, by, &old.unwrap_or_default().slots, &slots.unwrap_or_default());
     }
 
     fn act(&mut self, act: Act) {

@@ -4,6 +4,7 @@
 //! could vanish unseen, and be counted in place of a live hold.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeSet, VecDeque},
     hash::Hasher,
 };
@@ -15,16 +16,19 @@ use vatkeep_wire::{
     trace::{Fact, Party, Seed, Trace},
 };
 
-use super::{Quarry, Reach, relay::Asker, rooted::Rooted};
+use super::{
+    Quarry, Reach,
+    answer::{Question, Slice},
+    relay::Asker,
+    rooted::Rooted,
+};
 use crate::{
     Kernel, Lookup,
     graph::Watch,
     objects::{first_map_key, key_slot},
-    state::{Decider, Kind, MapKey, ObjectId, PairId, PromiseId, Scope, Slot, Stage},
+    state::{Decider, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage},
 };
 
-/// The most nodes that all traces together may explore in one kernel, whole ones apart.
-const MAX_NODES_IN_ALL: usize = 1 << 19;
 /// How many other kernels' whole traces we take part in at once.
 const MAX_WHOLE_SESSIONS: usize = 2;
 /// Room for more nodes each time that a path comes back from another kernel, however much was explored meanwhile.
@@ -32,13 +36,14 @@ const SPARE_NODES: usize = 1024;
 pub(super) const SESSION_US: u64 = 30_000_000;
 /// As many as fit in one entry.
 const MAX_CHANGED: usize = 1 << 18;
-/// How many facts one slice holds for each row of a job's slice.
-const FACTS_PER_ROW: usize = 8;
 
 pub(super) struct Session {
     /// `None` for our own trace.
-    tracer: Option<Asker>,
-    id: u64,
+    pub tracer: Option<Asker>,
+    pub id: u64,
+    pub question: Option<Question>,
+    /// Those that have yet to be looked up.
+    seeds: Vec<Seed>,
     quarry: Quarry,
     reach: Reach,
     /// How many nodes it may explore.
@@ -50,7 +55,7 @@ pub(super) struct Session {
     /// The part of that which our store bounds. A tracer can send a seed again, or ask when there is nothing to say.
     described: usize,
     pub expires_us: u64,
-    seen: Watch,
+    pub seen: Watch,
     anchored: Lookup<Slot, ()>,
     /// Nodes yet to be described. A batch takes the newest first, so that its limit cuts off few whole cycles. A
     /// suspect that is tried alone takes the nearest first, so that nothing large beside its cycle uses up the limit.
@@ -75,8 +80,29 @@ impl Session {
         matches!(self.reach, Reach::Whole { .. })
     }
 
-    fn has_more(&self) -> bool {
-        !self.maps.is_empty() || !self.frontier.is_empty()
+    pub fn has_more(&self) -> bool {
+        !self.seeds.is_empty() || !self.maps.is_empty() || !self.frontier.is_empty()
+    }
+
+    /// What it counts for against the room that all traces share.
+    pub fn load(&self) -> usize {
+        self.seeds.len() + if self.is_whole() { 0 } else { self.seen.len() }
+    }
+
+    pub fn due_us(&self) -> u64 {
+        if self.question.is_some() { 0 } else { self.expires_us }
+    }
+
+    pub fn asked(self, question: Question) -> Self {
+        Self { question: Some(question), ..self }
+    }
+
+    pub fn add_seeds(&mut self, seeds: Vec<Seed>) {
+        if !seeds.is_empty() {
+            let most = Reach::Alone.nodes() + Reach::Alone.nodes() / 4;
+            self.limit = self.limit.max((self.seen.len() + SPARE_NODES).min(most));
+            self.seeds.extend(seeds.into_iter().rev());
+        }
     }
 
     fn reach(&mut self, slot: Slot, facts: &mut Vec<Fact>) {
@@ -138,6 +164,8 @@ impl Kernel {
         let mut session = Session {
             tracer,
             id,
+            question: None,
+            seeds: Vec::new(),
             quarry,
             reach,
             limit: reach.nodes(),
@@ -162,48 +190,29 @@ impl Kernel {
         Some(self.cycles.sessions.remove(place))
     }
 
-    /// Describes one more slice.
-    pub(super) fn explore(&mut self, tracer: Option<&Asker>, id: u64, seeds: &[Seed]) -> Trace {
-        let bounded = self.cycles.sessions.iter().filter(|session| !session.is_whole());
-        let nodes: usize = bounded.map(|session| session.seen.len()).sum();
-        let room = nodes < MAX_NODES_IN_ALL && seeds.len() <= super::tracer::MAX_SEEDS;
-        let Some(mut session) = self.take_session(tracer, id).filter(|_| room) else {
-            return Trace::Lost { id };
-        };
-        let mut facts = Vec::new();
-        if !seeds.is_empty() {
-            let most = Reach::Alone.nodes() + Reach::Alone.nodes() / 4;
-            session.limit = session.limit.max((session.seen.len() + SPARE_NODES).min(most));
-        }
-        for seed in seeds {
-            if let Some(slot) = self.sow(*seed, &session) {
-                facts.push(Fact::Is { seed: *seed, node: slot.number() });
-                session.reach(slot, &mut facts);
-                if session.is_whole() {
-                    session.entrances.insert(slot);
-                }
+    /// Adds one step's worth to the answer.
+    pub(super) fn explore(&mut self, session: &mut Session, slice: &mut Slice) {
+        let (rows, before) = (self.step_rows(), slice.facts.len());
+        if !session.seeds.is_empty() {
+            for seed in session.seeds.split_off(session.seeds.len().saturating_sub(rows)).into_iter().rev() {
+                self.sow(seed, session, &mut slice.facts);
             }
+        } else if session.has_more() {
+            let marked = session.rooted.as_mut().filter(|rooted| !rooted.is_done());
+            let is_marking = marked.map(|rooted| self.mark_rooted(rooted, self.limits.slice_rows)).is_some();
+            if !is_marking {
+                self.describe_slice(session, rows, &mut slice.facts);
+            }
+            let described = slice.facts.len() - before;
+            slice.rows += if is_marking { self.limits.slice_rows } else { described.max(rows) };
+            session.described += described;
         }
-        let (rows, sown, has_work) =
-            (FACTS_PER_ROW * self.limits.slice_rows, facts.len(), session.has_more());
-        match session.rooted.as_mut().filter(|rooted| !rooted.is_done()) {
-            Some(rooted) => self.mark_rooted(rooted, rows),
-            None => self.describe_slice(&mut session, rows, &mut facts),
-        }
-        session.described += if has_work { weight(&facts[sown..]) } else { 0 };
-        self.scheduler.spend_rows(facts.len());
-        session.said += weight(&facts);
-        if !self.stays_within_reach(&mut session) {
-            return Trace::Lost { id };
-        }
-        let more = session.has_more();
-        session.expires_us = self.clock.now.steady_us + SESSION_US;
-        self.cycles.sessions.push(session);
-        Trace::Found { id, facts, more }
     }
 
     /// If our part is more than a whole trace's tracer can take, we take its place: what it came in by is suspected.
-    fn stays_within_reach(&mut self, session: &mut Session) -> bool {
+    pub(super) fn stays_within_reach(&mut self, session: &mut Session, slice: &Slice) -> bool {
+        session.said += weight(&slice.facts);
+        session.described += if slice.rows > 0 { weight(&[]) } else { 0 };
         let Reach::Whole { facts: limit } = session.reach else { return true };
         self.cycles.largest_part = self.cycles.largest_part.max(session.described);
         if session.tracer.is_none() {
@@ -238,11 +247,28 @@ impl Kernel {
         }
     }
 
-    fn sow(&mut self, seed: Seed, session: &Session) -> Option<Slot> {
+    fn sow(&mut self, seed: Seed, session: &mut Session, facts: &mut Vec<Fact>) {
+        let Some(slot) = self.find_seed(seed, session) else { return };
+        facts.push(Fact::Is { seed, node: slot.number() });
+        session.reach(slot, facts);
+        if session.is_whole() {
+            session.entrances.insert(slot);
+        }
+        // Most seeds lead nowhere, and their rows are at hand now.
+        if session.quarry == Quarry::Garbage
+            && session.frontier.back() == Some(&slot)
+            && self.is_dead_end(slot)
+        {
+            session.frontier.pop_back();
+            session.anchor(slot, facts);
+        }
+    }
+
+    fn find_seed(&mut self, seed: Seed, session: &Session) -> Option<Slot> {
         match (seed, session.quarry) {
             (Seed::Object { number, proof: shown }, Quarry::Garbage) => {
                 let id = ObjectId(number);
-                let born = self.graph.objects().get(&id).filter(|object| object.exports > 0)?.born;
+                let born = self.graph.objects().peek(&id).filter(|object| object.exports > 0)?.born;
                 (proof(self.export_name(id, born), session.id) == shown).then_some(id.into())
             }
             (Seed::Promise { asker, question }, Quarry::Deadlock) => {
@@ -252,30 +278,51 @@ impl Kernel {
         }
     }
 
+    /// Whether it is on no garbage cycle, because a root holds it or it holds nothing, so a trace need go no further.
+    fn is_dead_end(&mut self, slot: Slot) -> bool {
+        match slot {
+            Slot::Object(id) => self.graph.objects().peek(&id).is_some_and(|it| it.is_dead_end(&self.vats)),
+            Slot::Promise(id) => self.graph.promises().peek(&id).is_some_and(|it| it.is_dead_end()),
+        }
+    }
+
     fn describe_holder_node(&mut self, session: &mut Session, slot: Slot, facts: &mut Vec<Fact>) {
-        if self.graph.is_anchored(slot) || session.rooted.as_ref().is_some_and(|rooted| rooted.has(slot)) {
+        if session.rooted.as_ref().is_some_and(|rooted| rooted.has(slot)) {
             return session.anchor(slot, facts);
         }
-        let node = slot.number();
-        let id = match slot {
-            Slot::Object(id) if self.graph.objects().get(&id).is_some() => id,
-            Slot::Object(_) => return,
-            Slot::Promise(id) => {
-                if let Some(promise) = self.graph.promises().get(&id) {
-                    facts.push(Fact::Held { node, holds: promise.holds.all.into() });
+        match slot {
+            Slot::Object(id) => match self.graph.objects().peek(&id).map(Cow::into_owned) {
+                Some(object) if object.is_dead_end(&self.vats) => session.anchor(slot, facts),
+                Some(object) => self.describe_object(session, id, &object, facts),
+                None => {}
+            },
+            Slot::Promise(id) => match self.graph.promises().peek(&id) {
+                Some(promise) if promise.is_dead_end() => session.anchor(slot, facts),
+                Some(promise) => {
+                    facts.push(Fact::Held { node: id.0, holds: promise.holds.all.into() });
                     promise.slots().iter().for_each(|held| session.edge(slot, *held, facts));
                 }
-                return;
-            }
-        };
-        let mut holds = u64::from(self.graph.object(id).holds.all);
-        for (pair, row) in self.exports_of(id) {
+                None => {}
+            },
+        }
+    }
+
+    fn describe_object(
+        &mut self,
+        session: &mut Session,
+        id: ObjectId,
+        object: &Object,
+        facts: &mut Vec<Fact>,
+    ) {
+        let (slot, node, mut holds) = (Slot::Object(id), id.0, u64::from(object.holds.all));
+        let likeliest = session.tracer.as_ref().map(|asker| asker.pair);
+        for (pair, row) in self.find_exports(id, object.exports, likeliest) {
             holds -= 1;
             session.holders.insert(pair);
             facts.push(Fact::Exported { node, holder: self.peers[pair].party(), mention: row.mention });
         }
         facts.push(Fact::Held { node, holds });
-        match &self.graph.objects().get(&id).expect("it was just read").kind {
+        match &object.kind {
             Kind::Local(local) => {
                 local.state.slots.iter().for_each(|held| session.edge(slot, *held, facts));
                 // Small maps are the usual case, and are described at once.
@@ -362,16 +409,11 @@ impl Kernel {
         awaited.into_iter().for_each(|other| session.edge(slot, other.into(), facts));
     }
 
-    /// The second pass. It ends our part of the trace.
-    pub(super) fn confirm(&mut self, tracer: Option<&Asker>, id: u64) -> Trace {
-        self.take_session(tracer, id).map_or(Trace::Lost { id }, |session| self.changes(&session))
-    }
-
     pub(super) fn changes(&mut self, session: &Session) -> Trace {
         self.scheduler.spend_rows(session.seen.len() / 16);
         let changed = session.seen.changed().into_iter();
         let changed =
-            changed.filter(|slot| !(session.anchored.contains_key(slot) && self.graph.is_anchored(*slot)));
+            changed.filter(|slot| !(session.anchored.contains_key(slot) && self.is_dead_end(*slot)));
         let changed: Vec<_> = changed.map(Slot::number).collect();
         if changed.len() > MAX_CHANGED && session.tracer.is_some() {
             return Trace::Lost { id: session.id };

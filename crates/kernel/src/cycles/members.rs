@@ -37,6 +37,8 @@ pub(super) enum Part {
     Asked {
         until_us: u64,
     },
+    /// Its answer has come, and has yet to be read.
+    Answered,
     Described {
         at_us: u64,
     },
@@ -65,7 +67,7 @@ impl Member {
         match self.part {
             Part::New | Part::More => true,
             Part::Described { .. } => !self.unsent.is_empty(),
-            Part::Asked { .. } | Part::Confirmed | Part::Silent => false,
+            Part::Asked { .. } | Part::Answered | Part::Confirmed | Part::Silent => false,
         }
     }
 
@@ -110,7 +112,8 @@ impl Members {
     }
 
     pub fn at_end_of(&self, route: &[Party]) -> Option<Place> {
-        self.of(*route.last()?).iter().copied().find(|place| self.all[*place].route == route)
+        let Some(last) = route.last() else { return Some(US) };
+        self.of(*last).iter().copied().find(|place| self.all[*place].route == route)
     }
 
     pub fn spokesman(&self, named_by: Place, party: Party) -> Option<Place> {

@@ -5,6 +5,7 @@
 //! the graph ([`judge`]). All observations of the first pass come before all of the second, so there is one moment at
 //! which every unchanged node was as described. Any doubt leaves a node alive and its suspect on disk.
 
+mod answer;
 mod explore;
 mod judge;
 mod members;
@@ -13,7 +14,11 @@ mod rooted;
 mod rounds;
 mod tracer;
 
-use crate::{Kernel, graph::Quarry, state::Slot};
+use crate::{
+    Kernel,
+    graph::{Quarry, Watch},
+    state::Slot,
+};
 
 /// How far a trace goes in each kernel. A suspect that one leaves undecided for lack of room is tried with the next.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -64,6 +69,14 @@ pub(crate) struct Cycles {
     largest_part: usize,
     /// Our objects and promises that were found to be garbage, and have yet to be emptied.
     condemned: Vec<Slot>,
+    /// Our suspects that were found alive and have yet to be cleared, and the watch that says if one changes first.
+    acquitted: Option<(Vec<Slot>, Watch)>,
+}
+
+impl Cycles {
+    fn has_verdict(&self) -> bool {
+        !self.condemned.is_empty() || self.acquitted.is_some()
+    }
 }
 
 impl Kernel {
@@ -75,31 +88,46 @@ impl Kernel {
 
     pub(crate) fn next_trace_us(&self) -> Option<u64> {
         let cycles = &self.cycles;
-        let own = [(!cycles.condemned.is_empty()).then_some(0), self.next_pile().map(|(due_us, _)| due_us)];
+        let own = [cycles.has_verdict().then_some(0), self.next_pile().map(|(due_us, _)| due_us)];
         let running = cycles.traces.iter().flatten().map(tracer::Tracer::due_us);
-        let sessions = cycles.sessions.iter().map(|session| session.expires_us);
+        let sessions = cycles.sessions.iter().map(explore::Session::due_us);
         own.into_iter().flatten().chain(running).chain(sessions).min()
     }
 
     pub(crate) fn advance_trace(&mut self) -> bool {
         let now = self.clock.now.steady_us;
-        self.cycles.sessions.retain(|session| session.expires_us > now);
+        self.cycles.sessions.retain(|session| session.question.is_some() || session.expires_us > now);
+        self.advance_answer() | self.advance_own_traces()
+    }
+
+    fn advance_own_traces(&mut self) -> bool {
+        let now = self.clock.now.steady_us;
         if self.advance_tracer(Quarry::Deadlock) {
             return true;
         }
         if let Some((_, pile)) = self.next_pile().filter(|(due_us, _)| *due_us <= now) {
             self.begin_trace(pile);
-        } else if self.cycles.condemned.is_empty() {
-            return self.advance_tracer(Quarry::Garbage);
-        } else {
+        } else if self.cycles.has_verdict() {
             self.empty_condemned();
+            self.clear_acquitted();
+        } else {
+            return self.advance_tracer(Quarry::Garbage);
         }
         true
     }
 
+    fn clear_acquitted(&mut self) {
+        let rows = self.step_rows();
+        let Some((slots, watch)) = &mut self.cycles.acquitted else { return };
+        for slot in slots.drain(slots.len().saturating_sub(rows)..).filter(|slot| !watch.has_changed(*slot)) {
+            self.graph.acquit(slot);
+        }
+        self.cycles.acquitted.take_if(|(slots, _)| slots.is_empty());
+    }
+
     /// Breaks our own part of a garbage cycle. Ordinary counting and drops do the rest.
     fn empty_condemned(&mut self) {
-        let from = self.cycles.condemned.len().saturating_sub(self.limits.slice_rows);
+        let from = self.cycles.condemned.len().saturating_sub(self.step_rows());
         for slot in self.cycles.condemned.split_off(from) {
             self.scheduler.spend_rows(2);
             self.counters.cycle_objects_collected += u64::from(self.empty(slot).is_some());
@@ -116,7 +144,7 @@ impl Kernel {
                 let promise = self.graph.promise_mut(id)?;
                 let slots = promise.slots().to_vec();
                 promise.state = PromiseState::Settled(Err(crate::objects::broken(code)).into());
-                self.graph.release_all(&slots, crate::graph::By::Node);
+                self.graph.release_all(&slots, crate::graph::By::Node(slot));
                 Some(())
             }
         }

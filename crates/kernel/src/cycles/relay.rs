@@ -70,7 +70,7 @@ impl Kernel {
         }
         behind.reverse();
         let asker = Asker { pair, beyond: behind };
-        let answer = match trace {
+        match trace {
             Trace::Explore { id, first, limit, seeds } => {
                 let relayed = self.cycles.sessions.iter().filter(|session| session.comes_by(pair)).count();
                 if first && (asker.beyond.is_empty() || relayed < MAX_RELAYED_SESSIONS) {
@@ -78,15 +78,14 @@ impl Kernel {
                     let quarry = if is_for_promises { Quarry::Deadlock } else { Quarry::Garbage };
                     self.begin_session(Some(asker.clone()), id, quarry, limit.into(), &[]);
                 }
-                self.explore(Some(&asker), id, &seeds)
+                self.ask_to_explore(Some(&asker), id, seeds);
             }
-            Trace::Confirm { id } => self.confirm(Some(&asker), id),
+            Trace::Confirm { id } => self.ask_to_confirm(&asker, id),
             answer => {
                 let route = [&[self.peers[pair].party()][..], &asker.beyond].concat();
-                return self.hear_answer(&route, answer);
+                self.hear_answer(&route, answer);
             }
-        };
-        self.send_trace(pair, asker.beyond, answer);
+        }
     }
 
     fn relay(&mut self, pair: PairId, ahead: &[Party], mut behind: Vec<Party>, trace: Trace) {

@@ -1,28 +1,27 @@
 //! Which suspects to trace next, and how long to rest in between.
 //!
-//! Each table of suspects is gone through in rounds, slowly while that finds nothing. Millions of calls may rightly
-//! wait for days, so a round alone would be late for a new promise cycle. But the wait that closes a cycle is always
-//! a new one, so each new wait is also traced once, soon. That list is only in memory; whenever it may have missed
-//! something, the rounds hurry instead.
+//! Each new suspect, and each new wait, is traced once as soon as it is old enough. Those lists are only in memory. The
+//! tables are also gone through in rounds, for what a restart lost or a trace left undecided. A trace that decides
+//! needs no rest, since that work is done once and the scheduler limits its share. One that does not would be repeated
+//! for ever, so the round rests after it. Millions of calls may rightly wait for days, so their rounds are slow, and
+//! hurry only when the list of new waits may have missed something.
 
 use std::collections::VecDeque;
 
 use super::Quarry;
 use crate::{
     Kernel,
-    schedule::ROW_NS,
     state::{PromiseId, Slot},
 };
 
-/// The rest after a trace, as a multiple of its cost: short while traces find something, and long while they do not.
-const SHORT_REST: u64 = 3;
-const LONG_REST: u64 = 300;
+/// The rest for each fact of a trace that decided nothing: a few hundred times what the fact cost.
+const REST_PER_FACT_US: u64 = 120;
 const MAX_NEW_WAITS: usize = 1 << 19;
 /// The round that is under way, and one whole one.
 const HURRIED_ROUNDS: u8 = 2;
 
-pub(super) fn rest_us(rows: usize, is_short: bool) -> u64 {
-    rows as u64 * ROW_NS * if is_short { SHORT_REST } else { LONG_REST } / 1000
+pub(super) fn rest_us(facts: usize) -> u64 {
+    facts as u64 * REST_PER_FACT_US
 }
 
 /// Where a trace's suspects come from.
@@ -30,19 +29,23 @@ pub(super) fn rest_us(rows: usize, is_short: bool) -> u64 {
 pub(super) enum Pile {
     NewWaits,
     Waiters,
+    NewSuspects,
     Garbage,
 }
 
 impl Pile {
     pub fn quarry(self) -> Quarry {
-        if self == Self::Garbage { Quarry::Garbage } else { Quarry::Deadlock }
+        match self {
+            Self::NewWaits | Self::Waiters => Quarry::Deadlock,
+            Self::NewSuspects | Self::Garbage => Quarry::Garbage,
+        }
     }
 }
 
 pub(super) struct Rounds {
     /// For each pile, when to take its next batch, and where its round has got to.
-    due_us: [u64; 3],
-    cursors: [Slot; 3],
+    due_us: [u64; 4],
+    cursors: [Slot; 4],
     /// Each with the time from which it is old enough to trace.
     new_waits: VecDeque<(u64, PromiseId)>,
     hurried_rounds: u8,
@@ -55,8 +58,8 @@ pub(super) struct Rounds {
 impl Default for Rounds {
     fn default() -> Self {
         Self {
-            due_us: [0; 3],
-            cursors: [Slot::FIRST; 3],
+            due_us: [0; 4],
+            cursors: [Slot::FIRST; 4],
             new_waits: VecDeque::new(),
             hurried_rounds: HURRIED_ROUNDS,
             whole_due_us: 0,
@@ -87,16 +90,21 @@ impl Kernel {
     /// The pile that is due first, and when, of those whose last trace is over.
     pub(super) fn next_pile(&self) -> Option<(u64, Pile)> {
         let Rounds { due_us, new_waits, .. } = &self.cycles.rounds;
+        let (now_us, uptime_ms) = (self.clock.now.steady_us, self.clock.uptime_ms());
+        let ripe_us = |since_ms: u64| {
+            let left_ms = since_ms.saturating_add(self.limits.suspect_ms).saturating_sub(uptime_ms);
+            if left_ms == 0 { 0 } else { now_us.saturating_add(left_ms.saturating_mul(1000)) }
+        };
         let piles = [
             (new_waits.front().map(|(ripe_us, _)| *ripe_us), Pile::NewWaits),
             ((self.graph.suspect_count(Quarry::Deadlock) > 0).then_some(0), Pile::Waiters),
-            (
-                (self.graph.suspect_count(Quarry::Garbage) > 0 && self.cycles.condemned.is_empty())
-                    .then_some(0),
-                Pile::Garbage,
-            ),
+            (self.graph.new_suspects_since_ms().map(ripe_us), Pile::NewSuspects),
+            ((self.graph.suspect_count(Quarry::Garbage) > 0).then_some(0), Pile::Garbage),
         ];
-        let free = piles.into_iter().filter(|(_, pile)| self.cycles.traces[pile.quarry() as usize].is_none());
+        let free = piles.into_iter().filter(|(_, pile)| match pile.quarry() {
+            Quarry::Garbage if self.cycles.has_verdict() => false,
+            quarry => self.cycles.traces[quarry as usize].is_none(),
+        });
         let due = free.filter_map(|(ripe_us, pile)| Some((ripe_us?.max(due_us[pile as usize]), pile)));
         due.min_by_key(|(at_us, _)| *at_us)
     }
@@ -115,32 +123,34 @@ impl Kernel {
                 rounds.new_waits.shrink_to(1024);
             }
             ripe == limit
+        } else if pile == Pile::NewSuspects {
+            suspects = self.graph.take_new_suspects(self.clock.uptime_ms().saturating_sub(wait_ms), limit);
+            suspects.len() == limit
         } else {
             let table = self.graph.suspects(pile.quarry());
             let (cursor, uptime_ms) = (&mut rounds.cursors[pile as usize], self.clock.uptime_ms());
             let next = table.slice(cursor, limit, |slot, since_ms| {
                 suspects.extend((since_ms.saturating_add(wait_ms) <= uptime_ms).then_some(*slot));
             });
+            suspects.retain(|slot| pile == Pile::Waiters || !self.graph.is_new_suspect(*slot));
             *cursor = next.unwrap_or(Slot::FIRST);
             if pile == Pile::Waiters && next.is_none() {
                 rounds.hurried_rounds = rounds.hurried_rounds.saturating_sub(1);
             }
             next.is_some()
         };
-        let rest_us = match has_more {
-            true => rest_us(limit, true),
-            false => wait_ms.saturating_mul(1000).max(1000),
-        };
+        let rest_us = if has_more { 0 } else { wait_ms.saturating_mul(1000).max(1000) };
         rounds.due_us[pile as usize] = now_us.saturating_add(rest_us);
         self.scheduler.spend_rows(limit / 4 + suspects.len());
         suspects
     }
 
-    /// Makes a pile rest after looking at this many rows.
-    pub(super) fn rest_pile(&mut self, pile: Pile, rows: usize, was_fruitful: bool) {
+    /// Makes a round rest after a trace in which this many facts decided nothing.
+    pub(super) fn rest_pile(&mut self, pile: Pile, facts: usize) {
         let rounds = &mut self.cycles.rounds;
-        let is_urgent = pile == Pile::NewWaits || pile == Pile::Waiters && rounds.hurried_rounds > 0;
-        let due_us = &mut rounds.due_us[pile as usize];
-        *due_us = (*due_us).max(self.clock.now.steady_us + rest_us(rows, was_fruitful || is_urgent));
+        if pile == Pile::Garbage || pile == Pile::Waiters && rounds.hurried_rounds == 0 {
+            let due_us = &mut rounds.due_us[pile as usize];
+            *due_us = (*due_us).max(self.clock.now.steady_us + rest_us(facts));
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! A kernel that does not answer only makes its own nodes doubtful, so one cut does not stop other cycles from
 //! being collected.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::trace::{Fact, Party, Seed, Trace};
@@ -23,7 +23,7 @@ use crate::{
 pub(super) const MAX_SEEDS: usize = 4096;
 /// The most that a trace takes in all or, if it is whole, the least that it takes from each peer.
 const MAX_FACTS: usize = 1 << 21;
-const ANSWER_US: u64 = 5_000_000;
+pub(super) const ANSWER_US: u64 = 5_000_000;
 
 pub(super) struct Tracer {
     id: u64,
@@ -34,6 +34,8 @@ pub(super) struct Tracer {
     /// A member, and a kernel that it exports to.
     holders: BTreeSet<(Place, Party)>,
     graph: Graph,
+    /// Whose each is, the facts that are left of it, and whether there are more to ask for.
+    unread: VecDeque<(Place, std::vec::IntoIter<Fact>, bool)>,
     facts: usize,
     /// What has come by each pair, if the trace is whole.
     taken: BTreeMap<PairId, usize>,
@@ -46,6 +48,7 @@ impl Tracer {
     pub fn due_us(&self) -> u64 {
         let until = |member: &Member| match member.part {
             Part::Asked { until_us } => Some(until_us),
+            Part::Answered => Some(0),
             _ => member.needs_asking().then_some(0),
         };
         self.members.all.iter().filter_map(until).min().unwrap_or(0)
@@ -54,7 +57,7 @@ impl Tracer {
     /// An older kernel keeps one session for routes that end alike, and must not take two members for one. It relays
     /// no trace for garbage, whose seeds need a single ID.
     fn id_at(&self, place: Place) -> u64 {
-        if self.pile == Pile::Garbage { self.id } else { self.id.wrapping_add(place as u64) }
+        if self.pile.quarry() == Quarry::Garbage { self.id } else { self.id.wrapping_add(place as u64) }
     }
 
     fn has_room_for(&mut self, place: Place, facts: &[Fact]) -> bool {
@@ -68,27 +71,37 @@ impl Tracer {
             _ => self.facts + facts.len() < MAX_FACTS,
         }
     }
+
+    /// An answer counts for `overhead` facts besides its own.
+    fn take_answer(&mut self, from: Place, answer: Trace, overhead: usize) {
+        self.members.all[from].part = match answer {
+            Trace::Found { facts, .. } if self.confirming || !self.has_room_for(from, &facts) => {
+                self.truncated = true;
+                Part::Silent
+            }
+            Trace::Found { facts, more, .. } => {
+                self.facts += facts.len() + overhead;
+                self.unread.push_back((from, facts.into_iter(), more));
+                Part::Answered
+            }
+            Trace::Confirmed { changed, received, .. } if self.confirming => {
+                self.graph.confirm(from, &changed, received);
+                Part::Confirmed
+            }
+            _ => Part::Silent,
+        };
+    }
 }
 
 impl Kernel {
     pub(super) fn begin_trace(&mut self, pile: Pile) {
         let quarry = pile.quarry();
-        let (mut suspects, reach) = match self.cycles.retry.take_if(|_| quarry == Quarry::Garbage) {
+        let (suspects, reach) = match self.cycles.retry.take_if(|_| pile == Pile::Garbage) {
             Some((slot, reach)) => (vec![slot], reach),
             None => (self.next_suspects(pile), Reach::Batch),
         };
-        let looked_at = suspects.len();
-        if quarry == Quarry::Garbage {
-            suspects.retain(|slot| {
-                !self.graph.is_anchored(*slot) || {
-                    self.graph.acquit(*slot);
-                    false
-                }
-            });
-        }
         if suspects.is_empty() {
-            // Acquitting on sight finds no garbage either.
-            return self.rest_pile(pile, looked_at, false);
+            return;
         }
         let id = self.secrets.random();
         self.begin_session(None, id, quarry, reach, &suspects);
@@ -100,6 +113,7 @@ impl Kernel {
             members: Members::new(self.own_party()),
             holders: BTreeSet::new(),
             graph: Graph::default(),
+            unread: VecDeque::new(),
             facts: 0,
             taken: BTreeMap::new(),
             truncated: false,
@@ -111,6 +125,10 @@ impl Kernel {
     pub(super) fn advance_tracer(&mut self, quarry: Quarry) -> bool {
         let now = self.clock.now.steady_us;
         let Some(mut trace) = self.cycles.traces[quarry as usize].take() else { return false };
+        if self.read_answer(&mut trace) {
+            self.cycles.traces[quarry as usize] = Some(trace);
+            return true;
+        }
         for member in &mut trace.members.all {
             member.part = match member.part {
                 Part::Asked { until_us } if until_us <= now => Part::Silent,
@@ -124,7 +142,10 @@ impl Kernel {
         // Peers first, so that they work while we do.
         let next = members.iter().rposition(Member::needs_asking).filter(|_| !trace.confirming);
         match next {
-            Some(place) => self.ask(&mut trace, place),
+            Some(place) => {
+                self.ask(trace, place);
+                return true;
+            }
             None if is_waiting => {}
             None if trace.confirming => {
                 self.finish_trace(trace);
@@ -133,19 +154,21 @@ impl Kernel {
             None => self.end_first_pass(&mut trace),
         }
         self.cycles.traces[quarry as usize] = Some(trace);
-        next.is_some() || !is_waiting
+        !is_waiting
     }
 
-    fn ask(&mut self, trace: &mut Tracer, place: Place) {
-        let until_us = self.clock.now.steady_us + ANSWER_US;
+    fn ask(&mut self, mut trace: Tracer, place: Place) {
+        let until_us = if place == US { u64::MAX } else { self.clock.now.steady_us + ANSWER_US };
         let (id, limit, member) = (trace.id_at(place), trace.reach.limit(), &mut trace.members.all[place]);
         let first = std::mem::replace(&mut member.part, Part::Asked { until_us }) == Part::New;
         let seeds = member.unsent.split_off(member.unsent.len().saturating_sub(MAX_SEEDS));
-        if let Some(pair) = member.pair {
-            self.send_trace(pair, member.route[1..].to_vec(), Trace::Explore { id, first, limit, seeds });
-        } else {
-            let answer = self.explore(None, id, &seeds);
-            self.take_answer(trace, US, answer);
+        let way = member.pair.map(|pair| (pair, member.route[1..].to_vec()));
+        // Our own answer may come at once.
+        let quarry = trace.pile.quarry();
+        self.cycles.traces[quarry as usize] = Some(trace);
+        match way {
+            Some((pair, ahead)) => self.send_trace(pair, ahead, Trace::Explore { id, first, limit, seeds }),
+            None => self.ask_to_explore(None, id, seeds),
         }
     }
 
@@ -177,40 +200,27 @@ impl Kernel {
             matches!(trace.members.all[place].part, Part::Asked { .. }).then_some((quarry, place))
         });
         if let Some((quarry, place)) = asked {
-            let mut trace = self.cycles.traces[quarry].take().expect("it was just found");
-            self.take_answer(&mut trace, place, answer);
-            self.cycles.traces[quarry] = Some(trace);
+            let trace = self.cycles.traces[quarry].as_mut().expect("it was just found");
+            trace.take_answer(place, answer, self.limits.slice_rows);
         }
     }
 
-    fn take_answer(&mut self, trace: &mut Tracer, from: Place, answer: Trace) {
-        trace.members.all[from].part = match answer {
-            Trace::Found { facts, .. } if trace.confirming || !trace.has_room_for(from, &facts) => {
-                trace.truncated = true;
-                Part::Silent
+    /// Adds some of the facts that have come to the graph. Returns false if there are none.
+    fn read_answer(&mut self, trace: &mut Tracer) -> bool {
+        let Some((from, mut facts, more)) = trace.unread.pop_front() else { return false };
+        for fact in facts.by_ref().take(self.limits.slice_rows) {
+            if trace.members.is_full() {
+                (trace.truncated, trace.members.all[from].part) = (true, Part::Silent);
+                return true;
             }
-            Trace::Found { facts, more, .. } => {
-                trace.facts += facts.len() + self.limits.slice_rows;
-                self.scheduler.spend_rows(facts.len() / 2);
-                let has_learned_all = facts.into_iter().all(|fact| {
-                    !trace.members.is_full() && {
-                        self.learn(trace, from, fact);
-                        true
-                    }
-                });
-                trace.truncated |= !has_learned_all;
-                match (has_learned_all, more) {
-                    (false, _) => Part::Silent,
-                    (true, true) => Part::More,
-                    (true, false) => Part::Described { at_us: self.clock.now.steady_us },
-                }
-            }
-            Trace::Confirmed { changed, received, .. } if trace.confirming => {
-                trace.graph.confirm(from, &changed, received);
-                Part::Confirmed
-            }
-            _ => Part::Silent,
-        };
+            self.learn(trace, from, fact);
+        }
+        match (facts.len(), more) {
+            (1.., _) => trace.unread.push_front((from, facts, more)),
+            (0, true) => trace.members.all[from].part = Part::More,
+            (0, false) => trace.members.all[from].part = Part::Described { at_us: self.clock.now.steady_us },
+        }
+        true
     }
 
     fn learn(&mut self, trace: &mut Tracer, from: Place, fact: Fact) {
@@ -239,30 +249,37 @@ impl Kernel {
         // Our own second pass comes last, in the step that acts on it.
         let session = self.take_session(None, trace.id);
         if let Some(session) = session.as_ref().filter(|_| trace.members.all[US].part != Part::Silent) {
-            let answer = self.changes(session);
-            self.take_answer(&mut trace, US, answer);
+            trace.take_answer(US, self.changes(session), 0);
         }
         self.scheduler.spend_rows(trace.facts / 2);
         let graph = std::mem::take(&mut trace.graph);
-        let fruitful = match trace.pile.quarry() {
-            Quarry::Garbage => {
-                session.is_some_and(|ours| self.condemn(&trace, &ours, &graph.judge_garbage(&trace.members)))
+        let wasted_facts = match (trace.pile.quarry(), session) {
+            (Quarry::Garbage, Some(ours)) => {
+                let undecided = self.condemn(&trace, ours, &graph.judge_garbage(&trace.members));
+                // Verdicts change rows, and could outrun the checkpoints.
+                let undecided = if self.checkpoints_are_behind() { trace.suspects.len() } else { undecided };
+                trace.facts * undecided / trace.suspects.len()
             }
-            Quarry::Deadlock => self.break_deadlocks(&trace, &graph.deadlocked(&trace.members)),
+            (Quarry::Deadlock, _) if self.break_deadlocks(&trace, &graph.deadlocked(&trace.members)) => 0,
+            _ => trace.facts,
         };
-        let is_whole = matches!(trace.reach, Reach::Whole { .. });
-        if is_whole {
-            self.cycles.rounds.whole_due_us = self.clock.now.steady_us + rest_us(trace.facts, fruitful);
+        let wasted_facts = if self.cycles.condemned.is_empty() { wasted_facts } else { 0 };
+        match trace.reach {
+            // It reads every object, whatever it decides.
+            Reach::Whole { .. } if self.cycles.condemned.is_empty() => {
+                self.cycles.rounds.whole_due_us = self.clock.now.steady_us + rest_us(trace.facts);
+            }
+            _ => self.rest_pile(trace.pile, wasted_facts),
         }
-        self.rest_pile(trace.pile, trace.facts, fruitful || is_whole);
     }
 
-    fn condemn(&mut self, trace: &Tracer, ours: &Session, fates: &[(u64, Fate)]) -> bool {
-        let mut undecided = Vec::new();
+    /// Returns how many suspects it has left undecided.
+    fn condemn(&mut self, trace: &Tracer, ours: Session, fates: &[(u64, Fate)]) -> usize {
+        let (mut alive, mut undecided) = (Vec::new(), Vec::new());
         for slot in &trace.suspects {
             let found = fates.binary_search_by_key(&slot.number(), |(number, _)| *number);
             match found.map_or(Fate::Doubtful, |index| fates[index].1) {
-                Fate::Alive => self.graph.acquit(*slot),
+                Fate::Alive => alive.push(*slot),
                 Fate::Garbage => {}
                 Fate::Doubtful => undecided.push(*slot),
             }
@@ -270,7 +287,9 @@ impl Kernel {
         self.counters.cycle_traces_cancelled += u64::from(!undecided.is_empty());
         // At random, so that one which is never decided does not take every turn.
         let chosen = undecided.get(trace.id as usize % undecided.len().max(1)).copied();
-        self.cycles.retry = chosen.filter(|_| trace.truncated).zip(self.longer_reach(trace.reach));
+        if trace.pile == Pile::Garbage {
+            self.cycles.retry = chosen.filter(|_| trace.truncated).zip(self.longer_reach(trace.reach));
+        }
         for &(number, _) in fates.iter().filter(|(_, fate)| *fate == Fate::Garbage) {
             if ours.has_promise(PromiseId(number)) {
                 self.disown_promise(PromiseId(number));
@@ -279,7 +298,8 @@ impl Kernel {
                 self.cycles.condemned.push(ObjectId(number).into());
             }
         }
-        !self.cycles.condemned.is_empty()
+        self.cycles.acquitted = Some((alive, ours.seen));
+        undecided.len()
     }
 
     fn longer_reach(&self, reach: Reach) -> Option<Reach> {

@@ -58,11 +58,15 @@ impl Watch {
         }
     }
 
-    /// Those that have changed since they were added, in order.
+    /// Whether one that was added has changed since.
+    pub fn has_changed(&self, slot: Slot) -> bool {
+        let then = self.seen[&slot];
+        then == u32::MAX || self.barrier.0.borrow()[&slot].changes != then
+    }
+
+    /// All that have, in order.
     pub fn changed(&self) -> Vec<Slot> {
-        let all = self.barrier.0.borrow();
-        let changed = self.seen.iter().filter(|&(slot, &then)| then == u32::MAX || all[slot].changes != then);
-        let mut changed: Vec<_> = changed.map(|(slot, _)| *slot).collect();
+        let mut changed: Vec<_> = self.seen.keys().copied().filter(|slot| self.has_changed(*slot)).collect();
         changed.sort_unstable();
         changed
     }

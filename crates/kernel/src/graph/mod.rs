@@ -6,6 +6,7 @@
 //! A count that wrapped would free a live object, so counts are checked whatever the build's profile.
 
 mod barrier;
+mod keepers;
 mod suspects;
 
 use std::rc::Rc;
@@ -24,19 +25,23 @@ use crate::state::{
 pub(crate) enum By {
     /// Something that is never garbage: a vat's root, a URL, a waiting call, a handoff, a peer's question.
     Root,
-    /// An object, a settled promise or an export, any of which may be on a garbage cycle.
-    Node,
+    /// This object or settled promise, which may be on a garbage cycle.
+    Node(Slot),
+    /// A peer, whose import may be on one too.
+    Export,
 }
 
 impl By {
-    pub fn object(is_root: bool) -> Self {
-        if is_root { Self::Root } else { Self::Node }
+    pub fn object(id: ObjectId, is_root: bool) -> Self {
+        if is_root { Self::Root } else { Self::Node(id.into()) }
     }
 }
 
 pub(crate) struct Graph {
     db: GraphTables,
     barrier: Barrier,
+    keepers: keepers::Keepers,
+    new_suspects: suspects::NewSuspects,
     /// What this step made or let go of. A value in transit within a step holds nothing, so these are only looked at
     /// when the step ends.
     released: Vec<Slot>,
@@ -45,7 +50,13 @@ pub(crate) struct Graph {
 /// Reading.
 impl Graph {
     pub fn new(backing: &Rc<Backing>) -> Self {
-        Self { db: GraphTables::new(backing), barrier: Barrier::default(), released: Vec::new() }
+        Self {
+            db: GraphTables::new(backing),
+            barrier: Barrier::default(),
+            keepers: Default::default(),
+            new_suspects: Default::default(),
+            released: Vec::new(),
+        }
     }
 
     /// For logging, replaying and evicting rows.
@@ -85,7 +96,7 @@ impl Graph {
     }
 
     /// Whether a root holds it, or it is a promise that stays until it settles.
-    pub fn is_anchored(&mut self, slot: Slot) -> bool {
+    fn is_anchored(&mut self, slot: Slot) -> bool {
         match slot {
             Slot::Object(id) => self.db.objects.get(&id).is_some_and(|object| object.holds.rooted > 0),
             Slot::Promise(id) => (self.db.promises.get(&id)).is_some_and(|promise| {
@@ -173,8 +184,10 @@ impl Graph {
         let holds = self.holds_mut(slot);
         holds.all = holds.all.strict_add(1);
         holds.rooted += u32::from(by == By::Root);
-        if by == By::Root && holds.suspect {
-            self.acquit(slot);
+        match by {
+            By::Root if holds.suspect => self.acquit(slot),
+            By::Node(holder) => self.keepers.hold(slot, holder),
+            _ => {}
         }
     }
 
@@ -185,6 +198,9 @@ impl Graph {
         holds.rooted = holds.rooted.strict_sub(u32::from(by == By::Root));
         if holds.rooted == 0 {
             self.released.push(slot);
+        }
+        if let By::Node(holder) = by {
+            self.keepers.release(slot, holder);
         }
     }
 
@@ -205,8 +221,14 @@ impl Graph {
         !self.released.is_empty()
     }
 
+    /// It passes over those that are known to be alive.
     pub fn next_released(&mut self) -> Option<Slot> {
-        self.released.pop()
+        loop {
+            let slot = self.released.pop()?;
+            if !self.is_kept(slot) {
+                return Some(slot);
+            }
+        }
     }
 
     /// Has it looked at in a later step, even after a restart.

@@ -56,7 +56,7 @@ impl Kernel {
         let id = ObjectId(name.number);
         self.list_export(pair, name, row);
         self.graph.object_mut(id).exports += 1;
-        self.graph.hold(id, By::Node);
+        self.graph.hold(id, By::Export);
     }
 
     pub(super) fn list_export(&mut self, pair: PairId, name: Export, row: ExportRow) {
@@ -75,20 +75,32 @@ impl Kernel {
         self.db.exports.remove(&(pair, id));
         self.count_export(pair, name, false);
         self.graph.object_mut(id).exports -= 1;
-        self.graph.release(id, By::Node);
+        self.graph.release(id, By::Export);
     }
 
     /// Each pair that the object is exported to.
     pub(crate) fn exports_of(&mut self, id: ObjectId) -> SmallVec<[(PairId, ExportRow); 2]> {
-        let (expected, pairs) = (self.graph.object(id).exports as usize, self.peers.pairs.len() as u32);
+        let count = self.graph.object(id).exports;
+        self.find_exports(id, count, None)
+    }
+
+    /// The same, for a caller that knows how many there are.
+    pub(crate) fn find_exports(
+        &mut self,
+        id: ObjectId,
+        count: u32,
+        likeliest: Option<PairId>,
+    ) -> SmallVec<[(PairId, ExportRow); 2]> {
+        let (expected, pairs) = (count as usize, self.peers.pairs.len() as u32);
         let mut found = SmallVec::new();
-        for pair in (self.peers.last_exporter.0..pairs).chain(0..self.peers.last_exporter.0).map(PairId) {
+        let first = likeliest.unwrap_or(self.peers.last_exporter).0;
+        for pair in (first..pairs).chain(0..first).map(PairId) {
             if found.len() == expected {
                 break;
             }
             if self.peers[pair].row.exports.rows > 0 {
                 self.scheduler.spent_ns += 200;
-                found.extend(self.db.exports.get(&(pair, id)).map(|row| (pair, *row)));
+                found.extend(self.db.exports.reader().peek(&(pair, id)).map(|row| (pair, *row)));
                 self.peers.last_exporter = pair;
             }
         }

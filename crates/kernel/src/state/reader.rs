@@ -1,6 +1,11 @@
 //! A table that is lent out for reading. Reading fills caches, so a shared borrow would not do.
 
-use super::{Key, Table, table::Row};
+use std::borrow::Cow;
+
+use super::{
+    Key, Table,
+    table::{Row, decode, write_key},
+};
 
 pub(crate) struct Reader<'a, K, V>(&'a mut Table<K, V>);
 
@@ -35,5 +40,22 @@ impl<'a, K: Key, V: Row> Reader<'a, K, V> {
 
     pub fn read_frozen(self, limit: usize, visit: impl FnMut(&K, &V)) -> bool {
         self.0.read_frozen(limit, visit)
+    }
+}
+
+impl<'a, K: Key, V: Row> Reader<'a, K, V> {
+    /// Like `get`, but what the cache keeps stays as it would have been.
+    pub fn peek(self, key: &K) -> Option<Cow<'a, V>> {
+        let table = &*self.0;
+        if let Some(place) = table.cache.search(key) {
+            return Some(Cow::Borrowed(&table.cache.row(place).value));
+        }
+        let mut row = None;
+        if !table.graves.hides(key) {
+            let mut buffer = table.backing.key_buffer.borrow_mut();
+            write_key(&mut buffer, table.tag, key);
+            table.backing.storage.borrow_mut().get(&buffer, &mut |bytes| row = Some(decode(bytes)));
+        }
+        row.map(Cow::Owned)
     }
 }

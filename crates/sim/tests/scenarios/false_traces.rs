@@ -175,3 +175,21 @@ fn a_member_cannot_raise_what_a_tracer_will_take_by_asking_it_the_same_again_and
 
     assert_eq!(whole, Some(1 << 21));
 }
+
+#[test]
+fn a_long_question_holds_up_nothing_that_comes_after_it() {
+    let (mut world, _) = wide_world();
+    let ask = |id, seeds| {
+        let seeds = (0..seeds).map(|number| Seed::Object { number, proof: 0 }).collect();
+        Trace::Explore { id, first: true, limit: 1, seeds }
+    };
+
+    let short = Entry::Relay { ahead: vec![], behind: vec![invented(0)], trace: ask(2, 1) };
+    say(&mut world, [Entry::Trace(ask(1, 4096)), short]);
+
+    let answered = world.asked_of_rogue(0).into_iter().map(|answer| match answer {
+        Trace::Found { id, more: false, .. } => id,
+        other => panic!("it answered {other:?}"),
+    });
+    assert_eq!(Vec::from_iter(answered), [2, 1]);
+}

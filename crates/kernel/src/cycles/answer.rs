@@ -1,0 +1,100 @@
+//! Answering a trace's questions in the background.
+//!
+//! A question is only noted as it arrives, so it holds up none of its peer's calls. The open ones are then worked on in
+//! turn, a few rows at a time. A short one therefore never waits for long ones, however many peers ask. One that is
+//! taking long is answered with what there is so far, so that its tracer does not give up and waste the work.
+
+use vatkeep_wire::trace::{Fact, Seed, Trace};
+
+use super::{
+    explore::{SESSION_US, Session},
+    relay::Asker,
+    tracer::{ANSWER_US, MAX_SEEDS},
+};
+use crate::Kernel;
+
+/// The most nodes that all traces together may explore in one kernel, whole ones apart.
+const MAX_NODES_IN_ALL: usize = 1 << 19;
+/// How many facts one answer holds for each row of a job's slice, besides those about its seeds.
+const FACTS_PER_ROW: usize = 8;
+
+pub(super) enum Question {
+    Explore(Slice),
+    Confirm,
+}
+
+/// An answer that is being gathered.
+pub(super) struct Slice {
+    due_us: u64,
+    pub facts: Vec<Fact>,
+    /// How many rows have been explored for it. Seeds do not count, since a tracer can send them again.
+    pub rows: usize,
+}
+
+impl Kernel {
+    pub(super) fn ask_to_explore(&mut self, tracer: Option<&Asker>, id: u64, seeds: Vec<Seed>) {
+        let room = self.cycles.sessions.iter().map(Session::load).sum::<usize>() < MAX_NODES_IN_ALL;
+        let session = self.take_session(tracer, id).filter(|_| room && seeds.len() <= MAX_SEEDS);
+        // A tracer that does not wait for its answers gets them unfinished.
+        let Some(mut session) = session.and_then(|session| self.answer_now(session)) else {
+            return self.send_answer(tracer, Trace::Lost { id });
+        };
+        session.add_seeds(seeds);
+        let due_us = self.clock.now.steady_us + ANSWER_US / 4;
+        session.question = Some(Question::Explore(Slice { due_us, facts: Vec::new(), rows: 0 }));
+        self.cycles.sessions.push(session);
+    }
+
+    /// The second pass. It ends our part of the trace.
+    pub(super) fn ask_to_confirm(&mut self, tracer: &Asker, id: u64) {
+        match self.take_session(Some(tracer), id).filter(|session| session.question.is_none()) {
+            Some(session) => self.cycles.sessions.push(session.asked(Question::Confirm)),
+            None => self.send_answer(Some(tracer), Trace::Lost { id }),
+        }
+    }
+
+    /// Takes a step with the question that has waited longest for one. Returns false if there is none.
+    pub(super) fn advance_answer(&mut self) -> bool {
+        let sessions = &mut self.cycles.sessions;
+        let Some(place) = sessions.iter().position(|session| session.question.is_some()) else {
+            return false;
+        };
+        let mut session = sessions.remove(place);
+        let mut is_ready = true;
+        if let Some(Question::Explore(mut slice)) =
+            session.question.take_if(|it| matches!(it, Question::Explore(_)))
+        {
+            self.explore(&mut session, &mut slice);
+            let is_full = slice.rows >= FACTS_PER_ROW * self.limits.slice_rows;
+            is_ready = is_full || !session.has_more() || slice.due_us <= self.clock.now.steady_us;
+            session.question = Some(Question::Explore(slice));
+        }
+        let session = if is_ready { self.answer_now(session) } else { Some(session) };
+        self.cycles.sessions.extend(session);
+        true
+    }
+
+    /// Answers any open question with what there is. Returns the session, unless that has ended it.
+    fn answer_now(&mut self, mut session: Session) -> Option<Session> {
+        let answer = match session.question.take() {
+            None => return Some(session),
+            Some(Question::Confirm) => self.changes(&session),
+            Some(Question::Explore(slice)) if self.stays_within_reach(&mut session, &slice) => {
+                Trace::Found { id: session.id, facts: slice.facts, more: session.has_more() }
+            }
+            Some(Question::Explore(_)) => Trace::Lost { id: session.id },
+        };
+        let goes_on = matches!(answer, Trace::Found { .. });
+        self.send_answer(session.tracer.as_ref(), answer);
+        session.expires_us = self.clock.now.steady_us + SESSION_US;
+        goes_on.then_some(session)
+    }
+
+    fn send_answer(&mut self, tracer: Option<&Asker>, answer: Trace) {
+        match tracer {
+            Some(asker) if self.peers[asker.pair].has_ended() => {}
+            Some(asker) => self.send_trace(asker.pair, asker.beyond.clone(), answer),
+            None => self.hear_answer(&[], answer),
+        }
+    }
+}
