@@ -3,7 +3,7 @@
 //! Each new suspect, and each new wait, is traced once as soon as it is old enough. Those lists are only in memory. The
 //! tables are also gone through in rounds, for what a restart lost or a trace left undecided. A trace that decides
 //! needs no rest, since that work is done once and the scheduler limits its share. One that does not would be repeated
-//! for ever, so the round rests after it. Millions of calls may rightly wait for days, so their rounds are slow, and
+//! for ever, so its pile rests after it. Millions of calls may rightly wait for days, so their rounds are slow, and
 //! hurry only when the list of new waits may have missed something.
 
 use std::collections::VecDeque;
@@ -49,6 +49,8 @@ pub(super) struct Rounds {
     /// Each with the time from which it is old enough to trace.
     new_waits: VecDeque<(u64, PromiseId)>,
     hurried_rounds: u8,
+    /// The last batch of new suspects was the latest of those that were new by this uptime.
+    taken_by_ms: u64,
     /// When a whole trace may next begin. They rest apart, so that one does not hold up the batches for hours.
     pub whole_due_us: u64,
     /// A trace of waiters has gone without a peer that was away.
@@ -62,6 +64,7 @@ impl Default for Rounds {
             cursors: [Slot::FIRST; 4],
             new_waits: VecDeque::new(),
             hurried_rounds: HURRIED_ROUNDS,
+            taken_by_ms: 0,
             whole_due_us: 0,
             has_missed_a_peer: false,
         }
@@ -124,7 +127,8 @@ impl Kernel {
             }
             ripe == limit
         } else if pile == Pile::NewSuspects {
-            suspects = self.graph.take_new_suspects(self.clock.uptime_ms().saturating_sub(wait_ms), limit);
+            rounds.taken_by_ms = self.clock.uptime_ms().saturating_sub(wait_ms);
+            suspects = self.graph.take_new_suspects(rounds.taken_by_ms, limit);
             suspects.len() == limit
         } else {
             let table = self.graph.suspects(pile.quarry());
@@ -145,12 +149,21 @@ impl Kernel {
         suspects
     }
 
-    /// Makes a round rest after a trace in which this many facts decided nothing.
+    /// A batch of new suspects has led to more than a trace can explore. The rest of that flood would too.
+    pub(super) fn leave_flood_to_rounds(&mut self) {
+        self.graph.take_new_suspects(self.cycles.rounds.taken_by_ms, usize::MAX);
+    }
+
+    /// Makes a pile rest after a trace in which this many facts decided nothing.
     pub(super) fn rest_pile(&mut self, pile: Pile, facts: usize) {
         let rounds = &mut self.cycles.rounds;
-        if pile == Pile::Garbage || pile == Pile::Waiters && rounds.hurried_rounds == 0 {
-            let due_us = &mut rounds.due_us[pile as usize];
-            *due_us = (*due_us).max(self.clock.now.steady_us + rest_us(facts));
-        }
+        let most_us = match pile {
+            Pile::NewWaits => 0,
+            Pile::Waiters if rounds.hurried_rounds > 0 => 0,
+            Pile::NewSuspects => self.limits.suspect_ms.saturating_mul(1000),
+            Pile::Waiters | Pile::Garbage => u64::MAX,
+        };
+        let due_us = &mut rounds.due_us[pile as usize];
+        *due_us = (*due_us).max(self.clock.now.steady_us + rest_us(facts).min(most_us));
     }
 }

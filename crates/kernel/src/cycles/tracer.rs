@@ -289,6 +289,8 @@ impl Kernel {
         let chosen = undecided.get(trace.id as usize % undecided.len().max(1)).copied();
         if trace.pile == Pile::Garbage {
             self.cycles.retry = chosen.filter(|_| trace.truncated).zip(self.longer_reach(trace.reach));
+        } else if trace.truncated {
+            self.leave_flood_to_rounds();
         }
         for &(number, _) in fates.iter().filter(|(_, fate)| *fate == Fate::Garbage) {
             if ours.has_promise(PromiseId(number)) {

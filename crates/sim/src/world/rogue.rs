@@ -163,12 +163,18 @@ impl World {
 
     /// The questions of traces that a kernel has put to the rogue itself.
     pub fn asked_of_rogue(&self, kernel: usize) -> Vec<Trace> {
+        let traces = self.traces_sent_to_rogue(kernel).into_iter();
+        traces.filter(|trace| matches!(trace, Trace::Explore { .. } | Trace::Confirm { .. })).collect()
+    }
+
+    /// Those, and its answers, in order.
+    pub fn traces_sent_to_rogue(&self, kernel: usize) -> Vec<Trace> {
         let ears = self.machines[self.machine_of(kernel)].leader.iter().map(|leader| &leader.rogue);
-        let question = |bytes: &Vec<u8>| match Entry::decode(bytes)? {
-            Entry::Trace(trace @ (Trace::Explore { .. } | Trace::Confirm { .. })) => Some(trace),
+        let trace = |bytes: &Vec<u8>| match Entry::decode(bytes)? {
+            Entry::Trace(trace) | Entry::Relay { trace: trace @ Trace::Found { .. }, .. } => Some(trace),
             _ => None,
         };
-        ears.flat_map(|ears| ears.entries.values()).filter_map(question).collect()
+        ears.flat_map(|ears| ears.entries.values()).filter_map(trace).collect()
     }
 
     /// `real` with a wrong tag, and perhaps with another home or incarnation as well.

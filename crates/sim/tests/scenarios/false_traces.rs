@@ -95,8 +95,8 @@ fn an_answer_that_is_too_long_to_send_stops_no_kernel() {
         let (object_ref, near) = (vat.get(object), vat.get(near));
         let holder = vat.create(&[object_ref]);
         vat.hold(near, &[holder]);
-        vat.forget(object);
     });
+    world.forget(a, object);
     world.run_for_ms(20_000);
 
     assert!(world.counters().get("cycle traces cancelled") > 0);
@@ -187,7 +187,7 @@ fn a_long_question_holds_up_nothing_that_comes_after_it() {
     let short = Entry::Relay { ahead: vec![], behind: vec![invented(0)], trace: ask(2, 1) };
     say(&mut world, [Entry::Trace(ask(1, 4096)), short]);
 
-    let answered = world.asked_of_rogue(0).into_iter().map(|answer| match answer {
+    let answered = world.traces_sent_to_rogue(0).into_iter().map(|answer| match answer {
         Trace::Found { id, more: false, .. } => id,
         other => panic!("it answered {other:?}"),
     });
