@@ -1,5 +1,7 @@
 //! Garbage cycles go, live ones stay, and promises that wait on themselves are rejected.
 
+mod standing;
+
 use vatkeep_abi::Until;
 
 use crate::*;

@@ -15,7 +15,8 @@ fn stock(world: &mut World, holder: Vat, home: Vat, thousands: u32, depth: usize
         let top = (0..depth).fold(store, |inner, _| vat.create(&[inner]));
         vat.keep(top)
     });
-    let lend = world.script(|vat| Finish::Return(Answer::Value((0..1000).map(|_| vat.create(&[])).collect())));
+    let lend =
+        world.script(|vat| Finish::Return(Answer::Value((0..1000).map(|_| vat.create(&[])).collect())));
     for batch in 0..thousands {
         let store = world.script(move |vat| {
             let top = vat.get(top);
