@@ -52,6 +52,8 @@ impl View<'_> {
             let cause = link.last_error.as_ref().map(|why| format!(" ({why})"));
             given_up(&link.name) + &cause.unwrap_or_default()
         }));
+        let failures = self.running.map(|running| running.engine.kernel().host_failures());
+        alarms.extend(failures.iter().flatten().map(ToString::to_string));
         NodeInfo {
             id: config.id,
             name: config.name.clone(),

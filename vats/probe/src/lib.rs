@@ -60,6 +60,11 @@ impl Probe {
         panic!("the probe was asked to panic");
     }
 
+    pub fn add_with_memory(&mut self, bytes: usize) -> u64 {
+        std::hint::black_box(Vec::<u8>::with_capacity(bytes));
+        self.add(1)
+    }
+
     pub fn raise(&self, subject: String, after_ms: u64) {
         TROUBLE.raise_after(Duration::from_millis(after_ms), subject);
     }

@@ -4,6 +4,7 @@
 mod example;
 mod harness;
 
+mod alarms;
 mod bad_input;
 mod copies;
 mod disks;

@@ -57,10 +57,11 @@ impl Kernel {
         self.clients.admission.is_space_low
     }
 
-    /// Why no new call would be run now, whatever its target and the load.
+    /// Why a new call might not be run now, whatever the load.
     pub fn hindrance(&self) -> Option<&'static str> {
         let stalled = self.is_stalled().then_some("checkpoints are too far behind");
-        self.is_space_low().then_some("the disk is full").or(stalled)
+        let failing = self.is_host_failing().then_some("this machine cannot run a vat");
+        self.is_space_low().then_some("the disk is full").or(stalled).or(failing)
     }
 
     /// Has the next seal write a record, so that the replies which follow show that the store still takes one.
