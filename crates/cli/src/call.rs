@@ -78,14 +78,23 @@ pub struct Call {
     /// The idempotency key: repeating a call with it gives the same outcome and runs nothing
     #[arg(long)]
     key: Option<String>,
+    /// The method changes nothing: send no key, so that nothing is stored, and repeat it freely
+    #[arg(long, conflicts_with = "key")]
+    read: bool,
 }
 
 impl Call {
     pub async fn run(self, global: &Global) -> Result<Exit> {
         let arguments = self.arguments.json()?;
         let (client, target, address) = self.target.open(global).await?;
-        let key = self.key.unwrap_or_else(new_key);
-        let outcome = client.call_with_key(target, &self.method, &arguments, &key).await;
+        if self.read {
+            return print_outcome(global, client.read(target, &self.method, &arguments).await?, &address);
+        }
+        let key = self.key.clone().unwrap_or_else(new_key);
+        let outcome = match self.key {
+            Some(_) => client.call_with_key(target, &self.method, &arguments, &key).await,
+            None => client.call_with_unused_key(target, &self.method, &arguments, &key).await,
+        };
         if outcome.as_ref().is_err_and(|error| error.effect == Effect::InDoubt && !error.is_outcome()) {
             eprintln!(
                 "The call may have run. To learn its outcome, repeat it with --key {}",

@@ -81,8 +81,7 @@ impl Client {
         args: &(impl Serialize + ?Sized),
     ) -> Result<R, Error> {
         let key = new_key();
-        let request = Request::call(target, method, Json::of(args)?, Some(key.clone()));
-        self.insist(&request, Key::Fresh).await.and_then(Reply::decode).map_err(|mut error| {
+        self.call_with_unused_key(target, method, args, &key).await.map_err(|mut error| {
             if error.effect == Effect::InDoubt && !error.is_outcome() {
                 error.message += &format!("; its idempotency key is {key}");
             }
@@ -99,6 +98,31 @@ impl Client {
         key: &str,
     ) -> Result<R, Error> {
         self.request(&Request::call(target, method, Json::of(args)?, Some(key.to_owned()))).await?.decode()
+    }
+
+    /// Like [`Client::call_with_key`], for a key that no one has sent before. So if no kernel could be reached, the
+    /// error can say that the call did not run.
+    pub async fn call_with_unused_key<R: DeserializeOwned>(
+        &self,
+        target: Ref,
+        method: &str,
+        args: &(impl Serialize + ?Sized),
+        key: &str,
+    ) -> Result<R, Error> {
+        self.insist(&Request::call(target, method, Json::of(args)?, Some(key.to_owned())), Key::Fresh)
+            .await?
+            .decode()
+    }
+
+    /// Calls a method that changes nothing, with no key, so that the kernel stores nothing for it. It is repeated
+    /// freely, so it may run more than once.
+    pub async fn read<R: DeserializeOwned>(
+        &self,
+        target: Ref,
+        method: &str,
+        args: &(impl Serialize + ?Sized),
+    ) -> Result<R, Error> {
+        self.insist(&Request::call(target, method, Json::of(args)?, None), Key::Needless).await?.decode()
     }
 
     /// The outcome of the call that had this key, or `None` while it is open.
@@ -149,7 +173,7 @@ impl Client {
 
     async fn insist(&self, request: &Request, key: Key) -> Result<Reply, Error> {
         let mut tries = Tries { doubted: request.is_look_up(), waiting: false, last: None };
-        let retrying = self.retry(request, &mut tries);
+        let retrying = self.retry(request, key, &mut tries);
         let ended = match self.timeout {
             Some(limit) => timeout(limit, retrying).await.ok(),
             None => Some(retrying.await),
@@ -173,8 +197,8 @@ impl Client {
         })
     }
 
-    async fn retry(&self, request: &Request, tries: &mut Tries) -> Result<Reply, Error> {
-        let repeatable = !matches!(request, Request::Call { key: None, .. });
+    async fn retry(&self, request: &Request, key: Key, tries: &mut Tries) -> Result<Reply, Error> {
+        let repeatable = matches!(key, Key::Needless) || !matches!(request, Request::Call { key: None, .. });
         let mut backoff = Backoff(FIRST_BACKOFF);
         loop {
             let error = match self.connection().await {
@@ -196,8 +220,13 @@ impl Client {
                 return Err(error);
             }
             let pause = backoff.after(&error);
+            let awaits_leader = !self.leader.is_found();
             tries.last = Some(error);
-            sleep(pause).await;
+            if awaits_leader {
+                drop(Box::pin(timeout(pause, self.leader.found())).await);
+            } else {
+                sleep(pause).await;
+            }
         }
     }
 }
@@ -207,6 +236,8 @@ enum Key {
     /// Made for this call, so there has been no other try.
     Fresh,
     Given,
+    /// The call only reads.
+    Needless,
 }
 
 struct Backoff(Duration);

@@ -50,15 +50,8 @@ struct Shared {
     state: Mutex<State>,
     has_unsent: Notify,
     has_open: Notify,
-    health: watch::Sender<Health>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Health {
-    Answering,
-    /// A ping has gone unanswered.
-    Silent,
-    Closed,
+    term: Option<u64>,
+    is_closed: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -67,28 +60,39 @@ struct State {
     unsent: Vec<u8>,
     open: HashMap<u64, oneshot::Sender<Result<Reply, Error>>>,
     heard: bool,
+    is_silent: bool,
     closed: bool,
 }
 
 impl Connection {
     /// Fails as [`Code::NotLeader`] or [`Code::Unavailable`] unless that copy is serving.
     pub async fn open(address: &Address, trust: Option<&Trust>) -> Result<Self, Error> {
-        let (reader, writer) = tokio::io::split(dial(address, trust).await?);
+        Self::open_after(address, trust, None).await
+    }
+
+    pub(crate) async fn open_after(
+        address: &Address,
+        trust: Option<&Trust>,
+        after: Option<u64>,
+    ) -> Result<Self, Error> {
+        let (socket, term) = dial(address, trust, after).await?;
+        let (reader, writer) = tokio::io::split(socket);
         let shared = Arc::new(Shared {
             address: address.clone(),
             state: Mutex::default(),
             has_unsent: Notify::new(),
             has_open: Notify::new(),
-            health: watch::Sender::new(Health::Answering),
+            term,
+            is_closed: watch::Sender::new(false),
         });
         let connection = Self(Arc::new(Owner(shared.clone())));
-        let mut health = connection.health();
+        let mut is_closed = shared.is_closed.subscribe();
         tokio::spawn(async move {
             let why = tokio::select! {
                 why = shared.read(reader) => why,
                 why = shared.write(writer) => why,
                 why = shared.ping() => why,
-                _ = health.wait_for(|&health| health == Health::Closed) => return,
+                _ = is_closed.wait_for(|&is_closed| is_closed) => return,
             };
             shared.close(&why);
         });
@@ -104,11 +108,16 @@ impl Connection {
     }
 
     pub fn is_closed(&self) -> bool {
-        *self.shared().health.borrow() == Health::Closed
+        *self.shared().is_closed.borrow()
     }
 
-    pub(crate) fn health(&self) -> watch::Receiver<Health> {
-        self.shared().health.subscribe()
+    /// A ping has gone unanswered.
+    pub(crate) fn is_silent(&self) -> bool {
+        self.shared().state().is_silent
+    }
+
+    pub(crate) fn term(&self) -> Option<u64> {
+        self.shared().term
     }
 
     pub(crate) fn close(&self, why: &str) {
@@ -179,13 +188,9 @@ impl Shared {
         self.state.lock().expect("nothing panics under this lock")
     }
 
-    fn set_health(&self, new: Health) {
-        self.health.send_if_modified(|health| *health != Health::Closed && mem::replace(health, new) != new);
-    }
-
     fn close(&self, why: &str) {
         let open = mem::replace(&mut *self.state(), State { closed: true, ..State::default() }).open;
-        self.set_health(Health::Closed);
+        self.is_closed.send_replace(true);
         for sender in open.into_values() {
             drop(
                 sender.send(Err(Error::interrupted(format!("no answer came from {}: {why}", self.address)))),
@@ -222,7 +227,7 @@ impl Shared {
             }
             buffer.drain(..start);
             let mut state = self.state();
-            state.heard = true;
+            (state.heard, state.is_silent) = (true, false);
             for (id, answer) in answers.drain(..) {
                 if let Some(sender) = state.open.remove(&id) {
                     drop(sender.send(answer));
@@ -258,12 +263,11 @@ impl Shared {
             let mut state = self.state();
             if mem::take(&mut state.heard) {
                 pinged_at = None;
-                self.set_health(Health::Answering);
                 continue;
             }
             match pinged_at {
                 None => pinged_at = Some(Instant::now()),
-                Some(at) if at.elapsed() < DEAD_AFTER => self.set_health(Health::Silent),
+                Some(at) if at.elapsed() < DEAD_AFTER => state.is_silent = true,
                 Some(_) => return format!("it has been silent for {} s", DEAD_AFTER.as_secs()),
             }
             // Writing again is what draws a reset from a machine that has rebooted.

@@ -41,14 +41,22 @@ impl Trust {
     }
 }
 
-pub(crate) async fn dial(address: &Address, trust: Option<&Trust>) -> Result<Box<dyn Socket>, Error> {
+/// A stream, and the term in which its copy serves, if it says.
+type Upgraded = (Box<dyn Socket>, Option<u64>);
+
+/// With `after`, the copy holds its answer back for a while, until it serves in a later term.
+pub(crate) async fn dial(
+    address: &Address,
+    trust: Option<&Trust>,
+    after: Option<u64>,
+) -> Result<Upgraded, Error> {
     if address.tls && trust.is_none() {
         return Err(Error::refused(
             Code::BadRequest,
             format!("{address} needs a certificate authority to trust"),
         ));
     }
-    upgrade(address, trust.filter(|_| address.tls)).await.unwrap_or_else(|error| {
+    upgrade(address, trust.filter(|_| address.tls), after).await.unwrap_or_else(|error| {
         let untrusted = error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>());
         Err(Error {
             retry: !untrusted,
@@ -57,7 +65,11 @@ pub(crate) async fn dial(address: &Address, trust: Option<&Trust>) -> Result<Box
     })
 }
 
-async fn upgrade(address: &Address, trust: Option<&Trust>) -> io::Result<Result<Box<dyn Socket>, Error>> {
+async fn upgrade(
+    address: &Address,
+    trust: Option<&Trust>,
+    after: Option<u64>,
+) -> io::Result<Result<Upgraded, Error>> {
     let tcp = TcpStream::connect((address.bare_host(), address.port)).await?;
     tcp.set_nodelay(true)?;
     let mut socket: Box<dyn Socket> = match trust {
@@ -68,8 +80,9 @@ async fn upgrade(address: &Address, trust: Option<&Trust>) -> io::Result<Result<
         None => Box::new(tcp),
     };
     let (path, protocol, Address { host, port, .. }) = (stream::PATH, stream::PROTOCOL, address);
+    let query = after.map(|term| format!("?after={term}")).unwrap_or_default();
     let request = format!(
-        "GET {path} HTTP/1.1\r\nHost: {host}:{port}\r\nConnection: upgrade\r\nUpgrade: {protocol}\r\n\r\n"
+        "GET {path}{query} HTTP/1.1\r\nHost: {host}:{port}\r\nConnection: upgrade\r\nUpgrade: {protocol}\r\n\r\n"
     );
     socket.write_all(request.as_bytes()).await?;
     socket.flush().await?;
@@ -82,7 +95,9 @@ async fn upgrade(address: &Address, trust: Option<&Trust>) -> io::Result<Result<
             continue;
         };
         if head.code == Some(101) {
-            return Ok(Ok(socket));
+            let term =
+                head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(stream::TERM_HEADER));
+            return Ok(Ok((socket, term.and_then(|term| str::from_utf8(term.value).ok()?.parse().ok()))));
         }
         match serde_json::from_slice::<stream::AnswerLine>(&response[length..]) {
             Ok(stream::AnswerLine { error: Some(error), .. }) => return Ok(Err(error)),

@@ -1,6 +1,10 @@
 //! Keeps one connection, to whichever copy of a kernel is serving.
 //!
 //! However many requests are waiting, one search runs at a time and they all share its result.
+//!
+//! A leader that is paused, deaf or without power closes nothing, and silence alone is no reason to leave one, since it
+//! may only be slow. So a request for a stream stands by at each other copy, which grants it the moment that it serves
+//! in a later term. No timeout is involved.
 
 use std::{
     sync::{Arc, Mutex, Weak},
@@ -8,12 +12,13 @@ use std::{
 };
 
 use tokio::{
+    sync::watch,
     task::JoinSet,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
-use vatkeep_api::{Code, Error};
+use vatkeep_api::{Code, Error, stream::STANDBY};
 
-use crate::{Address, Connection, Trust, connection::Health};
+use crate::{Address, Connection, Trust};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a failed search stands for later requests.
@@ -22,23 +27,32 @@ const PROBE_GAP: Duration = Duration::from_millis(25);
 /// Copies that all say no are asked again for this long. Requests then go as soon as one is elected, and in order,
 /// rather than each after its own back-off.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(1);
+/// How long to leave a copy that is down, or will not have a standby.
+const STANDBY_GAP: Duration = Duration::from_millis(200);
 /// Addresses learned from redirects are added up to this many in all.
 const MAX_ADDRESSES: usize = 16;
 
 pub(crate) struct Leader {
     addresses: Mutex<Vec<Address>>,
     trust: Option<Trust>,
-    current: Mutex<Option<Connection>>,
+    current: watch::Sender<Option<Connection>>,
+    standbys: Mutex<JoinSet<()>>,
     last_failure: tokio::sync::Mutex<Option<(Instant, Error)>>,
 }
 
 impl Leader {
     pub fn new(addresses: Vec<Address>, trust: Option<Trust>) -> Arc<Self> {
-        Arc::new(Self { addresses: addresses.into(), trust, current: None.into(), last_failure: None.into() })
+        Arc::new(Self {
+            addresses: addresses.into(),
+            trust,
+            current: watch::Sender::new(None),
+            standbys: Mutex::default(),
+            last_failure: None.into(),
+        })
     }
 
     fn current(&self) -> Option<Connection> {
-        self.current.lock().expect("not poisoned").clone().filter(|connection| !connection.is_closed())
+        self.current.borrow().clone().filter(|connection| !connection.is_closed())
     }
 
     pub async fn connection(self: &Arc<Self>) -> Result<Connection, Error> {
@@ -47,6 +61,17 @@ impl Leader {
             // Boxed, or every call's future would have room for a TLS handshake.
             None => Box::pin(self.reconnect()).await,
         }
+    }
+
+    pub fn is_found(&self) -> bool {
+        self.current().is_some()
+    }
+
+    /// Ends once there is an open connection.
+    pub async fn found(&self) -> Connection {
+        let mut current = self.current.subscribe();
+        let open = current.wait_for(|current| current.as_ref().is_some_and(|it| !it.is_closed())).await;
+        open.expect("the sender is ours").clone().expect("checked above")
     }
 
     async fn reconnect(self: &Arc<Self>) -> Result<Connection, Error> {
@@ -58,25 +83,54 @@ impl Leader {
         if let Some((_, error)) = last_failure.as_ref().filter(|(ended, _)| asked < *ended + SEARCH_GAP) {
             return Err(error.clone());
         }
-        let found = self.search(None).await;
+        let found = tokio::select! {
+            found = self.search() => found,
+            connection = self.found() => return Ok(connection),
+        };
         *last_failure = found.as_ref().err().map(|error| (Instant::now(), error.clone()));
-        found.inspect(|connection| self.adopt(connection.clone()))
+        found.map(|connection| self.adopt(connection))
     }
 
-    fn adopt(self: &Arc<Self>, connection: Connection) {
-        tokio::spawn(Self::leave_if_deposed(
-            Arc::downgrade(self),
-            connection.health(),
-            connection.address().clone(),
-        ));
-        let old = self.current.lock().expect("not poisoned").replace(connection);
-        if let Some(old) = old {
+    /// Moves to this connection, unless an open one is to as late a leader. Returns the one in use.
+    fn adopt(self: &Arc<Self>, connection: Connection) -> Connection {
+        let mut standbys = self.standbys.lock().expect("not poisoned");
+        let is_as_late = |current: &Connection| match connection.term() {
+            Some(term) => current.term() >= Some(term),
+            // Until every copy has been upgraded, some give no term.
+            None => !current.is_silent(),
+        };
+        if let Some(current) = self.current().filter(is_as_late) {
+            return current;
+        }
+        if let Some(old) = self.current.send_replace(Some(connection.clone())) {
             old.close("another copy has taken over");
+        }
+        *standbys = JoinSet::new();
+        for address in
+            self.addresses.lock().expect("not poisoned").iter().filter(|it| *it != connection.address())
+        {
+            let after = connection.term().unwrap_or(0);
+            standbys.spawn(Self::stand_by(Arc::downgrade(self), address.clone(), self.trust.clone(), after));
+        }
+        connection
+    }
+
+    /// Runs until another connection is adopted, or the client is dropped.
+    async fn stand_by(leader: Weak<Self>, address: Address, trust: Option<Trust>, after: u64) {
+        loop {
+            let began = Instant::now();
+            let opening = Connection::open_after(&address, trust.as_ref(), Some(after));
+            if let Ok(Ok(connection)) = timeout(STANDBY + CONNECT_TIMEOUT, opening).await
+                && let Some(leader) = leader.upgrade()
+            {
+                leader.adopt(connection);
+            }
+            sleep(STANDBY_GAP.saturating_sub(began.elapsed())).await;
         }
     }
 
     /// Asks every copy at once, since a dead machine may not answer at all.
-    async fn search(&self, except: Option<&Address>) -> Result<Connection, Error> {
+    async fn search(&self) -> Result<Connection, Error> {
         let mut dials = JoinSet::new();
         let start = |dials: &mut JoinSet<_>, address: Address, delay: Duration| {
             let trust = self.trust.clone();
@@ -89,7 +143,6 @@ impl Leader {
             });
         };
         let mut unheard = self.addresses.lock().expect("not poisoned").clone();
-        unheard.retain(|address| Some(address) != except);
         unheard.iter().for_each(|address| start(&mut dials, address.clone(), Duration::ZERO));
 
         let began = Instant::now();
@@ -122,29 +175,5 @@ impl Leader {
             known.push(leader.clone());
             leader
         })
-    }
-
-    /// A paused or cut-off leader closes nothing. Silence alone is no reason to leave, since the kernel may only be
-    /// slow and resending would slow it more; another copy that serves is.
-    async fn leave_if_deposed(
-        leader: Weak<Self>,
-        mut health: tokio::sync::watch::Receiver<Health>,
-        at: Address,
-    ) {
-        while health
-            .wait_for(|&health| health != Health::Answering)
-            .await
-            .is_ok_and(|health| *health == Health::Silent)
-        {
-            let Some(leader) = leader.upgrade() else { return };
-            if let Ok(connection) = leader.search(Some(&at)).await {
-                if *health.borrow() != Health::Closed {
-                    leader.adopt(connection);
-                }
-                return;
-            }
-            drop(leader);
-            sleep(PROBE_GAP).await;
-        }
     }
 }

@@ -18,9 +18,10 @@ from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
 from ._transport import Transport
 from ._values import REFS_PATH, Ref, dumps
 
-# A frozen leader closes nothing, so each wait is short, and one that overruns moves to the next copy.
+# Each wait is short, so that a connection that has died unnoticed is soon replaced.
 _WAIT_S = 1.0
 _OVERRUN_S = 2.0
+_LONGEST_READ_S = 3600.0
 _FIRST_BACKOFF_S = 0.005
 _LAST_BACKOFF_S = 0.2
 # Calls pile up while a kernel refuses them, and refusing quick retries would take nearly all of its time.
@@ -82,11 +83,15 @@ class Client:
         """
         is_given = key is not None
         key = new_key() if key is None else key
-        body = dumps(args)
-        if len(body) > _MAX_REQUEST_BYTES:
-            message = f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON"
-            raise Refused("TooLarge", Effect.DID_NOT_RUN, message, key)
+        body = _body(args, key)
         return self._request("POST", target, key=key, wait=True, method=method, body=body, is_given=is_given)
+
+    def read(self, target: Ref, method: str, /, *args: object) -> Any:
+        """Calls a method that changes nothing, with no key, so that the kernel stores nothing for it.
+
+        It is repeated freely, so it may run more than once.
+        """
+        return self._request("POST", target, method=method, body=_body(args, None))
 
     def outcome(self, target: Ref, key: str, *, wait: bool = True) -> Any:
         """The result of the call that had this key. Unless `wait`, an open call gives `PENDING`."""
@@ -120,7 +125,9 @@ class Client:
         may_be_forgotten = False
         backoff_s = _FIRST_BACKOFF_S
         while True:
-            wait_s = round(max(0.0, min(_WAIT_S, deadline - time.monotonic())), 3)
+            # A call with no key cannot be found again, so it is waited for in one go.
+            longest_s = _WAIT_S if key is not None or verb != "POST" else _LONGEST_READ_S
+            wait_s = round(max(0.0, min(longest_s, deadline - time.monotonic())), 3)
             query = {"key": key, "wait": wait_s if wait else None}
             path = REFS_PATH + target.token + (f"/{quote(method, safe='')}" if verb == "POST" else "")
             path += "?" + urlencode({name: value for name, value in query.items() if value is not None})
@@ -154,8 +161,17 @@ class Client:
             if not error["retry"] or time.monotonic() >= deadline:
                 raise _unanswered(code, message, key, doubted or (is_given and code in _TURNED_AWAY))
             backoff_s = min(backoff_s, _LAST_BUSY_BACKOFF_S if status == 429 else _LAST_BACKOFF_S)
-            time.sleep(max(0.0, min(backoff_s * random.uniform(0.5, 1.5), deadline - time.monotonic())))
+            pause = time.sleep if status == 429 else self._transport.await_leader
+            pause(max(0.0, min(backoff_s * random.uniform(0.5, 1.5), deadline - time.monotonic())))
             backoff_s *= 2
+
+
+def _body(args: Sequence[object], key: str | None) -> bytes:
+    body = dumps(args)
+    if len(body) > _MAX_REQUEST_BYTES:
+        message = f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON"
+        raise Refused("TooLarge", Effect.DID_NOT_RUN, message, key)
+    return body
 
 
 def _unanswered(code: str, message: str, key: str | None, doubted: bool) -> Error:

@@ -114,7 +114,10 @@ fn interpret(reply: Result<Reply, Error>) -> Result<Answer, Error> {
             Answer::Rejected { code, effect, state_lost, message: error.message }
         }
         Err(error) if error.code == Code::UnknownKey => Answer::Unknown,
-        Err(error) if error.is_backpressure() || error.code == Code::UnknownUrl => {
+        Err(error)
+            if error.is_backpressure() && error.effect == Effect::DidNotRun
+                || error.code == Code::UnknownUrl =>
+        {
             Answer::Refused(error.code)
         }
         Err(error) if error.retry => Answer::Lost(error.code),

@@ -145,9 +145,37 @@ async fn a_client_leaves_a_frozen_leader_once_another_copy_serves() {
         (_, request) = frozen.request() => key_of(request),
     };
 
+    next.port.set_term(1);
     next.port.set_role(Role::Serving);
     assert_eq!(next.echo().await, key);
     assert_eq!(call.await.unwrap(), Ok((5,)));
+}
+
+#[tokio::test]
+async fn a_client_moves_to_a_later_leader_while_the_old_one_still_answers_pings_and_never_moves_back() {
+    let (mut deaf, mut next) = (Stage::new(), Stage::new());
+    next.follow(&deaf);
+    let client = Client::new(&[deaf.address.into(), next.address.into()]);
+    let call = start_call(client.clone());
+    let key = key_of(deaf.request().await.1);
+
+    next.port.set_term(1);
+    next.port.set_role(Role::Serving);
+    assert_eq!(next.echo().await, key);
+    assert_eq!(call.await.unwrap(), Ok((5,)));
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(*client.connection().await.unwrap().address(), next.address.into());
+}
+
+#[tokio::test]
+async fn a_read_has_no_key_and_is_repeated() {
+    let mut stage = Stage::new();
+    let client = stage.client();
+    let read = tokio::spawn(async move { client.read::<(u8,)>(TARGET, "m", &(5,)).await });
+    stage.request().await;
+    restart(&stage);
+    assert_eq!(stage.echo().await, None);
+    assert_eq!(read.await.unwrap(), Ok((5,)));
 }
 
 #[tokio::test]
