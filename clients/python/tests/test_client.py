@@ -22,7 +22,8 @@ def test_a_settlement_moves_money_between_two_kernels(cluster: Cluster) -> None:
     for kernel, amount in [(1, -250), (2, 250)]:
         bank, ledger = Client.for_url(cluster.operate(kernel, "vat", "deploy", "ledger", "example:ledger"))
         bank.call(ledger, "open_accounts", 1, 1, 1000)
-        teller = cluster.introduce(kernel, bank.call(ledger, "teller"), 0)
+        mandate = bank.call(ledger, "mandate", "escrow", {"debit": [[1, 1]], "limit": 1000})
+        teller = cluster.client().call(escrow, "connect", f"k{kernel}", cluster.introduce(kernel, mandate, 0))
         banks.append((bank, ledger))
         legs.append({"ledger": teller, "account": 1, "amount": amount})
 

@@ -12,10 +12,11 @@ pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 1_000_000;
 
 pub struct Example {
+    /// The escrow's root.
     pub escrow: Ref,
     /// Each ledger's root, at its own kernel.
     pub ledgers: [Ref; 2],
-    /// Each ledger's teller, at the escrow's kernel.
+    /// The escrow's teller for each ledger.
     pub tellers: [Ref; 2],
 }
 
@@ -23,15 +24,24 @@ impl Example {
     /// Installing it again moves no money.
     pub async fn install(network: &Network) -> Result<Self> {
         ensure!(network.kernels() >= 3, "the example needs three kernels");
-        let bank = async |kernel: usize| -> Result<(Ref, Ref)> {
+        let escrow = Ref(network.deploy(ESCROW_KERNEL, "escrow", vatkeep_vats::ESCROW, json!([])).await?);
+        let bank = async |kernel: usize, name: &str| -> Result<(Ref, Ref)> {
             let ledger = Ref(network.deploy(kernel, "ledger", vatkeep_vats::LEDGER, json!([])).await?);
             let client = network.client(kernel);
             client.call::<u64>(ledger, "open_accounts", &(1, ACCOUNTS, OPENING_BALANCE)).await?;
-            let teller: Ref = client.call(ledger, "teller", &()).await?;
-            Ok((ledger, Ref(network.introduce(kernel, teller.0, ESCROW_KERNEL).await?)))
+            let terms = json!({ "debit": [[1, ACCOUNTS]], "limit": ACCOUNTS as i64 * OPENING_BALANCE });
+            let mandate: Ref = client.call(ledger, "mandate", &("example", terms)).await?;
+            let mandate = Ref(network.introduce(kernel, mandate.0, ESCROW_KERNEL).await?);
+            let teller = network.client(ESCROW_KERNEL).call(escrow, "connect", &(name, mandate)).await?;
+            Ok((ledger, lasting(network, teller).await?))
         };
-        let escrow = network.deploy(ESCROW_KERNEL, "escrow", vatkeep_vats::ESCROW, json!([]));
-        let (escrow, a, b) = tokio::try_join!(escrow, bank(BANKS[0]), bank(BANKS[1]))?;
-        Ok(Self { escrow: Ref(escrow), ledgers: [a.0, b.0], tellers: [a.1, b.1] })
+        let (a, b) = tokio::try_join!(bank(BANKS[0], "a"), bank(BANKS[1], "b"))?;
+        Ok(Self { escrow, ledgers: [a.0, b.0], tellers: [a.1, b.1] })
     }
+}
+
+/// The URL that the escrow's kernel keeps for an object: it has no lease, and is the same at every start.
+async fn lasting(network: &Network, object: Ref) -> Result<Ref> {
+    let operator = network.operator(ESCROW_KERNEL).await?;
+    Ok(operator.import(operator.share(object).await?).await?)
 }

@@ -76,7 +76,7 @@ impl Arbiter {
         settlement.check()?;
         ensure!(!self.deals.contains(&id), "there is already a deal `{id}`");
         let expires = now() + TERM;
-        let (verdict, resolver) = Promise::open_until(expires);
+        let (verdict, resolver) = Promise::open_for(TERM);
         settlement.when = Some(verdict.cast());
         let outcome = self.escrow.settle(&settlement);
         if let Some(Err(refusal)) = outcome.settled() {

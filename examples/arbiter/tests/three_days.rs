@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use vatkeep_arbiter::*;
 use vatkeep_settlement::{
-    Escrow, EscrowCalls, Ledger, LedgerCalls, Leg, Outcome, Settlement, escrow, ledger,
+    Accounts, Escrow, EscrowCalls, Ledger, LedgerCalls, Leg, Outcome, Settlement, Terms, escrow, ledger,
 };
 use vatkeep_testkit::{Kernel, Remote, World};
 
@@ -27,8 +27,13 @@ impl<'w> Sale<'w> {
             bank
         });
         let escrow = world.deploy::<Escrow>(east, "escrow", escrow::run, ());
-        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (escrow.reference(),));
-        let legs = vec![Leg::new(banks[0].reference(), 1, -200), Leg::new(banks[1].reference(), 1, 200)];
+        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (escrow.desk().wait().unwrap(),));
+        let leg = |bank: Remote<Ledger>, name, amount| {
+            let terms = Terms { debit: Accounts::range(1, 1), credit: None, limit: 500 };
+            let mandate = bank.mandate("escrow", terms).wait().unwrap();
+            Leg::new(escrow.connect(name, mandate).wait().unwrap(), 1, amount)
+        };
+        let legs = vec![leg(banks[0], "east", -200), leg(banks[1], "west", 200)];
         let parties = arbiter.open("bicycle", legs).wait().unwrap();
         Self {
             kernels,
@@ -86,7 +91,8 @@ fn the_arbiter_refunds_and_the_ruling_stands() {
 fn a_deal_is_not_mistaken_for_an_earlier_settlement_of_the_same_name_and_legs() {
     let world = World::new();
     let sale = Sale::open(&world);
-    let legs = vec![Leg::new(sale.banks[0].reference(), 1, -50), Leg::new(sale.banks[1].reference(), 1, 50)];
+    let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+    let legs = vec![Leg::new(teller("east"), 1, -50), Leg::new(teller("west"), 1, 50)];
     sale.escrow.settle(Settlement::new("bell", legs.clone())).wait().unwrap();
     let seller = world.remote(sale.arbiter.open("bell", legs).wait().unwrap().seller);
     world.run();

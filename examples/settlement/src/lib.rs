@@ -2,15 +2,23 @@
 //! [`Settlement`] in its ledger, decides once, and then commits all the holds or releases them all.
 
 pub mod escrow;
+mod feed;
 pub mod ledger;
+mod scope;
+
+use std::hash::Hasher;
 
 pub use escrow::{
-    Desk, DeskCalls, Doubt, Escrow, EscrowCalls, Leg, LegResolution, Outcome, Settlement, Status, Witness,
+    Connection, Decided, Desk, DeskCalls, Doubt, Escrow, EscrowCalls, EscrowReader, EscrowReaderCalls,
+    Filter, Label, Leg, LegResolution, Outcome, Posting, Settlement, Status, Teller, Witness,
 };
+pub use feed::{Cursor, Parted, Pruned};
 pub use ledger::{
-    Balance, Entry, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, OpenHold, Summary, Teller,
-    TellerCalls,
+    Balance, Entry, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, LedgerReader, LedgerReaderCalls,
+    Mandate, MandateCalls, OpenHold, Position, Summary, Terms,
 };
+pub use scope::Accounts;
+use siphasher::sip128::{Hasher128, SipHasher13};
 use vatkeep_sdk::prelude::*;
 
 /// How a hold ends.
@@ -39,7 +47,10 @@ pub struct Page<Row, Cursor> {
     pub next: Option<Cursor>,
 }
 
-const PAGE_ROWS: usize = 1000;
+fn page_rows(limit: Option<usize>) -> usize {
+    const MOST: usize = 1000;
+    limit.unwrap_or(MOST).clamp(1, MOST)
+}
 
 impl<Row, Cursor> Page<Row, Cursor> {
     /// Looks at `limit` entries at most, so a page from which `row` keeps few is short rather than slow.
@@ -50,7 +61,7 @@ impl<Row, Cursor> Page<Row, Cursor> {
     ) -> Self {
         let mut entries = entries.peekable();
         let mut page = Self { rows: Vec::new(), next: None };
-        for (cursor, value) in entries.by_ref().take(limit.unwrap_or(PAGE_ROWS).clamp(1, PAGE_ROWS)) {
+        for (cursor, value) in entries.by_ref().take(page_rows(limit)) {
             page.rows.extend(row(&cursor, value));
             page.next = Some(cursor);
         }
@@ -64,12 +75,34 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
+/// How many rows a job in the background, or one `prune`, deals with in a crank.
+const SLICE_ROWS: usize = 500;
+
+const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_ID_BYTES: usize = 128;
+const MAX_NAME_BYTES: usize = 64;
 const MAX_NOTE_BYTES: usize = 1024;
 
 fn check_id(id: &str) -> Result<()> {
     ensure!((1..=MAX_ID_BYTES).contains(&id.len()), "a settlement's ID must be 1 to {MAX_ID_BYTES} bytes");
     Ok(())
+}
+
+fn check_name(name: &str, of: &str) -> Result<()> {
+    ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "{of} name must be 1 to {MAX_NAME_BYTES} bytes");
+    Ok(())
+}
+
+/// The key under which an ID is remembered for ever: 18 bytes for a UUID. It begins as the ID does, so IDs that come
+/// in order stay together on disk, and ends with 80 bits of a digest that only the vat can compute.
+///
+/// These keys are stored, so this must never change.
+fn id_key(salt: u64, id: &str, escrow: &str, leg: u32) -> Bytes {
+    let mut hasher = SipHasher13::new_with_keys(salt, u64::from(leg) << 32 | id.len() as u64);
+    hasher.write(id.as_bytes());
+    hasher.write(escrow.as_bytes());
+    let head = &id.as_bytes()[..if id.len() <= 16 { id.len() } else { 8 }];
+    [head, &hasher.finish128().as_bytes()[..10]].concat().into()
 }
 
 /// An operator who moves money by hand says why.

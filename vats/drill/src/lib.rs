@@ -11,9 +11,13 @@ pub use origin::{Origin, OriginCalls};
 use parts::{Account, Step, Thrower, Token};
 pub use station::{Station, StationCalls};
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{Desk, Escrow, Hold, Ledger, Teller, Witness};
+use vatkeep_settlement::{Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness};
 
-vat!(Program, Origin, Station, Account, Step, Thrower, Token, Escrow, Desk, Witness, Ledger, Teller, Hold);
+#[rustfmt::skip]
+vat!(
+    Program, Origin, Station, Account, Step, Thrower, Token,
+    Escrow, Desk, Witness, Teller, EscrowReader, Ledger, Mandate, Hold, LedgerReader
+);
 export!(run);
 
 const PAGE_ROWS: usize = 1000;
@@ -75,16 +79,25 @@ impl Vat for Program {
             (args.take("role")?, args.take("kernel")?, args.take("place")?);
         let (helper, example) = match role.as_str() {
             "escrow" => {
-                let escrow = Escrow::create();
+                let escrow = Escrow::create(None);
                 (Origin::create(escrow, kernel, place).cast(), escrow.cast())
             }
             "ledger" => {
-                let ledger = Ledger::create();
+                let ledger = Ledger::create(None);
                 (Station::create(ledger).cast(), ledger.cast())
             }
             _ => bail!("the role is `escrow` or `ledger`"),
         };
         Ok(Ref::new(Self { helper, example, touches: 0, failures: 0, failed_sends: Map::new() }))
+    }
+
+    fn upgrade(this: Ref<Self>, _: Args) -> Result<()> {
+        let example = this.read(|program| program.example);
+        if example.cast::<Escrow>().is_own() {
+            Escrow::upgraded(example.cast())
+        } else {
+            Ledger::upgraded(example.cast(), None)
+        }
     }
 
     fn send_failed(this: Ref<Self>, failure: SendFailure) -> Result<()> {

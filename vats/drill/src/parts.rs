@@ -62,18 +62,23 @@ pub struct Thrower {
 
 #[methods]
 impl Thrower {
+    #[expect(clippy::too_many_arguments, reason = "they are a ledger's")]
     pub fn reserve(
         &self,
         id: String,
         leg: u32,
         account: u64,
         amount: i64,
-        escrow: Ref,
+        witness: Ref,
         _memo: Option<Bytes>,
+        escrow: Option<String>,
+        _currency: Option<String>,
+        timeout_ms: Option<u64>,
     ) -> Result<()> {
         self.ledger.update(|ledger| {
-            ledger.reserve(self.ledger, id.clone(), leg, account, amount, escrow, None)?;
-            ledger.adjust(id.clone(), leg, account, amount, "to be rolled back".into())
+            let (id, name) = (id.clone(), escrow.clone());
+            ledger.reserve(self.ledger, id, leg, account, amount, witness, None, name, None, timeout_ms)?;
+            ledger.adjust("thrown".into(), leg, account, amount, "to be rolled back".into(), escrow.clone())
         })?;
         self.origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
         bail!("thrown on purpose")

@@ -46,7 +46,7 @@ impl From<OldAccount> for Account {
     }
 }
 
-#[object]
+#[object(version = 2)]
 pub struct Ledger {
     accounts: Map<u64, Account>,
     #[map(name = "holds")]

@@ -96,6 +96,7 @@ async fn a_new_incarnation_from_a_backup_keeps_its_vats_and_lists_what_broke() {
     let world = World::new().await;
     let (escrow, bank) = (world.at(0), world.at(2));
     world.settle("kept", 5).await;
+    let old_ledger = escrow.ok(format_args!("ref import {}", bank.ok("ref share ledger").await)).await;
     bank.ok("backup old").await;
     world.settle("lost", 7).await;
     world.network.kill(2);
@@ -105,8 +106,7 @@ async fn a_new_incarnation_from_a_backup_keeps_its_vats_and_lists_what_broke() {
     world.restart(2).await;
     assert_eq!(world.account(1).await, (5, 0));
     bank.until("broken list", "export").await;
-    let old_teller = world.example.tellers[1].0;
-    let ran = escrow.run(format_args!("call {old_teller} receipt '\"x\"' 0")).await;
+    let ran = escrow.run(format_args!("call {old_ledger} summary")).await;
     assert!(ran.err.contains("PeerRestarted"), "{ran:?}");
 
     // The escrow's record says what the ledger lost, and a fresh first reference joins the two again.
@@ -255,7 +255,7 @@ async fn a_commit_whose_ledger_lost_its_disk_is_in_doubt_and_is_never_refunded_o
     bank.ok("backup before").await;
     world.network.kill(1);
     let settlement = world.submit("doubtful", 40);
-    // The teller, and now the hold.
+    // The mandate, and now the hold.
     let has_hold = async || escrow.json("peer show k2").await["streams"]["imports"] == 2;
     eventually("the escrow had the second bank's hold", has_hold).await;
     world.network.wipe(2).unwrap();

@@ -27,11 +27,12 @@ name = "ledger"
 module = "example:ledger"
 
 [[reference]]
-name = "beta-teller"
+name = "beta-mandate"
 kernel = "beta"
 vat = "ledger"
-method = "teller"
+method = "mandate"
 to = ["alpha"]
+args = ["alpha", { debit = [[1, 1]], limit = 500 }]
 "#;
 
 #[tokio::test]
@@ -53,9 +54,9 @@ async fn each_member_applies_its_own_part_and_applying_again_changes_nothing() {
     assert_eq!(alpha.until("apply network.toml", "ask beta's operator").await.code, Some(3));
     assert!(beta.ok("apply network.toml").await.contains("Send it privately to alpha"));
     fs::create_dir(alpha.0.join("references")).unwrap();
-    let reference = "references/beta-teller.ref";
+    let reference = "references/beta-mandate.ref";
     fs::copy(beta.0.join(reference), alpha.0.join(reference)).unwrap();
-    assert!(alpha.ok("apply network.toml").await.contains("Imported beta-teller"));
+    assert!(alpha.ok("apply network.toml").await.contains("Imported beta-mandate"));
 
     for at in [&alpha, &beta] {
         let state =

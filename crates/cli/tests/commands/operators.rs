@@ -11,14 +11,17 @@ pub async fn exchange_cards(a: &At, b: &At) {
     }
 }
 
-/// Deploys a ledger whose account 1 has 500, and returns the URL of its teller.
+/// Deploys a ledger whose account 1 has 500, and returns the URL of a mandate.
 pub async fn open_bank(at: &At) -> String {
     at.ok("vat deploy ledger example:ledger").await;
     at.ok("call ledger open_accounts 1 1 500").await;
-    at.call("ledger teller").await["$ref"].as_str().unwrap().to_owned()
+    at.call(r#"ledger mandate '"escrow"' '{"debit": [[1, 1]], "limit": 500}'"#).await["$ref"]
+        .as_str()
+        .unwrap()
+        .to_owned()
 }
 
-/// Has the escrow at `at` move 200 from account 1 of one teller to account 1 of the other.
+/// Has the escrow at `at` move 200 from account 1 of one ledger to account 1 of the other.
 pub async fn pay(at: &At, id: &str, from: &str, to: &str) {
     let leg = |teller, amount| json!({ "ledger": { "$ref": teller }, "account": 1, "amount": amount });
     let terms = json!({ "id": id, "legs": [leg(from, -200), leg(to, 200)] });

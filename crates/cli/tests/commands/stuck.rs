@@ -88,17 +88,17 @@ async fn an_outcome_is_found_by_its_key_after_the_caller_gave_up() {
 async fn revoking_a_url_and_terminating_a_vat_give_holders_distinct_errors() {
     let world = World::new().await;
     let bank = world.at(1);
-    let [kept, revoked] = [bank.call("ledger teller").await, bank.call("ledger teller").await];
-    let receipt = |url: &Value| format!("call {} receipt '\"x\"' 0", url["$ref"]);
+    let [kept, revoked] = [bank.call("ledger reader").await, bank.call("ledger reader").await];
+    let summary = |url: &Value| format!("call {} summary", url["$ref"]);
     bank.ok(format_args!("url pin {}", kept["$ref"])).await;
     bank.ok(format_args!("url revoke {} --yes", revoked["$ref"])).await;
-    bank.refuses(receipt(&revoked), "UrlRevoked").await;
+    bank.refuses(summary(&revoked), "UrlRevoked").await;
 
     let root = bank.rows("vat list").await[0]["root"].clone();
     assert!(!bank.json(format_args!("object why {root}")).await["path"].as_array().unwrap().is_empty());
     bank.refuses("vat terminate ledger", "deletes all the state").await;
     bank.ok("vat terminate ledger --yes").await;
-    bank.refuses(receipt(&kept), "VatTerminated").await;
+    bank.refuses(summary(&kept), "VatTerminated").await;
 }
 
 #[tokio::test]

@@ -162,7 +162,7 @@ impl Storm {
             life,
             actor: site.deploy(kernel, "actor", actor).await?,
             escrow: site.deploy(kernel, "escrow", escrow).await?,
-            teller: site.get_url(&ledger, "teller", json!([])).await?,
+            teller: ledger.clone(),
             ledger,
             tellers: Mutex::new(vec![None; KERNELS]),
             lost: false.into(),

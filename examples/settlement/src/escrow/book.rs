@@ -1,38 +1,75 @@
-//! The escrow's records. A settlement's record is kept for ever, so that its ID can never be settled twice.
+//! The escrow's records.
+//!
+//! Settlements are numbered as they come, and their records are kept in that order. Only the way from an ID to its
+//! number is under a random key. It is written once and kept for ever, so an ID can never be settled twice.
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
-use super::{Doubt, Escrow, LegId, LegResolution, Outcome, Run, Settlement, Status, Witness};
-use crate::{Decision, HoldCalls, TellerCalls};
+use super::{
+    Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Settlement, Status, Witness,
+    tellers::Routed,
+};
+use crate::{Decision, HoldCalls, MandateCalls, id_key};
 
 const MAX_REASON_BYTES: usize = 256;
 
+pub(super) const IN_DOUBT: Alarm = Alarm::new(
+    "leg_in_doubt",
+    "A ledger never confirmed a leg of a settlement. The escrow's `in_doubt` lists it. Put it right at its ledger, \
+     and then `resolve` it at the escrow.",
+);
+
+/// The number of a settlement whose record is still where version 0.3 put it.
+pub(super) const EARLIER: u64 = 0;
+
 #[record]
 pub(super) struct Record {
-    /// Only ever compared, so it stays encoded.
+    /// Mostly just compared or copied, so it stays encoded. It keeps no ledger alive.
     legs: Bytes,
     outcome: Outcome,
     /// Every leg has been confirmed or listed as in doubt.
-    closed: bool,
+    pub closed: bool,
     #[serde(default, skip_serializing_if = "crate::is_default")]
     funded: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    in_doubt: Vec<u32>,
+    pub in_doubt: Vec<u32>,
     /// Legs that an operator has closed, but that no ledger has confirmed ended as the escrow decided.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unconfirmed: Vec<u32>,
+    #[serde(default)]
+    pub id: String,
+    /// When it was submitted, unless that was to version 0.3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at: Option<Time>,
+    /// The fingerprint of its condition.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    when: Option<u64>,
 }
 
 impl Record {
-    pub fn status(self, id: String) -> Status {
-        let applied = self.closed && self.in_doubt.is_empty() && self.unconfirmed.is_empty();
+    pub fn status(self) -> Status {
+        let applied = self.is_finished() && self.unconfirmed.is_empty();
         let funded = self.funded && !self.closed && self.outcome == Outcome::Pending;
-        Status { id, outcome: self.outcome, applied, funded, reason: self.reason, in_doubt: self.in_doubt }
+        let Self { id, outcome, reason, in_doubt, .. } = self;
+        Status { id, outcome, applied, funded, reason, in_doubt, pruned: false }
     }
 
-    fn decision(&self) -> Option<Decision> {
+    pub fn is_finished(&self) -> bool {
+        self.closed && self.in_doubt.is_empty()
+    }
+
+    pub fn postings(&self) -> Vec<Posting> {
+        let legs: Vec<(Label, u64, i64)> =
+            cbor::decode(Value { body: &self.legs, refs: &[] }).expect("the escrow encoded them");
+        (0..)
+            .zip(legs)
+            .map(|(leg, (ledger, account, amount))| Posting { leg, ledger, account, amount })
+            .collect()
+    }
+
+    pub fn decision(&self) -> Option<Decision> {
         match self.outcome {
             Outcome::Pending => None,
             Outcome::Committed => Some(Decision::Commit),
@@ -54,72 +91,196 @@ fn shorten(text: &str) -> String {
     text[..text.floor_char_boundary(MAX_REASON_BYTES)].to_owned()
 }
 
-const KEPT: &str = "settlements are kept";
+/// What is left of an ID that has been used.
+pub(super) enum Found {
+    Kept(u64, Record),
+    Pruned(Status),
+}
+
+impl Found {
+    /// The outcome of a pruned settlement, and whether it was applied, unless the escrow has noted otherwise.
+    pub const USUAL: (Outcome, bool) = (Outcome::Committed, true);
+
+    pub fn status(self) -> Status {
+        match self {
+            Self::Kept(_, record) => record.status(),
+            Self::Pruned(status) => status,
+        }
+    }
+}
+
+#[record]
+pub(super) enum Admission {
+    New { number: u64, routes: Vec<Routed>, witness: Ref<Witness>, name: String },
+    Known(Status),
+}
+
+/// What the ledgers' answers allow.
+#[record]
+pub(super) enum Verdict {
+    Commit,
+    Refund(String),
+    /// It may have been decided in a history that was lost.
+    Unknown(String),
+}
+
+const KEPT: &str = "a settlement is kept until it has finished";
 
 impl Escrow {
-    /// Returns the witness for a new settlement's reserves, or the status of a known one.
-    pub(super) fn admit(&mut self, settlement: &Settlement) -> Result<Result<Ref<Witness>, Status>> {
-        let (id, legs) = (&settlement.id, settlement.encode_legs());
-        if let Some(known) = self.settlements.get(id) {
-            ensure!(known.legs == legs, "the ID `{id}` was used for other ledgers, accounts or amounts");
-            return Ok(Err(known.status(id.clone())));
+    fn earlier(&self, id: &str) -> Option<Record> {
+        let record = self.has_earlier.then(|| self.settlements.get(id))??;
+        Some(Record { id: id.to_owned(), ..record })
+    }
+
+    pub(super) fn find(&self, id: &str) -> Option<Found> {
+        self.find_by(id, &id_key(self.salt, id, "", 0))
+    }
+
+    fn find_by(&self, id: &str, key: &Bytes) -> Option<Found> {
+        let Some(number) = self.numbers.get(key) else {
+            return self.earlier(id).map(|record| Found::Kept(EARLIER, record));
+        };
+        if let Some(record) = self.records.get(&number) {
+            return Some(Found::Kept(number, record));
         }
-        let (in_doubt, unconfirmed) = (Vec::new(), Vec::new());
+        let (outcome, applied) = self.unusual.get(&number).map_or(Found::USUAL, |(committed, applied)| {
+            (if committed { Outcome::Committed } else { Outcome::Refunded }, applied)
+        });
+        let (id, in_doubt) = (id.to_owned(), Vec::new());
+        Some(Found::Pruned(Status {
+            id,
+            outcome,
+            applied,
+            funded: false,
+            reason: None,
+            in_doubt,
+            pruned: true,
+        }))
+    }
+
+    pub(super) fn save(&mut self, number: u64, record: &Record, newly_decided: bool) {
+        if number == EARLIER {
+            return self.settlements.insert(&record.id, record);
+        }
+        self.records.insert(&number, record);
+        if newly_decided {
+            self.feed.append(&mut self.outcomes, |at| (number, at));
+        }
+    }
+
+    /// Every change to a record comes through here, so that its outcome is listed once.
+    fn change<R>(&mut self, number: u64, id: &str, change: impl FnOnce(&mut Record) -> R) -> (R, Record) {
+        let mut record =
+            if number == EARLIER { self.earlier(id) } else { self.records.get(&number) }.expect(KEPT);
+        let was = record.outcome;
+        let result = change(&mut record);
+        self.save(number, &record, record.outcome != was);
+        (result, record)
+    }
+
+    fn change_by_id(&mut self, id: &str, change: impl FnOnce(&mut Record)) {
+        if let Some(Found::Kept(number, _)) = self.find(id) {
+            self.change(number, id, change);
+        }
+    }
+
+    pub(super) fn admit(
+        &mut self,
+        this: Ref<Self>,
+        settlement: &Settlement,
+        direct: bool,
+    ) -> Result<Admission> {
+        let (id, when) =
+            (&settlement.id, settlement.when.map(|when| when.cast::<Ref>().pipeline().fingerprint()));
+        let (labels, routes) = self.route(this, &settlement.legs, direct)?;
+        let legs: Vec<_> =
+            labels.iter().zip(&settlement.legs).map(|(at, leg)| (at, leg.account, leg.amount)).collect();
+        let (legs, key) = (Bytes::from(cbor::encode(&legs).body), id_key(self.salt, id, "", 0));
+        match self.find_by(id, &key) {
+            Some(Found::Kept(_, known)) => {
+                ensure!(known.legs == legs, "the ID `{id}` was used for other ledgers, accounts or amounts");
+                ensure!(
+                    known.when == when || known.at.is_none(),
+                    "the ID `{id}` was used with another `when`"
+                );
+                return Ok(Admission::Known(known.status()));
+            }
+            Some(Found::Pruned(status)) => {
+                let outcome = if status.outcome == Outcome::Committed { "committed" } else { "refunded" };
+                let message =
+                    format!("the ID `{id}` was used for a settlement that was {outcome}, and is pruned");
+                return Err(Error::new(message).with_data(&status));
+            }
+            None => {}
+        }
         let record = Record {
             legs,
             outcome: Outcome::Pending,
             closed: false,
             funded: false,
             reason: None,
-            in_doubt,
-            unconfirmed,
+            in_doubt: Vec::new(),
+            unconfirmed: Vec::new(),
+            id: id.clone(),
+            at: Some(now()),
+            when,
         };
-        self.settlements.insert(id, &record);
-        Ok(Ok(self.witness))
+        self.admitted += 1;
+        self.numbers.insert(&key, &self.admitted);
+        self.records.insert(&self.admitted, &record);
+        Ok(Admission::New { number: self.admitted, routes, witness: self.witness, name: self.name.clone() })
     }
 
-    pub(super) fn mark_funded(&mut self, id: &str) {
-        self.settlements.update(id, |record| record.funded = true);
+    /// Whether this escrow may have settled something that it no longer knows.
+    pub(super) fn may_have_forgotten(&self) -> bool {
+        self.born != incarnation()
+    }
+
+    pub(super) fn mark_funded(&mut self, run: &Run) {
+        self.change(run.number, &run.id, |record| record.funded = true);
     }
 
     /// Returns the decision, which is the earlier one if there was one. If only an operator can decide, it lists
     /// every leg as in doubt instead.
-    pub(super) fn record(&mut self, run: &Run, verdict: &Result<(), String>) -> Option<Decision> {
-        let restored = run.incarnation != incarnation();
-        let decision = self.settlements.update(&run.id, |record| {
-            if !restored {
-                record.decide(verdict.as_ref().err().map(String::as_str));
-            }
-            record.decision()
+    pub(super) fn record(&mut self, run: &Run, verdict: &Verdict) -> Option<Decision> {
+        let restored = (run.incarnation != incarnation())
+            .then(|| Verdict::Unknown("the escrow was restored from before its decision".to_owned()));
+        let verdict = restored.as_ref().unwrap_or(verdict);
+        let ((), record) = self.change(run.number, &run.id, |record| match verdict {
+            Verdict::Commit => record.decide(None),
+            Verdict::Refund(reason) => record.decide(Some(reason)),
+            Verdict::Unknown(_) => {}
         });
-        let decision = decision.expect(KEPT);
-        if decision.is_none() {
+        if let (None, Verdict::Unknown(why)) = (record.decision(), verdict) {
             for leg in 0..run.legs.len() as u32 {
-                self.doubt(run, leg, None, "the escrow was restored from before its decision".to_owned());
+                self.doubt(run, leg, None, why);
             }
         }
-        decision
+        record.decision()
     }
 
-    pub(super) fn doubt(&mut self, run: &Run, leg: u32, decision: Option<Decision>, error: String) {
+    pub(super) fn doubt(&mut self, run: &Run, leg: u32, decision: Option<Decision>, error: &str) {
         let (id, sent) = (run.id.clone(), run.legs[leg as usize]);
         error!("leg {leg} of `{id}` is in doubt: {error}");
-        self.settlements.update(&id, |record| {
+        IN_DOUBT.raise(format_args!("{id} leg {leg}"));
+        self.change(run.number, &id, |record| {
             if let Err(place) = record.in_doubt.binary_search(&leg) {
                 record.in_doubt.insert(place, leg);
             }
         });
         let doubt =
-            Doubt { id, leg, account: sent.account, amount: sent.amount, decision, error: shorten(&error) };
+            Doubt { id, leg, account: sent.account, amount: sent.amount, decision, error: shorten(error) };
         self.doubts.insert(&(run.id.clone(), leg), &(doubt, sent.hold));
     }
 
-    /// Ends the escrow's own work on a settlement, and sends receipts if every leg was committed.
+    /// Ends the escrow's own work on a settlement.
     pub(super) fn close(&mut self, run: &Run) -> Status {
-        let mut record = self.settlements.get(&run.id).expect(KEPT);
-        record.closed = true;
-        self.settlements.insert(&run.id, &record);
-        let status = record.status(run.id.clone());
+        self.change(run.number, &run.id, |record| record.closed = true).1.status()
+    }
+
+    /// Also sends receipts, if every leg was committed.
+    pub(super) fn close_with_receipts(&mut self, run: &Run) -> Status {
+        let status = self.close(run);
         if status.applied && status.outcome == Outcome::Committed {
             for (place, leg) in (0..).zip(&run.legs) {
                 if let Err(refusal) = leg.ledger.notify().receipt(&run.id, place, &run.note) {
@@ -144,7 +305,8 @@ impl Escrow {
             ensure!(earlier.decision == decision, "this leg has been {}", earlier.decision.past_tense());
             return Ok(None);
         };
-        self.settlements.update(&id, |record| {
+        IN_DOUBT.clear(format_args!("{id} leg {leg}"));
+        self.change_by_id(&id, |record| {
             record.in_doubt.retain(|&other| other != leg);
             record.unconfirmed.push(leg);
             record.decide((decision == Decision::Release).then_some(note));
@@ -162,7 +324,7 @@ impl Escrow {
         if applied {
             resolution.applied = true;
             self.resolutions.insert(key, &resolution);
-            self.settlements.update(&key.0, |record| {
+            self.change_by_id(&key.0, |record| {
                 if record.decision() == Some(resolution.decision) {
                     record.unconfirmed.retain(|&other| other != key.1);
                 }

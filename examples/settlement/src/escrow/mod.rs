@@ -6,38 +6,65 @@
 //! there, since it may have decided otherwise in the history that was lost.
 
 mod book;
+mod outcomes;
+mod run;
+mod tellers;
 mod terms;
+mod upkeep;
 
-use book::Record;
-use terms::Sent;
-pub use terms::{Doubt, Leg, LegResolution, Outcome, Settlement, Status};
+use book::{EARLIER, Found, Record, Verdict};
+use outcomes::Announcement;
+pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
+use run::{Begun, Run, Sent};
+use tellers::Connected;
+pub use tellers::{Connection, Teller};
+pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status};
 use vatkeep_sdk::prelude::*;
 
-use crate::{Decision, Hold, HoldCalls, Page, TellerCalls, check_note};
+use crate::{
+    Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, Page, Pruned, check_name, check_note,
+    feed::Feed, is_default,
+};
 
-vat!(Escrow, Desk, Witness);
+vat!(Escrow, Desk, Witness, Teller, EscrowReader);
 
-const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const FIRST_PAUSE_MS: u64 = 10;
 const LONGEST_PAUSE_MS: u64 = 500;
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
+/// How often to look again at records that calls of version 0.3 still use.
+const UPKEEP_PAUSE: Duration = Duration::from_secs(2);
 
-/// The root, for the escrow's operator. Clients need only its [`Desk`].
+/// The root, for the escrow's operator. Clients need only a [`Desk`] and [`Teller`]s.
+///
+/// Calls that version 0.3 began still read it, so its version must not rise while any may be open.
 #[object]
 pub struct Escrow {
     witness: Ref<Witness>,
+    /// Each ID's number.
+    numbers: Map<Bytes, u64>,
+    records: Map<u64, Record>,
+    outcomes: Map<u64, Announcement>,
+    /// Whether a pruned settlement was committed, and whether applied, unless it was both.
+    unusual: Map<u64, (bool, bool)>,
+    /// Version 0.3's records, by ID.
     settlements: Map<String, Record>,
     doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
     resolutions: Map<LegId, LegResolution>,
-}
-
-/// A settlement under way. It leaves the memos behind, so they are never saved.
-#[record]
-struct Run {
-    id: String,
-    legs: Vec<Sent>,
-    note: Option<Bytes>,
-    incarnation: u64,
+    ledgers: Map<String, Connected>,
+    /// What ledgers know it by, through every restore.
+    #[serde(default)]
+    name: String,
+    #[serde(default)]
+    salt: u64,
+    /// The incarnation in which its name was new, or zero.
+    #[serde(default)]
+    born: u64,
+    #[serde(default)]
+    admitted: u64,
+    #[serde(default)]
+    feed: Feed,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_earlier: bool,
 }
 
 /// A settlement's ID, and a leg's place in it.
@@ -46,79 +73,46 @@ type LegId = (String, u32);
 /// A leg's place, and the latest sending of the decision to it.
 type Attempt = (u32, Promise<()>);
 
-impl Sent {
-    /// Pipelined, so it follows the reserve however late that runs.
-    fn end(&self, decision: Decision, note: &Option<Bytes>) -> Promise<()> {
-        match decision {
-            Decision::Commit => self.hold.commit(note),
-            Decision::Release => self.hold.release(note),
-        }
-    }
-
-    /// Whether it is certain that the ledger made no hold.
-    fn declined(&self) -> bool {
-        let Some(Err(error)) = self.hold.settled() else { return false };
-        error.effect() == Some(Effect::DidNotRun) || error.code() == Some(Code::Threw)
-    }
-}
-
-/// Waits until the settlement can commit, or says why it cannot.
-async fn reserved(
-    this: Ref<Escrow>,
-    run: &Run,
-    when: Option<Promise>,
-    patience: Duration,
-) -> Result<(), String> {
-    let holds: Vec<_> = run.legs.iter().map(|leg| leg.hold).collect();
-    let mut answer = timeout(patience, try_join_all(&holds)).await;
-    if let Some(condition) = when
-        && !matches!(answer, Ok(Err(_)))
-    {
-        if answer.is_ok() {
-            this.update(|escrow| escrow.mark_funded(&run.id));
-        }
-        condition.await.map_err(|error| format!("the condition failed: {error}"))?;
-        answer = timeout(patience, try_join_all(&holds)).await;
-    }
-    match answer {
-        Ok(Ok(_)) => Ok(()),
-        Ok(Err((leg, error))) => Err(format!("leg {leg}: {error}")),
-        Err(_) => Err("timed out".to_owned()),
-    }
-}
-
 #[methods]
 impl Escrow {
-    pub fn create() -> Ref<Self> {
-        let witness = Ref::new(Witness {});
-        Ref::new(Self { witness, settlements: Map::new(), doubts: Map::new(), resolutions: Map::new() })
+    /// An escrow that takes the place of one that was lost takes its name too.
+    pub fn create(name: Option<String>) -> Ref<Self> {
+        Ref::new(Self {
+            witness: Ref::new(Witness {}),
+            numbers: Map::new(),
+            records: Map::new(),
+            outcomes: Map::new(),
+            unusual: Map::new(),
+            settlements: Map::new(),
+            doubts: Map::new(),
+            resolutions: Map::new(),
+            ledgers: Map::new(),
+            born: if name.is_none() { incarnation() } else { 0 },
+            name: name.unwrap_or_else(|| format!("{:016x}", random())),
+            salt: random() | 1,
+            admitted: 0,
+            feed: Feed::default(),
+            has_earlier: false,
+        })
     }
 
     /// Answers once every ledger has applied the outcome or been listed as in doubt. A known ID is answered at once.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Status> {
-        settlement.check()?;
-        let witness = match this.update(|escrow| escrow.admit(&settlement))? {
-            Ok(witness) => witness,
-            Err(known) => return Ok(known),
-        };
-        let Settlement { id, legs, timeout_ms, when, note } = settlement;
-        let mut sent = Vec::with_capacity(legs.len());
-        for (place, Leg { ledger, account, amount, memo }) in (0..).zip(legs) {
-            let hold = ledger.reserve(&id, place, account, amount, witness.cast(), memo);
-            // Nothing has left yet, so throwing takes back the other reserves and tells the client to retry.
-            if let Some(Err(refusal)) = hold.settled()
-                && refusal.is_backpressure()
-            {
-                return Err(refusal);
-            }
-            sent.push(Sent { ledger, account, amount, hold });
-        }
-        let run = Run { id, legs: sent, note, incarnation: incarnation() };
-        tail!(Self::decide(this, run, when, timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)))
+        settle(this, settlement, true).await
     }
 
-    async fn decide(this: Ref<Self>, run: Run, when: Option<Promise>, timeout_ms: u64) -> Result<Status> {
-        let verdict = reserved(this, &run, when, Duration::from_millis(timeout_ms)).await;
+    async fn decide(this: Ref<Self>, mut run: Run, when: Option<Promise>, timeout_ms: u64) -> Result<Status> {
+        let patience = Duration::from_millis(timeout_ms);
+        let verdict = match run.reserved(this, when, patience).await {
+            Ok(()) => Verdict::Commit,
+            Err(_) if run.is_a_repeat(this) => {
+                let verdict = run.judge_repeat(patience).await;
+                this.update(|escrow| escrow.record(&run, &verdict));
+                return Ok(this.update(|escrow| escrow.close(&run)));
+            }
+            Err(_) if run.ask_old_ledgers_again(this) => tail!(Self::decide(this, run, when, timeout_ms)),
+            Err(reason) => Verdict::Refund(reason),
+        };
         let Some(decision) = this.update(|escrow| escrow.record(&run, &verdict)) else {
             return Ok(this.update(|escrow| escrow.close(&run)));
         };
@@ -130,7 +124,7 @@ impl Escrow {
         if !confirmed(&attempts).await {
             tail!(Self::insist(this, run, decision, attempts, FIRST_PAUSE_MS));
         }
-        Ok(this.update(|escrow| escrow.close(&run)))
+        Ok(this.update(|escrow| escrow.close_with_receipts(&run)))
     }
 
     /// Deals with the attempts that failed without waiting for the rest, so that a ledger that is cut off freezes
@@ -149,33 +143,121 @@ impl Escrow {
             match attempt.settled() {
                 None => open.push((place, attempt)),
                 Some(Ok(())) => {}
-                Some(Err(_)) if leg.declined() => {}
+                Some(Err(_)) if leg.declined() => {
+                    if let Some((_, said)) = leg.met_before()
+                        && this.read(Self::may_have_forgotten)
+                    {
+                        this.update(|escrow| escrow.doubt(&run, place, Some(decision), said.message()));
+                    }
+                }
                 Some(Err(error)) if error.is_backpressure() || leg.hold.settled().is_none() => {
                     open.push((place, leg.end(decision, &run.note)));
                 }
                 Some(Err(error)) => {
-                    this.update(|escrow| escrow.doubt(&run, place, Some(decision), error.to_string()))
+                    this.update(|escrow| escrow.doubt(&run, place, Some(decision), &error.to_string()))
                 }
             }
         }
         if !confirmed(&open).await {
             tail!(Self::insist(this, run, decision, open, LONGEST_PAUSE_MS.min(2 * pause_ms)));
         }
-        Ok(this.update(|escrow| escrow.close(&run)))
+        Ok(this.update(|escrow| escrow.close_with_receipts(&run)))
     }
 
     pub fn status(&self, id: String) -> Option<Status> {
-        self.settlements.get(&id).map(|record| record.status(id))
+        self.find(&id).map(Found::status)
+    }
+
+    /// What ledgers' statements call this escrow.
+    pub fn name(&self) -> String {
+        self.name.clone()
     }
 
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {
-        Ref::new(Desk { escrow: this })
+        Ref::new(Desk { escrow: this, tellers_only: true })
     }
 
-    pub fn settlements(&self, after: Option<String>, limit: Option<usize>) -> Page<Status, String> {
-        Page::of(self.settlements.iter_after(after.as_ref()), limit, |id, record| {
-            Some(record.status(id.clone()))
+    pub fn reader(&self, this: Ref<Self>) -> Ref<EscrowReader> {
+        Ref::new(EscrowReader { escrow: this })
+    }
+
+    /// Keeps a ledger's mandate under a name, and returns the teller that may do all that it allows. Connecting a
+    /// name again, as after a restore, makes all its tellers lead to the new mandate.
+    pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
+        check_name(&ledger, "a ledger's")?;
+        ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
+        let currency = match mandate.greet(this.read(Self::name)).await {
+            // A ledger of version 0.3.
+            Err(error) if error.code() == Some(Code::NoSuchMethod) && error.message().contains("reserve") => {
+                None
+            }
+            answer => answer.map_err(|error| format!("the ledger did not accept this escrow: {error}"))?,
+        };
+        Ok(this.update(|escrow| escrow.add_ledger(this, &ledger, mandate, currency.clone())))
+    }
+
+    /// Forgets a ledger's mandate. Settlements that have begun go on.
+    pub fn disconnect(&mut self, ledger: String) {
+        self.ledgers.remove(&ledger);
+    }
+
+    pub fn ledgers(&self, after: Option<String>, limit: Option<usize>) -> Page<Connection, String> {
+        Page::of(self.ledgers.iter_after(after.as_ref()), limit, |name, Connected { currency, .. }| {
+            Some(Connection { ledger: name.clone(), currency })
         })
+    }
+
+    /// A new teller for one client, which may debit only these accounts.
+    pub fn teller(&self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
+        self.new_teller(this, ledger, debit)
+    }
+
+    /// Breaks a teller, wherever its reference is. It may be repeated.
+    pub fn revoke_teller(&self, teller: Ref<Teller>) {
+        if teller.is_own() {
+            teller.revoke();
+        }
+    }
+
+    /// In the order in which they came, after any of version 0.3 that have not been taken over yet.
+    pub fn settlements(&self, after: Option<Cursor>, limit: Option<usize>) -> Page<Status, Cursor> {
+        let (earlier, numbered) = match after {
+            Some(Cursor::Number(number)) => (None, number),
+            Some(Cursor::Text(id)) => (Some(self.settlements.iter_after(Some(&id))), EARLIER),
+            None => (Some(self.settlements.iter()), EARLIER),
+        };
+        let earlier = earlier.into_iter().flatten().map(|(id, mut record)| {
+            record.id.clone_from(&id);
+            (Cursor::Text(id), record)
+        });
+        let numbered =
+            self.records.iter_after(Some(&numbered)).map(|(at, record)| (Cursor::Number(at), record));
+        Page::of(earlier.chain(numbered), limit, |_, record| Some(record.status()))
+    }
+
+    /// Each outcome once, with its legs, in the order in which they were decided.
+    pub fn outcomes(
+        &self,
+        after: Option<Cursor>,
+        limit: Option<usize>,
+        filter: Option<Filter>,
+    ) -> Result<Page<Decided, Cursor>> {
+        self.list_outcomes(after.as_ref(), limit, &filter.unwrap_or_default())
+    }
+
+    /// Deletes the oldest settlements, up to the one that the `next` of a page of outcomes names. Their IDs stay used.
+    pub fn prune(&mut self, through: Cursor) -> Result<Pruned> {
+        self.prune_outcomes(&through)
+    }
+
+    /// The escrow calls this itself, after an upgrade from version 0.3. Calling it again does no harm.
+    pub async fn upkeep(this: Ref<Self>, after: Option<String>) -> Result<()> {
+        let after = this.update(|escrow| escrow.adopt_slice(after.as_ref()));
+        if !this.read(|escrow| escrow.has_earlier) {
+            return Ok(());
+        }
+        sleep(if after.is_some() { Duration::ZERO } else { UPKEEP_PAUSE }).await;
+        tail!(Self::upkeep(this, after))
     }
 
     pub fn in_doubt(&self, after: Option<LegId>, limit: Option<usize>) -> Page<Doubt, LegId> {
@@ -204,14 +286,27 @@ impl Escrow {
     }
 }
 
+async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bool) -> Result<Status> {
+    match run::begin(this, settlement, direct)? {
+        Begun::Known(status) => Ok(status),
+        Begun::Run(run, when, timeout_ms) => tail!(Escrow::decide(this, run, when, timeout_ms)),
+    }
+}
+
 async fn confirmed(attempts: &[Attempt]) -> bool {
     let promises: Vec<_> = attempts.iter().map(|&(_, promise)| promise).collect();
     try_join_all(&promises).await.is_ok()
 }
 
 impl Vat for Escrow {
-    fn start(args: Args) -> Result<Ref<Self>> {
-        args.finish().map(|()| Self::create())
+    fn start(mut args: Args) -> Result<Ref<Self>> {
+        let name: Option<String> = args.take("name")?;
+        name.as_deref().map_or(Ok(()), |name| check_name(name, "an escrow's"))?;
+        args.finish().map(|()| Self::create(name))
+    }
+
+    fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        args.finish().and_then(|()| Self::upgraded(this))
     }
 
     /// An undecided settlement is refunded. No call is left to hear the ledgers confirm, so each leg is sent the
@@ -221,11 +316,12 @@ impl Vat for Escrow {
         let run: Run = call.args.take("run")?;
         let why = "an operator cancelled the settlement";
         Ok(Reply::new(&this.update(|escrow| {
-            let Some(decision) = escrow.record(&run, &Err(why.to_owned())) else { return escrow.close(&run) };
+            let refund = Verdict::Refund(why.to_owned());
+            let Some(decision) = escrow.record(&run, &refund) else { return escrow.close(&run) };
             for (place, leg) in (0..).zip(&run.legs).filter(|(_, leg)| !leg.declined()) {
                 if !escrow.resolutions.contains(&(run.id.clone(), place)) {
                     leg.end(decision, &run.note);
-                    escrow.doubt(&run, place, Some(decision), why.to_owned());
+                    escrow.doubt(&run, place, Some(decision), why);
                 }
             }
             escrow.close(&run)
@@ -237,13 +333,17 @@ impl Vat for Escrow {
 #[object]
 pub struct Desk {
     escrow: Ref<Escrow>,
+    /// False for a desk of version 0.3, whose clients hold the ledgers' own references.
+    #[serde(default)]
+    tellers_only: bool,
 }
 
 #[methods]
 impl Desk {
-    /// As [`Escrow::settle`].
+    /// As [`Escrow::settle`], but each leg must name one of the escrow's tellers.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Status> {
-        Escrow::settle(this.read(|desk| desk.escrow), settlement).await
+        let (escrow, tellers_only) = this.read(|desk| (desk.escrow, desk.tellers_only));
+        settle(escrow, settlement, !tellers_only).await
     }
 
     pub fn status(&self, id: String) -> Option<Status> {

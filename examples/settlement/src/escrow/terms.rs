@@ -2,7 +2,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use crate::{Decision, Hold, Teller, check_id};
+use super::Teller;
+use crate::{Decision, check_id, check_name};
 
 const MAX_LEGS: usize = 1000;
 const MAX_NOTE_BYTES: usize = 4096;
@@ -28,7 +29,7 @@ pub struct Settlement {
 #[derive(Clone, Debug)]
 #[serde(deny_unknown_fields)]
 pub struct Leg {
-    /// Anything with a teller's methods, as a ledger's root has.
+    /// One of the escrow's tellers. Its operator may instead give every leg a ledger's root or mandate.
     pub ledger: Ref<Teller>,
     pub account: u64,
     /// Negative to pay, positive to receive.
@@ -36,11 +37,25 @@ pub struct Leg {
     /// Travels with the reserve.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memo: Option<Bytes>,
+    /// It must be the ledger's. A teller knows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<String>,
+}
+
+/// What an escrow calls a leg's ledger.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+#[serde(untagged, expecting = "a ledger's name or number")]
+pub enum Label {
+    /// The name that was given to `connect`.
+    Connected(String),
+    /// A number for a direct reference, which lasts until that breaks.
+    Direct(u64),
 }
 
 impl Leg {
     pub fn new<T>(ledger: Ref<T>, account: u64, amount: i64) -> Self {
-        Self { ledger: ledger.cast(), account, amount, memo: None }
+        Self { ledger: ledger.cast(), account, amount, memo: None, currency: None }
     }
 }
 
@@ -54,16 +69,12 @@ impl Settlement {
         ensure!((2..=MAX_LEGS).contains(&self.legs.len()), "a settlement has 2 to {MAX_LEGS} legs");
         let sum: i128 = self.legs.iter().map(|leg| i128::from(leg.amount)).sum();
         ensure!(sum == 0, "the legs' amounts must add up to zero");
+        for currency in self.legs.iter().filter_map(|leg| leg.currency.as_deref()) {
+            check_name(currency, "a currency's")?;
+        }
         let note_bytes = self.note.as_ref().map_or(0, |note| note.len());
         ensure!(note_bytes <= MAX_NOTE_BYTES, "a note is at most {MAX_NOTE_BYTES} bytes");
         Ok(())
-    }
-
-    /// What a repeat of this ID must match. It keeps no ledger alive.
-    pub(super) fn encode_legs(&self) -> Bytes {
-        let legs: Vec<_> =
-            self.legs.iter().map(|leg| (leg.ledger.fingerprint(), leg.account, leg.amount)).collect();
-        vatkeep_sdk::cbor::encode(&legs).body.into()
     }
 }
 
@@ -93,6 +104,9 @@ pub struct Status {
     /// The legs that wait for an operator.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub in_doubt: Vec<u32>,
+    /// Only its outcome is left.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub pruned: bool,
 }
 
 /// A leg whose ledger never confirmed the escrow's decision.
@@ -121,14 +135,4 @@ pub struct LegResolution {
     pub at: Time,
     /// The ledger confirmed it. If not, its operator must apply it, with `resolve` or `adjust`.
     pub applied: bool,
-}
-
-/// A leg whose reserve has been sent.
-#[record]
-#[derive(Clone, Copy)]
-pub(super) struct Sent {
-    pub ledger: Ref<Teller>,
-    pub account: u64,
-    pub amount: i64,
-    pub hold: Promise<Ref<Hold>>,
 }

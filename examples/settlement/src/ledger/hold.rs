@@ -3,8 +3,31 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::Ledger;
-use crate::Decision;
+use super::{Change, Ledger, once::LegName};
+use crate::{DEFAULT_TIMEOUT_MS, Decision, check_id};
+
+pub(super) const OVERDUE: Alarm = Alarm::new(
+    "overdue_hold",
+    "Money is on hold past its time, or its escrow was lost. The ledger's `holds` lists it. Bring back the escrow \
+     or its link; `resolve` a hold only once you know what became of the other legs.",
+);
+
+/// How long after its timeout a decision may take to arrive.
+const GRACE: Duration = Duration::from_secs(10);
+
+/// The arguments of a reserve, and the mandate through which it came.
+#[derive(Clone, Copy)]
+pub(super) struct Request<'a> {
+    pub id: &'a str,
+    pub leg: u32,
+    pub account: u64,
+    pub amount: i64,
+    pub witness: Ref,
+    pub escrow: Option<&'a str>,
+    pub currency: Option<&'a str>,
+    pub timeout_ms: Option<u64>,
+    pub mandate: Option<&'a str>,
+}
 
 /// An undecided hold, as the ledger keeps it.
 #[record]
@@ -14,13 +37,29 @@ pub(super) struct Reserved {
     pub account: u64,
     pub amount: i64,
     pub since: Time,
+    /// The number of its witness.
     pub escrow: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escrow_name: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mandate: Option<String>,
 }
 
 impl Reserved {
+    pub fn name(&self) -> LegName<'_> {
+        LegName { escrow: self.escrow_name.as_deref(), id: &self.id, leg: self.leg }
+    }
+
+    /// An escrow that gives its name and no timeout waits for a condition. One of version 0.3 gives neither.
+    pub fn set_alarm(&self, number: u64, timeout_ms: Option<u64>) {
+        if let Some(ms) = timeout_ms.or(self.escrow_name.is_none().then_some(DEFAULT_TIMEOUT_MS)) {
+            OVERDUE.raise_after(Duration::from_millis(ms) + GRACE, number);
+        }
+    }
+
     pub fn show(self, hold: u64, escrow_lost: bool) -> OpenHold {
-        let Self { id, leg, account, amount, since, .. } = self;
-        OpenHold { hold, id, leg, account, amount, since, escrow_lost }
+        let Self { id, leg, account, amount, since, escrow_name: escrow, .. } = self;
+        OpenHold { hold, id, leg, account, amount, since, escrow, escrow_lost }
     }
 }
 
@@ -33,6 +72,8 @@ pub struct OpenHold {
     pub account: u64,
     pub amount: i64,
     pub since: Time,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escrow: Option<String>,
     pub escrow_lost: bool,
 }
 
@@ -59,10 +100,6 @@ pub struct Hold {
 
 #[methods]
 impl Hold {
-    pub(super) fn create(ledger: Ref<Ledger>, number: u64) -> Ref<Self> {
-        Ref::new(Self { ledger, number, ended: None })
-    }
-
     /// Moves the money. It may be repeated.
     pub fn commit(&mut self, _note: Option<Bytes>) -> Result<()> {
         self.end(Decision::Commit)
@@ -82,34 +119,74 @@ impl Hold {
     }
 }
 
-/// The part of a ledger that an escrow needs.
-#[object]
-pub struct Teller {
-    ledger: Ref<Ledger>,
-}
-
-#[methods]
-impl Teller {
-    pub(super) fn create(ledger: Ref<Ledger>) -> Ref<Self> {
-        Ref::new(Self { ledger })
+impl Ledger {
+    pub(super) fn hold(&mut self, this: Ref<Self>, request: Request<'_>) -> Result<Ref<Hold>> {
+        let Request { id, leg, account, amount, witness, escrow, currency, timeout_ms, mandate } = request;
+        check_id(id)?;
+        if currency != self.currency.as_deref() {
+            let [own, other] = [self.currency.as_deref(), currency].map(|it| it.unwrap_or("no currency"));
+            bail!("the ledger is in {own}, and the leg in {other}");
+        }
+        let name = LegName { escrow, id, leg };
+        self.check_new(name, (account, amount))?;
+        if let Some(mandate) = mandate {
+            let allowed = self.mandates.update(mandate, |grant| grant.reserve(mandate, account, amount));
+            allowed.unwrap_or_else(|| bail!("there is no mandate `{mandate}`"))?;
+        }
+        let mut funds = self.account(account)?;
+        funds.reserve(account, amount)?;
+        self.accounts.insert(&account, &funds);
+        self.reserved += 1;
+        let number = self.reserved;
+        let witness = match self.escrows.get(&witness) {
+            Some(known) => known,
+            None => self.meet_witness(this, witness)?,
+        };
+        escrow.map_or(Ok(()), |escrow| self.meet_escrow(escrow))?;
+        self.mark(name, None, Some(-number.cast_signed()));
+        let (id, escrow_name, mandate) =
+            (id.to_owned(), escrow.map(str::to_owned), mandate.map(str::to_owned));
+        let hold = Reserved { id, leg, account, amount, since: now(), escrow: witness, escrow_name, mandate };
+        hold.set_alarm(number, timeout_ms);
+        self.holds.insert(&number, &hold);
+        Ok(Ref::new(Hold { ledger: this, number, ended: None }))
     }
 
-    /// As [`Ledger::reserve`].
-    pub fn reserve(
-        &self,
-        id: String,
-        leg: u32,
-        account: u64,
-        amount: i64,
-        escrow: Ref,
-        _memo: Option<Bytes>,
-    ) -> Result<Ref<Hold>> {
-        self.ledger
-            .update(|ledger| ledger.reserve(self.ledger, id.clone(), leg, account, amount, escrow, None))
+    /// Numbers it after its first hold.
+    fn meet_witness(&mut self, this: Ref<Self>, witness: Ref) -> Result<u64> {
+        // It may be a restored escrow's, whose repeats can be told only once the old statement has been read.
+        if self.wary && self.unmarked > 0 {
+            self.check_marked()?;
+        }
+        self.escrows.insert(&witness, &self.reserved);
+        witness.watch(this);
+        Ok(self.reserved)
     }
 
-    /// As [`Ledger::receipt`].
-    pub fn receipt(&self, id: String, leg: u32, _note: Option<Bytes>) {
-        self.ledger.update(|ledger| ledger.receipt(id.clone(), leg, None));
+    /// Returns the hold, or `None` if the operator had already ended it in the same way.
+    pub(super) fn end_hold(&mut self, number: u64, decision: Decision) -> Result<Option<Reserved>> {
+        let Some(hold) = self.holds.remove(&number) else {
+            let Some(earlier) = self.resolutions.get(&number) else { bail!("hold {number} is not open") };
+            ensure!(
+                earlier.decision == decision,
+                "the operator has {} hold {number}",
+                earlier.decision.past_tense()
+            );
+            return Ok(None);
+        };
+        let Reserved { account, amount, leg, .. } = hold;
+        let balance = self.accounts.update(&account, |funds| funds.end(amount, decision));
+        let balance = balance.expect("accounts are never closed");
+        if let Some(mandate) = &hold.mandate {
+            self.mandates.update(mandate, |grant| grant.end(amount, decision));
+        }
+        let entry = (decision == Decision::Commit).then(|| {
+            let (id, leg, escrow) = (Some(hold.id.clone()), Some(leg), hold.escrow_name.clone());
+            self.enter(Change { account, amount, balance, id, leg, escrow, ..Change::default() })
+        });
+        self.mark(hold.name(), Some(-number.cast_signed()), entry.map(u64::cast_signed));
+        OVERDUE.clear(number);
+        self.ended += 1;
+        Ok(Some(hold))
     }
 }

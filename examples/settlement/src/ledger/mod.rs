@@ -6,90 +6,98 @@
 
 mod account;
 mod hold;
+mod mandate;
+mod once;
+mod statement;
+mod upkeep;
 
 use account::Account;
 pub use account::Balance;
-use hold::Reserved;
-pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold, Teller, TellerCalls};
+pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold};
+use hold::{Request, Reserved};
+use mandate::Grant;
+pub use mandate::{Mandate, MandateCalls, Position, Terms};
+pub use once::Earlier;
+use once::{LegName, Mark};
+use statement::Change;
+pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
+use upkeep::LedgerV1;
 use vatkeep_sdk::prelude::*;
 
-use crate::{Decision, Page, check_id, check_note};
+use crate::{Cursor, Decision, Page, Pruned, check_id, check_name, check_note, feed::Feed, is_default};
 
-vat!(Ledger, Teller, Hold);
+vat!(Ledger, Mandate, Hold, LedgerReader);
 
 const MAX_OPENED_AT_ONCE: u64 = 5000;
 
-/// The root, for the ledger's operator. Escrows need only its [`Teller`].
-#[object]
+/// The root, for the ledger's operator. Escrows need only a [`Mandate`], and back offices a [`LedgerReader`].
+#[object(version = 2, from = LedgerV1)]
 #[derive(Default)]
 pub struct Ledger {
     accounts: Map<u64, Account>,
     statement: Map<u64, Change>,
     holds: Map<u64, Reserved>,
     resolutions: Map<u64, HoldResolution>,
-    /// The statement number of each adjusted leg.
+    mandates: Map<String, Grant>,
+    marks: Map<Bytes, Mark>,
+    unnamed_marks: Map<(Bytes, Mark), ()>,
+    /// Version 0.3's marks of adjusted legs, until they have been replaced.
     adjustments: Map<(String, u32), u64>,
-    /// Escrows are known by a number, since a lost one's reference may work again after a restore.
+    escrow_names: Map<String, ()>,
+    /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
     escrows: Map<Ref, u64>,
     lost_escrows: Map<u64, Time>,
     opened: u64,
     total: i128,
-    entries: u64,
     reserved: u64,
     ended: u64,
     receipts: u64,
+    feed: Feed,
+    salt: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    currency: Option<String>,
+    /// It has lost an escrow, or adjusted a leg without naming one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    wary: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_unnamed: bool,
+    /// Version 0.3 wrote the entries up to this one, and they have no marks yet.
+    #[serde(default, skip_serializing_if = "is_default")]
+    unmarked: u64,
+    /// The holds after this one may need a mark or an alarm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unreviewed: Option<u64>,
 }
 
-#[record]
-struct Change {
-    account: u64,
-    amount: i64,
-    balance: i64,
-    id: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    leg: Option<u32>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    note: Option<String>,
-}
-
-/// One line of the statement.
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
-pub struct Entry {
-    pub number: u64,
-    pub account: u64,
-    pub amount: i64,
-    /// The account's balance afterwards.
-    pub balance: i64,
-    /// The settlement; `None` for an opening balance.
-    pub id: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub leg: Option<u32>,
-    /// The operator's reason for an adjustment.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub note: Option<String>,
-}
-
-#[record]
-#[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub struct Summary {
     pub accounts: u64,
     pub total: i128,
     pub open_holds: u64,
     pub entries: u64,
     pub receipts: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<String>,
 }
 
 impl Vat for Ledger {
-    fn start(args: Args) -> Result<Ref<Self>> {
-        args.finish().map(|()| Self::create())
+    fn start(mut args: Args) -> Result<Ref<Self>> {
+        let currency: Option<String> = args.take("currency")?;
+        currency.as_deref().map_or(Ok(()), |currency| check_name(currency, "a currency's"))?;
+        args.finish().map(|()| Self::create(currency))
+    }
+
+    fn upgrade(this: Ref<Self>, mut args: Args) -> Result<()> {
+        let currency: Option<String> = args.take("currency")?;
+        args.finish().and_then(|()| Self::upgraded(this, currency.as_deref()))
     }
 }
 
 #[methods]
 impl Ledger {
-    pub fn create() -> Ref<Self> {
-        Ref::new(Self::default())
+    pub fn create(currency: Option<String>) -> Ref<Self> {
+        Ref::new(Self { currency, salt: random() | 1, ..Self::default() })
     }
 
     /// Returns how many of the accounts were new.
@@ -107,7 +115,7 @@ impl Ledger {
         for account in first..end {
             if !self.accounts.contains(&account) {
                 self.accounts.insert(&account, &Account::open(balance, unlimited.unwrap_or(false)));
-                self.enter(&Change { account, amount: balance, balance, id: None, leg: None, note: None });
+                self.enter(Change { account, amount: balance, balance, ..Change::default() });
                 self.opened += 1;
             }
         }
@@ -125,26 +133,61 @@ impl Ledger {
     }
 
     pub fn summary(&self) -> Summary {
-        let Self { opened: accounts, total, entries, receipts, .. } = *self;
-        Summary { accounts, total, open_holds: self.reserved - self.ended, entries, receipts }
+        let Self { opened: accounts, total, receipts, .. } = *self;
+        let (entries, currency) = (self.feed.last, self.currency.clone());
+        Summary { accounts, total, open_holds: self.reserved - self.ended, entries, receipts, currency }
     }
 
-    /// `next` is always set, so a back office can keep it and ask again later.
-    pub fn statement(&self, after: Option<u64>, limit: Option<usize>) -> Page<Entry, u64> {
-        let mut page = Page::of(self.statement.iter_after(after.as_ref()), limit, |&number, change| {
-            let Change { account, amount, balance, id, leg, note } = change;
-            Some(Entry { number, account, amount, balance, id, leg, note })
-        });
-        page.next = Some(page.rows.last().map_or(after.unwrap_or(0), |entry| entry.number));
-        page
+    pub fn statement(&self, after: Option<Cursor>, limit: Option<usize>) -> Result<Page<Entry, Cursor>> {
+        let start = self.feed.start(&self.statement, after.as_ref())?;
+        Ok(self.feed.page(&self.statement, start, limit, |number, change, rows| {
+            rows.push(change.show(number));
+            true
+        }))
     }
 
-    pub fn teller(&self, this: Ref<Self>) -> Ref<Teller> {
-        Teller::create(this)
+    /// Deletes the oldest entries, up to the one that a page's `next` names. Their legs still cannot be applied again.
+    pub fn prune(&mut self, through: Cursor) -> Result<Pruned> {
+        self.check_marked()?;
+        self.feed.prune(&mut self.statement, &through, |_| Ok(()))
     }
 
-    /// Sets aside a payment (a negative amount), or room for a receipt (a positive one). `escrow` is any object of
-    /// the caller's: when its reference breaks, the caller's holds are listed as in doubt.
+    pub fn reader(&self, this: Ref<Self>) -> Ref<LedgerReader> {
+        Ref::new(LedgerReader { ledger: this })
+    }
+
+    /// Gives a counterparty a mandate, or changes the terms of the one that it has. Its position stays.
+    pub fn mandate(&mut self, this: Ref<Self>, name: String, terms: Terms) -> Result<Ref<Mandate>> {
+        self.give_mandate(this, name, terms)
+    }
+
+    /// Breaks the mandate's reference, wherever it is. Its open holds can still be ended.
+    pub fn revoke_mandate(&mut self, name: String) -> Result<Position> {
+        self.take_mandate(&name)
+    }
+
+    /// Adds to a mandate's net position, as when its counterparty has settled up by other means.
+    pub fn shift_position(&mut self, name: String, amount: i64) -> Result<Position> {
+        self.shift_net(&name, amount)
+    }
+
+    pub fn mandates(&self, after: Option<String>, limit: Option<usize>) -> Page<Position, String> {
+        Page::of(self.mandates.iter_after(after.as_ref()), limit, |name, grant| Some(grant.show(name)))
+    }
+
+    /// Tells those who follow the manual of version 0.3 what has replaced it.
+    pub fn teller(&self) -> Result<()> {
+        bail!("tellers come from an escrow: give its operator a `mandate`, to pass to its `connect`")
+    }
+
+    /// Notes an escrow's name, and returns the ledger's currency.
+    pub fn greet(&mut self, escrow: String) -> Result<Option<String>> {
+        self.meet_escrow(&escrow).map(|()| self.currency.clone())
+    }
+
+    /// Sets aside a payment (a negative amount), or room for a receipt (a positive one). `witness` is any object of
+    /// the caller's: when its reference breaks, the caller's holds are listed as in doubt. `escrow` is the caller's
+    /// lasting name. The timeout only sets an alarm.
     #[expect(
         clippy::too_many_arguments,
         reason = "this message is sent often, and a struct would add field names"
@@ -156,22 +199,17 @@ impl Ledger {
         leg: u32,
         account: u64,
         amount: i64,
-        escrow: Ref,
+        witness: Ref,
         _memo: Option<Bytes>,
+        escrow: Option<String>,
+        currency: Option<String>,
+        timeout_ms: Option<u64>,
     ) -> Result<Ref<Hold>> {
-        check_id(&id)?;
-        let mut funds = self.account(account)?;
-        funds.reserve(account, amount)?;
-        self.accounts.insert(&account, &funds);
-        self.reserved += 1;
-        let number = self.reserved;
-        let escrow = self.escrows.get(&escrow).unwrap_or_else(|| {
-            self.escrows.insert(&escrow, &number);
-            escrow.watch(this);
-            number
-        });
-        self.holds.insert(&number, &Reserved { id, leg, account, amount, since: now(), escrow });
-        Ok(Hold::create(this, number))
+        let (id, escrow, currency) = (&id[..], escrow.as_deref(), currency.as_deref());
+        self.hold(
+            this,
+            Request { id, leg, account, amount, witness, escrow, currency, timeout_ms, mandate: None },
+        )
     }
 
     /// The escrow has seen every leg of the settlement committed.
@@ -196,6 +234,9 @@ impl Ledger {
     /// Ends a hold by hand. Find out first what became of the settlement's other legs.
     pub fn resolve(&mut self, hold: u64, decision: Decision, note: String) -> Result<HoldResolution> {
         check_note(&note)?;
+        if let Some(open) = self.holds.get(&hold).filter(|_| decision == Decision::Commit) {
+            self.check_not_repeated(open.name(), (open.account, open.amount))?;
+        }
         if let Some(Reserved { id, leg, account, amount, .. }) = self.end_hold(hold, decision)? {
             let resolution = HoldResolution { hold, id, leg, account, amount, decision, note, at: now() };
             self.resolutions.insert(&hold, &resolution);
@@ -207,33 +248,55 @@ impl Ledger {
         Page::of(self.resolutions.iter_after(after.as_ref()), limit, |_, resolution| Some(resolution))
     }
 
-    /// Applies a committed leg that this ledger lost with a disk, and returns its statement number.
-    pub fn adjust(&mut self, id: String, leg: u32, account: u64, amount: i64, note: String) -> Result<u64> {
+    /// Applies a committed leg that this ledger lost with a disk, unless it has it, and returns its statement number.
+    pub fn adjust(
+        &mut self,
+        id: String,
+        leg: u32,
+        account: u64,
+        amount: i64,
+        note: String,
+        escrow: Option<String>,
+    ) -> Result<u64> {
         check_id(&id)?;
         check_note(&note)?;
-        let key = (id, leg);
-        if let Some(number) = self.adjustments.get(&key) {
-            let earlier = self.statement.get(&number).expect("statement entries are kept");
-            ensure!(
-                (earlier.account, earlier.amount) == (account, amount),
-                "entry {number} adjusted this leg differently"
-            );
-            return Ok(number);
+        let name = LegName { escrow: escrow.as_deref(), id: &id, leg };
+        if let Some(entry) = self.applied(name, (account, amount))? {
+            return Ok(entry);
+        }
+        match name.escrow {
+            Some(escrow) => self.meet_escrow(escrow)?,
+            None => self.wary = true,
         }
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
         let balance = funds.end(amount, Decision::Commit);
         self.accounts.insert(&account, &funds);
-        self.adjustments.insert(&key, &(self.entries + 1));
-        self.enter(&Change { account, amount, balance, id: Some(key.0), leg: Some(leg), note: Some(note) });
-        Ok(self.entries)
+        self.mark(name, None, Some(self.feed.last.cast_signed() + 1));
+        let (id, leg, note) = (Some(id), Some(leg), Some(note));
+        Ok(self.enter(Change { account, amount, balance, id, leg, note, escrow, ..Change::default() }))
+    }
+
+    /// The ledger calls this itself, after an upgrade or the loss of an escrow. Calling it again does no harm.
+    pub async fn upkeep(this: Ref<Self>) -> Result<()> {
+        if this.update(Ledger::upkeep_slice) {
+            return Ok(());
+        }
+        sleep(Duration::ZERO).await;
+        tail!(Self::upkeep(this))
     }
 
     #[on_broken]
-    fn escrow_lost(&mut self, escrow: Ref, error: Error) {
-        if let Some(number) = self.escrows.remove(&escrow) {
+    fn escrow_lost(&mut self, this: Ref<Self>, witness: Ref, error: Error) {
+        if let Some(number) = self.escrows.remove(&witness) {
             self.lost_escrows.insert(&number, &now());
+            self.wary = true;
             warn!("an escrow was lost ({error}); `in_doubt` lists any holds that it left");
+            if self.unreviewed.replace(0).is_none()
+                && let Err(refusal) = self.begin_upkeep(this)
+            {
+                error!("its holds have not all been looked at ({refusal}); call `upkeep`");
+            }
         }
     }
 
@@ -241,37 +304,8 @@ impl Ledger {
         self.accounts.get(&number).ok_or_else(|| format!("there is no account {number}").into())
     }
 
-    fn enter(&mut self, change: &Change) {
-        self.entries += 1;
+    fn enter(&mut self, change: Change) -> u64 {
         self.total += i128::from(change.amount);
-        self.statement.insert(&self.entries, change);
-    }
-
-    /// Returns the hold, or `None` if the operator had already ended it in the same way.
-    fn end_hold(&mut self, number: u64, decision: Decision) -> Result<Option<Reserved>> {
-        let Some(hold) = self.holds.remove(&number) else {
-            let Some(earlier) = self.resolutions.get(&number) else { bail!("hold {number} is not open") };
-            ensure!(
-                earlier.decision == decision,
-                "the operator has {} hold {number}",
-                earlier.decision.past_tense()
-            );
-            return Ok(None);
-        };
-        let Reserved { account, amount, leg, .. } = hold;
-        let balance = self.accounts.update(&account, |funds| funds.end(amount, decision));
-        let balance = balance.expect("accounts are never closed");
-        if decision == Decision::Commit {
-            self.enter(&Change {
-                account,
-                amount,
-                balance,
-                id: Some(hold.id.clone()),
-                leg: Some(leg),
-                note: None,
-            });
-        }
-        self.ended += 1;
-        Ok(Some(hold))
+        self.feed.append(&mut self.statement, |at| Change { at, ..change })
     }
 }

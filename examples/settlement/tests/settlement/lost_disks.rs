@@ -1,7 +1,7 @@
 use super::*;
 
 /// Stops when the escrow has decided to commit, and its commit to the second ledger is stuck behind a cut.
-fn commit_one_leg<'w>(market: &Market<'w>) -> Pending<'w, Status> {
+pub fn commit_one_leg<'w>(market: &Market<'w>) -> Pending<'w, Status> {
     let Market { world, hub, banks, .. } = *market;
     world.cut(hub, banks[0]);
     let settling = market.settle("x", 250);
@@ -28,10 +28,10 @@ fn a_commit_whose_ledger_is_lost_is_listed_and_never_refunded() {
     assert_eq!((doubt.leg, doubt.account, doubt.amount, doubt.decision), (1, 2, 250, Some(Decision::Commit)));
 
     for _ in 0..2 {
-        assert_eq!(market.ledgers[1].adjust("x", 1, 2, 250, "lost with disk 4").wait(), Ok(4));
+        assert_eq!(market.ledgers[1].adjust("x", 1, 2, 250, "lost with disk 4", None).wait(), Ok(4));
         assert!(!market.escrow.resolve("x", 1, Decision::Commit, "adjusted").wait().unwrap().applied);
     }
-    assert!(market.ledgers[1].adjust("x", 1, 2, 251, "typo").wait().is_err());
+    assert!(market.ledgers[1].adjust("x", 1, 2, 251, "typo", None).wait().is_err());
     assert!(market.escrow.resolve("x", 1, Decision::Release, "second thoughts").wait().is_err());
     assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
     assert_eq!(market.escrow.resolutions(None, None).wait().unwrap().rows[0].note, "adjusted");
@@ -95,7 +95,7 @@ fn an_escrow_restored_from_before_its_decision_does_not_guess() {
     let beside = world.deploy::<Ledger>(market.hub, "ledger", ledger::run, ());
     beside.open_accounts(1, 1, OPENING, None).wait().unwrap();
     let mut settlement = market.swap("x", 250);
-    settlement.legs[0].ledger = beside.reference().cast();
+    settlement.legs[0].ledger = market.escrow.connect("beside", beside.reference().cast()).wait().unwrap();
     world.cut(market.hub, market.banks[1]);
     let settling = market.escrow.settle(settlement);
     world.run();

@@ -1,14 +1,25 @@
+mod alarms;
+mod authority;
+mod back_office;
+mod conditions;
 mod cost;
 mod faults;
 mod lost_disks;
+mod once;
 mod settling;
 mod upgrade;
 
 use vatkeep_sandbox::{Compiler, Sandbox};
+use vatkeep_sdk::{Any, Promise, Ref, Target};
 use vatkeep_settlement::*;
 use vatkeep_testkit::{Kernel, Pending, Program, Remote, World};
 
 const OPENING: i64 = 1000;
+const NAMES: [&str; 2] = ["east", "west"];
+
+fn any_terms() -> Terms {
+    Terms { debit: Accounts::all(), credit: None, limit: u64::MAX }
+}
 
 /// An escrow on one kernel, and a ledger on each of two others, with accounts 1 to 3.
 struct Market<'w> {
@@ -17,6 +28,8 @@ struct Market<'w> {
     banks: [Kernel; 2],
     escrow: Remote<'w, Escrow>,
     ledgers: [Remote<'w, Ledger>; 2],
+    /// What [`Market::swap`] names in its legs.
+    tellers: [Ref<Teller>; 2],
 }
 
 fn sandboxed() -> World {
@@ -35,6 +48,21 @@ impl<'w> Market<'w> {
     }
 
     fn new(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
+        let mut market = Self::direct(world, escrow, ledger);
+        market.tellers = market.connect(market.escrow);
+        market
+    }
+
+    /// Gives an escrow a mandate of each ledger.
+    fn connect(&self, escrow: Remote<'w, Escrow>) -> [Ref<Teller>; 2] {
+        [0, 1].map(|side| {
+            let mandate = self.ledgers[side].mandate("hub", any_terms()).wait().unwrap();
+            escrow.connect(NAMES[side], mandate).wait().unwrap()
+        })
+    }
+
+    /// Its legs name the ledgers' roots.
+    fn direct(world: &'w World, escrow: impl Program, ledger: impl Program + Copy) -> Self {
         let [hub, east, west] = world.kernels();
         let ledgers = [east, west].map(|kernel| {
             let ledger = world.deploy::<Ledger>(kernel, "ledger", ledger, ());
@@ -42,7 +70,8 @@ impl<'w> Market<'w> {
             ledger
         });
         let escrow = world.deploy::<Escrow>(hub, "escrow", escrow, ());
-        let market = Self { world, hub, banks: [east, west], escrow, ledgers };
+        let tellers = ledgers.map(|ledger| ledger.reference().cast());
+        let market = Self { world, hub, banks: [east, west], escrow, ledgers, tellers };
         // Introduces the kernels to each other, so that a test may start with a fault.
         let nothing = ledgers.map(|ledger| Leg::new(ledger.reference(), 0, 0));
         assert_eq!(
@@ -54,12 +83,18 @@ impl<'w> Market<'w> {
 
     /// Account 1 of the first ledger pays account 2 of the second.
     fn swap(&self, id: &str, amount: i64) -> Settlement {
-        let [payer, payee] = self.ledgers.map(Remote::reference);
+        let [payer, payee] = self.tellers;
         Settlement::new(id, vec![Leg::new(payer, 1, -amount), Leg::new(payee, 2, amount)])
     }
 
     fn settle(&self, id: &str, amount: i64) -> Pending<'w, Status> {
         self.escrow.settle(self.swap(id, amount))
+    }
+
+    /// A promise that stays open for an hour.
+    fn condition(&self, name: &str) -> Promise {
+        let keeper = self.world.deploy::<Any>(self.hub, name, conditions::run, ());
+        keeper.call::<(Promise,)>("open", ()).wait().unwrap().0
     }
 
     fn balances(&self) -> [i64; 2] {
@@ -68,6 +103,11 @@ impl<'w> Market<'w> {
 
     fn open_holds(&self, side: usize) -> u64 {
         self.ledgers[side].summary().wait().unwrap().open_holds
+    }
+
+    /// Each alarm's name, and its number of subjects.
+    fn alarms(&self, kernel: Kernel) -> Vec<(String, u64)> {
+        self.world.status(kernel).alarms.into_iter().map(|alarm| (alarm.name, alarm.count)).collect()
     }
 
     /// No money is frozen, made or lost, and no call is left waiting.
@@ -85,6 +125,7 @@ impl<'w> Market<'w> {
         }
         assert_eq!(total, 6 * OPENING);
         assert_eq!(self.world.suspended_calls(self.hub), []);
+        assert_eq!([self.hub, self.banks[0], self.banks[1]].map(|kernel| self.alarms(kernel)), [[], [], []]);
     }
 }
 
@@ -92,7 +133,7 @@ impl<'w> Market<'w> {
 fn statement(ledger: Remote<'_, Ledger>) -> Vec<Entry> {
     let (mut entries, mut cursor) = (Vec::new(), None);
     loop {
-        let page = ledger.statement(cursor, None).wait().unwrap();
+        let page = ledger.statement(&cursor, None).wait().unwrap();
         if page.rows.is_empty() {
             assert!(entries.iter().zip(1..).all(|(entry, number): (&Entry, _)| entry.number == number));
             return entries;

@@ -69,7 +69,7 @@ fn an_amount_that_would_overflow_is_declined_before_anything_commits() {
 #[test]
 fn a_leg_that_is_no_ledger_refunds_the_others() {
     let world = World::new();
-    let market = Market::native(&world);
+    let market = Market::direct(&world, escrow::run, ledger::run);
     let mut settlement = market.swap("odd", 5);
     settlement.legs[1].ledger = market.escrow.reference().cast();
     let status = market.escrow.settle(settlement).wait().unwrap();
@@ -96,29 +96,13 @@ fn bad_terms_are_refused_and_not_recorded() {
 }
 
 #[test]
-fn desks_and_tellers_settle_but_cannot_administer() {
-    let world = World::new();
-    let market = Market::native(&world);
-    let desk = world.remote(market.escrow.desk().wait().unwrap());
-    let tellers = market.ledgers.map(|ledger| world.remote(ledger.teller().wait().unwrap()));
-    let legs = vec![Leg::new(tellers[0].reference(), 1, -7), Leg::new(tellers[1].reference(), 2, 7)];
-    assert_eq!(desk.settle(Settlement::new("x", legs)).wait().unwrap().outcome, Outcome::Committed);
-    assert_eq!(market.balances(), [993, 1007]);
-
-    let refused = [
-        desk.cast::<Escrow>().resolve("x", 0, Decision::Release, "mine").wait().unwrap_err(),
-        tellers[0].cast::<Ledger>().open_accounts(9, 1, 9, None).wait().unwrap_err(),
-        market.escrow.call::<Any>("decide", ()).wait().unwrap_err(),
-    ];
-    assert!(refused.iter().all(|error| error.code() == Some(Code::NoSuchMethod)), "{refused:?}");
-}
-
-#[test]
 fn a_hold_ends_once_however_often_it_is_told() {
     let world = World::new();
     let market = Market::native(&world);
     let ledger = market.ledgers[0];
-    let hold = world.remote(ledger.reserve("x", 0, 1, -10, ledger.reference().cast(), None).wait().unwrap());
+    let hold = world.remote(
+        ledger.reserve("x", 0, 1, -10, ledger.reference().cast(), None, None, None, None).wait().unwrap(),
+    );
     assert_eq!([hold.commit(None).wait(), hold.commit(None).wait()], [Ok(()), Ok(())]);
     assert_eq!(hold.release(None).wait().unwrap_err().message(), "hold 1 has been committed");
     assert_eq!(market.balances()[0], 990);
@@ -129,7 +113,7 @@ fn the_largest_settlement_opening_and_pages_fit_in_a_crank() {
     let world = sandboxed();
     let market = Market::built(&world);
     assert_eq!(market.ledgers[0].open_accounts(1, 5000, 0, None).wait(), Ok(4997));
-    let ledgers = market.ledgers.map(Remote::reference);
+    let ledgers = market.tellers;
     let legs = (0..500).flat_map(|n| [Leg::new(ledgers[1], 1, -1), Leg::new(ledgers[0], n + 1, 1)]).collect();
     let mut settlement = Settlement::new("w".repeat(128), legs);
     settlement.legs[0].memo = Some(Bytes::from(vec![7; 1 << 20]));
@@ -139,6 +123,73 @@ fn the_largest_settlement_opening_and_pages_fit_in_a_crank() {
     (settlement.id, settlement.legs[999].account) = ("declined".to_owned(), 0);
     assert_eq!(market.escrow.settle(&settlement).wait().unwrap().outcome, Outcome::Refunded);
     assert_eq!(statement(market.ledgers[0]).len(), 5500);
+    for n in 0..6 {
+        settlement.id = n.to_string();
+        market.escrow.settle(&settlement).wait().unwrap();
+    }
+    assert_eq!(market.escrow.outcomes(None, None, None).wait().unwrap().rows.len(), 6);
     assert_eq!([market.open_holds(0), market.open_holds(1)], [0, 0]);
     assert_eq!(market.ledgers[1].balance(1).wait().unwrap().balance, 500);
+}
+
+#[test]
+fn an_id_cannot_be_used_again_with_another_condition() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let [one, other] = [market.condition("one"), market.condition("other")];
+    let settle = |when| market.escrow.settle(Settlement { when, ..market.swap("x", 5) });
+    let _first = settle(Some(one));
+    world.run();
+    assert!(settle(Some(one)).wait().unwrap().funded);
+    for when in [None, Some(other)] {
+        assert_eq!(settle(when).wait().unwrap_err().message(), "the ID `x` was used with another `when`");
+    }
+}
+
+#[test]
+fn legs_balance_in_each_currency() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let ledgers = ["EUR", "USD"].map(|currency| {
+        let ledger = world.deploy::<Ledger>(market.banks[0], currency, ledger::run, (currency,));
+        ledger.open_accounts(1, 2, OPENING, None).wait().unwrap();
+        ledger
+    });
+    let [euros, dollars] = ledgers.map(|ledger| {
+        let name = ledger.summary().wait().unwrap().currency.unwrap();
+        market.escrow.connect(name, ledger.mandate("hub", any_terms()).wait().unwrap()).wait().unwrap()
+    });
+    let settle = |id, legs| market.escrow.settle(Settlement::new(id, legs)).wait();
+    for other in [dollars, market.tellers[0]] {
+        let error = settle("odd", vec![Leg::new(euros, 1, -100), Leg::new(other, 1, 100)]).unwrap_err();
+        assert_eq!(error.message(), "the legs' amounts must add up to zero in each currency");
+    }
+    // With direct references, only the ledgers know.
+    for (id, currency) in [("unstated", None), ("misstated", Some("EUR".to_owned()))] {
+        let leg = |side: usize, amount| Leg {
+            currency: currency.clone(),
+            ..Leg::new(ledgers[side].reference(), 1, amount)
+        };
+        assert_eq!(settle(id, vec![leg(0, -100), leg(1, 100)]).unwrap().outcome, Outcome::Refunded);
+    }
+    let exchange = [(euros, 1, -100), (euros, 2, 100), (dollars, 2, -110), (dollars, 1, 110)];
+    let legs = exchange.map(|(teller, account, amount)| Leg::new(teller, account, amount));
+    assert_eq!(settle("exchange", legs.into()).unwrap().outcome, Outcome::Committed);
+    assert_eq!(ledgers.map(|ledger| ledger.balance(1).wait().unwrap().balance), [900, 1110]);
+}
+
+#[test]
+fn a_timeout_is_a_span_whatever_the_wall_clock_does() {
+    for skew_ms in [-3_600_000, 3_600_000] {
+        let world = World::new();
+        let market = Market::native(&world);
+        world.cut(market.hub, market.banks[1]);
+        let _settling = market.escrow.settle(Settlement { timeout_ms: Some(3000), ..market.swap("x", 5) });
+        world.run();
+        world.skew_clock(market.hub, skew_ms);
+        world.advance(Duration::from_secs(2));
+        assert_eq!(market.open_holds(0), 1);
+        world.advance(Duration::from_secs(2));
+        assert_eq!(market.open_holds(0), 0);
+    }
 }

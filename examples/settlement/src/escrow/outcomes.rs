@@ -1,0 +1,136 @@
+//! Outcomes in the order in which they were decided, and the reference that can only read them.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, Label, Outcome, Status, book::Found};
+use crate::{
+    Cursor, Page, Pruned,
+    feed::{self, Row, Stamp},
+};
+
+/// A settlement's number, and when it was decided.
+pub(super) type Announcement = (u64, Stamp);
+
+impl Row for Announcement {
+    fn stamp(&self) -> Stamp {
+        self.1
+    }
+}
+
+/// A page of outcomes ends once it has this many legs, so that it fits in a message.
+const PAGE_LEGS: usize = 5000;
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Decided {
+    pub number: u64,
+    pub at: Time,
+    /// `None` for a settlement that version 0.3 began. Its `at` is then when this version first saw its outcome.
+    pub submitted: Option<Time>,
+    pub id: String,
+    pub outcome: Outcome,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    pub legs: Vec<Posting>,
+}
+
+/// A leg, as the escrow keeps it.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Posting {
+    pub leg: u32,
+    pub ledger: Label,
+    pub account: u64,
+    pub amount: i64,
+}
+
+#[record]
+#[derive(Clone, Default, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct Filter {
+    /// Only this ledger's legs, and the settlements that have one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger: Option<Label>,
+    /// Only what was decided then or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<Time>,
+}
+
+impl Escrow {
+    fn start_of_outcomes(&self, after: Option<&Cursor>, filter: &Filter) -> Result<u64> {
+        let start = self.feed.start(&self.outcomes, after)?;
+        Ok(filter.since.map_or(start, |since| start.max(self.feed.before(&self.outcomes, since))))
+    }
+
+    pub(super) fn list_outcomes(
+        &self,
+        after: Option<&Cursor>,
+        limit: Option<usize>,
+        filter: &Filter,
+    ) -> Result<Page<Decided, Cursor>> {
+        let (start, mut room) = (self.start_of_outcomes(after, filter)?, PAGE_LEGS);
+        Ok(self.feed.page(&self.outcomes, start, limit, |number, (settlement, Stamp { 0: at, .. }), rows| {
+            let record = self.records.get(&settlement).expect("a record is pruned with its outcome");
+            let mut legs = record.postings();
+            room = room.saturating_sub(legs.len());
+            legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
+            if !legs.is_empty() {
+                let (submitted, Status { id, outcome, reason, .. }) = (record.at, record.status());
+                rows.push(Decided { number, at, submitted, id, outcome, reason, legs });
+            }
+            room > 0
+        }))
+    }
+
+    pub(super) fn prune_outcomes(&mut self, through: &Cursor) -> Result<Pruned> {
+        self.feed.prune(&mut self.outcomes, through, |(number, _)| {
+            let record = self.records.get(&number).expect("a record is pruned with its outcome");
+            let finished = record.is_finished();
+            let Status { id, outcome, applied, .. } = record.status();
+            ensure!(finished, "`{id}` cannot be pruned while it waits for a ledger, or has a leg in doubt");
+            if (outcome, applied) != Found::USUAL {
+                self.unusual.insert(&number, &(outcome == Outcome::Committed, applied));
+            }
+            self.records.remove(&number);
+            Ok(())
+        })
+    }
+}
+
+/// The part of an escrow that a back office needs. It can only read.
+#[object]
+pub struct EscrowReader {
+    pub(super) escrow: Ref<Escrow>,
+}
+
+#[methods]
+impl EscrowReader {
+    pub fn outcomes(
+        &self,
+        after: Option<Cursor>,
+        limit: Option<usize>,
+        filter: Option<Filter>,
+    ) -> Result<Page<Decided, Cursor>> {
+        self.escrow.read(|escrow| escrow.outcomes(after.clone(), limit, filter.clone()))
+    }
+
+    /// As `outcomes`, but if there is nothing new it waits a while for something.
+    pub async fn follow(
+        this: Ref<Self>,
+        after: Option<Cursor>,
+        limit: Option<usize>,
+        filter: Option<Filter>,
+    ) -> Result<Page<Decided, Cursor>> {
+        let (escrow, filter) = (this.read(|reader| reader.escrow), filter.unwrap_or_default());
+        let news = |escrow: &mut Escrow| -> Result<_> {
+            let start = escrow.start_of_outcomes(after.as_ref(), &filter)?;
+            Ok(escrow.feed.news(start))
+        };
+        feed::wait_for(escrow.update(news)?).await;
+        escrow.read(|escrow| escrow.list_outcomes(after.as_ref(), limit, &filter))
+    }
+
+    pub fn status(&self, id: String) -> Option<Status> {
+        self.escrow.read(|escrow| escrow.status(id.clone()))
+    }
+}

@@ -1,0 +1,135 @@
+//! How a client names a ledger without holding any power over it.
+//!
+//! The escrow keeps each ledger's mandate, and sends reserves only there. A client holds a [`Teller`], which has no
+//! methods, so it can neither reserve by itself nor bring a ledger of its own making into a settlement.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, Label, Leg, Sent};
+use crate::{Accounts, Mandate};
+
+/// The right to name one ledger in one escrow's settlements.
+#[object(name = "EscrowTeller")]
+pub struct Teller {
+    escrow: Ref<Escrow>,
+    ledger: String,
+    /// Narrows what the mandate allows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    debit: Option<Accounts>,
+}
+
+#[methods]
+impl Teller {}
+
+#[record]
+pub(super) struct Connected {
+    mandate: Ref<Mandate>,
+    pub currency: Option<String>,
+    teller: Ref<Teller>,
+    incarnation: u64,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Connection {
+    pub ledger: String,
+    pub currency: Option<String>,
+}
+
+/// A leg, with the ledger that it leads to.
+#[record]
+pub(super) struct Routed {
+    pub ledger: Ref<Mandate>,
+    pub currency: Option<String>,
+}
+
+impl Routed {
+    pub fn sent(&self, leg: &Leg, hold: Promise<Ref<crate::Hold>>) -> Sent {
+        let may_ask_again = self.currency.is_none();
+        Sent {
+            ledger: self.ledger,
+            account: leg.account,
+            amount: leg.amount,
+            hold,
+            final_form: !may_ask_again,
+        }
+    }
+}
+
+impl Escrow {
+    pub(super) fn add_ledger(
+        &mut self,
+        this: Ref<Self>,
+        name: &str,
+        mandate: Ref<Mandate>,
+        currency: Option<String>,
+    ) -> Ref<Teller> {
+        let teller = match self.ledgers.get(name) {
+            Some(known) if known.teller.is_own() => known.teller,
+            _ => Ref::new(Teller { escrow: this, ledger: name.to_owned(), debit: None }),
+        };
+        self.ledgers.insert(name, &Connected { mandate, currency, teller, incarnation: incarnation() });
+        teller
+    }
+
+    pub(super) fn new_teller(&self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
+        debit.check()?;
+        self.connected(&ledger)?;
+        Ok(Ref::new(Teller { escrow: this, ledger, debit: Some(debit) }))
+    }
+
+    fn connected(&self, name: &str) -> Result<Connected> {
+        self.ledgers.get(name).ok_or_else(|| format!("no ledger `{name}` is connected").into())
+    }
+
+    /// Finds each leg's ledger, and checks that the legs balance in each currency. With `direct`, the legs may
+    /// instead all be references to ledgers, since whoever has those can do as much without an escrow. They cannot
+    /// be mixed with tellers, or one that is no ledger would pay for a real one's credit.
+    pub(super) fn route(
+        &self,
+        this: Ref<Self>,
+        legs: &[Leg],
+        direct: bool,
+    ) -> Result<(Vec<Label>, Vec<Routed>)> {
+        let direct = direct && !legs.iter().any(|leg| leg.ledger.is_own());
+        let route = |(place, leg): (usize, &Leg)| {
+            if direct {
+                let routed = Routed { ledger: leg.ledger.cast(), currency: leg.currency.clone() };
+                return Ok((Label::Direct(leg.ledger.fingerprint()), routed));
+            }
+            self.follow_teller(this, leg).map_err(|error| Error::new(format!("leg {place}: {error}")))
+        };
+        let (labels, routes): (Vec<_>, Vec<Routed>) =
+            legs.iter().enumerate().map(route).collect::<Result<_>>()?;
+        let mut sums: Vec<(&Option<String>, i128)> = Vec::new();
+        for (leg, Routed { currency, .. }) in legs.iter().zip(&routes) {
+            match sums.iter_mut().find(|(other, _)| *other == currency) {
+                Some((_, sum)) => *sum += i128::from(leg.amount),
+                None => sums.push((currency, leg.amount.into())),
+            }
+        }
+        ensure!(
+            sums.iter().all(|(_, sum)| *sum == 0),
+            "the legs' amounts must add up to zero in each currency"
+        );
+        Ok((labels, routes))
+    }
+
+    fn follow_teller(&self, this: Ref<Self>, leg: &Leg) -> Result<(Label, Routed)> {
+        const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
+        ensure!(leg.ledger.is_own(), "{NO_TELLER}");
+        let name = leg.ledger.read(|teller| -> Result<String> {
+            ensure!(teller.escrow == this, "{NO_TELLER}");
+            let in_scope = leg.amount >= 0 || teller.debit.as_ref().is_none_or(|it| it.contains(leg.account));
+            ensure!(in_scope, "this teller may not debit account {}", leg.account);
+            Ok(teller.ledger.clone())
+        })?;
+        let Connected { mandate, currency, incarnation: then, .. } = self.connected(&name)?;
+        // The mandate has broken. A refund for that could belie a payment in the history that was lost.
+        ensure!(then == incarnation(), "the escrow was restored, and `{name}` has not been connected again");
+        if let Some(stated) = &leg.currency {
+            ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");
+        }
+        Ok((Label::Connected(name), Routed { ledger: mandate, currency }))
+    }
+}

@@ -1,0 +1,224 @@
+//! A numbered list that only grows, and that a back office can follow, export and prune: a ledger's statement, or an
+//! escrow's outcomes.
+//!
+//! Rows are numbered from 1 with no gaps. A restore takes rows back, and their numbers are used again, so a cursor
+//! names its row's history as well as its number. It is accepted only if that history is this one.
+
+use std::fmt::Write;
+
+use vatkeep_sdk::{Stored, prelude::*};
+
+use crate::{Page, SLICE_ROWS, is_default, page_rows};
+
+/// Below the 30 s for which a promise stays open, and below the patience of most HTTP clients and proxies.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+
+/// A place in a listing. Pass back what the last page gave as `next`.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+#[serde(untagged, expecting = "the `next` of an earlier page")]
+pub enum Cursor {
+    /// Names no history, so it is accepted only for rows that no restore can have replaced.
+    Number(u64),
+    Text(String),
+}
+
+/// The data of the error that refuses a cursor from a history that was lost.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Parted {
+    /// The last row that both histories have. The follower must undo those after it.
+    pub last_shared: u64,
+    /// Where to follow on from.
+    pub resume: Cursor,
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Pruned {
+    /// Every row up to this number is gone.
+    pub through: u64,
+    /// Whether that is all that was asked for. If not, repeat the call.
+    pub done: bool,
+}
+
+/// A row's time, and how far that is behind an earlier row's because the clock was set back. Their sum never falls,
+/// so rows can be searched by it.
+#[record]
+#[derive(Clone, Copy, PartialEq, Default)]
+pub(crate) struct Stamp(pub Time, u64);
+
+pub(crate) trait Row: Stored {
+    fn stamp(&self) -> Stamp;
+}
+
+/// An incarnation that wrote rows, and how many there were before its first.
+type Branch = (u64, u64);
+
+/// All but the rows, which are in a map beside it.
+#[record]
+#[derive(Default)]
+pub(crate) struct Feed {
+    pub last: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub pruned: u64,
+    latest: Time,
+    branches: Vec<Branch>,
+    /// All who follow wait on this one promise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    news: Option<(Promise<()>, Resolver<()>)>,
+}
+
+/// A cursor, taken apart: `NUMBER-TIME`, and `-INCARNATION.START` for each branch up to that row.
+struct Place {
+    number: u64,
+    at: Time,
+    branches: Vec<Branch>,
+}
+
+impl Place {
+    fn parse(text: &str) -> Option<Self> {
+        let mut parts = text.split('-');
+        let (number, at) = (parts.next()?.parse().ok()?, Time(parts.next()?.parse().ok()?));
+        let branch = |part: &str| {
+            let (incarnation, start) = part.split_once('.')?;
+            Some((incarnation.parse().ok()?, start.parse().ok()?))
+        };
+        Some(Self { number, at, branches: parts.map(branch).collect::<Option<_>>()? })
+    }
+}
+
+impl Feed {
+    /// For rows that were written before there were branches. They count as this incarnation's.
+    pub fn of_rows(last: u64) -> Self {
+        Self { last, ..Self::default() }
+    }
+
+    pub fn note_incarnation(&mut self) {
+        let current = incarnation();
+        match self.branches.last() {
+            None => self.branches.push((current, 0)),
+            Some(&(writer, _)) if writer != current => self.branches.push((current, self.last)),
+            Some(_) => {}
+        }
+    }
+
+    /// Returns the new row's number.
+    pub fn append<R: Row>(&mut self, rows: &mut Map<u64, R>, row: impl FnOnce(Stamp) -> R) -> u64 {
+        self.note_incarnation();
+        let at = now();
+        (self.last, self.latest) = (self.last + 1, self.latest.max(at));
+        rows.insert(&self.last, &row(Stamp(at, self.latest.0 - at.0)));
+        if let Some((_, resolver)) = self.news.take() {
+            resolver.fulfil(());
+        }
+        self.last
+    }
+
+    fn cursor<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Cursor {
+        let at = rows.get(&number).map_or(0, |row| row.stamp().0.0);
+        let mut text = format!("{number}-{at}");
+        for (incarnation, start) in self.branches.iter().take_while(|(_, start)| *start < number) {
+            _ = write!(text, "-{incarnation}.{start}");
+        }
+        Cursor::Text(text)
+    }
+
+    /// The last row before any that was written at `time` or later.
+    pub fn before<R: Row>(&self, rows: &Map<u64, R>, time: Time) -> u64 {
+        let (mut low, mut high) = (self.pruned, self.last);
+        while low < high {
+            let middle = high - (high - low) / 2;
+            let Stamp(at, behind) = rows.get(&middle).expect("rows have no gaps").stamp();
+            (low, high) = if at.0 + behind < time.0 { (middle, high) } else { (low, middle - 1) };
+        }
+        low
+    }
+
+    /// The number of the cursor's row, if that row is in this history.
+    fn locate<R: Row>(&self, rows: &Map<u64, R>, cursor: &Cursor) -> Result<u64> {
+        let Place { number, at, branches } = match cursor {
+            Cursor::Text(text) => Place::parse(text).ok_or("this cursor is not the `next` of a page")?,
+            &Cursor::Number(number) => {
+                Place { number, at: Time(0), branches: self.branches.iter().take(1).copied().collect() }
+            }
+        };
+        let common = branches.iter().zip(&self.branches).take_while(|(theirs, ours)| theirs == ours).count();
+        let end = |branches: &[Branch], last| branches.get(common).map_or(last, |&(_, start)| start);
+        let mut shared = number.min(end(&branches, number)).min(end(&self.branches, self.last));
+        // A backup that lacks only local changes is restored with no new incarnation. Then only time tells.
+        let replaced = rows.get(&number).map_or(number > self.last, |row| row.stamp().0 != at);
+        if at != Time(0) && replaced && shared == number.min(self.last) && common == branches.len() {
+            shared = self.before(rows, Time(at.0.saturating_add(1))).min(number.saturating_sub(1));
+        }
+        if shared == number {
+            return Ok(number);
+        }
+        let message = format!(
+            "this cursor is from a history that was lost in a restore; the two part after number {shared}"
+        );
+        let parted = Parted { last_shared: shared, resume: self.cursor(rows, shared) };
+        Err(Error::new(message).with_data(&parted))
+    }
+
+    /// The row after which a page begins. With no cursor, the page begins at the oldest row that is kept.
+    pub fn start<R: Row>(&self, rows: &Map<u64, R>, after: Option<&Cursor>) -> Result<u64> {
+        let Some(after) = after else { return Ok(self.pruned) };
+        let number = self.locate(rows, after)?;
+        ensure!(number >= self.pruned, "everything up to number {} has been pruned", self.pruned);
+        Ok(number)
+    }
+
+    /// `show` adds what it wants of a row, and returns whether there is room for more. `next` is always set, so a
+    /// back office can keep it and ask again later.
+    pub fn page<R: Row, Shown>(
+        &self,
+        rows: &Map<u64, R>,
+        start: u64,
+        limit: Option<usize>,
+        mut show: impl FnMut(u64, R, &mut Vec<Shown>) -> bool,
+    ) -> Page<Shown, Cursor> {
+        let (mut shown, mut last) = (Vec::new(), start);
+        for number in (start + 1..=self.last).take(page_rows(limit)) {
+            last = number;
+            if !show(number, rows.get(&number).expect("rows have no gaps"), &mut shown) {
+                break;
+            }
+        }
+        Page { rows: shown, next: Some(self.cursor(rows, last)) }
+    }
+
+    /// What to wait for, if no row comes after `start` yet.
+    pub fn news(&mut self, start: u64) -> Option<Promise<()>> {
+        if start < self.last {
+            return None;
+        }
+        self.news.take_if(|(promise, _)| promise.settled().is_some());
+        Some(self.news.get_or_insert_with(Promise::open).0)
+    }
+
+    /// Removes a slice of the oldest rows, up to the cursor's. `forget` may refuse one, which ends the slice.
+    pub fn prune<R: Row>(
+        &mut self,
+        rows: &mut Map<u64, R>,
+        through: &Cursor,
+        mut forget: impl FnMut(R) -> Result<()>,
+    ) -> Result<Pruned> {
+        let (wanted, first) = (self.locate(rows, through)?, self.pruned + 1);
+        for number in (first..=wanted).take(SLICE_ROWS) {
+            match forget(rows.get(&number).expect("rows have no gaps")) {
+                Err(refusal) if number == first => return Err(refusal),
+                Err(_) => break,
+                Ok(()) => (_, self.pruned) = (rows.remove(&number), number),
+            }
+        }
+        Ok(Pruned { through: self.pruned, done: self.pruned >= wanted })
+    }
+}
+
+/// Waits for [`Feed::news`]. However that ends, the follower gets a page, which may be empty.
+pub(crate) async fn wait_for(news: Option<Promise<()>>) {
+    if let Some(news) = news {
+        _ = timeout(LONGEST_WAIT, news).await;
+    }
+}

@@ -1,0 +1,166 @@
+//! What a ledger gives a counterparty: the right to reserve, within a scope and a limit, until it is revoked.
+//!
+//! Whoever holds a mandate is believed that the other legs of its settlements exist. So it goes only to an escrow's
+//! operator, and its limit is the most that the ledger can lose by that trust.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Hold, Ledger, Request};
+use crate::{Accounts, Decision, check_name, is_default};
+
+/// The mandate that every teller of version 0.3 stands for.
+pub(super) const OLD_TELLERS: &str = "0.3";
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// The accounts that may pay.
+    pub debit: Accounts,
+    /// The accounts that may receive; by default all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credit: Option<Accounts>,
+    /// How far from zero the sum of its legs may go, however its open holds end.
+    pub limit: u64,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Position {
+    pub name: String,
+    pub terms: Terms,
+    /// The sum of its committed legs: what the counterparty has paid in, and so owes.
+    pub net: i128,
+    pub held: i128,
+    pub incoming: i128,
+    pub revoked: bool,
+}
+
+#[record]
+pub(super) struct Grant {
+    terms: Terms,
+    net: i128,
+    held: i128,
+    incoming: i128,
+    #[serde(default, skip_serializing_if = "is_default")]
+    revoked: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    mandate: Option<Ref<Mandate>>,
+}
+
+impl Grant {
+    pub fn new(terms: Terms) -> Self {
+        Self { terms, net: 0, held: 0, incoming: 0, revoked: false, mandate: None }
+    }
+
+    pub fn show(self, name: &str) -> Position {
+        let Self { terms, net, held, incoming, revoked, .. } = self;
+        Position { name: name.to_owned(), terms, net, held, incoming, revoked }
+    }
+
+    pub fn reserve(&mut self, name: &str, account: u64, amount: i64) -> Result<()> {
+        ensure!(!self.revoked, "the mandate `{name}` has been revoked");
+        let Terms { debit, credit, limit } = &self.terms;
+        let within_limit = if amount < 0 {
+            ensure!(debit.contains(account), "the mandate `{name}` may not debit account {account}");
+            self.held -= i128::from(amount);
+            self.held - self.net <= i128::from(*limit)
+        } else {
+            let in_scope = credit.as_ref().is_none_or(|credit| credit.contains(account));
+            ensure!(in_scope, "the mandate `{name}` may not credit account {account}");
+            self.incoming += i128::from(amount);
+            self.net + self.incoming <= i128::from(*limit)
+        };
+        ensure!(within_limit, "the mandate `{name}` would pass its limit of {limit}");
+        Ok(())
+    }
+
+    pub fn end(&mut self, amount: i64, decision: Decision) {
+        let amount = i128::from(amount);
+        *(if amount < 0 { &mut self.held } else { &mut self.incoming }) -= amount.abs();
+        if decision == Decision::Commit {
+            self.net += amount;
+        }
+    }
+}
+
+impl Ledger {
+    fn grant(&self, name: &str) -> Result<Grant> {
+        self.mandates.get(name).ok_or_else(|| format!("there is no mandate `{name}`").into())
+    }
+
+    pub(super) fn give_mandate(
+        &mut self,
+        this: Ref<Self>,
+        name: String,
+        terms: Terms,
+    ) -> Result<Ref<Mandate>> {
+        check_name(&name, "a mandate's")?;
+        terms.credit.iter().chain([&terms.debit]).try_for_each(Accounts::check)?;
+        let mut grant = self.mandates.get(&name).unwrap_or_else(|| Grant::new(terms.clone()));
+        ensure!(!grant.revoked || name != OLD_TELLERS, "the tellers of version 0.3 stay revoked");
+        (grant.terms, grant.revoked) = (terms, false);
+        let new = || Ref::new(Mandate { ledger: this, name: Some(name.clone()) });
+        let mandate = *grant.mandate.get_or_insert_with(new);
+        self.mandates.insert(&name, &grant);
+        Ok(mandate)
+    }
+
+    pub(super) fn take_mandate(&mut self, name: &str) -> Result<Position> {
+        let mut grant = self.grant(name)?;
+        grant.revoked = true;
+        if let Some(mandate) = grant.mandate.take() {
+            mandate.revoke();
+        }
+        self.mandates.insert(name, &grant);
+        Ok(grant.show(name))
+    }
+
+    pub(super) fn shift_net(&mut self, name: &str, amount: i64) -> Result<Position> {
+        let mut grant = self.grant(name)?;
+        grant.net += i128::from(amount);
+        self.mandates.insert(name, &grant);
+        Ok(grant.show(name))
+    }
+}
+
+/// The part of a ledger that an escrow needs. It is never for the escrow's clients.
+#[object(name = "Teller")]
+pub struct Mandate {
+    ledger: Ref<Ledger>,
+    name: Option<String>,
+}
+
+#[methods]
+impl Mandate {
+    /// As [`Ledger::reserve`], within the mandate's terms.
+    #[expect(clippy::too_many_arguments, reason = "as for `Ledger::reserve`")]
+    pub fn reserve(
+        &self,
+        id: String,
+        leg: u32,
+        account: u64,
+        amount: i64,
+        witness: Ref,
+        _memo: Option<Bytes>,
+        escrow: Option<String>,
+        currency: Option<String>,
+        timeout_ms: Option<u64>,
+    ) -> Result<Ref<Hold>> {
+        let (mandate, escrow) = (Some(self.name.as_deref().unwrap_or(OLD_TELLERS)), escrow.as_deref());
+        let currency = currency.as_deref();
+        let request =
+            Request { id: &id, leg, account, amount, witness, escrow, currency, timeout_ms, mandate };
+        self.ledger.update(|ledger| ledger.hold(self.ledger, request))
+    }
+
+    /// As [`Ledger::receipt`].
+    pub fn receipt(&self, _id: String, _leg: u32, _note: Option<Bytes>) {
+        self.ledger.update(|ledger| ledger.receipts += 1);
+    }
+
+    /// As [`Ledger::greet`].
+    pub fn greet(&self, escrow: String) -> Result<Option<String>> {
+        self.ledger.update(|ledger| ledger.greet(escrow.clone()))
+    }
+}

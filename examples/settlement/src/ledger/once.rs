@@ -1,0 +1,170 @@
+//! A leg is applied once, whether by a hold, `resolve` or `adjust`, and whatever has been pruned or restored.
+//!
+//! A leg is known by its escrow's name, its settlement's ID and its place. Its mark is made when it is reserved, so
+//! a reserve costs one look-up by a random key, and goes only if it is released.
+//!
+//! An escrow of version 0.3 gives no name, and an operator need not. Such a leg could be any escrow's, so it matches
+//! any leg with its ID, place, account and amount. An escrow repeats a leg only after a restore, so reserves are
+//! compared with these only once the ledger is `wary`.
+
+use vatkeep_sdk::prelude::*;
+
+use super::Ledger;
+use crate::{check_name, id_key};
+
+/// A statement entry's number, or an open hold's negated.
+pub(super) type Mark = i64;
+
+/// The data of the error that declines a leg because the ledger has met it before.
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Earlier {
+    /// It is this statement entry.
+    Applied(u64),
+    /// It was this entry, whose account and amount can no longer be compared.
+    Pruned(u64),
+    /// It is this open hold.
+    Held(u64),
+}
+
+/// A leg, as far as it decides whether two are the same.
+#[derive(Clone, Copy)]
+pub(super) struct LegName<'a> {
+    pub escrow: Option<&'a str>,
+    pub id: &'a str,
+    pub leg: u32,
+}
+
+/// An earlier leg of the same name.
+struct Match {
+    earlier: Earlier,
+    same_terms: bool,
+}
+
+impl Match {
+    fn into_error(self, LegName { id, leg, .. }: LegName<'_>) -> Error {
+        let what = match self.earlier {
+            Earlier::Applied(entry) | Earlier::Pruned(entry) => format!("has been applied, as entry {entry}"),
+            Earlier::Held(hold) => format!("is on hold, as hold {hold}"),
+        };
+        if !self.same_terms {
+            return Error::new(format!("leg {leg} of `{id}` {what}, with another account or amount"));
+        }
+        Error::new(format!("leg {leg} of `{id}` {what}")).with_data(&self.earlier)
+    }
+}
+
+impl Ledger {
+    fn key(&self, LegName { escrow, id, leg }: LegName<'_>) -> Bytes {
+        id_key(self.salt, id, escrow.unwrap_or(""), leg)
+    }
+
+    fn compare(&self, mark: Mark, terms: (u64, i64)) -> Match {
+        let number = mark.unsigned_abs();
+        let (earlier, its_terms) = if mark < 0 {
+            let hold = self.holds.get(&number).expect("a hold's mark goes with it");
+            (Earlier::Held(number), (hold.account, hold.amount))
+        } else if let Some(change) = self.statement.get(&number) {
+            (Earlier::Applied(number), (change.account, change.amount))
+        } else {
+            (Earlier::Pruned(number), terms)
+        };
+        Match { earlier, same_terms: its_terms == terms }
+    }
+
+    fn named(&self, name: LegName<'_>, terms: (u64, i64)) -> Option<Match> {
+        name.escrow.and_then(|_| self.marks.get(&self.key(name))).map(|mark| self.compare(mark, terms))
+    }
+
+    fn unnamed(&self, name: LegName<'_>, terms: (u64, i64)) -> Vec<Match> {
+        let from = (self.key(LegName { escrow: None, ..name }), Mark::MIN);
+        let marks = self.unnamed_marks.iter_from(&from).take_while(|((key, _), ())| *key == from.0);
+        marks.map(|((_, mark), ())| self.compare(mark, terms)).collect()
+    }
+
+    /// Sets, replaces or removes a leg's mark.
+    pub(super) fn mark(&mut self, name: LegName<'_>, old: Option<Mark>, new: Option<Mark>) {
+        let key = self.key(name);
+        if name.escrow.is_some() {
+            return match new {
+                Some(mark) => self.marks.insert(&key, &mark),
+                None => _ = self.marks.remove(&key),
+            };
+        }
+        if let Some(old) = old {
+            self.unnamed_marks.remove(&(key.clone(), old));
+        }
+        if let Some(new) = new {
+            self.unnamed_marks.insert(&(key, new), &());
+            self.has_unnamed = true;
+        }
+    }
+
+    pub(super) fn meet_escrow(&mut self, name: &str) -> Result<()> {
+        if !self.escrow_names.contains(name) {
+            check_name(name, "an escrow's")?;
+            self.escrow_names.insert(name, &());
+        }
+        Ok(())
+    }
+
+    /// Declines a reserve of a leg that is on hold or has been applied.
+    pub(super) fn check_new(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<()> {
+        let mut found = self.named(name, terms);
+        if found.is_none() && self.wary && self.has_unnamed {
+            found = self.unnamed(name, terms).into_iter().find(|other| other.same_terms);
+        }
+        found.map_or(Ok(()), |earlier| Err(earlier.into_error(name)))
+    }
+
+    /// The statement entry that has already applied a leg which an operator wants applied, if there is one.
+    pub(super) fn applied(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<Option<u64>> {
+        self.check_marked()?;
+        let mut found = self.unnamed(name, terms);
+        let of = |escrow: &str| self.named(LegName { escrow: Some(escrow), ..name }, terms);
+        let mut known = self.escrow_names.iter().map(|(escrow, ())| escrow);
+        if let Some(escrow) = name.escrow {
+            found.retain(|other| other.same_terms);
+            found.extend(of(escrow));
+            if found.is_empty()
+                && !self.escrow_names.contains(escrow)
+                && let Some(other) = known.find(|other| of(other).is_some_and(|it| it.same_terms))
+            {
+                bail!(
+                    "no escrow `{escrow}` has used this ledger, and `{other}` has this very leg; check the name"
+                );
+            }
+        } else if let Some(only) = known.next() {
+            ensure!(known.next().is_none(), "several escrows use this ledger; give the `name` of this leg's");
+            found.extend(of(&only));
+        }
+        found.sort_by_key(|other| !other.same_terms);
+        match found.into_iter().next() {
+            None => Ok(None),
+            Some(Match { earlier: Earlier::Applied(entry) | Earlier::Pruned(entry), same_terms: true }) => {
+                Ok(Some(entry))
+            }
+            Some(other) => Err(other.into_error(name)),
+        }
+    }
+
+    /// Refuses to commit a hold by hand if a repeat of its leg has been applied. Only an unnamed hold can have one.
+    pub(super) fn check_not_repeated(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<()> {
+        if name.escrow.is_some() || !self.wary {
+            return Ok(());
+        }
+        self.check_marked()?;
+        let applied = |other: &Match| other.same_terms && !matches!(other.earlier, Earlier::Held(_));
+        self.unnamed(name, terms)
+            .into_iter()
+            .find(applied)
+            .map_or(Ok(()), |other| Err(other.into_error(name)))
+    }
+
+    pub(super) fn check_marked(&self) -> Result<()> {
+        let caught_up = self.unmarked == 0 && self.unreviewed.is_none();
+        ensure!(caught_up, "the ledger is still reading its statement and holds; try again shortly");
+        Ok(())
+    }
+}

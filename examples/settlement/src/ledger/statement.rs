@@ -1,0 +1,103 @@
+//! The statement, and the reference that can only read it.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Balance, Ledger, Summary};
+use crate::{
+    Cursor, Page,
+    feed::{self, Row, Stamp},
+    is_default,
+};
+
+#[record]
+#[derive(Default)]
+pub(super) struct Change {
+    pub account: u64,
+    pub amount: i64,
+    pub balance: i64,
+    pub id: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leg: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escrow: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub at: Stamp,
+}
+
+impl Row for Change {
+    fn stamp(&self) -> Stamp {
+        self.at
+    }
+}
+
+impl Change {
+    pub fn show(self, number: u64) -> Entry {
+        let Self { account, amount, balance, id, leg, note, escrow, at: Stamp { 0: at, .. } } = self;
+        Entry { number, at: Some(at).filter(|at| at.0 > 0), account, amount, balance, id, leg, escrow, note }
+    }
+}
+
+/// One line of the statement.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Entry {
+    pub number: u64,
+    /// `None` for a line that version 0.3 wrote.
+    pub at: Option<Time>,
+    pub account: u64,
+    pub amount: i64,
+    /// The account's balance afterwards.
+    pub balance: i64,
+    /// The settlement; `None` for an opening balance.
+    pub id: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leg: Option<u32>,
+    /// The name of the escrow whose ID that is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escrow: Option<String>,
+    /// The operator's reason for an adjustment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<String>,
+}
+
+/// The part of a ledger that a back office needs. It can only read.
+#[object]
+pub struct LedgerReader {
+    pub(super) ledger: Ref<Ledger>,
+}
+
+#[methods]
+impl LedgerReader {
+    pub fn statement(&self, after: Option<Cursor>, limit: Option<usize>) -> Result<Page<Entry, Cursor>> {
+        self.ledger.read(|ledger| ledger.statement(after.clone(), limit))
+    }
+
+    /// As `statement`, but if there is nothing new it waits a while for something.
+    pub async fn follow(
+        this: Ref<Self>,
+        after: Option<Cursor>,
+        limit: Option<usize>,
+    ) -> Result<Page<Entry, Cursor>> {
+        let ledger = this.read(|reader| reader.ledger);
+        let news = |ledger: &mut Ledger| -> Result<_> {
+            let start = ledger.feed.start(&ledger.statement, after.as_ref())?;
+            Ok(ledger.feed.news(start))
+        };
+        feed::wait_for(ledger.update(news)?).await;
+        ledger.read(|ledger| ledger.statement(after.clone(), limit))
+    }
+
+    pub fn balance(&self, account: u64) -> Result<Balance> {
+        self.ledger.read(|ledger| ledger.balance(account))
+    }
+
+    pub fn balances(&self, after: Option<u64>, limit: Option<usize>) -> Page<Balance, u64> {
+        self.ledger.read(|ledger| ledger.balances(after, limit))
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.ledger.read(Ledger::summary)
+    }
+}

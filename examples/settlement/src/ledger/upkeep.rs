@@ -1,0 +1,95 @@
+//! Work that is too long for one crank: taking over what version 0.3 stored, and finding a lost escrow's holds.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Ledger, LedgerCalls, Terms,
+    hold::OVERDUE,
+    mandate::{Grant, OLD_TELLERS},
+    once::LegName,
+};
+use crate::{Accounts, SLICE_ROWS, check_name, feed::Feed};
+
+#[record]
+pub(super) struct LedgerV1 {
+    opened: u64,
+    total: i128,
+    entries: u64,
+    reserved: u64,
+    ended: u64,
+    receipts: u64,
+}
+
+impl From<LedgerV1> for Ledger {
+    fn from(LedgerV1 { opened, total, entries, reserved, ended, receipts }: LedgerV1) -> Self {
+        Self { opened, total, reserved, ended, receipts, feed: Feed::of_rows(entries), ..Self::default() }
+    }
+}
+
+impl Ledger {
+    /// What [`Vat::upgrade`] does, for a vat that has a ledger inside it. A ledger with no currency may be given one.
+    pub fn upgraded(this: Ref<Self>, currency: Option<&str>) -> Result<()> {
+        this.update(|ledger| {
+            if let Some(currency) = currency {
+                check_name(currency, "a currency's")?;
+                let own = ledger.currency.get_or_insert_with(|| currency.to_owned());
+                ensure!(own == currency, "this ledger's currency is {own}");
+            }
+            if ledger.salt == 0 {
+                ledger.take_over();
+            }
+            ledger.begin_upkeep(this)
+        })
+    }
+
+    fn take_over(&mut self) {
+        self.salt = random() | 1;
+        self.feed.note_incarnation();
+        (self.unmarked, self.unreviewed) = (self.feed.last, Some(0));
+        self.wary = self.lost_escrows.iter().next().is_some() || self.adjustments.iter().next().is_some();
+        let terms = Terms { debit: Accounts::all(), credit: None, limit: u64::MAX };
+        self.mandates.insert(OLD_TELLERS, &Grant::new(terms));
+        warn!("tellers of version 0.3 can move any money until `revoke_mandate` is given \"{OLD_TELLERS}\"");
+    }
+
+    /// Does a first slice, which is all that a small ledger needs.
+    pub(super) fn begin_upkeep(&mut self, this: Ref<Self>) -> Result<()> {
+        if self.upkeep_slice() { Ok(()) } else { this.notify().upkeep() }
+    }
+
+    /// Returns whether nothing is left to do.
+    pub(super) fn upkeep_slice(&mut self) -> bool {
+        if let Some(after) = self.unreviewed {
+            self.review_holds(after);
+        } else if self.unmarked == 0 {
+            return true;
+        }
+        // The newest come first, since they are the ones that a restored escrow has forgotten.
+        for number in (1..=self.unmarked).rev().take(SLICE_ROWS) {
+            let change = self.statement.get(&number).expect("nothing is pruned before it is marked");
+            if let (Some(id), Some(leg)) = (change.id, change.leg) {
+                self.mark(LegName { escrow: None, id: &id, leg }, None, Some(number.cast_signed()));
+                if change.note.is_some() {
+                    self.adjustments.remove(&(id, leg));
+                }
+            }
+            self.unmarked = number - 1;
+        }
+        self.unmarked == 0 && self.unreviewed.is_none()
+    }
+
+    fn review_holds(&mut self, after: u64) {
+        let holds: Vec<_> = self.holds.iter_after(Some(&after)).take(SLICE_ROWS).collect();
+        self.unreviewed = holds.last().map(|(number, _)| *number).filter(|_| holds.len() == SLICE_ROWS);
+        for (number, hold) in holds {
+            if hold.escrow_name.is_none() {
+                self.mark(hold.name(), None, Some(-number.cast_signed()));
+            }
+            if self.lost_escrows.contains(&hold.escrow) {
+                OVERDUE.raise(number);
+            } else if hold.escrow_name.is_none() {
+                hold.set_alarm(number, None);
+            }
+        }
+    }
+}

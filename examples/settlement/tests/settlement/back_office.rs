@@ -1,0 +1,150 @@
+//! Following, exporting and pruning.
+
+use std::time::Duration;
+
+use super::{lost_disks::commit_one_leg, *};
+
+fn ids(page: &Page<Decided, Cursor>) -> Vec<&str> {
+    page.rows.iter().map(|row| row.id.as_str()).collect()
+}
+
+#[test]
+fn a_cursor_from_a_lost_history_is_refused_and_says_where_the_two_part() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (bank, ledger) = (market.banks[1], market.ledgers[1]);
+    let end = || ledger.statement(None, None).wait().unwrap().next;
+    let open = |first, count| ledger.open_accounts(first, count, 0, None).wait().unwrap();
+    let parted = |cursor: &Option<Cursor>| {
+        ledger.statement(cursor, None).wait().unwrap_err().data::<Parted>().unwrap()
+    };
+    let (at_3, backup_3) = (end(), world.backup(bank));
+    open(10, 2);
+    let (at_5, backup_5) = (end(), world.backup(bank));
+    open(20, 3);
+    let at_8 = end();
+
+    world.restore(bank, &backup_5);
+    // Before the numbers have been used again, and after.
+    for _ in 0..2 {
+        assert_eq!(parted(&at_8), Parted { last_shared: 5, resume: at_5.clone().unwrap() });
+        open(30, 4);
+    }
+    assert_eq!(parted(&Some(Cursor::Number(8))).last_shared, 5);
+    assert_eq!(ledger.statement(&at_5, None).wait().unwrap().rows[0].account, 30);
+    assert!(ledger.prune(at_8.clone().unwrap()).wait().is_err());
+    let second_history = end();
+
+    world.restore(bank, &backup_3);
+    open(40, 9);
+    for cursor in [&at_5, &at_8, &second_history] {
+        assert_eq!(parted(cursor), Parted { last_shared: 3, resume: at_3.clone().unwrap() });
+    }
+    let third_history = end();
+    world.restore(bank, &backup_5);
+    assert_eq!((parted(&third_history).last_shared, parted(&second_history).last_shared), (3, 5));
+    assert!(ledger.statement(Some(Cursor::Text("7".into())), None).wait().is_err());
+}
+
+#[test]
+fn a_restored_ledger_is_put_right_from_the_escrows_outcomes() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.settle("old", 1).wait().unwrap();
+    world.advance(Duration::from_secs(60));
+    let since = Some(world.now());
+    market.settle("in the backup", 2).wait().unwrap();
+    let backup = world.backup(market.banks[1]);
+    for (id, amount) in [("z", 4), ("refunded", 5000), ("a", 8)] {
+        world.advance(Duration::from_secs(1));
+        market.settle(id, amount).wait().unwrap();
+    }
+    world.restore(market.banks[1], &backup);
+
+    let filter = Filter { ledger: Some(Label::Connected(NAMES[1].to_owned())), since };
+    let page = market.escrow.outcomes(None, None, Some(filter)).wait().unwrap();
+    assert_eq!(ids(&page), ["in the backup", "z", "refunded", "a"]);
+    assert_eq!([Some(page.rows[0].at), statement(market.ledgers[1])[4].at], [since; 2]);
+    let name = Some(market.escrow.name().wait().unwrap());
+    for settled in page.rows.iter().filter(|row| row.outcome == Outcome::Committed) {
+        let [Posting { leg, account, amount, .. }] = settled.legs[..] else { panic!() };
+        market.ledgers[1].adjust(&settled.id, leg, account, amount, "restored", &name).wait().unwrap();
+    }
+    assert_eq!(market.balances(), [985, 1015]);
+}
+
+#[test]
+fn followers_wait_for_the_next_row_and_get_an_empty_page_if_none_comes() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let ledger = world.remote(market.ledgers[1].reader().wait().unwrap());
+    let escrow = world.remote(market.escrow.reader().wait().unwrap());
+    let (line, outcome) = (
+        ledger.follow(None, None).wait().unwrap().next,
+        escrow.follow(None, None, None).wait().unwrap().next,
+    );
+    let began = world.now();
+    assert_eq!(ledger.follow(&line, None).wait().unwrap(), Page { rows: vec![], next: line.clone() });
+    assert_eq!(world.now().0 - began.0, 20_000);
+
+    let (lines, outcomes) =
+        ([(); 2].map(|()| ledger.follow(&line, None)), escrow.follow(&outcome, None, None));
+    world.advance(Duration::from_secs(5));
+    assert!(lines[0].poll().is_none() && outcomes.poll().is_none());
+    market.settle("x", 5);
+    world.run();
+    assert!(lines.iter().all(|page| page.poll().unwrap().unwrap().rows[0].amount == 5));
+    assert_eq!(ids(&outcomes.poll().unwrap().unwrap()), ["x"]);
+}
+
+#[test]
+fn a_pruned_id_cannot_pay_twice_by_any_route() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backup = world.backup(market.hub);
+    for (id, amount) in [("paid", 250), ("refunded", 5000)] {
+        market.settle(id, amount).wait().unwrap();
+    }
+    let exported = market.escrow.outcomes(None, None, None).wait().unwrap().next.unwrap();
+    market.settle("kept", 1).wait().unwrap();
+    assert_eq!(market.escrow.prune(&exported).wait(), Ok(Pruned { through: 3, done: true }));
+    for ledger in market.ledgers {
+        let start = ledger.statement(None, Some(1)).wait().unwrap().next;
+        let exported = ledger.statement(None, Some(4)).wait().unwrap().next.unwrap();
+        assert_eq!(ledger.prune(&exported).wait(), Ok(Pruned { through: 4, done: true }));
+        assert_eq!(
+            ledger.statement(Some(exported), None).wait().unwrap().rows,
+            ledger.statement(None, None).wait().unwrap().rows
+        );
+        assert_eq!(
+            ledger.statement(start, None).wait().unwrap_err().message(),
+            "everything up to number 4 has been pruned"
+        );
+    }
+
+    assert_eq!(ids(&market.escrow.outcomes(None, None, None).wait().unwrap()), ["kept"]);
+    assert_eq!(market.escrow.settlements(None, None).wait().unwrap().rows.len(), 1);
+    for (id, outcome) in [("paid", Outcome::Committed), ("refunded", Outcome::Refunded)] {
+        let status = market.escrow.status(id).wait().unwrap().unwrap();
+        assert_eq!((status.outcome, status.applied, status.pruned), (outcome, true, true));
+        assert_eq!(market.settle(id, 250).wait().unwrap_err().data(), Some(status));
+    }
+    assert_eq!(market.ledgers[0].adjust("paid", 0, 1, -250, "again", None).wait(), Ok(4));
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+    assert_eq!(market.settle("paid", 250).wait().unwrap().outcome, Outcome::Pending);
+    assert_eq!(market.balances(), [749, 1251]);
+}
+
+#[test]
+fn a_settlement_that_is_not_finished_is_not_pruned() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let settling = commit_one_leg(&market);
+    let all = market.escrow.outcomes(None, None, None).wait().unwrap().next.unwrap();
+    assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 1, done: false }));
+    assert!(market.escrow.prune(&all).wait().unwrap_err().message().starts_with("`x` cannot be pruned"));
+    world.heal();
+    assert!(settling.wait().unwrap().applied);
+    assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 2, done: true }));
+}

@@ -1,0 +1,144 @@
+//! A ledger applies each leg once, by any route.
+
+use super::{lost_disks::commit_one_leg, *};
+
+#[test]
+fn adjust_does_not_apply_a_leg_that_is_in_the_statement_or_on_hold() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let name = market.escrow.name().wait().unwrap();
+    let settling = commit_one_leg(&market);
+    for escrow in [None, Some(name)] {
+        assert_eq!(market.ledgers[0].adjust("x", 0, 1, -250, "again", &escrow).wait(), Ok(4));
+        assert!(market.ledgers[0].adjust("x", 0, 1, -251, "typo", &escrow).wait().is_err());
+        let error = market.ledgers[1].adjust("x", 1, 2, 250, "early", &escrow).wait().unwrap_err();
+        assert_eq!(error.message(), "leg 1 of `x` is on hold, as hold 1");
+    }
+    let misspelt = market.ledgers[0].adjust("x", 0, 1, -250, "again", Some("hbu".to_owned())).wait();
+    assert!(misspelt.unwrap_err().message().ends_with("check the name"));
+    world.heal();
+    settling.wait().unwrap();
+    assert_eq!(market.balances(), [750, 1250]);
+}
+
+#[test]
+fn a_restored_escrow_that_repeats_a_settlement_learns_that_it_was_committed() {
+    for direct in [false, true] {
+        let world = World::new();
+        let mut market = Market::native(&world);
+        let backup = world.backup(market.hub);
+        market.settle("x", 250).wait().unwrap();
+        world.restore(market.hub, &backup);
+        world.run();
+        // Under another name, or with none, it is still the same escrow's leg.
+        let mandates = market.ledgers.map(|ledger| ledger.mandate("other", any_terms()).wait().unwrap());
+        market.tellers = if direct { mandates.map(Ref::cast) } else { market.connect(market.escrow) };
+
+        let status = market.settle("x", 250).wait().unwrap();
+        assert_eq!((status.outcome, status.applied), (Outcome::Committed, true));
+        assert_eq!(market.settle("y", 1).wait().unwrap().outcome, Outcome::Committed);
+        assert_eq!(market.balances(), [749, 1251]);
+        market.assert_at_rest();
+    }
+}
+
+#[test]
+fn a_forgotten_id_with_one_old_leg_and_one_new_makes_no_money() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backup = world.backup(market.hub);
+    market.settle("x", 250).wait().unwrap();
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+
+    let legs = vec![Leg::new(market.tellers[0], 1, -250), Leg::new(market.tellers[0], 3, 250)];
+    let status = market.escrow.settle(Settlement::new("x", legs)).wait().unwrap();
+    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
+    for leg in [0, 1] {
+        market.escrow.resolve("x", leg, Decision::Release, "not the same").wait().unwrap();
+    }
+    assert_eq!(market.balances(), [750, 1250]);
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_repeat_does_not_double_a_hold_that_the_lost_history_left() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backup = world.backup(market.hub);
+    let first_try = commit_one_leg(&market);
+    world.restore(market.hub, &backup);
+    world.heal();
+    // Its client tries again before the operator has done anything, and must not hear of a refund.
+    assert!(first_try.wait().unwrap_err().message().ends_with("has not been connected again"));
+    market.connect(market.escrow);
+
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Pending);
+    market.ledgers[1].resolve(1, Decision::Commit, "leg 0 was paid").wait().unwrap();
+    for leg in [0, 1] {
+        market.escrow.resolve("x", leg, Decision::Commit, "checked").wait().unwrap();
+    }
+    assert_eq!(market.balances(), [750, 1250]);
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_refund_that_turns_out_to_have_been_paid_is_listed() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backup = world.backup(market.hub);
+    market.settle("x", 250).wait().unwrap();
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+    // One ledger declines at once, and the other answers after the refund.
+    let mut repeat = market.swap("x", 250);
+    repeat.legs[1].account = 99;
+    world.cut(market.hub, market.banks[0]);
+    let settling = market.escrow.settle(repeat);
+    world.run();
+    world.heal();
+    let status = settling.wait().unwrap();
+    assert_eq!((status.outcome, status.applied, status.in_doubt), (Outcome::Refunded, false, vec![0]));
+}
+
+#[test]
+fn two_escrows_equal_ids_do_not_collide_even_after_a_restore() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let second = world.deploy::<Escrow>(market.hub, "second", escrow::run, ());
+    let tellers = market.connect(second);
+    let backup = world.backup(market.banks[1]);
+    let swap = |id| Settlement::new(id, vec![Leg::new(tellers[0], 1, -100), Leg::new(tellers[1], 2, 100)]);
+    for settling in [market.settle("x", 100), second.settle(swap("x"))] {
+        assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    }
+    assert_eq!(market.balances(), [800, 1200]);
+
+    world.restore(market.banks[1], &backup);
+    let ledger = market.ledgers[1];
+    assert!(
+        ledger.adjust("x", 1, 2, 100, "whose?", None).wait().unwrap_err().message().starts_with("several")
+    );
+    for escrow in [market.escrow, second, market.escrow, second] {
+        ledger.adjust("x", 1, 2, 100, "lost", Some(escrow.name().wait().unwrap())).wait().unwrap();
+        market.connect(escrow);
+    }
+    for settling in [market.settle("y", 100), second.settle(swap("y"))] {
+        assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    }
+    assert_eq!(market.balances(), [600, 1400]);
+    market.assert_at_rest();
+}
+
+#[test]
+fn an_escrow_that_replaces_a_lost_one_under_its_name_does_not_pay_again() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.settle("x", 250).wait().unwrap();
+    let name = statement(market.ledgers[0]).pop().unwrap().escrow.unwrap();
+    world.wipe(market.hub);
+    let escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, (name,));
+    let market = Market { escrow, tellers: market.connect(escrow), ..market };
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+    assert_eq!(market.balances(), [750, 1250]);
+}
