@@ -100,7 +100,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(
         recording.recorder().record(Event::Waived { limit: (*limit).into() });
     }
     vatkeep_rig::run_ahead();
-    let threads = (std::thread::available_parallelism()?.get() / 4).clamp(1, 4);
+    let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 4);
     let runtime =
         |name| Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build();
     let (runtime, overdue) = (runtime("clients")?, runtime("overdue")?);

@@ -59,8 +59,8 @@ pub struct Site {
 pub struct Kernel {
     /// It connects on first use, and has no time limit.
     pub client: Client,
-    /// For overdue operations' look-ups, with a connection of its own.
-    pub asker: Client,
+    /// For overdue operations' retries and look-ups, with a connection of its own.
+    pub overdue: Client,
     /// How often the kernel has been wiped.
     pub generation: AtomicU32,
     /// For a kernel whose clients run here, once it is set up.
@@ -128,7 +128,7 @@ impl Site {
         let patient = vatkeep_client::Options { timeout: None, trust: None };
         let kernel = |kernel| Kernel {
             client: Client::with_options(&site.client_addresses(kernel), patient.clone()),
-            asker: Client::with_options(&site.client_addresses(kernel), patient.clone()),
+            overdue: Client::with_options(&site.client_addresses(kernel), patient.clone()),
             generation: AtomicU32::new(0),
             directory: RwLock::new(None),
         };
