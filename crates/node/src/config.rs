@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 pub use vatkeep_engine::Settings as LinkSettings;
 use vatkeep_kernel::Limits;
 use vatkeep_wire::KernelId;
@@ -39,11 +39,11 @@ pub struct Config {
     pub code_cache: PathBuf,
     pub client_tls: Option<ClientTls>,
     pub copies: Option<Copies>,
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default", serialize_with = "changed_keys")]
     pub limits: Limits,
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default", serialize_with = "changed_keys")]
     pub links: LinkSettings,
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default", serialize_with = "changed_keys")]
     pub clients: vatkeep_gateway::Limits,
 }
 
@@ -93,6 +93,14 @@ fn default_code_cache() -> PathBuf {
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
+}
+
+/// Leaves out the keys that have their defaults, so that those follow whichever release reads the file.
+fn changed_keys<T: Default + Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+    let table = |value: &T| toml::Table::try_from(value).map_err(serde::ser::Error::custom);
+    let (mut keys, defaults) = (table(value)?, table(&T::default())?);
+    keys.retain(|key, value| defaults.get(key) != Some(value));
+    keys.serialize(to)
 }
 
 impl Config {
@@ -243,5 +251,20 @@ fn check_url(url: &str) -> Result<(), String> {
             Ok(())
         }
         _ => Err(format!("{url:?} is not http://HOST:PORT or https://HOST:PORT")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_file_names_only_the_limits_that_were_changed() {
+        let address = "127.0.0.1:7400".parse().unwrap();
+        let mut config = Config::new(KernelId::default(), "k", address, address);
+        config.limits.peer_outbox_entries = 10;
+        let text = toml::to_string(&config).unwrap();
+        assert!(text.ends_with("[limits]\npeer_outbox_entries = 10\n"), "{text}");
+        assert_eq!(toml::from_str::<Config>(&text).unwrap(), config);
     }
 }
