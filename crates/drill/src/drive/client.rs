@@ -142,7 +142,7 @@ async fn attempt(site: &Site, client: &Client, id: u64, sent: Micros, request: &
 pub async fn ask(site: &Site, kernel: usize, target: Ref, id: u64, due: Option<Micros>) -> Answer {
     let t = site.clock.now();
     site.record(Event::Ask { t, id, due });
-    let client = if due.is_some() { &site.kernels[kernel].client } else { &site.kernels[kernel].asker };
+    let client = if due.is_some() { &site.kernels[kernel].client } else { &site.kernels[kernel].overdue };
     attempt(site, client, id, t, &Request::Outcome { target, key: site.ids.id(id), wait: false }).await
 }
 
@@ -166,7 +166,9 @@ pub async fn submit(site: &Site, op: Operation, late: bool, on_outcome: impl FnO
             Some(0) => {}
             Some(_) => site.record(Event::Retry { t, id }),
         }
-        (number, attempt(site, &site.kernels[origin].client, id, t, request).await)
+        let kernel = &site.kernels[origin];
+        let client = if number > Some(duplicate.into()) { &kernel.overdue } else { &kernel.client };
+        (number, attempt(site, client, id, t, request).await)
     };
     let mut waiting: FuturesUnordered<_> =
         (0..=u32::from(duplicate)).map(|number| send(Some(number))).collect();
