@@ -12,9 +12,9 @@ use super::{
 use crate::{
     Kernel, RequestId,
     admin::{AdminError, Answer, AuditReport, JobInfo},
-    peers::Tally,
+    peers::{Ranges, Tally},
     schedule::Source,
-    state::{Kind, ObjectId, PairId, Slot},
+    state::{Kind, ObjectId, Slot},
 };
 
 /// A recount first sums holds into this many buckets, and counts exactly only in those that do not balance.
@@ -22,17 +22,12 @@ const BUCKETS: u64 = 1 << 16;
 /// How many steps back from an object, and how many holders, `why` looks at.
 const MAX_WHY_DEPTH: usize = 64;
 const MAX_WHY_HOLDERS: usize = 100_000;
-/// A pair's calls wait behind its comparison, which waits behind those of every other pair under way.
-const PAIRS_AT_ONCE: usize = 8;
 
 struct Audit {
     /// `None` once the operator has gone.
     request: Option<RequestId>,
     /// Comparisons and recounts that have yet to finish.
     parts: usize,
-    /// Pairs that wait their turn. One starts whenever fewer than `most_running` parts are under way.
-    unstarted: Vec<PairId>,
-    most_running: usize,
     peers: u64,
     rows_recounted: u64,
     tally: Tally,
@@ -72,6 +67,7 @@ pub(crate) struct Audits {
     /// The first is under way if `walking`.
     walks: VecDeque<Purpose>,
     walking: bool,
+    pub ranges: Ranges,
     pub(super) drain_rate: DrainRate,
 }
 
@@ -135,20 +131,10 @@ impl Kernel {
         // One part more than there are, so that an audit of nothing ends the same way as any other.
         let parts = 2 * pairs.len() + usize::from(recount) + 1;
         let peers = pairs.len() as u64;
-        // A peer that is away may stay away, and must not keep the others waiting.
-        let (unstarted, away): (Vec<_>, Vec<_>) =
-            pairs.into_iter().partition(|pair| self.peers[*pair].link.is_some());
-        let audit = Audit {
-            request: Some(request),
-            parts,
-            unstarted,
-            most_running: 2 * (away.len() + PAIRS_AT_ONCE),
-            peers,
-            rows_recounted: 0,
-            tally: Tally::default(),
-        };
+        let audit =
+            Audit { request: Some(request), parts, peers, rows_recounted: 0, tally: Tally::default() };
         self.audits.open.insert(id, audit);
-        away.into_iter().for_each(|pair| self.audit_pair(pair, id));
+        pairs.into_iter().for_each(|pair| self.audit_pair(pair, id));
         if recount {
             self.add_walk(Purpose::Balance { audit: id, sums: vec![0; BUCKETS as usize], rows: 0 });
         }
@@ -160,17 +146,7 @@ impl Kernel {
         let Some(audit) = self.audits.open.get_mut(&id) else { return };
         audit.tally.add(tally);
         audit.parts -= 1;
-        while let Some(audit) = self.audits.open.get_mut(&id)
-            && audit.parts - 2 * audit.unstarted.len() < audit.most_running
-            && let Some(pair) = audit.unstarted.pop()
-        {
-            if self.peers[pair].has_ended() {
-                audit.parts -= 2;
-            } else {
-                self.audit_pair(pair, id);
-            }
-        }
-        if self.audits.open[&id].parts == 0
+        if audit.parts == 0
             && let Some(Audit { request: Some(request), peers, rows_recounted, tally, .. }) =
                 self.audits.open.remove(&id)
         {
@@ -221,6 +197,10 @@ impl Kernel {
     }
 
     pub(crate) fn advance_recount(&mut self) -> bool {
+        self.advance_ranges() || self.advance_walk()
+    }
+
+    fn advance_walk(&mut self) -> bool {
         let Some(mut purpose) = self.audits.walks.pop_front() else { return false };
         if !self.audits.walking {
             self.begin_walk(&mut |sight| purpose.see(sight));

@@ -23,7 +23,7 @@ use std::{
 };
 
 pub(crate) use outbox::MAX_ENTRY_BYTES;
-pub(crate) use reconcile::Tally;
+pub(crate) use reconcile::{Ranges, Tally};
 pub(crate) use succession::incarnation_after;
 use vatkeep_abi::Moment;
 use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, trace::Party};

@@ -3,8 +3,11 @@
 //! Each connection begins with a comparison of the running digests. A mismatch, or an audit, leads to a pass that
 //! rereads both tables range by range and lists only the ranges that differ. From a marker until its echo, we save
 //! each export row before mentioning it again, and apply claims and drops to the saved version too.
+//!
+//! A range's digest is summed and compared later, in the background, so a range that changes meanwhile may seem to
+//! differ. That only has it listed. A list is made as its marker is taken, and compared as its echo is, so it is exact.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use vatkeep_wire::{
     Entry, Export, Tag,
@@ -13,6 +16,7 @@ use vatkeep_wire::{
 
 use crate::{
     Kernel,
+    schedule::Source,
     state::{ExportRow, ObjectId, PairId},
 };
 
@@ -82,12 +86,23 @@ impl FreshDigest {
 struct Check {
     marker: u64,
     scope: Scope,
+    /// Its echo is among the [`Ranges`].
+    is_echoed: bool,
     /// Export rows as they would be had we mentioned nothing since the marker. `None` once there are too many.
     saved: Option<BTreeMap<ObjectId, Option<ExportRow>>>,
     /// Claims refused since the marker. The peer still lists these, as our answer is behind the marker.
     refused: BTreeSet<Export>,
     tally: Tally,
     askers: Vec<Asker>,
+}
+
+/// Ranges that wait for the background, besides the stored markers.
+#[derive(Default)]
+pub(crate) struct Ranges {
+    /// An echo's pair and marker, how far it reached, and its digest.
+    echoes: VecDeque<(PairId, u64, u64, Digest)>,
+    /// Stored markers are echoed in turn, from this pair on.
+    next_pair: u32,
 }
 
 #[derive(Default)]
@@ -159,6 +174,8 @@ const WHOLE_TABLE: Scope = Scope::Range { from: 0, upto: u64::MAX, list: false }
 
 impl Kernel {
     pub(super) fn reconcile_on_connect(&mut self, pair: PairId) {
+        // Its marker may have waited through a restart.
+        self.scheduler.wake(Source::Recount);
         let checks = &mut self.peers[pair].checks;
         checks.reconciled = false;
         // The peer may have restarted, and forgotten that it was asked.
@@ -190,11 +207,13 @@ impl Kernel {
         let marker = self.next_id();
         self.send(pair, &Entry::Reconcile(Reconcile::Marker { id: marker, scope }));
         let (saved, refused) = (Some(BTreeMap::new()), BTreeSet::new());
-        self.peers[pair].checks.check = Some(Check { marker, scope, saved, refused, tally, askers });
+        self.peers[pair].checks.check =
+            Some(Check { marker, scope, is_echoed: false, saved, refused, tally, askers });
     }
 
     /// The pair has ended, so there is nothing left to compare.
     pub(super) fn abandon_checks(&mut self, pair: PairId) {
+        self.db.markers.remove(&pair);
         let checks = std::mem::take(&mut self.peers[pair].checks);
         let askers = checks.check.into_iter().flat_map(|check| check.askers).chain(checks.next_askers);
         for asker in askers.chain(checks.awaited_reports.into_iter().map(Asker::Audit)) {
@@ -206,12 +225,20 @@ impl Kernel {
 
     pub(super) fn take_reconcile(&mut self, pair: PairId, message: Reconcile) {
         match message {
-            Reconcile::Marker { id, scope } => self.echo(pair, id, scope),
-            Reconcile::Echo { id, upto, digest, rows } => {
-                if let Some(check) = self.peers[pair].checks.check.take_if(|check| check.marker == id) {
-                    self.compare(pair, check, upto, digest, rows);
-                }
+            Reconcile::Marker { id, scope: Scope::Range { from, upto, list: false } } => {
+                self.db.markers.put(pair, (id, from, upto));
+                self.scheduler.wake(Source::Recount);
             }
+            Reconcile::Marker { id, scope } => self.echo(pair, id, scope),
+            Reconcile::Echo { id, upto, digest, rows } => match &mut self.peers[pair].checks.check {
+                Some(Check { marker, scope: Scope::Range { list: false, .. }, is_echoed, .. }) => {
+                    if *marker == id && !std::mem::replace(is_echoed, true) {
+                        self.audits.ranges.echoes.push_back((pair, id, upto, digest));
+                        self.scheduler.wake(Source::Recount);
+                    }
+                }
+                _ => self.compare(pair, id, upto, digest, rows),
+            },
             Reconcile::Missing(names) => self.look_for_missing(pair, &names),
             Reconcile::Unknown(names) => self.disown_unknown(pair, &names),
             Reconcile::Audit { id } => self.ask_for_pass(pair, Asker::Peer(id)),
@@ -230,6 +257,23 @@ impl Kernel {
                 }
             }
         }
+    }
+
+    /// Compares or echoes one range. Returns false if none is waiting.
+    pub(crate) fn advance_ranges(&mut self) -> bool {
+        if let Some((pair, id, upto, digest)) = self.audits.ranges.echoes.pop_front() {
+            self.compare(pair, id, upto, digest, Vec::new());
+            return true;
+        }
+        let starts = [PairId(self.audits.ranges.next_pair), PairId(0)];
+        let Some(pair) = starts.iter().find_map(|start| self.db.markers.keys(start, 1, |_| true).pop())
+        else {
+            return false;
+        };
+        self.audits.ranges.next_pair = pair.0 + 1;
+        let (id, from, upto) = self.db.markers.remove(&pair).expect("it was just listed");
+        self.echo(pair, id, Scope::Range { from, upto, list: false });
+        true
     }
 
     /// The importer's side: our table as it is now.
@@ -288,7 +332,8 @@ impl Kernel {
         rows.into_iter().map(|(id, born)| self.export_name(id, born)).collect()
     }
 
-    fn compare(&mut self, pair: PairId, check: Check, covered: u64, theirs: Digest, their_rows: Vec<Export>) {
+    fn compare(&mut self, pair: PairId, id: u64, covered: u64, theirs: Digest, their_rows: Vec<Export>) {
+        let Some(check) = self.peers[pair].checks.check.take_if(|check| check.marker == id) else { return };
         let Check { scope, saved, refused, mut tally, askers, .. } = check;
         let Some(saved) = saved else { return self.send_marker(pair, scope, tally, askers) };
         let Scope::Range { from, upto, list } = scope else {

@@ -100,7 +100,7 @@ fn a_healthy_busy_pair_raises_no_alarm_however_often_it_is_audited_or_reconnects
 }
 
 #[test]
-fn an_audit_takes_eight_connected_peers_at_a_time_and_those_that_are_away_hold_no_place() {
+fn no_peer_of_an_audit_waits_for_others_that_are_away_or_slow() {
     let (mut world, [hub, peers @ ..]) = World::of::<25>(1);
     for peer in peers {
         world.share_object(hub, peer);
@@ -117,13 +117,8 @@ fn an_audit_takes_eight_connected_peers_at_a_time_and_those_that_are_away_hold_n
     connected.iter().for_each(|peer| world.cut_one_way(peer.kernel, hub.kernel));
     world.command(hub.kernel, Command::Audit { peer: None, recount: false }, |_, _| {});
     world.run_for_ms(100);
-    let begun = |world: &mut World| {
-        connected.iter().zip(&before).filter(|(peer, before)| sent(world, peer) > **before).count()
-    };
-    assert_eq!(begun(&mut world), 8);
 
-    connected.iter().for_each(|peer| world.join(peer.kernel, hub.kernel));
-    assert!(world.run_until(60_000, |world| begun(world) == connected.len()));
+    assert!(connected.iter().zip(before).all(|(peer, before)| sent(&mut world, peer) > before));
 }
 
 #[test]
@@ -145,4 +140,30 @@ fn the_tables_of_an_ended_pair_are_swept_a_few_rows_at_a_time() {
         left == 0
     });
     assert!(left == 0 && most_at_once <= 64, "{left} are left, and {most_at_once} went at once");
+}
+
+#[test]
+fn audits_end_though_the_hub_restarts_with_markers_that_it_has_taken_and_not_echoed() {
+    for moment in (0..150).step_by(3) {
+        let (mut world, [hub, peers @ ..]) =
+            World::with_setup::<13>(1, Setup { budget_us: 1, sync_us: 2, ..Setup::default() });
+        peers.iter().for_each(|peer| _ = world.share_object(*peer, hub));
+        let answers = std::rc::Rc::new(std::cell::Cell::new(0));
+        for (peer, answers) in peers.map(|peer| (peer, answers.clone())) {
+            world.command(peer.kernel, Command::Audit { peer: None, recount: false }, move |_, answer| {
+                assert!(matches!(answer, Ok(Reply::Audit(report)) if report.difference_count == 0));
+                answers.update(|count| count + 1);
+            });
+        }
+        // They all arrive at once.
+        world.pause_machine(hub.kernel);
+        world.run_for_ms(50);
+        world.resume_machine(hub.kernel);
+
+        let mut events = 0..moment;
+        world.run_until(100, |_| events.next().is_none());
+        world.lose_power_and_recover(hub.kernel);
+
+        assert!(world.run_until(60_000, |_| answers.get() == peers.len()), "it restarted at {moment}");
+    }
 }
