@@ -100,6 +100,12 @@ pub struct LinkInfo {
     /// Redialling has slowed. Nothing was discarded.
     pub given_up: bool,
     pub last_error: Option<String>,
+    /// The version of the peer protocol on the present connection.
+    #[serde(default)]
+    pub protocol: Option<u16>,
+    /// As last timed on the present connection. Version 1 cannot time it.
+    #[serde(default)]
+    pub round_trip_us: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use vatkeep_kernel::admin::{Command, OutboxEntry, PeerInfo};
 use vatkeep_wire::KernelId;
 
 use crate::operator::{Operator, ask};
-use crate::output::{Consent, cells, count, fields, or_dash, size};
+use crate::output::{Consent, cells, count, fields, or_dash, size, span};
 use crate::paging::Pages;
 use crate::status::wait_until_cleared;
 
@@ -21,6 +21,8 @@ pub struct Peer {
     pub name: String,
     pub state: State,
     pub last_error: Option<String>,
+    pub protocol: Option<u16>,
+    pub round_trip_us: Option<u64>,
     /// `None` until the two have had dealings.
     pub streams: Option<PeerInfo>,
 }
@@ -56,9 +58,21 @@ impl Peer {
             _ if want == Want::Owed => State::Away,
             _ => State::Idle,
         };
+        let (protocol, round_trip_us) =
+            link.as_ref().map_or((None, None), |link| (link.protocol, link.round_trip_us));
         let (name, last_error) =
             link.map_or_else(|| (id.to_string(), None), |link| (link.name, link.last_error));
-        Self { id, name, state, last_error, streams }
+        Self { id, name, state, last_error, protocol, round_trip_us, streams }
+    }
+
+    fn round_trip(&self) -> String {
+        or_dash(self.round_trip_us.map(|us| format!("{:.1} ms", us as f64 / 1e3)))
+    }
+
+    /// How long the oldest entry has waited.
+    fn oldest(&self) -> String {
+        let ms = self.streams.as_ref().and_then(|streams| streams.oldest_entry_ms);
+        or_dash(ms.map(|ms| if ms < 1000 { format!("{ms} ms") } else { span(ms / 1000) }))
     }
 
     pub fn count(&self, field: impl Fn(&PeerInfo) -> u64) -> u64 {
@@ -118,12 +132,24 @@ impl PeerVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
         match self {
             Self::List => {
-                let heads = &["NAME", "STATE", "OUTBOX", "AWAITED", "IMPORTS", "EXPORTS", "LAST ERROR"];
+                let heads = &[
+                    "NAME",
+                    "STATE",
+                    "ROUND TRIP",
+                    "OUTBOX",
+                    "OLDEST",
+                    "AWAITED",
+                    "IMPORTS",
+                    "EXPORTS",
+                    "LAST ERROR",
+                ];
                 operator.output.rows(heads, &peers(operator).await?, |peer| {
                     cells![
                         peer.name,
                         peer.state,
+                        peer.round_trip(),
                         peer.count(|it| it.outbox_entries),
+                        peer.oldest(),
                         peer.count(|it| it.awaited),
                         peer.count(|it| it.imports),
                         peer.count(|it| it.exports),
@@ -161,7 +187,10 @@ fn describe(peer: &Peer) -> String {
         ("peer", format!("{} ({})", peer.name, peer.id)),
         ("state", peer.state.to_string()),
         ("last error", or_dash(peer.last_error.as_ref())),
+        ("protocol", or_dash(peer.protocol)),
+        ("round trip", peer.round_trip()),
         ("waiting", peer.owed()),
+        ("oldest entry", peer.oldest()),
     ];
     if let Some(it) = &peer.streams {
         lines.extend([

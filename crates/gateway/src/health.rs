@@ -162,13 +162,30 @@ fn peer_metrics(metrics: &mut Metrics, peers: &[PeerInfo], links: &[LinkInfo]) {
         ("peer_imports", "References held to the peer's objects.", |peer, _| peer.imports),
         ("peer_exports", "References that the peer holds to this kernel's objects.", |peer, _| peer.exports),
     ];
+    type Seconds = fn(&PeerInfo, Option<&LinkInfo>) -> Option<f64>;
+    let spans: [(&str, &str, Seconds); 2] = [
+        ("peer_oldest_entry_seconds", "How long the oldest unacknowledged entry has waited.", |peer, _| {
+            Some(peer.oldest_entry_ms.unwrap_or(0) as f64 / 1e3)
+        }),
+        ("peer_round_trip_seconds", "The link's round trip, as last timed.", |_, link| {
+            Some(link?.round_trip_us? as f64 / 1e6)
+        }),
+    ];
     let links: HashMap<_, _> = links.iter().map(|link| (link.id, link)).collect();
-    for (name, help, figure) in figures {
+    let mut write = |name, help, figure: &dyn Fn(&PeerInfo, Option<&LinkInfo>) -> Option<f64>| {
         let mut family = metrics.gauges(name, help);
         for peer in peers.iter().filter(|peer| !peer.retired) {
             let link = links.get(&peer.id).copied();
             let name = link.map_or_else(|| peer.id.to_string(), |link| link.name.clone());
-            family.sample(&[("peer", &name)], figure(peer, link));
+            if let Some(value) = figure(peer, link) {
+                family.sample(&[("peer", &name)], value);
+            }
         }
+    };
+    for (name, help, figure) in figures {
+        write(name, help, &|peer, link| Some(figure(peer, link) as f64));
+    }
+    for (name, help, seconds) in spans {
+        write(name, help, &seconds);
     }
 }

@@ -74,6 +74,8 @@ impl View<'_> {
                 id: member.id,
                 name: member.name.clone(),
                 connected: link.is_some_and(|link| link.connected),
+                protocol: link.and_then(|link| link.protocol),
+                round_trip_us: link.and_then(|link| link.round_trip_us),
                 given_up: link.is_some_and(|link| link.given_up),
                 last_error: link.and_then(|link| link.last_error.clone()),
             }

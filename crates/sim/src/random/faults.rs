@@ -3,6 +3,8 @@
 use vatkeep_kernel::admin::{Answer, Command, Paging};
 
 use super::Run;
+use vatkeep_wire::Protocol;
+
 use crate::{
     vat::Task,
     world::{Backup, Restore, World, batch, kernel_id},
@@ -111,7 +113,10 @@ impl Run {
             }
             6..8 => world.reset(a, b),
             choice @ 8..12 => {
-                if choice < 10 {
+                if choice == 8 {
+                    let protocol = Protocol::ALL[world.rng.usize(..Protocol::ALL.len())];
+                    world.install(machine, protocol)
+                } else if choice == 9 {
                     world.kill_machine(machine)
                 } else {
                     world.cut_power(machine)
@@ -133,7 +138,7 @@ impl Run {
             }
             17 => {
                 let skew_ms = [-86_400_000, -2000, 2000, 86_400_000][world.rng.usize(..4)];
-                world.skew_clock(a, skew_ms);
+                world.skew_machine_clock(machine, skew_ms);
             }
             18 => {
                 world.say(format_args!("FAULT: the disk of m{machine} is full"));

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use vatkeep_kernel::{admin::Mode, census::Plant};
 use vatkeep_store::{SimDisk, Store};
 
+use vatkeep_wire::Protocol;
+
 use super::{
     World, kernel_id,
     machine::{Chore, Machine},
@@ -136,9 +138,20 @@ impl World {
 
     /// Sets how far the wall clock is from the truth.
     pub fn skew_clock(&mut self, kernel: usize, skew_ms: i64) {
-        self.say(format_args!("FAULT: the wall clock of k{kernel} is now off by {skew_ms} ms"));
-        let machine = self.machine_of(kernel);
+        self.skew_machine_clock(self.machine_of(kernel), skew_ms);
+    }
+
+    pub(crate) fn skew_machine_clock(&mut self, machine: usize, skew_ms: i64) {
+        self.say(format_args!("FAULT: the wall clock of m{machine} is now off by {skew_ms} ms"));
         self.machines[machine].clock_skew_ms = skew_ms;
+    }
+
+    /// Kills the machine's process. The next one speaks no later version than `protocol`.
+    pub fn install(&mut self, machine: usize, protocol: Protocol) {
+        self.say(format_args!("m{machine} gets a program that speaks {protocol:?}"));
+        self.count(if protocol == Protocol::NEWEST { "upgrades" } else { "programs taken back" });
+        self.kill_machine(machine);
+        self.machines[machine].protocol = protocol;
     }
 
     /// Ends every fault.

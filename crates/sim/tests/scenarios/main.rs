@@ -3,9 +3,11 @@
 
 mod backpressure;
 mod barrier;
+mod clocks;
 mod copies;
 mod cycles;
 mod disks;
+mod expiry;
 mod false_traces;
 mod floods;
 mod handoff;
