@@ -13,7 +13,7 @@ use std::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use vatkeep_abi::Effect;
-use vatkeep_kernel::admin::{Answer, Command};
+use vatkeep_requests::admin::{Answer, Command};
 
 use crate::{
     Code, Error,

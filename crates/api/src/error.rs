@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use vatkeep_abi::{Effect, Rejection};
-use vatkeep_kernel::{Refusal, Shortage};
+use vatkeep_requests::{Refusal, Shortage};
 
 use crate::{Json, transcode};
 

@@ -20,6 +20,7 @@ mod records;
 mod status;
 mod up;
 mod vat;
+mod why;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -74,6 +75,8 @@ enum Command {
     Status,
     /// For monitors: exit 0 if all is well, 1 on a warning, 2 if critical
     Check,
+    /// Say what an open call waits for, on which peer and since when, by its key or a settlement's ID
+    Why(why::Why),
     /// Compare tables with peers entry by entry, and recount references. Exits 1 on a difference
     Audit(status::Audit),
     /// Serve a read-only web page of kernels, links, outboxes and old promises
@@ -173,6 +176,7 @@ impl Command {
             Self::Call(call) => call.run(global).await?,
             Self::Outcome(outcome) => outcome.run(global).await?,
             Self::Status => status::status(&operator()?).await?.into(),
+            Self::Why(why) => why.run(&operator()?).await?,
             Self::Check => check::run(global).await?,
             Self::Audit(audit) => audit.run(&operator()?).await?,
             Self::Dashboard(dashboard) => dashboard.run(global).await?.into(),

@@ -15,7 +15,7 @@ use vatkeep_api::{
     node::{LinkInfo, NodeAnswer, NodeCommand, NodeInfo},
     transcode,
 };
-use vatkeep_kernel::{
+use vatkeep_requests::{
     ClientValue,
     admin::{Answer, AuditReport, Command, Page, Paging, PeerInfo, PromiseInfo, Status, VatInfo},
 };

@@ -30,3 +30,4 @@ pub use connection::{Answer, Connection};
 pub use dial::Trust;
 pub use request::{Reply, Request};
 pub use vatkeep_api::{Bytes, Code, Effect, Error, Json, Ref, node};
+pub use vatkeep_requests::admin as kernel;

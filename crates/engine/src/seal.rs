@@ -144,7 +144,10 @@ impl Engine {
         }
         while let Some(output) = self.gate.next_output() {
             self.actions.push_back(match output.into_inner() {
-                Output::Reply(id, reply) => Action::Reply(id, reply),
+                Output::Reply(id, reply) => {
+                    self.kernel.reply_left(id);
+                    Action::Reply(id, reply)
+                }
                 Output::Log { vat, level, text } => Action::Log { vat, level, text },
                 Output::Alarm(text) => Action::Alarm(text),
                 Output::Ack(..) | Output::Close(..) => unreachable!("`hold` turns these into messages"),

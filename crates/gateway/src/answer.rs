@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use vatkeep_api::{Error, MAX_REQUEST_BYTES, transcode};
-use vatkeep_kernel::{Reply, Request};
+use vatkeep_kernel::{Refusal, Reply, Request};
 
 use crate::port::{Charge, Shared, no_room_for_result};
 
@@ -73,7 +73,15 @@ impl Outcome {
             (self.reply, self.charge) = (Err(no_room_for_result()), None);
         }
         let start = out.len();
+        let cause = match &self.reply {
+            Ok(Reply::Refused(Refusal::Evicted)) => Some("Evicted"),
+            Ok(Reply::Refused(Refusal::Busy(busy))) => Some(busy.cause.name()),
+            _ => None,
+        };
         let status = write_reply(self.reply, self.asked, url_prefix, out).unwrap_or_else(|error| {
+            if !error.is_outcome() {
+                *shared.refusals.lock().entry(cause.unwrap_or(error.code.name())).or_default() += 1;
+            }
             out.truncate(start);
             out.extend_from_slice(b"\"error\":");
             serde_json::to_writer(&mut *out, &error).expect("an error serialises");

@@ -33,7 +33,10 @@ impl Metrics {
         self.counters(name, help).sample(&[], value);
     }
 
-    /// Each bucket is its upper bound and its own count, in rising order. The last bound may be infinite.
+    pub fn histograms(&mut self, name: &str, help: &str) -> Family<'_> {
+        self.family("histogram", format!("vatkeep_{name}"), help)
+    }
+
     pub fn histogram(
         &mut self,
         name: &str,
@@ -41,16 +44,7 @@ impl Metrics {
         buckets: impl IntoIterator<Item = (f64, u64)>,
         sum: f64,
     ) {
-        let Family { text, name } = self.family("histogram", format!("vatkeep_{name}"), help);
-        let mut count = 0;
-        for (bound, own) in buckets {
-            count += own;
-            if bound.is_finite() {
-                let _ = writeln!(text, "{name}_bucket{{le=\"{bound}\"}} {count}");
-            }
-        }
-        let _ =
-            writeln!(text, "{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_sum {sum}\n{name}_count {count}");
+        self.histograms(name, help).buckets(&[], buckets, sum);
     }
 
     pub fn into_text(self) -> String {
@@ -60,7 +54,29 @@ impl Metrics {
 
 impl Family<'_> {
     pub fn sample(&mut self, labels: &[(&str, &str)], value: impl Display) -> &mut Self {
-        self.text.push_str(&self.name);
+        self.line("", labels, value)
+    }
+
+    /// Each bucket is its upper bound and its own count, in rising order. The last bound may be infinite.
+    pub fn buckets(
+        &mut self,
+        labels: &[(&str, &str)],
+        buckets: impl IntoIterator<Item = (f64, u64)>,
+        sum: f64,
+    ) {
+        let mut count = 0;
+        for (bound, own) in buckets {
+            count += own;
+            if bound.is_finite() {
+                self.line("_bucket", &[labels, &[("le", &bound.to_string())]].concat(), count);
+            }
+        }
+        self.line("_bucket", &[labels, &[("le", "+Inf")]].concat(), count);
+        self.line("_sum", labels, sum).line("_count", labels, count);
+    }
+
+    fn line(&mut self, suffix: &str, labels: &[(&str, &str)], value: impl Display) -> &mut Self {
+        self.text.extend([&self.name, suffix]);
         for (index, (label, text)) in labels.iter().enumerate() {
             let text = text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
             let _ = write!(self.text, "{}{label}=\"{text}\"", if index == 0 { '{' } else { ',' });

@@ -4,7 +4,7 @@
 //! its reply, by a cancel, or as in doubt when the role changes: none is stranded.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     mem,
     sync::{
         Arc,
@@ -132,6 +132,7 @@ pub(crate) struct Shared {
     pub scrapes: Scrapes,
     pub answered: AtomicU64,
     pub refused_busy: AtomicU64,
+    pub refusals: Mutex<BTreeMap<&'static str, u64>>,
 }
 
 /// The node's handle on its gateway. It may be used from any thread, and never blocks for long.
@@ -153,6 +154,7 @@ impl Port {
             scrapes: Scrapes::default(),
             answered: AtomicU64::new(0),
             refused_busy: AtomicU64::new(0),
+            refusals: Mutex::default(),
         }))
     }
 

@@ -9,7 +9,6 @@
 //! ends in [`Kernel::finish_step`], which carries out its consequences and collects what it let go. Between
 //! steps, the tables are whole.
 
-pub mod admin;
 mod alarms;
 mod api;
 mod boot;
@@ -41,6 +40,7 @@ pub use boot::Recovery;
 pub use clock::MachineTime;
 pub use schedule::Pace;
 use vatkeep_abi::Time;
+pub use vatkeep_requests::*;
 
 use crate::state::{Identity, Meta, Tables};
 

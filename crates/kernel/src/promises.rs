@@ -228,13 +228,15 @@ impl Kernel {
             self.add_job(Work::Listeners(id));
         }
         match (pending.report.map(|report| *report), &*outcome) {
-            (Some(Report::Client(key)), _) => return self.answer_clients(id, Some(key), &outcome),
+            (Some(Report::Client(key)), _) => {
+                return self.answer_clients(id, Some(key), pending.since_s, &outcome);
+            }
             (Some(Report::Sender { vat, label, method }), Err(error)) => {
                 self.enqueue(vat, Task::SendFailed { label, method, error: error.clone() });
             }
             _ => {}
         }
-        self.answer_clients(id, None, &outcome);
+        self.answer_clients(id, None, pending.since_s, &outcome);
     }
 
     /// Tells a slice of a settled promise's stored listeners. Returns whether there may be more.

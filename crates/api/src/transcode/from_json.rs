@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use vatkeep_abi::{MAX_BODY_BYTES, MAX_REFS, REF_KEY};
-use vatkeep_kernel::ClientValue;
+use vatkeep_requests::ClientValue;
 use vatkeep_wire::Token;
 
 use super::{ARRAY, BYTES, MAP, NEGATIVE, TAG, TEXT, UNSIGNED, looks_special};

@@ -4,7 +4,7 @@
 //! of a known call is never refused. The rule is that a call may not join a queue that is full, or that has a
 //! standing delay: the door's, or the outbox's to a peer that its first crank sends to.
 
-use vatkeep_abi::{Code, Rejection};
+use vatkeep_abi::Code;
 
 use super::pressure::Pressure;
 use crate::{
@@ -25,26 +25,6 @@ pub(super) struct Admission {
     peers: Lookup<PairId, Pressure>,
     is_space_low: bool,
     next_probe_us: u64,
-}
-
-impl Busy {
-    fn new(cause: Shortage, message: &str) -> Self {
-        Self { cause, message: message.to_owned() }
-    }
-
-    pub(super) fn door_is_full() -> Self {
-        Self::new(Shortage::DoorFull, "too many calls are waiting for their turn")
-    }
-}
-
-/// The call was undone, or never delivered, because a queue on its way had no room.
-impl From<Rejection> for Busy {
-    fn from(Rejection { code, message, .. }: Rejection) -> Self {
-        Self {
-            cause: if code == Code::OutboxFull { Shortage::OutboxFull } else { Shortage::QueueFull },
-            message,
-        }
-    }
 }
 
 impl Kernel {

@@ -7,8 +7,10 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
-use super::{Verdict, outcome_key, pressure::SHORT_ENTRIES};
-use crate::{Busy, Kernel, Lookup, Refusal, Reply, Request, RequestId, schedule::Source, state::OutcomeKey};
+use super::{Verdict, callee, outcome_key, pressure::SHORT_ENTRIES, waits::Timing};
+use crate::{
+    Busy, Kernel, Lookup, Refusal, Reply, Request, RequestId, Shortage, schedule::Source, state::OutcomeKey,
+};
 
 /// The most bytes of arguments that may wait for their turn.
 const QUEUE_BYTES: usize = 64 << 20;
@@ -114,10 +116,16 @@ impl Kernel {
         if place.is_none() && (is_slow || !is_live) {
             let is_known = key.as_ref().is_some_and(|key| self.db.outcomes.get(key).is_some());
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
-                return self.serve(&[id], request);
+                return self.serve(&[id], request, now_us);
             }
             if is_full && is_call && !is_known {
-                return self.reply(id, Reply::Refused(Refusal::Busy(Busy::door_is_full())));
+                return self.reply(
+                    id,
+                    Reply::Refused(Refusal::Busy(Busy::new(
+                        Shortage::DoorFull,
+                        "too many calls are waiting for their turn",
+                    ))),
+                );
             }
         }
         let door = &mut self.clients.door;
@@ -136,20 +144,30 @@ impl Kernel {
     }
 
     pub(crate) fn take_request(&mut self) -> bool {
-        let Some(Waiting { ids, request, .. }) = self.clients.door.pop() else { return false };
+        let Some(Waiting { ids, request, since_us, .. }) = self.clients.door.pop() else { return false };
         self.scheduler.spent_ns += 1000;
-        self.serve(&ids, request);
+        self.serve(&ids, request, since_us);
         true
     }
 
-    fn serve(&mut self, ids: &[RequestId], request: Request) {
+    fn serve(&mut self, ids: &[RequestId], request: Request, since_us: u64) {
         match self.judge(request) {
             Err(refusal) => self.reply_to_all(ids, Reply::Refused(refusal)),
             Ok(Verdict::Reply(reply)) => self.reply_to_all(ids, reply),
-            Ok(Verdict::Wait(promise)) => self.wait_for(ids, promise),
+            Ok(Verdict::Wait(promise, callee)) => {
+                self.wait_for(ids, promise);
+                if callee.is_some()
+                    && let Some(since_s) = self.graph.pending(promise).map(|pending| pending.since_s)
+                {
+                    let since_us = self.made_at_us(since_s);
+                    self.clients.waiters.time(promise, Timing { callee, since_us });
+                }
+            }
             Ok(Verdict::Run(promise, way, call)) => {
                 self.clients.door.call_began(self.clock.now.steady_us);
                 self.wait_for(ids, promise);
+                let timing = Timing { callee: Some(callee(way, &call.method)), since_us: since_us as i64 };
+                self.clients.waiters.time(promise, timing);
                 self.vats.last_queued = None;
                 self.admit(way, call);
                 self.pay_for_queued();

@@ -7,11 +7,15 @@ mod admission;
 mod door;
 mod pressure;
 mod waiters;
+mod waits;
 
-use vatkeep_abi::{Effect, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
+use vatkeep_abi::{Code, Effect, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::Token;
 
-use self::waiters::Lane;
+use self::{
+    waiters::Lane,
+    waits::{Callee, Timing},
+};
 use crate::{
     ClientOutcome, ClientValue, Kernel, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request,
     RequestId,
@@ -32,6 +36,7 @@ pub(crate) struct Clients {
     door: door::Door,
     admission: admission::Admission,
     waiters: waiters::Waiters,
+    timings: waits::Timings,
     /// Outcomes of this batch that have no timer yet.
     untimed: Vec<OutcomeKey>,
 }
@@ -45,8 +50,13 @@ impl Clients {
 /// What to do about a request that is not refused.
 enum Verdict {
     Reply(Reply),
-    Wait(PromiseId),
+    /// With what the call was to, unless this is a look-up.
+    Wait(PromiseId, Option<Callee>),
     Run(PromiseId, Way, Call),
+}
+
+fn callee(way: Way, method: &str) -> Callee {
+    Callee { vat: if let Way::Vat(vat, _) = way { Some(vat) } else { None }, method: method.into() }
 }
 
 fn outcome_key(target: Token, key: &str) -> Result<OutcomeKey, Refusal> {
@@ -145,7 +155,7 @@ impl Kernel {
 
     fn judge(&mut self, request: Request) -> Result<Verdict, Refusal> {
         let pending =
-            |promise, wait| if wait { Verdict::Wait(promise) } else { Verdict::Reply(Reply::Pending) };
+            |promise, wait| if wait { Verdict::Wait(promise, None) } else { Verdict::Reply(Reply::Pending) };
         match request {
             Request::Call { target, method, args, key } => {
                 self.judge_call(target, method, args, key.as_deref())
@@ -207,7 +217,10 @@ impl Kernel {
             return match recorded.outcome {
                 _ if recorded.call != *hash => Err(Refusal::KeyReused),
                 Ok(outcome) => Ok(Verdict::Reply(Reply::Outcome(outcome))),
-                Err(promise) => Ok(Verdict::Wait(promise)),
+                Err(promise) => {
+                    let way = self.url(target).ok().map(|target| self.way(target));
+                    Ok(Verdict::Wait(promise, way.map(|way| callee(way, &method))))
+                }
             };
         }
         let target = self.url(target)?;
@@ -222,12 +235,28 @@ impl Kernel {
     }
 
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.
-    pub(crate) fn answer_clients(&mut self, promise: PromiseId, key: Option<OutcomeKey>, outcome: &Outcome) {
+    pub(crate) fn answer_clients(
+        &mut self,
+        promise: PromiseId,
+        key: Option<OutcomeKey>,
+        since_s: u32,
+        outcome: &Outcome,
+    ) {
         let waiting = self.clients.waiters.take(promise);
         if waiting.is_none() && key.is_none() {
             return;
         }
         self.clients.door.call_ended();
+        let waiters::Waiting { ids, timing, .. } = waiting.unwrap_or_default();
+        let timing = timing
+            .or_else(|| key.is_some().then(|| Timing { callee: None, since_us: self.made_at_us(since_s) }));
+        let has_begun = outcome.as_ref().err().is_none_or(|error| {
+            error.effect != Effect::DidNotRun
+                || !(error.code.is_backpressure() || error.code == Code::NoSuchMethod)
+        });
+        if let Some(timing) = timing.filter(|_| has_begun) {
+            self.clients.timings.ended(timing, ids.first().copied(), self.clock.now.steady_us);
+        }
         let reply = match (outcome, key) {
             (Err(error), Some(key)) if error.code.is_backpressure() && error.effect == Effect::DidNotRun => {
                 self.db.outcomes.remove(&key);
@@ -246,7 +275,7 @@ impl Kernel {
                 Reply::Outcome(outcome)
             }
         };
-        self.reply_to_all(&waiting.unwrap_or_default(), reply);
+        self.reply_to_all(&ids, reply);
     }
 
     /// Must come before each record is written, or an outcome in it might be kept for ever.

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
+use super::waits::Timing;
 use crate::{Lookup, RequestId, state::PromiseId};
 
 /// Whether a request's outcome can be found again.
@@ -27,9 +28,11 @@ pub(super) struct Waiters {
 
 /// A request that leaves stays in `ids` until half have, so that any number may wait for one promise.
 #[derive(Default)]
-struct Waiting {
-    ids: SmallVec<[RequestId; 2]>,
+pub(super) struct Waiting {
+    pub ids: SmallVec<[RequestId; 2]>,
     live: usize,
+    /// Unless only look-ups wait.
+    pub timing: Option<Timing>,
 }
 
 impl Waiters {
@@ -63,6 +66,13 @@ impl Waiters {
         waiting.live += 1;
     }
 
+    /// Times the call that those who wait for this promise made, unless it is being timed.
+    pub fn time(&mut self, promise: PromiseId, timing: Timing) {
+        if let Some(waiting) = self.by_promise.get_mut(&promise) {
+            waiting.timing.get_or_insert(timing);
+        }
+    }
+
     /// Whether it was open.
     pub fn close(&mut self, id: RequestId) -> bool {
         let Some((lane, awaited)) = self.open.remove(&id) else { return false };
@@ -80,11 +90,11 @@ impl Waiters {
     }
 
     /// Those that wait for a promise. They are open until they are closed.
-    pub fn take(&mut self, promise: PromiseId) -> Option<SmallVec<[RequestId; 2]>> {
-        let mut ids =
-            if self.by_promise.is_empty() { return None } else { self.by_promise.remove(&promise)?.ids };
-        ids.retain(|id| self.open.get(id).is_some_and(|open| open.1 == Some(promise)));
-        Some(ids)
+    pub fn take(&mut self, promise: PromiseId) -> Option<Waiting> {
+        let mut waiting =
+            if self.by_promise.is_empty() { return None } else { self.by_promise.remove(&promise)? };
+        waiting.ids.retain(|id| self.open.get(id).is_some_and(|open| open.1 == Some(promise)));
+        Some(waiting)
     }
 
     /// If more than `places` wait, the oldest in the longer lane.

@@ -8,7 +8,7 @@ use super::refuse;
 use crate::{
     Kernel,
     admin::{Action, AdminError, Break, CallInfo, DeadLetter, OutboxEntry, Page, Paging, PromiseInfo},
-    state::{BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, Stage, VatId},
+    state::{BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, Report, Stage, VatId},
 };
 
 const MAX_PAGE_ROWS: usize = 1000;
@@ -120,6 +120,34 @@ impl Kernel {
         });
         let Page { rows, next } = filling.page;
         Page { rows: rows.into_iter().filter_map(|id| Some(self.describe_promise(id)?.0)).collect(), next }
+    }
+
+    /// A suspended call keeps its arguments as CBOR, so text is matched whole by matching its encoding.
+    pub(super) fn find_calls(&mut self, text: &str, paging: Paging) -> Page<PromiseInfo> {
+        let mut encoded = Vec::new();
+        ciborium::into_writer(text, &mut encoded).expect("text is CBOR");
+        let (mut filling, finder) = (Filling::new(paging), memchr::memmem::Finder::new(&encoded));
+        let mut open = Vec::new();
+        self.graph.promises().scan(&PromiseId(paging.from), |id, promise| {
+            filling.offer(id.0, || {
+                open.extend(matches!(promise.state, PromiseState::Pending(_)).then_some(*id));
+                None::<()>
+            })
+        });
+        let mut page = Page { rows: Vec::new(), next: filling.page.next };
+        for id in open {
+            if page.rows.len() == filling.limit {
+                return Page { next: Some(id.0), ..page };
+            }
+            let pending = self.graph.pending(id).expect("it was pending a moment ago");
+            let has_key = matches!(pending.report.as_deref(), Some(Report::Client((_, key))) if key[..] == *text.as_bytes());
+            let was_given = matches!(pending.decider, Decider::Suspended(call)
+                if self.db.suspended.get(&call).is_some_and(|call| finder.find(&call.state.body).is_some()));
+            if has_key || was_given {
+                page.rows.extend(self.describe_promise(id).map(|(info, _)| info));
+            }
+        }
+        page
     }
 
     pub(super) fn promise_chain(&mut self, id: u64) -> Result<Page<PromiseInfo>, AdminError> {

@@ -11,7 +11,7 @@ use vatkeep_abi::Effect;
 use vatkeep_wire::{Name, Token};
 
 use crate::{
-    Kernel, Output, Refusal, Reply, RequestId,
+    Kernel, Output, Reply, RequestId,
     admin::{Action, AdminError, Answer, Command},
     crank::{Cause, Obstacle},
     state::{CallId, Kind, Slot, Stage, VatId},
@@ -21,12 +21,6 @@ type Answered = Result<Answer, AdminError>;
 
 fn refuse<T>(text: impl Into<String>) -> Result<T, AdminError> {
     Err(AdminError(text.into()))
-}
-
-impl From<Refusal> for AdminError {
-    fn from(refusal: Refusal) -> Self {
-        Self(refusal.to_string())
-    }
 }
 
 impl From<Obstacle> for AdminError {
@@ -67,6 +61,8 @@ impl Kernel {
             Command::Outbox { peer, paging } => Answer::Outbox(self.list_outbox(peer, paging)?),
             Command::Promises { paging } => Answer::Promises(self.list_promises(paging)),
             Command::Promise { id } => Answer::Promises(self.promise_chain(id)?),
+            Command::Find { text, paging } => Answer::Promises(self.find_calls(&text, paging)),
+            Command::Waits => Answer::Waits(self.list_waits()),
             Command::DeadLetters { export, paging } => {
                 Answer::DeadLetters(self.list_dead_letters(export, paging))
             }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Rejection, Time};
 use vatkeep_wire::{Incarnation, KernelId, Name, Token};
 
+pub use crate::waits::{WAIT_BOUNDS_US, WaitHistogram, Waits};
 use crate::{ClientValue, Want};
 
 /// Where a page starts. A page may be short, or even empty, and still have a `next`.
@@ -65,6 +66,11 @@ pub enum Command {
     Promises { paging: Paging },
     /// [`Answer::Promises`]: this promise, then those that it waits on in this kernel, nearest first.
     Promise { id: u64 },
+    /// [`Answer::Promises`]: the results of open calls that have this idempotency key, or are suspended and were given
+    /// this text.
+    Find { text: String, paging: Paging },
+    /// [`Answer::Waits`].
+    Waits,
     /// [`Answer::DeadLetters`]. Only with `export` do they carry their arguments.
     DeadLetters { export: bool, paging: Paging },
     /// [`Answer::Breaks`]: references and promises that broke when an incarnation ended or a peer was retired.
@@ -96,6 +102,7 @@ pub enum Answer {
     Actions(Page<Action>),
     Audit(AuditReport),
     Path(Vec<String>),
+    Waits(Vec<WaitHistogram>),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -1,0 +1,82 @@
+//! How long clients' calls take, from their arrival until their outcomes are durable, by vat and method.
+
+use std::collections::VecDeque;
+
+use smol_str::SmolStr;
+
+use crate::{
+    Kernel, Lookup, RequestId,
+    admin::{WaitHistogram, Waits},
+    state::VatId,
+};
+
+/// Clients choose methods' names, so those past this many are counted together.
+const MOST_SERIES: usize = 512;
+
+/// What a call was to. With no vat, its target is another kernel's, or is a promise.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Callee {
+    pub vat: Option<VatId>,
+    pub method: SmolStr,
+}
+
+/// A call that is being timed. Its callee is forgotten while no one waits for it, so that it costs no memory.
+pub(super) struct Timing {
+    pub callee: Option<Callee>,
+    pub since_us: i64,
+}
+
+#[derive(Default)]
+pub(super) struct Timings {
+    series: Vec<(Option<Callee>, Waits)>,
+    places: Lookup<Option<Callee>, usize>,
+    /// Replies that have yet to pass the gate, in order, each with its series and its call's arrival.
+    leaving: VecDeque<(RequestId, usize, i64)>,
+}
+
+impl Timings {
+    /// The call has ended. If `reply` is being sent, it is timed until that leaves.
+    pub fn ended(&mut self, Timing { callee, since_us }: Timing, reply: Option<RequestId>, now_us: u64) {
+        let callee = callee
+            .filter(|it| self.series.len() < MOST_SERIES || self.places.contains_key(&Some(it.clone())));
+        let place = *self.places.entry(callee).or_insert_with_key(|callee| {
+            self.series.push((callee.clone(), Waits::default()));
+            self.series.len() - 1
+        });
+        match reply {
+            Some(id) => self.leaving.push_back((id, place, since_us)),
+            None => self.series[place].1.add(now_us.saturating_add_signed(-since_us)),
+        }
+    }
+}
+
+impl Kernel {
+    /// A reply has passed the gate. Replies pass it in the order that they were made.
+    pub fn reply_left(&mut self, id: RequestId) {
+        let timings = &mut self.clients.timings;
+        if let Some((_, place, since_us)) = timings.leaving.pop_front_if(|(next, ..)| *next == id) {
+            timings.series[place].1.add(self.clock.now.steady_us.saturating_add_signed(-since_us));
+        }
+    }
+
+    /// When a promise was made, to the second. It may have been before this process started.
+    pub(super) fn made_at_us(&self, since_s: u32) -> i64 {
+        let age_s = (self.clock.uptime_ms() / 1000).saturating_sub(since_s.into());
+        self.clock.now.steady_us as i64 - age_s as i64 * 1_000_000
+    }
+
+    pub(crate) fn list_waits(&self) -> Vec<WaitHistogram> {
+        let mut merged = std::collections::BTreeMap::<_, Waits>::new();
+        // A vat's name may have been another's, which was terminated.
+        for (callee, waits) in &self.clients.timings.series {
+            let vat = callee.as_ref().and_then(|it| it.vat).map_or("", |vat| &self.vats[vat].row.name);
+            *merged.entry((vat, callee.as_ref().map_or("", |it| &it.method))).or_default() += waits;
+        }
+        let describe = |((vat, method), waits): ((&str, &str), _)| WaitHistogram {
+            vat: vat.into(),
+            method: method.into(),
+            waits,
+        };
+        merged.into_iter().map(describe).collect()
+    }
+}
