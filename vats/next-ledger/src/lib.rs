@@ -46,7 +46,18 @@ impl From<OldAccount> for Account {
     }
 }
 
-#[object(version = 2)]
+#[record]
+struct OldLedger {
+    receipts: u64,
+}
+
+impl From<OldLedger> for Ledger {
+    fn from(old: OldLedger) -> Self {
+        Self { accounts: Map::new(), open: Map::new(), receipts: old.receipts }
+    }
+}
+
+#[object(version = 2, from = OldLedger)]
 pub struct Ledger {
     accounts: Map<u64, Account>,
     #[map(name = "holds")]

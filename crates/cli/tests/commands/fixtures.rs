@@ -10,7 +10,7 @@ use vatkeep_local::{Network, Options};
 use vatkeep_node::{Key, Roster};
 
 use crate::example::Example;
-use crate::harness::{World, committed};
+use crate::harness::{World, committed, eventually};
 
 /// Each archive, and how many copies its kernels have.
 fn archives() -> Vec<(usize, PathBuf)> {
@@ -66,6 +66,37 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
             let report = world.network.operator(kernel).await.unwrap().audit(None, true).await.unwrap();
             assert_eq!(report.differences, [] as [String; 0]);
         }
+    }
+}
+
+/// A copied store answers no one until all its peers have confirmed it, so the open settlement races the upgrades. The
+/// example's own tests hold one open through each order of upgrades.
+#[tokio::test]
+async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_settled() {
+    for (copies, archive) in archives() {
+        let (world, _scratch) = unpack(&archive, copies);
+        let upgrade = async |kernel: usize, vat: &str| {
+            let leader = world.network.ready(kernel).await.unwrap();
+            world.at(leader).ok(format_args!("vat upgrade {vat} example:{vat}")).await;
+        };
+        world.network.start_all().await.unwrap();
+        upgrade(1, "ledger").await;
+        upgrade(0, "escrow").await;
+        let (client, escrow) = (world.network.client(0), world.example.escrow);
+        assert_eq!(client.await_outcome::<Value>(escrow, "stranded").await.unwrap(), committed("stranded"));
+        world.settle("mixed", 100).await;
+        upgrade(2, "ledger").await;
+        world.settle("new", 1000).await;
+
+        for (id, amount) in [("checkpointed", 5), ("logged", 7), ("stranded", 40), ("mixed", 100)] {
+            world.settle(id, amount).await;
+            let again = (id, 1, 1, amount, "it is there already");
+            world.banks[1].call::<u64>(world.example.ledgers[1], "adjust", &again).await.unwrap();
+        }
+        assert_eq!((world.account(0).await, world.account(1).await), ((-1152, 0), (1152, 0)));
+        let outcomes = async || client.call::<Value>(escrow, "outcomes", &()).await.unwrap()["rows"].take();
+        eventually("every outcome was listed", async || outcomes().await.as_array().unwrap().len() == 5)
+            .await;
     }
 }
 
