@@ -29,7 +29,9 @@ async fn probe_on(copies: usize) -> (Network, Ref) {
 
 async fn sound_leader(network: &Network) -> Slot {
     let leader = network.ready(0).await.unwrap();
-    At(network.dir(leader)).until("copies status", "3 of 3 are sound").await;
+    let at = At(network.dir(leader));
+    eventually("all were sound", async || at.run("copies status").await.err.contains("3 of 3 are sound"))
+        .await;
     leader
 }
 
@@ -90,10 +92,10 @@ async fn a_crank_that_the_machine_has_no_memory_for_runs_once_it_has() {
     let status = std::fs::read_to_string(format!("/proc/{}/status", network.pid(0).unwrap())).unwrap();
     let data_kib = status.lines().find_map(|line| line.strip_prefix("VmData:")?.strip_suffix("kB"));
     let data_bytes = data_kib.unwrap().trim().parse::<u64>().unwrap() << 10;
-    limit(&network, 0, Resource::Data, Some(data_bytes + (64 << 20)));
+    limit(&network, 0, Resource::Data, Some(data_bytes + (40 << 20)));
     let client = network.client(0);
     let call =
-        tokio::spawn(async move { client.call::<Value>(probe, "add_with_memory", &(100 << 20,)).await });
+        tokio::spawn(async move { client.call::<Value>(probe, "add_with_memory", &(60 << 20,)).await });
     At(network.dir(0)).until("check", "cannot grow its memory").await;
 
     limit(&network, 0, Resource::Data, None);
