@@ -1,5 +1,6 @@
 //! The example escrow and ledger vats, swaps on them, and what every balance must then be.
 
+mod elsewhere;
 mod stranded;
 
 use std::sync::Arc;

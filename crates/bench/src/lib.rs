@@ -10,6 +10,7 @@ mod bystanders;
 mod commit;
 mod cycles;
 mod drops;
+mod failover;
 mod features;
 mod flow;
 mod hub;
@@ -54,6 +55,8 @@ enum Benchmark {
     Storm(storm::Args),
     /// The fastest rate of settlements that a full-size hub holds.
     Hub(hub::Args),
+    /// The longest waits when a busy leader is killed, silenced or loses its disk.
+    Failover(failover::Args),
     /// Garbage cycles across kernels, beside live ones.
     Cycles(cycles::Args),
     /// A steady stream of dropped references on one pair.
@@ -76,6 +79,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Storm(args) => storm::run(args, rig, out).await,
             // A drill has runtimes of its own.
             Benchmark::Hub(args) => tokio::task::block_in_place(|| hub::run(args, rig, out)),
+            Benchmark::Failover(args) => failover::run(args, rig, out).await,
             Benchmark::Cycles(args) => cycles::run(args, rig, out).await,
             Benchmark::Drops(args) => drops::run(args, rig, out).await,
             Benchmark::Features(args) => features::run(args, rig, out).await,
