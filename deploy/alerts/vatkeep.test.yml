@@ -39,6 +39,7 @@ tests:
             exp_annotations: { summary: Vat ledger on a has raised an alarm. `vatkeep check` shows it. }
 
   - name: a disk that stays hung stays an alert
+    interval: 1m
     input_series:
       - { series: 'vatkeep_disk_errors_total{kernel="a",instance="a2"}', values: 0 1x30 }
       - { series: 'vatkeep_disk_failing{kernel="a",instance="a2"}', values: 0 1x30 }

@@ -8,10 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tracing_subscriber::filter::LevelFilter;
 use vatkeep_client::Code;
 use vatkeep_client::node::NodeCommand;
-use vatkeep_node::{Config, Dir, DirLock, Key, Member, Roster, random};
+use vatkeep_node::{Config, Dir, DirLock, Key, LevelFilter, Log, Member, Roster, random};
 use vatkeep_store::{RealDisk, Store};
 use vatkeep_wire::KernelId;
 
@@ -82,9 +81,7 @@ pub struct Run {
 
 impl Run {
     pub fn run(self, global: &Global) -> Result<()> {
-        let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(self.log);
-        // The log may share a full disk with the store, and reporting that on stderr would panic.
-        logger.with_target(false).log_internal_errors(false).init();
+        let _log = Log::start(self.log)?;
         vatkeep_node::run(&Dir::new(self.directory.as_ref().unwrap_or(&global.dir)))
     }
 }

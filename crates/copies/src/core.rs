@@ -1,7 +1,7 @@
 //! One copy, from the start of its process to the end: it opens the store, and opens it again after each failure.
 //!
-//! The store is never opened while a job on the last one is still out. A damaged store is erased only once every
-//! other copy has said that it is sound, so a fault that strikes all three destroys nothing.
+//! The store is never opened while a job on the last one is still out. A damaged store is erased only once the
+//! others are known to hold all that was confirmed, so a fault that strikes all three destroys nothing.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -9,9 +9,16 @@ use bytes::Bytes;
 use fastrand::Rng;
 use vatkeep_store::{Disk, Error, Options, Result, SimDisk, Store};
 
-use crate::{Config, Output, Status, Trouble, running::Running, transfer::Reading};
+use crate::{
+    Config, Output, Status, Trouble, measures::Times, message::Pledge, running::Running, transfer::Reading,
+};
 
+/// A copy wakes at each beat while its kernel has steady traffic or has just lost its leader, and otherwise at each tick.
+pub(crate) const BEATS_PER_TICK: u64 = 4;
 const RETRY_TICKS: u64 = 5;
+/// For how long a copy that has stepped aside is passed over the first time. It doubles each time, up to a limit.
+const UNFIT_TICKS: u64 = 600;
+const MOST_UNFIT_DOUBLINGS: u32 = 6;
 const PIECES_PER_MAINTENANCE: u32 = 64;
 
 /// What outlasts one opening of the store.
@@ -19,6 +26,8 @@ pub(crate) struct Context {
     pub config: Config,
     pub rng: Rng,
     pub outputs: VecDeque<Output>,
+    pub now_us: u64,
+    pub beat: u64,
     pub tick: u64,
     pub tenures: u64,
     pub elections_won: u64,
@@ -30,9 +39,18 @@ pub(crate) struct Context {
     noted_trouble: Option<Trouble>,
     /// How many notices there have been, and the last.
     pub notice: (u64, Bytes),
+    pub syncs: Times,
+    pub kernel_steps: u64,
+    pub unfit_until_tick: u64,
+    /// What this copy had promised when its store failed, until it promises more.
+    pub pledge: Option<Pledge>,
 }
 
 impl Context {
+    pub fn beat_us(&self) -> u64 {
+        self.config.tick_us / BEATS_PER_TICK
+    }
+
     pub fn note(&mut self, text: String) {
         self.outputs.push_back(Output::Note(text));
     }
@@ -61,7 +79,9 @@ pub struct Core {
     /// So that a store which always has a checkpoint to make still sends one.
     pieces_since_maintenance: u32,
     retry_tick: u64,
+    times_unfit: u32,
     wake_at: u64,
+    sleep_beats: u64,
 }
 
 /// Slow disk work, done outside the core. Each lane has at most one job out.
@@ -77,6 +97,7 @@ pub enum Lane {
 pub struct Job {
     lane: Lane,
     opening: u64,
+    began_us: u64,
     store: Store,
     mark: u64,
     reading: Option<Reading>,
@@ -112,6 +133,8 @@ impl Core {
             config,
             rng: Rng::with_seed(seed),
             outputs: VecDeque::new(),
+            now_us,
+            beat: BEATS_PER_TICK - 1,
             tick: 0,
             tenures: 0,
             elections_won: 0,
@@ -120,6 +143,10 @@ impl Core {
             failure: None,
             noted_trouble: None,
             notice: Default::default(),
+            syncs: Times::default(),
+            kernel_steps: 0,
+            unfit_until_tick: 0,
+            pledge: None,
         };
         let mut core = Self {
             disk,
@@ -131,7 +158,9 @@ impl Core {
             busy: [false; 2],
             pieces_since_maintenance: 0,
             retry_tick: 0,
+            times_unfit: 0,
             wake_at: now_us,
+            sleep_beats: BEATS_PER_TICK,
         };
         core.tick(now_us);
         core
@@ -145,12 +174,23 @@ impl Core {
         self.wake_at
     }
 
-    /// However late it is called, it counts as one tick: a copy that was paused must not blame the others.
+    /// Call it before each step. It times syncs and round trips.
+    pub fn set_time(&mut self, now_us: u64) {
+        self.context.now_us = now_us;
+    }
+
+    /// Call it before each tick. `steps` changes with each step of the kernel's thread, and is odd unless it is idle.
+    pub fn watch_kernel(&mut self, steps: u64) {
+        self.context.kernel_steps = steps;
+    }
+
+    /// However late it is called, it counts as on time: a copy that was paused must not blame the others.
     pub fn tick(&mut self, now_us: u64) {
         if now_us < self.wake_at {
             return;
         }
-        self.context.tick += 1;
+        self.context.beat += 1;
+        self.context.tick = self.context.beat / BEATS_PER_TICK;
         if self.running.is_none()
             && self.busy == [false; 2]
             && self.context.tick >= self.retry_tick
@@ -158,8 +198,15 @@ impl Core {
         {
             self.close(error);
         }
-        let extra_us = self.step(Running::tick).unwrap_or(0);
-        self.wake_at = now_us + self.context.config.tick_us + extra_us;
+        self.running.iter().for_each(|running| running.store().set_time(now_us));
+        let beats = self.sleep_beats;
+        self.step(|running, context| running.beat(context, beats));
+        let is_alert = self.running.as_ref().is_some_and(|running| running.is_alert(&self.context));
+        self.sleep_beats = if is_alert { 1 } else { BEATS_PER_TICK - self.context.beat % BEATS_PER_TICK };
+        // Whatever is heard during a sleep counts as heard in its last beat, so no silence is overstated.
+        self.context.beat += self.sleep_beats - 1;
+        let sleep_us = self.sleep_beats * self.context.beat_us();
+        self.wake_at = (self.wake_at + sleep_us).max(now_us + sleep_us * 3 / 4);
         if self.running.as_ref().is_some_and(Running::may_erase) && self.busy == [false; 2] {
             self.context.note("erasing the damaged store, which the other copies will refill".into());
             self.running = None;
@@ -186,8 +233,9 @@ impl Core {
         self.context.disk_errors += 1;
         self.context.failure = Some((self.context.tick, Trouble::from(&error)));
         if let Some(mut running) = self.running.take() {
-            running.stop(&mut self.context, &error);
             self.context.config.trusted = running.has_joined();
+            self.context.pledge = running.pledge().or(self.context.pledge);
+            running.stop(&mut self.context, &error);
         }
         self.context.config.trusted &= !error.is_lasting();
         self.retry_tick = self.context.tick + RETRY_TICKS;
@@ -224,8 +272,8 @@ impl Core {
 
     /// The connection to a copy has closed. If that copy led, an election need not wait out the whole timeout.
     pub fn lost(&mut self, copy: u64) {
-        self.step(|running, _| {
-            running.suspect(copy);
+        self.step(|running, context| {
+            running.suspect(context, copy);
             Ok(())
         });
     }
@@ -274,7 +322,15 @@ impl Core {
                 if reading.is_some() { self.pieces_since_maintenance + 1 } else { 0 };
         }
         self.busy[lane as usize] = true;
-        Some(Job { lane, opening: self.openings, store, mark, reading, has_traffic })
+        Some(Job {
+            lane,
+            opening: self.openings,
+            began_us: self.context.now_us,
+            store,
+            mark,
+            reading,
+            has_traffic,
+        })
     }
 
     pub fn finish(&mut self, Done { job, result }: Done) {
@@ -291,7 +347,10 @@ impl Core {
         }
         self.step(|running, context| {
             match (job.lane, job.reading, result?) {
-                (Lane::Sync, ..) => running.synced(context, job.mark),
+                (Lane::Sync, ..) => {
+                    context.syncs.add(context.now_us - job.began_us);
+                    running.synced(context, job.mark)
+                }
                 (Lane::Maintain, None, moved) => running.maintained(context, moved),
                 (Lane::Maintain, Some(reading), _) => running.send_piece(context, reading),
             }
@@ -319,6 +378,28 @@ impl Core {
         asked.unwrap_or_else(|| Err("this copy's store is not open".into()))
     }
 
+    /// This machine cannot run the kernel as another might. It hands over if it can, and is passed over for a while.
+    pub fn step_aside(&mut self) {
+        if self.context.tick >= self.context.unfit_until_tick {
+            self.context.unfit_until_tick = self.context.tick + (UNFIT_TICKS << self.times_unfit);
+            self.times_unfit = MOST_UNFIT_DOUBLINGS.min(self.times_unfit + 1);
+        }
+        self.step(|running, context| {
+            running.check_health(context);
+            Ok(())
+        });
+    }
+
+    /// The process is about to end. It does nothing more, and tells the others what it has promised, so that its
+    /// successor need hear from only one of them.
+    pub fn leave(&mut self) {
+        self.retry_tick = u64::MAX;
+        self.openings += 1;
+        if let Some(mut running) = self.running.take() {
+            running.leave(&mut self.context);
+        }
+    }
+
     /// The operator's override: rejoin on the word of the copies that answer. If this copy's disk is empty or old,
     /// whatever only the silent copy holds is lost.
     pub fn join_without_the_others(&mut self) {
@@ -334,8 +415,11 @@ impl Core {
         status.disk_errors = self.context.disk_errors;
         match (&self.trouble, &self.running) {
             (Some(error), None) => status.go_down(&config.wanted, error.into(), error.to_string()),
-            (Some(error), Some(_)) => status.alarm = Some(error.to_string()),
-            (None, _) => {}
+            (Some(Error::Damaged(what)), Some(_)) => {
+                status.alarm =
+                    status.alarm.map(|next| format!("this copy's store is damaged ({what}); {next}"))
+            }
+            _ => {}
         }
         status
     }

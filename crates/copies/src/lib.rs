@@ -8,7 +8,9 @@
 //! all that a copy said before it restarted, and `rejoin` keeps it from acting on what it may have forgotten.
 
 mod core;
+mod internals;
 mod link;
+mod measures;
 mod members;
 mod message;
 mod raft_log;
@@ -38,7 +40,8 @@ pub struct Config {
     pub may_found: bool,
     /// This process has had the store open until now, so the store cannot have gone back in time.
     pub trusted: bool,
-    /// The leader sends a heartbeat every two ticks. A follower stands after 12 without one, or 8 under traffic.
+    /// The leader sends a heartbeat every two ticks, and a follower stands after 11 without one. Under traffic they count
+    /// in beats, which are a quarter as long.
     pub tick_us: u64,
     /// About how much one message carries, of log or of checkpoint.
     pub message_bytes: usize,

@@ -5,23 +5,36 @@
 //! receiver's current stamp, and the stamp changes whenever a new session is met. A dead session never learns the
 //! new stamp, so it is never heard again.
 
+use vatkeep_store::Position;
+
 use crate::{
     Trouble,
-    message::{Envelope, Report, Stamp, Vitals},
+    core::BEATS_PER_TICK,
+    measures::Times,
+    message::{Envelope, Pledge, Report, Stamp, Vitals},
 };
 
 /// A copy that has been silent for this long is reported as unreachable.
 const SILENT_TICKS: u64 = 30;
 
+#[derive(Default)]
 pub(crate) struct Link {
     pub ours: Stamp,
     pub theirs: Stamp,
-    pub heard_at_tick: Option<u64>,
+    pub heard_at_beat: Option<u64>,
+    pub appended_at_beat: u64,
     /// From its present session.
     pub report: Option<Report>,
     /// Its log is of another lineage.
     pub foreign: bool,
     pub notice_taken: u64,
+    /// Its clock in its last report, and ours when that came.
+    pub clocks_us: Option<(u64, u64)>,
+    pub round_trips: Times,
+    /// What its present session said as it stopped, and where our log had last changed the members by then.
+    pub parting: Option<(Pledge, Position)>,
+    /// The same from the session before. One that has met us may promise more, so no later one is given this.
+    pub kept_pledge: Option<(Pledge, Position)>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -35,34 +48,26 @@ pub(crate) enum Verdict {
 
 impl Link {
     pub fn new(session: u64) -> Self {
-        let ours = Stamp { session, met: 0 };
-        Self {
-            ours,
-            theirs: Stamp::default(),
-            heard_at_tick: None,
-            report: None,
-            foreign: false,
-            notice_taken: 0,
-        }
+        Self { ours: Stamp { session, met: 0 }, ..Self::default() }
     }
 
-    pub fn admit(&mut self, envelope: &Envelope, tick: u64) -> Verdict {
+    pub fn admit(&mut self, envelope: &Envelope, beat: u64) -> Verdict {
         if envelope.echo != self.ours {
             return Verdict::Stale;
         }
-        self.heard_at_tick = Some(tick);
+        self.heard_at_beat = Some(beat);
         if envelope.stamp.session == self.theirs.session {
             self.theirs.met = self.theirs.met.max(envelope.stamp.met);
             return Verdict::Current;
         }
         self.ours.met += 1;
         self.theirs = envelope.stamp;
-        self.notice_taken = 0;
+        (self.notice_taken, self.clocks_us, self.kept_pledge) = (0, None, self.parting.take());
         Verdict::NewSession
     }
 
     pub fn heard_within(&self, ticks: u64, now_tick: u64) -> bool {
-        self.heard_at_tick.is_some_and(|heard| now_tick - heard <= ticks)
+        self.heard_at_beat.is_some_and(|beat| now_tick - beat / BEATS_PER_TICK <= ticks)
     }
 
     pub fn is_reachable(&self, now_tick: u64) -> bool {

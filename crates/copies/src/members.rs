@@ -120,6 +120,15 @@ impl History {
         Some(std::mem::replace(&mut self.current, next))
     }
 
+    pub fn possible_voters(&self) -> BTreeSet<u64> {
+        self.pending
+            .iter()
+            .flat_map(|(_, members)| &members.voters)
+            .chain(&self.current.voters)
+            .copied()
+            .collect()
+    }
+
     /// Every copy that may be a member, and a position up to which the log bears that out.
     pub fn possible(&self) -> (Position, BTreeSet<u64>) {
         let pending = self.pending.iter().flat_map(|(_, members)| members.all());

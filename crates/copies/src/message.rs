@@ -81,6 +81,28 @@ pub(crate) enum Body {
         number: u64,
         bytes: Bytes,
     },
+    Pulse(Pulse),
+    /// Answers a pulse from a leader that has not heard from its followers.
+    Echo,
+    /// The last word of a process that stops cleanly.
+    Parting(Pledge),
+}
+
+/// From a busy leader to its followers.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    pub term: u64,
+    /// Something will follow at every beat, until a pulse says otherwise.
+    pub is_promised: bool,
+    /// For how long it has heard from no follower.
+    pub unheard_beats: u64,
+}
+
+/// All that a copy has promised: it has voted in no later term, and nothing more recent was confirmed with its help.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Pledge {
+    pub term: u64,
+    pub last: Position,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -106,6 +128,22 @@ pub(crate) struct Vitals {
     pub trouble: Option<Trouble>,
     /// The number of the receiver's notice that the sender has.
     pub notice_taken: u64,
+    pub leads: bool,
+    /// The sender's clock; and the receiver's in its last report, plus the time that the sender has held that.
+    pub clock_us: u64,
+    pub echo_us: Option<u64>,
+    /// About how long a commit would take if the sender led.
+    pub delay_us: Option<u64>,
+    /// The longest silence that it has lately had from a leader.
+    pub silence_beats: u64,
+    /// The end of what it has synced.
+    pub durable: Position,
+    /// Those of the members that may vote.
+    pub voters: BTreeSet<u64>,
+    /// What the sender had promised, if it has lost its store to damage.
+    pub own_pledge: Option<Pledge>,
+    /// What the receiver's last process said as it stopped.
+    pub kept_pledge: Option<Pledge>,
 }
 
 /// A term, and a count within it.

@@ -9,12 +9,20 @@
 //! 3. It has **joined** once its own durable log reaches the floor.
 //!
 //! If all three restart together, the one with the most recent log joins at once, and the others may vote for it.
+//!
+//! A copy that has a [`Pledge`] knows its own past promises, and need hear from only one other. It has one from its
+//! own memory if it lost its store to damage, or from another copy's if its last process stopped cleanly.
+//!
+//! Step 1 rests on the other disks. So an empty voter does not go on beside a second one, unless that has a pledge.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_store::Position;
 
-use crate::message::{Lineage, Report};
+use crate::{
+    Config,
+    message::{Lineage, Pledge, Report, Vitals},
+};
 
 /// Raft's order of logs.
 pub(crate) fn recency(position: Position) -> (u64, u64) {
@@ -33,6 +41,17 @@ pub(crate) struct Rejoin {
     /// The operator has said to go on with the copies that answer.
     pub overridden: bool,
     heard: BTreeMap<u64, Heard>,
+    /// The part of the floor that comes from pledges.
+    pledged: (u64, u64),
+}
+
+/// What this copy knows of itself.
+pub(crate) struct Own<'a> {
+    pub config: &'a Config,
+    /// See [`Report::members`].
+    pub members: (Position, BTreeSet<u64>),
+    pub last: Position,
+    pub pledge: Option<Pledge>,
 }
 
 struct Heard {
@@ -45,11 +64,17 @@ struct Heard {
     first_committed: (u64, u64),
 }
 
-/// What the others said, once all have spoken.
+impl Heard {
+    fn vitals(&self) -> Option<&Vitals> {
+        self.latest.vitals.as_ref()
+    }
+}
+
+/// What the others said, once enough have spoken.
 pub(crate) struct Findings {
     pub term: u64,
     pub lineages: Vec<Lineage>,
-    pub all_joined: bool,
+    pub floor: (u64, u64),
 }
 
 impl Rejoin {
@@ -58,6 +83,7 @@ impl Rejoin {
             phase: if trusted { Phase::Joined } else { Phase::Listening },
             overridden: false,
             heard: BTreeMap::new(),
+            pledged: (0, 0),
         }
     }
 
@@ -77,32 +103,90 @@ impl Rejoin {
 
     /// The other copies: those that are wanted, and the members by the most recent log. An old disk may name members
     /// that have since left, or lack those that have joined.
-    fn others(&self, this: u64, wanted: &[u64], own: (Position, BTreeSet<u64>)) -> BTreeSet<u64> {
-        let known = self.heard.values().map(|heard| &heard.latest.members).chain([&own]);
+    fn others(&self, own: &Own) -> BTreeSet<u64> {
+        let known = self.heard.values().map(|heard| &heard.latest.members).chain([&own.members]);
         let (_, members) = known.max_by_key(|(position, _)| recency(*position)).expect("our own is there");
-        members.iter().chain(wanted).copied().filter(|&copy| copy != this).collect()
+        members.iter().chain(&own.config.wanted).copied().filter(|&copy| copy != own.config.this).collect()
     }
 
-    pub fn waiting_for(&self, this: u64, wanted: &[u64], own: (Position, BTreeSet<u64>)) -> Vec<u64> {
+    fn heard_of_others(&self, own: &Own) -> impl Iterator<Item = &Heard> {
+        self.others(own).into_iter().filter_map(|copy| self.heard.get(&copy))
+    }
+
+    /// By the most recent log among the others. `None` if that is of a release which does not say.
+    fn voters(&self) -> Option<&BTreeSet<u64>> {
+        let latest = self
+            .heard
+            .values()
+            .max_by_key(|heard| (recency(heard.latest.members.0), recency(heard.latest.last)))?;
+        Some(&latest.vitals()?.voters)
+    }
+
+    /// Whether this copy's disk, or a sound copy's, holds all that was pledged. A floor that none could reach would
+    /// keep this copy out for good.
+    fn is_kept(&self, own: &Own, pledge: &Pledge) -> bool {
+        let sound = self.heard_of_others(own).filter(|heard| heard.latest.joined);
+        let durable = sound.filter_map(Heard::vitals).map(|vitals| vitals.durable);
+        durable.chain([own.last]).any(|last| recency(last) >= recency(pledge.last))
+    }
+
+    fn usable_pledge(&self, own: &Own) -> Option<Pledge> {
+        let kept = self.heard_of_others(own).filter_map(|heard| heard.vitals()?.kept_pledge);
+        let has_company = self.heard_of_others(own).any(|heard| heard.latest.joined);
+        kept.chain(own.pledge).find(|pledge| has_company && self.is_kept(own, pledge))
+    }
+
+    pub fn unheard(&self, own: &Own) -> Vec<u64> {
         let unheard =
             |copy: &u64| self.phase == Phase::Listening && !self.overridden && !self.heard.contains_key(copy);
-        self.others(this, wanted, own).into_iter().filter(unheard).collect()
+        self.others(own).into_iter().filter(unheard).collect()
     }
 
-    pub fn findings(
-        &mut self,
-        this: u64,
-        wanted: &[u64],
-        own: (Position, BTreeSet<u64>),
-    ) -> Option<Findings> {
-        self.waiting_for(this, wanted, own.clone()).is_empty().then_some(())?;
-        let others = self.others(this, wanted, own);
+    /// If this is an empty voter, the other empty voters.
+    fn also_empty(&self, own: &Own) -> impl Iterator<Item = (u64, Option<Pledge>)> {
+        let voters = self.voters().filter(|voters| own.last.index == 0 && voters.contains(&own.config.this));
+        let voters =
+            voters.filter(|_| self.phase == Phase::Listening && !self.overridden).into_iter().flatten();
+        let empty =
+            voters.filter_map(|copy| self.heard.get_key_value(copy).filter(|it| it.1.latest.last.index == 0));
+        empty.map(|(&copy, heard)| (copy, heard.vitals().and_then(|vitals| vitals.own_pledge)))
+    }
+
+    /// The copies that may have shared a confirmed entry with this one alone, and have lost their stores too.
+    pub fn also_lost(&self, own: &Own) -> Vec<u64> {
+        let is_lost =
+            |(_, pledge): &(u64, Option<Pledge>)| pledge.is_none_or(|pledge| !self.is_kept(own, &pledge));
+        self.also_empty(own).filter(is_lost).map(|(copy, _)| copy).collect()
+    }
+
+    /// Whether this copy's store holds nothing confirmed that a sound one lacks. Learners have promised nothing.
+    pub fn may_erase(&self, own: &Own) -> bool {
+        let others = self.others(own);
+        let mut voters = self.voters().unwrap_or(&others).intersection(&others).peekable();
+        let is_sound = |copy| self.heard.get(copy).is_some_and(|heard: &Heard| heard.latest.joined);
+        let has_company = voters.peek().is_some();
+        has_company
+            && (self.usable_pledge(own).is_some() || (self.unheard(own).is_empty() && voters.all(is_sound)))
+    }
+
+    pub fn findings(&mut self, own: &Own) -> Option<Findings> {
+        let pledges: Vec<Pledge> = if self.unheard(own).is_empty() && self.also_lost(own).is_empty() {
+            self.also_empty(own).filter_map(|(_, pledge)| pledge).collect()
+        } else {
+            vec![self.usable_pledge(own)?]
+        };
+        let others = self.others(own);
         self.heard.retain(|copy, _| others.contains(copy));
+        let terms = self.heard.values().map(|heard| heard.latest.term);
         Some(Findings {
-            term: self.heard.values().map(|heard| heard.latest.term).max().unwrap_or(0),
+            term: terms.chain(pledges.iter().map(|pledge| pledge.term)).max().unwrap_or(0),
             lineages: self.heard.values().filter_map(|heard| heard.lineage).collect(),
-            all_joined: !self.heard.is_empty() && self.heard.values().all(|heard| heard.latest.joined),
+            floor: pledges.iter().map(|pledge| recency(pledge.last)).max().unwrap_or_default(),
         })
+    }
+
+    pub fn catch_up(&mut self, pledged: (u64, u64)) {
+        (self.phase, self.pledged) = (Phase::CatchingUp, pledged);
     }
 
     /// Leaves out copies that no longer answer, and entries that no copy has any more.
@@ -110,10 +194,12 @@ impl Rejoin {
         self.overridden = true;
         self.heard.retain(|&copy, _| reachable(copy));
         self.heard.values_mut().for_each(|heard| heard.first_committed = (0, 0));
+        self.pledged = (0, 0);
     }
 
     fn reaches_floor(&self, last: Position) -> bool {
-        self.heard.values().all(|heard| recency(last) >= heard.lowest_last.max(heard.first_committed))
+        let reported = self.heard.values().map(|heard| heard.lowest_last.max(heard.first_committed));
+        recency(last) >= reported.fold(self.pledged, Ord::max)
     }
 
     pub fn may_vote_for(&self, last: Position) -> bool {

@@ -4,11 +4,13 @@
 //! other message waits for the entries before it to be synced, except a heartbeat's answer, which vouches for none,
 //! so that a slow disk causes no election.
 
+mod comparing;
 mod electing;
 mod health;
 mod hearing;
 mod leading;
 mod notices;
+mod pulsing;
 mod reporting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,11 +25,12 @@ use vatkeep_store::{Error, Position, Result, Store};
 
 use crate::{
     Output,
-    core::Context,
+    core::{BEATS_PER_TICK, Context},
     encode,
+    internals::Internals,
     link::Link,
     members::History,
-    message::{Body, Envelope, Lineage, RaftMessage, VERSION},
+    message::{Body, Envelope, Lineage, Pledge, RaftMessage, VERSION},
     raft_log::{RaftLog, from_raft},
     rejoin::{Phase, Rejoin},
     tickets::Tickets,
@@ -35,10 +38,11 @@ use crate::{
 };
 
 const HEARTBEAT_TICKS: usize = 2;
-/// For this long after a heartbeat a follower ignores candidates, and a leader that hears no one steps down.
+/// For up to this long after a heartbeat a follower ignores candidates, and a leader that hears no one steps down.
 const LEASE_TICKS: usize = 11;
-const ELECTION_TICKS: usize = 12;
 const REPORT_TICKS: u64 = 10;
+/// Reports time the round trips, which matter more under traffic.
+const BUSY_REPORT_TICKS: u64 = 4;
 /// Appends in flight to one copy. Past this, later entries share messages.
 const WINDOW_MESSAGES: usize = 32;
 
@@ -76,6 +80,8 @@ pub(crate) struct Running {
     keep_from: u64,
     committed_at_last_tick: u64,
     health: health::Health,
+    traffic: pulsing::Traffic,
+    comparison: comparing::Comparison,
 }
 
 /// One of Raft's batches, which waits for a sync.
@@ -92,10 +98,8 @@ fn new_node(store: Store, ballot: Ballot, history: &History, context: &Context) 
         id: context.config.this,
         applied: committed,
         heartbeat_tick: HEARTBEAT_TICKS,
+        // Only a leader is ticked. `electing` times the rest, so the crate's own randomness decides nothing.
         election_tick: LEASE_TICKS,
-        // A range of one leaves the crate's own randomness nothing to choose. `tick` adds ours.
-        min_election_tick: ELECTION_TICKS,
-        max_election_tick: ELECTION_TICKS + 1,
         max_size_per_msg: context.config.message_bytes as u64,
         max_inflight_msgs: WINDOW_MESSAGES,
         check_quorum: true,
@@ -146,9 +150,11 @@ impl Running {
             keep_from: u64::MAX,
             committed_at_last_tick: 0,
             health: Default::default(),
+            traffic: Default::default(),
+            comparison: Default::default(),
         };
         if running.has_joined() {
-            running.hurry_election();
+            running.stand_soon(context);
         }
         Ok(running)
     }
@@ -159,6 +165,21 @@ impl Running {
 
     pub fn has_joined(&self) -> bool {
         self.rejoin.phase == Phase::Joined
+    }
+
+    /// A copy that has not joined does not know. A leader has confirmed nothing that it does not know to be committed.
+    pub fn pledge(&self) -> Option<Pledge> {
+        let (raft, log) = (&self.node.raft, &self.node.raft.raft_log);
+        let is_confirmer = self.leads() && raft.commit_to_current_term();
+        let last = self.position(if is_confirmer { log.committed } else { log.persisted });
+        self.has_joined().then_some(Pledge { term: raft.term, last })
+    }
+
+    /// It must take no step after this.
+    pub fn leave(&mut self, context: &mut Context) {
+        if let Some(pledge) = self.pledge() {
+            self.others(context).into_iter().for_each(|copy| self.send(context, copy, Body::Parting(pledge)));
+        }
     }
 
     pub fn may_erase(&self) -> bool {
@@ -173,26 +194,43 @@ impl Running {
         Position { index, term: self.store().term_at(index).unwrap_or(0) }
     }
 
-    /// Returns how much longer than usual to wait for the next tick.
-    pub fn tick(&mut self, context: &mut Context) -> Result<u64> {
-        if context.tick.is_multiple_of(REPORT_TICKS) || !self.has_joined() || self.links.is_empty() {
-            self.report_to_all(context);
-        }
-        self.count_stall();
+    /// Whether it needs every beat.
+    pub fn is_alert(&self, context: &Context) -> bool {
+        self.is_pulsing() || (self.has_joined() && self.is_watchful(context))
+    }
+
+    /// This many beats have passed. The last may end a tick, and no other does.
+    pub fn beat(&mut self, context: &mut Context, beats: u64) -> Result<()> {
+        let is_tick = context.beat.is_multiple_of(BEATS_PER_TICK);
+        self.count_stalls(context, beats);
         self.check_health(context);
-        if self.rejoin.phase == Phase::Listening {
-            self.try_to_finish_listening(context)?;
-            return Ok(0);
+        if is_tick {
+            self.tick(context)?;
         }
         self.watch_leader(context);
-        self.node.tick();
+        self.pulse(context, is_tick);
+        Ok(())
+    }
+
+    fn tick(&mut self, context: &mut Context) -> Result<()> {
+        let report_ticks = if self.has_steady_traffic() { BUSY_REPORT_TICKS } else { REPORT_TICKS };
+        if context.tick.is_multiple_of(report_ticks) || !self.has_joined() || self.links.is_empty() {
+            self.report_to_all(context);
+        }
+        if self.rejoin.phase == Phase::Listening {
+            return self.try_to_finish_listening(context);
+        }
+        self.measure_traffic();
+        self.fade_suspicion(context);
+        self.health.fade(context.tick);
+        self.compare_delays(context);
         let (store, term) = (self.store().clone(), self.node.raft.term);
         self.receiving.tick(&store, term);
         if self.leads() {
-            self.tick_as_leader(context);
+            self.node.tick();
+            if self.leads() { self.tick_as_leader(context) } else { self.report_to_all(context) }
         }
-        let stands_next = !self.leads() && self.node.raft.election_elapsed == ELECTION_TICKS - 1;
-        Ok(if stands_next { context.rng.u64(..=context.config.tick_us) } else { 0 })
+        Ok(())
     }
 
     /// Does all that Raft has asked for, and tells the owner what has changed.
@@ -200,6 +238,8 @@ impl Running {
         if self.rejoin.phase == Phase::Listening {
             return Ok(());
         }
+        context.pledge = None;
+        self.stand_if_due(context);
         self.save_ballot()?;
         while self.node.has_ready() {
             self.handle_ready(context)?;
@@ -210,7 +250,7 @@ impl Running {
         if !self.has_joined() && self.rejoin.note_durable(self.position(self.node.raft.raft_log.persisted)) {
             context.note(format!("rejoined at entry {}", self.store().last().index));
             if self.node.raft.leader_id == raft::INVALID_ID {
-                self.hurry_election();
+                self.stand_soon(context);
             }
             self.report_to_all(context);
         }
@@ -292,8 +332,7 @@ impl Running {
         self.store().commit(committed);
         // An earlier leader may have proposed this copy's removal. Raft would let it lead on, unable to propose.
         if self.leads() && !self.history.current.voters.contains(&context.config.this) {
-            let term = self.node.raft.term;
-            self.node.raft.become_follower(term, raft::INVALID_ID);
+            self.node.step_down();
         }
         if self.leads() && !self.history.current.repeat {
             self.change_members(context);
@@ -316,7 +355,7 @@ impl Running {
         }
         if let Some(number) = ready_number {
             self.node.on_persist_ready(number);
-            self.health.stalled_ticks = 0;
+            self.health.synced();
         }
     }
 
@@ -327,12 +366,15 @@ impl Running {
         self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder))?;
         self.node = new_node(store, ballot, &self.history, context);
         self.unsynced.clear();
-        self.health.stalled_ticks = 0;
+        self.health.synced();
         Ok(())
     }
 
     fn seal_raft(&mut self, context: &Context, message: Message) -> (u64, Bytes) {
         let to = message.to;
+        if message.msg_type == MessageType::MsgAppend {
+            self.links.entry(to).and_modify(|link| link.appended_at_beat = context.beat);
+        }
         (to, self.envelope(context, to, Body::Raft(RaftMessage::new(message))).encode())
     }
 

@@ -42,6 +42,8 @@ pub trait Post: Send + Sync {
     fn note(&self, text: String);
     /// See [`Core::set_notice`]. It is called under the core's lock.
     fn notice(&self, bytes: Bytes);
+    /// See [`Core::watch_kernel`].
+    fn kernel_steps(&self) -> u64;
     /// Called within [`Copies::receive`], it runs `job` on that thread once no more messages are waiting. Called from
     /// elsewhere, it wakes a spare thread, which runs `job` and takes over the reading if the first is stuck.
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>);
@@ -54,6 +56,7 @@ pub struct Copies {
 }
 
 struct Shared {
+    began: Instant,
     state: Mutex<State>,
     inbox: Mutex<Inbox>,
     last_status: Mutex<(Instant, Status)>,
@@ -103,6 +106,7 @@ impl Copies {
         let state =
             Mutex::new(State { core: Some(core), last_sync_time: Duration::ZERO, reader_syncs_since: None });
         let shared = Arc::new(Shared {
+            began,
             state,
             inbox: Mutex::default(),
             last_status,
@@ -114,7 +118,7 @@ impl Copies {
         let threads = [
             spawn("sync", move || for_sync.sync()),
             spawn("checkpoint", move || for_checkpoints.maintain()),
-            spawn("copies-clock", move || for_clock.keep_time(began)),
+            spawn("copies-clock", move || for_clock.keep_time()),
         ];
         let [sync, maintain, clock] = threads.each_ref().map(|handle| handle.thread().clone());
         shared.threads.get_or_init(|| Threads { sync, maintain, clock });
@@ -126,6 +130,7 @@ impl Copies {
         let mut state = self.shared.state.lock();
         let is_free = state.reader_syncs_since.is_none() && state.last_sync_time <= QUICK_SYNC;
         let Some(core) = &mut state.core else { return };
+        core.set_time(self.shared.now_us());
         core.receive(bytes);
         if is_free && !core.leads() && core.has_job(Lane::Sync) {
             state.reader_syncs_since = Some(Instant::now());
@@ -161,6 +166,16 @@ impl Copies {
         asked.unwrap_or_else(|| Err("this copy is waiting for its disk".into()))
     }
 
+    /// See [`Core::step_aside`].
+    pub fn step_aside(&self) {
+        self.shared.soon(Core::step_aside);
+    }
+
+    /// See [`Core::leave`].
+    pub fn leave(&self) {
+        self.shared.within(HAND_OVER_PATIENCE, Core::leave);
+    }
+
     /// See [`Core::join_without_the_others`].
     pub fn join_without_the_others(&self) {
         self.shared.soon(Core::join_without_the_others);
@@ -190,10 +205,16 @@ impl Drop for Copies {
 }
 
 impl Shared {
+    fn now_us(&self) -> u64 {
+        self.began.elapsed().as_micros() as u64
+    }
+
     /// Returns `None` once the core has stopped.
     fn with<T>(self: &Arc<Self>, step: impl FnOnce(&mut Core) -> T) -> Option<T> {
         let mut state = self.state.lock();
-        let value = step(state.core.as_mut()?);
+        let core = state.core.as_mut()?;
+        core.set_time(self.now_us());
+        let value = step(core);
         self.release(state);
         Some(value)
     }
@@ -238,6 +259,7 @@ impl Shared {
                 Output::Note(text) => self.post.note(text),
                 Output::Notice(bytes) => self.post.notice(bytes),
                 Output::Lead { tenure, store, copied } => {
+                    *self.last_status.lock() = (Instant::now(), core.status());
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
                     (self.events)(Event::Lead(Tenure { store, copied, log: Box::new(log) }));
                 }
@@ -309,6 +331,7 @@ impl Shared {
         state.last_sync_time = time;
         on_return(&mut state);
         if let Some(core) = &mut state.core {
+            core.set_time(self.now_us());
             core.finish(done);
         }
         self.release(state);
@@ -329,10 +352,11 @@ impl Shared {
         }
     }
 
-    fn keep_time(self: Arc<Self>, began: Instant) {
+    fn keep_time(self: Arc<Self>) {
         let tick = |core: &mut Core| {
             self.empty_inbox(core);
-            core.tick(began.elapsed().as_micros() as u64);
+            core.watch_kernel(self.post.kernel_steps());
+            core.tick(self.now_us());
             let last_status = &mut *self.last_status.lock();
             if last_status.0.elapsed() >= STATUS_GAP {
                 *last_status = (Instant::now(), core.status());
@@ -343,7 +367,7 @@ impl Shared {
             if self.state.lock().reader_syncs_since.is_some_and(|since| since.elapsed() > QUICK_SYNC) {
                 self.post.run_by_reader(Box::new(|| {}));
             }
-            thread::park_timeout(wake_at.saturating_sub(began.elapsed()));
+            thread::park_timeout(wake_at.saturating_sub(self.began.elapsed()));
         }
     }
 }

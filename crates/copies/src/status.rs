@@ -33,6 +33,9 @@ pub enum Trouble {
     Failing,
     Hung,
     Damaged,
+    Stuck,
+    /// See [`crate::Core::step_aside`].
+    Unfit,
 }
 
 impl Trouble {
@@ -48,6 +51,8 @@ impl fmt::Display for Trouble {
             Self::Failing => "its disk is failing",
             Self::Hung => "its disk has hung",
             Self::Damaged => "its store is damaged",
+            Self::Stuck => "its kernel's thread is stuck",
+            Self::Unfit => "its machine could not run a vat",
         })
     }
 }

@@ -5,6 +5,7 @@ mod proxy;
 use std::process::ExitCode;
 
 use clap::Parser;
+use vatkeep_node::{LevelFilter, Log};
 
 /// The same as `vatkeep`'s, so that the lab's kernels measure what is shipped.
 #[global_allocator]
@@ -41,14 +42,10 @@ fn main() -> ExitCode {
         Command::Sim(args) => vatkeep_sim::run(args).map(done),
         Command::Bench(args) => vatkeep_bench::run(args),
         Command::Proxy(args) => proxy::run(args).map(done),
-        Command::Kernel(args) => {
-            tracing_subscriber::fmt()
-                .with_writer(std::io::stderr)
-                .with_target(false)
-                .log_internal_errors(false)
-                .init();
-            vatkeep_faulty::run(args).map(done)
-        }
+        Command::Kernel(args) => Log::start(LevelFilter::INFO)
+            .map_err(Into::into)
+            .and_then(|_log| vatkeep_faulty::run(args))
+            .map(done),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -33,6 +33,8 @@ use crate::{
 /// How long a stopping kernel waits for its last records, and then for its last replies to be written.
 const STOP_PATIENCE_US: u64 = 2_000_000;
 const LAST_REPLIES: Duration = Duration::from_millis(10);
+/// How often a leader that cannot run a vat says so to its copy.
+const STEP_ASIDE_GAP_US: u64 = 1_000_000;
 
 pub(crate) struct EventLoop {
     shared: Arc<Shared>,
@@ -45,6 +47,7 @@ pub(crate) struct EventLoop {
     inputs: Vec<Input>,
     stop_by_us: Option<u64>,
     is_handing_over: bool,
+    step_aside_at_us: u64,
 }
 
 impl EventLoop {
@@ -60,6 +63,7 @@ impl EventLoop {
             inputs: Vec::new(),
             stop_by_us: None,
             is_handing_over: false,
+            step_aside_at_us: 0,
         })
     }
 
@@ -162,6 +166,12 @@ impl EventLoop {
     }
 
     fn turn(&mut self) -> Result<()> {
+        let is_failing =
+            self.running.as_ref().is_some_and(|running| running.engine.kernel().is_host_failing());
+        if is_failing && self.step_aside_at_us <= self.shared.now().steady_us {
+            self.step_aside_at_us = self.shared.now().steady_us + STEP_ASIDE_GAP_US;
+            self.copies().inspect(|copies| copies.step_aside());
+        }
         self.running.as_mut().map_or(Ok(()), |running| running.turn(self.stop_by_us.is_none()))
     }
 

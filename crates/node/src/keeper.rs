@@ -36,14 +36,17 @@ impl vatkeep_copies::Post for Post {
         self.shared.outlets.flush(to);
     }
 
-    /// The log may be a file on a busy disk, where one write can take longer than an election timeout.
     fn note(&self, text: String) {
-        self.shared.side.spawn(async move { tracing::info!("{text}") });
+        tracing::info!("{text}");
     }
 
     fn notice(&self, bytes: Bytes) {
         let shared = self.shared.clone();
         self.shared.side.spawn(async move { shared.hear_roster_notice(&bytes) });
+    }
+
+    fn kernel_steps(&self) -> u64 {
+        self.shared.mailbox.progress()
     }
 
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
@@ -97,6 +100,13 @@ impl Keeper {
             carrier.set_members(&config.members);
             copies.set_wanted(config.numbers());
         }
+    }
+}
+
+impl Drop for Keeper {
+    /// While the carrier is still there.
+    fn drop(&mut self) {
+        self.copies().inspect(|copies| copies.leave());
     }
 }
 

@@ -58,6 +58,7 @@ struct Queue {
     inputs: Vec<Input>,
     /// Set only while the loop is waiting.
     waiting: Option<Waker>,
+    turns: u64,
 }
 
 #[derive(Clone, Default)]
@@ -94,7 +95,14 @@ impl Mailbox {
     pub fn take(&self, empty: &mut Vec<Input>) {
         let mut queue = self.lock();
         queue.waiting = None;
+        queue.turns += 1;
         std::mem::swap(&mut queue.inputs, empty);
+    }
+
+    /// Changes with each turn of the loop, and is odd unless the loop is waiting for mail.
+    pub fn progress(&self) -> u64 {
+        let queue = self.lock();
+        2 * queue.turns + u64::from(queue.waiting.is_none())
     }
 
     /// A waker that names the connection, so the loop polls only sockets that have news.

@@ -1,11 +1,16 @@
 //! Changing a kernel's copies while it runs.
 
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+
 use serde_json::Value;
 use vatkeep_client::{Address, Client};
 use vatkeep_local::{Network, Options, Program, Slot};
+use vatkeep_node::{Member, Roster};
+use vatkeep_wire::KernelId;
 
 use crate::example::OPENING_BALANCE;
-use crate::harness::{At, VATKEEP, Workshop, World, eventually};
+use crate::harness::{At, PATIENCE, VATKEEP, Workshop, World, eventually};
 
 const ALL_SOUND: &str = "3 of 3 are sound";
 
@@ -135,6 +140,87 @@ async fn with_one_copy_dead_a_restarted_one_waits_for_the_operator() {
     world.at(restarted).ok("copies force-join --yes").await;
     world.settle("third", 9).await;
     assert_eq!(world.account(1).await, (21, 0));
+}
+
+#[tokio::test]
+async fn with_one_copy_dead_the_others_are_stopped_and_started_in_turn_with_no_override() {
+    let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
+    let [dead, first, second] = [0, 1, 2].map(|copy| Slot { kernel: 2, copy });
+    world.at(first).ok("copies status --wait").await;
+    world.network.kill(dead);
+    let load = world.load(world.network.client(0));
+    for slot in [first, second, first] {
+        load.flows().await;
+        world.network.stop(slot).await.unwrap();
+        world.network.start(slot).unwrap();
+        world.at(slot).until("status", "2 of 3 are sound").await;
+    }
+    load.finish(&world).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_at_the_leader_and_a_replaced_follower_are_both_made_good_unaided() {
+    let mut options = Options { copies: 3, ..World::options() };
+    options.limits.checkpoint_bytes = 32 << 10;
+    let world = World::on(Network::create(options).unwrap()).await;
+    let load = world.load(world.network.client(0));
+    for _ in 0..5 {
+        load.flows().await;
+    }
+    load.finish(&world).await;
+    world.quiet().await;
+    let (before, leader) = (world.account(1).await, world.network.ready(2).await.unwrap());
+    world.at(leader).ok("copies status --wait").await;
+
+    let rows = std::fs::OpenOptions::new()
+        .read(true)
+        .write(true)
+        .open(world.network.store_dir(leader).join("rows"))
+        .unwrap();
+    for offset in (8192 + 40..rows.metadata().unwrap().len()).step_by(4096) {
+        let mut byte = [0];
+        rows.read_exact_at(&mut byte, offset).unwrap();
+        rows.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+    }
+    let replaced = Slot { copy: (leader.copy + 1) % 3, ..leader };
+    world.network.wipe(replaced).unwrap();
+    world.network.start(replaced).unwrap();
+    let log = || std::fs::read_to_string(world.network.log(leader)).unwrap();
+    eventually("the damaged store was erased", async || log().contains("erasing the damaged store")).await;
+    world.at(leader).ok("copies status --wait").await;
+    world.settle("after", 9).await;
+    assert_eq!(world.account(1).await, (before.0 + 9, 0));
+}
+
+#[tokio::test]
+async fn a_kernel_whose_log_is_a_full_pipe_serves_on_and_later_says_what_is_missing() {
+    let world = World::new().await;
+    world.network.stop(0).await.unwrap();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let mut command = tokio::process::Command::new(VATKEEP);
+    command.arg("run").arg(world.network.dir(0)).stderr(writer.try_clone().unwrap()).kill_on_drop(true);
+    std::thread::spawn(move || writer.write_all(&b"filler\n".repeat(200_000)));
+    let _kernel = command.spawn().unwrap();
+    for id in ["first", "second"] {
+        world.network.kill(2);
+        world.restart(2).await;
+        let settled = tokio::time::timeout(PATIENCE, world.settle(id, 5));
+        settled.await.expect("the kernel has frozen");
+    }
+    // Each new member is a line in the log.
+    let mut roster = Roster::load(&world.network.root().join("roster.toml")).unwrap();
+    let card = |n: u64| Member {
+        id: KernelId(n.to_le_bytes()),
+        name: format!("m{n}"),
+        keys: vec![],
+        addresses: vec![],
+    };
+    roster.members.extend((1..5000).map(card));
+    roster.save(&world.network.root().join("roster.toml")).unwrap();
+    world.at(0).ok("member reload").await;
+    let is_admitted =
+        move || BufReader::new(reader).lines().any(|line| line.unwrap().contains("lines are missing"));
+    assert!(tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(is_admitted)).await.unwrap().unwrap());
 }
 
 #[tokio::test]

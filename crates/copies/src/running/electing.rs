@@ -1,110 +1,224 @@
 //! When a copy stands for election.
 //!
-//! Standing early is safe on a guess: with pre-vote, no term changes unless a second copy has lost the leader too.
-//! So a follower does not wait out the whole timeout if the leader hangs up, or if a steady stream of entries stops.
+//! Standing early is safe on a guess: with pre-vote, no term changes unless a second copy has lost the leader too. So
+//! a follower gives up at once on a leader that hangs up or steps down, and soon on one that breaks its promise of a
+//! pulse. Time is counted in beats that this copy was awake for, so one that was paused blames no one.
 
 use raft::{
-    StateRole,
+    INVALID_ID, StateRole,
     eraftpb::{Message, MessageType},
 };
 use vatkeep_store::Position;
 
-use super::{ELECTION_TICKS, HEARTBEAT_TICKS, Running};
-use crate::core::Context;
+use super::{HEARTBEAT_TICKS, LEASE_TICKS, Running};
+use crate::{
+    core::{BEATS_PER_TICK, Context},
+    internals::Internals,
+    link::Link,
+    measures::Patience,
+    message::{Body, Pulse},
+    rejoin::recency,
+};
 
-/// A stream is steady once this many more ticks have brought entries than have brought only heartbeats.
-const STEADY_TICKS: u32 = 4;
-/// A steady stream that stops for this long has probably lost its leader, and every tick adds to a backlog.
-const STOPPED_TICKS: usize = 6;
+/// The patience for a leader that has promised a pulse, before experience and the round trip add to it.
+const LEAST_BEATS: u64 = 6;
+/// The patience for any other leader, and the most for any.
+const MOST_BEATS: u64 = LEASE_TICKS as u64 * BEATS_PER_TICK;
+/// A pre-vote changes nothing, so it is repeated: at each beat at first, and then this often.
+const RETRY_BEATS: u64 = 2 * BEATS_PER_TICK;
 /// A candidate waits for its votes twice as long each time, up to this many doublings, since voters must sync first.
-const MOST_DOUBLINGS: u32 = 3;
+const MOST_DOUBLINGS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Watch {
-    last_index: u64,
-    /// Silence leaves it as it is.
-    streaming_ticks: u32,
-    answered_at_tick: u64,
-    /// The term of the last leader that was known.
+    term: u64,
+    /// The last leader that was known, and its term.
+    leader: u64,
     led_term: u64,
-    ticks_as_candidate: usize,
+    heard_at_beat: u64,
+    answered_at_tick: u64,
+    /// The last of its pulses, and the beat since when they have said that it hears no one.
+    pulse: Pulse,
+    unheard_since_beat: u64,
+    /// It is ignored until then, because it cannot hear.
+    deaf_until_beat: u64,
+    /// A leader that was given up for its silence, its term, and when that began. It may soon be heard again.
+    suspect: Option<(u64, u64, u64)>,
+    /// Those that ended by themselves, and those of them that had caused an election by then.
+    pub silences: Patience,
+    false_alarms: Patience,
+    stand_at_beat: u64,
 }
 
 impl Running {
-    pub fn has_steady_traffic(&self) -> bool {
-        self.watch.streaming_ticks >= STEADY_TICKS
+    /// Whether a beat, and not only a tick, could make this copy act.
+    pub(super) fn is_watchful(&self, context: &Context) -> bool {
+        let is_fresh = context.beat < self.watch.heard_at_beat + MOST_BEATS;
+        !self.leads() && is_fresh && (self.watch.pulse.is_promised || self.node.raft.leader_id == INVALID_ID)
     }
 
-    /// Comes before Raft's own tick.
+    /// An election takes both followers, so a silence that only one had, as while it caught up, is no reason to wait.
+    fn patience_beats(&self, context: &Context) -> u64 {
+        let fellows = self
+            .links
+            .iter()
+            .filter(|&(&copy, link)| copy != self.watch.leader && link.is_sound(context.tick));
+        let theirs = fellows.filter_map(|(_, link)| Some(link.vitals()?.silence_beats));
+        let shared = Patience { longest_beats: theirs.fold(self.watch.silences.longest_beats, u64::min) };
+        let round_trip_us = self.links.get(&self.watch.leader).and_then(|link| link.round_trips.least_us());
+        let beats = self.watch.false_alarms.beats(shared.beats(LEAST_BEATS))
+            + round_trip_us.unwrap_or(0) / context.beat_us();
+        if self.watch.pulse.is_promised { beats.min(MOST_BEATS) } else { MOST_BEATS }
+    }
+
+    pub(super) fn fade_suspicion(&mut self, context: &Context) {
+        self.watch.silences.fade(context.tick);
+        self.watch.false_alarms.fade(context.tick);
+    }
+
+    /// At each beat.
     pub(super) fn watch_leader(&mut self, context: &mut Context) {
-        let (leads, watch, raft) = (self.leads(), &mut self.watch, &mut self.node.raft);
-        let last_index = raft.raft_log.last_index();
-        if std::mem::replace(&mut watch.last_index, last_index) != last_index {
-            watch.streaming_ticks = (watch.streaming_ticks + 1).min(2 * STEADY_TICKS);
-        } else if leads || raft.election_elapsed == 0 {
-            watch.streaming_ticks = watch.streaming_ticks.saturating_sub(1);
-        }
-        if raft.leader_id != raft::INVALID_ID {
-            watch.led_term = raft.term;
-        }
-        watch.ticks_as_candidate =
-            if raft.state == StateRole::Candidate { watch.ticks_as_candidate + 1 } else { 0 };
-        let doublings = raft.term.saturating_sub(watch.led_term + 1).min(MOST_DOUBLINGS.into());
-        let awaits_votes = (1..ELECTION_TICKS << doublings).contains(&watch.ticks_as_candidate);
-
-        let patience = if watch.streaming_ticks >= STEADY_TICKS { STOPPED_TICKS } else { ELECTION_TICKS - 1 };
-        if !leads && raft.leader_id != raft::INVALID_ID && raft.election_elapsed + 1 >= patience {
-            let silent_ms = raft.election_elapsed as u64 * context.config.tick_us / 1000;
-            context.note(format!("copy {} leads, but has been silent for {silent_ms} ms", raft.leader_id));
-            raft.leader_id = raft::INVALID_ID;
-            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS - 3);
-        }
-        // The other follower may have been a tick or two from giving up on the leader.
-        if raft.state == StateRole::PreCandidate {
-            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS - 2);
-        }
-        // Raft asserts that a new leader's whole log is synced.
-        if !leads && (awaits_votes || !self.unsynced.is_empty() || !self.has_joined()) {
-            let raft = &mut self.node.raft;
-            raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS - 2);
+        let (leader, silent_beats) = (self.node.raft.leader_id, context.beat - self.watch.heard_at_beat);
+        if !self.leads() && leader != INVALID_ID && silent_beats >= self.patience_beats(context) {
+            let silent_ms = silent_beats * context.beat_us() / 1000;
+            context.note(format!("copy {leader} leads, but has been silent for {silent_ms} ms"));
+            self.watch.suspect =
+                self.watch.pulse.is_promised.then_some((leader, self.watch.term, self.watch.heard_at_beat));
+            self.give_up_leader(context);
         }
     }
 
-    /// Ends the lease, and stands in two ticks unless a leader is heard.
-    pub(super) fn hurry_election(&mut self) {
-        let raft = &mut self.node.raft;
-        if raft.state == StateRole::Follower {
-            raft.leader_id = raft::INVALID_ID;
-            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS - 2);
+    /// Ends the lease and stands, after a copy with no trouble has had its chance.
+    pub(super) fn give_up_leader(&mut self, context: &Context) {
+        if self.node.raft.state == StateRole::Follower {
+            self.node.forget_leader();
+            self.watch.stand_at_beat = context.beat + if self.trouble(context).is_some() { 2 } else { 0 };
+        }
+    }
+
+    /// For a copy that has just joined. If there is a leader, it will be heard first.
+    pub(super) fn stand_soon(&mut self, context: &mut Context) {
+        self.note_term(context);
+        self.watch.stand_at_beat = context.beat + RETRY_BEATS;
+    }
+
+    /// After every step.
+    pub(super) fn stand_if_due(&mut self, context: &mut Context) {
+        self.note_term(context);
+        let raft = &self.node.raft;
+        // Raft asserts that a new leader's whole log is synced.
+        let is_synced = self.unsynced.is_empty() && raft.raft_log.persisted == raft.raft_log.last_index();
+        let is_due = raft.leader_id == INVALID_ID && context.beat >= self.watch.stand_at_beat;
+        if is_due && is_synced && self.has_joined() && raft.promotable() {
+            self.watch.stand_at_beat = context.beat + if self.is_watchful(context) { 1 } else { RETRY_BEATS };
+            self.node.campaign().expect("a copy may always ask for pre-votes");
+        }
+    }
+
+    /// A new term has a candidate, which is given time.
+    fn note_term(&mut self, context: &mut Context) {
+        let (watch, raft) = (&mut self.watch, &self.node.raft);
+        if std::mem::replace(&mut watch.term, raft.term) != raft.term {
+            let rounds = if raft.state == StateRole::Candidate { raft.term - watch.led_term - 1 } else { 0 };
+            let beats = (MOST_BEATS + BEATS_PER_TICK) << rounds.min(MOST_DOUBLINGS);
+            watch.stand_at_beat = context.beat + beats + context.rng.u64(..=BEATS_PER_TICK);
+            (watch.pulse, watch.deaf_until_beat) = Default::default();
+        }
+        if raft.leader_id != INVALID_ID && (watch.leader, watch.led_term) != (raft.leader_id, raft.term) {
+            (watch.leader, watch.led_term, watch.heard_at_beat) = (raft.leader_id, raft.term, context.beat);
         }
     }
 
     /// The copy may have restarted, so it counts as sound only once it reports again.
-    pub fn suspect(&mut self, copy: u64) {
+    pub fn suspect(&mut self, context: &Context, copy: u64) {
         self.links.entry(copy).and_modify(|link| link.report = None);
+        self.watch.suspect.take_if(|(suspect, ..)| *suspect == copy);
         if self.node.raft.leader_id == copy {
-            self.hurry_election();
+            self.give_up_leader(context);
+        }
+    }
+
+    /// For every message from a copy's present process.
+    pub(super) fn note_alive(&mut self, context: &mut Context, copy: u64) {
+        let Some((_, term, since)) = self.watch.suspect.take_if(|(suspect, ..)| *suspect == copy) else {
+            return;
+        };
+        let beats = context.beat - since;
+        if beats < MOST_BEATS {
+            self.watch.silences.learn(beats);
+            self.watch.false_alarms.learn(if term < self.node.raft.term { beats } else { 0 });
+            context
+                .note(format!("copy {copy} had only stalled, for {} ms", beats * context.beat_us() / 1000));
+        }
+    }
+
+    fn is_leader(&self, copy: u64, term: u64) -> bool {
+        (copy, term) == (self.watch.leader, self.watch.led_term) && term == self.node.raft.term
+    }
+
+    /// For what only a leader sends. Returns whether to heed it.
+    pub(super) fn hear_from_leader(&mut self, context: &Context, copy: u64, term: u64) -> bool {
+        if !self.is_leader(copy, term) {
+            return true;
+        }
+        let watch = &mut self.watch;
+        let silent_beats = context.beat - std::mem::replace(&mut watch.heard_at_beat, context.beat);
+        if watch.pulse.is_promised && silent_beats < MOST_BEATS {
+            watch.silences.learn(silent_beats);
+        }
+        context.beat >= watch.deaf_until_beat
+    }
+
+    /// A leader that has heard no one is deaf only if this copy has been answering all that time.
+    pub(super) fn hear_pulse(&mut self, context: &mut Context, from: u64, pulse: Pulse) {
+        if !self.is_leader(from, pulse.term) {
+            return;
+        }
+        self.hear_from_leader(context, from, pulse.term);
+        let before = std::mem::replace(&mut self.watch.pulse, pulse);
+        if pulse.unheard_beats > 0 {
+            self.send(context, from, Body::Echo);
+        }
+        if pulse.unheard_beats <= before.unheard_beats || !before.is_promised {
+            (self.watch.unheard_since_beat, self.watch.deaf_until_beat) = (context.beat, 0);
+            self.watch.silences.learn(before.unheard_beats);
+        }
+        let unheard_beats = pulse.unheard_beats.min(context.beat - self.watch.unheard_since_beat);
+        if unheard_beats + 1 >= self.patience_beats(context) {
+            self.watch.deaf_until_beat = context.beat + RETRY_BEATS;
+            if self.node.raft.leader_id == from {
+                let unheard_ms = unheard_beats * context.beat_us() / 1000;
+                context.note(format!("copy {from} leads, but has heard no one for {unheard_ms} ms"));
+                self.give_up_leader(context);
+            }
         }
     }
 
     /// Takes the part of a long message for the heartbeats that are stuck behind it. The answer confirms no read.
     pub fn arriving(&mut self, context: &Context, from: u64) {
-        let raft = &self.node.raft;
+        let (to, term) = (self.node.raft.id, self.node.raft.term);
         let is_due = context.tick >= self.watch.answered_at_tick + HEARTBEAT_TICKS as u64;
-        if is_due && raft.state == StateRole::Follower && raft.leader_id == from {
+        if self.is_leader(from, term) && self.hear_from_leader(context, from, term) && is_due {
             self.watch.answered_at_tick = context.tick;
-            let (msg_type, to, term) = (MessageType::MsgHeartbeat, raft.id, raft.term);
+            let heartbeat =
+                Message { msg_type: MessageType::MsgHeartbeat, from, to, term, ..Default::default() };
             // The only error is a message from a copy that is no longer a member.
-            let _ = self.node.step(Message { msg_type, from, to, term, ..Default::default() });
+            let _ = self.node.step(heartbeat);
         }
     }
 
-    /// Of two copies that ask for pre-votes at once, only one may get the other's, or they would split the vote.
-    pub(super) fn outranks(&self, rival: &Message) -> bool {
+    /// Of two copies that ask for pre-votes at once, only one may get the other's, or they would split the vote. That
+    /// one asks again at once, since the other has evidently given up the leader too.
+    pub(super) fn outranks(&mut self, context: &Context, rival: &Message) -> bool {
         let raft = &self.node.raft;
-        raft.state == StateRole::PreCandidate
-            && rival.term == raft.term + 1
-            && self.store().last() == (Position { index: rival.index, term: rival.log_term })
-            && raft.id < rival.from
+        let is_rival_well = self.links.get(&rival.from).and_then(Link::trouble).is_none();
+        let ours = (recency(self.store().last()), self.trouble(context).is_none(), rival.from);
+        let theirs = (recency(Position { index: rival.index, term: rival.log_term }), is_rival_well, raft.id);
+        let outranks = raft.state == StateRole::PreCandidate && rival.term == raft.term + 1 && ours > theirs;
+        if outranks && self.is_watchful(context) {
+            self.watch.stand_at_beat = context.beat;
+        }
+        // A rival with a shorter log is refused by Raft itself.
+        outranks && ours.0 == theirs.0
     }
 }

@@ -1,25 +1,59 @@
 //! Whether this copy can do its job. One that cannot is not sound, says why, and gives the lead to one that can.
+//!
+//! A leader is judged beside the others, never alone: what holds up all three is no reason to hand over.
 
 use super::Running;
-use crate::{Trouble, core::Context};
+use crate::{
+    Trouble,
+    core::{BEATS_PER_TICK, Context},
+    internals::Internals,
+    measures::Patience,
+};
 
-/// A disk that finishes no sync for this long has hung.
-const HUNG_TICKS: u64 = 40;
+/// A disk that finishes no sync for this long has hung. Two followers keep a kernel going meanwhile.
+const HUNG_BEATS: u64 = 40 * BEATS_PER_TICK;
+/// The same, at the least, if the kernel has stopped too, and so is probably waiting to read that disk.
+const LEAST_HUNG_BEATS: u64 = 4;
+/// When a kernel that has stopped makes the leader try the disks, and when it is stuck whatever they do.
+const PROBE_BEATS: u64 = 2;
+const LEAST_STUCK_BEATS: u64 = 60 * BEATS_PER_TICK;
 /// A store that fails is opened again at once, and looks well until its next write. So it is doubted for this long.
 const PROBATION_TICKS: u64 = 40;
 
 #[derive(Default)]
 pub(super) struct Health {
-    /// Ticks since the last sync in which this copy had entries to sync. A leader counts only those in which the
-    /// other two had already synced some, because a stall that all three share is no reason to hand over.
-    pub stalled_ticks: u64,
+    /// Beats since the last sync in which this copy had entries to sync. A leader counts only those in which the
+    /// other two had already synced some.
+    stalled_beats: u64,
+    has_hung: bool,
+    disk_patience: Patience,
+    /// See [`crate::Core::watch_kernel`]. For how long it has been in this step.
+    kernel_steps: u64,
+    stuck_beats: u64,
+    has_probed: bool,
+    kernel_patience: Patience,
     /// As the others were last told.
     told: Option<Trouble>,
 }
 
+impl Health {
+    pub fn synced(&mut self) {
+        let beats = std::mem::take(&mut self.stalled_beats);
+        if beats < super::LEASE_TICKS as u64 * BEATS_PER_TICK {
+            self.disk_patience.learn(beats);
+        }
+        self.has_hung = false;
+    }
+
+    pub fn fade(&mut self, tick: u64) {
+        self.disk_patience.fade(tick);
+        self.kernel_patience.fade(tick);
+    }
+}
+
 impl Running {
     pub(super) fn disk_has_hung(&self) -> bool {
-        self.health.stalled_ticks >= HUNG_TICKS
+        self.health.has_hung
     }
 
     pub(super) fn trouble(&self, context: &Context) -> Option<Trouble> {
@@ -30,19 +64,41 @@ impl Running {
             Some(Trouble::Hung)
         } else if self.store().is_space_low() {
             Some(Trouble::Full)
+        } else if let Some((_, trouble)) = failed_lately {
+            Some(trouble)
+        } else if self.health.stuck_beats >= self.health.kernel_patience.beats(LEAST_STUCK_BEATS) {
+            Some(Trouble::Stuck)
         } else {
-            failed_lately.map(|(_, trouble)| trouble)
+            (context.tick < context.unfit_until_tick).then_some(Trouble::Unfit)
         }
     }
 
-    pub(super) fn count_stall(&mut self) {
-        let log = &self.node.raft.raft_log;
-        let is_behind = !self.leads() || log.committed > log.persisted;
-        self.health.stalled_ticks += u64::from(is_behind && !self.unsynced.is_empty());
+    pub(super) fn count_stalls(&mut self, context: &Context, beats: u64) {
+        let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
+        let is_behind = !leads || raft.raft_log.committed > raft.raft_log.persisted;
+        if is_behind && !self.unsynced.is_empty() {
+            health.stalled_beats += beats;
+        }
+        if std::mem::replace(&mut health.kernel_steps, context.kernel_steps) != context.kernel_steps {
+            let stuck_beats = std::mem::take(&mut health.stuck_beats);
+            // A step that waited for the disk says nothing of how long a healthy one can be.
+            health.kernel_patience.learn(if health.has_hung { 0 } else { stuck_beats });
+            health.has_probed = false;
+        } else if !context.kernel_steps.is_multiple_of(2) {
+            health.stuck_beats += beats;
+        }
+        let beats = health.stalled_beats.min(health.stuck_beats);
+        health.has_hung |= health.stalled_beats >= HUNG_BEATS
+            || (leads && beats >= health.disk_patience.beats(LEAST_HUNG_BEATS));
+        // A kernel that waits for a read writes nothing, so there would be no sync to compare.
+        if health.stuck_beats >= PROBE_BEATS && self.tickets.is_some() && !health.has_probed {
+            health.has_probed = true;
+            self.node.propose_all([Vec::new()]);
+        }
     }
 
     /// Tells the others of any change at once.
-    pub(super) fn check_health(&mut self, context: &mut Context) {
+    pub fn check_health(&mut self, context: &mut Context) {
         let trouble = self.trouble(context);
         if std::mem::replace(&mut self.health.told, trouble) != trouble {
             self.report_to_all(context);
@@ -51,7 +107,7 @@ impl Running {
             context.disk_errors += 1;
         }
         if trouble.is_some() && self.leads() {
-            // If no copy can take over yet, the next tick tries again.
+            // If no copy can take over yet, the next beat tries again.
             let _ = self.hand_over(context, None);
         }
     }

@@ -3,13 +3,14 @@
 use raft::{StateRole, eraftpb::MessageType};
 use vatkeep_store::{Position, Result};
 
-use super::{Running, own_lineage};
+use super::{LEASE_TICKS, Running, own_lineage};
 use crate::{
     Output,
     core::Context,
+    internals::Internals,
     link::{Link, Verdict},
-    message::{Body, Content, Envelope, Lineage, Piece, RaftMessage, Report, VERSION},
-    rejoin::Phase,
+    message::{Body, Content, Envelope, Lineage, Piece, RaftMessage, Report, VERSION, Vitals},
+    rejoin::{Own, Phase},
 };
 
 impl Running {
@@ -20,7 +21,7 @@ impl Running {
             return Ok(());
         }
         let link = self.links.entry(from).or_insert_with(|| Link::new(self.session));
-        let verdict = link.admit(&envelope, context.tick);
+        let verdict = link.admit(&envelope, context.beat);
         if verdict == Verdict::Stale {
             let knock = Envelope { echo: envelope.stamp, ..self.envelope(context, from, Body::Knock) };
             context.outputs.push_back(Output::Send { to: from, bytes: knock.encode() });
@@ -31,10 +32,11 @@ impl Running {
         if verdict == Verdict::NewSession || matches!(envelope.body, Body::Knock) {
             if verdict == Verdict::NewSession {
                 self.forget_progress(from);
-                self.suspect(from);
+                self.suspect(context, from);
             }
             self.report_to(context, from);
         }
+        self.note_alive(context, from);
         match envelope.body {
             Body::Report(report) => self.hear_report(context, from, report, envelope.lineage),
             Body::Notice { number, bytes } => {
@@ -42,9 +44,19 @@ impl Running {
                 Ok(())
             }
             _ if self.rejoin.phase == Phase::Listening || envelope.lineage != self.lineage => Ok(()),
-            Body::Knock => Ok(()),
+            Body::Knock | Body::Echo => Ok(()),
+            Body::Pulse(pulse) => {
+                self.hear_pulse(context, from, pulse);
+                Ok(())
+            }
+            Body::Parting(pledge) => {
+                let parting = Some((pledge, self.history.possible().0));
+                self.links.entry(from).and_modify(|link| link.parting = parting);
+                self.suspect(context, from);
+                Ok(())
+            }
             Body::Raft(message) => {
-                self.hear_raft(from, this, message);
+                self.hear_raft(context, from, message);
                 Ok(())
             }
             Body::Piece(piece) => self.hear_piece(context, from, &piece),
@@ -55,18 +67,26 @@ impl Running {
         }
     }
 
-    fn hear_raft(&mut self, from: u64, this: u64, message: RaftMessage) {
-        let Some(message) = message.open(from, this) else { return };
+    fn hear_raft(&mut self, context: &Context, from: u64, message: RaftMessage) {
+        let Some(message) = message.open(from, context.config.this) else { return };
         let allowed = match message.msg_type {
             // Saving a new term would hang the whole copy, which could then not even say what is wrong.
-            _ if self.disk_has_hung() && message.term > self.node.raft.term => false,
-            MessageType::MsgRequestPreVote if self.outranks(&message) => false,
+            _ if self.disk_has_hung() && message.term > self.node.raft.term => {
+                if !matches!(message.msg_type, MessageType::MsgRequestPreVote) {
+                    self.node.step_down();
+                }
+                false
+            }
+            MessageType::MsgRequestPreVote if self.outranks(context, &message) => false,
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.rejoin.may_vote_for(Position { index: message.index, term: message.log_term })
             }
             MessageType::MsgTimeoutNow => self.has_joined(),
             // They would only pile up in memory. The leader sends them again.
-            MessageType::MsgAppend => !self.disk_has_hung(),
+            MessageType::MsgAppend => {
+                self.hear_from_leader(context, from, message.term) && !self.disk_has_hung()
+            }
+            MessageType::MsgHeartbeat => self.hear_from_leader(context, from, message.term),
             _ => true,
         };
         if allowed {
@@ -88,11 +108,33 @@ impl Running {
         if from == self.node.raft.leader_id {
             self.store().keep_log_from(report.keep_from);
         }
-        if report.vitals.as_ref().is_some_and(|vitals| vitals.notice_taken < context.notice.0) {
-            self.send_notice(context, from);
+        if let Some(vitals) = &report.vitals {
+            self.hear_vitals(context, from, report.term, vitals);
         }
         self.links.get_mut(&from).expect("it was just admitted").report = Some(report);
         self.try_to_finish_listening(context)
+    }
+
+    fn hear_vitals(&mut self, context: &mut Context, from: u64, term: u64, vitals: &Vitals) {
+        let link = self.links.get_mut(&from).expect("it was just admitted");
+        link.clocks_us = Some((vitals.clock_us, context.now_us));
+        // A report that sat out a pause or a cut says nothing of the link's speed.
+        let round_trip_us = vitals.echo_us.map(|echo_us| context.now_us.saturating_sub(echo_us));
+        round_trip_us
+            .filter(|&us| us < LEASE_TICKS as u64 * context.config.tick_us)
+            .inspect(|&us| link.round_trips.add(us));
+        if vitals.notice_taken < context.notice.0 {
+            self.send_notice(context, from);
+        }
+        if !vitals.leads && (from, term) == (self.node.raft.leader_id, self.node.raft.term) {
+            self.give_up_leader(context);
+        }
+    }
+
+    /// What this copy knows of itself, for `rejoin`.
+    pub(super) fn own<'a>(&self, context: &'a Context) -> Own<'a> {
+        let (config, members) = (&context.config, self.history.possible());
+        Own { config, members, last: self.store().last(), pledge: context.pledge }
     }
 
     pub(super) fn try_to_finish_listening(&mut self, context: &mut Context) -> Result<()> {
@@ -100,14 +142,12 @@ impl Running {
         if self.rejoin.phase != Phase::Listening {
             return Ok(());
         }
-        let Some(findings) = self.rejoin.findings(config.this, &config.wanted, self.history.possible())
-        else {
-            return Ok(());
-        };
+        let own = self.own(context);
         if self.damaged {
-            self.may_erase = findings.all_joined;
+            self.may_erase = self.rejoin.may_erase(&own);
             return Ok(());
         }
+        let Some(findings) = self.rejoin.findings(&own) else { return Ok(()) };
         let founded = config.may_found.then(|| own_lineage(self.store(), context));
         let Some(lineage) = self.lineage.or(findings.lineages.first().copied()).or(founded) else {
             return Ok(());
@@ -118,11 +158,8 @@ impl Running {
         if self.lineage.replace(lineage).is_none() {
             self.reload(context)?;
         }
-        let raft = &mut self.node.raft;
-        raft.become_follower(raft.term.max(findings.term), raft::INVALID_ID);
-        // Raft reads this as a vote already cast, so no candidate in this term gets one.
-        raft.vote = raft.id;
-        self.rejoin.phase = Phase::CatchingUp;
+        self.node.abstain_in(self.node.raft.term.max(findings.term));
+        self.rejoin.catch_up(findings.floor);
         Ok(())
     }
 
@@ -137,6 +174,7 @@ impl Running {
     }
 
     fn hear_piece(&mut self, context: &mut Context, from: u64, piece: &Piece) -> Result<()> {
+        self.hear_from_leader(context, from, piece.transfer.0);
         let (store, raft) = (self.store().clone(), &self.node.raft);
         if piece.transfer.0 != raft.term || raft.state != StateRole::Follower {
             return Ok(());

@@ -5,7 +5,7 @@
 
 use raft::{
     ProgressState, SnapshotStatus,
-    eraftpb::{ConfChange, ConfChangeType, Entry, Message, MessageType},
+    eraftpb::{ConfChange, ConfChangeType},
 };
 use vatkeep_store::Error;
 
@@ -14,6 +14,7 @@ use crate::{
     Output,
     core::Context,
     encode,
+    internals::Internals,
     message::{Body, TransferId},
     tickets::Tickets,
     transfer::{Reading, Sending},
@@ -36,14 +37,11 @@ impl Running {
 
     pub fn append(&mut self, tenure: u64, records: impl IntoIterator<Item = Vec<u8>>) -> Option<u64> {
         let tickets = self.tickets.as_mut().filter(|tickets| tickets.tenure == tenure)?;
-        let raft = &mut self.node.raft;
-        let first = raft.raft_log.last_index() + 1;
-        let entries =
-            records.into_iter().map(|record| Entry { data: record.into(), ..Default::default() }).collect();
-        let proposal =
-            Message { msg_type: MessageType::MsgPropose, from: raft.id, entries, ..Default::default() };
-        raft.step(proposal).expect("a copy leads throughout its tenure");
-        (first..=raft.raft_log.last_index()).map(|index| tickets.issue(index, false)).reduce(u64::max)
+        let first = self.node.raft.raft_log.last_index() + 1;
+        self.node.propose_all(records);
+        (first..=self.node.raft.raft_log.last_index())
+            .map(|index| tickets.issue(index, false))
+            .reduce(u64::max)
     }
 
     pub fn barrier(&mut self, tenure: u64) -> Option<u64> {
@@ -117,6 +115,7 @@ impl Running {
 
     /// The store has failed.
     pub fn stop(&mut self, context: &mut Context, error: &Error) {
+        self.node.step_down();
         self.report_to_all(context);
         if self.tickets.take().is_some() {
             context.outputs.push_back(Output::Stopped { why: error.to_string() });
@@ -153,7 +152,7 @@ impl Running {
     /// lags gets a small window, which grows in each tick that it fails to go twice as fast as the log. It
     /// doubles while nothing is being committed, since this may be the copy that commits are waiting for.
     fn pace_laggards(&mut self, context: &Context) {
-        let raft = &mut self.node.raft;
+        let raft = &self.node.raft;
         let added = raft.raft_log.committed.saturating_sub(self.committed_at_last_tick);
         let is_stalled = added == 0 && raft.raft_log.last_index() > raft.raft_log.committed;
         let before = std::mem::take(&mut self.laggards);
@@ -173,7 +172,7 @@ impl Running {
                 window = last.map_or(LAGGING_WINDOW_MESSAGES, grown).min(window);
                 self.laggards.insert(copy, Laggard { matched, window });
             }
-            raft.adjust_max_inflight_msgs(copy, window);
+            self.node.set_window(copy, window);
         }
     }
 
@@ -191,20 +190,16 @@ impl Running {
     /// A copy has restarted, and may no longer have what it acknowledged.
     pub(super) fn forget_progress(&mut self, copy: u64) {
         self.sending.remove(&copy);
-        let next_index = self.node.raft.raft_log.last_index() + 1;
-        if let Some(progress) = self.node.raft.mut_prs().get_mut(copy) {
-            (progress.matched, progress.pending_snapshot) = (0, 0);
-            progress.become_probe();
-            progress.next_idx = next_index;
-        }
+        self.node.forget_progress(copy);
     }
 
     pub(super) fn begin_transfer(&mut self, context: &mut Context, copy: u64) {
         self.transfers_begun += 1;
         let id = (self.node.raft.term, self.transfers_begun);
         let sending = Sending::new(id, self.store().snapshot());
-        let Some(progress) = self.node.raft.mut_prs().get_mut(copy) else { return };
-        progress.become_snapshot(sending.index);
+        if !self.node.await_checkpoint(copy, sending.index) {
+            return;
+        }
         context.note(format!("sending copy {copy} a checkpoint of the log up to entry {}", sending.index));
         self.sending.insert(copy, sending);
         self.keep_log(context);

@@ -11,10 +11,13 @@ use crate::{
     rejoin::Phase,
 };
 
+const LAST_RESORT: &str = "run `vatkeep stop`, `vatkeep backup FILE` and `vatkeep restore FILE` at a copy whose store \
+                           is intact, and start the other two with empty stores";
+
 impl Running {
     pub(super) fn others(&self, context: &Context) -> BTreeSet<u64> {
         let config = &context.config;
-        let unheard = self.rejoin.waiting_for(config.this, &config.wanted, self.history.possible());
+        let unheard = self.rejoin.unheard(&self.own(context));
         let all = self.history.possible().1.into_iter().chain(config.wanted.iter().copied()).chain(unheard);
         all.filter(|&copy| copy != config.this).collect()
     }
@@ -25,16 +28,34 @@ impl Running {
 
     pub(super) fn report_to(&mut self, context: &mut Context, copy: u64) {
         let (store, raft, trouble) = (self.store(), &self.node.raft, self.trouble(context));
-        let notice_taken = self.links.get(&copy).map_or(0, |link| link.notice_taken);
+        let (link, members) = (self.links.get(&copy), self.history.possible());
+        let clocks_us = link.and_then(|link| link.clocks_us);
+        let vitals = Vitals {
+            trouble,
+            notice_taken: link.map_or(0, |link| link.notice_taken),
+            leads: self.leads(),
+            clock_us: context.now_us,
+            echo_us: clocks_us.map(|(theirs, ours)| theirs + (context.now_us - ours)),
+            delay_us: self.delay_us(context),
+            silence_beats: self.watch.silences.longest_beats,
+            durable: self.position(raft.raft_log.persisted),
+            voters: self.history.possible_voters(),
+            own_pledge: context.pledge,
+            // With other members, a later process of that copy could have joined without meeting this one.
+            kept_pledge: link
+                .and_then(|link| link.kept_pledge)
+                .filter(|kept| kept.1 == members.0)
+                .map(|kept| kept.0),
+        };
         let report = Report {
             term: raft.term,
             last: store.last(),
             committed: self.position(raft.raft_log.committed),
-            members: self.history.possible(),
+            members,
             joined: self.has_joined() && trouble.is_none(),
             original: !store.is_empty() && !store.is_copied(),
             keep_from: self.keep_from,
-            vitals: Some(Vitals { trouble, notice_taken }),
+            vitals: Some(vitals),
         };
         self.send(context, copy, Body::Report(report));
     }
@@ -76,14 +97,15 @@ impl Running {
             last_index: raft.raft_log.last_index(),
             committed_index: committed,
             copies: numbers.into_iter().map(describe).collect(),
-            waiting_for: self.rejoin.waiting_for(config.this, &config.wanted, self.history.possible()),
+            waiting_for: self.rejoin.unheard(&self.own(context)),
             ..Status::default()
         };
-        status.alarm = self.alarm(&status, &config.wanted);
+        status.alarm = self.alarm(context, &status);
         status
     }
 
-    fn alarm(&self, status: &Status, wanted: &[u64]) -> Option<String> {
+    fn alarm(&self, context: &Context, status: &Status) -> Option<String> {
+        let (wanted, also_lost) = (&context.config.wanted, self.rejoin.also_lost(&self.own(context)));
         let list = |copies: Vec<u64>| copies.iter().map(u64::to_string).collect::<Vec<_>>().join(" and ");
         let foreign: Vec<u64> =
             self.links.iter().filter(|(_, link)| link.foreign).map(|(&copy, _)| copy).collect();
@@ -107,6 +129,18 @@ impl Running {
                 "copy {} holds a different store; move aside whichever is not the kernel's",
                 list(foreign)
             )
+        } else if self.damaged {
+            let unsound = status.copies.iter().filter(|copy| !copy.sound && copy.number != status.this);
+            let unsound = list(unsound.map(|copy| copy.number).collect());
+            format!(
+                "it will be erased and refilled once copy {unsound} is sound. If that cannot be, {LAST_RESORT}"
+            )
+        } else if !also_lost.is_empty() {
+            format!(
+                "copy {} has lost its store too, so the one that is left may lack records that were confirmed. Bring \
+                 either store back, or {LAST_RESORT}",
+                list(also_lost)
+            )
         } else if !status.waiting_for.is_empty() {
             format!(
                 "this copy has restarted and cannot rejoin until copy {} answers; if that one is gone and this \
@@ -127,6 +161,10 @@ impl Running {
             let others = status.copies.iter().filter(|copy| !is_sound_voter(copy)).map(explain);
             match others.collect::<Vec<_>>().join("; ") {
                 none if none.is_empty() => format!("the kernel has only {sound} of three copies"),
+                some if sound < 2 && status.leader.is_none() => format!(
+                    "the kernel is down to {sound} of three copies, and has stopped; {some}. If no second copy can be \
+                     made sound, {LAST_RESORT}"
+                ),
                 some => format!("the kernel is down to {sound} of three copies; {some}"),
             }
         } else {

@@ -65,3 +65,139 @@ fn three_full_disks_do_not_pass_the_lead_around() {
     world.run_ms(10_000);
     assert_eq!(world.status(world.leader()).term, term);
 }
+
+/// Returns the milliseconds until another copy confirms something. The old leader must not come back.
+fn time_failover(world: &mut World, old: u64) -> u64 {
+    let elected_ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
+    let before = world.confirmed.len();
+    let ms = elected_ms + world.run_until("more was confirmed", |world| world.confirmed.len() > before);
+    let (term, tenures) = (world.status(world.leader()).term, world.told_copied.len());
+    world.run_ms(5000);
+    assert_eq!((world.status(world.leader()).term, world.told_copied.len()), (term, tenures));
+    ms
+}
+
+#[test]
+fn a_leader_whose_kernel_waits_to_read_a_hung_disk_hands_over_even_if_it_was_quiet() {
+    for (writing, most_ms) in [(false, 300), (true, 150)] {
+        let mut world = World::with_seed(3);
+        world.writing = writing;
+        world.run_ms(2000);
+        let hung = world.leader();
+        (world.machine(hung).disk_hangs, world.machine(hung).kernel_hangs, world.writing) =
+            (true, true, true);
+        let ms = time_failover(&mut world, hung);
+        assert!(ms < most_ms, "{ms} ms");
+        assert_stays_unsound(&mut world, hung, Trouble::Hung, |_| {});
+        world.heal();
+    }
+}
+
+#[test]
+fn a_kernel_that_waits_while_all_three_disks_stall_keeps_the_lead() {
+    let mut world = World::with_seed(4);
+    let (leader, term) = (world.leader(), world.status(1).term);
+    world.machine(leader).kernel_hangs = true;
+    (1..=3).for_each(|copy| world.machine(copy).disk_hangs = true);
+    world.run_ms(10_000);
+    world.heal();
+    assert_eq!((world.leader(), world.status(1).term), (leader, term));
+}
+
+#[test]
+fn a_stuck_kernel_is_replaced_but_a_step_that_is_long_at_every_copy_ends_up_being_waited_for() {
+    let mut world = World::with_seed(5);
+    let stuck = world.leader();
+    world.machine(stuck).kernel_hangs = true;
+    assert!(time_failover(&mut world, stuck) < 3500);
+    world.heal();
+
+    let term = world.status(1).term;
+    for _ in 0..10 {
+        let leader = world.leader();
+        world.machine(leader).kernel_hangs = true;
+        world.run_ms(5000);
+        world.heal();
+    }
+    assert!(world.status(1).term <= term + 3);
+}
+
+#[test]
+fn a_leader_that_can_send_but_not_hear_is_replaced_as_soon_as_a_silent_one() {
+    for seed in 0..50 {
+        let mut world = World::with_seed(seed);
+        world.run_ms(500 + seed);
+        let (deaf, followers) = (world.leader(), world.followers());
+        world.cuts.extend(followers.map(|copy| (copy, deaf)));
+        let ms = time_failover(&mut world, deaf);
+        assert!(ms < 160, "{ms} ms");
+    }
+}
+
+#[test]
+fn followers_that_stall_together_do_not_blame_the_leader() {
+    let mut world = World::with_seed(6);
+    let (followers, term) = (world.followers(), world.status(1).term);
+    world.run_ms(1000);
+    followers.into_iter().for_each(|copy| world.machine(copy).paused = true);
+    world.run_ms(400);
+    world.heal();
+    world.run_ms(1000);
+    assert_eq!(world.status(1).term, term);
+}
+
+#[test]
+fn a_leader_on_a_slow_and_lossy_network_or_a_slow_disk_hands_over_and_a_follower_changes_nothing() {
+    for (seed, (delay_us, loss_per_mille, sync_us)) in
+        (0..10).zip([(15_000, 100, 2000), (0, 0, 60_000)].repeat(5))
+    {
+        let mut world = World::with_seed(seed);
+        world.run_ms(2000);
+        let (slow, term) = (world.leader(), world.status(1).term);
+        let machine = world.machine(slow);
+        (machine.delay_us, machine.loss_per_mille, machine.sync_us) = (delay_us, loss_per_mille, sync_us);
+        assert!(time_failover(&mut world, slow) < 5000);
+        world.run_ms(20_000);
+        assert_eq!(world.status(slow).term, term + 1);
+    }
+}
+
+#[test]
+fn three_slow_copies_keep_their_leader() {
+    for seed in 0..5 {
+        let mut world = World::with_seed(seed);
+        let term = world.status(1).term;
+        for copy in 1..=3 {
+            let machine = world.machine(copy);
+            (machine.delay_us, machine.loss_per_mille, machine.sync_us) = (8000, 50, 30_000);
+        }
+        world.run_ms(60_000);
+        assert_eq!(world.status(1).term, term);
+    }
+}
+
+#[test]
+fn a_delay_that_comes_of_leading_passes_the_lead_round_once_at_most() {
+    let mut world = World::with_seed(7);
+    let term = world.status(1).term;
+    world.leading_delay_us = 50_000;
+    world.run_ms(100_000);
+    assert!((1..=2).contains(&(world.status(1).term - term)));
+}
+
+#[test]
+fn a_copy_that_steps_aside_is_passed_over_and_three_that_keep_asking_slow_down() {
+    let mut world = World::with_seed(8);
+    let (unfit, term) = (world.leader(), world.status(1).term);
+    world.core(unfit).step_aside();
+    time_failover(&mut world, unfit);
+    world.writing = false;
+    for _ in 0..2400 {
+        world.run_ms(100);
+        if let leader @ 1.. = world.leader() {
+            world.core(leader).step_aside();
+        }
+    }
+    let elections = world.status(1).term - term;
+    assert!(elections <= 12, "{elections}");
+}

@@ -3,5 +3,6 @@ mod health;
 mod operating;
 mod random;
 mod rejoining;
+mod repairing;
 mod threads;
 mod world;

@@ -66,23 +66,62 @@ fn a_leader_that_goes_silent_under_traffic_is_replaced_sooner_and_the_vote_is_ne
     }
     times.sort();
     println!("failover in ms: {times:?}");
-    assert!(times[99] < 550);
+    assert!(times[99] < 130);
 }
 
 #[test]
 fn a_leader_that_stalls_briefly_keeps_the_lead_and_an_idle_one_may_stall_for_longer() {
-    for (writing, stall_ms) in [(true, 300), (false, 440)] {
+    for (writing, stall_ms) in [(true, 50), (false, 440)] {
         let mut world = World::with_seed(12);
         let (leader, term) = (world.leader(), world.status(1).term);
         world.writing = writing;
         for round in 0..50 {
-            world.run_ms(400 + round * 2);
-            world.machine(leader).paused = true;
-            world.run_ms(stall_ms);
-            world.machine(leader).paused = false;
+            world.run_ms(4000 + round * 2);
+            world.stall(leader, stall_ms);
         }
         assert_eq!((world.leader(), world.status(leader).term), (leader, term));
     }
+}
+
+#[test]
+fn a_false_alarm_is_not_repeated_and_patience_shrinks_again_once_the_stalls_end() {
+    for stall_ms in [120, 300, 440] {
+        let mut world = World::with_seed(12);
+        let term = world.status(1).term;
+        for round in 0..20 {
+            world.run_ms(2500 + round * 2);
+            world.stall(world.leader(), stall_ms);
+        }
+        world.run_ms(200_000);
+        assert_eq!(world.status(world.leader()).term, term + 1);
+        world.power_off(world.leader());
+        world.run_ms(10);
+        assert!(world.confirm_more() < 130);
+    }
+}
+
+#[test]
+fn copies_that_are_far_apart_hold_no_needless_election() {
+    let mut world = World::with_seed(17);
+    world.delay_us = 20_000;
+    let term = world.status(1).term;
+    for round in 0..100 {
+        world.writing = round % 3 > 0;
+        world.run_ms(round * 10);
+    }
+    assert_eq!(world.status(world.leader()).term, term);
+}
+
+#[test]
+fn copies_go_back_to_their_slow_heartbeat_when_the_traffic_ends() {
+    let mut world = World::with_seed(18);
+    world.run_ms(1000);
+    (world.writing, world.reading) = (false, false);
+    world.run_ms(1000);
+    let (messages, wakings) = (world.messages_sent, world.wakings);
+    world.run_ms(10_000);
+    // In each second: ten heartbeats and answers for each follower, two reports each way, and twenty ticks each.
+    assert!(world.messages_sent - messages <= 10 * (40 + 12) && world.wakings - wakings <= 10 * 60);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Set `COPIES_SEEDS=A..B` for a longer run.
+//! Set `COPIES_SEEDS=A..B` for a longer run, and `COPIES_NOTES` to see what the copies log.
 
 use std::collections::BTreeMap;
 
@@ -86,6 +86,60 @@ fn run(seed: u64) {
     }
 }
 
+/// One copy in each round stops, cleanly or not, and comes back on any disk that it has ever had, again and again,
+/// while the others stop, die or are cut off.
+fn stop_and_roll_back(seed: u64) {
+    let mut world = World::with_seed(seed);
+    world.mishaps_per_mille = [0, 0, 20][world.rng.usize(..3)];
+    let mut images = Vec::new();
+    for _ in 0..5 {
+        let forgetful = world.rng.u64(1..=3);
+        for _ in 0..world.rng.usize(2..14) {
+            let (copy, other) = (world.rng.u64(1..=3), world.rng.u64(1..=3));
+            images.push((forgetful, world.machine(forgetful).disk.image()));
+            match world.rng.u8(..12) {
+                0 => world.power_off(copy),
+                1 => world.stop(copy),
+                2 => world.isolate(copy),
+                3 => world.cuts.push((copy, other)),
+                4 | 5 => world.cuts.clear(),
+                6 => world.machine(copy).paused ^= true,
+                7 if world.machine(copy).core.is_none() => world.start(copy),
+                7 => {}
+                kind => {
+                    if kind > 8 {
+                        world.stop(forgetful)
+                    } else {
+                        world.power_off(forgetful)
+                    }
+                    let own: Vec<_> = images.iter().filter(|(copy, _)| *copy == forgetful).collect();
+                    let old = own[world.rng.usize(..own.len())].1.image();
+                    world.swap_disk(forgetful, old);
+                    world.run_ms(10);
+                    world.start(forgetful);
+                }
+            }
+            let longest = [20, 300, 1000][world.rng.usize(..3)];
+            let ms = world.rng.u64(..longest);
+            world.run_ms(ms);
+        }
+        world.heal();
+    }
+}
+
+fn each_seed(count: u64, run: fn(u64)) {
+    let range = std::env::var("COPIES_SEEDS").unwrap_or(format!("0..{count}"));
+    let (first, end) = range.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+    }
+}
+
+#[test]
+fn no_mix_of_clean_stops_and_old_disks_loses_a_confirmed_record() {
+    each_seed(200, stop_and_roll_back);
+}
+
 #[test]
 fn a_leader_that_commits_its_own_removal_steps_down() {
     for ms in (0..120).step_by(2) {
@@ -109,9 +163,5 @@ fn a_leader_that_commits_its_own_removal_steps_down() {
 
 #[test]
 fn no_mix_of_faults_loses_a_confirmed_record_or_lets_a_stale_leader_answer() {
-    let range = std::env::var("COPIES_SEEDS").unwrap_or("0..400".into());
-    let (first, end) = range.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
-    }
+    each_seed(400, run);
 }

@@ -25,6 +25,10 @@ impl Post for Postbox {
 
     fn notice(&self, _: Bytes) {}
 
+    fn kernel_steps(&self) -> u64 {
+        0
+    }
+
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
         _ = self.0.send(Mail::Job(job));
     }

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use fastrand::Rng;
 use vatkeep_copies::{Config, Core, Job, Lane, Output, Role, Status};
-use vatkeep_store::{Options, Reader, Result, SimDisk, Store};
+use vatkeep_store::{Error, Options, Reader, Result, SimDisk, Store};
 use vatkeep_wire::record::{self, Change};
 
 const STEP_US: u64 = 2000;
@@ -27,11 +27,17 @@ pub struct World {
     /// The chance in 1,000 that a message is lost, and that it is repeated much later.
     pub mishaps_per_mille: u32,
     pub writing: bool,
+    pub reading: bool,
+    /// Times that a copy's clock has been due.
+    pub wakings: u64,
     pub largest_message: usize,
     /// The most bytes that a copy has sent in one step.
     pub largest_burst: usize,
     pub delay_us: u64,
     pub kept_log_bytes: u64,
+    /// Added to each message of a copy that runs a kernel, as by a link that leading fills.
+    pub leading_delay_us: u64,
+    pub upkeep_us: u64,
     /// For each tenure, whether its kernel was told that the store is a copy.
     pub told_copied: Vec<bool>,
     /// Times that a kernel was told to refuse work.
@@ -39,7 +45,8 @@ pub struct World {
     /// Each notice that a copy was given.
     pub notices: Vec<(u64, Bytes)>,
     in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
-    messages_sent: u64,
+    clear_at_us: BTreeMap<(u64, u64), u64>,
+    pub messages_sent: u64,
 }
 
 pub struct Machine {
@@ -48,6 +55,12 @@ pub struct Machine {
     pub paused: bool,
     pub sync_us: u64,
     pub disk_hangs: bool,
+    pub kernel_hangs: bool,
+    /// Added to each message that it sends or is sent.
+    pub delay_us: u64,
+    /// The chance in 1,000 that such a message is lost, and that TCP holds up all behind it while it is sent again.
+    pub loss_per_mille: u32,
+    kernel_steps: u64,
     inbox: Vec<Bytes>,
     jobs: [Option<(u64, Job)>; 2],
     kernel: Option<Kernel>,
@@ -101,14 +114,19 @@ impl World {
             cuts: Vec::new(),
             mishaps_per_mille: 0,
             writing: true,
+            reading: true,
+            wakings: 0,
             largest_message: 0,
             largest_burst: 0,
             delay_us: STEP_US,
             kept_log_bytes: 4096,
+            leading_delay_us: 0,
+            upkeep_us: u64::MAX / 4,
             told_copied: Vec::new(),
             told_space_low: 0,
             notices: Vec::new(),
             in_flight: BTreeMap::new(),
+            clear_at_us: BTreeMap::new(),
             messages_sent: 0,
         }
     }
@@ -129,6 +147,10 @@ impl World {
             paused: false,
             sync_us: 2000,
             disk_hangs: false,
+            kernel_hangs: false,
+            delay_us: 0,
+            loss_per_mille: 0,
+            kernel_steps: 0,
             inbox: Vec::new(),
             jobs: [None, None],
             kernel: None,
@@ -155,7 +177,8 @@ impl World {
     pub fn start_with(&mut self, copy: u64, change: impl FnOnce(&mut Config)) {
         let mut config = Config { message_bytes: 1024, ..Config::new(copy, self.wanted.clone()) };
         change(&mut config);
-        let options = Options { kept_log_bytes: self.kept_log_bytes, ..Options::tiny() };
+        let options =
+            Options { kept_log_bytes: self.kept_log_bytes, upkeep_us: self.upkeep_us, ..Options::tiny() };
         let (seed, now_us, machine) = (self.rng.u64(..), self.now_us, self.machine(copy));
         machine.core = Some(Core::new(Arc::new(machine.disk.clone()), options, config, seed, now_us));
     }
@@ -171,9 +194,34 @@ impl World {
         machine.disk.crash();
     }
 
+    /// As SIGTERM does. Its last messages leave, unless they are lost like any others.
+    pub fn stop(&mut self, copy: u64) {
+        if self.machine(copy).core.is_some() {
+            self.core(copy).leave();
+            while let Some(output) = self.core(copy).next_output() {
+                if let Output::Send { to, bytes } = output {
+                    self.send(copy, to, bytes, (0, 0));
+                }
+            }
+        }
+        self.kill(copy);
+    }
+
     pub fn swap_disk(&mut self, copy: u64, disk: SimDisk) {
         self.kill(copy);
         self.machine(copy).disk = disk;
+    }
+
+    /// The kernel at this copy reads a page that is damaged.
+    pub fn fail_reading(&mut self, copy: u64) {
+        let tenure = self.machines[&copy].kernel.as_ref().unwrap().tenure;
+        self.core(copy).fail(tenure, Error::Damaged("a page fails its checksum".into()));
+    }
+
+    pub fn stall(&mut self, copy: u64, ms: u64) {
+        self.machine(copy).paused = true;
+        self.run_ms(ms);
+        self.machine(copy).paused = false;
     }
 
     pub fn isolate(&mut self, copy: u64) {
@@ -231,6 +279,7 @@ impl World {
         for copy in self.wanted.clone() {
             let machine = self.machine(copy);
             (machine.paused, machine.disk_hangs, machine.sync_us) = (false, false, 2000);
+            (machine.kernel_hangs, machine.delay_us, machine.loss_per_mille) = (false, 0, 0);
             machine.disk.set_full(false);
             if machine.core.is_none() {
                 self.start(copy);
@@ -271,8 +320,14 @@ impl World {
     fn run_machine(&mut self, copy: u64, machine: &mut Machine) {
         let inbox = std::mem::take(&mut machine.inbox);
         let Some(core) = &mut machine.core else { return };
+        core.set_time(self.now_us);
+        machine.kernel_steps =
+            if machine.kernel_hangs { machine.kernel_steps | 1 } else { (machine.kernel_steps | 1) + 1 };
+        core.watch_kernel(machine.kernel_steps);
         // The kernel goes first, as one that wakes from a pause may, before its copy has heard any news.
-        if let Some(kernel) = machine.kernel.as_mut().filter(|_| self.rng.u8(..4) == 0) {
+        if let Some(kernel) =
+            machine.kernel.as_mut().filter(|_| self.rng.u8(..4) == 0 && self.reading && !machine.kernel_hangs)
+        {
             let ticket = if self.writing && self.rng.u8(..3) > 0 {
                 let id = self.rng.u64(..);
                 kernel.history.push(id);
@@ -283,6 +338,7 @@ impl World {
             kernel.waiting.push_back((ticket, kernel.history.len(), self.confirmed.len()));
         }
         inbox.iter().for_each(|bytes| core.receive(bytes));
+        self.wakings += u64::from(core.wake_at() <= self.now_us);
         core.tick(self.now_us);
         for (lane, slot) in [Lane::Sync, Lane::Maintain].into_iter().zip(&mut machine.jobs) {
             if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us && !machine.disk_hangs) {
@@ -296,10 +352,12 @@ impl World {
         let mut burst = 0;
         while let Some(output) = core.next_output() {
             match (output, &mut machine.kernel) {
-                (Output::Send { to, bytes }, _) => {
+                (Output::Send { to, bytes }, kernel) => {
                     burst += bytes.len();
                     self.largest_burst = self.largest_burst.max(burst);
-                    self.send(copy, to, bytes)
+                    let delay_us =
+                        machine.delay_us + if kernel.is_some() { self.leading_delay_us } else { 0 };
+                    self.send(copy, to, bytes, (delay_us, machine.loss_per_mille))
                 }
                 (Output::Lead { tenure, store, copied }, kernel) => {
                     self.told_copied.push(copied);
@@ -308,6 +366,9 @@ impl World {
                 (Output::Durable { ticket }, Some(kernel)) => self.check(kernel, ticket),
                 (Output::Checkpointed, Some(kernel)) => _ = kernel.reader.advance(),
                 (Output::Stopped { .. }, kernel) => *kernel = None,
+                (Output::Note(text), _) if std::env::var_os("COPIES_NOTES").is_some() => {
+                    println!("{} ms, copy {copy}: {text}", self.now_us / 1000)
+                }
                 (Output::Notice(bytes), _) => self.notices.push((copy, bytes)),
                 (Output::SpaceLow(true), _) => self.told_space_low += 1,
                 _ => {}
@@ -324,9 +385,18 @@ impl World {
         }
     }
 
-    fn send(&mut self, from: u64, to: u64, bytes: Bytes) {
+    fn send(&mut self, from: u64, to: u64, bytes: Bytes, sender: (u64, u32)) {
+        let receiver =
+            self.machines.get(&to).map_or((0, 0), |machine| (machine.delay_us, machine.loss_per_mille));
+        let (mut extra_us, loss_per_mille) = (sender.0 + receiver.0, sender.1 + receiver.1);
+        if loss_per_mille > 0 {
+            let (is_lost, clear_at_us) =
+                (self.rng.u32(..1000) < loss_per_mille, self.clear_at_us.entry((from, to)).or_default());
+            *clear_at_us = (*clear_at_us).max(self.now_us + extra_us * if is_lost { 4 } else { 1 });
+            extra_us = *clear_at_us - self.now_us;
+        }
         self.largest_message = self.largest_message.max(bytes.len());
-        let prompt = (self.rng.u32(..1000) >= self.mishaps_per_mille).then_some(self.delay_us);
+        let prompt = (self.rng.u32(..1000) >= self.mishaps_per_mille).then_some(self.delay_us + extra_us);
         let late = (self.rng.u32(..1000) < self.mishaps_per_mille).then(|| self.rng.u64(..3_000_000));
         for delay_us in prompt.into_iter().chain(late) {
             self.messages_sent += 1;

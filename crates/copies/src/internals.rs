@@ -1,0 +1,69 @@
+//! Every write to the `raft` crate's state that does not go through `RawNode`'s own methods.
+//!
+//! Each relies on how version 0.7.0 works inside, which is why `Cargo.toml` allows no other. Read these against the
+//! source of a new version before moving to it.
+
+use raft::{
+    INVALID_ID, RawNode,
+    eraftpb::{Entry, Message, MessageType},
+};
+
+use crate::raft_log::RaftLog;
+
+pub(crate) trait Internals {
+    /// Ends a follower's lease, so that it may grant a pre-vote. We never tick a follower, so nothing else ends it.
+    fn forget_leader(&mut self);
+    /// Stops leading, with no new term to save.
+    fn step_down(&mut self);
+    /// Follows no one in `term`, and gives no candidate a vote in it.
+    fn abstain_in(&mut self, term: u64);
+    /// Takes it that the copy has acknowledged nothing.
+    fn forget_progress(&mut self, copy: u64);
+    /// Sends the copy no entries until the checkpoint at `index` has been reported on. Returns whether it is a member.
+    fn await_checkpoint(&mut self, copy: u64, index: u64) -> bool;
+    fn set_window(&mut self, copy: u64, messages: usize);
+    /// Proposes them all in one message to each follower. This copy must lead, and not be handing over.
+    fn propose_all(&mut self, records: impl IntoIterator<Item = Vec<u8>>);
+}
+
+impl Internals for RawNode<RaftLog> {
+    fn forget_leader(&mut self) {
+        self.raft.leader_id = INVALID_ID;
+    }
+
+    fn step_down(&mut self) {
+        let term = self.raft.term;
+        self.raft.become_follower(term, INVALID_ID);
+    }
+
+    fn abstain_in(&mut self, term: u64) {
+        self.raft.become_follower(term, INVALID_ID);
+        // The crate reads this as a vote already cast.
+        self.raft.vote = self.raft.id;
+    }
+
+    fn forget_progress(&mut self, copy: u64) {
+        let next_index = self.raft.raft_log.last_index() + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(copy) {
+            (progress.matched, progress.pending_snapshot) = (0, 0);
+            progress.become_probe();
+            progress.next_idx = next_index;
+        }
+    }
+
+    fn await_checkpoint(&mut self, copy: u64, index: u64) -> bool {
+        self.raft.mut_prs().get_mut(copy).map(|progress| progress.become_snapshot(index)).is_some()
+    }
+
+    fn set_window(&mut self, copy: u64, messages: usize) {
+        self.raft.adjust_max_inflight_msgs(copy, messages);
+    }
+
+    fn propose_all(&mut self, records: impl IntoIterator<Item = Vec<u8>>) {
+        let entries =
+            records.into_iter().map(|record| Entry { data: record.into(), ..Default::default() }).collect();
+        let proposal =
+            Message { msg_type: MessageType::MsgPropose, from: self.raft.id, entries, ..Default::default() };
+        self.raft.step(proposal).expect("this copy leads");
+    }
+}

@@ -1,0 +1,62 @@
+//! A busy leader's pulse: its promise to send each follower something at every beat, so that a short silence means
+//! something. Entries keep the promise as well as pulses do, and a kernel with little to do makes none.
+
+use super::Running;
+use crate::{
+    core::Context,
+    message::{Body, Pulse},
+};
+
+/// Traffic is steady once this many more ticks have brought entries than have not.
+const STEADY_TICKS: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Traffic {
+    last_index: u64,
+    /// It stands still while the kernel is held up, or has no leader.
+    busy_ticks: u32,
+    /// Pulses outlast the promise by a few ticks, to take it back.
+    pulsing_ticks: u32,
+}
+
+impl Running {
+    pub fn has_steady_traffic(&self) -> bool {
+        self.traffic.busy_ticks >= STEADY_TICKS
+    }
+
+    pub(super) fn is_pulsing(&self) -> bool {
+        self.leads() && self.traffic.pulsing_ticks > 0
+    }
+
+    /// At each tick.
+    pub(super) fn measure_traffic(&mut self) {
+        let (traffic, raft) = (&mut self.traffic, &self.node.raft);
+        let last_index = raft.raft_log.last_index();
+        if std::mem::replace(&mut traffic.last_index, last_index) != last_index {
+            traffic.busy_ticks = (traffic.busy_ticks + 1).min(2 * STEADY_TICKS);
+        } else if raft.leader_id != raft::INVALID_ID && raft.raft_log.committed == last_index {
+            traffic.busy_ticks = traffic.busy_ticks.saturating_sub(1);
+        }
+        let is_steady = traffic.busy_ticks >= STEADY_TICKS;
+        traffic.pulsing_ticks =
+            if is_steady { STEADY_TICKS } else { traffic.pulsing_ticks.saturating_sub(1) };
+    }
+
+    /// At each beat.
+    pub(super) fn pulse(&mut self, context: &mut Context, is_tick: bool) {
+        if !self.is_pulsing() {
+            return;
+        }
+        let is_follower = |copy: &u64| self.history.current.voters.contains(copy);
+        let followers = || self.links.iter().filter(|(copy, _)| is_follower(copy));
+        let heard_at_beat = followers().filter_map(|(_, link)| link.heard_at_beat).max().unwrap_or(0);
+        let unheard_beats = (context.beat - heard_at_beat).saturating_sub(1);
+        let pulse =
+            Pulse { term: self.node.raft.term, is_promised: self.has_steady_traffic(), unheard_beats };
+        let due = followers()
+            .filter(|(_, link)| is_tick || unheard_beats > 0 || link.appended_at_beat + 1 < context.beat);
+        for copy in due.map(|(&copy, _)| copy).collect::<Vec<_>>() {
+            self.send(context, copy, Body::Pulse(pulse));
+        }
+    }
+}

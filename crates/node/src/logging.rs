@@ -1,0 +1,132 @@
+//! The process's log, and its end on a panic.
+//!
+//! Standard error may be a full pipe or a file on a hung disk, so one thread writes it and no other ever waits for it.
+//! Lines that do not fit in the queue are dropped, and counted in the log itself.
+
+use std::{
+    backtrace::{Backtrace, BacktraceStatus},
+    io::{self, Write},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::{SyncSender, sync_channel},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+pub use tracing_subscriber::filter::LevelFilter;
+
+const QUEUED_LINES: usize = 4096;
+/// How long a process that is ending waits for its last lines.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Dropping it waits a moment for the lines that are queued.
+pub struct Log(Arc<Queue>);
+
+struct Queue {
+    lines: SyncSender<Vec<u8>>,
+    unwritten: Arc<AtomicU64>,
+    dropped: Arc<AtomicU64>,
+}
+
+impl Log {
+    /// From now on a panic in any thread is logged, and aborts the process. A kernel that had lost a thread or a task
+    /// would go on looking alive, and never be restarted or replaced.
+    pub fn start(level: LevelFilter) -> io::Result<Self> {
+        let (lines, queued) = sync_channel::<Vec<u8>>(QUEUED_LINES);
+        let queue = Arc::new(Queue { lines, unwritten: Arc::default(), dropped: Arc::default() });
+        let (unwritten, dropped) = (queue.unwritten.clone(), queue.dropped.clone());
+        thread::Builder::new().name("log".into()).spawn(move || {
+            for line in queued {
+                // There is nowhere to report that the log cannot be written.
+                let _ = io::stderr().write_all(&line);
+                if unwritten.fetch_sub(1, Relaxed) == 1
+                    && let count @ 1.. = dropped.swap(0, Relaxed)
+                {
+                    tracing::error!("{count} lines are missing from this log, which was not being read");
+                }
+            }
+        })?;
+        let logger = tracing_subscriber::fmt().with_writer(queue.clone()).with_max_level(level);
+        logger.with_target(false).log_internal_errors(false).init();
+
+        let last_words = queue.clone();
+        std::panic::set_hook(Box::new(move |panic| {
+            let trace =
+                Some(Backtrace::capture()).filter(|trace| trace.status() == BacktraceStatus::Captured);
+            let (thread, trace) =
+                (thread::current(), trace.map(|trace| trace.to_string()).unwrap_or_default());
+            let text = format!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or_default());
+            last_words.push(
+                format!("{text}the kernel stopped on a bug; nothing unsynced has left it\n").as_bytes(),
+            );
+            last_words.wait();
+            std::process::abort();
+        }));
+        Ok(Self(queue))
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.0.wait();
+    }
+}
+
+impl Queue {
+    fn push(&self, line: &[u8]) {
+        self.unwritten.fetch_add(1, Relaxed);
+        if self.lines.try_send(line.to_vec()).is_err() {
+            self.dropped.fetch_add(1, Relaxed);
+            self.unwritten.fetch_sub(1, Relaxed);
+        }
+    }
+
+    fn wait(&self) {
+        let began = Instant::now();
+        while self.unwritten.load(Relaxed) > 0 && began.elapsed() < FLUSH_PATIENCE {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+/// The subscriber writes each line whole.
+impl Write for &Queue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.push(line);
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{os::unix::process::ExitStatusExt, process::Command};
+
+    use super::*;
+
+    /// It runs itself again as the process that panics.
+    #[test]
+    fn a_panic_in_a_task_that_no_one_awaits_stops_the_process() {
+        const CHILD: &str = "VATKEEP_TEST_PANICS";
+        if std::env::var_os(CHILD).is_some() {
+            let _log = Log::start(LevelFilter::INFO).unwrap();
+            let runtime = tokio::runtime::Runtime::new().unwrap();
+            runtime.spawn(async { panic!("planted") });
+            return thread::sleep(Duration::from_secs(20));
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let ran = child
+            .arg("a_panic_in_a_task")
+            .env(CHILD, "1")
+            .current_dir(std::env::temp_dir())
+            .output()
+            .unwrap();
+        assert_eq!(ran.status.signal(), Some(rustix::process::Signal::ABORT.as_raw()));
+        assert!(String::from_utf8_lossy(&ran.stderr).contains("planted"));
+    }
+}
