@@ -57,7 +57,7 @@ pub enum VatVerb {
 #[derive(clap::Args)]
 pub struct Code {
     name: String,
-    /// A .wasm file, or example:escrow or example:ledger
+    /// A .wasm file, or example:escrow, example:ledger or example:questions
     module: String,
     #[command(flatten)]
     arguments: Arguments,
@@ -68,7 +68,10 @@ pub fn module(source: &str, base: &Path) -> Result<Vec<u8>> {
     match source.strip_prefix("example:") {
         Some("escrow") => Ok(vatkeep_vats::ESCROW.to_vec()),
         Some("ledger") => Ok(vatkeep_vats::LEDGER.to_vec()),
-        Some(_) => bail!("there is no {source}; the examples are example:escrow and example:ledger"),
+        Some("questions") => Ok(vatkeep_vats::QUESTIONS.to_vec()),
+        Some(_) => bail!(
+            "there is no {source}; the examples are example:escrow, example:ledger and example:questions"
+        ),
         None => {
             let path = base.join(source);
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))

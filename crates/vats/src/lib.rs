@@ -9,6 +9,8 @@ pub const ARBITER: &[u8] = include_bytes!("../wasm/arbiter.wasm");
 pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
 /// The ledger of `examples/settlement`.
 pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
+/// The vat of `examples/questions`.
+pub const QUESTIONS: &[u8] = include_bytes!("../wasm/questions.wasm");
 /// What tests upgrade [`LEDGER`] to.
 pub const NEXT_LEDGER: &[u8] = include_bytes!("../wasm/next_ledger.wasm");
 /// The vat of `vatkeep-lab bench`.

@@ -117,6 +117,15 @@ async fn the_clients_page_works_as_typed() {
     assert!(follow("docs/clients.md").await.contains(r#""outcome":"committed""#));
 }
 
+#[tokio::test]
+async fn the_back_office_page_works_as_typed_and_prints_what_it_shows() {
+    let printed = follow("docs/back-office.md").await;
+    let page = include_str!("../../../../docs/back-office.md");
+    let blocks = page.split("```text\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let shown: Vec<_> = blocks.flat_map(str::lines).collect();
+    assert!(!shown.is_empty() && shown.iter().all(|line| printed.contains(line)), "{printed}");
+}
+
 /// Its second half compiles a vat, so that runs only where the WebAssembly target is installed.
 #[tokio::test]
 async fn the_tutorial_works_as_typed() {

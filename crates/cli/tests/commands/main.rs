@@ -11,6 +11,7 @@ mod disks;
 mod docs;
 mod fixtures;
 mod local;
+mod money;
 mod network_file;
 mod operators;
 mod roster;
