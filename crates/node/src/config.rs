@@ -13,6 +13,7 @@ use vatkeep_kernel::Limits;
 use vatkeep_wire::KernelId;
 
 use crate::files::{self, Mistake};
+use crate::{LEAST_MEMORY_BYTES, Memory};
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 const MAX_NAME_BYTES: usize = 64;
@@ -37,6 +38,8 @@ pub struct Config {
     /// Where compiled modules are kept. Kernels of one owner may share it.
     #[serde(default = "default_code_cache")]
     pub code_cache: PathBuf,
+    /// What the kernel may grow to. See [`Memory::new`] for the default.
+    pub memory_bytes: Option<u64>,
     pub client_tls: Option<ClientTls>,
     pub copies: Option<Copies>,
     #[serde(default, skip_serializing_if = "is_default", serialize_with = "changed_keys")]
@@ -120,6 +123,7 @@ impl Config {
             dial_from: None,
             roster: default_roster(),
             code_cache: default_code_cache(),
+            memory_bytes: None,
             client_tls: None,
             copies: None,
             limits: Limits::default(),
@@ -138,6 +142,10 @@ impl Config {
     pub fn save(&self, path: &Path) -> Result<()> {
         self.check()?;
         files::write_toml(path, self)
+    }
+
+    pub fn memory(&self) -> Memory {
+        Memory::new(self.memory_bytes)
     }
 
     /// What capability URLs start with.
@@ -159,6 +167,9 @@ impl Config {
             check_url(url).map_err(|problem| Mistake::new("client_url", problem))?;
         }
         self.links.check().map_err(|(key, problem)| Mistake::new(format!("links.{key}"), problem))?;
+        if let Some(bytes @ ..LEAST_MEMORY_BYTES) = self.memory_bytes {
+            return Err(Mistake::new("memory_bytes", format!("{bytes} is less than {LEAST_MEMORY_BYTES}")));
+        }
         check_limits(&self.limits)?;
         self.copies.as_ref().map_or(Ok(()), Copies::check)
     }

@@ -60,8 +60,10 @@ impl Keeper {
         let config = lock(&shared.copies).clone();
         let (mailbox, has_copies) = (shared.mailbox.clone(), config.is_some());
         let events: Events = Arc::new(move |event| mailbox.send(Input::Store { event, has_copies }));
+        let options =
+            Options { cache_bytes: shared.config.memory().block_cache_bytes(), ..Options::default() };
         let Some(config) = config else {
-            let solo = Solo::start(disk, Options::default(), events);
+            let solo = Solo::start(disk, options, events);
             return Ok(Self::Alone {
                 _solo: solo.with_context(|| shared.dir.store_path().display().to_string())?,
             });
@@ -79,7 +81,7 @@ impl Keeper {
             .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
         let threads = Carrier::threads()?;
         let post = Arc::new(Post { shared: shared.clone(), readers: threads.handle().clone() });
-        let copies = Arc::new(Copies::start(disk, Options::default(), settings, events, post));
+        let copies = Arc::new(Copies::start(disk, options, settings, events, post));
         lock(&shared.figures).copies = Arc::downgrade(&copies);
         shared.announce_roster();
         Ok(Self::WithCopies {
