@@ -141,3 +141,42 @@ fn the_outcomes_of_one_batch_share_timers_and_are_all_forgotten_in_time() {
     world.stall(1);
     assert_eq!(kept(&mut world), 0);
 }
+
+#[test]
+fn a_full_outbox_says_so() {
+    let limits = Limits { peer_outbox_entries: 10, ..Limits::default() };
+    let mut world = World::with_limits(Options::default(), limits);
+    let calls = Vec::from_iter((0..11).map(|key| world.call_peer(key)));
+    assert_eq!(world.shortage(calls[10]), Some(Shortage::OutboxFull));
+    let repeat = world.call_peer(0);
+    world.heal();
+    assert!(world.is_fulfilled(0, repeat));
+}
+
+#[test]
+fn callers_who_wait_on_a_peer_give_up_their_places_and_keep_their_calls() {
+    let mut world = World::with_limits(Options::default(), Limits { open_requests: 10, ..Limits::default() });
+    let keyless = world.call(0);
+    let stranded = Vec::from_iter((0..1000).map(|key| world.call_peer(key)));
+    let bystanders = ["new", "new"].map(|key| world.queue_own("echo", key));
+    world.turn(0);
+    assert!(bystanders.iter().all(|&id| world.is_fulfilled(0, id)));
+    assert!(stranded[..991].iter().all(|&id| world.refusal(id) == Some(&Refusal::Evicted)));
+
+    let before = world.cranks(1);
+    world.heal();
+    let repeats = Vec::from_iter((0..991).map(|key| world.call_peer(key)));
+    assert!(repeats.iter().chain(&stranded[991..]).chain([&keyless]).all(|&id| world.is_fulfilled(0, id)));
+    assert_eq!(world.cranks(1) - before, 1001);
+}
+
+#[test]
+fn requests_for_unknown_urls_cannot_fill_the_door() {
+    let limits = Limits { client_queue_entries: 10, ..Limits::default() };
+    let mut world = World::with_limits(Options::default(), limits);
+    let strangers = Vec::from_iter((0..100).map(|key| world.queue(0, call(Token([7; 16]), "echo", key))));
+    let member = world.queue_own("echo", "key");
+    world.turn(0);
+    assert!(strangers.iter().all(|&id| world.refusal(id) == Some(&Refusal::UnknownUrl)));
+    assert!(world.is_fulfilled(0, member));
+}

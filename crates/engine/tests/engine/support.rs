@@ -73,11 +73,15 @@ pub fn no_arguments() -> ClientValue {
 impl World {
     /// Each holds a reference to the other's vat, and they have not yet met.
     pub fn new(options: Options) -> Self {
+        Self::with_limits(options, Limits::default())
+    }
+
+    pub fn with_limits(options: Options, limits: Limits) -> Self {
         let members = [0, 1].map(|index| {
             let start = Start::NewIncarnation { after: Incarnation(0) };
             let boot = Boot { id: IDS[index], now: now(0), entropy: [index as u8; 32], key: [0; 32], start };
             let roster = [IDS[1 - index]];
-            let recovery = Recovery::new(Box::new(NoCheckpoint), Box::new(Echo), Limits::default(), boot);
+            let recovery = Recovery::new(Box::new(NoCheckpoint), Box::new(Echo), limits, boot);
             let kernel = recovery.boot(&roster).unwrap();
             Member {
                 engine: Engine::new(kernel, IDS[index], &roster, options, now(0), index as u64),
