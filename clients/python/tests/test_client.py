@@ -135,6 +135,25 @@ def test_calls_each_run_once_when_the_leader_is_lost(tmp_path: Path, fault: sign
         assert sorted(counts) == list(range(1, 2001))
 
 
+def test_a_read_stores_nothing_and_waits_and_refusals_are_counted(cluster: Cluster) -> None:
+    def metric(name: str) -> float:
+        lines = get(cluster, 0, "/metrics").splitlines()
+        return next(float(line.split()[-1]) for line in lines if line.startswith(f"vatkeep_{name} "))
+
+    client, probe = cluster.client(), cluster.deploy_probe()
+    records = metric("records_total")
+    for _ in range(50):
+        assert client.read(probe, "kept") is None
+        with pytest.raises(Rejected, match="NoSuchMethod"):
+            client.read(probe, "absent")
+    with pytest.raises(Refused, match="UnknownUrl"):
+        client.read(Ref("0" * 32), "kept")
+    assert metric("records_total") == records
+    assert metric('call_wait_seconds_count{vat="probe",method="kept"}') == 50
+    assert metric('client_refusals_total{cause="UnknownUrl"}') == 1
+    assert "absent" not in get(cluster, 0, "/metrics")
+
+
 def test_under_tls_only_a_trusted_kernel_is_called(cluster: Cluster) -> None:
     probe, home = cluster.deploy_probe(), cluster.slots[0]["dir"]
     request = "openssl req -x509 -newkey ed25519 -nodes -keyout port.key -out port.crt -subj /CN=test"

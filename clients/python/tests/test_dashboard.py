@@ -6,7 +6,7 @@ from urllib.error import HTTPError
 from urllib.request import urlopen
 
 import pytest
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S, Cluster, eventually
 from playwright.sync_api import Page, Route, expect, sync_playwright
 
 from vatkeep import OutcomeUnknown
@@ -52,6 +52,14 @@ def test_it_shows_what_is_stuck_and_on_whom_until_that_heals(cluster: Cluster, p
     cluster.restart(1)
     expect(page.locator("#legend")).to_have_text("3 running")
     expect(page.locator("#promises")).to_have_text("No open promises to show.")
+
+
+def test_it_charts_the_p99_wait_of_calls(cluster: Cluster, page: Page) -> None:
+    client, probe = cluster.client(), cluster.deploy_probe()
+    page.goto(dashboard(cluster))
+    line = page.locator("#waits path")
+    expect(line).to_have_attribute("d", "")
+    eventually(lambda: client.call(probe, "add", 1) and line.get_attribute("d"))
 
 
 def test_600_kernels_fit_one_screen_and_text_stays_text(cluster: Cluster, page: Page) -> None:

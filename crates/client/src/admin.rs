@@ -17,7 +17,9 @@ use vatkeep_api::{
 };
 use vatkeep_requests::{
     ClientValue,
-    admin::{Answer, AuditReport, Command, Page, Paging, PeerInfo, PromiseInfo, Status, VatInfo},
+    admin::{
+        Answer, AuditReport, Command, Page, Paging, PeerInfo, PromiseInfo, Status, VatInfo, WaitHistogram,
+    },
 };
 use vatkeep_wire::{KernelId, Name};
 
@@ -102,6 +104,11 @@ impl Admin {
 
     pub async fn status(&self) -> Result<Status, Error> {
         expect!(self.kernel(Command::Status), Answer::Status(status) => *status)
+    }
+
+    /// How long clients' calls have taken, by vat and method.
+    pub async fn waits(&self) -> Result<Vec<WaitHistogram>, Error> {
+        expect!(self.kernel(Command::Waits), Answer::Waits(waits) => waits)
     }
 
     pub async fn peers(&self) -> Result<Vec<PeerInfo>, Error> {

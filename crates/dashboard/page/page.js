@@ -19,6 +19,7 @@ const sum = (numbers) => numbers.reduce((total, number) => (number === null ? to
 const count = (number) => (number === null ? "–" : number.toLocaleString("en"));
 const short = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 2 }).format;
 const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
+const wait = (ms) => (ms === null ? "–" : `${count(ms)} ms`);
 
 function age(seconds) {
   if (seconds === null) return "–";
@@ -68,6 +69,7 @@ function drawTotals(view, kernels) {
     ["Cut links", count(view.cut_link_count), view.cut_link_count > 0],
     ["Entries in outboxes", count(sum(kernels.map((kernel) => kernel.outbox)))],
     ["Open promises", count(sum(kernels.map((kernel) => kernel.open_promises)))],
+    ["p99 wait", wait(view.p99_history.at(-1)[1])],
     ["Oldest promise", age(view.promises[0]?.age_s ?? null)],
   ];
   const tile = ([name, value, trouble]) =>
@@ -92,17 +94,17 @@ function drawMap(view) {
   update(byId("legend"), legend);
 }
 
-function drawChart({ history }) {
-  const chart = byId("chart");
+function drawChart(id, history) {
+  const chart = byId(id);
   const { width, height } = chart.getBoundingClientRect();
   const [left, right, top, bottom] = [48, width - 4, 8, height - 22];
   const last = history.at(-1)[0];
   const first = Math.min(history[0][0], last - 30_000);
-  const most = Math.max(4, ...history.map(([, entries]) => entries ?? 0));
+  const most = Math.max(4, ...history.map(([, value]) => value ?? 0));
   const decade = 10 ** Math.floor(Math.log10(most / 4));
   const step = decade * [1, 2, 5, 10].find((factor) => factor * decade * 4 >= most);
   const x = (time) => left + ((time - first) / (last - first)) * (right - left);
-  const y = (entries) => bottom - (entries / (4 * step)) * (bottom - top);
+  const y = (value) => bottom - (value / (4 * step)) * (bottom - top);
 
   const grid = [0, 1, 2, 3, 4].flatMap((mark) => [
     svg("line", { x1: left, x2: right, y1: y(mark * step), y2: y(mark * step) }),
@@ -111,10 +113,10 @@ function drawChart({ history }) {
   const times = [[first, "start"], [(first + last) / 2, "middle"], [last, "end"]].map(([time, anchor]) =>
     svg("text", { x: x(time), y: height - 4, "text-anchor": anchor }, clock(time)),
   );
-  // The line breaks where no kernel answered. `h0` makes a lone point visible.
-  const steps = history.map(([time, entries], place) => {
-    if (entries === null) return "";
-    return `${(history[place - 1]?.[1] ?? null) === null ? "M" : "L"}${x(time)},${y(entries)}h0`;
+  // The line breaks where there is no figure. `h0` makes a lone point visible.
+  const steps = history.map(([time, value], place) => {
+    if (value === null) return "";
+    return `${(history[place - 1]?.[1] ?? null) === null ? "M" : "L"}${x(time)},${y(value)}h0`;
   });
   update(chart, [...grid, ...times, svg("path", { d: steps.join("") })]);
 }
@@ -176,7 +178,8 @@ function draw() {
   byId("back").hidden = whole;
   drawTotals(latest, kernels);
   drawMap(latest);
-  drawChart(latest);
+  drawChart("chart", latest.history);
+  drawChart("waits", latest.p99_history);
   drawKernels(latest, kernels);
   drawLinks(latest);
   drawPromises(latest);

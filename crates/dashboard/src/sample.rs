@@ -16,7 +16,7 @@ use tokio::{
 use vatkeep_client::{Admin, Code, Error, node::LinkInfo};
 use vatkeep_kernel::{
     Want,
-    admin::{Paging, PeerInfo, PromiseInfo, Status},
+    admin::{Paging, PeerInfo, PromiseInfo, Status, Waits},
 };
 use vatkeep_wire::KernelId;
 
@@ -36,12 +36,16 @@ pub(crate) struct Network {
     /// Milliseconds since the Unix epoch, one for each point of every history.
     pub times: VecDeque<u64>,
     pub names: HashMap<KernelId, String>,
+    /// Of the calls at all kernels together.
+    pub p99_history: VecDeque<Option<u64>>,
 }
 
 pub(crate) struct Kernel {
     pub source: Source,
     pub sample: Result<Sample, String>,
     pub outbox_history: VecDeque<Option<u64>>,
+    /// The p99 wait of the calls that ended between two samples, if any did.
+    pub p99_history: VecDeque<Option<u64>>,
 }
 
 pub(crate) struct Sample {
@@ -51,6 +55,8 @@ pub(crate) struct Sample {
     /// Empty unless it was needed: the listing has a row for every member of the network.
     pub links: Vec<LinkInfo>,
     pub promises: Vec<PromiseInfo>,
+    /// Of all calls since it booted.
+    waits: Waits,
 }
 
 /// An idle link is closed, so only one that has work to carry is a problem.
@@ -60,19 +66,31 @@ pub(crate) fn is_cut(peer: &PeerInfo) -> bool {
 
 impl Network {
     pub fn new(sources: Vec<Source>) -> Self {
-        let kernel =
-            |source| Kernel { source, sample: Err("not asked yet".into()), outbox_history: VecDeque::new() };
+        let kernel = |source| Kernel {
+            source,
+            sample: Err("not asked yet".into()),
+            outbox_history: VecDeque::new(),
+            p99_history: VecDeque::new(),
+        };
         Self {
             kernels: sources.into_iter().map(kernel).collect(),
             times: VecDeque::new(),
             names: HashMap::new(),
+            p99_history: VecDeque::new(),
         }
     }
 
     fn record(&mut self, samples: Vec<(usize, Result<Sample, String>)>) {
+        let mut all_waits = Waits::default();
         for (index, sample) in samples {
             let kernel = &mut self.kernels[index];
             push(&mut kernel.outbox_history, sample.as_ref().ok().map(|sample| sample.status.outbox_entries));
+            let waits = match (&sample, &kernel.sample) {
+                (Ok(new), Ok(old)) => new.waits.since(&old.waits),
+                _ => Waits::default(),
+            };
+            push(&mut kernel.p99_history, waits.p99_us());
+            all_waits += &waits;
             kernel.sample = sample;
             if let Ok(sample) = &mut kernel.sample {
                 self.names.extend(sample.links.iter().map(|link| (link.id, link.name.clone())));
@@ -81,6 +99,7 @@ impl Network {
                 sample.links.shrink_to_fit();
             }
         }
+        push(&mut self.p99_history, all_waits.p99_us());
         push(&mut self.times, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     }
 }
@@ -147,5 +166,8 @@ async fn ask(admin: Admin, needs_names: bool) -> Result<Sample, Error> {
         promises.extend(page.rows);
         next = page.next;
     }
-    Ok(Sample { status, alarms, peers, links, promises })
+    let mut waits = Waits::default();
+    // A kernel that has yet to be upgraded keeps none.
+    admin.waits().await.unwrap_or_default().iter().for_each(|histogram| waits += &histogram.waits);
+    Ok(Sample { status, alarms, peers, links, promises, waits })
 }

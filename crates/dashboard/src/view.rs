@@ -58,6 +58,8 @@ struct View<'a> {
     kernels: Vec<KernelRow<'a>>,
     /// Times, and the entries in the outboxes of the kernels that answered.
     history: Vec<(u64, Option<u64>)>,
+    /// Times, and the p99 wait in milliseconds.
+    p99_history: Vec<(u64, Option<f64>)>,
     /// Each link counts once for each of its ends that is watched.
     link_count: usize,
     cut_link_count: usize,
@@ -76,6 +78,10 @@ pub(crate) fn render(network: &Network, selected: Option<usize>) -> Vec<u8> {
         (time, shown().filter_map(|(_, kernel)| kernel.outbox_history[point]).reduce(u64::saturating_add))
     });
 
+    let p99s_us = selected.map_or(&network.p99_history, |index| &network.kernels[index].p99_history);
+    let p99_history =
+        network.times.iter().zip(p99s_us).map(|(&time, us)| (time, us.map(|us| us as f64 / 1e3)));
+
     let mut links: Vec<_> = samples()
         .flat_map(|(index, sample)| sample.peers.iter().map(move |peer| (index, sample, peer)))
         .collect();
@@ -91,6 +97,7 @@ pub(crate) fn render(network: &Network, selected: Option<usize>) -> Vec<u8> {
         selected,
         kernels: network.kernels.iter().map(kernel_row).collect(),
         history: history.collect(),
+        p99_history: p99_history.collect(),
         link_count: links.len(),
         cut_link_count: links.iter().filter(|(_, _, peer)| is_cut(peer)).count(),
         links: (links.iter().take(link_rows))

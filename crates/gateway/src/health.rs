@@ -1,5 +1,5 @@
 //! Readiness and metrics. The kernel's figures come through its output gate like any reply, so a kernel that cannot
-//! sync shows as not ready. No token, tag or text from a vat appears here.
+//! sync shows as not ready. No token, tag or argument appears here.
 
 use std::{
     sync::atomic::Ordering::Relaxed,
@@ -13,7 +13,7 @@ use tokio::{sync::Mutex, time::timeout};
 use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand};
 use vatkeep_kernel::{
     Want,
-    admin::{Answer, Command, Mode, Paging, PeerInfo, Status},
+    admin::{Answer, Command, Mode, Paging, PeerInfo, Status, WAIT_BOUNDS_US, WaitHistogram},
 };
 
 use crate::{Metrics, session::Context};
@@ -58,11 +58,12 @@ pub(crate) async fn scrape(context: &Context) -> Bytes {
 }
 
 async fn gather(context: &Context) -> String {
-    let (hindrance, status, peers, promises, info, links) = tokio::join!(
+    let (hindrance, status, peers, promises, waits, info, links) = tokio::join!(
         context.backend.hindrance(false),
         ask(context, Command::Status),
         ask(context, Command::Peers),
         ask(context, Command::Promises { paging: Paging { from: 0, limit: 1 } }),
+        ask(context, Command::Waits),
         ask_node(context, NodeCommand::Info),
         ask_node(context, NodeCommand::Links),
     );
@@ -92,6 +93,13 @@ async fn gather(context: &Context) -> String {
         "Answers that were backpressure.",
         shared.refused_busy.load(Relaxed),
     );
+    let mut refusals = metrics.counters("client_refusals", "Requests that got no outcome, by cause.");
+    for (cause, count) in shared.refusals.lock().iter() {
+        refusals.sample(&[("cause", cause)], count);
+    }
+    if let Ok(Answer::Waits(histograms)) = waits {
+        wait_metrics(&mut metrics, &histograms);
+    }
     if let Ok(Answer::Status(status)) = status {
         kernel_metrics(&mut metrics, &status);
     }
@@ -144,6 +152,19 @@ fn kernel_metrics(metrics: &mut Metrics, status: &Status) {
             &name,
             &format!("The kernel's count of {} since it booted.", name.replace('_', " ")),
             count,
+        );
+    }
+}
+
+fn wait_metrics(metrics: &mut Metrics, histograms: &[WaitHistogram]) {
+    let help = "How long a client's call took, from its arrival until its outcome was durable.";
+    let mut family = metrics.histograms("call_wait_seconds", help);
+    for WaitHistogram { vat, method, waits } in histograms {
+        let bounds = WAIT_BOUNDS_US.iter().map(|&us| us as f64 / 1e6).chain([f64::INFINITY]);
+        family.buckets(
+            &[("vat", vat), ("method", method)],
+            bounds.zip(waits.counts),
+            waits.sum_us as f64 / 1e6,
         );
     }
 }

@@ -38,6 +38,9 @@ async fn every_command_points_at_the_peer_that_is_down_and_is_content_once_it_is
     assert_eq!(oldest.len(), 10);
     assert!(escrow.ok(format_args!("promise show {}", oldest[0]["id"])).await.contains("k2"));
     assert_eq!(escrow.rows("vat calls escrow --all").await.len(), 120);
+    let why = escrow.ok("why stuck-1").await;
+    assert!(why.matches("has been open").count() == 1 && why.contains("on peer k2 for"), "{why}");
+    assert_eq!(escrow.run("why first").await.code, Some(1));
 
     world.restart(2).await;
     for (id, settlement) in ids.iter().zip(stuck) {
@@ -80,6 +83,7 @@ async fn an_outcome_is_found_by_its_key_after_the_caller_gave_up() {
     let call = format!("call escrow settle '{}' --key late", world.terms("late", 3));
     assert_eq!(escrow.run(format_args!("{call} --timeout 1")).await.code, Some(3));
     assert_eq!(escrow.until("outcome escrow late", "pending").await.code, Some(3));
+    assert!(escrow.ok("why late").await.contains("on peer k2"));
 
     world.restart(2).await;
     assert_eq!(escrow.json("outcome escrow late --wait").await["result"], committed("late"));

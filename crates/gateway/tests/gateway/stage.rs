@@ -133,7 +133,7 @@ impl Stage {
 
     async fn other_connections(&mut self) -> usize {
         let scrape = self.http("GET /metrics", "", b"");
-        for _ in 0..3 {
+        for _ in 0..4 {
             self.answer(Reply::Refused(Refusal::Unavailable("no status".into()))).await;
         }
         let text = scrape.await.unwrap().body;
