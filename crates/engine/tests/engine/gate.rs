@@ -107,3 +107,34 @@ fn an_entry_that_only_tidies_the_peers_tables_does_not_ask_for_a_sync() {
     world.carry(wire, 1);
     assert_eq!(world.members[0].engine.waiting_for(next), Waiting::Bookkeeping);
 }
+
+fn keyless(world: &mut World, method: &str) -> vatkeep_kernel::RequestId {
+    let (target, args) = (world.members[0].own_url, crate::support::no_arguments());
+    world.request(0, Request::Call { target, method: method.into(), args, key: None })
+}
+
+#[test]
+fn a_call_that_only_reads_stores_nothing_and_waits_for_what_it_may_have_read() {
+    let mut world = World::new(Options::default());
+    world.members[0].is_syncing = false;
+    let records = world.members[0].records.len();
+    let read = keyless(&mut world, "echo");
+    assert!(world.is_fulfilled(0, read));
+    assert_eq!(world.members[0].records.len(), records);
+
+    let calls = [keyless(&mut world, "make"), keyless(&mut world, "echo")];
+    assert!(calls.iter().all(|&id| !world.is_fulfilled(0, id)));
+    assert_eq!(world.members[0].records.len(), records + 1);
+    world.members[0].is_syncing = true;
+    world.turn(0);
+    assert!(calls.iter().all(|&id| world.is_fulfilled(0, id)));
+}
+
+#[test]
+fn with_copies_a_call_that_only_reads_waits_for_an_empty_record() {
+    let mut world = World::new(Options { read_barrier: true, ..Options::default() });
+    world.members[0].is_syncing = false;
+    let read = keyless(&mut world, "echo");
+    assert!(!world.is_fulfilled(0, read));
+    assert_eq!(world.members[0].records.last(), Some(&0));
+}

@@ -151,6 +151,7 @@ impl Kernel {
     }
 
     fn serve(&mut self, ids: &[RequestId], request: Request, since_us: u64) {
+        let is_keyless = matches!(request, Request::Call { key: None, .. });
         match self.judge(request) {
             Err(refusal) => self.reply_to_all(ids, Reply::Refused(refusal)),
             Ok(Verdict::Reply(reply)) => self.reply_to_all(ids, reply),
@@ -169,7 +170,11 @@ impl Kernel {
                 let timing = Timing { callee: Some(callee(way, &call.method)), since_us: since_us as i64 };
                 self.clients.waiters.time(promise, timing);
                 self.vats.last_queued = None;
-                self.admit(way, call);
+                if is_keyless {
+                    self.admit_keyless(promise, way, call)
+                } else {
+                    self.admit(way, call)
+                }
                 self.pay_for_queued();
             }
         }

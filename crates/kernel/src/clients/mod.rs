@@ -6,6 +6,7 @@
 mod admission;
 mod door;
 mod pressure;
+mod reads;
 mod waiters;
 mod waits;
 
@@ -37,6 +38,8 @@ pub(crate) struct Clients {
     admission: admission::Admission,
     waiters: waiters::Waiters,
     timings: waits::Timings,
+    /// The result of the call that is being taken in, while that may be only a read.
+    unstored_result: Option<PromiseId>,
     /// Outcomes of this batch that have no timer yet.
     untimed: Vec<OutcomeKey>,
 }
@@ -52,6 +55,7 @@ enum Verdict {
     Reply(Reply),
     /// With what the call was to, unless this is a look-up.
     Wait(PromiseId, Option<Callee>),
+    /// Its result has a row only if it has a key.
     Run(PromiseId, Way, Call),
 }
 
@@ -226,9 +230,9 @@ impl Kernel {
         let target = self.url(target)?;
         let (way, args) = (self.way(target), self.client_message(args)?);
         self.admit_new_call(way, Load { entries: 1, bytes: args.size_bytes() }).map_err(Refusal::Busy)?;
-        let result =
-            self.new_promise(Decider::Queued, key.as_ref().map(|(key, _)| Report::Client(key.clone())));
+        let result = PromiseId(self.next_id());
         if let Some((key, call)) = key {
+            self.create_promise(result, Decider::Queued, Some(Report::Client(key.clone())));
             self.db.outcomes.create(key, Recorded { call, outcome: Err(result) });
         }
         Ok(Verdict::Run(result, way, Call { method: method.into(), args, reply: ReplyTo::Promise(result) }))

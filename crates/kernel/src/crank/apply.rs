@@ -27,7 +27,14 @@ const LONGEST_QUEUE_REST_US: u64 = 2_000_000;
 const LONG_QUEUE_SHARE: u64 = 4;
 
 impl Kernel {
-    pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, ending: Ending, reply: ReplyTo) {
+    pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, mut ending: Ending, reply: ReplyTo) {
+        if let Ending::Return(value) = &mut ending
+            && draft.has_only_read()
+            && self.answer_read(value)
+        {
+            return;
+        }
+        self.store_result();
         // Even a crank that changed nothing has used up IDs and random numbers.
         self.log.note_change();
         self.account_for_sends(draft);

@@ -125,6 +125,11 @@ impl Draft {
         self.queued_in_outboxes = Load::default();
     }
 
+    pub fn has_only_read(&self) -> bool {
+        let has_acted = !self.maps.is_empty() || !self.acts.is_empty() || self.alarm_kinds.is_some();
+        !has_acted && self.handles.iter().all(|(_, change)| matches!(change, Change::None))
+    }
+
     pub fn clear(&mut self) {
         // One large crank must not leave every later one with large tables to clear.
         if self.handles.len() > 1024 || self.acts.len() > 1024 {

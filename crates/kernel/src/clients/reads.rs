@@ -1,0 +1,47 @@
+//! Calls that only read, and have no key, store nothing.
+//!
+//! Such a call's result is given a number but no row until the call turns out to need one. If its first crank changes
+//! nothing and returns no reference, or is rolled back, it never does. The reply still passes the gate, so it waits for
+//! whatever it may have read to be durable, and with copies for a round that shows that this one still leads.
+
+use crate::{
+    Kernel,
+    promises::Consequence,
+    route::Way,
+    state::{Call, Decider, Message, PromiseId},
+};
+
+impl Kernel {
+    /// Takes in a call with no key, whose `result` has no row yet.
+    pub(super) fn admit_keyless(&mut self, result: PromiseId, way: Way, call: Call) {
+        self.clients.unstored_result = Some(result);
+        if !self.runs_at_once(way) {
+            self.store_result();
+        }
+        self.admit(way, call);
+        let has_failed = |last: &mut Consequence| matches!(last, Consequence::Settle(id, _) if *id == result);
+        if self.clients.unstored_result.is_some()
+            && let Some(Consequence::Settle(_, outcome)) = self.consequences.pop_back_if(has_failed)
+        {
+            self.clients.unstored_result = None;
+            self.answer_clients(result, None, 0, &outcome);
+        }
+        self.store_result();
+    }
+
+    /// A crank that changed nothing has returned `value`. Returns whether that has ended a call with nothing stored.
+    pub(crate) fn answer_read(&mut self, value: &mut Message) -> bool {
+        let Some(result) = self.clients.unstored_result.take_if(|_| value.slots.is_empty()) else {
+            return false;
+        };
+        self.answer_clients(result, None, 0, &Ok(std::mem::take(value)));
+        true
+    }
+
+    /// The call that is being taken in is more than a read.
+    pub(crate) fn store_result(&mut self) {
+        if let Some(result) = self.clients.unstored_result.take() {
+            self.create_promise(result, Decider::Queued, None);
+        }
+    }
+}
