@@ -167,4 +167,7 @@ pub trait Vm {
 
     /// Takes back the end of a crank that committed, so that its buffers can serve the next.
     fn recycle(&mut self, _end: End) {}
+
+    /// The kernel has undone the call that last ran, though it returned or waited, and has rejected it as not run.
+    fn decline(&mut self) {}
 }

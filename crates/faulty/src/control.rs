@@ -23,6 +23,7 @@ enum Order {
     Count,
     SyncDelay(Duration),
     Full(bool),
+    Room(Option<u64>),
     Hung(bool),
     Detached(bool),
     Image(PathBuf),
@@ -50,6 +51,11 @@ impl Control {
 
     pub async fn set_full(&self, full: bool) -> Result<()> {
         self.order(Order::Full(full)).await.map(drop)
+    }
+
+    /// Lets the store grow by only this much more. Unlike a full disk, this one gives back what the store frees.
+    pub async fn set_room(&self, bytes: Option<u64>) -> Result<()> {
+        self.order(Order::Room(bytes)).await.map(drop)
     }
 
     /// While hung, every read, write and sync waits.
@@ -109,6 +115,7 @@ fn obey(mut socket: &UnixStream, disk: &FaultyDisk) -> Result<()> {
         Order::Count => {}
         Order::SyncDelay(delay) => disk.set_sync_delay(*delay),
         Order::Full(full) => disk.set_full(*full),
+        Order::Room(bytes) => disk.set_room(*bytes),
         Order::Hung(hung) => disk.set_hung(*hung),
         Order::Detached(detached) => disk.set_detached(*detached),
         Order::Image(to) => result = disk.save_image(to),

@@ -46,6 +46,7 @@ struct Shared {
     may_lose_power: bool,
     sync_delay_us: AtomicU64,
     full: AtomicBool,
+    room_bytes: Mutex<Option<u64>>,
     hung: AtomicBool,
     detached: AtomicBool,
     syncs: AtomicU64,
@@ -61,9 +62,17 @@ impl Shared {
     }
 
     fn claim_space(&self) -> io::Result<()> {
-        if !self.full.load(Relaxed) {
-            return Ok(());
-        }
+        if self.full.load(Relaxed) { self.refuse() } else { Ok(()) }
+    }
+
+    fn resize(&self, from_bytes: u64, to_bytes: u64) -> io::Result<()> {
+        let Some(room_bytes) = &mut *self.room_bytes.lock() else { return Ok(()) };
+        let Some(left_bytes) = (*room_bytes + from_bytes).checked_sub(to_bytes) else { return self.refuse() };
+        *room_bytes = left_bytes;
+        Ok(())
+    }
+
+    fn refuse(&self) -> io::Result<()> {
         self.failed_writes.fetch_add(1, Relaxed);
         Err(io::Error::from_raw_os_error(nix::libc::ENOSPC))
     }
@@ -103,6 +112,10 @@ impl FaultyDisk {
 
     pub fn set_full(&self, full: bool) {
         self.shared.full.store(full, Relaxed);
+    }
+
+    pub fn set_room(&self, bytes: Option<u64>) {
+        *self.shared.room_bytes.lock() = bytes;
     }
 
     pub fn set_hung(&self, hung: bool) {
@@ -218,6 +231,10 @@ impl FaultyFile {
         let _running = self.shared.running.read();
         let mut replaced = self.replaced.lock();
         let remembers = self.shared.may_lose_power || replaced.since_image_began.is_some();
+        if self.shared.room_bytes.lock().is_some() {
+            let size = self.real.size()?;
+            self.shared.resize(size, if to == u64::MAX { from } else { size.max(needs) })?;
+        }
         if remembers || self.shared.full.load(Relaxed) {
             let size = self.real.size()?;
             if needs > size {

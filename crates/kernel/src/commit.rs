@@ -22,6 +22,8 @@ const SPARE_STEPS: u32 = 64;
 const IDLE_CUT_US: u64 = 3_000_000;
 /// An epoch smaller than this share of the usual one is not worth an idle cut.
 const IDLE_CUT_SHARE: usize = 32;
+/// A log that cannot grow must reuse its segments, and only a checkpoint frees those.
+const LOW_SPACE_EPOCH_BYTES: usize = 16 << 10;
 
 pub(crate) struct Log {
     backing: Rc<Backing>,
@@ -107,6 +109,7 @@ impl Kernel {
     }
 
     fn write_record(&mut self, idle_cut: bool) -> Vec<u8> {
+        let most_bytes = if self.is_space_low() { LOW_SPACE_EPOCH_BYTES } else { usize::MAX };
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
         let (mut tables, changed) = (self.db.all(&mut self.graph), log.backing.changed.take());
@@ -120,8 +123,8 @@ impl Kernel {
         changed.for_each(|nth| tables[nth].log(&mut writer));
 
         let bytes = writer.size_bytes();
-        let cut =
-            idle_cut || log.volume().max((log.logged_bytes + bytes) / 2) >= self.limits.checkpoint_bytes;
+        let volume = log.volume().max((log.logged_bytes + bytes) / 2);
+        let cut = idle_cut || volume >= self.limits.checkpoint_bytes.min(most_bytes);
         log.note_record(bytes, cut);
         log.last_record_us = self.clock.now.steady_us;
         log.last_cut_was_idle = idle_cut;

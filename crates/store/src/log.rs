@@ -28,6 +28,8 @@ use crate::{
 
 /// Used files give their space back once there are spares for the largest checkpoint, and this many more.
 const EXTRA_SPARES: u64 = 4;
+/// Room for this many small segments is set aside, for what is logged until checkpoints have freed the first.
+const DRAINING_SEGMENTS: u64 = 12;
 const KEPT_BUFFER_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -103,7 +105,7 @@ impl Log {
                 return Err(Error::Damaged("there is a log but no checkpoint".into()));
             }
         }
-        LogFile::open(disk, 0)?.prepare(0, options, Pace::new(0))?;
+        LogFile::open(disk, 0)?.prepare(0, options, false, Pace::new(0))?;
         Ok(Cursor { serial: 0, offset: LABEL_BYTES, number: 0 })
     }
 
@@ -322,8 +324,8 @@ impl Log {
     }
 
     /// Recycles finished segments, and adds files only if those leave too few spares. An idle log keeps spares of
-    /// about `idle_bytes`.
-    pub fn prepare_segments(&self, idle_bytes: u64) -> Result<()> {
+    /// about `idle_bytes`. While space `is_short`, no segment grows and new ones are small, which leaves it for checkpoints.
+    pub fn prepare_segments(&self, idle_bytes: u64, is_short: bool) -> Result<()> {
         let files = &mut *self.files.lock();
         let busy_spares = self.options.net_bytes / self.options.segment_bytes + EXTRA_SPARES;
         loop {
@@ -357,6 +359,7 @@ impl Log {
             let spare = files.unused.last().expect("one was just added").prepare(
                 files.next_serial,
                 &self.options,
+                is_short,
                 self.pace(self.ready_cuts()),
             )?;
             files.unused.pop();
@@ -368,7 +371,8 @@ impl Log {
     /// The new space that a checkpoint of the log might take, and the next two segments.
     pub fn bytes_to_drain(&self) -> u64 {
         let state = self.state.lock();
-        state.index.held_bytes / 2 + 2 * state.current().room_bytes.min(self.options.segment_bytes)
+        let segment_bytes = state.current().room_bytes.min(self.options.segment_bytes);
+        state.index.held_bytes / 2 + 2 * segment_bytes + DRAINING_SEGMENTS * self.options.first_segment_bytes
     }
 
     pub fn file_bytes(&self) -> u64 {

@@ -299,8 +299,9 @@ impl Store {
             let rows_bytes = || self.0.counters.rows_file_bytes.load(Relaxed);
             let prepare_segments = || {
                 // Only a large store can have much to drain. Space given back to a full disk may never return.
-                let idle_bytes = if short.get() || self.is_space_low() { u64::MAX } else { rows_bytes() };
-                unless_full(self.0.log.prepare_segments(idle_bytes).map(|()| false))
+                let is_short = short.get() || self.is_space_low();
+                let idle_bytes = if is_short { u64::MAX } else { rows_bytes() };
+                unless_full(self.0.log.prepare_segments(idle_bytes, is_short).map(|()| false))
             };
             // Space that the reserve has given up goes to the checkpoint first, since that frees segments.
             if !self.is_space_low() {

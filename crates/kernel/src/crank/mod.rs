@@ -6,6 +6,7 @@
 mod apply;
 mod draft;
 mod host;
+mod low_space;
 mod parking;
 
 use vatkeep_abi::{Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Rejection, Value, Vm};
@@ -189,6 +190,12 @@ impl Kernel {
         self.vats[vat].note_crank(cost_ns + rest_ns);
 
         let result = match draft.conclude(self, cause, &end) {
+            Ok(_) if let Some(error) = self.want_of_space(&draft, cause, &end) => {
+                self.runner.vm.as_mut().expect("the crank is over").decline();
+                self.outputs.truncate(outputs);
+                self.counters.cranks_rolled_back += 1;
+                Err(error)
+            }
             Ok(ending) => {
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
                 self.apply(&mut draft, code, ending, reply);

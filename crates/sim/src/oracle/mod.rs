@@ -46,6 +46,10 @@ pub struct Oracle {
     pub open_promise_ms: u64,
     /// The limits are low enough for backpressure to refuse calls.
     pub tight_limits: bool,
+    /// A disk has been full, so clients may have been refused.
+    pub has_lacked_space: bool,
+    /// Calls that a kernel with a full disk has thrown away after running them.
+    pub declined: BTreeSet<Id>,
     /// A call has been refused because its outbox was too far behind for its expiry.
     pub has_refused_as_late: bool,
 }
@@ -279,7 +283,7 @@ impl Oracle {
     }
 
     fn may_refuse(&self) -> bool {
-        self.tight_limits || self.has_refused_as_late
+        self.tight_limits || self.has_refused_as_late || self.has_lacked_space
     }
 
     /// A client's call was refused, so it must not have run and must never run.

@@ -150,7 +150,8 @@ impl Oracle {
                     .decision
                     .zip(call.delivery)
                     .is_some_and(|((decided, _), delivery)| decided.index < delivery.stamp.index);
-                let refused = refused && (self.tight_limits || call.expiry.is_some());
+                let is_declined = self.declined.contains(&id);
+                let refused = refused && (self.tight_limits || call.expiry.is_some() || is_declined);
                 let has_expired = |(due, sender): (Due, Vat)| self.has_come(sender.kernel, due);
                 let expired = code == Code::Overdue && call.expiry.zip(call.sender).is_some_and(has_expired);
                 (undecided || following || is_retry) && terminated
@@ -283,6 +284,7 @@ impl Oracle {
             call.delivery.is_none()
                 && !self.tight_limits
                 && call.expiry.is_none()
+                && !self.declined.contains(&id)
                 && !failures.iter().any(|&code| self.may_miss(call, code))
         };
         let (id, call) = self.calls().find(unaccounted)?;

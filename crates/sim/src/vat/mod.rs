@@ -59,6 +59,8 @@ pub struct NativeVm {
     pub kernel: usize,
     /// Set once another process has taken over this kernel's history. Nothing that this one does may be heard of.
     pub deposed: Rc<Cell<bool>>,
+    /// Where the oracle stood before the last crank, and the call that it began.
+    pub last: (usize, Option<Id>),
 }
 
 impl Vm for NativeVm {
@@ -75,6 +77,7 @@ impl Vm for NativeVm {
         }
         let mut stage = self.stage.borrow_mut();
         let (savepoint, breaks) = (stage.oracle.savepoint(self.kernel), stage.breaks.len());
+        self.last = (savepoint, None);
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),
@@ -83,6 +86,7 @@ impl Vm for NativeVm {
                 nothing()
             }
             Delivery::Call { target, class, state, method, args } => {
+                self.last.1 = Some(Id(Payload::decode(args.body).number));
                 crank.enter(target, Id(class), state);
                 crank.answer_call(savepoint, method, args)
             }
@@ -117,6 +121,14 @@ impl Vm for NativeVm {
             2000
         };
         (end, used)
+    }
+
+    fn decline(&mut self) {
+        let (mut stage, (savepoint, call)) = (self.stage.borrow_mut(), self.last);
+        stage.say(format_args!("  is declined for want of space"));
+        stage.oracle.abort(self.kernel, savepoint);
+        stage.oracle.declined.extend(call);
+        stage.count("calls declined for want of space");
     }
 }
 

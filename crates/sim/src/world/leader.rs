@@ -98,7 +98,7 @@ impl World {
         let boot =
             Boot { id, now, entropy: std::array::from_fn(|_| self.rng.u8(..)), key: [id.0[0]; 32], start };
         let is_deposed = Rc::new(Cell::new(is_deposed));
-        let vm = NativeVm { stage: self.stage.clone(), kernel, deposed: is_deposed.clone() };
+        let vm = NativeVm { stage: self.stage.clone(), kernel, deposed: is_deposed.clone(), last: (0, None) };
         let (options, seed) =
             (Options { read_barrier: self.setup.copies > 1, ..self.setup.engine }, self.rng.u64(..));
         let (incarnation, engine) = reading(|| {
@@ -306,6 +306,11 @@ impl World {
         }
         self.act(machine);
         Ok(())
+    }
+
+    pub(super) fn hear_of_space(&mut self, machine: usize, is_low: bool) {
+        self.stage.borrow_mut().oracle.has_lacked_space |= is_low;
+        self.peek(machine, |engine| engine.kernel_mut().set_space_low(is_low));
     }
 
     pub(super) fn advance_checkpoint(&mut self, machine: usize) {

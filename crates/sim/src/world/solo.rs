@@ -88,6 +88,7 @@ impl World {
                     store.maintain().inspect_err(|_| self.count("failures during a checkpoint"))?;
                 self.solo(machine).is_maintaining = false;
                 self.plan_maintenance(machine, if store.is_space_low() && !has_moved { RETRY_US } else { 0 });
+                self.hear_of_space(machine, store.is_space_low());
                 if has_moved {
                     self.advance_checkpoint(machine);
                 }

@@ -37,11 +37,17 @@ fn a_crash_at_any_disk_operation_loses_and_repeats_nothing() {
 fn a_full_disk_confirms_nothing_and_the_kernel_recovers_by_itself_when_space_returns() {
     let (mut world, [a, b]) = World::of(1);
     let object = world.share_object(b, a);
+    // Each call also takes something out, so none is declined.
     let grow = world.script(|vat| {
         let object = vat.create(&[]);
         vat.keep(object);
+        let turn = u32::from(vat.numbered(vat.this, 0).is_none());
+        vat.set_numbered(vat.this, turn, None);
+        vat.set_numbered(vat.this, 1 - turn, Some(&[]));
         Finish::DONE
     });
+    world.send(a, object, "grow", &[], grow);
+    world.run_until_settled();
 
     world.disk(b.kernel).set_full(true);
     let calls = Vec::from_iter((0..500).map(|_| world.send(a, object, "grow", &[], grow)));
@@ -52,7 +58,31 @@ fn a_full_disk_confirms_nothing_and_the_kernel_recovers_by_itself_when_space_ret
     world.run_until_settled();
 
     assert!(calls.iter().all(|&call| world.outcome(call) == FULFILLED));
-    assert_eq!(world.deliveries(object).len(), 500);
+    assert_eq!(world.deliveries(object).len(), 501);
+}
+
+#[test]
+fn a_disk_that_fills_declines_calls_that_only_add_and_goes_on_answering() {
+    for seed in 0..10 {
+        let (mut world, [a, b]) = World::with_setup(seed, large(Limits::default()));
+        let object = world.share_object(b, a);
+        let grow = world.script(|vat| {
+            let object = vat.create(&[]);
+            vat.keep(object);
+            Finish::DONE
+        });
+
+        let disk = world.disk(b.kernel);
+        disk.set_capacity(Some(disk.used_bytes()));
+        let calls = Vec::from_iter((0..8000).map(|_| world.send(a, object, "grow", &[], grow)));
+        world.run_until_settled();
+
+        let ran = calls.iter().take_while(|&&call| world.outcome(call) == FULFILLED).count();
+        let is_declined = |&call: &Id| world.outcome(call) == rejected(Code::QueueFull, Effect::DidNotRun);
+        assert!(ran < 4000 && calls[ran..].iter().all(is_declined), "{ran} ran");
+        assert_eq!(world.deliveries(object).len(), ran);
+        assert_eq!(ping(&mut world, a, object), FULFILLED);
+    }
 }
 
 #[test]

@@ -51,9 +51,10 @@ impl LogFile {
     }
 
     /// On a full disk, a file that cannot grow to the usual size is used as it is.
-    pub fn prepare(&self, serial: u64, options: &Options, mut pace: Pace) -> Result<Segment> {
+    pub fn prepare(&self, serial: u64, options: &Options, is_short: bool, mut pace: Pace) -> Result<Segment> {
         let file = &*self.file;
-        let wanted = (options.first_segment_bytes << serial.min(20)).min(options.segment_bytes);
+        let doublings = if is_short { 0 } else { serial.min(20) };
+        let wanted = (options.first_segment_bytes << doublings).min(options.segment_bytes);
         if file.size()? > 2 * options.segment_bytes {
             file.truncate(options.segment_bytes)?;
         }

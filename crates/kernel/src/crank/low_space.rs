@@ -1,0 +1,37 @@
+//! Which calls a kernel still takes once its disk is full.
+//!
+//! What room is left must last until all that has begun is finished, or money stays frozen at other kernels. The kernel
+//! cannot know what a call means, but it sees what the call's first crank would do. One that only adds to the store
+//! begins something, as a reserve does. One that also takes something out finishes something, as a commit does.
+
+use vatkeep_abi::{Code, Effect, End, Rejection};
+
+use super::{
+    Cause,
+    draft::{Act, Change, Draft},
+};
+use crate::Kernel;
+
+impl Kernel {
+    /// The rejection for a crank that has run to `end`, if there is no room for it.
+    pub(super) fn want_of_space(&mut self, draft: &Draft, cause: Cause<'_>, end: &End) -> Option<Rejection> {
+        if !self.is_space_low()
+            || !matches!((cause, end), (Cause::Call { .. }, End::Return(_) | End::Wait { .. }))
+        {
+            return None;
+        }
+        let changes = || draft.handles.iter().map(|(_, change)| change);
+        let mut adds = matches!(end, End::Wait { .. })
+            || changes().any(|change| matches!(change, Change::Created { .. } | Change::Opened { .. }))
+            || draft.acts.iter().any(|act| matches!(act, Act::Send { .. }));
+        let mut removes = changes().any(|change| matches!(change, Change::Revoked))
+            || draft.acts.iter().any(|act| matches!(act, Act::Resolve(..)));
+        for (key, value) in &draft.maps {
+            let is_stored = key.0.0 < draft.first_new_id && self.db.maps.get(key).is_some();
+            adds |= value.is_some() && !is_stored;
+            removes |= value.is_none() && is_stored;
+        }
+        let text = "the disk of the target's kernel is full, so it takes no new work";
+        (adds && !removes).then(|| Rejection::new(Code::QueueFull, Effect::DidNotRun, text))
+    }
+}

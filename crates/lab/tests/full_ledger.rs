@@ -1,0 +1,80 @@
+//! The shipped ledger on a single copy whose disk fills, while an escrow on another kernel keeps reserving.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
+use vatkeep_client::Ref;
+use vatkeep_faulty::{Control, Faults};
+use vatkeep_local::{Network, Options, Program};
+
+const ESCROW: usize = 0;
+const FULL: usize = 1;
+const SLOW: usize = 2;
+const BEGUN: usize = 300;
+/// Only ever waited out by a test that is failing.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[tokio::test]
+async fn a_ledger_with_a_full_disk_declines_new_holds_and_ends_those_that_it_has() {
+    tokio::time::timeout(PATIENCE, story()).await.expect("the ledger stopped");
+}
+
+async fn story() {
+    let program = Program::new(env!("CARGO_BIN_EXE_vatkeep-lab"), &["kernel"]);
+    let network = Network::create(Options::new(program, 3)).unwrap();
+    network.set_args(FULL, Faults::default().args());
+    network.start_all().await.unwrap();
+    let escrow = Ref(network.deploy(ESCROW, "escrow", vatkeep_vats::ESCROW, json!([])).await.unwrap());
+    let (mut roots, mut ledgers) = (vec![], vec![]);
+    for kernel in [ESCROW, FULL, SLOW] {
+        let root = network.deploy(kernel, "ledger", vatkeep_vats::LEDGER, json!([])).await.unwrap();
+        network.client(kernel).call::<u64>(Ref(root), "open_accounts", &(1, 1, 1_000_000)).await.unwrap();
+        roots.push(Ref(root));
+        ledgers.push(Ref(if kernel == ESCROW {
+            root
+        } else {
+            network.introduce(kernel, root, ESCROW).await.unwrap()
+        }));
+    }
+    let client = network.client(ESCROW);
+    let settle = |payee: usize| {
+        let leg =
+            |kernel: usize, amount: i64| json!({ "ledger": ledgers[kernel], "account": 1, "amount": amount });
+        let legs = [leg(FULL, -1), leg(payee, 1)];
+        let terms = json!({ "id": vatkeep_client::new_key(), "legs": legs, "timeout_ms": 600_000 });
+        let client = client.clone();
+        async move { client.call::<Value>(escrow, "settle", &(terms,)).await.unwrap() }
+    };
+    let summary = async || network.client(FULL).call::<Value>(roots[FULL], "summary", &()).await.unwrap();
+    settle(SLOW).await;
+
+    network.kill(SLOW);
+    let begun = Vec::from_iter((0..BEGUN).map(|_| tokio::spawn(settle(SLOW))));
+    while summary().await["open_holds"] != BEGUN {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let disk = Control::new(network.dir(FULL));
+    disk.set_room(Some(0)).await.unwrap();
+    // Even declining these takes far more log than the store has.
+    let statuses: Vec<Value> =
+        stream::iter(0..60_000).map(|_| settle(ESCROW)).buffer_unordered(64).collect().await;
+    let (committed, declined): (Vec<_>, Vec<_>) =
+        statuses.iter().partition(|status| status["outcome"] == "committed");
+    assert!(declined.len() > 30_000, "only {} were declined", declined.len());
+    for status in declined {
+        assert!(status["applied"] == true && status["reason"].as_str().unwrap().contains("disk"), "{status}");
+    }
+
+    network.start(SLOW).unwrap();
+    for settlement in begun {
+        let status = settlement.await.unwrap();
+        assert!(status["outcome"] == "committed" && status["applied"] == true, "{status}");
+    }
+
+    disk.set_room(None).await.unwrap();
+    while settle(ESCROW).await["outcome"] != "committed" {}
+    let summary = summary().await;
+    let paid = 1 + BEGUN + committed.len() + 1;
+    assert_eq!((&summary["open_holds"], &summary["total"]), (&json!(0), &json!(1_000_000 - paid)));
+}
