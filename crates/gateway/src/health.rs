@@ -147,6 +147,16 @@ fn kernel_metrics(metrics: &mut Metrics, status: &Status) {
     for (kind, count) in fields(&status.rows) {
         rows.sample(&[("kind", &kind)], count);
     }
+    let help = "The kernel thread's time in each kind of turn. The rest goes on sockets, sealing and sleep.";
+    let mut turns = metrics.counters("turn_seconds", help);
+    for (kind, ns) in fields(&status.time) {
+        turns.sample(&[("kind", kind.trim_end_matches("_ns"))], ns.as_f64().unwrap_or(0.0) / 1e9);
+    }
+    metrics.gauge(
+        "backlog_late",
+        "1 while a backlog has most of the thread, to settle in time.",
+        u8::from(status.late),
+    );
     for (name, count) in fields(&status.counters) {
         metrics.counter(
             &name,

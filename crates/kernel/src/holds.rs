@@ -6,7 +6,6 @@
 use crate::{
     Kernel,
     graph::By,
-    schedule::ROW_NS,
     state::{Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId},
     vats::Vats,
 };
@@ -65,7 +64,6 @@ impl Kernel {
                 Local { vat, class: 0, root: by == By::Root, has_maps: false, maps_hold: false, state };
             let id = self.new_object(Kind::Local(local));
             self.graph.defer(id.into());
-            self.scheduler.spend_rows(2);
         }
     }
 
@@ -78,18 +76,16 @@ impl Kernel {
                 *allowance -= 1;
                 self.examine(slot);
             }
-            self.scheduler.spent_ns += 100;
         }
     }
 
     pub(crate) fn collect_stored(&mut self) -> bool {
         let slots = self.graph.first_deferred(self.step_rows());
-        let until_ns = self.scheduler.spent_ns + self.step_rows() as u64 * ROW_NS;
+        let until = self.counters.objects_collected + self.step_rows() as u64 / 3;
         for slot in &slots {
             self.graph.take_deferred(*slot);
-            self.scheduler.spend_rows(1);
             self.finish_step();
-            if self.scheduler.spent_ns > until_ns {
+            if self.counters.objects_collected > until {
                 break;
             }
         }
@@ -134,7 +130,6 @@ impl Kernel {
         }
         let object = self.graph.remove_object(id);
         self.counters.objects_collected += 1;
-        self.scheduler.spend_rows(2);
         self.dismantle(id, object.kind);
     }
 }

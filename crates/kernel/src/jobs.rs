@@ -30,7 +30,6 @@ impl Kernel {
             }
             Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
         };
-        self.scheduler.spend_rows(limit / 4);
         let rest = match work {
             Work::Maps { owner, rooted } => self.clear_maps(owner, rooted, limit).then_some(work),
             Work::Listeners(promise) => {

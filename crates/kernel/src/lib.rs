@@ -38,7 +38,7 @@ use std::collections::VecDeque;
 pub use api::*;
 pub use boot::Recovery;
 pub use clock::MachineTime;
-pub use schedule::Pace;
+pub use schedule::{Meter, Pace};
 use vatkeep_abi::Time;
 pub use vatkeep_requests::*;
 

@@ -108,7 +108,6 @@ impl Kernel {
             keys.push(key.clone());
             keys.len() < limit
         });
-        self.scheduler.spend_rows(keys.len() + 1);
         let mut holds = 0;
         for key in &keys {
             if holds > self.limits.slice_rows {
@@ -144,7 +143,6 @@ impl Kernel {
     /// Ends up to `limit` watches on `target`, telling the watchers if it broke. Returns whether there may be more.
     pub(crate) fn end_watches(&mut self, target: ObjectId, code: Option<Code>, limit: usize) -> bool {
         let keys = self.db.watches.keys(&(target, ObjectId(0)), limit, |key| key.0 == target);
-        self.scheduler.spend_rows(keys.len());
         for key @ (_, watcher) in &keys {
             self.db.watches.remove(key);
             if let Some(code) = code {

@@ -193,7 +193,6 @@ impl Kernel {
     /// The end of the chain of promises that `id` follows.
     pub(crate) fn last_leader(&mut self, mut id: PromiseId) -> PromiseId {
         while let Some(&Decider::Follows(leader)) = self.graph.decider(id) {
-            self.scheduler.spent_ns += 50;
             id = leader;
         }
         id
@@ -209,7 +208,6 @@ impl Kernel {
             unreachable!("it was pending")
         };
         self.meta.open_promises -= 1;
-        self.scheduler.spent_ns += 300;
         if let Ok(value) = &*outcome {
             self.graph.hold_all(&value.slots, By::Node(id.into()));
         }
@@ -243,7 +241,6 @@ impl Kernel {
     pub(crate) fn notify_more(&mut self, id: PromiseId) -> bool {
         let outcome = self.graph.outcome(id).expect("it has settled").clone();
         let keys = self.db.listeners.keys(&(id, Listener::FIRST), self.limits.slice_rows, |key| key.0 == id);
-        self.scheduler.spend_rows(keys.len());
         for key in &keys {
             self.db.listeners.remove(key);
             self.notify(key.1, &outcome);

@@ -134,7 +134,6 @@ impl Kernel {
 
     /// Sends on the first `count` calls that waited for the promise, which no longer counts them as queued.
     pub(crate) fn forward_queue(&mut self, id: PromiseId, count: u32) {
-        self.scheduler.spend_rows(count as usize);
         for place in 0..count {
             let call = self.db.behind.remove(&(id, place)).expect("a promise's queue has no gaps");
             self.graph.release_all(&call.args.slots, By::Root);

@@ -105,7 +105,6 @@ impl Kernel {
         let mut timers = take_due(&mut self.db.deadlines, &mut self.timers.deadline_floor, wall);
         timers.extend(take_due(&mut self.db.spans, &mut self.timers.span_floor, moment));
         timers.extend(take_due(&mut self.db.expiries, &mut self.timers.expiry_floor, uptime));
-        self.scheduler.spend_rows(2 * timers.len());
         let fired = !timers.is_empty();
         for timer in timers {
             self.vats.last_queued = None;
@@ -120,7 +119,6 @@ impl Kernel {
                 Timer::Release(promise) => self.graph.release(promise, crate::graph::By::Root),
                 Timer::Outcome(key) => drop(self.db.outcomes.remove(&key)),
                 Timer::Outcomes(keys) => {
-                    self.scheduler.spend_rows(2 * keys.len());
                     keys.iter().for_each(|key| drop(self.db.outcomes.remove(key)));
                 }
             }

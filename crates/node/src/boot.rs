@@ -103,6 +103,7 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
     if start == afresh {
         kernel.greet_every_member();
     }
+    kernel.set_meter(Box::new(crate::meter::ThreadMeter::new()));
     let incarnation = kernel.status().incarnation;
     let last = dir.last_incarnation();
     ensure!(

@@ -18,6 +18,7 @@ mod logging;
 mod logs;
 mod mailbox;
 mod memory;
+mod meter;
 mod names;
 mod outlets;
 mod pipe;

@@ -139,6 +139,27 @@ pub struct Status {
     pub counters: Counters,
     #[serde(default)]
     pub alarms: Vec<VatAlarm>,
+    #[serde(default)]
+    pub time: TimeSpent,
+    /// A backlog has most of the thread, so that its promises settle in time.
+    #[serde(default)]
+    pub late: bool,
+}
+
+/// The time spent in each kind of turn since boot. A crank counts for the source that caused it.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TimeSpent {
+    pub peers_ns: u64,
+    pub vats_ns: u64,
+    pub clients_ns: u64,
+    pub timers_ns: u64,
+    /// Stored jobs, and freeing what has been let go.
+    pub jobs_ns: u64,
+    pub collector_ns: u64,
+    pub audit_ns: u64,
+    /// Evicting rows from memory.
+    pub eviction_ns: u64,
 }
 
 /// A vat that this machine cannot run. Its deliveries wait, and the first is tried again every 2 s or sooner.

@@ -44,6 +44,8 @@ pub struct Stage {
     pub breaks: Vec<(Id, Code)>,
     /// The kernels whose machines can neither load nor run a vat.
     pub sick: std::collections::BTreeSet<usize>,
+    /// Burnt by cranks since the last lap of a meter.
+    pub unmetered_fuel: u64,
     pub counters: Counters,
     pub trace: Option<String>,
 }

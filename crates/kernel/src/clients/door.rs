@@ -145,7 +145,6 @@ impl Kernel {
 
     pub(crate) fn take_request(&mut self) -> bool {
         let Some(Waiting { ids, request, since_us, .. }) = self.clients.door.pop() else { return false };
-        self.scheduler.spent_ns += 1000;
         self.serve(&ids, request, since_us);
         true
     }

@@ -293,14 +293,12 @@ impl Kernel {
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {
-        self.scheduler.spend_rows(value.refs.len());
         let slots = value.refs.iter().map(|token| self.url(*token)).collect::<Result<_, _>>()?;
         Ok(Message { body: value.body.into(), slots })
     }
 
     fn for_clients(&mut self, outcome: &Outcome) -> ClientOutcome {
         let value = outcome.as_ref().map_err(Clone::clone)?;
-        self.scheduler.spend_rows(2 * value.slots.len());
         Ok(ClientValue {
             body: value.body.to_vec(),
             refs: value.slots.iter().map(|slot| self.new_url(*slot, false)).collect(),

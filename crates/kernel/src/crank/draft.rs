@@ -111,7 +111,6 @@ pub(super) struct Draft {
     /// The last backpressure that it met.
     pub refusal: Option<Code>,
     pub bytes: usize,
-    pub operations: u64,
     pub log_lines: u32,
     /// Backs the values that the host lends to the vat.
     pub lent_refs: Vec<Handle>,
@@ -121,7 +120,7 @@ pub(super) struct Draft {
 impl Draft {
     pub fn begin(&mut self, vat: VatId, finishing: bool, first_new_id: u64) {
         (self.vat, self.finishing, self.first_new_id) = (vat, finishing, first_new_id);
-        (self.refusal, self.bytes, self.operations, self.log_lines) = (None, 0, 0, 0);
+        (self.refusal, self.bytes, self.log_lines) = (None, 0, 0);
         self.queued_in_outboxes = Load::default();
     }
 
@@ -146,10 +145,6 @@ impl Draft {
         self.resolved.clear();
         self.queued.clear();
         self.queue_index.clear();
-    }
-
-    pub fn cost_ns(&self) -> u64 {
-        self.operations * 200 + self.handles.len() as u64 * 50 + self.bytes as u64 / 2
     }
 
     pub fn find(&self, slot: Slot) -> Option<Handle> {

@@ -39,7 +39,6 @@ fn fault<T>(text: impl Into<String>) -> Result<T, Fault> {
 
 impl Crank<'_> {
     fn charge(&mut self, bytes: usize) -> Result<(), Fault> {
-        self.draft.operations += 1;
         self.draft.bytes += CALL_BYTES + bytes;
         let limit = self.kernel.limits.crank_bytes;
         if self.draft.bytes > limit { Err(too_many_bytes(limit)) } else { Ok(()) }
@@ -245,7 +244,6 @@ impl Host for Crank<'_> {
     fn log(&mut self, level: Level, text: &str) {
         if self.draft.log_lines < MAX_LOG_LINES {
             self.draft.log_lines += 1;
-            self.draft.operations += 5;
             self.kernel.log_line(self.draft.vat, level, text);
         }
     }
@@ -370,7 +368,6 @@ impl Host for Crank<'_> {
         inclusive: bool,
     ) -> Result<Option<MapEntry<'_>>, Fault> {
         let from = self.map_key(map, from)?;
-        self.draft.operations += 4;
         let Some(key) = self.next_key(&from, inclusive) else { return Ok(None) };
         let object = key_slot(&key).map(|slot| self.draft.handle(slot));
         self.map_value(&key);

@@ -19,9 +19,6 @@ use crate::{
     state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Tables, Task, VatId},
 };
 
-/// The fixed cost of a crank, and how much fuel burns in a nanosecond.
-const CRANK_NS: u64 = 1000;
-const FUEL_PER_NS: u64 = 8;
 /// A vat that runs out of fuel rests for this many times what that cost, so a loop takes a small share of the time.
 const REST_FACTOR: u64 = 20;
 const KEPT_LENT_BYTES: u64 = 16 << 10;
@@ -175,9 +172,8 @@ impl Kernel {
             (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
             _ => None,
         };
-        let (end, fuel) = self.deliver(&mut draft, id, cause);
-        let cost_ns = CRANK_NS + fuel / FUEL_PER_NS + draft.cost_ns();
-        self.scheduler.spent_ns += cost_ns;
+        let (end, _) = self.deliver(&mut draft, id, cause);
+        let cost_ns = self.scheduler.lap_ns();
         if let End::HostFailed(why) = end {
             self.outputs.truncate(outputs);
             self.keep_draft(draft);

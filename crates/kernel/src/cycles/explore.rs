@@ -360,7 +360,6 @@ impl Kernel {
                 .for_each(|held| session.edge(owner.into(), held, facts));
             true
         });
-        self.scheduler.spend_rows(self.limits.slice_rows - left);
     }
 
     fn remote(&self, node: u64, pair: PairId, seed: Seed) -> Fact {
@@ -410,7 +409,6 @@ impl Kernel {
     }
 
     pub(super) fn changes(&mut self, session: &Session) -> Trace {
-        self.scheduler.spend_rows(session.seen.len() / 16);
         let changed = session.seen.changed().into_iter();
         let changed =
             changed.filter(|slot| !(session.anchored.contains_key(slot) && self.is_dead_end(*slot)));

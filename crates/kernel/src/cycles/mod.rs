@@ -129,7 +129,6 @@ impl Kernel {
     fn empty_condemned(&mut self) {
         let from = self.cycles.condemned.len().saturating_sub(self.step_rows());
         for slot in self.cycles.condemned.split_off(from) {
-            self.scheduler.spend_rows(2);
             self.counters.cycle_objects_collected += u64::from(self.empty(slot).is_some());
         }
     }

@@ -59,7 +59,6 @@ impl Kernel {
                 None => self.find_rooted(rooted, rows - done),
             };
         }
-        self.scheduler.spend_rows(done);
     }
 
     fn find_rooted(&mut self, rooted: &mut Rooted, rows: usize) -> usize {

@@ -145,7 +145,6 @@ impl Kernel {
         };
         let rest_us = if has_more { 0 } else { wait_ms.saturating_mul(1000).max(1000) };
         rounds.due_us[pile as usize] = now_us.saturating_add(rest_us);
-        self.scheduler.spend_rows(limit / 4 + suspects.len());
         suspects
     }
 

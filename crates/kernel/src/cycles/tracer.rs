@@ -251,7 +251,6 @@ impl Kernel {
         if let Some(session) = session.as_ref().filter(|_| trace.members.all[US].part != Part::Silent) {
             trace.take_answer(US, self.changes(session), 0);
         }
-        self.scheduler.spend_rows(trace.facts / 2);
         let graph = std::mem::take(&mut trace.graph);
         let wasted_facts = match (trace.pile.quarry(), session) {
             (Quarry::Garbage, Some(ours)) => {

@@ -66,6 +66,8 @@ impl Kernel {
             jobs: self.describe_jobs(),
             counters: self.counters,
             alarms: self.describe_alarms(),
+            time: self.scheduler.time,
+            late: self.scheduler.is_late(),
         }
     }
 

@@ -56,7 +56,6 @@ impl Kernel {
     /// Shows one more slice. Returns false once the walk has shown everything.
     pub(super) fn continue_walk(&mut self, see: &mut dyn FnMut(Sight)) -> bool {
         let (db, limit) = (&mut self.db, 4 * self.limits.slice_rows);
-        self.scheduler.spend_rows(limit / 2);
         // The tables that change fastest go first, as each change to an unread row is saved.
         let mut hold =
             |holder: Holder, slots: &[Slot]| slots.iter().for_each(|slot| see(Sight::Hold(holder, *slot)));

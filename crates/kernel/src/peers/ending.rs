@@ -114,7 +114,6 @@ impl Kernel {
     }
 
     fn list_breaks(&mut self, pair: PairId, kind: BreakKind, locals: Vec<u64>) {
-        self.scheduler.spend_rows(2 * locals.len());
         if !locals.is_empty() {
             // Each gets an ID of its own, ending with the row's.
             self.meta.last_id += locals.len() as u64;
@@ -149,7 +148,6 @@ impl Kernel {
     fn keep_dead_letters(&mut self, pair: PairId) -> Option<u64> {
         let first = self.peers[pair].row.first_chunk;
         let chunk = self.db.outbox.remove(&(pair, first))?;
-        self.scheduler.spend_rows(chunk.count as usize);
         let (mut rest, acknowledged) = (&chunk.entries[..], self.peers[pair].row.acknowledged);
         let end = first + u64::from(chunk.count);
         for number in first..end {

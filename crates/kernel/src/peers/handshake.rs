@@ -85,7 +85,6 @@ impl Kernel {
             expected: pair.row.received + 1,
             acknowledged: None,
             backlog: 0,
-            has_received: false,
             shortest_outbox: pair.outbox().entries,
         });
         self.reconcile_on_connect(id);
@@ -229,7 +228,6 @@ impl Kernel {
     /// Forgets what was received but not yet taken; the peer sends it again.
     pub fn disconnect(&mut self, peer: KernelId) {
         let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else { return };
-        self.scheduler.disconnected(id, self.peers[id].backlog_entries(), self.clock.now.steady_us);
         let pair = self.pair_mut(id);
         let link = pair.link.take().expect("it is connected");
         pair.row.left = pair.row.left.max(link.next - 1);

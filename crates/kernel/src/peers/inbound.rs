@@ -64,13 +64,9 @@ impl Kernel {
         {
             return Err(LinkError::Violation("a batch does not hold the entries that it counts".to_owned()));
         }
-        let is_first = !std::mem::replace(&mut link.has_received, true);
         link.expected += u64::from(batch.count);
         link.inbox_bytes += batch.entries.len();
         link.inbox.push_back(batch);
-        if is_first {
-            self.scheduler.connected(id, self.peers[id].waiting_entries(), self.clock.now.steady_us);
-        }
         self.scheduler.wake(Source::Peer(id));
         Ok(())
     }
@@ -106,7 +102,6 @@ impl Kernel {
                 pair.save_mark(batch.mark);
                 self.counters.entries_received += 1;
                 self.peers.drained += 1;
-                self.scheduler.spent_ns += length as u64 / 4;
                 self.vats.last_queued = None;
                 self.apply_entry(id, entry);
                 self.pay_for_queued();
@@ -356,7 +351,6 @@ impl Kernel {
     }
 
     fn message(&mut self, pair: PairId, payload: &Payload<'_>) -> Message {
-        self.scheduler.spend_rows(payload.refs.len());
         let slots = payload.refs.iter().map(|reference| match *reference {
             Reference::Mine(export) => {
                 self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into()

@@ -51,7 +51,6 @@ pub(crate) struct Link {
     acknowledged: Option<u64>,
     /// Entries that the peer says it has yet to send.
     backlog: u64,
-    has_received: bool,
     /// The fewest entries that the outbox has had during this connection.
     shortest_outbox: u64,
 }
@@ -79,12 +78,6 @@ impl Pair {
     /// How far a connected peer has fallen behind. One that is draining an old backlog has not, however long that is.
     pub fn outbox_growth(&self) -> u64 {
         self.link.as_ref().map_or(0, |link| self.outbox().entries.saturating_sub(link.shortest_outbox))
-    }
-
-    /// Roughly how many entries are waiting, both ways. Ours count since each may bring back a resolution.
-    pub fn waiting_entries(&self) -> u64 {
-        let inbound = self.link.as_ref().map_or(0, |link| link.backlog + link.inbox_bytes as u64 / 64);
-        self.outbox().entries + inbound
     }
 
     fn new(row: PairRow) -> Self {

@@ -108,7 +108,6 @@ impl Kernel {
 
     /// The payload must go into the pair's very next entry.
     fn payload<'a>(&mut self, pair: PairId, message: &'a Message, sequel: &mut Sequel) -> Payload<'a> {
-        self.scheduler.spend_rows(message.slots.len());
         let refs = message.slots.iter().map(|slot| match *slot {
             Slot::Object(id) => self.pass_object(pair, id, sequel),
             Slot::Promise(id) => Reference::Promise(self.pass_promise(pair, id, sequel)),

@@ -60,7 +60,6 @@ impl Kernel {
             self.scheduler.pacers.sent(id, number, is_drop, self.clock.now.steady_us);
         }
         self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
-        self.scheduler.spent_ns += 100 + bytes / 4;
         number
     }
 

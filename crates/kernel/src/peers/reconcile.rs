@@ -303,7 +303,6 @@ impl Kernel {
                 }
             }
         });
-        self.scheduler.spend_rows(rows.len() / 2);
         if let Some(digest) = self.peers[pair].checks.fresh_imports.read(from, upto, &rows) {
             self.pair_mut(pair).row.imports = digest;
         }
@@ -328,7 +327,6 @@ impl Kernel {
                 rows.len() < limit
             }
         });
-        self.scheduler.spend_rows(rows.len() / 2);
         rows.into_iter().map(|(id, born)| self.export_name(id, born)).collect()
     }
 

@@ -73,14 +73,12 @@ impl Kernel {
     }
 
     pub(super) fn disown_unknown(&mut self, pair: PairId, names: &[Export]) {
-        self.scheduler.spend_rows(names.len());
         for name in names {
             self.set_adrift(pair, *name);
         }
     }
 
     pub(super) fn look_for_missing(&mut self, pair: PairId, names: &[Export]) {
-        self.scheduler.spend_rows(names.len());
         let searching = !self.db.missing.is_empty();
         let missing = Missing { entry: self.peers[pair].row.received, reported: self.next_id() };
         for name in names {
@@ -96,7 +94,6 @@ impl Kernel {
     pub(crate) fn reindex(&mut self, began: u64, from: Option<ObjectId>) -> Option<Work> {
         let limit = self.step_rows();
         if let Some(from) = from {
-            self.scheduler.spend_rows(4 * limit);
             let mut imports = Vec::new();
             let from = self.graph.objects().slice(&from, 16 * limit, |id, object| {
                 if let Kind::Import(Import { pair, export, .. }) = object.kind {

@@ -99,7 +99,6 @@ impl Kernel {
                 break;
             }
             if self.peers[pair].row.exports.rows > 0 {
-                self.scheduler.spent_ns += 200;
                 found.extend(self.db.exports.reader().peek(&(pair, id)).map(|row| (pair, *row)));
                 self.peers.last_exporter = pair;
             }

@@ -1,40 +1,33 @@
-//! Fair scheduling by cost.
+//! Sharing the thread by measured time.
 //!
-//! Each source of work that has some takes turns of equal estimated cost. A source that overruns its turn, as one
-//! long crank does, sits out until it has paid that back. Costs are estimates, never clock readings, so runs repeat.
-//!
-//! Time is first shared between [`Class`]es, and only then between the sources of each. Otherwise 300 peers with
-//! backlogs would leave 1% for the three sources of an unrelated settlement.
+//! Every source of work takes short turns, and is charged what the [`Meter`] says that they took. [`lanes`] chooses who
+//! is next, [`lateness`] gives backlogs more of the thread when their promises need it, and [`pacing`] holds back a
+//! source that would flood a peer. None of them refuses anything.
 
-mod hurry;
+mod lanes;
+mod lateness;
+mod meter;
 mod pacing;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use lanes::{Demand, Lanes, TURN_NS, Turn};
+pub use meter::Meter;
 
 use crate::{
-    Kernel, Lookup,
+    Kernel,
+    admin::TimeSpent,
     state::{PairId, VatId},
 };
 
-const TURN_NS: u64 = 40_000;
-/// A source with a backlog takes turn after turn of its class's for this long. Passing among 300 peers at every turn
-/// would make each batch log, acknowledge and grant credit to dozens of them.
-const BULK_RUN_NS: u64 = 1_000_000;
-/// A peer that connects with this much waiting is catching up, until it has sent all that it has and is owed little.
-const BEHIND_ENTRIES: u64 = 32;
-const CAUGHT_UP_ENTRIES: u64 = 1024;
-/// What any step costs, besides its cranks and rows.
-const STEP_NS: u64 = 300;
-/// What it costs a job to handle one row.
-pub(crate) const ROW_NS: u64 = 400;
 /// How many cached rows are swept for each microsecond of other work. Hurried, a sweep takes half of the thread, and a
 /// kernel that was half busy falls behind until it ends.
 const SWEPT_PER_US_HURRIED: u64 = 16;
 const SWEPT_PER_US: u64 = 1;
+/// The answers to a queue this long come after the processor's caches have turned over, so its steps leave no footprints.
+const UNCACHED_ENTRIES: u64 = 16_384;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub(crate) enum Source {
     Peer(PairId),
     Vat(VatId),
@@ -44,52 +37,6 @@ pub(crate) enum Source {
     Jobs,
     Cycles,
     Recount,
-}
-
-/// Peers and vats move between `Short`, `Long` and `Bulk` by how much they have waiting.
-#[derive(Clone, Copy, PartialEq, Eq, Debug)]
-enum Class {
-    Short,
-    Clients,
-    Long,
-    Bulk,
-    /// Any source whose last step overran its turn.
-    Costly,
-    /// Peers that have yet to clear what built up before they connected. By backlog alone, a peer with live traffic
-    /// that once fell behind would join hundreds of these, and never again get the share that it needs to leave.
-    CatchingUp,
-    Background,
-}
-
-impl Class {
-    const COUNT: usize = 7;
-    const LIVE: [Self; 3] = [Self::Short, Self::Clients, Self::Long];
-    const BEHIND: [Self; 5] = [Self::Long, Self::Bulk, Self::Costly, Self::CatchingUp, Self::Background];
-
-    fn of(source: Source, waiting_entries: u64, debt_ns: u64) -> Self {
-        match source {
-            Source::Clients => Self::Clients,
-            Source::Released | Source::Jobs | Source::Cycles | Source::Recount => Self::Background,
-            Source::Timers => Self::Short,
-            _ if debt_ns >= TURN_NS => Self::Costly,
-            _ if waiting_entries < 256 => Self::Short,
-            Source::Peer(_) if waiting_entries < 4096 => Self::Long,
-            _ => Self::Bulk,
-        }
-    }
-
-    /// Admitting a call is the cheap part of it, so with an equal share clients would begin more than the kernel can
-    /// finish. A crowd of them therefore gets little more than the time that no one else wants. Short queues
-    /// feed long ones in the same way, so a live peer that has begun to fall behind gains on them.
-    fn price(self, clients_are_a_crowd: bool) -> u64 {
-        match self {
-            Self::Clients if clients_are_a_crowd => 32,
-            Self::Long => 1,
-            Self::Short | Self::Clients => 2,
-            Self::Bulk => 4,
-            Self::Costly | Self::CatchingUp | Self::Background => 8,
-        }
-    }
 }
 
 /// How soon the batch should be sealed, while the kernel still has work.
@@ -103,161 +50,124 @@ pub enum Pace {
     Later,
 }
 
-struct Account {
-    ready: bool,
-    debt_ns: u64,
-    /// As of the end of its last turn that did something.
-    class: Class,
-}
-
-/// What a source did in a turn, and what it has left.
-struct Turn {
-    spent_ns: u64,
-    has_worked: bool,
-    has_more: bool,
-    waiting_entries: u64,
-    inbound_entries: u64,
-}
-
-#[derive(Default)]
-struct Queue {
-    ready: VecDeque<Source>,
-    /// What the class has been charged. The one that has been charged least goes next.
-    charged_ns: u64,
-    /// What the source at the front has spent since it got there.
-    run_ns: u64,
-}
-
-#[derive(Default)]
 pub(crate) struct Scheduler {
-    queues: [Queue; Class::COUNT],
-    /// What the class that went last had been charged. A class that was idle starts from here.
-    floor_ns: u64,
-    accounts: Lookup<Source, Account>,
-    /// The estimated cost of everything since boot.
-    pub spent_ns: u64,
-    /// The batch holds the work of someone with a short queue.
-    has_prompt_work: bool,
-    /// `spent_ns` when the cache last had its chance to be swept.
-    swept_at_ns: u64,
+    meter: Box<dyn Meter>,
+    /// The sum of the meter's laps.
+    clock_ns: u64,
+    /// Sources that may have work, and have yet to be asked how much.
+    woken: Vec<Source>,
+    lanes: Lanes,
+    lateness: lateness::Lateness,
     pub pacers: pacing::Pacers,
-    hurry: hurry::Hurry,
+    pub time: TimeSpent,
+    /// Time spent in turns since the cache last had its chance to be swept.
+    unswept_ns: u64,
+}
+
+impl Default for Scheduler {
+    fn default() -> Self {
+        Self {
+            meter: Box::new(meter::EvenLaps),
+            clock_ns: 0,
+            woken: Vec::new(),
+            lanes: Lanes::default(),
+            lateness: Default::default(),
+            pacers: Default::default(),
+            time: TimeSpent::default(),
+            unswept_ns: 0,
+        }
+    }
 }
 
 impl Scheduler {
+    /// The source takes turns until one of its steps finds nothing to do.
     pub fn wake(&mut self, source: Source) {
-        let new = || Account { ready: false, debt_ns: 0, class: Class::of(source, 0, 0) };
-        let account = self.accounts.entry(source).or_insert_with(new);
-        if !std::mem::replace(&mut account.ready, true) {
-            let queue = &mut self.queues[account.class as usize];
-            queue.charged_ns = queue.charged_ns.max(self.floor_ns);
-            queue.ready.push_back(source);
+        if self.woken.last() != Some(&source) && !self.lanes.is_ready(source) {
+            self.woken.push(source);
         }
     }
 
-    /// A peer has connected with this much waiting.
-    pub fn connected(&mut self, pair: PairId, waiting_entries: u64, now_us: u64) {
-        if waiting_entries >= BEHIND_ENTRIES {
-            self.hurry.connected(pair, waiting_entries, now_us);
-            let new = Account { ready: false, debt_ns: 0, class: Class::CatchingUp };
-            self.accounts.entry(Source::Peer(pair)).or_insert(new).class = Class::CatchingUp;
-        }
+    /// The time since the last lap, which is no earlier than the start of this step.
+    pub fn lap_ns(&mut self) -> u64 {
+        let lap_ns = self.meter.lap_ns();
+        self.clock_ns += lap_ns;
+        lap_ns
     }
 
-    pub fn disconnected(&mut self, pair: PairId, waiting_entries: u64, now_us: u64) {
-        self.hurry.disconnected(pair, waiting_entries, now_us);
-    }
-
-    fn next(&mut self) -> Option<Source> {
-        let ready = self.queues.iter_mut().filter(|queue| !queue.ready.is_empty());
-        let queue = ready.min_by_key(|queue| queue.charged_ns)?;
-        self.floor_ns = queue.charged_ns;
-        queue.ready.pop_front()
-    }
-
-    fn end_turn(&mut self, source: Source, turn: Turn, clients_are_a_crowd: bool) {
-        let account = self.accounts.get_mut(&source).expect("a ready source has an account");
-        let (class, queue) = (account.class, &mut self.queues[account.class as usize]);
-        let priced_as = if class == Class::CatchingUp && self.hurry.is_needed { Class::Long } else { class };
-        queue.charged_ns += turn.spent_ns * priced_as.price(clients_are_a_crowd);
-        queue.run_ns += turn.spent_ns;
-        account.debt_ns = (account.debt_ns + turn.spent_ns).saturating_sub(TURN_NS);
-        let is_catching_up = class == Class::CatchingUp
-            && (turn.inbound_entries > 0 || turn.waiting_entries >= CAUGHT_UP_ENTRIES);
-        // Paying off a debt, or finding nothing to do, says nothing about the next step.
-        if turn.has_worked && !is_catching_up {
-            account.class = Class::of(source, turn.waiting_entries, account.debt_ns);
-            self.has_prompt_work |=
-                account.class == Class::Short || account.class == Class::Clients && !clients_are_a_crowd;
-        }
-        let has_backlog = matches!(class, Class::Bulk | Class::CatchingUp) && account.class == class;
-        if turn.has_more && has_backlog && queue.run_ns < BULK_RUN_NS {
-            return queue.ready.push_front(source);
-        }
-        (queue.run_ns, account.ready) = (0, false);
-        if turn.has_more {
-            self.wake(source);
-        }
+    pub fn is_late(&self) -> bool {
+        self.lanes.is_late
     }
 
     fn is_idle(&self) -> bool {
-        self.queues.iter().all(|queue| queue.ready.is_empty())
-    }
-
-    fn has_ready(&self, classes: &[Class]) -> bool {
-        classes.iter().any(|&class| !self.queues[class as usize].ready.is_empty())
-    }
-
-    fn pace(&self, clients_are_queueing: bool) -> Pace {
-        match self.has_prompt_work && !clients_are_queueing && !self.hurry.is_needed {
-            true if self.has_ready(&Class::BEHIND) => Pace::Soon,
-            true => Pace::Now,
-            false => Pace::Later,
-        }
+        self.lanes.is_idle() && self.woken.is_empty()
     }
 
     pub fn sealed(&mut self) {
-        self.has_prompt_work = false;
-    }
-
-    pub fn spend_rows(&mut self, rows: usize) {
-        self.spent_ns += rows as u64 * ROW_NS;
+        self.lanes.sealed();
     }
 }
 
 impl Kernel {
-    pub fn pace(&self) -> Pace {
-        self.scheduler.pace(self.clients_are_queueing())
+    pub fn set_meter(&mut self, meter: Box<dyn Meter>) {
+        self.scheduler.meter = meter;
     }
 
-    /// Runs cranks and jobs for about `budget_us` of estimated work, or until short queues have been served and only
-    /// backlogs and jobs are left. Returns whether more is ready.
+    pub fn pace(&self) -> Pace {
+        if self.clients_are_queueing() { Pace::Later } else { self.scheduler.lanes.pace() }
+    }
+
+    /// Runs cranks and jobs for about `budget_us`, or until short queues have been served and only backlogs and jobs
+    /// are left. Returns whether more is ready.
     pub fn work(&mut self, budget_us: u64) -> bool {
+        self.scheduler.lap_ns();
         // One large step can overrun the budget many times over, and fills the cache in proportion.
-        let spent_ns = self.scheduler.spent_ns;
-        let last_us = (spent_ns - std::mem::replace(&mut self.scheduler.swept_at_ns, spent_ns)) / 1000;
+        let last_us = std::mem::take(&mut self.scheduler.unswept_ns) / 1000;
         if self.sweep_is_due() {
             let per_us = if self.sweep_is_late() { SWEPT_PER_US_HURRIED } else { SWEPT_PER_US };
             self.sweep_cache(budget_us.max(last_us).saturating_mul(per_us).clamp(64, 1 << 20) as usize);
+            self.scheduler.time.eviction_ns += self.scheduler.lap_ns();
         }
         if !self.is_running() || self.is_stalled() {
             return self.sweep_is_due();
         }
-        let limit = self.scheduler.spent_ns.saturating_add(budget_us.saturating_mul(1000));
-        self.check_drain();
+        let until_ns = self.scheduler.clock_ns.saturating_add(budget_us.saturating_mul(1000));
+        self.check_lateness();
         self.wake_sources();
-        while self.scheduler.spent_ns < limit
-            && let Some(source) = self.scheduler.next()
+        self.line_up();
+        while self.scheduler.clock_ns < until_ns
+            && let Some((source, demand)) = self.scheduler.lanes.next()
         {
-            let was_live = Class::LIVE.contains(&self.scheduler.accounts[&source].class);
-            self.take_turn(source);
+            self.take_turn(source, demand, until_ns);
+            self.line_up();
             if self.scheduler.is_idle() {
                 self.wake_sources();
-            } else if was_live && self.scheduler.has_prompt_work && !self.scheduler.has_ready(&Class::LIVE) {
+                self.line_up();
+            } else if demand.is_short() && self.scheduler.lanes.has_answers_waiting() {
                 break;
             }
         }
         !self.scheduler.is_idle() || self.sweep_is_due()
+    }
+
+    fn line_up(&mut self) {
+        while let Some(source) = self.scheduler.woken.pop() {
+            let demand = self.demand(source);
+            // Most of a vat's tasks have been run by the source that queued them.
+            let is_done = matches!((source, demand), (Source::Vat(_), Demand::Entries(0)));
+            if !is_done && !self.scheduler.lanes.is_ready(source) {
+                self.scheduler.lanes.add(source, demand);
+            }
+        }
+    }
+
+    fn demand(&self, source: Source) -> Demand {
+        match source {
+            Source::Peer(pair) => Demand::Entries(self.peers[pair].backlog_entries()),
+            Source::Vat(vat) => Demand::Entries(self.vats[vat].queue().entries),
+            Source::Clients if self.clients_are_a_crowd() => Demand::Crowd,
+            Source::Clients | Source::Timers => Demand::Entries(1),
+            Source::Released | Source::Jobs | Source::Cycles | Source::Recount => Demand::Background,
+        }
     }
 
     /// Wakes the sources whose work is found by looking rather than announced.
@@ -284,13 +194,17 @@ impl Kernel {
         }
     }
 
-    fn check_drain(&mut self) {
+    fn check_lateness(&mut self) {
         let (scheduler, now_us) = (&mut self.scheduler, self.clock.now.steady_us);
-        if scheduler.hurry.is_due(now_us) {
-            scheduler.hurry.sample(now_us, |id| match scheduler.accounts[&Source::Peer(id)].class {
-                Class::CatchingUp => self.peers[id].backlog_entries(),
-                _ => 0,
-            });
+        if scheduler.lateness.is_due(now_us) {
+            let linked = (0..).zip(&self.peers.pairs).filter(|(_, pair)| pair.link.is_some());
+            let peers = linked.map(|(id, pair)| (Source::Peer(PairId(id)), pair.backlog_entries()));
+            let vats =
+                (0..).zip(&self.vats.all).map(|(id, vat)| (Source::Vat(VatId(id)), vat.queue().entries));
+            let times_us =
+                peers.chain(vats).map(|(source, entries)| scheduler.lanes.time_for(source, entries) / 1000);
+            scheduler.lanes.is_late =
+                scheduler.lateness.sample(now_us, times_us.fold(0, u64::saturating_add));
         }
     }
 
@@ -312,29 +226,26 @@ impl Kernel {
         self.graph.deferred_count() > 0 && !self.must_wait_for_checkpoint(self.log.spare_collection_steps)
     }
 
-    fn take_turn(&mut self, source: Source) {
-        let start = self.scheduler.spent_ns;
-        let Account { debt_ns: debt, class, .. } = self.scheduler.accounts[&source];
-        self.log.footprints().pause(class == Class::CatchingUp);
-        let (mut more, mut steps) = (true, 0);
+    fn take_turn(&mut self, source: Source, demand: Demand, until_ns: u64) {
+        let began_ns = self.scheduler.clock_ns;
+        let until_ns = until_ns.min(began_ns + TURN_NS);
+        self.log.footprints().pause(matches!(demand, Demand::Entries(UNCACHED_ENTRIES..)));
+        let (mut has_more, mut steps) = (true, 0);
         self.scheduler.pacers.running = Some(source);
-        while more && debt + (self.scheduler.spent_ns - start) < TURN_NS {
+        while has_more && self.scheduler.clock_ns < until_ns {
             let held_until_us = self.scheduler.pacers.of(source).map_or(0, |pacer| pacer.held_until_us());
-            more = held_until_us <= self.clock.now.steady_us && self.step(source);
-            steps += u32::from(more);
+            has_more = held_until_us <= self.clock.now.steady_us && self.step(source);
+            steps += u64::from(has_more);
             self.finish_step();
             self.log.footprints().end_step();
-            self.scheduler.spent_ns += STEP_NS;
+            self.scheduler.lap_ns();
         }
         self.scheduler.pacers.running = None;
-        let (waiting_entries, inbound_entries) = match source {
-            Source::Peer(pair) => (self.peers[pair].waiting_entries(), self.peers[pair].inbound_entries()),
-            Source::Vat(vat) => (self.vats[vat].queue().entries, 0),
-            _ => (0, 0),
-        };
-        let (spent_ns, is_crowd) = (self.scheduler.spent_ns - start, self.clients_are_a_crowd());
-        let turn = Turn { spent_ns, has_worked: steps > 0, has_more: more, waiting_entries, inbound_entries };
-        self.scheduler.end_turn(source, turn, is_crowd);
+        let spent_ns = self.scheduler.clock_ns - began_ns;
+        *meter::account_of(&mut self.scheduler.time, source) += spent_ns;
+        self.scheduler.unswept_ns += spent_ns;
+        let turn = Turn { spent_ns, steps, demand: self.demand(source), has_more };
+        self.scheduler.lanes.end_turn(source, turn);
     }
 
     /// Returns false if the source had nothing to do.

@@ -1,47 +1,51 @@
-use super::*;
+use super::{lanes::*, lateness::Lateness, *};
+use crate::Lookup;
 
 const LIVE_PEER: Source = Source::Peer(PairId(1000));
+const ENTRY_NS: u64 = 4000;
 
 /// Sources that always have more to do.
 #[derive(Default)]
 struct Rig {
-    scheduler: Scheduler,
-    waiting: Lookup<Source, u64>,
-    is_crowd: bool,
+    lanes: Lanes,
+    /// What each has waiting, and what one of its steps costs.
+    sources: Lookup<Source, (Demand, u64)>,
 }
 
 impl Rig {
-    fn with(mut self, source: Source, waiting_entries: u64) -> Self {
-        self.waiting.insert(source, waiting_entries);
-        self.scheduler.wake(source);
+    fn with_cost(mut self, source: Source, demand: Demand, step_ns: u64) -> Self {
+        self.sources.insert(source, (demand, step_ns));
+        self.lanes.add(source, demand);
         self
     }
 
-    fn with_peers(self, count: u32, waiting_entries: u64) -> Self {
-        (0..count).fold(self, |rig, pair| rig.with(Source::Peer(PairId(pair)), waiting_entries))
+    fn with(self, source: Source, entries: u64) -> Self {
+        self.with_cost(source, Demand::Entries(entries), ENTRY_NS)
     }
 
-    fn with_reconnected_peers(mut self, count: u32, waiting_entries: u64) -> Self {
-        (0..count).for_each(|pair| self.scheduler.connected(PairId(pair), waiting_entries, 0));
-        self.with_peers(count, waiting_entries)
+    fn with_peers(self, count: u32, entries: u64) -> Self {
+        (0..count).fold(self, |rig, pair| rig.with(Source::Peer(PairId(pair)), entries))
     }
 
-    fn turn(&mut self) -> Source {
-        let source = self.scheduler.next().unwrap();
-        let waiting_entries = self.waiting[&source];
-        let turn = Turn { waiting_entries, inbound_entries: waiting_entries, ..whole_turn() };
-        self.scheduler.end_turn(source, turn, self.is_crowd);
-        source
+    fn with_job(self, source: Source, step_ns: u64) -> Self {
+        self.with_cost(source, Demand::Background, step_ns)
     }
 
-    fn percent_for(&mut self, source: Source) -> usize {
-        (0..1000).for_each(|_| _ = self.turn());
-        (0..10_000).filter(|_| self.turn() == source).count() / 100
+    fn turn(&mut self) -> (Source, u64) {
+        let (source, _) = self.lanes.next().unwrap();
+        let (demand, step_ns) = self.sources[&source];
+        let steps = TURN_NS.div_ceil(step_ns);
+        self.lanes.end_turn(source, Turn { spent_ns: steps * step_ns, steps, demand, has_more: true });
+        (source, steps * step_ns)
     }
-}
 
-fn whole_turn() -> Turn {
-    Turn { spent_ns: TURN_NS, has_worked: true, has_more: true, waiting_entries: 0, inbound_entries: 0 }
+    /// The source's share of the time.
+    fn percent_for(&mut self, source: Source) -> u64 {
+        (0..10_000).for_each(|_| _ = self.turn());
+        let turns = Vec::from_iter((0..100_000).map(|_| self.turn()));
+        let own_ns: u64 = turns.iter().filter(|turn| turn.0 == source).map(|turn| turn.1).sum();
+        (200 * own_ns / turns.iter().map(|turn| turn.1).sum::<u64>()).div_ceil(2)
+    }
 }
 
 #[test]
@@ -50,69 +54,132 @@ fn three_hundred_backlogs_leave_most_of_the_time_to_one_short_queue() {
 }
 
 #[test]
-fn a_live_peer_that_has_fallen_behind_does_not_join_those_that_are_catching_up() {
-    let mut rig = Rig::default().with_reconnected_peers(300, 100_000).with(LIVE_PEER, 100_000);
-    assert!(rig.percent_for(LIVE_PEER) > 60);
+fn a_live_peer_that_has_fallen_behind_does_not_join_three_hundred_longer_backlogs() {
+    assert!(Rig::default().with_peers(300, 100_000).with(LIVE_PEER, 50_000).percent_for(LIVE_PEER) > 60);
 }
 
 #[test]
-fn a_peer_has_caught_up_once_it_has_no_more_to_send_though_its_live_traffic_is_unacknowledged() {
-    let mut rig = Rig::default();
-    rig.scheduler.connected(PairId(1000), 5000, 0);
-    rig = rig.with(LIVE_PEER, 200);
-    let source = rig.scheduler.next().unwrap();
-    rig.scheduler.end_turn(source, Turn { waiting_entries: 200, ..whole_turn() }, false);
-    assert!(rig.with_reconnected_peers(300, 100_000).percent_for(LIVE_PEER) > 60);
+fn a_peer_whose_live_traffic_is_unacknowledged_still_passes_backlogs() {
+    assert!(Rig::default().with_peers(300, 1000).with(LIVE_PEER, 200).percent_for(LIVE_PEER) > 60);
 }
 
 #[test]
 fn a_few_clients_get_an_equal_share_and_a_crowd_little_but_not_nothing() {
-    let percent = |is_crowd| {
-        let rig = Rig { is_crowd, ..Rig::default() };
-        rig.with(LIVE_PEER, 10).with(Source::Clients, 0).percent_for(Source::Clients)
+    let percent = |demand| {
+        let rig = Rig::default().with(LIVE_PEER, 10);
+        rig.with_cost(Source::Clients, demand, ENTRY_NS).percent_for(Source::Clients)
     };
-    assert_eq!((percent(false), percent(true)), (50, 5));
+    assert_eq!((percent(Demand::Entries(10)), percent(Demand::Crowd)), (50, 5));
 }
 
 #[test]
-fn a_live_peer_that_has_begun_to_fall_behind_gains_on_short_queues_and_leaves_them_a_third() {
-    assert_eq!(Rig::default().with_peers(1, 1000).with(LIVE_PEER, 10).percent_for(LIVE_PEER), 33);
+fn a_live_peer_that_has_begun_to_fall_behind_leaves_short_queues_a_third_and_keeps_a_third() {
+    let percent = Rig::default().with_peers(1, 1000).with(LIVE_PEER, 10).percent_for(LIVE_PEER);
+    assert!((33..=67).contains(&percent), "{percent}");
 }
 
 #[test]
-fn jobs_go_on_beside_live_traffic() {
-    let mut rig = Rig::default().with(LIVE_PEER, 10).with(Source::Jobs, 0);
-    assert_eq!(rig.percent_for(Source::Jobs), 20);
+fn jobs_go_on_beside_live_traffic_and_take_a_fifth_whatever_their_number_and_the_cost_of_their_steps() {
+    assert_eq!(Rig::default().with(LIVE_PEER, 10).with_job(Source::Jobs, 500).percent_for(Source::Jobs), 20);
+    let rig = Rig::default().with(LIVE_PEER, 10).with_job(Source::Jobs, 500);
+    let mut rig = rig.with_job(Source::Cycles, 3_000_000).with_job(Source::Recount, 100_000);
+    assert_eq!((rig.percent_for(LIVE_PEER), rig.percent_for(Source::Jobs)), (80, 7));
 }
 
 #[test]
-fn a_class_saves_up_nothing_while_it_is_idle() {
+fn a_source_with_costly_steps_gets_no_more_time_than_any_other() {
+    let costly = Source::Vat(VatId(0));
+    for (entries, step_ns) in [(1, 300_000), (1, 20_000_000), (1000, 5_000_000)] {
+        let mut rig = Rig::default().with_peers(3, 10).with_cost(costly, Demand::Entries(entries), step_ns);
+        assert!((8..=25).contains(&rig.percent_for(costly)), "{entries} of {step_ns} ns");
+    }
+}
+
+#[test]
+fn vats_that_answer_each_other_for_ever_do_not_keep_a_longer_queue_from_its_share() {
+    let rig = Rig::default().with(Source::Vat(VatId(0)), 1).with(Source::Vat(VatId(1)), 1);
+    assert!(rig.with_peers(300, 100_000).with(LIVE_PEER, 30).percent_for(LIVE_PEER) >= 10);
+}
+
+#[test]
+fn a_source_saves_up_nothing_while_it_is_idle() {
     let mut rig = Rig::default().with(LIVE_PEER, 10);
     rig.percent_for(LIVE_PEER);
-    rig = rig.with(Source::Clients, 0);
-    assert!((0..4).any(|_| rig.turn() == LIVE_PEER));
+    rig = rig.with(Source::Clients, 1).with_job(Source::Jobs, ENTRY_NS);
+    let turns = Vec::from_iter((0..100).map(|_| rig.turn().0));
+    assert!(turns.iter().filter(|&&source| source == LIVE_PEER).count() >= 25);
 }
 
 #[test]
 fn peers_with_backlogs_each_get_a_run_of_turns_and_all_get_one() {
-    let mut rig = Rig::default().with_reconnected_peers(300, 100_000);
-    let mut turns = Vec::from_iter((0..300 * BULK_RUN_NS / TURN_NS).map(|_| rig.turn()));
+    let mut rig = Rig::default().with_peers(300, 100_000).with(LIVE_PEER, 10);
+    let turns = std::iter::repeat_with(|| rig.turn().0).filter(|&source| source != LIVE_PEER);
+    let mut turns = Vec::from_iter(turns.take((300 * RUN_NS / TURN_NS) as usize));
     turns.dedup();
     assert_eq!(turns, Vec::from_iter((0..300).map(|pair| Source::Peer(PairId(pair)))));
 }
 
 #[test]
+fn a_late_backlog_gets_most_of_the_time_and_leaves_short_queues_a_quarter() {
+    let mut rig = Rig::default().with_peers(300, 100_000).with(LIVE_PEER, 10);
+    rig.lanes.is_late = true;
+    assert!((20..30).contains(&rig.percent_for(LIVE_PEER)));
+}
+
+#[test]
 fn only_a_short_queue_hurries_a_batch_and_less_so_beside_a_backlog() {
-    let mut rig = Rig::default().with_reconnected_peers(3, 100_000).with(Source::Jobs, 0);
+    let mut rig = Rig::default().with_peers(3, 100_000).with_job(Source::Jobs, ENTRY_NS);
     rig.percent_for(Source::Jobs);
-    assert_eq!(rig.scheduler.pace(false), Pace::Later);
+    assert_eq!(rig.lanes.pace(), Pace::Later);
 
     rig = rig.with(LIVE_PEER, 10);
-    while rig.turn() != LIVE_PEER {}
-    assert_eq!((rig.scheduler.pace(false), rig.scheduler.pace(true)), (Pace::Soon, Pace::Later));
+    while rig.turn().0 != LIVE_PEER {}
+    assert_eq!(rig.lanes.pace(), Pace::Soon);
 
-    while rig.scheduler.next().is_some() {}
-    assert_eq!(rig.scheduler.pace(false), Pace::Now);
-    rig.scheduler.sealed();
-    assert_eq!(rig.scheduler.pace(false), Pace::Later);
+    while rig.lanes.next().is_some() {}
+    assert_eq!(rig.lanes.pace(), Pace::Now);
+    rig.lanes.sealed();
+    assert_eq!(rig.lanes.pace(), Pace::Later);
+}
+
+/// Drains entries that would take `work_s` with the whole thread. They get `percent` of it, or 85 when late, and half of
+/// them are out of sight at every `reset_s`th sample. Returns the seconds taken, and those spent late.
+fn drain(work_s: u64, percent: u64, reset_s: u64) -> (u64, u64) {
+    let (mut lateness, mut left_us, mut seconds, mut late_s) =
+        (Lateness::default(), work_s * 1_000_000, 0, 0);
+    while left_us > 0 {
+        seconds += 1;
+        let is_late = lateness.sample(seconds * 1_000_000, left_us >> u32::from(seconds % reset_s == 0));
+        late_s += u64::from(is_late);
+        left_us = left_us.saturating_sub(10_000 * if is_late { 85 } else { percent });
+    }
+    assert!(!lateness.sample((seconds + 1) * 1_000_000, 0));
+    (seconds, late_s)
+}
+
+#[test]
+fn a_drain_that_will_end_in_time_is_never_late_however_often_its_links_are_reset() {
+    for reset_s in [2, 3, 5, u64::MAX] {
+        assert_eq!(drain(28, 70, reset_s), (40, 0));
+    }
+}
+
+#[test]
+fn a_drain_that_would_end_after_a_minute_ends_within_it_however_often_its_links_are_reset() {
+    for reset_s in [2, 3, 5, u64::MAX] {
+        for (work_s, percent) in [(43, 68), (30, 40), (10, 10)] {
+            let (seconds, late_s) = drain(work_s, percent, reset_s);
+            assert!(seconds <= 56 && late_s > 0, "{work_s} s of work took {seconds}, reset every {reset_s}");
+        }
+    }
+}
+
+#[test]
+fn a_stall_or_a_short_cut_does_not_start_the_time_again_and_a_later_backlog_does() {
+    let mut lateness = Lateness::default();
+    let mut is_late = |second: u64, work_s: u64| lateness.sample(second * 1_000_000, work_s * 1_000_000);
+    assert!((0..20).all(|second| !is_late(second, 35 - second)));
+    assert!((20..29).all(|second| !is_late(second, 0)), "nothing is late while every link is down");
+    assert!(is_late(29, 15));
+    assert!(!is_late(100, 15));
 }

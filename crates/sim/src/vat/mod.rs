@@ -120,6 +120,7 @@ impl Vm for NativeVm {
         } else {
             2000
         };
+        crank.stage.unmetered_fuel += used;
         (end, used)
     }
 

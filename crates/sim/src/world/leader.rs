@@ -17,6 +17,7 @@ use vatkeep_store::{Error, Reader, Store};
 use super::{
     World, kernel_id, kernel_of,
     machine::Chore,
+    meter::SimMeter,
     rogue::Ears,
     rows::{History, Rows, add_position, reading},
 };
@@ -101,11 +102,13 @@ impl World {
         let vm = NativeVm { stage: self.stage.clone(), kernel, deposed: is_deposed.clone(), last: (0, None) };
         let (options, seed) =
             (Options { read_barrier: self.setup.copies > 1, ..self.setup.engine }, self.rng.u64(..));
+        let meter = SimMeter { stage: self.stage.clone(), rng: self.rng.fork() };
         let (incarnation, engine) = reading(|| {
             let mut recovery =
                 Recovery::new(Box::new(Rows(reader.clone())), Box::new(vm), self.setup.limits, boot);
             tail.iter().for_each(|record| recovery.replay(record).expect("a kernel can read its own log"));
             let mut booted = recovery.boot(&roster).expect("a kernel boots from its own store");
+            booted.set_meter(Box::new(meter));
             (booted.status().incarnation, Engine::new(booted, id, &roster, options, now, seed))
         })?;
         if !is_deposed.get() && self.operator.has_ended(kernel, incarnation) {

@@ -9,6 +9,7 @@ mod counting;
 mod faults;
 mod leader;
 mod machine;
+mod meter;
 mod net;
 mod operator;
 mod requests;

@@ -1,0 +1,37 @@
+//! Notices when backlogs can spare no more time, if their promises are to settle within 60 s.
+//!
+//! Short batches and the shortest lane keep other calls prompt during a drain, and slow it. The 60 s are a promise and
+//! promptness is not, so a kernel that is late gives that up.
+
+const SAMPLE_US: u64 = 1_000_000;
+/// A drain is late once its entries alone would take it this far. Batches and other calls have the rest of the 60 s.
+const AIM_US: u64 = 40_000_000;
+/// Less work than this is no backlog.
+const BACKLOG_US: u64 = 200_000;
+/// A backlog that is back within this long was only hidden by a reset or a stall, and its drain goes on.
+const RESET_US: u64 = 12_000_000;
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    sampled_us: u64,
+    /// When the backlog was first and last seen.
+    seen_us: Option<(u64, u64)>,
+}
+
+impl Lateness {
+    pub fn is_due(&self, now_us: u64) -> bool {
+        now_us >= self.sampled_us + SAMPLE_US
+    }
+
+    /// Whether the kernel is late, with this much work waiting in its vats and on the links that are up.
+    pub fn sample(&mut self, now_us: u64, waiting_us: u64) -> bool {
+        self.sampled_us = now_us;
+        if waiting_us < BACKLOG_US {
+            return false;
+        }
+        let earlier = self.seen_us.filter(|(_, last_us)| now_us <= last_us + RESET_US);
+        let first_us = earlier.map_or(now_us, |(first_us, _)| first_us);
+        self.seen_us = Some((first_us, now_us));
+        (now_us - first_us).saturating_add(waiting_us) >= AIM_US
+    }
+}

@@ -1,0 +1,31 @@
+//! How the kernel learns what its work costs, and where its time has gone.
+
+use super::Source;
+use crate::admin::TimeSpent;
+
+/// The thread's time. It only ever decides whose turn is next, so a simulator may make it up.
+pub trait Meter {
+    /// How long the thread has run since the last call.
+    fn lap_ns(&mut self) -> u64;
+}
+
+/// For a driver that has no clock: every lap takes the same time.
+pub(super) struct EvenLaps;
+
+impl Meter for EvenLaps {
+    fn lap_ns(&mut self) -> u64 {
+        1000
+    }
+}
+
+pub(super) fn account_of(time: &mut TimeSpent, source: Source) -> &mut u64 {
+    match source {
+        Source::Peer(_) => &mut time.peers_ns,
+        Source::Vat(_) => &mut time.vats_ns,
+        Source::Clients => &mut time.clients_ns,
+        Source::Timers => &mut time.timers_ns,
+        Source::Released | Source::Jobs => &mut time.jobs_ns,
+        Source::Cycles => &mut time.collector_ns,
+        Source::Recount => &mut time.audit_ns,
+    }
+}
