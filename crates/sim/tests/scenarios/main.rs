@@ -15,7 +15,6 @@ mod incarnations;
 mod nonsense;
 mod open_promises;
 mod prior_art;
-mod seeds;
 mod sick_hosts;
 mod tables;
 

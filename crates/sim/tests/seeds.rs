@@ -1,4 +1,4 @@
-//! Fixed seeds of the random simulation.
+//! Fixed seeds of the random simulation. They have a process of their own, since the watchdog counts all its memory.
 
 use vatkeep_sim::{run_seed, run_seeds};
 
