@@ -144,6 +144,29 @@ impl Bank {
         Ok(true)
     }
 
+    /// Commits `count` swaps, `window` at a time.
+    pub async fn settle_many(self: &Arc<Self>, count: u64, window: u64) -> Result<()> {
+        let clients = pieces(count, count.div_ceil(window)).map(|(first, count)| {
+            let (bank, mut rng) = (self.clone(), SmallRng::seed_from_u64(self.swaps() + first));
+            async move {
+                for _ in 0..count {
+                    ensure!(bank.settle(&bank.draw(&mut rng, 1), Busy::Retry).await?, "a kernel stayed busy");
+                }
+                Ok(())
+            }
+        });
+        together(window as usize, clients).await.map(drop)
+    }
+
+    /// How many have been committed, if there was nothing but swaps.
+    pub fn swaps(&self) -> u64 {
+        self.ledgers.iter().map(|ledger| ledger.legs.load(Relaxed)).sum::<u64>() / 2
+    }
+
+    pub fn first_escrow(&self) -> &Object {
+        &self.escrows[0].object
+    }
+
     /// Counts a deal as committed.
     fn expect(&self, deal: &Deal) {
         for &(choice, account, amount) in &deal.legs {

@@ -3,6 +3,7 @@
 //! Each checks every answer and fails on a wrong one. A figure that misses its target is reported as a miss, and
 //! is not a failure, so small sizes of the same benchmarks serve as tests on any machine.
 
+mod aged;
 mod apart;
 mod backlog;
 mod bank;
@@ -47,6 +48,8 @@ enum Benchmark {
     Pair(pair::Args),
     /// Swaps through the client interface: alone, at saturation and beyond it.
     Settle(settle::Args),
+    /// Swaps with random IDs on a store ten times the size of its memory.
+    Aged(aged::Args),
     /// Group commit on a fast and a slow disk, and outputs across power losses.
     Commit(commit::Args),
     /// Millions of awaited calls behind a cut.
@@ -74,6 +77,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         match &args.benchmark {
             Benchmark::Pair(args) => pair::run(args, rig, out).await,
             Benchmark::Settle(args) => settle::run(args, rig, out).await,
+            Benchmark::Aged(args) => aged::run(args, rig, out).await,
             Benchmark::Commit(args) => commit::run(args, rig, out).await,
             Benchmark::Backlog(args) => backlog::run(args, rig, out).await,
             Benchmark::Storm(args) => storm::run(args, rig, out).await,

@@ -97,7 +97,7 @@ async fn saturate(args: &Args, rig: &Rig, bank: &Arc<Bank>, report: &mut Report)
 }
 
 /// Keeps `window` swaps in flight. Returns how many ended after a warm-up, in how many seconds, and the kernels' CPU.
-async fn hold(
+pub async fn hold(
     rig: &Rig,
     bank: &Arc<Bank>,
     window: u32,

@@ -104,3 +104,9 @@ fn dropped_references_are_collected_and_held_ones_stay_good() {
 fn every_feature_gives_right_answers_at_each_size() {
     bench("features --shrink 200", "objects_growth timers_growth legs_growth http_calls_growth");
 }
+
+#[test]
+fn every_balance_is_right_on_an_aged_store_through_a_backup_a_pruning_and_an_expiry() {
+    let args = "aged --settlements 4000 --accounts 300 --seconds 1 --per-s 200";
+    bench(args, "aged_throughput_ratio written_bytes_per_swap longest_gap_ms");
+}
