@@ -81,6 +81,7 @@ impl Figures {
         );
         to.gauge("copies_healthy", "Copies that are reachable, have caught up and can store.", sound);
         to.gauge("log_bytes", "Entries that are still in the log.", store.log_bytes_held);
+        to.gauge("store_runs", "Sorted runs over the checkpoint's tree, in all tables.", store.runs);
         to.gauge("store_cache_bytes", "Blocks of the checkpoint that are held in memory.", store.cache_bytes);
         to.gauge("store_bytes", "The space that the log and the checkpoint take up.", store.disk_bytes);
     }

@@ -6,7 +6,7 @@
 //! | File | Holds |
 //! |---|---|
 //! | `log.N` | one segment of the log (`log`) |
-//! | `rows` | the checkpoint: a copy-on-write tree in which each pointer carries its target's checksum (`tree`) |
+//! | `rows` | the checkpoint: a copy-on-write tree and sorted runs, in which each pointer carries its target's checksum (`tree`) |
 //! | `state` | which disk the store was last used on, and a copy's term and vote |
 //! | `reserve` | space that is given up when the disk fills |
 
@@ -86,6 +86,10 @@ pub struct Options {
     pub cache_bytes: usize,
     /// A checkpoint that is behind skips cuts, but nets no more than this at once unless one cut is longer.
     pub net_bytes: u64,
+    /// A checkpoint puts a table's scattered changes in a run if they would dirty this many pages of the tree.
+    pub scattered_pages: usize,
+    /// The rows that one step of a merge moves.
+    pub merge_bytes: usize,
     /// The most that is set aside for draining on a full disk. A small store sets aside less.
     pub reserve_bytes: u64,
     /// [`Store::keep_log_from`] holds back this much log, or as much as the checkpoint's size if that is more. A
@@ -105,6 +109,8 @@ impl Default for Options {
             page_bytes: 4096,
             cache_bytes: 32 << 20,
             net_bytes: 36 << 20,
+            scattered_pages: 1024,
+            merge_bytes: 8 << 20,
             reserve_bytes: 64 << 20,
             kept_log_bytes: 1 << 30,
             upkeep_us: 60_000_000,
@@ -122,6 +128,8 @@ impl Options {
             page_bytes: 256,
             cache_bytes: 8192,
             net_bytes: 16 << 10,
+            scattered_pages: 4,
+            merge_bytes: 1024,
             reserve_bytes: 4096,
             kept_log_bytes: 32 << 10,
             upkeep_us: 60_000_000,

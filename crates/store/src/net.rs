@@ -9,6 +9,8 @@
 mod sort;
 mod watch;
 
+use std::ops::Range;
+
 use vatkeep_wire::record::{self, Change};
 
 use self::watch::Watch;
@@ -63,15 +65,23 @@ impl Net {
     }
 
     /// Nothing more may be added until [`Net::clear`].
-    pub fn edits(&mut self, pace: &mut Pace) -> Edits<'_> {
+    pub fn sort(&mut self, pace: &mut Pace) -> &mut Self {
         for table in &mut self.0 {
             table.stop_watching(pace);
             table.rows.reverse();
             sort::sort(&mut table.rows, &table.bytes, pace);
+            table.rows.retain(|row| !row.is_cancelled());
         }
-        let mut edits = Edits { first: None, rows: &[], bytes: &[], tables: &self.0 };
-        edits.next();
-        edits
+        self
+    }
+
+    /// All that have not been set aside.
+    pub fn sorted(&self) -> Edits<'_> {
+        Edits::new(&[], &[], &self.0)
+    }
+
+    pub fn tables_mut(&mut self) -> impl Iterator<Item = (u8, &mut Table)> {
+        (0..=u8::MAX).zip(&mut self.0)
     }
 
     /// Keeps about as much memory as was just used, because fresh pages cost more than filling them does.
@@ -82,12 +92,14 @@ impl Net {
         }
         for table in &mut self.0 {
             clear(&mut table.rows);
+            clear(&mut table.aside);
             clear(&mut table.bytes);
         }
     }
 }
 
 /// In key order, with no key twice.
+#[derive(Clone)]
 pub(crate) struct Edits<'a> {
     pub first: Option<Edit<'a>>,
     rows: &'a [Row],
@@ -96,6 +108,12 @@ pub(crate) struct Edits<'a> {
 }
 
 impl<'a> Edits<'a> {
+    fn new(rows: &'a [Row], bytes: &'a [u8], tables: &'a [Table]) -> Self {
+        let mut edits = Self { first: None, rows, bytes, tables };
+        edits.next();
+        edits
+    }
+
     #[inline]
     fn second(&mut self) -> Option<Edit<'a>> {
         loop {
@@ -109,9 +127,7 @@ impl<'a> Edits<'a> {
                     self.rows.iter().take(FETCHED_ROWS).flat_map(|row| [row.start, row.start + LINE_BYTES]);
                 fetch(places.filter_map(|place| self.bytes.get(place)));
             }
-            if !row.is_cancelled() {
-                return Some((row.key(self.bytes), row.value(self.bytes)));
-            }
+            return Some((row.key(self.bytes), row.value(self.bytes)));
         }
     }
 }
@@ -127,9 +143,10 @@ impl<'a> Iterator for Edits<'a> {
 }
 
 #[derive(Default)]
-struct Table {
+pub(crate) struct Table {
     /// Of two with one key, the newer comes first.
     rows: Vec<Row>,
+    aside: Vec<Row>,
     /// Each row's key, then its value.
     bytes: Vec<u8>,
     watch: Watch,
@@ -169,17 +186,59 @@ impl Row {
     }
 }
 
+/// For a table that is sorted, or was filled in key order.
 impl Table {
+    pub fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn edit(&self, nth: usize) -> Edit<'_> {
+        (self.rows[nth].key(&self.bytes), self.rows[nth].value(&self.bytes))
+    }
+
+    pub fn partition_point(&self, within: Range<usize>, is_before: impl Fn(&[u8]) -> bool) -> usize {
+        within.start + self.rows[within].partition_point(|row| is_before(row.key(&self.bytes)))
+    }
+
+    pub fn sorted(&self) -> Edits<'_> {
+        Edits::new(&self.rows, &self.bytes, &[])
+    }
+
+    /// `choose` is given each edit's place and key, in order.
+    pub fn set_aside(&mut self, mut choose: impl FnMut(usize, &[u8]) -> Result<bool>) -> Result<()> {
+        let mut kept = 0;
+        for nth in 0..self.rows.len() {
+            let row = self.rows[nth];
+            match choose(nth, row.key(&self.bytes))? {
+                true => self.aside.push(row),
+                false => (self.rows[kept], kept) = (row, kept + 1),
+            }
+        }
+        self.rows.truncate(kept);
+        Ok(())
+    }
+
+    pub fn aside(&self) -> Edits<'_> {
+        Edits::new(&self.aside, &self.bytes, &[])
+    }
+}
+
+impl Table {
+    #[inline]
+    pub fn push(&mut self, (key, value): Edit<'_>) {
+        let (key_bytes, value_bytes) = (key.len() as u32, value.map_or(DELETED, |value| value.len() as u32));
+        self.rows.push(Row { word: 0, start: self.bytes.len(), key_bytes, value_bytes });
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+    }
+
     #[inline]
     fn add_earlier(&mut self, change: &Logged<'_>, pace: &mut Pace) {
         if !self.watch.note_earlier(change) {
             return;
         }
-        if let Some(value) = change.value {
-            let (key_bytes, value_bytes) = (change.key.len() as u32, value.len() as u32);
-            self.rows.push(Row { word: 0, start: self.bytes.len(), key_bytes, value_bytes });
-            self.bytes.extend_from_slice(change.key);
-            self.bytes.extend_from_slice(value);
+        if change.value.is_some() {
+            self.push((change.key, change.value));
         }
         if self.watch.groups() == MOST_GROUPS {
             self.stop_watching(pace);
@@ -189,7 +248,7 @@ impl Table {
     /// A delete that is still watched has hidden all before it, so it is older than any row with its key.
     #[cold]
     fn stop_watching(&mut self, pace: &mut Pace) {
-        let Self { rows, bytes, watch } = self;
+        let Self { rows, bytes, watch, .. } = self;
         watch.drain(pace, |stem, last| {
             let start = bytes.len();
             bytes.extend_from_slice(stem);
@@ -238,7 +297,7 @@ mod tests {
         }
         records.iter().rev().for_each(|record| net.add_earlier(record, &mut Pace::new(1)).unwrap());
         assert!(net.0[1].bytes.len() < 1 << 20);
-        let (mut after, edits) = (before, net.edits(&mut Pace::new(1)).collect::<Vec<_>>());
+        let (mut after, edits) = (before, net.sort(&mut Pace::new(1)).sorted().collect::<Vec<_>>());
         assert!(edits.is_sorted_by(|left, right| left.0 < right.0));
         for (key, value) in edits {
             let name = key[1..].try_into().unwrap();
@@ -274,7 +333,7 @@ mod tests {
             log.push(writer.finish(false));
         }
         log.iter().rev().for_each(|record| net.add_earlier(record, &mut Pace::new(1)).unwrap());
-        let (mut after, edits) = (before, net.edits(&mut Pace::new(1)).collect::<Vec<_>>());
+        let (mut after, edits) = (before, net.sort(&mut Pace::new(1)).sorted().collect::<Vec<_>>());
         assert!(edits.is_sorted_by(|left, right| left.0 < right.0));
         for (key, value) in edits {
             match value {

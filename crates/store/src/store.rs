@@ -23,7 +23,7 @@ use crate::{
     net::Net,
     pace::Pace,
     reserve::Reserve,
-    tree::{Draft, Latest, Pages, ROWS_FILE, Tree, Version, View},
+    tree::{Draft, Header, Latest, Pages, ROWS_FILE, Tree, Version, View},
     twin::{Saved, Twin},
     upkeep::{SLICE_BYTES, Upkeep},
 };
@@ -32,6 +32,7 @@ pub(crate) const STATE_FILE: &str = "state";
 /// A log that has grown by this share of [`Options::net_bytes`] during a checkpoint has another coming: that much is
 /// enough for a kernel to cut even if it goes idle.
 const BUSY_SHARE: u64 = 32;
+const MERGE_RETRY_US: u64 = 5_000_000;
 
 /// Clones share one store. One thread may append, a second sync and a third maintain, all at once.
 #[derive(Clone)]
@@ -45,6 +46,9 @@ struct Shared {
     latest: Latest,
     pages: Arc<Pages>,
     upkeep: Mutex<Upkeep>,
+    has_merges: AtomicBool,
+    /// A merge that found the disk full is not tried again until then.
+    merge_at_us: AtomicU64,
     /// What a check of the only copy has found.
     damage: Mutex<Option<Error>>,
     state: Mutex<(Twin, State)>,
@@ -65,6 +69,8 @@ struct Rows {
     net: Net,
     /// A checkpoint that is arriving from elsewhere. The store makes none of its own meanwhile.
     arriving: Option<Draft>,
+    /// Steps of merging that come before the next checkpoint.
+    arrears: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,6 +108,7 @@ pub struct Stats {
     pub waited_us: u64,
 
     pub cache_bytes: u64,
+    pub runs: u64,
     /// Entries that are still in the log.
     pub log_bytes_held: u64,
     /// The space that the log and the checkpoint take up.
@@ -149,7 +156,9 @@ impl Store {
             upkeep: Mutex::new(Upkeep::new(&options)),
             damage: Mutex::default(),
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
-            rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None }),
+            rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None, arrears: 0 }),
+            has_merges: version.has_merges().into(),
+            merge_at_us: 0.into(),
             copied: copied.into(),
             is_outdated: is_outdated.into(),
             confirmed: 0.into(),
@@ -239,6 +248,7 @@ impl Store {
         self.is_space_low()
             || self.0.log.wants_segment()
             || self.0.log.ready_cuts() > 0
+            || self.0.has_merges.load(Relaxed)
             || self.upkeep_due_in_us() == 0
     }
 
@@ -283,8 +293,8 @@ impl Store {
         Ok(())
     }
 
-    /// One round of background work: at most one checkpoint, then segments and the reserve. Returns whether there
-    /// is a new checkpoint. A full disk is no failure here; see [`Store::is_space_low`].
+    /// One round of background work: a checkpoint or a step of a merge, then segments and the reserve. Returns whether
+    /// readers should advance. A full disk is no failure here; see [`Store::is_space_low`].
     pub fn maintain(&self) -> Result<bool> {
         self.0.log.leisure.begin_round();
         self.guard(|| {
@@ -307,7 +317,11 @@ impl Store {
             if !self.is_space_low() {
                 prepare_segments()?;
             }
-            let moved = unless_full(self.checkpoint())?;
+            let merged = match self.merge() {
+                Err(error) if error.is_disk_full() && self.is_space_low() => Ok(false),
+                merged => merged,
+            };
+            let moved = unless_full(merged)? || unless_full(self.checkpoint())?;
             prepare_segments()?;
             if !short.get() {
                 let needed_bytes = rows_bytes() + self.0.log.bytes_to_drain();
@@ -327,7 +341,9 @@ impl Store {
     }
 
     fn checkpoint(&self) -> Result<bool> {
-        let Rows { tree, net: spare, arriving: None } = &mut *self.0.rows.lock() else { return Ok(false) };
+        let Rows { tree, net: spare, arriving: None, arrears } = &mut *self.0.rows.lock() else {
+            return Ok(false);
+        };
         let header = tree.version().header.clone();
         let Some((entries, log_start)) = self.0.log.next_cut(header.position.index) else { return Ok(false) };
         let (mut net, mut position, mut members) = (std::mem::take(spare), None, None);
@@ -341,16 +357,39 @@ impl Store {
             }
         }
         let (position, members) = (position.expect("the cut is an entry"), members.unwrap_or(header.members));
-        let edits = net.edits(&mut pace);
+        net.sort(&mut pace);
         let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_cuts() - 1))?;
-        draft.apply(edits)?;
+        draft.checkpoint(&mut net, &self.0.options)?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
         self.publish(tree, draft, position, log_start, members, trim)?;
+        *arrears = tree.version().arrears();
         if self.0.log.bytes_after(position.index) > self.0.options.net_bytes / BUSY_SHARE {
             net.clear();
             *spare = net;
         }
+        Ok(true)
+    }
+
+    /// A checkpoint that is ready goes first, unless merges are falling behind.
+    fn merge(&self) -> Result<bool> {
+        let Rows { tree, arriving: None, arrears, .. } = &mut *self.0.rows.lock() else { return Ok(false) };
+        let (cuts, now_us) = (self.0.log.ready_cuts(), self.0.upkeep.lock().now_us);
+        let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
+        if !self.0.has_merges.load(Relaxed) || (cuts > 0 && *arrears == 0) || must_wait {
+            return Ok(false);
+        }
+        *arrears = arrears.saturating_sub(1);
+        self.0.merge_at_us.store(now_us + MERGE_RETRY_US, Relaxed);
+        let Header { position, log_start, members, .. } = tree.version().header.clone();
+        let mut draft = tree.draft(self.0.log.pace(cuts + tree.version().arrears()))?;
+        if self.is_space_low() {
+            // What the reserve gave up is for checkpoints and the log.
+            draft.most_file_bytes = self.0.pages.file.size()?;
+        }
+        draft.merge(&self.0.options)?;
+        self.publish(tree, draft, position, log_start, members, || {})?;
+        self.0.merge_at_us.store(0, Relaxed);
         Ok(true)
     }
 
@@ -365,8 +404,10 @@ impl Store {
     ) -> Result<()> {
         let header = tree.seal(&mut draft, position, log_start, members)?;
         self.guard(|| tree.save(&header))?;
+        let is_checkpoint = position != tree.version().header.position;
         let written = tree.publish(draft, header, move_log);
-        self.0.counters.checkpoints.fetch_add(1, Relaxed);
+        self.0.has_merges.store(tree.version().has_merges(), Relaxed);
+        self.0.counters.checkpoints.fetch_add(is_checkpoint.into(), Relaxed);
         self.0.counters.checkpoint_bytes.fetch_add(written, Relaxed);
         self.0.counters.rows_file_bytes.store(tree.file_bytes(), Relaxed);
         Ok(())
@@ -374,6 +415,7 @@ impl Store {
 
     pub fn stats(&self) -> Stats {
         let Shared { counters, log, pages, .. } = &*self.0;
+        let runs = self.0.latest.lock().runs() as u64;
         let cache_bytes = pages.cache.lock().bytes() as u64;
         Stats {
             syncs: counters.syncs.load(Relaxed),
@@ -385,6 +427,7 @@ impl Store {
             waits: pages.waits.load(Relaxed),
             waited_us: pages.waited_us.load(Relaxed),
             cache_bytes,
+            runs,
             log_bytes_held: log.held_bytes(),
             disk_bytes: log.file_bytes() + counters.rows_file_bytes.load(Relaxed),
             torn_tail: log.was_torn,
@@ -499,6 +542,7 @@ impl Store {
     pub fn begin_install(&self) -> Result<()> {
         let rows = &mut *self.0.rows.lock();
         rows.arriving = Some(self.guard(|| rows.tree.empty_draft())?);
+        self.0.has_merges.store(false, Relaxed);
         Ok(())
     }
 
@@ -506,11 +550,13 @@ impl Store {
         let rows = &mut *self.0.rows.lock();
         let draft = rows.arriving.as_mut().expect("an install has begun");
         let (mut net, pace) = (Net::default(), &mut Pace::new(1));
-        self.guard(|| net.add_earlier(chunk, pace).and_then(|()| draft.apply(net.edits(pace))))
+        self.guard(|| net.add_earlier(chunk, pace).and_then(|()| draft.apply(net.sort(pace).sorted())))
     }
 
     pub fn cancel_install(&self) {
-        self.0.rows.lock().arriving = None;
+        let rows = &mut *self.0.rows.lock();
+        rows.arriving = None;
+        self.0.has_merges.store(rows.tree.version().has_merges(), Relaxed);
     }
 
     /// Atomically replaces the rows and the whole log. Nothing may be appended meanwhile.
@@ -545,7 +591,7 @@ impl Snapshot {
     pub fn next_chunk(&mut self, bytes: usize) -> Result<Option<Vec<u8>>> {
         let Some(from) = self.next_key.take() else { return Ok(None) };
         let mut chunk = record::Writer::with_capacity(bytes + bytes / 8);
-        View::bulk(self.version.clone()).scan(&from, &mut |key, value| {
+        View::bulk(self.version.clone()).scan(&from, true, &mut |key, value| {
             chunk.push(Change::Put { key, value });
             self.next_key = (chunk.size_bytes() >= bytes).then(|| [key, &[0]].concat());
             self.next_key.is_none()

@@ -1,16 +1,21 @@
-//! The checkpoint: a copy-on-write B+tree that changes only in bulk.
+//! The checkpoint: a copy-on-write B+tree that changes only in bulk, under [sorted runs](runs) of scattered changes.
 //!
-//! The file starts with a [`Twin`] header, which points to the root and to the list of free pages. A new version's
-//! pages are synced before the header names them, and an old version's pages are reused only once both copies of the
-//! header have moved on and nothing reads that version. So opening reads the header and the free list and no more,
+//! The file starts with a [`Twin`] header, which points to the root, the runs and the list of free pages. A new
+//! version's pages are synced before the header names them, and an old version's pages are reused only once both copies of the
+//! header have moved on and nothing reads that version. So opening reads the header and those lists and no more,
 //! and every byte served has been checked against a chain of checksums that starts at the header.
 
 mod block;
 mod cache;
+mod change;
 mod check;
 mod cursor;
 mod draft;
+mod filter;
+mod merged;
 mod reader;
+mod runs;
+mod scatter;
 mod source;
 mod space;
 
@@ -23,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use self::reader::{Miss, Reader};
 use self::{
     block::Pointer,
+    runs::Layout,
     space::{Extent, Space},
 };
 pub(crate) use self::{check::Progress, draft::Draft, reader::View, source::Pages};
@@ -46,11 +52,14 @@ pub(crate) struct Header {
     root: Option<Pointer>,
     /// A [`Space`] in which the pages of the list itself are still free.
     free_list: Option<Pointer>,
+    /// Format 1 has none.
+    layout: Option<Pointer>,
 }
 
 /// A published checkpoint. Its pages stay as they are while it is held.
 pub(crate) struct Version {
     pub header: Header,
+    layout: Layout,
     pub pages: Arc<Pages>,
 }
 
@@ -82,6 +91,21 @@ impl Header {
     }
 }
 
+impl Version {
+    pub fn has_merges(&self) -> bool {
+        self.layout.has_work()
+    }
+
+    /// So many steps of merging should come before the next checkpoint.
+    pub fn arrears(&self) -> usize {
+        self.layout.arrears()
+    }
+
+    pub fn runs(&self) -> usize {
+        self.layout.all_runs().count()
+    }
+}
+
 impl Tree {
     pub fn open(disk: &dyn Disk, options: &Options) -> Result<Self> {
         let file = disk.open(ROWS_FILE)?;
@@ -99,6 +123,7 @@ impl Tree {
                     page_bytes: options.page_bytes,
                     root: None,
                     free_list: None,
+                    layout: None,
                 };
                 twin.save(&header)?;
                 header
@@ -106,11 +131,15 @@ impl Tree {
         };
         let mut space = Space::new(header.first_page());
         if let Some(list) = header.free_list {
-            space = postcard::from_bytes(&list.read(&*file)?).expect("the list passed its checksum");
+            space = list.read_value(&*file)?;
             space.take_exactly(header.free_list_extent().expect("there is a list"));
         }
+        let layout = match header.layout {
+            Some(layout) => Layout::read(&*file, layout)?,
+            None => Layout { unmigrated_from: header.root.map(|_| Vec::new()), ..Layout::default() },
+        };
         let pages = Pages::new(file, options.cache_bytes);
-        let latest = Arc::new(Mutex::new(Arc::new(Version { header, pages })));
+        let latest = Arc::new(Mutex::new(Arc::new(Version { header, layout, pages })));
         Ok(Self { latest, twin, space, retired: Vec::new() })
     }
 
@@ -125,14 +154,15 @@ impl Tree {
     /// Starts from the latest version's rows. Only one draft may exist at a time.
     pub fn draft(&mut self, pace: Pace) -> Result<Draft> {
         self.free_unread();
-        let Version { header, pages } = &*self.version();
-        let file = &pages.file;
+        let version = self.version();
+        let file = &version.pages.file;
         // Shrinking by less would give up space that the next checkpoint needs, perhaps on a full disk.
         if file.size()? > 2 * self.file_bytes() + (1 << 26) {
             file.truncate(self.file_bytes() + (1 << 26))?;
         }
-        let mut draft = Draft::new(file.clone(), header.page_bytes, header.root, self.space.clone(), pace);
-        draft.freed.extend(header.free_list_extent());
+        let mut draft = Draft::new(&version, self.space.clone(), pace);
+        draft.freed.extend(version.header.free_list_extent());
+        version.header.layout.into_iter().for_each(|layout| draft.free(layout));
         Ok(draft)
     }
 
@@ -157,7 +187,7 @@ impl Tree {
     /// Starts from no rows.
     pub fn empty_draft(&mut self) -> Result<Draft> {
         let mut draft = self.draft(Pace::new(0))?;
-        draft.root = None;
+        (draft.root, draft.layout) = (None, Layout::default());
         draft.freed = self.space_once_unread(&self.space, &[]).used(self.version().header.first_page());
         Ok(draft)
     }
@@ -176,9 +206,17 @@ impl Tree {
         log_start: Cursor,
         members: Bytes,
     ) -> Result<Header> {
-        let list = postcard::to_stdvec(&self.space_once_unread(&draft.space, &draft.freed));
-        let free_list = Some(draft.write(&list.expect("our types all have a postcard encoding"))?);
-        draft.write_run()?;
+        draft.end_stretches();
+        let mut layout = std::mem::take(&mut draft.layout);
+        for run in
+            layout.tables.values_mut().flat_map(|table| &mut table.runs).filter(|run| run.list.is_none())
+        {
+            run.list = Some(draft.write_value(&*run.pieces)?);
+        }
+        let written_layout = Some(draft.write_value(&layout)?);
+        draft.layout = layout;
+        let free_list = Some(draft.write_value(&self.space_once_unread(&draft.space, &draft.freed))?);
+        draft.flush()?;
         let version = self.version();
         version.pages.file.sync()?;
         Ok(Header {
@@ -188,6 +226,7 @@ impl Tree {
             page_bytes: version.header.page_bytes,
             root: draft.root,
             free_list,
+            layout: written_layout,
         })
     }
 
@@ -205,7 +244,10 @@ impl Tree {
         let (pages, page_bytes) = (self.version().pages.clone(), u64::from(header.page_bytes));
         let mut latest = self.latest.lock();
         meanwhile();
-        let old = std::mem::replace(&mut *latest, Arc::new(Version { header, pages: pages.clone() }));
+        let old = std::mem::replace(
+            &mut *latest,
+            Arc::new(Version { header, layout: draft.layout, pages: pages.clone() }),
+        );
         drop(latest);
         for page in draft.freed.iter().flat_map(|&(first, count)| first..first + count) {
             pages.cache.lock().remove(page * page_bytes);

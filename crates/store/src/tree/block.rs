@@ -3,12 +3,17 @@
 //! A block is its level (1 byte), the length of its keys' common prefix (1), its row count (4), that prefix, where
 //! each row ends (4 each), and the rows. A row is a varint (twice the length of the rest of its key, plus one if the
 //! value is a pointer), the rest of its key, and its value. Blocks are parsed only after their checksum has passed.
+//!
+//! A pointer to a leaf may be followed by [fingerprints](super::filter). In a run, an empty pointer is a tombstone.
 
 use std::cmp::Ordering;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::ROWS_FILE;
+use super::{
+    ROWS_FILE,
+    filter::{KeyHash, is_worth_fingerprints},
+};
 use crate::{
     Error, File, Result,
     disk::read_vec,
@@ -18,6 +23,7 @@ use crate::{
 };
 
 pub(super) const BLOCK_HEADER_BYTES: usize = 6;
+const POINTER_BYTES: usize = 20;
 
 /// The checksum lives in the pointer, so a stale or misplaced block fails it as a flipped bit does.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug, Serialize, Deserialize)]
@@ -28,8 +34,8 @@ pub(super) struct Pointer {
 }
 
 impl Pointer {
-    pub fn encode(self) -> [u8; 20] {
-        let mut encoded = [0; 20];
+    pub fn encode(self) -> [u8; POINTER_BYTES] {
+        let mut encoded = [0; POINTER_BYTES];
         encoded[..8].copy_from_slice(&self.offset.to_le_bytes());
         encoded[8..12].copy_from_slice(&self.bytes.to_le_bytes());
         encoded[12..].copy_from_slice(&self.sum.to_le_bytes());
@@ -47,6 +53,10 @@ impl Pointer {
 
     pub fn read(self, file: &dyn File) -> Result<Vec<u8>> {
         self.check(read_vec(file, ROWS_FILE, self.offset, self.bytes as usize)?)
+    }
+
+    pub fn read_value<T: DeserializeOwned>(self, file: &dyn File) -> Result<T> {
+        Ok(postcard::from_bytes(&self.read(file)?).expect("it passed its checksum"))
     }
 
     pub fn check(self, bytes: Vec<u8>) -> Result<Vec<u8>> {
@@ -80,6 +90,10 @@ impl<'a> Row<'a> {
     pub fn compare(&self, key: &[u8]) -> Ordering {
         let (start, rest) = key.split_at(self.prefix.len().min(key.len()));
         compare(self.prefix, start).then_with(|| compare(self.suffix, rest))
+    }
+
+    pub fn is_tombstone(&self) -> bool {
+        self.indirect && self.value.is_empty()
     }
 
     pub fn key(&self) -> Vec<u8> {
@@ -195,6 +209,10 @@ impl Block {
     pub fn child(&self, nth: usize) -> Pointer {
         Pointer::decode(self.row(nth).value)
     }
+
+    pub fn fingerprints(&self, nth: usize) -> &[u8] {
+        &self.row(nth).value[POINTER_BYTES..]
+    }
 }
 
 /// Rows waiting to be cut into blocks of one level.
@@ -267,6 +285,14 @@ impl Packer {
             *(if self.block_bytes(middle) <= room { &mut fits } else { &mut too_many }) = middle;
         }
         if fits < all && all < 2 * fits { all.div_ceil(2) } else { fits }
+    }
+
+    /// Adds those of a leaf of the first `count` rows, if it should have any.
+    pub fn add_fingerprints(&self, count: usize, to: &mut Vec<u8>) {
+        let key_bytes: usize = self.rows[..count].iter().map(|row| row.key_end - row.start).sum();
+        if is_worth_fingerprints(count, key_bytes - count * self.prefix_bytes(count)) {
+            to.extend((0..count).flat_map(|nth| KeyHash::of(self.key(nth)).fingerprint()));
+        }
     }
 
     /// Moves the first `count` rows into `block`.

@@ -5,6 +5,7 @@ use super::{
     block::Pointer,
     cache::Keep,
     cursor::Leaves,
+    runs::Run,
     source::{Mode, Source},
 };
 use crate::Result;
@@ -12,21 +13,40 @@ use crate::Result;
 /// How far a pass has got. It holds no version, so pages that are written meanwhile may wait for the next pass.
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
-    from: Vec<u8>,
+    /// Pieces come first, by the places of their roots. Then comes the tree, by key.
+    after_piece: u64,
+    from: Option<Vec<u8>>,
 }
 
 impl Version {
-    /// Checks about `most_bytes`. Returns how many, and where to go on unless the pass is over.
+    /// Checks about `most_bytes`, or one piece. Returns how many, and where to go on unless the pass is over.
     pub fn check(&self, progress: &Progress, most_bytes: u64) -> Result<(u64, Option<Progress>)> {
-        let source = Source { pages: self.pages.clone(), mode: Mode::Check };
-        let (mut bytes, mut next) = (0, None);
-        if let Some(root) = self.header.root {
-            next = check_tree(&source, root, &progress.from, most_bytes, &mut bytes)?;
+        let (source, mut bytes) = (Source { pages: self.pages.clone(), mode: Mode::Check }, 0);
+        let pieces = self.layout.all_runs().flat_map(Run::live);
+        let unchecked =
+            pieces.filter(|piece| progress.from.is_none() && piece.root.offset > progress.after_piece);
+        if let Some(piece) = unchecked.min_by_key(|piece| piece.root.offset) {
+            check_tree(&source, piece.root, &[], u64::MAX, &mut bytes)?;
+            [piece.filter, piece.extents]
+                .into_iter()
+                .try_for_each(|blob| check_blob(&source, blob, &mut bytes))?;
+            return Ok((bytes, Some(Progress { after_piece: piece.root.offset, from: None })));
         }
-        if next.is_none() {
-            self.header.free_list.iter().try_for_each(|&list| check_blob(&source, list, &mut bytes))?;
+        if let Some(root) = self.header.root
+            && let from @ Some(_) = check_tree(
+                &source,
+                root,
+                progress.from.as_deref().unwrap_or_default(),
+                most_bytes,
+                &mut bytes,
+            )?
+        {
+            return Ok((bytes, Some(Progress { after_piece: 0, from })));
         }
-        Ok((bytes, next.map(|from| Progress { from })))
+        let lists =
+            self.layout.all_runs().map(|run| run.list).chain([self.header.free_list, self.header.layout]);
+        lists.flatten().try_for_each(|list| check_blob(&source, list, &mut bytes))?;
+        Ok((bytes, None))
     }
 }
 
@@ -49,7 +69,9 @@ fn check_tree(
         let leaf = &leaves.leaf;
         *bytes += leaf.bytes().len() as u64;
         let (Ok(first) | Err(first)) = leaf.search(from, None);
-        for nth in (first..leaf.count()).filter(|&nth| leaf.row(nth).indirect) {
+        for nth in
+            (first..leaf.count()).filter(|&nth| leaf.row(nth).indirect && !leaf.row(nth).is_tombstone())
+        {
             if *bytes >= most_bytes && leaf.row(nth).compare(from).is_gt() {
                 return Ok(Some(leaf.row(nth).key()));
             }

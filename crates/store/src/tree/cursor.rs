@@ -1,4 +1,4 @@
-//! Goes through one tree's leaves in order.
+//! Finds a leaf of one tree, and goes on through its leaves in order.
 
 use std::sync::Arc;
 
@@ -11,10 +11,52 @@ use super::{
 };
 use crate::Result;
 
+/// The way to a leaf.
+#[derive(Clone)]
+pub(super) struct Path {
+    /// From the root down, each block and which of its children comes next.
+    pub above: SmallVec<[(Arc<Block>, usize); 4]>,
+    pub leaf: Pointer,
+}
+
+impl Path {
+    /// To the leaf that would hold `key`, which is not read.
+    #[inline]
+    pub fn find(source: &Source, root: Pointer, key: &[u8], keep: Keep) -> Result<Self> {
+        let mut path = Self { above: SmallVec::new(), leaf: root };
+        path.descend(source, key, keep).map(|()| path)
+    }
+
+    /// `leaf` starts as any block.
+    fn descend(&mut self, source: &Source, key: &[u8], keep: Keep) -> Result<()> {
+        while self.above.last().is_none_or(|(block, _)| block.level() > 1) {
+            let block = source.block(self.leaf, keep)?;
+            match block.level() {
+                0 => break,
+                // Higher blocks are few, and already near.
+                1 => block.fetch(),
+                _ => {}
+            }
+            let nth = block.child_for(key);
+            self.leaf = block.child(nth);
+            self.above.push((block, nth));
+        }
+        Ok(())
+    }
+
+    pub fn fingerprints(&self) -> &[u8] {
+        self.above.last().map_or(&[], |(parent, nth)| parent.fingerprints(*nth))
+    }
+
+    /// The leaf is the first of several that will be read.
+    pub fn read_ahead(&self, source: &Source) {
+        self.above.last().inspect(|(parent, nth)| source.will_read(parent, *nth));
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Leaves {
-    /// From the root down, each block and which of its children is being read.
-    path: SmallVec<[(Arc<Block>, usize); 4]>,
+    pub path: Path,
     pub leaf: Arc<Block>,
     keep: Keep,
 }
@@ -22,39 +64,33 @@ pub(super) struct Leaves {
 impl Leaves {
     /// Starts at the leaf that would hold `key`.
     pub fn seek(source: &Source, root: Pointer, key: &[u8], keep: Keep) -> Result<Self> {
-        let mut leaves = Self { path: SmallVec::new(), leaf: source.block(root, keep)?, keep };
-        leaves.descend(source, key)?;
-        Ok(leaves)
-    }
-
-    fn descend(&mut self, source: &Source, key: &[u8]) -> Result<()> {
-        while self.leaf.level() > 0 {
-            let nth = self.leaf.child_for(key);
-            if self.leaf.level() == 1 {
-                source.will_read(&self.leaf, nth);
-            }
-            let child = source.block(self.leaf.child(nth), self.keep)?;
-            self.path.push((std::mem::replace(&mut self.leaf, child), nth));
-        }
-        Ok(())
+        let path = Path::find(source, root, key, keep)?;
+        path.read_ahead(source);
+        Ok(Self { leaf: source.block(path.leaf, keep)?, path, keep })
     }
 
     /// Returns whether there is another leaf. After an error, seek again.
     pub fn advance(&mut self, source: &Source) -> Result<bool> {
-        while self.path.last().is_some_and(|(block, nth)| nth + 1 == block.count()) {
-            self.path.pop();
+        let path = &mut self.path;
+        while path.above.last().is_some_and(|(block, nth)| nth + 1 == block.count()) {
+            path.above.pop();
         }
-        let Some((block, nth)) = self.path.last_mut() else { return Ok(false) };
+        let Some((block, nth)) = path.above.last_mut() else { return Ok(false) };
         *nth += 1;
-        self.leaf = source.block(block.child(*nth), self.keep)?;
-        self.descend(source, &[]).map(|()| true)
+        path.leaf = block.child(*nth);
+        if block.level() > 1 {
+            path.descend(source, &[], self.keep)?;
+            path.read_ahead(source);
+        }
+        self.leaf = source.block(path.leaf, self.keep)?;
+        Ok(true)
     }
 
     /// Where the next leaf starts, if this is the last of its parent's and there is another. Stopping there wastes
     /// nothing that was read ahead.
     pub fn next_parent(&self) -> Option<Row<'_>> {
-        let place = self.path.iter().rposition(|(block, nth)| nth + 1 < block.count())?;
-        let (block, nth) = &self.path[place];
+        let place = self.path.above.iter().rposition(|(block, nth)| nth + 1 < block.count())?;
+        let (block, nth) = &self.path.above[place];
         (block.level() > 1).then(|| block.row(nth + 1))
     }
 }

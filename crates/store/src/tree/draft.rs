@@ -4,59 +4,90 @@
 //! other subtree by its pointer. Full packers spill blocks into the level above, so there is no splitting or
 //! rebalancing: a packer that is nearly empty just takes in the next untouched block too.
 
-use std::sync::Arc;
-
 use super::{
+    Version,
     block::{Block, Packer, Pointer, Row},
+    runs::Layout,
+    source::{Mode, Source},
     space::{Extent, Space},
 };
 use crate::{
-    File, Result,
+    Result,
+    keys::shared_bytes,
     net::{Edit, Edits},
     pace::{PIECE_BYTES, Pace},
     sum::xxh3_64,
 };
 
+/// Runs and merges take this many pages at a time.
+const STRETCH_PAGES: u64 = 64;
 /// Values longer than this many pages are kept outside their leaves, so that their neighbours stay cheap.
 const INLINE_PAGES: usize = 2;
 
 pub(crate) struct Draft {
     pub(super) root: Option<Pointer>,
+    pub(super) layout: Layout,
     pub(super) space: Space,
     /// Pages that older versions use and this one does not.
     pub(super) freed: Vec<Extent>,
     pub(super) written_bytes: u64,
-    file: Arc<dyn File>,
-    page_bytes: usize,
+    pub(super) source: Source,
+    pub(super) page_bytes: usize,
+    pub(super) pace: Pace,
+    /// It rewrites most of the leaves that it passes, so it reads ahead and writes in stretches.
+    pub(super) is_bulk: bool,
+    /// It fails as on a full disk rather than write past here.
+    pub most_file_bytes: u64,
+    /// What is left of the stretch being filled, and of earlier ones.
+    stretches: Vec<Extent>,
+    /// The pages so far of the piece being written, if one is.
+    piece: Option<Vec<Extent>>,
     levels: Vec<Packer>,
+    /// The last key of the leaf just before the next, if this draft wrote that one. Otherwise empty.
+    last_key: Vec<u8>,
     block: Vec<u8>,
     /// Neighbouring pages, gathered into one write.
-    run: Vec<u8>,
-    run_offset: u64,
-    pace: Pace,
+    gathered: Vec<u8>,
+    gathered_offset: u64,
 }
 
 impl Draft {
-    pub(super) fn new(
-        file: Arc<dyn File>,
-        page_bytes: u32,
-        root: Option<Pointer>,
-        space: Space,
-        pace: Pace,
-    ) -> Self {
+    pub(super) fn new(version: &Version, space: Space, pace: Pace) -> Self {
         Self {
-            root,
+            root: version.header.root,
+            layout: version.layout.clone(),
             space,
             freed: Vec::new(),
             written_bytes: 0,
-            file,
-            page_bytes: page_bytes as usize,
-            levels: Vec::new(),
-            block: Vec::new(),
-            run: Vec::new(),
-            run_offset: 0,
+            source: Source { pages: version.pages.clone(), mode: Mode::Bulk },
+            page_bytes: version.header.page_bytes as usize,
             pace,
+            is_bulk: false,
+            most_file_bytes: u64::MAX,
+            stretches: Vec::new(),
+            piece: None,
+            levels: Vec::new(),
+            last_key: Vec::new(),
+            block: Vec::new(),
+            gathered: Vec::new(),
+            gathered_offset: 0,
         }
+    }
+
+    /// Writes a tree of its own, with a tombstone for each delete. Returns its root, its filter and the list of their
+    /// pages.
+    pub(super) fn write_piece(&mut self, mut edits: Edits<'_>, filter: &[u8]) -> Result<[Pointer; 3]> {
+        self.piece = Some(Vec::new());
+        edits.try_for_each(|edit| self.push_edit(edit))?;
+        let (root, filter) = (self.finish()?.expect("a piece has rows"), self.write(filter)?);
+        let extents = self.piece.take().expect("it was begun above");
+        Ok([root, filter, self.write_value(&extents)?])
+    }
+
+    /// Gives back the pages that were taken and not filled.
+    pub(super) fn end_stretches(&mut self) {
+        self.is_bulk = false;
+        self.space.give(self.stretches.drain(..));
     }
 
     /// After an error the draft is of no use.
@@ -69,21 +100,27 @@ impl Draft {
             None => edits.try_for_each(|edit| self.push_edit(edit))?,
         }
         self.root = self.finish()?;
-        self.write_run()
+        self.flush()
     }
 
     /// Takes the edits before `end`, the first key of the next subtree.
     fn rewrite(&mut self, pointer: Pointer, edits: &mut Edits<'_>, end: Option<Row<'_>>) -> Result<()> {
-        let block = Block::read(&*self.file, pointer)?;
+        let block = Block::read(&*self.source.pages.file, pointer)?;
         self.free(pointer);
         self.pace.worked(pointer.bytes as usize);
         if block.level() == 0 {
             return self.merge_leaf(&block, edits, end);
         }
+        if block.level() == 1
+            && let Some((key, _)) = edits.first.filter(|&edit| self.is_bulk && is_before(edit, end))
+        {
+            self.source.will_read(&block, block.child_for(key));
+        }
         for nth in 0..block.count() {
             let end = if nth + 1 < block.count() { Some(block.row(nth + 1)) } else { end };
             if !edits.first.is_some_and(|edit| is_before(edit, end)) && self.close_below(block.level())? {
                 self.push(block.level(), block.row(nth))?;
+                self.last_key.clear();
             } else {
                 self.rewrite(block.child(nth), edits, end)?;
             }
@@ -122,6 +159,7 @@ impl Draft {
                 self.push(0, Row::whole(key, &pointer.encode(), true))
             }
             Some(value) => self.push(0, Row::whole(key, value, false)),
+            None if self.piece.is_some() => self.push(0, Row::whole(key, &[], true)),
             None => Ok(()),
         }
     }
@@ -173,11 +211,23 @@ impl Draft {
 
     fn spill(&mut self, level: usize) -> Result<()> {
         let packer = &mut self.levels[level];
-        let (first_key, mut block) = (packer.key(0).to_vec(), std::mem::take(&mut self.block));
-        packer.cut(level, packer.next_count(self.page_bytes), &mut block);
+        let (count, mut block) = (packer.next_count(self.page_bytes), std::mem::take(&mut self.block));
+        let (mut first_key, mut fingerprints) = (packer.key(0).to_vec(), Vec::new());
+        if level == 0 {
+            // The parent needs only enough of the key to tell this leaf from the last.
+            if !self.last_key.is_empty() {
+                first_key.truncate(shared_bytes(&self.last_key, &first_key) + 1);
+            }
+            packer.key(count - 1).clone_into(&mut self.last_key);
+            packer.add_fingerprints(count, &mut fingerprints);
+        }
+        packer.cut(level, count, &mut block);
         let pointer = self.write(&block)?;
+        block.clear();
+        block.extend(pointer.encode().into_iter().chain(fingerprints));
+        self.push(level + 1, Row::whole(&first_key, &block, true))?;
         self.block = block;
-        self.push(level + 1, Row::whole(&first_key, &pointer.encode(), true))
+        Ok(())
     }
 
     /// Closes each level in turn, until one pointer is all that is left.
@@ -189,6 +239,7 @@ impl Draft {
                 && let Some(root) = self.levels[level].only_pointer()
             {
                 self.levels.clear();
+                self.last_key.clear();
                 return Ok(Some(root));
             }
             self.close(level)?;
@@ -201,21 +252,44 @@ impl Draft {
         extent(pointer, self.page_bytes as u64)
     }
 
-    fn free(&mut self, pointer: Pointer) {
+    pub(super) fn free(&mut self, pointer: Pointer) {
         self.freed.push(self.extent(pointer));
+    }
+
+    fn take(&mut self, pages: u64) -> u64 {
+        if !self.is_bulk && self.piece.is_none() {
+            return self.space.take(pages);
+        }
+        if self.stretches.last().is_none_or(|(_, left)| *left < pages) {
+            self.stretches.push(self.space.take_stretch(pages, pages.max(STRETCH_PAGES)));
+        }
+        let (next, left) = self.stretches.last_mut().expect("there is one with room");
+        let first = std::mem::replace(next, *next + pages);
+        *left -= pages;
+        if let Some(extents) = &mut self.piece {
+            match extents.last_mut() {
+                Some((start, count)) if *start + *count == first => *count += pages,
+                _ => extents.push((first, pages)),
+            }
+        }
+        first
+    }
+
+    pub(super) fn write_value(&mut self, value: &(impl serde::Serialize + ?Sized)) -> Result<Pointer> {
+        self.write(&postcard::to_stdvec(value).expect("our types all have a postcard encoding"))
     }
 
     pub(super) fn write(&mut self, bytes: &[u8]) -> Result<Pointer> {
         let pages = bytes.len().div_ceil(self.page_bytes);
-        let offset = self.space.take(pages as u64) * self.page_bytes as u64;
-        if offset != self.run_offset + self.run.len() as u64 || self.run.len() >= PIECE_BYTES {
-            self.write_run()?;
-            self.run_offset = offset;
+        let offset = self.take(pages as u64) * self.page_bytes as u64;
+        if offset != self.gathered_offset + self.gathered.len() as u64 || self.gathered.len() >= PIECE_BYTES {
+            self.flush()?;
+            self.gathered_offset = offset;
         }
         // Whole pages, so that the operating system never reads one in order to change part of it.
-        let padded = self.run.len() + pages * self.page_bytes;
-        self.run.extend_from_slice(bytes);
-        self.run.resize(padded, 0);
+        let padded = self.gathered.len() + pages * self.page_bytes;
+        self.gathered.extend_from_slice(bytes);
+        self.gathered.resize(padded, 0);
         Ok(Pointer {
             offset,
             bytes: u32::try_from(bytes.len()).expect("a row is under 4 GiB"),
@@ -223,13 +297,16 @@ impl Draft {
         })
     }
 
-    pub(super) fn write_run(&mut self) -> Result<()> {
-        for piece in self.run.chunks(PIECE_BYTES) {
-            self.pace.write(&*self.file, self.run_offset, piece)?;
-            self.run_offset += piece.len() as u64;
+    pub(super) fn flush(&mut self) -> Result<()> {
+        if self.gathered_offset + self.gathered.len() as u64 > self.most_file_bytes {
+            return Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into());
+        }
+        for piece in self.gathered.chunks(PIECE_BYTES) {
+            self.pace.write(&*self.source.pages.file, self.gathered_offset, piece)?;
+            self.gathered_offset += piece.len() as u64;
             self.written_bytes += piece.len() as u64;
         }
-        self.run.clear();
+        self.gathered.clear();
         Ok(())
     }
 }

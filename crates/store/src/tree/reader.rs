@@ -1,11 +1,15 @@
-//! Reads one version of the tree, through a bounded cache of blocks that have passed their checksums.
+//! Reads one version of the rows, its runs and then its tree, through a bounded cache of blocks that have passed their checksums.
 
-use std::{cell::RefCell, io, rc::Rc, sync::Arc};
+use std::{cell::RefCell, cmp::Ordering, collections::VecDeque, io, ops::ControlFlow, rc::Rc, sync::Arc};
 
 use super::{
     Latest, Version,
-    block::{Block, Pointer},
+    block::{Block, Pointer, Row},
     cache::Keep,
+    cursor::Path,
+    filter::KeyHash,
+    merged::Merged,
+    runs::{Run, candidates},
     source::{Mode, Pages, Source},
 };
 use crate::{
@@ -34,7 +38,8 @@ pub struct Reader {
 pub struct Miss {
     version: Arc<Version>,
     key: Vec<u8>,
-    is_scan: bool,
+    /// For a scan, how many rows it had seen.
+    seen: Option<usize>,
 }
 
 impl Miss {
@@ -43,10 +48,13 @@ impl Miss {
     pub fn fetch(self) {
         let pages = self.version.pages.clone();
         let (mut view, mut bytes) = (View::new(self.version, Source { pages, mode: Mode::Fetch }), 0);
-        let _ = match self.is_scan {
-            false => view.get(&self.key, &mut |_| {}),
-            true => view.scan(&self.key, &mut |key, value| {
-                bytes += key.len() + value.len();
+        let _ = match self.seen {
+            None => view.get(&self.key, &mut |_| {}),
+            Some(mut seen) => view.scan(&self.key, self.key.is_empty(), &mut |key, value| {
+                match seen.checked_sub(1) {
+                    Some(left) => seen = left,
+                    None => bytes += key.len() + value.len(),
+                }
                 bytes < FETCHED_BYTES
             }),
         };
@@ -64,23 +72,28 @@ impl Reader {
         self.view.borrow_mut().in_mode(Mode::Wait).get(key, found)
     }
 
-    /// Shows `visit` each key and value from `from` on, in byte order, until it returns false.
+    /// Shows `visit` each key and value from `from` on, in byte order, until it returns false. Unless `from` is
+    /// empty, the scan ends with its table: the keys that have the same first byte.
     pub fn scan(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
-        self.view.borrow_mut().in_mode(Mode::Wait).scan(from, visit)
+        self.view.borrow_mut().in_mode(Mode::Wait).scan(from, from.is_empty(), visit)
     }
 
     /// Like `get`, but never waits for the disk.
     pub fn try_get(&self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<Option<Miss>> {
         let view = &mut *self.view.borrow_mut();
         let result = view.in_mode(Mode::Try).get(key, found);
-        view.unless_missed(result, key, false)
+        view.unless_missed(result, key, None)
     }
 
     /// Like `scan`, but never waits for the disk. It may visit some rows before it misses.
     pub fn try_scan(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<Option<Miss>> {
         let view = &mut *self.view.borrow_mut();
-        let result = view.in_mode(Mode::Try).scan(from, visit);
-        view.unless_missed(result, &view.scanned, true)
+        let mut seen = 0;
+        let result = view.in_mode(Mode::Try).scan(from, from.is_empty(), &mut |key, value| {
+            seen += 1;
+            visit(key, value)
+        });
+        view.unless_missed(result, from, Some(seen))
     }
 
     /// How long `get` and `scan` have waited for the disk since the store was opened.
@@ -95,6 +108,7 @@ impl Reader {
         if moved {
             view.version = latest;
             view.fingers.clear();
+            view.starts.clear();
         }
         moved
     }
@@ -103,8 +117,9 @@ impl Reader {
 pub(crate) struct View {
     version: Arc<Version>,
     source: Source,
-    /// How far the last scan got.
-    scanned: Vec<u8>,
+    /// Where the last few scans began in the runs. A small map beside a large one has no rows in any run, and is
+    /// scanned again and again.
+    starts: VecDeque<(Vec<u8>, Arc<Merged>)>,
     /// For each table, by its keys' first byte, the leaves that were last read.
     fingers: Vec<Fingers>,
 }
@@ -139,7 +154,7 @@ impl Finger {
 
 impl View {
     fn new(version: Arc<Version>, source: Source) -> Self {
-        Self { version, source, scanned: Vec::new(), fingers: Vec::new() }
+        Self { version, source, starts: VecDeque::new(), fingers: Vec::new() }
     }
 
     /// For one pass over many rows, which leaves the store's cache alone.
@@ -155,10 +170,10 @@ impl View {
     }
 
     #[inline]
-    fn unless_missed(&self, result: Result<()>, key: &[u8], is_scan: bool) -> Result<Option<Miss>> {
+    fn unless_missed(&self, result: Result<()>, key: &[u8], seen: Option<usize>) -> Result<Option<Miss>> {
         match result {
             Err(Error::Io { kind: io::ErrorKind::WouldBlock, .. }) => {
-                Ok(Some(Miss { version: self.version.clone(), key: key.to_vec(), is_scan }))
+                Ok(Some(Miss { version: self.version.clone(), key: key.to_vec(), seen }))
             }
             result => result.map(|()| None),
         }
@@ -166,41 +181,150 @@ impl View {
 
     fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<()> {
         let Self { version, source, fingers, .. } = self;
+        let mut show =
+            |row: Row<'_>| source.value(row).map(|value| value.into_iter().for_each(|value| found(&value)));
+        let runs = version.layout.runs(table(key));
+        if !runs.is_empty()
+            && let Some((leaf, nth)) = find_in_runs(source, runs, key)?
+        {
+            return show(leaf.row(nth));
+        }
         let Some(root) = version.header.root else { return Ok(()) };
-        let finger = seek(fingers, source, root, key, Keep::IfRepeated)?;
-        finger.find(key).map_or(Ok(()), |nth| with_value(source, &finger.leaf, nth, found))
+        let Some(finger) = seek(fingers, source, root, key, Purpose::Get)? else { return Ok(()) };
+        let Ok(nth) = finger.find(key) else { return Ok(()) };
+        show(finger.leaf.row(nth))
     }
 
-    pub fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
-        let Self { version, source, fingers, scanned: key } = self;
-        let Some(root) = version.header.root else { return Ok(()) };
-        from.clone_into(key);
-        loop {
-            let finger = seek(fingers, source, root, key, Keep::OnTrial)?;
-            let (Ok(first) | Err(first)) = finger.find(key);
-            for nth in first..finger.leaf.count() {
-                finger.leaf.row(nth).copy_key(key);
-                if !with_value(source, &finger.leaf, nth, |value| visit(key, value))? {
-                    return Ok(());
-                }
-            }
-            if finger.is_last {
-                return Ok(());
-            }
-            key.clone_from(&finger.high);
+    /// It ends with the table of `from`, unless it goes `across` them.
+    pub fn scan(
+        &mut self,
+        from: &[u8],
+        across: bool,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        let mut next = self.scan_table(from, visit)?;
+        while let Some(table) = next.filter(|_| across) {
+            next = self.scan_table(&[table], visit)?;
         }
+        Ok(())
+    }
+
+    /// Returns the next table that may have rows, if the scan went to the end of this one.
+    fn scan_table(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<Option<u8>> {
+        let Self { version, source, fingers, starts } = self;
+        let (root, runs, source) = (version.header.root, version.layout.runs(table(from)), &*source);
+        let mut show =
+            |key: &[u8], row: Row<'_>| Ok(source.value(row)?.is_none_or(|value| visit(key, &value)));
+        let end = if runs.is_empty() {
+            scan_tree(fingers, source, root, from, show)?
+        } else {
+            let mut newer = start(starts, source, runs, from)?;
+            // Shows the runs' rows up to the tree's next, and then that one unless they hide it.
+            let mut show_up_to = |older: Option<(&[u8], Row<'_>)>| {
+                while let Some((key, row)) = newer.row() {
+                    let order = older.map_or(Ordering::Less, |(older, _)| compare(key, older));
+                    if order.is_gt() {
+                        break;
+                    }
+                    if !show(key, row)? {
+                        return Ok(false);
+                    }
+                    Arc::make_mut(&mut newer).advance(source)?;
+                    if order.is_eq() {
+                        return Ok(true);
+                    }
+                }
+                older.map_or(Ok(true), |(key, row)| show(key, row))
+            };
+            match scan_tree(fingers, source, root, from, |key, row| show_up_to(Some((key, row))))? {
+                ControlFlow::Continue(next) if show_up_to(None)? => ControlFlow::Continue(next),
+                _ => ControlFlow::Break(()),
+            }
+        };
+        let later_runs = || version.layout.tables.keys().copied().find(|&tag| usize::from(tag) > table(from));
+        Ok(end.continue_value().and_then(|next| next.into_iter().chain(later_runs()).min()))
     }
 }
 
-/// A finger at the key's leaf.
+/// The newest row for `key` in any run, which may be a tombstone.
+fn find_in_runs(source: &Source, runs: &[Run], key: &[u8]) -> Result<Option<(Arc<Block>, usize)>> {
+    let hash = KeyHash::of(key);
+    for piece in candidates(source, runs, key, hash)? {
+        let path = Path::find(source, piece.root, key, Keep::Always)?;
+        if hash.may_be_among(path.fingerprints()) {
+            let leaf = source.block(path.leaf, Keep::IfRepeated)?;
+            if let Ok(nth) = leaf.search(key, None) {
+                return Ok(Some((leaf, nth)));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// The runs at `from`.
+fn start(
+    starts: &mut VecDeque<(Vec<u8>, Arc<Merged>)>,
+    source: &Source,
+    runs: &[Run],
+    from: &[u8],
+) -> Result<Arc<Merged>> {
+    let fits = |(began, merged): &&(Vec<u8>, Arc<Merged>)| {
+        table(began) == table(from) && **began <= *from && merged.row().is_none_or(|(key, _)| from <= key)
+    };
+    if let Some((_, merged)) = starts.iter().find(fits) {
+        return Ok(merged.clone());
+    }
+    let merged = Arc::new(Merged::seek(source, runs, from, Keep::OnTrial)?);
+    starts.truncate(FINGERS - 1);
+    starts.push_front((from.into(), merged.clone()));
+    Ok(merged)
+}
+
+/// Goes through one table of the tree. Unless `visit` stops it, it returns the tree's next table.
+#[inline]
+fn scan_tree(
+    fingers: &mut Vec<Fingers>,
+    source: &Source,
+    root: Option<Pointer>,
+    from: &[u8],
+    mut visit: impl FnMut(&[u8], Row<'_>) -> Result<bool>,
+) -> Result<ControlFlow<(), Option<u8>>> {
+    let (Some(root), mut key) = (root, from.to_vec()) else { return Ok(ControlFlow::Continue(None)) };
+    while table(&key) == table(from) {
+        let finger = seek(fingers, source, root, &key, Purpose::Scan)?.expect("a scan uses no fingerprints");
+        let (Ok(first) | Err(first)) = finger.find(&key);
+        for row in (first..finger.leaf.count()).map(|nth| finger.leaf.row(nth)) {
+            row.copy_key(&mut key);
+            if table(&key) != table(from) {
+                return Ok(ControlFlow::Continue(Some(key[0])));
+            }
+            if !visit(&key, row)? {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        if finger.is_last {
+            return Ok(ControlFlow::Continue(None));
+        }
+        key.clone_from(&finger.high);
+    }
+    Ok(ControlFlow::Continue(Some(key[0])))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Get,
+    Scan,
+}
+
+/// A finger at the key's leaf. `None` if a get need not read that leaf.
 #[inline]
 fn seek<'a>(
     tables: &'a mut Vec<Fingers>,
     source: &Source,
     root: Pointer,
     key: &[u8],
-    keep: Keep,
-) -> Result<&'a mut Finger> {
+    purpose: Purpose,
+) -> Result<Option<&'a mut Finger>> {
     let table = table(key);
     if table >= tables.len() {
         tables.resize_with(table + 1, Fingers::new);
@@ -209,70 +333,62 @@ fn seek<'a>(
     let place = match fingers.iter().position(|finger| finger.covers(key)) {
         Some(place) => {
             (0..place).rev().for_each(|earlier| fingers.swap(earlier, earlier + 1));
-            0
+            Some(0)
         }
-        None => descend(source, root, key, keep, fingers)?,
+        None => descend(source, root, key, purpose, fingers)?,
     };
-    Ok(&mut fingers[place])
+    Ok(place.map(|place| &mut *fingers[place]))
 }
 
 /// Adds a finger at the key's leaf, and returns its place.
-fn descend(source: &Source, root: Pointer, key: &[u8], keep: Keep, fingers: &mut Fingers) -> Result<usize> {
-    let keep_above = if keep == Keep::IfRepeated { Keep::Always } else { keep };
-    let mut block = source.block(root, keep_above)?;
+fn descend(
+    source: &Source,
+    root: Pointer,
+    key: &[u8],
+    purpose: Purpose,
+    fingers: &mut Fingers,
+) -> Result<Option<usize>> {
+    let (keep_above, keep) = match purpose {
+        Purpose::Get => (Keep::Always, Keep::IfRepeated),
+        Purpose::Scan => (Keep::OnTrial, Keep::OnTrial),
+    };
+    let path = Path::find(source, root, key, keep_above)?;
+    if purpose == Purpose::Get && !KeyHash::of(key).may_be_among(path.fingerprints()) {
+        return Ok(None);
+    }
+    let low = path.above.iter().rfind(|(_, nth)| *nth > 0).map(|(block, nth)| block.row(*nth));
+    let high = path
+        .above
+        .iter()
+        .rfind(|(block, nth)| nth + 1 < block.count())
+        .map(|(block, nth)| block.row(nth + 1));
+    let behind =
+        fingers.iter().position(|old| !old.is_last && low.is_some_and(|low| low.compare(&old.high).is_eq()));
+    if behind.is_none() || path.above.last().is_some_and(|(_, nth)| *nth == 0) {
+        path.read_ahead(source);
+    }
+    let leaf = match behind.map(|place| &fingers[place]) {
+        Some(old) => {
+            // A run in key order begins like a random read, so its first leaf was cached.
+            if old.next == old.leaf.count() && source.mode != Mode::Fetch {
+                source.pages.cache.lock().end_trial(old.pointer);
+            }
+            // A leaf that is reached in key order is seldom wanted again, and a backlog would flush the cache.
+            source.block(path.leaf, Keep::Never)?
+        }
+        None => source.block(path.leaf, keep).inspect(|leaf| leaf.fetch())?,
+    };
+
     let is_full = fingers.len() == FINGERS;
     let mut finger = fingers.pop_if(|_| is_full).unwrap_or_else(|| {
-        Box::new(Finger {
-            leaf: block.clone(),
-            pointer: root,
-            low: Vec::new(),
-            high: Vec::new(),
-            is_last: true,
-            next: 0,
-        })
+        let (low, high) = Default::default();
+        Box::new(Finger { leaf: leaf.clone(), pointer: root, low, high, is_last: true, next: 0 })
     });
-    (finger.is_last, finger.next) = (true, 0);
+    (finger.leaf, finger.pointer, finger.is_last, finger.next) = (leaf, path.leaf, high.is_none(), 0);
     finger.low.clear();
-    let mut behind = None;
-    while block.level() > 0 {
-        let nth = block.child_for(key);
-        if nth > 0 {
-            block.row(nth).copy_key(&mut finger.low);
-        }
-        if nth + 1 < block.count() {
-            block.row(nth + 1).copy_key(&mut finger.high);
-            finger.is_last = false;
-        }
-        finger.pointer = block.child(nth);
-        let mut keep_child = keep_above;
-        if block.level() == 1 {
-            behind = fingers.iter().position(|old| !old.is_last && compare(&old.high, &finger.low).is_eq());
-            // A leaf that is reached in key order is seldom wanted again, and a backlog would flush the cache.
-            keep_child = if behind.is_some() { Keep::Never } else { keep };
-            if nth == 0 || behind.is_none() {
-                source.will_read(&block, nth);
-            }
-        }
-        block = source.block(finger.pointer, keep_child)?;
-        // Higher blocks are few, and already near.
-        if block.level() < 2 && keep_child != Keep::Never {
-            block.fetch();
-        }
-    }
-    finger.leaf = block;
-    // A run in key order begins like a random read, so its first leaf was cached.
-    if let Some(old) = behind.map(|place| &fingers[place]).filter(|old| old.next == old.leaf.count())
-        && source.mode != Mode::Fetch
-    {
-        source.pages.cache.lock().end_trial(old.pointer);
-    }
-    let place = behind.unwrap_or(fingers.len().min(FINGERS / 2));
+    low.inspect(|low| low.copy_key(&mut finger.low));
+    high.inspect(|high| high.copy_key(&mut finger.high));
+    let place = behind.unwrap_or(FINGERS / 2).min(fingers.len());
     fingers.insert(place, finger);
-    Ok(place)
-}
-
-#[inline]
-fn with_value<T>(source: &Source, leaf: &Block, nth: usize, show: impl FnOnce(&[u8]) -> T) -> Result<T> {
-    let row = leaf.row(nth);
-    Ok(if row.indirect { show(source.blob(leaf.child(nth), Keep::Never)?.bytes()) } else { show(row.value) })
+    Ok(Some(place))
 }

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
-    block::{Block, Pointer},
+    block::{Block, Pointer, Row},
     cache::{Cache, Keep},
 };
 use crate::{Error, File, Result};
@@ -21,6 +21,7 @@ use crate::{Error, File, Result};
 pub(crate) struct Pages {
     pub file: Arc<dyn File>,
     pub cache: Mutex<Cache>,
+    pub cache_bytes: usize,
     /// Reads in [`Mode::Wait`] that went to the disk.
     pub waits: AtomicU64,
     pub waited_us: AtomicU64,
@@ -31,7 +32,7 @@ pub(crate) struct Pages {
 impl Pages {
     pub fn new(file: Arc<dyn File>, cache_bytes: usize) -> Arc<Self> {
         let cache = Mutex::new(Cache::new(cache_bytes));
-        Arc::new(Self { file, cache, waits: 0.into(), waited_us: 0.into(), fetches: 0.into() })
+        Arc::new(Self { file, cache, cache_bytes, waits: 0.into(), waited_us: 0.into(), fetches: 0.into() })
     }
 
     /// Drops the blocks that have not been used since the last call.
@@ -63,7 +64,34 @@ pub(super) struct Source {
     pub mode: Mode,
 }
 
+pub(super) enum Value<'a> {
+    Inline(&'a [u8]),
+    Outside(Arc<Block>),
+}
+
+impl std::ops::Deref for Value<'_> {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Inline(bytes) => bytes,
+            Self::Outside(block) => block.bytes(),
+        }
+    }
+}
+
 impl Source {
+    /// `None` for a tombstone.
+    #[inline]
+    pub fn value<'a>(&self, row: Row<'a>) -> Result<Option<Value<'a>>> {
+        Ok(match row.indirect {
+            false => Some(Value::Inline(row.value)),
+            true if row.is_tombstone() => None,
+            true => Some(Value::Outside(self.blob(Pointer::decode(row.value), Keep::Never)?)),
+        })
+    }
+
     #[inline]
     pub fn block(&self, pointer: Pointer, keep: Keep) -> Result<Arc<Block>> {
         self.load(pointer, keep, Block::parse)

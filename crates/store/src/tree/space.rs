@@ -14,11 +14,13 @@ pub(super) struct Space {
     /// For each power of two, where the search for an extent of about that size got to.
     #[serde(skip)]
     searched: [usize; 32],
+    #[serde(skip)]
+    is_sparse: bool,
 }
 
 impl Space {
     pub fn new(first_page: u64) -> Self {
-        Self { free: Vec::new(), end: first_page, searched: [0; 32] }
+        Self { free: Vec::new(), end: first_page, searched: [0; 32], is_sparse: false }
     }
 
     pub fn end(&self) -> u64 {
@@ -26,16 +28,33 @@ impl Space {
     }
 
     pub fn take(&mut self, pages: u64) -> u64 {
-        let searched = &mut self.searched[pages.ilog2() as usize];
+        self.take_free(pages, pages).unwrap_or_else(|| self.extend(pages)).0
+    }
+
+    /// Takes `wanted` pages in a row, so that they can be written and read together. It makes do with `least` rather
+    /// than lengthen a file of which an eighth is free.
+    pub fn take_stretch(&mut self, least: u64, wanted: u64) -> Extent {
+        (self.take_free(wanted, wanted))
+            .or_else(|| self.is_sparse.then(|| self.take_free(least, wanted))?)
+            .unwrap_or_else(|| self.extend(wanted))
+    }
+
+    fn take_free(&mut self, least: u64, most: u64) -> Option<Extent> {
+        let searched = &mut self.searched[least.ilog2() as usize];
         while let Some((first, count)) = self.free.get_mut(*searched) {
-            if *count >= pages {
+            if *count >= least {
+                let pages = most.min(*count);
                 (*first, *count) = (*first + pages, *count - pages);
-                return *first - pages;
+                return Some((*first - pages, pages));
             }
             *searched += 1;
         }
+        None
+    }
+
+    fn extend(&mut self, pages: u64) -> Extent {
         self.end += pages;
-        self.end - pages
+        (self.end - pages, pages)
     }
 
     /// Takes one known extent, which lies in a free one or past the end.
@@ -65,6 +84,7 @@ impl Space {
             self.end = first;
         }
         self.searched = [0; 32];
+        self.is_sparse = 8 * self.free.iter().map(|(_, count)| count).sum::<u64>() > self.end;
     }
 
     /// Cuts `extents` into the parts that are free here, and those that are not.

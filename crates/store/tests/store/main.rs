@@ -4,5 +4,6 @@ mod crashes;
 mod damage;
 mod model;
 mod rows;
+mod runs;
 mod solo;
 mod space;

@@ -31,7 +31,9 @@ fn gets_and_scans_agree_with_a_map_at_every_checkpoint() {
                     seen.len() < most
                 };
                 reader.scan(&from, &mut visit).unwrap();
-                assert!(seen.iter().map(|(key, value)| (key, value)).eq(rows.range(from..).take(most)));
+                let table =
+                    rows.range(from.clone()..).take_while(|(key, _)| from.is_empty() || key[0] == from[0]);
+                assert!(seen.iter().map(|(key, value)| (key, value)).eq(table.take(most)));
             }
         }
     }

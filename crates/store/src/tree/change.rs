@@ -1,0 +1,141 @@
+//! The three ways in which a draft changes the rows: a checkpoint, a step of a merge, and a step of the migration.
+
+use super::{
+    Draft,
+    cache::Keep,
+    cursor::Leaves,
+    filter::is_worth_fingerprints,
+    merged::Merged,
+    runs::{Merge, Piece, Run},
+    scatter::{Sorter, table_bytes},
+    space::Extent,
+};
+use crate::{
+    Options, Result,
+    net::{Edit, Edits, Net, Table},
+};
+
+/// A tombstone weighs this share of a page, so that pruning soon brings on the merge that frees the space.
+const TOMBSTONE_SHARE: usize = 8;
+/// A row that goes into the tree may dirty a page, so it counts for at least this share of one towards a step.
+const DRAINED_SHARE: usize = 32;
+
+impl Draft {
+    /// Applies a sorted net.
+    pub fn checkpoint(&mut self, net: &mut Net, options: &Options) -> Result<()> {
+        for (tag, table) in net.tables_mut() {
+            let (source, root, page_bytes) = (&self.source, self.root, self.page_bytes);
+            Sorter { source, root, page_bytes, scattered_pages: options.scattered_pages }
+                .set_aside(table, self.layout.runs(tag.into()))?;
+            if table.aside().first.is_some() {
+                let mut run = Run::default();
+                self.append(&mut run, table.aside())?;
+                self.layout.tables.entry(tag).or_default().runs.insert(0, run);
+            }
+        }
+        self.apply(net.sorted())?;
+        self.begin_merges()
+    }
+
+    /// Does about [`Options::merge_bytes`] of whatever is most pressing.
+    pub fn merge(&mut self, options: &Options) -> Result<()> {
+        self.is_bulk = true;
+        match self.layout.next_merge() {
+            Some(merge) => self.merge_runs(merge, options.merge_bytes)?,
+            None => self.migrate(options.merge_bytes)?,
+        }
+        self.begin_merges()
+    }
+
+    fn begin_merges(&mut self) -> Result<()> {
+        let (source, root) = (&self.source, self.root);
+        self.layout.tables.iter_mut().try_for_each(|(&tag, runs)| {
+            runs.begin_merge(|| root.map_or(Ok(0), |root| table_bytes(source, root, tag)))
+        })
+    }
+
+    fn weight(&self, (key, value): Edit<'_>) -> usize {
+        key.len() + value.map_or(self.page_bytes / TOMBSTONE_SHARE, <[u8]>::len)
+    }
+
+    /// Adds a piece after the run's last.
+    fn append(&mut self, run: &mut Run, edits: Edits<'_>) -> Result<()> {
+        let (mut count, mut weight, mut last) = (0, 0, &[][..]);
+        for edit in edits.clone() {
+            (count, weight, last) = (count + 1, weight + self.weight(edit) as u64, edit.0);
+        }
+        let first = edits.first.expect("a piece has rows").0.into();
+        let filter = super::filter::build(count, edits.clone().map(|(key, _)| key));
+        let [root, filter, extents] = self.write_piece(edits, &filter)?;
+        let piece = Piece { first, last: last.into(), root, filter, extents, weight };
+        run.pieces = run.pieces.iter().cloned().chain([piece]).collect();
+        run.filter_bytes += u64::from(filter.bytes);
+        run.list.take().into_iter().for_each(|list| self.free(list));
+        Ok(())
+    }
+
+    fn merge_runs(&mut self, Merge { table, sources, into_tree }: Merge, most_bytes: usize) -> Result<()> {
+        let mut runs = self.layout.tables.remove(&table).expect("it has a merge");
+        let mut merged = Merged::seek(&self.source, &runs.runs[sources.clone()], &[], Keep::Never)?;
+        let (mut edits, mut bytes) = (Table::default(), 0);
+        while let Some((key, row)) = merged.row().filter(|_| bytes < most_bytes) {
+            let value = self.source.value(row)?;
+            let edit = (key, value.as_deref());
+            bytes += match into_tree {
+                true => self.weight(edit).max(self.page_bytes / DRAINED_SHARE),
+                false => key.len() + edit.1.map_or(0, <[u8]>::len),
+            };
+            self.pace.worked(key.len() + row.value.len());
+            edits.push(edit);
+            merged.advance(&self.source)?;
+        }
+        match into_tree {
+            true => self.apply(edits.sorted())?,
+            false => self.append(&mut runs.runs[sources.end], edits.sorted())?,
+        }
+
+        let next = merged.row().map(|(key, _)| key);
+        for run in &mut runs.runs[sources.clone()] {
+            while let Some(piece) =
+                run.live().first().filter(|piece| next.is_none_or(|next| *piece.last < *next))
+            {
+                self.freed.extend(piece.extents.read_value::<Vec<Extent>>(&*self.source.pages.file)?);
+                self.free(piece.extents);
+                (run.filter_bytes, run.freed) =
+                    (run.filter_bytes - u64::from(piece.filter.bytes), run.freed + 1);
+            }
+            run.from = next.unwrap_or_default().into();
+        }
+        if next.is_none() {
+            *(if into_tree { &mut runs.draining } else { &mut runs.runs[sources.end].sources }) = 0;
+            runs.runs.drain(sources).filter_map(|run| run.list).for_each(|list| self.free(list));
+        }
+        if !runs.runs.is_empty() {
+            self.layout.tables.insert(table, runs);
+        }
+        Ok(())
+    }
+
+    /// Rewrites the next leaves that lack fingerprints, by putting one row of each again.
+    fn migrate(&mut self, most_bytes: usize) -> Result<()> {
+        let (Some(from), Some(root)) = (self.layout.unmigrated_from.take(), self.root) else { return Ok(()) };
+        let (mut leaves, mut edits, mut bytes) =
+            (Leaves::seek(&self.source, root, &from, Keep::Never)?, Table::default(), 0);
+        loop {
+            let rows = || (0..leaves.leaf.count()).map(|nth| leaves.leaf.row(nth));
+            if leaves.path.fingerprints().is_empty()
+                && is_worth_fingerprints(leaves.leaf.count(), rows().map(|row| row.suffix.len()).sum())
+                && let Some(row) = rows().find(|row| !row.indirect)
+            {
+                edits.push((&row.key(), Some(row.value)));
+            }
+            bytes += leaves.leaf.bytes().len();
+            self.pace.worked(leaves.leaf.bytes().len());
+            self.layout.unmigrated_from =
+                leaves.next_parent().filter(|_| bytes >= most_bytes).map(|row| row.key());
+            if self.layout.unmigrated_from.is_some() || !leaves.advance(&self.source)? {
+                return self.apply(edits.sorted());
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Sorted runs: the changes that were too scattered to write into the tree, and which of them are being merged.
+//!
+//! Each table has its own runs, newest first. A key's row is the one in the newest run that has it, or else the
+//! tree's. A run is a list of pieces in key order, and a piece is a small tree that never changes, with a filter.
+//!
+//! A merge moves one stretch of keys at a time from some neighbouring runs to the run just older than them, or from
+//! the oldest runs to the tree. So every version between two steps is whole, and a merge needs little spare space.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::{block::Pointer, cache::Keep, filter::KeyHash, source::Source};
+use crate::{File, Result, keys::compare};
+
+/// So many runs of one generation are merged into one of the next.
+const FAN_IN: usize = 6;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Layout {
+    pub tables: BTreeMap<u8, Runs>,
+    /// Format 1's leaves have no fingerprints. Those before this key have been given them.
+    pub unmigrated_from: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Runs {
+    pub runs: Vec<Run>,
+    /// How many of the oldest are being merged into the tree.
+    pub draining: usize,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Run {
+    /// Where `pieces` is stored. `None` if they have changed since.
+    pub list: Option<Pointer>,
+    #[serde(skip)]
+    pub pieces: Arc<[Piece]>,
+    /// A merge has taken the rows before this key, and freed so many of the first pieces.
+    pub from: Vec<u8>,
+    pub freed: usize,
+    pub generation: u8,
+    /// How many of the runs just newer are being merged into it.
+    pub sources: usize,
+    pub filter_bytes: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Piece {
+    pub first: Box<[u8]>,
+    pub last: Box<[u8]>,
+    pub root: Pointer,
+    pub filter: Pointer,
+    /// The list of all its other pages.
+    pub extents: Pointer,
+    /// Its rows' bytes, and a guess at those that its tombstones will free.
+    pub weight: u64,
+}
+
+/// A merge that is under way.
+pub(super) struct Merge {
+    pub table: u8,
+    pub sources: Range<usize>,
+    /// Or else into the run after them.
+    pub into_tree: bool,
+}
+
+impl Layout {
+    pub fn read(file: &dyn File, pointer: Pointer) -> Result<Self> {
+        let mut layout: Self = pointer.read_value(file)?;
+        for run in layout.tables.values_mut().flat_map(|table| &mut table.runs) {
+            run.pieces = run.list.expect("it was written").read_value::<Vec<_>>(file)?.into();
+        }
+        Ok(layout)
+    }
+
+    #[inline]
+    pub fn runs(&self, table: usize) -> &[Run] {
+        self.tables.get(&(table as u8)).map_or(&[], |table| &table.runs)
+    }
+
+    pub fn all_runs(&self) -> impl Iterator<Item = &Run> {
+        self.tables.values().flat_map(|table| &table.runs)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.next_merge().is_some() || self.unmigrated_from.is_some()
+    }
+
+    /// The shortest goes first, so that new runs do not pile up behind a long one.
+    pub fn next_merge(&self) -> Option<Merge> {
+        let merges = self.tables.iter().filter_map(|(&table, Runs { runs, draining })| {
+            Some(match runs.iter().position(|run| run.sources > 0) {
+                Some(at) => (
+                    runs[at].generation,
+                    Merge { table, sources: at - runs[at].sources..at, into_tree: false },
+                ),
+                None if *draining == 0 => return None,
+                None => {
+                    (u8::MAX, Merge { table, sources: runs.len() - draining..runs.len(), into_tree: true })
+                }
+            })
+        });
+        merges.min_by_key(|(generation, _)| *generation).map(|(_, merge)| merge)
+    }
+
+    /// How far merges have fallen behind, in runs.
+    pub fn arrears(&self) -> usize {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for (table, Runs { runs, draining }) in &self.tables {
+            runs[..runs.len() - draining]
+                .iter()
+                .for_each(|run| *counts.entry((table, run.generation)).or_default() += 1);
+        }
+        counts.values().map(|count| count.saturating_sub(2 * FAN_IN)).sum()
+    }
+}
+
+impl Runs {
+    /// Runs go into the tree once they weigh as much as the table does there. So the tree is rewritten once for each
+    /// doubling, and dead rows take at most about half of the space.
+    pub fn begin_merge(&mut self, tree_bytes: impl FnOnce() -> Result<u64>) -> Result<()> {
+        let idle = match self.runs.iter().position(|run| run.sources > 0) {
+            Some(at) => at - self.runs[at].sources,
+            None => self.runs.len() - self.draining,
+        };
+        let weight = || self.runs.iter().flat_map(Run::live).map(|piece| piece.weight).sum::<u64>();
+        if idle == self.runs.len() && weight() >= tree_bytes()? {
+            self.draining = idle;
+            return Ok(());
+        }
+        let mut end = 0;
+        let full =
+            self.runs[..idle].chunk_by(|newer, older| newer.generation == older.generation).find(|runs| {
+                end += runs.len();
+                runs.len() >= FAN_IN
+            });
+        if let Some(runs) = full {
+            let merged = Run { generation: runs[0].generation + 1, sources: runs.len(), ..Run::default() };
+            self.runs.insert(end, merged);
+        }
+        Ok(())
+    }
+}
+
+impl Run {
+    pub fn live(&self) -> &[Piece] {
+        &self.pieces[self.freed..]
+    }
+
+    #[inline]
+    fn piece_for(&self, key: &[u8]) -> Option<&Piece> {
+        let pieces = self.live();
+        let piece = pieces.get(pieces.partition_point(|piece| compare(&piece.last, key).is_lt()))?;
+        (compare(&piece.first, key).is_le() && compare(&self.from, key).is_le()).then_some(piece)
+    }
+}
+
+/// The pieces that may have `key`, newest first.
+///
+/// Only the newest runs' filters are used if all would crowd the cache. The others have their leaves' fingerprints.
+pub(super) fn candidates<'a>(
+    source: &Source,
+    runs: &'a [Run],
+    key: &[u8],
+    hash: KeyHash,
+) -> Result<SmallVec<[&'a Piece; 4]>> {
+    let (mut room, mut pieces) = (source.pages.cache_bytes as u64 / 4, SmallVec::new());
+    let mut cache = source.pages.cache.lock();
+    for run in runs {
+        room = room.saturating_sub(run.filter_bytes);
+        let Some(piece) = run.piece_for(key) else { continue };
+        let may_have = room == 0
+            || match cache.get(piece.filter) {
+                Some(filter) => hash.may_be_in(filter.bytes()),
+                None => {
+                    let read = || source.blob(piece.filter, Keep::Always);
+                    hash.may_be_in(parking_lot::MutexGuard::unlocked(&mut cache, read)?.bytes())
+                }
+            };
+        if may_have {
+            pieces.push(piece);
+        }
+    }
+    Ok(pieces)
+}

@@ -1,0 +1,106 @@
+//! Decides which of a checkpoint's changes go into the tree, and which into a new run.
+//!
+//! Changes that fall together, as in a queue or a map that is appended to, cost the tree little, and leave nothing
+//! behind to merge. If a table has many that would each dirty a page for a row or two, those go to a run. So does any
+//! change to a key that a run may have, which would otherwise be hidden by it.
+
+use std::ops::Range;
+
+use super::{
+    block::{Block, Pointer},
+    cache::Keep,
+    filter::KeyHash,
+    runs::{Run, candidates},
+    source::Source,
+};
+use crate::{Result, net::Table};
+
+/// Changes to a leaf that weigh less than this share of a page are scattered.
+const DENSE_SHARE: usize = 4;
+/// A delete weighs this share of a page, so that a queue of long rows is dense.
+const DELETE_SHARE: usize = 16;
+
+pub(super) struct Sorter<'a> {
+    pub source: &'a Source,
+    pub root: Option<Pointer>,
+    pub page_bytes: usize,
+    pub scattered_pages: usize,
+}
+
+#[derive(Default)]
+struct Scattered {
+    edits: Vec<Range<usize>>,
+    pages: usize,
+}
+
+impl Sorter<'_> {
+    /// Takes out of `table` the changes that belong in a run.
+    pub fn set_aside(&self, table: &mut Table, runs: &[Run]) -> Result<()> {
+        let mut scattered = Scattered::default();
+        if let Some(root) = self.root.filter(|_| table.count() >= self.scattered_pages) {
+            self.find_scattered(table, root, 0..table.count(), &mut scattered)?;
+        }
+        if scattered.pages < self.scattered_pages {
+            scattered.edits.clear();
+        }
+        if scattered.edits.is_empty() && runs.is_empty() {
+            return Ok(());
+        }
+        let mut ranges = scattered.edits.into_iter().peekable();
+        table.set_aside(|nth, key| {
+            ranges.next_if(|range| range.end <= nth);
+            Ok(ranges.peek().is_some_and(|range| range.contains(&nth))
+                || !candidates(self.source, runs, key, KeyHash::of(key))?.is_empty())
+        })
+    }
+
+    fn find_scattered(
+        &self,
+        table: &Table,
+        at: Pointer,
+        mut edits: Range<usize>,
+        found: &mut Scattered,
+    ) -> Result<()> {
+        let block = self.source.block(at, Keep::Always)?;
+        while block.level() > 0 && !edits.is_empty() {
+            let nth = block.child_for(table.edit(edits.start).0);
+            let end = match nth + 1 < block.count() {
+                true => table.partition_point(edits.clone(), |key| block.row(nth + 1).compare(key).is_gt()),
+                false => edits.end,
+            };
+            let under = std::mem::replace(&mut edits.start, end)..end;
+            if !self.is_dense(table, under.clone()) {
+                found.pages += if block.level() == 1 { 1 } else { under.len() };
+                found.edits.push(under);
+            } else if block.level() > 1 {
+                self.find_scattered(table, block.child(nth), under, found)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_dense(&self, table: &Table, edits: Range<usize>) -> bool {
+        let mut weight = 0;
+        edits.map(|nth| table.edit(nth)).any(|(key, value)| {
+            weight += value.map_or(self.page_bytes / DELETE_SHARE, |value| key.len() + value.len());
+            weight >= self.page_bytes / DENSE_SHARE
+        })
+    }
+}
+
+/// About how much of the tree under `at` is this table's. One child in the middle stands for all there.
+pub(super) fn table_bytes(source: &Source, at: Pointer, table: u8) -> Result<u64> {
+    let block: &Block = &*source.block(at, Keep::Always)?;
+    if block.level() == 0 {
+        return Ok(at.bytes.into());
+    }
+    let first = block.child_for(&[table]);
+    let last = table.checked_add(1).map_or(block.count() - 1, |next| block.child_for(&[next]));
+    if block.level() == 1 {
+        return Ok((first..=last).map(|nth| u64::from(block.child(nth).bytes)).sum());
+    }
+    let between = (last - first).saturating_sub(1);
+    let samples = [(first, 1), (last, usize::from(last > first)), (first.midpoint(last), between)];
+    let sizes = samples.into_iter().filter(|(_, times)| *times > 0);
+    sizes.map(|(nth, times)| Ok(times as u64 * table_bytes(source, block.child(nth), table)?)).sum()
+}
