@@ -129,3 +129,21 @@ The first 20-minute run met a really full disk for over three minutes, near its 
 about 100 s after space came back, and the benchmark gave up. Its logs were not kept. A drill that fills the disk
 until the reserve is gone recovers at once, and the disk was still overloaded at the time, so this may be nothing; but
 it was not reproduced with a large outbox. A second 20-minute run, with no full disk, was right throughout.
+
+## The shipped vats, with random IDs
+
+Every figure above is an echo vat's. `bench backlog` now fills the outbox with the shipped escrow and ledger. Clients
+submit each swap under its key and hang up once it is saved, since a kernel keeps only 200,000 requests open. A vat that
+submitted them would have been simpler, but would have had no keys, and a suspended call of its own for each.
+
+`5359b7c`, one run each, on 32 cores that were busy with other work (load average 40 to 200), so these are upper bounds.
+
+| `--load` | Entries | Fill, s | `settle_s` | Peak MiB | Bystanders' p99, ms: calm, fill, drain |
+|---|---|---|---|---|---|
+| `refunds` | 6,000,000 | 396 | 213 | 332 | 26, 13,233, 1,856 |
+| `payments` | 6,000,000 | 39 | 52 | 154 | 667 (disturbed), 73, 147 |
+| `commits` | 1,176,320 | 21 | 57; reserves answered in 27 | 227 | 15, 141, 248 |
+
+The refunds ran at about 14,000 a second, and the payments, which have no escrow, at 58,000. So the escrow's side, with its
+records under random keys, costs more than the ledger's and the link's together. During the refunds' fill the kernel's
+thread was full, and bystanders waited for seconds. An earlier run of the refunds on a quieter machine took 88 s.

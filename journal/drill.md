@@ -105,6 +105,60 @@ near 100), the same for every origin, with kernel 0's thread 89% busy; its profi
 thread. The first second of load is worse, near 80 ms, with every kernel slow for its first 30 to 60 ms; why was not found.
 The drill does not pause between setup and load to hide that.
 
+## Checks that could not fail
+
+A review set `restart_s = 0.000001` with three copies, and the drill passed: it timed only whole kernels, and took a
+figure that it lacked for a limit met. Reading the checker for the same fault, a pass for want of evidence, gave five more.
+
+| It passed although | Now |
+|---|---|
+| A limit was not measured | Missed, unless the command line waived it, which the history records |
+| Look-ups ran at 950 a second when the file asked for 2,500, since each slept for a timer's millisecond | They have a thread, and are held to the generator's 5 ms |
+| A fault of the file never struck | A violation |
+| The standing references were never made. Tables were set against what the vats said they held, and that against nothing. | Set against the file |
+| The count of objects before load was missing, so no garbage could be found | A violation |
+| A ledger said "insufficient funds" of an account that could not have run out | A violation |
+
+One is left. A `full_disk` may fail no write, because the store has space in hand; the report gives the count.
+
+IDs are now random UUIDs. The checker must get from an ID in a ledger's statement back to its operation, also for a
+machine whose history is lost. A table would have to be drawn from the whole plan on every machine; instead the UUID's
+second half is the operation's number, masked by a hash of its first.
+
+## Keeping up with a hub
+
+`hub.toml` was void: its arrivals went out 708 and 1,255 ms late at p99, in two runs on a busy machine. The guess was the
+proxy, with 300 links. A profile during the cut showed two other things. Over 100,000 stranded operations each ask for
+their status once a second, which took three to four cores of the same runtime that sends arrivals; and a task that is
+spawned from outside waits behind all the work that tokio's threads already have. Those threads also spent as long
+waiting for a core as running. Asking less often would have changed the workload.
+
+| Change | Workload, and where | Late at p99, ms |
+|---|---|---|
+| None | `hub.toml`, 32 busy cores | 708, 1,255 |
+| Overdue operations move to a second runtime, and ask in rounds on their own connections; nice -15 | 60 peers, 32 cores | 0.6 |
+| The same, with one thread for each runtime | 100 peers, 8 busy cores | 221, 97 |
+| Their retries go on those connections too, with three threads for each runtime | 50 peers, 8 busy cores | 3.9 |
+| The same | `hub.toml`, at a load average of 200 to 480 | 8.6, still void |
+
+The changes were not measured apart. Sending each first try from the generator's own thread was rejected: it would be
+recorded as on time while it sat in a buffer, so the check would have stopped meaning anything.
+
+**A small hub is hard to make collapse.** With `5359b7c` at 5,000 operations a second and a cut of 12 s:
+
+| Peers × references | Cores | Median before the cut, ms | Calm after, s |
+|---|---|---|---|
+| 60 × 40,000 | 32 | 17 | 5 |
+| 20 × 300,000 | 8 | 45 | 7 |
+| 100 × 40,000 | 8 | 150 | Never; but the 8 cores themselves are full |
+| 50 × 100,000 (`small-hub.toml`) | 8 | 200 | Never, and 1,791 are refused |
+
+Six million references are not enough by themselves: it also takes many peers, each tracing and each with short batches.
+The last two ran beside more other work than the first two, so on an idle machine the small hub may collapse less.
+
+**The calm level needs a ceiling.** A hub that was already 16 s behind before its cut was reported calm when it got back to
+that. The level is now at most the file's own limit on p99.
+
 ## What it found
 
 | Finding | Whose fault |

@@ -5,7 +5,7 @@ use std::{path::Path, sync::OnceLock};
 use rustix::process::{getpriority_process, setpriority_process};
 use vatkeep_local::Program;
 
-const NICE: i32 = -15;
+const NICE: i32 = -20;
 
 /// The nice value from before [`run_ahead`], if that changed it.
 static BEFORE: OnceLock<i32> = OnceLock::new();
