@@ -349,7 +349,8 @@ impl Core {
             match (job.lane, job.reading, result?) {
                 (Lane::Sync, ..) => {
                     context.syncs.add(context.now_us - job.began_us);
-                    running.synced(context, job.mark)
+                    running.synced(context, job.mark);
+                    running.stand_by(context);
                 }
                 (Lane::Maintain, None, moved) => running.maintained(context, moved),
                 (Lane::Maintain, Some(reading), _) => running.send_piece(context, reading),

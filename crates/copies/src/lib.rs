@@ -75,6 +75,9 @@ pub enum Output {
     Follow {
         leader: Option<u64>,
     },
+    /// The log is committed through this index, and may be replayed in case this copy is elected. `None` means that
+    /// what was replayed is of no more use, and that its store must be let go.
+    StandBy(Option<(Store, u64)>),
     /// For the operator's log.
     Note(String),
     /// See [`Core::set_notice`].

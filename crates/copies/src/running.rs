@@ -12,6 +12,7 @@ mod leading;
 mod notices;
 mod pulsing;
 mod reporting;
+mod standing_by;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -82,6 +83,7 @@ pub(crate) struct Running {
     health: health::Health,
     traffic: pulsing::Traffic,
     comparison: comparing::Comparison,
+    standing_by: standing_by::StandingBy,
 }
 
 /// One of Raft's batches, which waits for a sync.
@@ -152,6 +154,7 @@ impl Running {
             health: Default::default(),
             traffic: Default::default(),
             comparison: Default::default(),
+            standing_by: Default::default(),
         };
         if running.has_joined() {
             running.stand_soon(context);
@@ -272,6 +275,7 @@ impl Running {
         for entry in ready.entries() {
             let entry = from_raft(entry);
             self.history.note(&entry)?;
+            self.standing_by.bytes += entry.data.len() as u64;
             self.store().append(entry);
         }
         let has_entries = !ready.entries().is_empty();

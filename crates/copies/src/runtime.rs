@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Tenure, spawn};
+use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Store, Tenure, spawn};
 
 use crate::{Config, Core, Job, Lane, Output, Status, Trouble};
 
@@ -42,6 +42,8 @@ pub trait Post: Send + Sync {
     fn note(&self, text: String);
     /// See [`Core::set_notice`]. It is called under the core's lock.
     fn notice(&self, bytes: Bytes);
+    /// See [`Output::StandBy`]. It is called under the core's lock, in order with the events.
+    fn stand_by(&self, log: Option<(Store, u64)>);
     /// See [`Core::watch_kernel`].
     fn kernel_steps(&self) -> u64;
     /// Called within [`Copies::receive`], it runs `job` on that thread once no more messages are waiting. Called from
@@ -60,6 +62,7 @@ struct Shared {
     state: Mutex<State>,
     inbox: Mutex<Inbox>,
     last_status: Mutex<(Instant, Status)>,
+    last_durable: Mutex<Instant>,
     threads: OnceLock<Threads>,
     events: Events,
     post: Arc<dyn Post>,
@@ -110,6 +113,7 @@ impl Copies {
             state,
             inbox: Mutex::default(),
             last_status,
+            last_durable: Mutex::new(began),
             threads: OnceLock::new(),
             events,
             post,
@@ -257,13 +261,18 @@ impl Shared {
                     }
                 }
                 Output::Note(text) => self.post.note(text),
+                Output::StandBy(log) => self.post.stand_by(log),
                 Output::Notice(bytes) => self.post.notice(bytes),
                 Output::Lead { tenure, store, copied } => {
                     *self.last_status.lock() = (Instant::now(), core.status());
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
                     (self.events)(Event::Lead(Tenure { store, copied, log: Box::new(log) }));
                 }
-                Output::Durable { ticket } => (self.events)(Event::Durable { ticket, sync_time }),
+                Output::Durable { ticket } => {
+                    // The followers confirm many tickets after one slow sync here, and none of them waited for it.
+                    let since = std::mem::replace(&mut *self.last_durable.lock(), Instant::now());
+                    (self.events)(Event::Durable { ticket, sync_time: sync_time.min(since.elapsed()) })
+                }
                 Output::Checkpointed => (self.events)(Event::Checkpointed),
                 Output::SpaceLow(low) => (self.events)(Event::SpaceLow(low)),
                 Output::Stopped { why } => (self.events)(Event::Stopped { why, fatal: false }),

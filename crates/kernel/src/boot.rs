@@ -9,7 +9,7 @@ use vatkeep_wire::{
 };
 
 use crate::{
-    Boot, BootError, Kernel, Limits, MachineTime, Start, Storage,
+    Boot, BootError, Kernel, Limits, MachineTime, Now, Start, Storage,
     admin::Mode,
     clock::Clock,
     commit::Log,
@@ -62,6 +62,12 @@ impl Recovery {
     #[must_use]
     pub fn on_machine(self, machine: Option<MachineTime>) -> Self {
         Self { machine, ..self }
+    }
+
+    /// For a recovery that began long before its boot: replaces what [`Boot`] said of these.
+    #[must_use]
+    pub fn at(self, now: Now, start: Start) -> Self {
+        Self { boot: Boot { now, start, ..self.boot }, ..self }
     }
 
     /// Applies the next record after the checkpoint.

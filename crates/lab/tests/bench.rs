@@ -110,3 +110,10 @@ fn every_balance_is_right_on_an_aged_store_through_a_backup_a_pruning_and_an_exp
     let args = "aged --settlements 4000 --accounts 300 --seconds 1 --per-s 200";
     bench(args, "aged_throughput_ratio written_bytes_per_swap longest_gap_ms");
 }
+
+#[test]
+fn every_kind_of_failed_leader_is_replaced_and_every_balance_is_right() {
+    let args =
+        "failover --rate 1000 --strikes 1 --kinds killed,power-lost,paused,deaf --calm-s 1 --apart-s 0.3";
+    assert_eq!(bench(args, "killed_max_ms silent_max_ms needless_elections")["strikes_without_failover"], 0);
+}

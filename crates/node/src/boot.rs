@@ -1,9 +1,11 @@
 //! From a store to a running kernel.
 
+mod standby;
+
 use std::{
     fs,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, anyhow, ensure};
@@ -14,6 +16,7 @@ use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_store::{Reader, Store};
 use vatkeep_wire::{Incarnation, KernelId};
 
+pub(crate) use self::standby::Standby;
 use crate::{Config, outlets::Outlets, random, shared::Shared};
 
 /// The checkpoint as the kernel reads it. A read that fails unwinds to [`unless_unreadable`].
@@ -23,6 +26,15 @@ struct Rows(Reader);
 struct Runner {
     sandbox: Sandbox,
     copies: Option<Outlets>,
+}
+
+impl Runner {
+    fn new(shared: &Shared, has_copies: bool) -> Self {
+        Self {
+            sandbox: Sandbox::new(shared.compiler.clone()),
+            copies: has_copies.then(|| shared.outlets.clone()),
+        }
+    }
 }
 
 impl Vm for Runner {
@@ -71,7 +83,14 @@ pub(crate) struct Booted {
 }
 
 /// Call it under [`unless_unreadable`]. An error here is one that only an operator can put right.
-pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: bool) -> Result<Booted> {
+pub(crate) fn boot(
+    shared: &Shared,
+    store: &Store,
+    is_copied: bool,
+    has_copies: bool,
+    mut standby: Option<Standby>,
+) -> Result<Booted> {
+    let began = Instant::now();
     let (config, dir) = (&shared.config, &shared.dir);
     let roster = shared.members().others(config.id);
     let is_pending = dir.pending_incarnation().is_some();
@@ -81,12 +100,14 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
         (false, true) => Start::Copied,
         (false, false) => Start::Resume,
     };
-    let runner = || Runner {
-        sandbox: Sandbox::new(shared.compiler.clone()),
-        copies: has_copies.then(|| shared.outlets.clone()),
-    };
     let key = shared.members().lasting_secret;
-    let start_as = |start| recover(config, runner(), shared.now(), store, start, key, &roster);
+    let mut start_as = |start| {
+        let (recovery, reader) = match standby.take().and_then(|standby| standby.finish(store)) {
+            Some(replayed) => replayed,
+            None => replay(config, Runner::new(shared, has_copies), store, key)?,
+        };
+        Ok((recovery.at(shared.now(), start).on_machine(machine_time()).boot(&roster)?, reader))
+    };
     let recovered = match start_as(start) {
         // Copies lose nothing that was committed, so a leader with no rows belongs to a kernel that has never run.
         Err(BootError::Empty) if is_pending || has_copies => start_as(afresh),
@@ -112,7 +133,10 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
          start a new incarnation",
         dir.store_path().display()
     );
-    tracing::info!("running as incarnation {incarnation}");
+    tracing::info!(
+        "running as incarnation {incarnation}, after a boot of {} ms",
+        began.elapsed().as_millis()
+    );
     let options = Options { links: config.links, read_barrier: has_copies, ..Options::default() };
     let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));
     Ok(Booted { engine, reader, unnoted: is_pending.then_some(incarnation) })
@@ -122,7 +146,9 @@ pub(crate) fn boot(shared: &Shared, store: &Store, is_copied: bool, has_copies: 
 pub(crate) fn check(config: &Config, store: &Store) -> Result<()> {
     let compiler = Compiler::new(None).map_err(|error| anyhow!(error))?;
     let runner = Runner { sandbox: Sandbox::new(compiler), copies: None };
-    unless_unreadable(|| recover(config, runner, Now::default(), store, Start::Copied, random(), &[]))??;
+    unless_unreadable(|| {
+        replay(config, runner, store, random())?.0.at(Now::default(), Start::Copied).boot(&[])
+    })??;
     Ok(())
 }
 
@@ -136,23 +162,22 @@ fn machine_time() -> Option<MachineTime> {
     Some(MachineTime { clock: *blake3::hash(&name).as_bytes().first_chunk()?, us })
 }
 
-fn recover(
+/// [`Recovery::at`] says later when and how it starts.
+fn begin_recovery(config: &Config, runner: Runner, reader: &Reader, key: [u8; 32]) -> Recovery {
+    let boot = Boot { id: config.id, now: Now::default(), entropy: random(), key, start: Start::Resume };
+    Recovery::new(Box::new(Rows(reader.clone())), Box::new(runner), config.limits, boot)
+}
+
+fn replay(
     config: &Config,
     runner: Runner,
-    now: Now,
     store: &Store,
-    start: Start,
     key: [u8; 32],
-    roster: &[KernelId],
-) -> Result<(Kernel, Reader), BootError> {
-    let machine = machine_time();
+) -> Result<(Recovery, Reader), BootError> {
     let (reader, tail) = store.recover();
-
-    let boot = Boot { id: config.id, now, entropy: random(), key, start };
-    let mut recovery = Recovery::new(Box::new(Rows(reader.clone())), Box::new(runner), config.limits, boot)
-        .on_machine(machine);
+    let mut recovery = begin_recovery(config, runner, &reader, key);
     for record in tail {
         recovery.replay(&record.unwrap_or_else(unwind))?;
     }
-    Ok((recovery.boot(roster)?, reader))
+    Ok((recovery, reader))
 }

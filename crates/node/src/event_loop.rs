@@ -20,7 +20,7 @@ use vatkeep_kernel::admin::AdminError;
 use vatkeep_store::{Disk, Event, Tenure};
 
 use crate::{
-    boot::{boot, unless_unreadable},
+    boot::{Standby, boot, unless_unreadable},
     commit::Committer,
     keeper::Keeper,
     logs::VatLogs,
@@ -40,6 +40,7 @@ pub(crate) struct EventLoop {
     shared: Arc<Shared>,
     port: Port,
     running: Option<Running>,
+    standby: Option<Standby>,
     /// After `running`, which must be dropped first.
     keeper: Option<Keeper>,
     disk: Arc<dyn Disk>,
@@ -57,6 +58,7 @@ impl EventLoop {
             shared,
             port,
             running: None,
+            standby: None,
             keeper,
             disk,
             logs: VatLogs::default(),
@@ -147,6 +149,11 @@ impl EventLoop {
                 (Input::Kernel(_), _) => {}
                 (Input::Reloaded, _) => self.reload()?,
                 (Input::Store { event, has_copies }, _) => self.take_event(event, has_copies)?,
+                (Input::StandBy(log), _) => {
+                    let last = self.standby.take();
+                    self.standby =
+                        log.and_then(|(store, through)| Standby::follow(last, &self.shared, &store, through));
+                }
                 (Input::Admin(command, answerer), _) => {
                     let view = View {
                         shared: &self.shared,
@@ -218,7 +225,8 @@ impl EventLoop {
     /// Inlined, its large stack frame would be probed page by page at every turn of the loop.
     #[inline(never)]
     fn lead(&mut self, Tenure { store, copied, mut log }: Tenure) -> Result<()> {
-        let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, self.copies().is_some())) {
+        let (has_copies, standby) = (self.copies().is_some(), self.standby.take());
+        let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, has_copies, standby)) {
             Ok(booted) => booted?,
             Err(error) => {
                 log.fail(error);
@@ -249,6 +257,8 @@ impl EventLoop {
     }
 
     fn reload(&mut self) -> Result<()> {
+        // It was begun with the old key.
+        self.standby = None;
         if let Some(running) = &mut self.running {
             running.reload();
         }

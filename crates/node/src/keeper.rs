@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
 use vatkeep_copies::{Copies, Role};
-use vatkeep_store::{Disk, Events, Options, Solo};
+use vatkeep_store::{Disk, Events, Options, Solo, Store};
 
 use crate::{
     carrier::Carrier,
@@ -43,6 +43,10 @@ impl vatkeep_copies::Post for Post {
     fn notice(&self, bytes: Bytes) {
         let shared = self.shared.clone();
         self.shared.side.spawn(async move { shared.hear_roster_notice(&bytes) });
+    }
+
+    fn stand_by(&self, log: Option<(Store, u64)>) {
+        self.shared.mailbox.send(Input::StandBy(log));
     }
 
     fn kernel_steps(&self) -> u64 {

@@ -22,6 +22,8 @@ pub(crate) enum Input {
         event: vatkeep_store::Event,
         has_copies: bool,
     },
+    /// See [`vatkeep_copies::Output::StandBy`].
+    StandBy(Option<(vatkeep_store::Store, u64)>),
     Admin(NodeCommand, Answerer),
     /// The roster and key have been read again.
     Reloaded,

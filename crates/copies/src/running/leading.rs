@@ -102,6 +102,7 @@ impl Running {
 
     pub fn maintained(&mut self, context: &mut Context, moved: bool) {
         self.check_health(context);
+        self.stand_down(context, false);
         // A kernel that is handing over should redirect its clients, and not refuse them.
         let low = self.store().is_space_low() && self.node.raft.lead_transferee.is_none();
         let Some(tickets) = &mut self.tickets else { return };
@@ -116,6 +117,7 @@ impl Running {
     /// The store has failed.
     pub fn stop(&mut self, context: &mut Context, error: &Error) {
         self.node.step_down();
+        self.stand_down(context, true);
         self.report_to_all(context);
         if self.tickets.take().is_some() {
             context.outputs.push_back(Output::Stopped { why: error.to_string() });

@@ -178,3 +178,24 @@ fn a_copy_that_stopped_cleanly_and_forgot_its_term_does_not_help_a_deposed_leade
         world.heal();
     }
 }
+
+#[test]
+fn a_copy_that_stopped_cleanly_and_forgot_its_vote_does_not_vote_again_in_that_term() {
+    let mut world = World::with_seed(7);
+    world.writing = false;
+    world.run_ms(500);
+    let (old, term) = (world.machine(3).disk.image(), world.status(3).term);
+    world.cuts.extend([(1, 2), (2, 1), (1, 3), (3, 1)]);
+    world.run_until("copy 3 had voted for copy 2", |world| world.status(3).term > term);
+    world.cuts = vec![(1, 2), (2, 1), (1, 3), (2, 3)];
+    world.stop(3);
+    world.run_ms(10);
+    assert_eq!(world.leader(), 2);
+    world.cuts = vec![(1, 2), (2, 1), (2, 3), (3, 2)];
+    world.swap_disk(3, old);
+    world.run_ms(1500);
+    world.start(3);
+    world.writing = true;
+    world.confirm_more();
+    world.heal();
+}

@@ -2,7 +2,7 @@ use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use vatkeep_copies::{Config, Copies, Post};
-use vatkeep_store::{Event, Options, SimDisk};
+use vatkeep_store::{Event, Options, SimDisk, Store};
 
 use crate::world::{Kernel, numbered};
 
@@ -24,6 +24,8 @@ impl Post for Postbox {
     fn note(&self, _: String) {}
 
     fn notice(&self, _: Bytes) {}
+
+    fn stand_by(&self, _: Option<(Store, u64)>) {}
 
     fn kernel_steps(&self) -> u64 {
         0

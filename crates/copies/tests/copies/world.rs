@@ -46,6 +46,8 @@ pub struct World {
     pub notices: Vec<(u64, Bytes)>,
     in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
     clear_at_us: BTreeMap<(u64, u64), u64>,
+    /// By term.
+    leaders: BTreeMap<u64, u64>,
     pub messages_sent: u64,
 }
 
@@ -127,6 +129,7 @@ impl World {
             notices: Vec::new(),
             in_flight: BTreeMap::new(),
             clear_at_us: BTreeMap::new(),
+            leaders: BTreeMap::new(),
             messages_sent: 0,
         }
     }
@@ -361,6 +364,8 @@ impl World {
                 }
                 (Output::Lead { tenure, store, copied }, kernel) => {
                     self.told_copied.push(copied);
+                    let first = *self.leaders.entry(core.status().term).or_insert(copy);
+                    assert_eq!(first, copy, "two copies led in one term");
                     *kernel = Kernel::boot(tenure, &store).map_err(|error| core.fail(tenure, error)).ok();
                 }
                 (Output::Durable { ticket }, Some(kernel)) => self.check(kernel, ticket),

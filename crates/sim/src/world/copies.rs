@@ -108,6 +108,7 @@ impl World {
         );
         let (passes, sender) = (self.net.passes(from, machine), self.copy_number(from));
         let Some(core) = self.core(machine).filter(|_| passes) else { return };
+        core.set_time(now_us);
         match chore {
             CopyChore::Tick => {
                 core.tick(now_us);
@@ -175,7 +176,7 @@ impl World {
                     self.note_damage(machine, &text);
                 }
             }
-            Output::SpaceLow(_) | Output::Follow { .. } | Output::Notice(_) => {}
+            Output::SpaceLow(_) | Output::Follow { .. } | Output::Notice(_) | Output::StandBy(_) => {}
         }
     }
 }
