@@ -11,10 +11,10 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
 use vatkeep_engine::{Engine, Options};
-use vatkeep_kernel::{Boot, BootError, Kernel, MachineTime, Now, Recovery, Start, Storage};
+use vatkeep_kernel::{Boot, BootError, MachineTime, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_store::{Reader, Store};
-use vatkeep_wire::{Incarnation, KernelId};
+use vatkeep_wire::Incarnation;
 
 pub(crate) use self::standby::Standby;
 use crate::{Config, outlets::Outlets, random, shared::Shared};
