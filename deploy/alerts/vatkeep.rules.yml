@@ -44,6 +44,23 @@ groups:
         annotations:
           summary: "{{ $labels.kernel }} is refusing over 1% of requests."
 
+      - alert: VatkeepSlowCalls
+        # Set the limit to what your payments need, and leave out any other method that is meant to wait.
+        expr: >
+          histogram_quantile(0.99,
+            sum by (kernel, vat, method, le) (rate(vatkeep_call_wait_seconds_bucket[5m]))) > 0.5
+          unless on (method) label_replace(vector(1), "method", "follow", "", "")
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "One call in a hundred to {{ $labels.vat }}.{{ $labels.method }} on {{ $labels.kernel }} takes over 0.5 s."
+
+      - alert: VatkeepCertificateExpiring
+        expr: vatkeep_client_certificate_expiring == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The clients' certificate of {{ $labels.instance }} is about to expire, or has."
+
       - alert: VatkeepNewDeadLetters
         expr: delta(vatkeep_rows{kind="dead_letters"}[1h]) > 0
         labels: { severity: critical }

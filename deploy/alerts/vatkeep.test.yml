@@ -49,3 +49,31 @@ tests:
         exp_alerts:
           - exp_labels: { kernel: a, instance: a2, severity: critical }
             exp_annotations: { summary: "The disk of a2 is full, failing or hung." }
+
+  - name: slow calls are an alert, unless their method is meant to wait
+    interval: 1m
+    input_series:
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="settle",le="0.5"}', values: 0+95x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="settle",le="1"}', values: 0+100x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="settle",le="+Inf"}', values: 0+100x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="status",le="0.5"}', values: 0+100x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="status",le="+Inf"}', values: 0+100x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="follow",le="1"}', values: 0x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="follow",le="+Inf"}', values: 0+100x20 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: VatkeepSlowCalls
+        exp_alerts:
+          - exp_labels: { kernel: a, vat: escrow, method: settle, severity: warning }
+            exp_annotations: { summary: One call in a hundred to escrow.settle on a takes over 0.5 s. }
+
+  - name: a certificate that is due is an alert at its own copy
+    input_series:
+      - { series: 'vatkeep_client_certificate_expiring{kernel="a",instance="a1"}', values: 0x5 }
+      - { series: 'vatkeep_client_certificate_expiring{kernel="a",instance="a2"}', values: 1x5 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: VatkeepCertificateExpiring
+        exp_alerts:
+          - exp_labels: { kernel: a, instance: a2, severity: warning }
+            exp_annotations: { summary: "The clients' certificate of a2 is about to expire, or has." }

@@ -29,6 +29,9 @@ impl vatkeep_gateway::Backend for Backend {
     }
 
     fn hindrance(&self, probe: bool) -> BoxFuture<Option<String>> {
+        if self.0.certificate.as_ref().is_some_and(|certificate| certificate.has_expired(self.0.now().wall)) {
+            return Box::pin(async { Some("the clients' certificate has expired".into()) });
+        }
         let (answerer, answer) = oneshot::channel();
         self.0.mailbox.tell(KernelInput::Hindrance { probe, answerer });
         Box::pin(async { answer.await.unwrap_or_else(|_| Some("the kernel is not running".into())) })
@@ -56,6 +59,14 @@ impl vatkeep_gateway::Backend for Backend {
 
     fn metrics(&self, metrics: &mut Metrics) {
         lock(&self.0.figures).write(metrics);
+        let certificate = self.0.certificate.as_ref();
+        let is_expiring = certificate.is_some_and(|certificate| certificate.is_expiring(self.0.now().wall));
+        let help = "1 if the client port's certificate is due to be renewed.";
+        metrics.gauge("client_certificate_expiring", help, u8::from(is_expiring));
+        if let Some(certificate) = certificate {
+            let help = "When the client port's certificate expires, as a Unix time.";
+            metrics.gauge("client_certificate_expiry_timestamp_seconds", help, certificate.expiry_s());
+        }
     }
 }
 

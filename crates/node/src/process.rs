@@ -26,7 +26,7 @@ use crate::{
     mailbox::{Input, KernelInput},
     roster,
     shared::Shared,
-    tls,
+    tls::Certificate,
 };
 
 const KERNEL_STACK_BYTES: usize = vatkeep_sandbox::MAX_STACK_BYTES + (8 << 20);
@@ -93,6 +93,11 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
         roster,
         copies: Mutex::new(config.copies.clone()),
         compiler: Compiler::new(Some(dir.path().join(&config.code_cache))).map_err(|error| anyhow!(error))?,
+        certificate: config
+            .client_tls
+            .as_ref()
+            .map(|files| Certificate::open(dir.path(), files))
+            .transpose()?,
         dir: dir.clone(),
         config,
         mailbox: Default::default(),
@@ -110,7 +115,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
     let gateway = Gateway::bind(vatkeep_gateway::Config {
         listen: config.client_listen,
         admin_socket: dir.admin_socket(),
-        tls: config.client_tls.as_ref().map(|files| tls::for_clients(dir.path(), files)).transpose()?,
+        tls: shared.certificate.as_ref().map(Certificate::server_config).transpose()?,
         limits: config.clients,
     })?
     .with_public_address(config.client_url.as_deref());
@@ -145,6 +150,7 @@ fn start_side_tasks(shared: &Arc<Shared>) -> Result<()> {
             }
         });
     }
+    tokio::spawn(shared.clone().watch_certificate());
     let address = shared.config.peer_listen;
     let listener = listen(address).with_context(|| format!("cannot listen for peers on {address}"))?;
     // A copy that does not lead hangs up, and the dialler takes the answer of the one that does.

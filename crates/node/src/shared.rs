@@ -23,6 +23,7 @@ use crate::{
     mailbox::{Input, KernelInput, Mailbox},
     outlets::Outlets,
     roster,
+    tls::Certificate,
 };
 
 /// How long something that happened once stays among the alarms, and how many such there may be.
@@ -46,6 +47,8 @@ pub(crate) struct Shared {
     pub members: watch::Sender<Arc<Members>>,
     /// `[copies]`, as last read.
     pub copies: Mutex<Option<Copies>>,
+    /// Of the client port, under TLS.
+    pub certificate: Option<Arc<Certificate>>,
     pub outlets: Outlets,
     pub figures: Mutex<Figures>,
     pub alarms: Mutex<Alarms>,
@@ -63,6 +66,7 @@ pub(crate) enum Condition {
     Damage,
     Roster,
     Superseded,
+    Certificate,
 }
 
 #[derive(Default)]
@@ -150,6 +154,7 @@ impl Shared {
         // Held throughout, so that a slow reload cannot put back what a later one withdrew.
         static RELOADING: Mutex<()> = Mutex::new(());
         let _one_at_a_time = lock(&RELOADING);
+        self.refresh_certificate();
         let read = || -> Result<_> {
             let copies = self.read_copies()?;
             self.reload_roster(&Config { copies: copies.clone(), ..self.config.clone() })?;

@@ -1,9 +1,11 @@
 //! Mutual TLS 1.3 with raw public keys (RFC 7250). There are no certificates, names or expiry dates: a key is good
 //! exactly while the roster lists it. Sessions are never resumed, so a withdrawn key cannot come back on a ticket.
 
-use std::{collections::HashMap, path::Path, sync::Arc};
+mod certificate;
 
-use anyhow::{Context, Result};
+use std::{collections::HashMap, sync::Arc};
+
+pub(crate) use certificate::Certificate;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme,
@@ -12,7 +14,7 @@ use rustls::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
@@ -22,7 +24,7 @@ use rustls::{
 };
 use vatkeep_wire::{KernelId, Protocol};
 
-use crate::{ClientTls, Key, PublicKey, Roster, files};
+use crate::{Key, PublicKey, Roster};
 
 /// The roster and our key, as they were at one reload.
 pub struct Members {
@@ -122,23 +124,6 @@ fn provider() -> Arc<CryptoProvider> {
     let cipher_suites =
         vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
     Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
-}
-
-/// The client port uses ordinary certificates, for curl's sake.
-pub(crate) fn for_clients(dir: &Path, files: &ClientTls) -> Result<Arc<ServerConfig>> {
-    let (chain_path, key_path) = (dir.join(&files.certificate), dir.join(&files.key));
-    let chain = CertificateDer::pem_slice_iter(files::read_text(&chain_path)?.as_bytes())
-        .collect::<Result<Vec<_>, _>>()
-        .with_context(|| format!("{} is not a PEM certificate chain", chain_path.display()))?;
-    // The parser's error can quote the file.
-    let key = PrivateKeyDer::from_pem_slice(files::read_secret(&key_path)?.as_bytes()).ok();
-    let key = key.with_context(|| format!("{} is not a PEM private key", key_path.display()))?;
-    let config = ServerConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&TLS13])?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .with_context(|| format!("cannot use {} with {}", chain_path.display(), key_path.display()))?;
-    Ok(Arc::new(config))
 }
 
 #[derive(Debug)]
