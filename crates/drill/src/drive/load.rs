@@ -26,6 +26,10 @@ use crate::{
 
 /// How many operations that fell due while this machine was down are submitted at once.
 const LATE_AT_ONCE: usize = 1024;
+/// The kernels are behind once more operations are open than arrive in this long. A short stall is not enough.
+const BEHIND_S: f64 = 3.0;
+/// The start of load is slow whatever its rate.
+const EARLIEST_STOP_S: f64 = 15.0;
 /// Fewer open operations than this are no sign of falling behind, however low the rate.
 const LEAST_BEHIND: usize = 1000;
 const RETRY: Duration = Duration::from_millis(20);
@@ -142,8 +146,8 @@ fn generate(
 ) -> Option<()> {
     let (workload, began) = weak.upgrade().map(|site| (site.workload.clone(), site.clock.now()))?;
     let patience = Duration::from_secs_f64(workload.client.retry_after_ms / 1e3).mul_f64(0.9);
-    // The times of its arrivals.
-    let mut last_second = stop_when_behind.then(VecDeque::new);
+    // The times of the arrivals within `BEHIND_S`.
+    let mut recent = stop_when_behind.then(VecDeque::new);
     let was_down = began > micros(1.0);
     let late_slots = Arc::new(Semaphore::new(LATE_AT_ONCE));
     for op in Plan::new(&workload).filter(|op| !earlier.ended.contains(&op.id)) {
@@ -158,10 +162,10 @@ fn generate(
         // Catching up with the plan takes a moment too.
         let late = (was_down && op.at < began + micros(1.0)).then(|| late_slots.clone());
         let (site, finished, running) = (weak.upgrade()?, finished.clone(), running.clone());
-        if let Some(last_second) = &mut last_second {
-            last_second.push_back(op.at);
-            while last_second.pop_front_if(|at| *at < op.at - micros(1.0)).is_some() {}
-            if op.at > micros(1.0) && running.strong_count() > last_second.len().max(LEAST_BEHIND) {
+        if let Some(recent) = &mut recent {
+            recent.push_back(op.at);
+            while recent.pop_front_if(|at| *at < op.at - micros(BEHIND_S)).is_some() {}
+            if op.at > micros(EARLIEST_STOP_S) && running.strong_count() > recent.len().max(LEAST_BEHIND) {
                 site.record(Event::Stopped { t: op.at });
                 stop.send_replace(Some(op.at));
                 break;

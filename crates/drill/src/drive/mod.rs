@@ -42,7 +42,7 @@ pub struct Options {
     pub upgrade: bool,
     /// Limits that the command line has asked to leave unmeasured.
     pub waived: Vec<&'static str>,
-    /// End the load early once more operations are open than arrived in the last second.
+    /// End the load early once the kernels have fallen some seconds behind.
     pub stop_when_behind: bool,
     pub keep: Option<PathBuf>,
     pub direct: bool,
