@@ -96,6 +96,50 @@ checkpoint thread.
 
 **Timeouts.** See [failover](failover.md).
 
+## A restart, or damage, beside a dead machine
+
+With one machine dead, stopping a second copy cleanly and starting it again stopped the kernel: the copy could not tell
+its own disk from an old one, and the dead machine might have been the only witness. The same wait kept a damaged leader
+from being refilled while a follower was being replaced. The voters were then the damaged copy and the intact one, the
+newcomer could not join without a leader, and erasing waited for the newcomer.
+
+| Option | Verdict |
+|---|---|
+| A "stopped cleanly" flag on the copy's own disk | Unsafe. An image taken after one clean stop can be put back after any later run. |
+| Trust the live copy if it led throughout | It need not have: the dead one may have been elected behind a cut, with the restarted copy's vote. |
+| The stopping copy leaves its term and position with the others | Chosen. It must serve one start only. |
+
+We call that term and position a **pledge**. With it a copy is as good as one whose disk never forgot: it takes the
+term without voting in it, and votes only for logs that reach the position. Three details took thought.
+
+- **A pledge goes stale** as soon as a later process acknowledges anything. No process can leave the listening phase
+  without having met each other member, or holding a pledge from it, so the keeper sees every process that could have.
+  It gives the pledge to the first that it meets and to no other. It also drops it if the members change, since a
+  process could then join without meeting it. It is kept only in memory, so the keeper's own disk cannot bring one back.
+- **A floor that no one can reach** would keep the copy out even after the third returned. So a pledge is used only if
+  the copy's own disk, or the synced log of a sound copy, reaches it. Otherwise the copy waits as before.
+- **A leader pledges what it knows to be committed**, not the end of its log, which the others may never get.
+
+A copy that finds damage while it runs has its pledge in its own memory, and uses it by the same rule.
+
+Working through this turned up two ways to lose confirmed records that were already there. Two emptied copies would
+hear each other and the third, and elect the third however far behind it was. And a founder with only learners erased
+its damaged store on their word. An empty voter now waits beside another, and only voters vouch for an erasure.
+
+Each rule was taken out in turn, with 200 seeds of clean stops and old disks, and the named tests:
+
+| Taken out | First seed to fail | Named tests that failed |
+|---|---|---|
+| The pledge serves one start | 71 | 1 |
+| Someone must hold the pledged position | 18 | 2 |
+| Needing a pledge at all | 28 | 9 |
+| An empty voter waits beside another | none | 2 |
+| Taking the pledged term | none | none at first. The world now asserts one leader a term, and a new test fails. |
+| The pledged position as a floor | none | none |
+
+The last is covered nearly always by the floor from the keeper's own reports. It matters only if the keeper caught up
+between two of them, and stays because it costs nothing.
+
 ## One copy beside three
 
 `vatkeep-lab bench settle --seconds 4` and `pair --seconds 3` on an idle 32-core Zen 3 at 35938e9, in turn, with every

@@ -231,6 +231,10 @@ impl Running {
         self.receiving.tick(&store, term);
         if self.leads() {
             self.node.tick();
+            // Raft's own check can take twice as long, and followers that still hear this copy wait for it.
+            if self.leads() && self.unheard_beats(context) >= LEASE_TICKS as u64 * BEATS_PER_TICK {
+                self.node.step_down();
+            }
             if self.leads() { self.tick_as_leader(context) } else { self.report_to_all(context) }
         }
         Ok(())

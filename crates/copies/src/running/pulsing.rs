@@ -4,6 +4,7 @@
 use super::Running;
 use crate::{
     core::Context,
+    link::Link,
     message::{Body, Pulse},
 };
 
@@ -42,18 +43,26 @@ impl Running {
             if is_steady { STEADY_TICKS } else { traffic.pulsing_ticks.saturating_sub(1) };
     }
 
+    fn followers(&self) -> impl Iterator<Item = (&u64, &Link)> {
+        self.links.iter().filter(|(copy, _)| self.history.current.voters.contains(copy))
+    }
+
+    /// For how many whole beats this leader has heard from no other voter, if there is one.
+    pub(super) fn unheard_beats(&self, context: &Context) -> u64 {
+        let heard_at_beat = self.followers().filter_map(|(_, link)| link.heard_at_beat).max();
+        heard_at_beat.map_or(0, |beat| (context.beat - beat).saturating_sub(1))
+    }
+
     /// At each beat.
     pub(super) fn pulse(&mut self, context: &mut Context, is_tick: bool) {
         if !self.is_pulsing() {
             return;
         }
-        let is_follower = |copy: &u64| self.history.current.voters.contains(copy);
-        let followers = || self.links.iter().filter(|(copy, _)| is_follower(copy));
-        let heard_at_beat = followers().filter_map(|(_, link)| link.heard_at_beat).max().unwrap_or(0);
-        let unheard_beats = (context.beat - heard_at_beat).saturating_sub(1);
+        let unheard_beats = self.unheard_beats(context);
         let pulse =
             Pulse { term: self.node.raft.term, is_promised: self.has_steady_traffic(), unheard_beats };
-        let due = followers()
+        let due = self
+            .followers()
             .filter(|(_, link)| is_tick || unheard_beats > 0 || link.appended_at_beat + 1 < context.beat);
         for copy in due.map(|(&copy, _)| copy).collect::<Vec<_>>() {
             self.send(context, copy, Body::Pulse(pulse));

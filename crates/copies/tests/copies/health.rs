@@ -124,13 +124,15 @@ fn a_stuck_kernel_is_replaced_but_a_step_that_is_long_at_every_copy_ends_up_bein
 
 #[test]
 fn a_leader_that_can_send_but_not_hear_is_replaced_as_soon_as_a_silent_one() {
-    for seed in 0..50 {
+    for (seed, (writing, most_ms)) in (0..50).zip([(true, 160), (false, 700)].repeat(25)) {
         let mut world = World::with_seed(seed);
-        world.run_ms(500 + seed);
+        world.writing = writing;
+        world.run_ms(500 + seed * 14);
+        world.writing = true;
         let (deaf, followers) = (world.leader(), world.followers());
         world.cuts.extend(followers.map(|copy| (copy, deaf)));
         let ms = time_failover(&mut world, deaf);
-        assert!(ms < 160, "{ms} ms");
+        assert!(ms < most_ms, "{ms} ms");
     }
 }
 
