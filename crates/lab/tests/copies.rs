@@ -1,4 +1,4 @@
-//! Three copies on real processes, one of whose disks fills or hangs.
+//! Three copies on real processes, whose leader dies or one of whose disks fills or hangs.
 
 use std::time::Duration;
 
@@ -29,10 +29,10 @@ async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
 }
 
 impl Ledger {
-    async fn open() -> Self {
+    async fn open(checkpoint_bytes: usize) -> Self {
         let program = Program::new(env!("CARGO_BIN_EXE_vatkeep-lab"), &["kernel"]);
         let mut options = Options { copies: 3, ..Options::new(program, 1) };
-        options.limits.checkpoint_bytes = 32 << 10;
+        options.limits.checkpoint_bytes = checkpoint_bytes;
         let network = Network::create(options).unwrap();
         network.slots().into_iter().for_each(|slot| network.set_args(slot, Faults::default().args()));
         network.start_all().await.unwrap();
@@ -75,7 +75,7 @@ impl Ledger {
 
 #[tokio::test]
 async fn a_copy_whose_disk_is_full_or_hung_is_sound_nowhere_and_its_alert_fires_while_calls_go_on() {
-    let ledger = Ledger::open().await;
+    let ledger = Ledger::open(32 << 10).await;
     for (is_full, leads) in [(true, false), (true, true), (false, false)] {
         let leader = ledger.network.ready(0).await.unwrap();
         let sick = if leads { leader } else { ledger.others(leader)[0] };
@@ -101,7 +101,7 @@ async fn a_copy_whose_disk_is_full_or_hung_is_sound_nowhere_and_its_alert_fires_
 
 #[tokio::test]
 async fn a_quiet_leader_whose_disk_hangs_under_a_read_is_replaced_and_the_read_is_answered() {
-    let ledger = Ledger::open().await;
+    let ledger = Ledger::open(32 << 10).await;
     for _ in 0..40 {
         ledger.write().await;
     }
@@ -128,4 +128,21 @@ async fn a_quiet_leader_whose_disk_hangs_under_a_read_is_replaced_and_the_read_i
         .await;
     }
     assert_eq!(ledger.root.call::<Value>("balance", (3000,)).await.unwrap()["balance"], 7);
+}
+
+#[tokio::test]
+async fn a_new_leader_has_replayed_most_of_its_log_beforehand_and_has_every_row() {
+    const WRITES: u64 = 250;
+    let ledger = Ledger::open(1 << 30).await;
+    for _ in 0..WRITES {
+        ledger.write().await;
+    }
+    ledger.network.kill(ledger.network.ready(0).await.unwrap());
+    for account in (0..WRITES * 500).step_by(499) {
+        assert_eq!(ledger.root.call::<Value>("balance", (account,)).await.unwrap()["balance"], 7);
+    }
+    let log = std::fs::read_to_string(ledger.network.log(ledger.network.ready(0).await.unwrap())).unwrap();
+    let (before, _) = log.rsplit_once(" entries to replay").unwrap();
+    let replayed: u64 = before.rsplit(' ').next().unwrap().parse().unwrap();
+    assert!(replayed < WRITES / 5, "{log}");
 }

@@ -101,6 +101,8 @@ pub(crate) fn boot(
         (false, false) => Start::Resume,
     };
     let key = shared.members().lasting_secret;
+    let replayed = standby.as_ref().map_or(0, |it| it.through).max(store.snapshot().position().index);
+    let behind = store.last().index.saturating_sub(replayed);
     let mut start_as = |start| {
         let (recovery, reader) = match standby.take().and_then(|standby| standby.finish(store)) {
             Some(replayed) => replayed,
@@ -134,7 +136,7 @@ pub(crate) fn boot(
         dir.store_path().display()
     );
     tracing::info!(
-        "running as incarnation {incarnation}, after a boot of {} ms",
+        "running as incarnation {incarnation}, after a boot of {} ms with {behind} entries to replay",
         began.elapsed().as_millis()
     );
     let options = Options { links: config.links, read_barrier: has_copies, ..Options::default() };

@@ -14,7 +14,7 @@ pub(crate) struct Standby {
     reader: Reader,
     checkpoint: u64,
     /// The last entry that has been replayed.
-    through: u64,
+    pub(super) through: u64,
 }
 
 fn checkpoint_of(store: &Store) -> u64 {
