@@ -3,11 +3,16 @@
 
 use std::{
     io::{self, ErrorKind},
+    os::fd::AsFd,
     pin::Pin,
     task::{Context, Poll, Waker, ready},
 };
 
-use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::{
+    io::{AsyncBufRead, AsyncWrite},
+    net::TcpStream,
+    runtime::Handle,
+};
 
 use crate::connect::Stream;
 
@@ -26,6 +31,14 @@ pub(crate) struct Pipe {
 impl Pipe {
     pub fn new(stream: Box<Stream>, waker: Waker) -> Self {
         Self { stream, queued: Vec::new(), written_bytes: 0, is_pending: false, waker }
+    }
+
+    /// Has this runtime watch the socket from now on, and tell `waker`.
+    pub fn move_to(&mut self, runtime: &Handle, waker: Waker) -> io::Result<()> {
+        let (socket, _runtime) = (self.stream.get_mut().0.get_mut(), runtime.enter());
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        self.waker = waker;
+        Ok(())
     }
 
     pub fn push(&mut self, bytes: &[u8]) {

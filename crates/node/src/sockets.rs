@@ -1,69 +1,33 @@
-//! The engine's connections and dials, as real sockets. The loop polls each socket itself, so a frame goes from the
-//! socket to the kernel, and back, with no task or thread between. The exception is a kernel with cranks waiting:
-//! it leaves the system calls to the writer thread.
+//! The engine's connections and dials, as real sockets.
+//!
+//! The loop polls its first few sockets itself, so a frame goes from the socket to the kernel, and back, with no task or
+//! thread between. While it has cranks waiting it leaves their writes to one of the [`Pumps`]. A hub's further sockets
+//! are wholly theirs, since each has only a few entries in a batch, and its system calls would cost more than those.
 
-use std::{
-    cell::LazyCell,
-    collections::BTreeMap,
-    future::poll_fn,
-    sync::{Arc, Mutex, mpsc},
-    task::Poll,
-    thread,
-    time::Duration,
-};
+mod line;
+mod pumps;
+
+use std::{collections::BTreeMap, future::poll_fn, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use tokio::{task::AbortHandle, time::timeout};
 use vatkeep_engine::{Closing, ConnId, Engine, Side};
 use vatkeep_wire::KernelId;
 
-use crate::{
-    PublicKey,
-    connect::{Connection, explain},
-    mailbox::KernelInput,
-    pipe::Pipe,
-    shared::{Shared, lock},
-};
+use self::{line::Line, pumps::Pumps};
+use crate::{PublicKey, connect::Connection, mailbox::KernelInput, shared::Shared};
 
-/// How much one socket may deliver, or be given, before the others and the kernel have a turn.
-const SLICE_BYTES: usize = 256 << 10;
+/// How many sockets the loop watches itself.
+const OWN_SOCKETS: usize = 16;
 /// How long a closing connection has to deliver its goodbye.
 const LINGER: Duration = Duration::from_secs(1);
 
 struct Socket {
     member: KernelId,
     key: PublicKey,
-    line: Arc<Mutex<Line>>,
-}
-
-struct Line {
-    pipe: Pipe,
-    /// The engine has bytes that the pipe had no room for.
-    has_more: bool,
-    failure: Option<String>,
-}
-
-impl Line {
-    /// The loop is woken if it has anything to do next.
-    fn flush(&mut self) {
-        let Poll::Ready(flushed) = self.pipe.flush() else { return };
-        if let Err(error) = flushed {
-            self.failure = Some(explain(&error));
-        }
-        if self.has_more || self.failure.is_some() {
-            self.pipe.waker.wake_by_ref();
-        }
-    }
-}
-
-type Lines = Vec<Arc<Mutex<Line>>>;
-
-/// With too few cores, the writer would only take the kernel's. The thread ends when the sender is dropped.
-fn start_writer() -> Option<mpsc::Sender<Lines>> {
-    thread::available_parallelism().ok().filter(|cores| cores.get() >= 4)?;
-    let (sender, handed) = mpsc::channel::<Lines>();
-    let write = move || handed.into_iter().flatten().for_each(|line| lock(&line).flush());
-    thread::Builder::new().name("writer".into()).spawn(write).ok().map(|_| sender)
+    line: Arc<Line>,
+    /// The thread that watches it, unless the loop does.
+    pump: Option<usize>,
 }
 
 /// A peer's dials in progress. The oldest is left to finish, since the path may only be slow. A newer one makes way
@@ -80,9 +44,10 @@ impl Drop for Attempts {
 pub(crate) struct Sockets {
     shared: Arc<Shared>,
     open: HashMap<ConnId, Socket>,
-    /// Those with bytes queued since the last `flush`.
-    unflushed: Lines,
-    writer: LazyCell<Option<mpsc::Sender<Lines>>>,
+    /// Those that the loop watches, and that have had bytes queued since the last `flush`.
+    unflushed: Vec<Arc<Line>>,
+    pumps: Pumps,
+    received: Vec<u8>,
     attempts: HashMap<KernelId, Attempts>,
     /// The last trouble logged for each peer that has not connected since, so a retry does not repeat it.
     troubles: BTreeMap<KernelId, String>,
@@ -91,10 +56,11 @@ pub(crate) struct Sockets {
 impl Sockets {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self {
+            pumps: Pumps::new(shared.mailbox.clone()),
             shared,
             open: HashMap::default(),
             unflushed: Vec::new(),
-            writer: LazyCell::new(start_writer),
+            received: Vec::new(),
             attempts: HashMap::default(),
             troubles: BTreeMap::new(),
         }
@@ -129,10 +95,11 @@ impl Sockets {
         }
         if let Some(conn) = engine.opened(connection.member, side, connection.protocol) {
             let Connection { member, key, stream, .. } = connection;
-            let pipe = Pipe::new(stream, self.shared.mailbox.waker_for(conn));
-            let line = Arc::new(Mutex::new(Line { pipe, has_more: false, failure: None }));
-            self.open.insert(conn, Socket { member, key, line });
-            self.poll(engine, conn);
+            let line = Arc::new(Line::new(conn, stream, self.shared.mailbox.waker_for(conn)));
+            let own = self.open.values().filter(|socket| socket.pump.is_none()).count();
+            let pump = (own >= OWN_SOCKETS).then(|| self.pumps.adopt(&line)).flatten();
+            self.open.insert(conn, Socket { member, key, line, pump });
+            self.queue(engine, conn);
         }
     }
 
@@ -152,49 +119,44 @@ impl Sockets {
         }
     }
 
-    /// Reads what has arrived, and goes on with a write that was blocked.
+    /// Gives the engine what has arrived, and goes on with a write that was blocked.
     pub fn poll(&mut self, engine: &mut Engine, conn: ConnId) {
         let Some(socket) = self.open.get(&conn) else { return };
-        let mut line = lock(&socket.line);
-        let mut read_bytes = 0;
-        while let Poll::Ready(read) = line.pipe.read(|bytes| engine.received(conn, bytes)) {
-            match read {
-                Ok(bytes) => read_bytes += bytes,
-                Err(error) => return engine.closed(conn, explain(&error)),
-            }
-            if read_bytes >= SLICE_BYTES {
-                line.pipe.waker.wake_by_ref();
-                break;
-            }
+        if socket.pump.is_none() {
+            socket.line.pump();
         }
-        if let Some(failure) = line.failure.take() {
-            engine.closed(conn, failure);
-        } else if line.has_more || line.pipe.is_pending() {
-            drop(line);
-            self.queue(engine, conn);
+        self.received.clear();
+        let news = socket.line.take(&mut self.received);
+        if !self.received.is_empty() {
+            engine.received(conn, &self.received);
+        }
+        match news.failure {
+            Some(failure) => engine.closed(conn, failure),
+            None if news.wants_more => self.queue(engine, conn),
+            None => {}
         }
     }
 
     /// Takes a connection's bytes from the engine. They are written at the next `flush`.
     pub fn queue(&mut self, engine: &mut Engine, conn: ConnId) {
         let Some(socket) = self.open.get(&conn) else { return };
-        let mut line = lock(&socket.line);
-        let outbound = engine.outbound(conn);
-        let bytes = outbound.len().min(SLICE_BYTES - line.pipe.queued_bytes());
-        line.pipe.push(&outbound[..bytes]);
-        line.has_more = bytes < outbound.len();
+        let bytes = socket.line.give(engine.outbound(conn));
         engine.wrote(conn, bytes);
-        self.unflushed.push(socket.line.clone());
+        match socket.pump {
+            Some(number) => self.pumps.add(number, &socket.line),
+            None => self.unflushed.push(socket.line.clone()),
+        }
     }
 
     pub fn flush(&mut self, is_busy: bool) {
-        if is_busy
-            && !self.unflushed.is_empty()
-            && let Some(writer) = &*self.writer
-        {
-            writer.send(std::mem::take(&mut self.unflushed)).expect("the writer outlives its sender");
+        for line in self.unflushed.drain(..) {
+            if let Some(number) = is_busy.then(|| self.pumps.choose(0)).flatten() {
+                self.pumps.add(number, &line);
+            } else if line.pump() {
+                self.shared.mailbox.tell(KernelInput::Ready(line.conn));
+            }
         }
-        self.unflushed.drain(..).for_each(|line| lock(&line).flush());
+        self.pumps.flush();
     }
 
     pub fn close(&mut self, conn: ConnId, peer: KernelId, why: &Closing, last_bytes: Vec<u8>) {
@@ -203,8 +165,8 @@ impl Sockets {
         }
         let Some(Socket { line, .. }) = self.open.remove(&conn) else { return };
         if why.is_routine() || matches!(why, Closing::Kernel(_) | Closing::Violation(_)) {
-            lock(&line).pipe.push(&last_bytes);
-            tokio::spawn(timeout(LINGER, poll_fn(move |context| lock(&line).pipe.poll_close(context))));
+            line.give_last(&last_bytes);
+            tokio::spawn(timeout(LINGER, poll_fn(move |context| line.poll_close(context))));
         }
     }
 
