@@ -14,11 +14,13 @@ mod handshake;
 mod seal;
 mod sessions;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 pub use api::*;
 pub use commit::{Committer, Handover};
 use dial::Dialler;
+use foldhash::fast::FixedState;
+use indexmap::{IndexMap, IndexSet};
 use sessions::{Peer, Session};
 use vatkeep_kernel::{Kernel, Now, Output, Request, RequestId};
 pub use vatkeep_link::{ConnId, Settings};
@@ -30,9 +32,9 @@ pub struct Engine {
     id: KernelId,
     options: Options,
     now_us: u64,
-    roster: BTreeSet<KernelId>,
-    peers: BTreeMap<KernelId, Peer>,
-    sessions: BTreeMap<ConnId, Session>,
+    roster: IndexSet<KernelId, FixedState>,
+    peers: IndexMap<KernelId, Peer, FixedState>,
+    sessions: IndexMap<ConnId, Session, FixedState>,
     last_conn: u64,
     serial: Serial,
     dialler: Dialler,
@@ -67,8 +69,8 @@ impl Engine {
             options,
             now_us: now.steady_us,
             roster: roster.iter().copied().collect(),
-            peers: BTreeMap::new(),
-            sessions: BTreeMap::new(),
+            peers: IndexMap::default(),
+            sessions: IndexMap::default(),
             last_conn: 0,
             serial: Serial { boot: random.u64(..), number: 0 },
             dialler: Dialler::new(options.links, random),
@@ -182,7 +184,9 @@ impl Engine {
                 last_error: state.last_error.clone(),
             }
         };
-        self.peers.iter().map(describe).collect()
+        let mut links = Vec::from_iter(self.peers.iter().map(describe));
+        links.sort_unstable_by_key(|link| link.peer);
+        links
     }
 
     pub fn counters(&self) -> Counters {

@@ -122,7 +122,7 @@ impl Engine {
         }
         self.detach(conn, &why);
         let Session { peer, link, refusal, has_backlog, .. } =
-            self.sessions.remove(&conn).expect("checked above");
+            self.sessions.swap_remove(&conn).expect("checked above");
         self.backlogged -= u64::from(has_backlog);
         self.peers.get_mut(&peer).expect("made by `opened`").conns.retain(|&other| other != conn);
         let last_bytes = link.close(&mut self.pool);

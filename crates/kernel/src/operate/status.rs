@@ -86,7 +86,10 @@ impl Kernel {
     }
 
     pub fn peers(&mut self) -> Vec<PeerInfo> {
-        self.peers.by_id.iter().map(|(id, peer)| self.describe_peer(*id, peer)).collect()
+        let mut peers =
+            Vec::from_iter(self.peers.by_id.iter().map(|(id, peer)| self.describe_peer(*id, peer)));
+        peers.sort_unstable_by_key(|peer| peer.id);
+        peers
     }
 
     fn describe_peer(&self, id: KernelId, peer: &Peer) -> PeerInfo {

@@ -18,10 +18,12 @@ mod succession;
 mod tables;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::VecDeque,
     ops::{Index, IndexMut},
 };
 
+use foldhash::fast::FixedState;
+use indexmap::{IndexMap, IndexSet};
 pub(crate) use outbox::MAX_ENTRY_BYTES;
 pub(crate) use reconcile::{Ranges, Tally};
 pub(crate) use succession::incarnation_after;
@@ -143,8 +145,8 @@ impl Peer {
 #[derive(Default)]
 pub(crate) struct Peers {
     pub pairs: Vec<Pair>,
-    pub by_id: BTreeMap<KernelId, Peer>,
-    roster: BTreeSet<KernelId>,
+    pub by_id: IndexMap<KernelId, Peer, FixedState>,
+    roster: IndexSet<KernelId, FixedState>,
     pub succession: succession::Succession,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,

@@ -35,7 +35,7 @@ pub(crate) fn incarnation_after(earlier: Incarnation, wall: Time, secrets: &mut 
 impl Kernel {
     /// Has a new incarnation dial every member, so that it learns at once if its number is too low.
     pub fn greet_every_member(&mut self) {
-        self.peers.succession.ungreeted = self.peers.roster.clone();
+        self.peers.succession.ungreeted = self.peers.roster.iter().copied().collect();
         self.peers.announced.extend(&self.peers.roster);
     }
 
