@@ -107,15 +107,19 @@ newcomer could not join without a leader, and erasing waited for the newcomer.
 |---|---|
 | A "stopped cleanly" flag on the copy's own disk | Unsafe. An image taken after one clean stop can be put back after any later run. |
 | Trust the live copy if it led throughout | It need not have: the dead one may have been elected behind a cut, with the restarted copy's vote. |
-| The stopping copy leaves its term and position with the others | Chosen. It must serve one start only. |
+| The stopping copy leaves its term and position with another | Chosen. It must serve one start only. |
 
 We call that term and position a **pledge**. With it a copy is as good as one whose disk never forgot: it takes the
-term without voting in it, and votes only for logs that reach the position. Three details took thought.
+term without voting in it, and votes only for logs that reach the position. Four details took thought.
 
 - **A pledge goes stale** as soon as a later process acknowledges anything. No process can leave the listening phase
-  without having met each other member, or holding a pledge from it, so the keeper sees every process that could have.
-  It gives the pledge to the first that it meets and to no other. It also drops it if the members change, since a
-  process could then join without meeting it. It is kept only in memory, so the keeper's own disk cannot bring one back.
+  without having met every member or the pledge's keeper, so the keeper sees every process that could have. It gives the
+  pledge to the first that it meets and to no other. It also drops it if the members change, since a process could then
+  join without meeting it. It is kept only in memory, so the keeper's own disk cannot bring one back.
+- **There must be one keeper.** The first version left the pledge with both others, and passed 200 seeds. Seed 402 lost 32
+  confirmed records: the next process joined on one keeper's word while the other was paused, and that one later gave
+  its stale pledge to a third process on an old disk. `force-join` can skip the keeper in the same way, which is one more
+  reason why it promises nothing.
 - **A floor that no one can reach** would keep the copy out even after the third returned. So a pledge is used only if
   the copy's own disk, or the synced log of a sound copy, reaches it. Otherwise the copy waits as before.
 - **A leader pledges what it knows to be committed**, not the end of its log, which the others may never get.

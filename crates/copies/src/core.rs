@@ -391,8 +391,8 @@ impl Core {
         });
     }
 
-    /// The process is about to end. It does nothing more, and tells the others what it has promised, so that its
-    /// successor need hear from only one of them.
+    /// The process is about to end. It does nothing more, and tells another copy what it has promised, so that its
+    /// successor need hear from only that one.
     pub fn leave(&mut self) {
         self.retry_tick = u64::MAX;
         self.openings += 1;

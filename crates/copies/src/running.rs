@@ -178,10 +178,13 @@ impl Running {
         self.has_joined().then_some(Pledge { term: raft.term, last })
     }
 
-    /// It must take no step after this.
+    /// It must take no step after this. Only one copy is given the pledge: the next process need not meet a second,
+    /// which would then keep a stale one.
     pub fn leave(&mut self, context: &mut Context) {
-        if let Some(pledge) = self.pledge() {
-            self.others(context).into_iter().for_each(|copy| self.send(context, copy, Body::Parting(pledge)));
+        let sound = self.links.iter().filter(|(_, link)| link.is_sound(context.tick));
+        let keeper = sound.max_by_key(|(_, link)| link.heard_at_beat).map(|(&copy, _)| copy);
+        if let Some((keeper, pledge)) = keeper.zip(self.pledge()) {
+            self.send(context, keeper, Body::Parting(pledge));
         }
     }
 

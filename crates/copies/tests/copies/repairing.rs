@@ -199,3 +199,25 @@ fn a_copy_that_stopped_cleanly_and_forgot_its_vote_does_not_vote_again_in_that_t
     world.confirm_more();
     world.heal();
 }
+
+#[test]
+fn a_copy_that_slept_through_a_clean_restart_does_not_vouch_for_a_later_one() {
+    for sleeper in [2, 3] {
+        let mut world = World::with_seed(8);
+        let forgetful = 5 - sleeper;
+        world.machine(sleeper).paused = true;
+        world.run_ms(50);
+        world.stop(forgetful);
+        let old = world.machine(forgetful).disk.image();
+        world.run_ms(10);
+        world.start(forgetful);
+        world.run_ms(500);
+        world.confirm_more();
+        world.power_off(1);
+        world.swap_disk(forgetful, old);
+        world.start(forgetful);
+        world.machine(sleeper).paused = false;
+        world.assert_nothing_is_confirmed_for_ms(5000);
+        world.heal();
+    }
+}
