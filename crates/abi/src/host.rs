@@ -10,6 +10,12 @@ use crate::{Code, Deadline, Handle, Moment, Rejection, Time, Value};
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Fault(pub String);
 
+impl Fault {
+    /// No misuse, but a row that is not in memory. The crank will be dropped however it ends, and run again later. It may
+    /// as well go on as if the row were absent, since any others that it misses are then fetched at the same time.
+    pub const COLD: Self = Self(String::new());
+}
+
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)

@@ -155,6 +155,9 @@ pub enum End {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
 pub struct CodeId(pub [u8; 32]);
 
+/// Something that waits for a disk or a compiler, and so is for another thread than the kernel's.
+pub type SlowWork = Box<dyn FnOnce() + Send>;
+
 /// Runs vats' code. It keeps nothing from one crank to the next, so vats with the same code may share an instance.
 pub trait Vm {
     /// Makes `module` ready to run, or says what is wrong with it. The kernel calls this once a boot for each
@@ -162,8 +165,27 @@ pub trait Vm {
     /// kernel tries again.
     fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String>;
 
+    /// What must be done first if [`Vm::load`] is to be quick. The kernel asks again once that has been done.
+    fn prepare(&mut self, _code: CodeId, _module: &[u8]) -> Option<SlowWork> {
+        None
+    }
+
     /// Runs one crank. Returns its end and the fuel that it used.
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64);
+
+    /// Runs a call ahead of its turn, only for the kernel to see what it reads. Nothing that it does is kept.
+    fn rehearse(
+        &mut self,
+        code: CodeId,
+        fuel: u64,
+        delivery: Delivery<'_>,
+        host: &mut dyn Host,
+    ) -> (End, u64) {
+        self.run(code, fuel, delivery, host)
+    }
+
+    /// The kernel has dropped the crank that last ran, since a row was cold, and will make its delivery again.
+    fn discard(&mut self) {}
 
     /// Takes back the end of a crank that committed, so that its buffers can serve the next.
     fn recycle(&mut self, _end: End) {}

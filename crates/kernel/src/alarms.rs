@@ -66,14 +66,19 @@ impl Kernel {
         if self.db.alarm_kinds.get(&vat).is_none() {
             return false;
         }
-        let (first, limit) = ((vat, 0, Tail::default()), self.step_rows());
-        let mut keys = self.db.pending_alarms.keys(&first, limit, |key| key.0 == vat);
-        keys.extend(self.db.raised_alarms.keys(&first, limit, |key| key.0 == vat));
+        let keys = self.first_alarms_of(vat);
         if keys.is_empty() {
             self.db.alarm_kinds.remove(&vat);
         }
         keys.into_iter().for_each(|key| self.set_alarm(key, Raise::Never));
         true
+    }
+
+    pub(crate) fn first_alarms_of(&mut self, vat: VatId) -> Vec<AlarmKey> {
+        let (first, limit) = ((vat, 0, Tail::default()), self.step_rows());
+        let mut keys = self.db.pending_alarms.keys(&first, limit, |key| key.0 == vat);
+        keys.extend(self.db.raised_alarms.keys(&first, limit, |key| key.0 == vat));
+        keys
     }
 
     pub(crate) fn describe_alarms(&mut self) -> Vec<VatAlarm> {

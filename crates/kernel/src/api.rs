@@ -1,7 +1,7 @@
 //! What goes into a kernel and what comes out.
 
 use serde::{Deserialize, Serialize};
-use vatkeep_abi::{Level, Time};
+use vatkeep_abi::{Level, SlowWork, Time};
 use vatkeep_requests::Reply;
 use vatkeep_wire::{Ack, Incarnation, KernelId};
 
@@ -13,6 +13,36 @@ pub trait Storage {
     fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8]));
     /// Shows `visit` each key and value from `from` on, in byte order, until it returns false.
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool);
+
+    /// Like `get`, unless that would wait for the disk. Then it returns what to do before another try.
+    fn try_get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Option<SlowWork> {
+        self.get(key, found);
+        None
+    }
+
+    /// Like `scan`, up to the first row that it would have to wait for.
+    fn try_scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Option<SlowWork> {
+        self.scan(from, visit);
+        None
+    }
+}
+
+/// Work that the kernel leaves to another thread. See [`crate::Kernel::next_errand`].
+pub struct Errand {
+    pub id: ErrandId,
+    pub kind: ErrandKind,
+    pub work: SlowWork,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+pub struct ErrandId(pub(crate) u64);
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum ErrandKind {
+    Read,
+    /// No call waits for it.
+    BackgroundRead,
+    Compile,
 }
 
 /// Both clocks. Deadlines that programs state use `wall`. Everything else uses `steady_us`, so a wall clock that

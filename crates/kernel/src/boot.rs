@@ -54,6 +54,7 @@ impl Recovery {
         let checkpointed = meta.as_ref().map_or(0, |meta| meta.epoch);
         let mut secrets = Secrets::new(&boot.entropy, boot.key);
         let backing = Backing::new(storage, checkpointed, secrets.random());
+        backing.last_stored_id.set(meta.as_ref().map_or(0, |meta| meta.last_id));
         let (db, graph) = (Tables::new(&backing), Graph::new(&backing));
         Self { db, graph, log: Log::new(backing), vm, limits, boot, machine: None, secrets, meta }
     }
@@ -131,6 +132,7 @@ impl Recovery {
             secrets,
             scheduler: Default::default(),
             vats: Default::default(),
+            waits: Default::default(),
             peers: Default::default(),
             clients: Default::default(),
             cycles: Default::default(),
@@ -139,6 +141,10 @@ impl Recovery {
             outputs: Default::default(),
             counters: Default::default(),
         };
+        kernel.db.vats.keep_resident(&Default::default());
+        kernel.db.peers.keep_resident(&Default::default());
+        kernel.db.pairs.keep_resident(&Default::default());
+        kernel.db.met.keep_resident(&Default::default());
         kernel.load_vats();
         kernel.load_peers(roster);
         kernel.start(boot.start);

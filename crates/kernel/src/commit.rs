@@ -10,7 +10,7 @@ use vatkeep_wire::record;
 use crate::{
     Kernel, Sealed,
     boot::stored_meta,
-    state::{Backing, Footprints, META_KEY},
+    state::{Backing, Footprints, META_KEY, Meta},
 };
 
 /// How many epochs' volume may wait for a checkpoint.
@@ -80,6 +80,11 @@ impl Log {
         &self.backing.footprints
     }
 
+    #[inline]
+    pub fn backing(&self) -> &Backing {
+        &self.backing
+    }
+
     /// Makes sure that the next seal writes a record.
     pub fn note_change(&self) {
         self.backing.note_change(META_KEY[0]);
@@ -141,9 +146,11 @@ impl Kernel {
     /// The storage has moved to a later checkpoint, so cached rows can be let go.
     pub fn checkpointed(&mut self) {
         let backing = &self.log.backing;
-        let epoch = stored_meta(&mut **backing.storage.borrow_mut()).expect("we wrote this row").epoch;
+        let Meta { epoch, last_id, .. } =
+            stored_meta(&mut **backing.storage.borrow_mut()).expect("we wrote this row");
         if epoch > backing.checkpointed.get() {
             backing.checkpointed.set(epoch);
+            backing.last_stored_id.set(last_id);
             self.log.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
             self.log.sweep.get_or_insert((0, 0));
             (self.log.spare_job_steps, self.log.spare_collection_steps) = (SPARE_STEPS, SPARE_STEPS);

@@ -6,6 +6,7 @@
 use crate::{
     Kernel,
     graph::By,
+    schedule::Source,
     state::{Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId},
     vats::Vats,
 };
@@ -44,13 +45,18 @@ impl Promise {
     }
 }
 
+/// Each without what both begin and end with.
+pub(crate) fn difference<'a>(old: &'a [Slot], new: &'a [Slot]) -> (&'a [Slot], &'a [Slot]) {
+    let head = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+    let (old, new) = (&old[head..], &new[head..]);
+    let tail = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
+    (&old[..old.len() - tail], &new[..new.len() - tail])
+}
+
 impl Kernel {
     /// A vat's record or map entry has gone from holding `old` to holding `new`. The cost is that of the difference.
     pub(crate) fn exchange_holds(&mut self, vat: VatId, by: By, old: &[Slot], new: &[Slot]) {
-        let head = old.iter().zip(new).take_while(|(old, new)| old == new).count();
-        let (old, new) = (&old[head..], &new[head..]);
-        let tail = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
-        let (old, new) = (&old[..old.len() - tail], &new[..new.len() - tail]);
+        let (old, new) = difference(old, new);
         if old.len() <= self.limits.slice_rows {
             self.graph.hold_all(new, by);
             return self.graph.release_all(old, by);
@@ -80,7 +86,16 @@ impl Kernel {
     }
 
     pub(crate) fn collect_stored(&mut self) -> bool {
-        let slots = self.graph.first_deferred(self.step_rows());
+        let is_at_hand = self.is_at_hand(Source::Released, |kernel| {
+            for slot in kernel.graph.first_deferred(kernel.step_rows()) {
+                kernel.graph.is_deferred(slot);
+                kernel.need(slot);
+                if kernel.graph.holds(slot).is_some_and(|holds| holds.all == 0) {
+                    kernel.need_to_dismantle(slot);
+                }
+            }
+        });
+        let slots = if is_at_hand { self.graph.first_deferred(self.step_rows()) } else { Vec::new() };
         let until = self.counters.objects_collected + self.step_rows() as u64 / 3;
         for slot in &slots {
             self.graph.take_deferred(*slot);
@@ -109,6 +124,9 @@ impl Kernel {
                 self.graph.suspect(slot, self.clock.uptime_ms());
             }
             return;
+        }
+        if !self.prefetch(|kernel| kernel.need_to_dismantle(slot)) {
+            return self.graph.defer(slot);
         }
         match slot {
             Slot::Object(id) => self.collect_object(id, is_watched),

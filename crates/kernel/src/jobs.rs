@@ -4,6 +4,7 @@ use crate::{
     Kernel,
     admin::JobInfo,
     graph::By,
+    schedule::Source,
     state::{Job, Work},
 };
 
@@ -21,15 +22,29 @@ impl Kernel {
         self.db.jobs.create(id, Job { work, rows_done: 0 });
     }
 
-    pub(crate) fn advance_job(&mut self) -> bool {
-        let Some(id) = self.db.jobs.keys(&0, 1, |_| true).pop() else { return false };
-        let Job { work, rows_done } = self.db.jobs.remove(&id).expect("it was just listed");
-        let limit = match work {
+    fn first_job(&mut self) -> Option<(u64, Work)> {
+        let id = self.db.jobs.keys(&0, 1, |_| true).pop()?;
+        Some((id, self.db.jobs.get(&id)?.work))
+    }
+
+    fn job_rows(&self, work: Work) -> usize {
+        match work {
             Work::Maps { .. } | Work::Watchers(..) | Work::EndPair { .. } | Work::Reindex { .. } => {
                 self.step_rows()
             }
             Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
-        };
+        }
+    }
+
+    pub(crate) fn advance_job(&mut self) -> bool {
+        let is_at_hand = self.is_at_hand(Source::Jobs, |kernel| {
+            if let Some((_, work)) = kernel.first_job() {
+                kernel.need_job(work, kernel.job_rows(work));
+            }
+        });
+        let Some((id, _)) = is_at_hand.then(|| self.first_job()).flatten() else { return false };
+        let Job { work, rows_done } = self.db.jobs.remove(&id).expect("it was just listed");
+        let limit = self.job_rows(work);
         let rest = match work {
             Work::Maps { owner, rooted } => self.clear_maps(owner, rooted, limit).then_some(work),
             Work::Listeners(promise) => {

@@ -1,6 +1,7 @@
 //! The kernel: a deterministic state machine with no I/O, clock or threads.
 //!
-//! Its owner repeats one loop: give it inputs, call [`Kernel::work`], then [`Kernel::seal`]; append the record to
+//! Its owner repeats one loop: give it inputs, call [`Kernel::work`], then [`Kernel::seal`]; start each
+//! [`Kernel::next_errand`]; append the record to
 //! the log; and release that batch's outputs when the record, and every one before it, is durable. Whatever
 //! [`Kernel::greet`] returns waits for the next seal in the same way, and whatever [`Kernel::outgoing`] returns
 //! waits for the last one.
@@ -15,6 +16,7 @@ mod boot;
 pub mod census;
 mod clients;
 mod clock;
+mod cold;
 mod commit;
 mod crank;
 mod cycles;
@@ -59,6 +61,7 @@ pub struct Kernel {
     scheduler: schedule::Scheduler,
     vats: vats::Vats,
     runner: crank::Runner,
+    waits: cold::Waits,
     peers: peers::Peers,
     clients: clients::Clients,
     cycles: cycles::Cycles,
@@ -95,6 +98,7 @@ impl Kernel {
             self.carry_out_consequences();
             self.collect_released(&mut allowance);
         }
+        self.waits.may_block = false;
         self.graph.forget_keepers();
     }
 }

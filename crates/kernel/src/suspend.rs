@@ -115,13 +115,8 @@ impl Kernel {
             id.0, call.label, self.vats[call.vat].row.name
         ));
         let stage = Stage::Trapped { timed_out, error: error.into() };
-        self.put_back_suspended(id, Suspended { reply: ReplyTo::Nobody, stage, ..call });
-    }
-
-    /// Undoes [`Self::take_suspended`] for a call that is not waiting.
-    pub(crate) fn put_back_suspended(&mut self, id: CallId, call: Suspended) {
         self.hold_suspended(&call);
-        self.meta.trapped_calls += u64::from(matches!(call.stage, Stage::Trapped { .. }));
-        self.db.suspended.create(id, call);
+        self.meta.trapped_calls += 1;
+        self.db.suspended.create(id, Suspended { reply: ReplyTo::Nobody, stage, ..call });
     }
 }

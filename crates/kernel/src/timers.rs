@@ -4,6 +4,7 @@ use vatkeep_abi::{Deadline, Moment};
 
 use crate::{
     Kernel, Now,
+    cold::Waiter,
     state::{Table, Timer, TimerKey},
 };
 
@@ -25,15 +26,21 @@ pub(crate) struct Timers {
     saved_ms: u64,
 }
 
-/// Takes some of the timers that are due, and moves `floor` up to the next.
-fn take_due(table: &mut Table<TimerKey, Timer>, floor: &mut u64, now_ms: u64) -> Vec<Timer> {
-    if *floor > now_ms {
-        return Vec::new();
-    }
-    let mut keys = table.keys(&(*floor, 0), TIMERS_PER_STEP + 1, |_| true);
+/// The clock that a table of timers goes by.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+pub(crate) enum Dial {
+    Wall,
+    Steady,
+    Uptime,
+}
+
+/// The keys of some of the timers that are due, and when the next is.
+fn list_due(table: &mut Table<TimerKey, Timer>, floor: u64, now_ms: u64) -> (Vec<TimerKey>, u64) {
+    let mut keys = table.keys(&(floor, 0), TIMERS_PER_STEP + 1, |_| true);
     let due = keys.partition_point(|key| key.0 <= now_ms).min(TIMERS_PER_STEP);
-    *floor = keys.get(due).map_or(u64::MAX, |key| key.0);
-    keys.drain(..due).filter_map(|key| table.remove(&key)).collect()
+    let next_ms = keys.get(due).map_or(u64::MAX, |key| key.0);
+    keys.truncate(due);
+    (keys, next_ms)
 }
 
 impl Kernel {
@@ -54,11 +61,41 @@ impl Kernel {
         table.remove(&(at_ms, number));
     }
 
+    pub(crate) fn need_deadline(&mut self, deadline: Deadline, number: u64) {
+        let (table, _, at_ms) = self.timers_for(deadline);
+        table.get(&(at_ms, number));
+    }
+
     fn timers_for(&mut self, deadline: Deadline) -> (&mut Table<TimerKey, Timer>, &mut u64, u64) {
-        match deadline {
-            Deadline::Wall(time) => (&mut self.db.deadlines, &mut self.timers.deadline_floor, time.0),
-            Deadline::Steady(moment) => (&mut self.db.spans, &mut self.timers.span_floor, moment.0),
+        let (dial, at_ms) = match deadline {
+            Deadline::Wall(time) => (Dial::Wall, time.0),
+            Deadline::Steady(moment) => (Dial::Steady, moment.0),
+        };
+        let (table, floor) = self.timers_on(dial);
+        (table, floor, at_ms)
+    }
+
+    fn timers_on(&mut self, dial: Dial) -> (&mut Table<TimerKey, Timer>, &mut u64) {
+        match dial {
+            Dial::Wall => (&mut self.db.deadlines, &mut self.timers.deadline_floor),
+            Dial::Steady => (&mut self.db.spans, &mut self.timers.span_floor),
+            Dial::Uptime => (&mut self.db.expiries, &mut self.timers.expiry_floor),
         }
+    }
+
+    /// Takes some of the timers that are due, if their rows are at hand, and moves the floor up to the next.
+    fn take_due(&mut self, dial: Dial, now_ms: u64) -> Vec<Timer> {
+        let (floor, mut due) = (*self.timers_on(dial).1, None);
+        let is_at_hand = floor <= now_ms
+            && self.is_at_hand(Waiter::Timers(dial), |kernel| {
+                for key in &due.insert(list_due(kernel.timers_on(dial).0, floor, now_ms)).0 {
+                    kernel.timers_on(dial).0.get(key).cloned().inspect(|timer| kernel.need_timer(timer));
+                }
+            });
+        let Some((keys, next_ms)) = due.filter(|_| is_at_hand) else { return Vec::new() };
+        let (table, floor) = self.timers_on(dial);
+        *floor = next_ms;
+        keys.iter().filter_map(|key| table.remove(key)).collect()
     }
 
     pub(crate) fn set_expiry(&mut self, key: TimerKey, timer: Timer) {
@@ -90,7 +127,9 @@ impl Kernel {
         let expiry =
             (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(self.clock.uptime_ms()));
         let span = self.next_span_ms().map(|[left_ms, save_ms]| left_ms.min(save_ms));
-        let first_ms = [deadline, expiry, span].into_iter().flatten().min();
+        let dials = [(Dial::Wall, deadline), (Dial::Uptime, expiry), (Dial::Steady, span)].into_iter();
+        let first_ms =
+            dials.filter_map(|(dial, ms)| ms.filter(|_| !self.is_waiting(Waiter::Timers(dial)))).min();
         let first_us = first_ms.map(|ms| now.steady_us.saturating_add(ms.saturating_mul(1000)));
         first_us.into_iter().chain(self.runner.parking.retry_at_us).min()
     }
@@ -102,9 +141,9 @@ impl Kernel {
             self.timers.saved_ms = uptime;
             self.log.note_change();
         }
-        let mut timers = take_due(&mut self.db.deadlines, &mut self.timers.deadline_floor, wall);
-        timers.extend(take_due(&mut self.db.spans, &mut self.timers.span_floor, moment));
-        timers.extend(take_due(&mut self.db.expiries, &mut self.timers.expiry_floor, uptime));
+        let dials = [(Dial::Wall, wall), (Dial::Steady, moment), (Dial::Uptime, uptime)];
+        let timers: Vec<_> =
+            dials.into_iter().flat_map(|(dial, now_ms)| self.take_due(dial, now_ms)).collect();
         let fired = !timers.is_empty();
         for timer in timers {
             self.vats.last_queued = None;
@@ -117,9 +156,9 @@ impl Kernel {
                 Timer::Alarm(key) => self.alarm_is_due(key),
                 Timer::Lease(token) => self.end_lease(token),
                 Timer::Release(promise) => self.graph.release(promise, crate::graph::By::Root),
-                Timer::Outcome(key) => drop(self.db.outcomes.remove(&key)),
+                Timer::Outcome(key) => self.db.outcomes.remove_unread(&key),
                 Timer::Outcomes(keys) => {
-                    keys.iter().for_each(|key| drop(self.db.outcomes.remove(key)));
+                    keys.iter().for_each(|key| self.db.outcomes.remove_unread(key));
                 }
             }
             self.pay_for_queued();

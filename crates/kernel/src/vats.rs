@@ -15,6 +15,7 @@ use vatkeep_abi::{Code, Effect, Rejection};
 
 use crate::{
     Kernel,
+    crank::{Parked, Rehearsals},
     graph::By,
     route::{Way, undeliverable},
     schedule::Source,
@@ -34,8 +35,9 @@ pub(crate) struct Vat {
     /// The tasks after the stored ones.
     unstored: VecDeque<Task>,
     changed: bool,
-    /// Its first task cannot run yet.
-    pub is_parked: bool,
+    /// Why its first task cannot run yet.
+    pub parked: Option<Parked>,
+    pub rehearsals: Rehearsals,
     /// What its cranks cost lately, with any rest that they earned.
     pub average_ns: u64,
     slow_streak: u32,
@@ -51,7 +53,8 @@ impl Vat {
             row,
             unstored: VecDeque::new(),
             changed: false,
-            is_parked: false,
+            parked: None,
+            rehearsals: Rehearsals::default(),
             average_ns: 0,
             slow_streak: 0,
             rested_at: 0,
@@ -183,56 +186,63 @@ impl Kernel {
         self.scheduler.wake(Source::Vat(id));
     }
 
-    /// Puts a task ahead of the vat's others.
-    pub(crate) fn enqueue_first(&mut self, id: VatId, task: Task) {
-        task.each_slot(|slot| self.graph.hold(slot, By::Root));
-        let vat = self.vat_mut(id);
-        vat.row.queued_bytes += task.size_bytes();
-        if vat.row.first_task == vat.row.next_task {
-            return vat.unstored.push_front(task);
+    /// The task with this many ahead of it.
+    #[inline]
+    pub(crate) fn queued_task(&mut self, id: VatId, place: u64) -> Option<&Task> {
+        let Vat { row, unstored, .. } = &self.vats[id];
+        match (row.first_task + place).checked_sub(row.next_task) {
+            Some(nth) => unstored.get(nth as usize),
+            None => self.db.tasks.get(&(id, row.first_task + place)),
         }
-        // Others are stored, so this one was too, and its place is free.
-        vat.row.first_task -= 1;
-        let key = (id, vat.row.first_task);
-        self.db.tasks.create(key, task);
     }
 
-    /// Returns false if the vat has no task, or is parked or resting.
+    /// Returns false if the vat has nothing that it can do now.
     pub(crate) fn run_next_task(&mut self, id: VatId) -> bool {
         let vat = &self.vats[id];
-        if vat.queue().entries == 0 || vat.is_parked {
+        if vat.queue().entries == 0 {
             return false;
         }
         if vat.is_resting(self.clock.now.steady_us) {
             self.vats.resting.insert((vat.rested_at - REST_GRACE_US, id));
             return false;
         }
-        let vat = self.vat_mut(id);
-        let task = if vat.row.first_task < vat.row.next_task {
-            vat.row.first_task += 1;
-            let key = (id, vat.row.first_task - 1);
-            self.db.tasks.remove(&key)
-        } else {
-            vat.unstored.pop_front()
-        };
+        if vat.parked.is_some() || !self.may_start_task(id) {
+            return self.step_while_parked(id);
+        }
+        // Only memory changes until the task has run, so one that is put off leaves nothing to log.
+        let vat = &mut self.vats[id];
+        let stored = (vat.row.first_task < vat.row.next_task).then_some((id, vat.row.first_task));
+        let task = stored.map_or_else(|| vat.unstored.pop_front(), |key| self.db.tasks.get(&key).cloned());
         let task = task.expect("a vat's queue has no gaps");
-        self.vats[id].row.queued_bytes -= task.size_bytes();
-        task.each_slot(|slot| self.graph.release(slot, By::Root));
-        match task {
-            Task::Call { call, .. } if self.vats[id].is_swamped() && !self.vats[id].row.terminated => {
+        vat.row.first_task += u64::from(stored.is_some());
+        vat.row.queued_bytes -= task.size_bytes();
+        match &task {
+            Task::Call { call, .. } if vat.is_swamped() && !vat.row.terminated => {
                 self.fail(call.reply, &call.method, undeliverable(Code::QueueFull));
             }
-            task => self.run_task(id, task),
+            _ if let Err(obstacle) = self.try_task(id, &task) => {
+                self.park_at(id, &task, obstacle);
+                let vat = &mut self.vats[id];
+                vat.row.queued_bytes += task.size_bytes();
+                if stored.is_some() {
+                    vat.row.first_task -= 1
+                } else {
+                    vat.unstored.push_front(task)
+                }
+                return true;
+            }
+            _ => {}
         }
-        if !self.vats[id].is_parked {
-            self.note_progress(id);
-        }
+        self.vat_mut(id);
+        stored.and_then(|key| self.db.tasks.remove(&key));
+        task.each_slot(|slot| self.graph.release(slot, By::Root));
+        self.note_progress(id);
         true
     }
 
     /// Whether a peer or client should run this vat in its own turn.
     pub(crate) fn is_brisk(&self, id: VatId) -> bool {
-        !self.vats[id].is_parked
+        self.vats[id].parked.is_none()
             && !self.vats[id].is_slow()
             && !self.vats[id].is_resting(self.clock.now.steady_us)
     }

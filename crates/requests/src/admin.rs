@@ -227,6 +227,12 @@ pub struct Counters {
     /// Cranks that the machine could not run, and that were put off.
     #[serde(default)]
     pub host_failures: u64,
+    /// Steps and cranks that waited for a cold row or a module while others ran.
+    #[serde(default)]
+    pub steps_put_off: u64,
+    /// Calls that were run ahead of their turn and dropped, to fetch their rows.
+    #[serde(default)]
+    pub cranks_rehearsed: u64,
     pub records: u64,
     pub record_bytes: u64,
     pub calls_sent: u64,

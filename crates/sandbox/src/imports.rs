@@ -102,6 +102,11 @@ fn refill_value(spare: &mut ValueBuf, from: Value<'_>) -> ValueBuf {
     ValueBuf { body: refill(&mut spare.body, from.body), refs: refill(&mut spare.refs, from.refs) }
 }
 
+#[inline(always)]
+fn or_absent<T>(found: Result<Option<T>, Fault>) -> Result<Option<T>, Fault> {
+    found.or_else(|fault| if fault == Fault::COLD { Ok(None) } else { Err(fault) })
+}
+
 fn listed<T: Copy>(list: &[T], place: u32) -> Result<T, Fault> {
     list.get(place as usize).copied().ok_or_else(|| misuse("a number that names nothing"))
 }
@@ -279,7 +284,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
 
         map_get(key: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, key) = args.key(key)?;
-            host.map_get(map, key)
+            or_absent(host.map_get(map, key))
         });
         map_set(key: u32, value: u32) => act(|args, host| {
             let (map, key) = args.key(key)?;
@@ -291,7 +296,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         });
         map_next(from: u32, inclusive: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, from) = args.key(from)?;
-            host.map_next(map, from, inclusive != 0)
+            or_absent(host.map_next(map, from, inclusive != 0))
         });
 
         call(target: u32, method: u32, value: u32) => act(|args, host| {

@@ -101,3 +101,15 @@ async fn a_crank_that_the_machine_has_no_memory_for_runs_once_it_has() {
     limit(&network, 0, Resource::Data, None);
     assert_eq!(call.await.unwrap().unwrap(), 1);
 }
+
+#[tokio::test]
+async fn a_leader_that_cannot_run_a_vat_hands_over() {
+    let (network, probe) = probe_on(3).await;
+    let (client, first) = (network.client(0), sound_leader(&network).await);
+    // An instance that has grown is not used again.
+    assert_eq!(client.call::<u64>(probe, "add_with_memory", &(60 << 20,)).await.unwrap(), 1);
+    limit(&network, first, Resource::As, Some(6 << 30));
+
+    assert_eq!(client.call::<u64>(probe, "add", &(1,)).await.unwrap(), 2);
+    assert_ne!(network.ready(0).await.unwrap(), first);
+}

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The most bytes of arguments that may wait for their turn.
-const QUEUE_BYTES: usize = 64 << 20;
+pub(super) const QUEUE_BYTES: usize = 64 << 20;
 /// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come.
 const SLOW_US: u64 = 20_000;
 /// Clients are a crowd once this many calls are under way.
@@ -73,11 +73,11 @@ impl Door {
     }
 }
 
-fn size_bytes(request: &Request) -> usize {
+pub(super) fn size_bytes(request: &Request) -> usize {
     if let Request::Call { args, .. } = request { args.body.len() + 16 * args.refs.len() } else { 0 }
 }
 
-fn key_of(request: &Request) -> Option<OutcomeKey> {
+pub(super) fn key_of(request: &Request) -> Option<OutcomeKey> {
     match request {
         Request::Call { target, key: Some(key), .. } | Request::Outcome { target, key, .. } => {
             outcome_key(*target, key).ok()
@@ -144,6 +144,16 @@ impl Kernel {
     }
 
     pub(crate) fn take_request(&mut self) -> bool {
+        let (queue, mut vat) = (std::mem::take(&mut self.clients.door.queue), None);
+        // Its rows were at hand when it came, but it may have waited long since.
+        let needs = |head: &Waiting| {
+            self.is_at_hand(Source::Clients, |kernel| vat = kernel.need_request(&head.request))
+        };
+        let is_at_hand = queue.front().is_some_and(needs);
+        self.clients.door.queue = queue;
+        if !is_at_hand || vat.is_some_and(|vat| self.holds_back(vat, Source::Clients)) {
+            return false;
+        }
         let Some(Waiting { ids, request, since_us, .. }) = self.clients.door.pop() else { return false };
         self.serve(&ids, request, since_us);
         true

@@ -5,6 +5,7 @@
 
 mod admission;
 mod door;
+mod lanes;
 mod pressure;
 mod reads;
 mod waiters;
@@ -34,6 +35,7 @@ const OUTCOMES_PER_TIMER: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Clients {
+    lanes: lanes::Lanes,
     door: door::Door,
     admission: admission::Admission,
     waiters: waiters::Waiters,
@@ -91,7 +93,7 @@ impl Kernel {
         self.clients.waiters.open(id, if is_keyless { Lane::Keyless } else { Lane::Repeatable });
         match self.unavailable() {
             Some(refusal) => self.reply(id, Reply::Refused(refusal)),
-            None => self.queue_request(id, request),
+            None => self.fetch_and_queue(id, request),
         }
     }
 

@@ -17,8 +17,8 @@ use crate::{
     objects::key_slot,
     route::{Way, undeliverable},
     state::{
-        AlarmKind, Call, Kind, Load, MapKey, Message, ObjectId, Outcome, PromiseId, ReplyTo, Report, Scope,
-        Slot, Tail,
+        AlarmKind, Call, Kind, Load, MapKey, Message, Object, ObjectId, Outcome, PromiseId, ReplyTo, Report,
+        Scope, Slot, Tail,
     },
 };
 
@@ -42,6 +42,14 @@ impl Crank<'_> {
         self.draft.bytes += CALL_BYTES + bytes;
         let limit = self.kernel.limits.crank_bytes;
         if self.draft.bytes > limit { Err(too_many_bytes(limit)) } else { Ok(()) }
+    }
+
+    /// Runs a read whose answer means nothing if it has missed.
+    #[inline]
+    fn unless_cold<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> Result<T, Fault> {
+        let misses = self.kernel.misses().noted.borrow().len();
+        let found = read(self);
+        if self.kernel.misses().noted.borrow().len() > misses { Err(Fault::COLD) } else { Ok(found) }
     }
 
     fn take(&mut self, value: Value<'_>) -> Result<Message, Fault> {
@@ -68,17 +76,25 @@ impl Crank<'_> {
         Ok((self.own(map.owner)?.0, map.number, object.unwrap_or_default(), Tail::from_slice(key.bytes)))
     }
 
-    fn map_value(&mut self, key: &MapKey) -> Option<Value<'_>> {
+    fn map_value(&mut self, key: &MapKey) -> Result<Option<Value<'_>>, Fault> {
         if let Some(written) = self.draft.maps.get(key) {
-            let slots = written.as_ref()?.slots.clone();
+            let Some(slots) = written.as_ref().map(|value| value.slots.clone()) else { return Ok(None) };
             self.draft.lend(&slots);
-            let body = &self.draft.maps[key].as_ref()?.body;
+            let body = self.draft.maps[key].as_ref().map_or(&[][..], |value| &value.body);
             self.draft.bytes += body.len();
-            return Some(Value { body, refs: &self.draft.lent_refs });
+            return Ok(Some(Value { body, refs: &self.draft.lent_refs }));
         }
-        let stored =
-            if key.0.0 < self.draft.first_new_id { self.kernel.db.maps.get(key)? } else { return None };
-        Some(lend(self.draft, stored))
+        if key.0.0 >= self.draft.first_new_id {
+            return Ok(None);
+        }
+        let Kernel { db, log, .. } = &mut *self.kernel;
+        let missed = || log.backing().misses.noted.borrow().len();
+        let before = missed();
+        match db.maps.get(key) {
+            Some(stored) => Ok(Some(lend(self.draft, stored))),
+            None if missed() > before => Err(Fault::COLD),
+            None => Ok(None),
+        }
     }
 
     /// The first key at or after `from` in the same map.
@@ -111,11 +127,13 @@ impl Crank<'_> {
             (_, Change::Created { .. }) => Some(Queue::Vat(self.draft.vat)),
             (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
             (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
-            (slot, _) => match self.kernel.way(*slot) {
-                Way::Vat(vat, _) => Some(Queue::Vat(vat)),
-                Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
-                Way::Behind(_) | Way::Broken(_) => None,
-            },
+            &mut (slot, _) => {
+                match self.unless_cold(|crank| crank.kernel.need_way(slot)).map(|_| self.kernel.way(slot))? {
+                    Way::Vat(vat, _) => Some(Queue::Vat(vat)),
+                    Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
+                    Way::Behind(_) | Way::Broken(_) => None,
+                }
+            }
         })
     }
 
@@ -195,9 +213,9 @@ impl Crank<'_> {
         let id = self.draft.object(resolver)?;
         let (promise, open) = match self.draft.entry(resolver)?.1 {
             Change::Resolver(promise) => (promise, true),
-            Change::None => match self.kernel.graph.object(id).kind {
+            Change::None => match object(self.kernel, id)?.kind {
                 Kind::Resolver { vat, promise } if vat == self.draft.vat => {
-                    (promise, self.kernel.is_open(promise))
+                    (promise, self.unless_cold(|crank| crank.kernel.is_open(promise))?)
                 }
                 _ => return fault("the reference is not one of this vat's resolvers"),
             },
@@ -209,6 +227,12 @@ impl Crank<'_> {
         }
         Ok(in_time)
     }
+}
+
+/// What a crank has been given exists, so an object that seems not to is cold.
+#[inline]
+fn object(kernel: &mut Kernel, id: ObjectId) -> Result<&Object, Fault> {
+    kernel.graph.objects().get(&id).ok_or(Fault::COLD)
 }
 
 fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
@@ -272,7 +296,7 @@ impl Host for Crank<'_> {
             (_, Change::Created { class, revoked: false, .. } | Change::Written { class, .. }) => {
                 Some(*class)
             }
-            (Slot::Object(id), Change::None) => match &self.kernel.graph.object(*id).kind {
+            (Slot::Object(id), Change::None) => match &object(self.kernel, *id)?.kind {
                 Kind::Local(local) if local.vat == vat => Some(local.class),
                 _ => None,
             },
@@ -288,9 +312,7 @@ impl Host for Crank<'_> {
         self.charge(0)?;
         let (id, import) = match *self.draft.entry(handle)? {
             (Slot::Promise(id), _) => (id.0, None),
-            (Slot::Object(id), Change::None)
-                if let Kind::Import(import) = self.kernel.graph.object(id).kind =>
-            {
+            (Slot::Object(id), Change::None) if let Kind::Import(import) = object(self.kernel, id)?.kind => {
                 (id.0, Some(import))
             }
             (Slot::Object(id), _) => (id.0, None),
@@ -351,7 +373,7 @@ impl Host for Crank<'_> {
 
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
         let key = self.map_key(map, key)?;
-        Ok(self.map_value(&key))
+        self.map_value(&key)
     }
 
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {
@@ -368,9 +390,9 @@ impl Host for Crank<'_> {
         inclusive: bool,
     ) -> Result<Option<MapEntry<'_>>, Fault> {
         let from = self.map_key(map, from)?;
-        let Some(key) = self.next_key(&from, inclusive) else { return Ok(None) };
+        let Some(key) = self.unless_cold(|crank| crank.next_key(&from, inclusive))? else { return Ok(None) };
         let object = key_slot(&key).map(|slot| self.draft.handle(slot));
-        self.map_value(&key);
+        self.map_value(&key)?;
         self.draft.lent_key.clone_from(&key.3);
         let message = self.draft.maps.get(&key).map_or_else(|| self.kernel.db.maps.get(&key), Option::as_ref);
         let value = Value { body: &message.expect("it was just found").body, refs: &self.draft.lent_refs };
@@ -475,6 +497,7 @@ impl Host for Crank<'_> {
                 None
             });
         }
+        self.kernel.graph.promises().get(&id).ok_or(Fault::COLD)?;
         Ok(self.kernel.graph.outcome(id).map(|outcome| match &**outcome {
             Ok(value) => Settled::Fulfilled(lend(self.draft, value)),
             Err(error) => Settled::Rejected(error),

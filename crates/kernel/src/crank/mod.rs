@@ -7,14 +7,17 @@ mod apply;
 mod draft;
 mod host;
 mod low_space;
+mod needs;
 mod parking;
+mod rehearsal;
 
 use vatkeep_abi::{Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Rejection, Value, Vm};
 
-pub(crate) use self::parking::Obstacle;
-use self::{draft::Draft, host::Crank, parking::Parking};
+pub(crate) use self::parking::{Obstacle, Parked};
+pub(crate) use self::rehearsal::Rehearsals;
+use self::{draft::Draft, host::Crank, parking::Parking, rehearsal::REHEARSAL_FUEL};
 use crate::{
-    Kernel, Output, clipped,
+    ErrandKind, Kernel, Output, clipped,
     objects::broken,
     state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Tables, Task, VatId},
 };
@@ -86,7 +89,7 @@ impl<'a> Cause<'a> {
 }
 
 impl Kernel {
-    /// Runs a task that nothing is ahead of. If it cannot run yet, it is then at the head of its vat's queue.
+    /// Runs a task for a vat whose queue is empty, or queues it if it cannot run yet.
     pub(crate) fn run_task(&mut self, vat: VatId, task: Task) {
         if let Err(obstacle) = self.try_task(vat, &task) {
             self.postpone(vat, task, obstacle);
@@ -129,23 +132,14 @@ impl Kernel {
     }
 
     fn resume(&mut self, id: CallId) -> Result<(), Obstacle> {
-        let Some(call) = self.take_suspended(id) else { return Ok(()) };
+        let Some(call) = self.db.suspended.get(&id).cloned() else { return Ok(()) };
         let (Stage::Woken { timed_out } | Stage::Trapped { timed_out, .. }) = call.stage else {
             unreachable!("only a call that has woken is resumed")
         };
-        let error = match self.crank(
-            call.vat,
-            call.code,
-            Cause::Resume { state: &call.state, timed_out },
-            call.reply,
-        ) {
-            Ok(Ok(())) => return Ok(()),
-            Ok(Err(error)) => error,
-            Err(obstacle) => {
-                self.put_back_suspended(id, call);
-                return Err(obstacle);
-            }
-        };
+        let ran =
+            self.crank(call.vat, call.code, Cause::Resume { state: &call.state, timed_out }, call.reply)?;
+        self.take_suspended(id);
+        let Err(error) = ran else { return Ok(()) };
         let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
             .then(|| error.message.clone());
         self.fail(call.reply, &call.label, Rejection { effect: Effect::Ran, ..error });
@@ -165,19 +159,21 @@ impl Kernel {
         reply: ReplyTo,
     ) -> Result<Result<(), Rejection>, Obstacle> {
         let (id, outputs) = (self.loaded_code(code)?, self.outputs.len());
-        let mut draft = self.runner.draft.take().expect("cranks do not nest");
-        draft.begin(vat, cause.is_finishing(), self.meta.last_id + 1);
-        draft.is_upgrade = matches!(cause, Cause::Upgrade { .. });
-        draft.new_result = match (cause, reply) {
-            (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
+        let mut draft = self.new_draft(vat, cause, reply);
+        let (end, _) = self.deliver(&mut draft, id, cause, false);
+        let cost_ns = self.scheduler.lap_ns();
+        let concluded = draft.conclude(self, cause, &end);
+        self.probe(|kernel| kernel.need_to_end(&draft, concluded.as_ref().ok(), reply));
+        let obstacle = match &end {
+            _ if self.misses().any() => Some(Obstacle::Cold),
+            End::HostFailed(why) => Some(Obstacle::Host(why.clone())),
             _ => None,
         };
-        let (end, _) = self.deliver(&mut draft, id, cause);
-        let cost_ns = self.scheduler.lap_ns();
-        if let End::HostFailed(why) = end {
+        if let Some(obstacle) = obstacle {
+            self.runner.vm.as_mut().expect("the crank is over").discard();
             self.outputs.truncate(outputs);
             self.keep_draft(draft);
-            return Err(Obstacle::Host(why));
+            return Err(obstacle);
         }
         self.counters.cranks += 1;
         let rest_ns =
@@ -185,7 +181,7 @@ impl Kernel {
         self.impose_rest(vat, rest_ns / 1000);
         self.vats[vat].note_crank(cost_ns + rest_ns);
 
-        let result = match draft.conclude(self, cause, &end) {
+        let result = match concluded {
             Ok(_) if let Some(error) = self.want_of_space(&draft, cause, &end) => {
                 self.runner.vm.as_mut().expect("the crank is over").decline();
                 self.outputs.truncate(outputs);
@@ -203,22 +199,51 @@ impl Kernel {
         Ok(result)
     }
 
+    fn new_draft(&mut self, vat: VatId, cause: Cause<'_>, reply: ReplyTo) -> Box<Draft> {
+        let mut draft = self.runner.draft.take().expect("cranks do not nest");
+        draft.begin(vat, cause.is_finishing(), self.meta.last_id + 1);
+        draft.is_upgrade = matches!(cause, Cause::Upgrade { .. });
+        draft.new_result = match (cause, reply) {
+            (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
+            _ => None,
+        };
+        draft
+    }
+
     fn keep_draft(&mut self, mut draft: Box<Draft>) {
         draft.clear();
         self.runner.draft = Some(draft);
     }
 
-    fn loaded_code(&mut self, code: CodeNo) -> Result<CodeId, Obstacle> {
-        let (id, loaded) = self.runner.codes[code.0 as usize];
-        if !loaded {
-            let module = self.db.modules.get(&code).expect("modules are never deleted");
-            self.runner.load(id, module).map_err(Obstacle::Host)?;
-            self.runner.codes[code.0 as usize].1 = true;
-        }
-        Ok(id)
+    #[inline]
+    pub(crate) fn loaded_code(&mut self, code: CodeNo) -> Result<CodeId, Obstacle> {
+        let (id, is_loaded) = self.runner.codes[code.0 as usize];
+        if is_loaded { Ok(id) } else { self.load_code(code, id).map(|()| id) }
     }
 
-    fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>) -> (End, u64) {
+    #[cold]
+    fn load_code(&mut self, code: CodeNo, id: CodeId) -> Result<(), Obstacle> {
+        let errand = self.log.backing().errand_id(id);
+        if self.misses().join(errand) || self.probe(|kernel| kernel.db.modules.get(&code).is_none()) {
+            return Err(Obstacle::Loading);
+        }
+        let module = self.db.modules.get(&code).expect("it is at hand");
+        if let Some(work) = self.runner.vm.as_mut().expect("no crank is running").prepare(id, module) {
+            self.misses().start(errand, ErrandKind::Compile, work);
+            return Err(Obstacle::Loading);
+        }
+        self.runner.load(id, module).map_err(Obstacle::Host)?;
+        self.runner.codes[code.0 as usize].1 = true;
+        Ok(())
+    }
+
+    fn deliver(
+        &mut self,
+        draft: &mut Draft,
+        code: CodeId,
+        cause: Cause<'_>,
+        is_rehearsal: bool,
+    ) -> (End, u64) {
         let mut lent = std::mem::take(&mut self.runner.lent);
         let Lent { record, handles } = &mut lent;
         let (mut class, mut bytes) = (0, cause.message().map_or(0, Message::size_bytes));
@@ -260,7 +285,10 @@ impl Kernel {
         draft.bytes = bytes as usize;
         let fuel = self.limits.crank_fuel.saturating_add(bytes.saturating_mul(self.limits.fuel_per_byte));
         let mut vm = self.runner.vm.take().expect("cranks do not nest");
-        let ran = vm.run(code, fuel, delivery, &mut Crank { kernel: self, draft });
+        let ran = self.probe(|kernel| match is_rehearsal {
+            true => vm.rehearse(code, fuel.min(REHEARSAL_FUEL), delivery, &mut Crank { kernel, draft }),
+            false => vm.run(code, fuel, delivery, &mut Crank { kernel, draft }),
+        });
         self.runner.vm = Some(vm);
         if bytes <= KEPT_LENT_BYTES {
             lent.record.clear();

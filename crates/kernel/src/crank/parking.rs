@@ -1,6 +1,6 @@
 //! Vats whose next crank cannot run yet.
 //!
-//! A crank is a draft, so one that meets an [`Obstacle`] is dropped, and its task goes back to the head of its vat's
+//! A crank is a draft, so one that meets an [`Obstacle`] is dropped, and its task stays at the head of its vat's
 //! queue. The vat is *parked* until the obstacle may have gone. Nothing is consumed and no one is answered. Later
 //! tasks queue behind it in order, and other vats carry on.
 
@@ -20,16 +20,31 @@ use crate::{
 const RETRY_US: (u64, u64) = (50_000, 2_000_000);
 /// A failure that has lasted this long is a reason to hand over to another copy.
 const LASTING_US: u64 = 300_000;
+/// How many tasks peers and clients may queue behind a cold row. It is enough to read ahead in.
+const COLD_QUEUE_ENTRIES: u64 = 256;
 
 pub(crate) enum Obstacle {
     /// The machine has failed: it has no memory or addresses, say, or cannot load the module.
     Host(String),
+    /// A row is being fetched.
+    Cold,
+    /// The module is being fetched or compiled.
+    Loading,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Parked {
+    Failed,
+    Cold,
+    Loading,
 }
 
 impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self::Host(why) = self;
-        write!(f, "this machine could not run the code, so nothing changed: {why}")
+        match self {
+            Self::Host(why) => write!(f, "this machine could not run the code, so nothing changed: {why}"),
+            Self::Cold | Self::Loading => unreachable!("a command waits for its module and its rows"),
+        }
     }
 }
 
@@ -39,25 +54,109 @@ struct Failure {
     last_us: u64,
 }
 
+/// Sources that wait until a vat has run this many more tasks.
+struct HeldBack {
+    tasks: u64,
+    sources: Vec<Source>,
+}
+
 #[derive(Default)]
 pub(crate) struct Parking {
+    held_back: BTreeMap<VatId, HeldBack>,
     /// Until the vat next gets past a task.
     failures: BTreeMap<VatId, Failure>,
     pub retry_at_us: Option<u64>,
 }
 
 impl Kernel {
-    /// Puts back a task that was about to run, and parks its vat.
+    /// Queues a call that was to run as it arrived, and parks its vat.
     pub(super) fn postpone(&mut self, vat: VatId, mut task: Task, obstacle: Obstacle) {
         if let Task::Call { call, .. } = &mut task
             && let ReplyTo::Asker(pair, number) = call.reply
         {
             call.reply = ReplyTo::Promise(self.owe_result(pair, number));
         }
-        self.enqueue_first(vat, task);
-        self.vats[vat].is_parked = true;
-        let Obstacle::Host(why) = obstacle;
-        self.note_failure(vat, clipped(&why).to_owned());
+        self.park_at(vat, &task, obstacle);
+        self.enqueue(vat, task);
+    }
+
+    /// Parks a vat whose first task has met an obstacle.
+    pub(crate) fn park_at(&mut self, vat: VatId, task: &Task, obstacle: Obstacle) {
+        if let (Task::Call { call, .. }, Obstacle::Cold) = (task, &obstacle) {
+            self.vats[vat].rehearsals.note_miss(&call.method);
+        }
+        self.vats[vat].rehearsals.ahead.push_front(None);
+        self.park(vat, obstacle);
+    }
+
+    fn park(&mut self, vat: VatId, obstacle: Obstacle) {
+        self.vats[vat].parked = Some(match obstacle {
+            Obstacle::Host(why) => {
+                self.note_failure(vat, clipped(&why).to_owned());
+                self.let_sources_go(vat);
+                Parked::Failed
+            }
+            Obstacle::Cold => Parked::Cold,
+            Obstacle::Loading => Parked::Loading,
+        });
+        if self.misses().any() {
+            self.wait_for_misses(Source::Vat(vat).into());
+            self.scheduler.wake(Source::Vat(vat));
+        }
+    }
+
+    pub(crate) fn unpark(&mut self, vat: VatId) {
+        self.vats[vat].parked = None;
+        self.scheduler.wake(Source::Vat(vat));
+    }
+
+    /// Whether the vat's first task can be taken off its queue. If not, the vat is parked.
+    #[inline]
+    pub(crate) fn may_start_task(&mut self, vat: VatId) -> bool {
+        self.begin_try(Source::Vat(vat).into());
+        match self.vats[vat].rehearsals.ahead.front() {
+            Some(&Some(read)) if self.misses().join(read) => {}
+            _ => self.probe(|kernel| kernel.need_task(vat, 0)),
+        }
+        if self.misses().any() {
+            self.park(vat, Obstacle::Cold);
+            return false;
+        }
+        self.vats[vat].rehearsals.ahead.pop_front();
+        true
+    }
+
+    /// What a parked vat does with its turn. Returns false if nothing.
+    pub(crate) fn step_while_parked(&mut self, vat: VatId) -> bool {
+        self.vats[vat].parked == Some(Parked::Cold) && self.rehearse_next(vat)
+    }
+
+    /// Whether a peer or the clients must keep their next call to this vat, since enough are waiting behind its errand.
+    /// Their own buffers then take the strain, as they do for a vat that is running. They are woken in time.
+    #[inline]
+    pub(crate) fn holds_back(&mut self, vat: VatId, source: Source) -> bool {
+        let half = self.limits.vat_queue_entries / 2;
+        let most_entries = match self.vats[vat].parked {
+            Some(Parked::Cold) => half.min(COLD_QUEUE_ENTRIES),
+            Some(Parked::Loading) => half,
+            Some(Parked::Failed) | None => return false,
+        };
+        let queue = self.vats[vat].queue();
+        if queue.fits(most_entries, self.limits.vat_queue_bytes / 2) {
+            return false;
+        }
+        let tasks = queue.entries.min(COLD_QUEUE_ENTRIES).div_ceil(2);
+        let held =
+            self.runner.parking.held_back.entry(vat).or_insert(HeldBack { tasks, sources: Vec::new() });
+        if !held.sources.contains(&source) {
+            held.sources.push(source);
+        }
+        true
+    }
+
+    fn let_sources_go(&mut self, vat: VatId) {
+        let held = self.runner.parking.held_back.remove(&vat);
+        held.into_iter().flat_map(|held| held.sources).for_each(|source| self.scheduler.wake(source));
     }
 
     fn note_failure(&mut self, vat: VatId, why: String) {
@@ -80,18 +179,22 @@ impl Kernel {
     /// The vat has got past the task at its head.
     #[inline]
     pub(crate) fn note_progress(&mut self, vat: VatId) {
-        if !self.runner.parking.failures.is_empty() {
-            self.runner.parking.failures.remove(&vat);
+        self.end_try(Source::Vat(vat).into());
+        self.runner.parking.failures.remove(&vat);
+        if let Some(held) = self.runner.parking.held_back.get_mut(&vat) {
+            held.tasks -= 1;
+            if held.tasks == 0 {
+                self.let_sources_go(vat);
+            }
         }
     }
 
     pub(crate) fn retry_failed_vats(&mut self) {
         let (parking, now_us) = (&mut self.runner.parking, self.clock.now.steady_us);
         if parking.retry_at_us.take_if(|at_us| *at_us <= now_us).is_some() {
-            for &vat in parking.failures.keys() {
-                self.vats[vat].is_parked = false;
-                self.scheduler.wake(Source::Vat(vat));
-            }
+            let failed =
+                parking.failures.keys().filter(|vat| self.vats[**vat].parked == Some(Parked::Failed));
+            failed.copied().collect::<Vec<_>>().into_iter().for_each(|vat| self.unpark(vat));
         }
     }
 

@@ -26,6 +26,7 @@ use crate::{
     Kernel, Lookup,
     graph::Watch,
     objects::{first_map_key, key_slot},
+    schedule::Source,
     state::{Decider, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage},
 };
 
@@ -194,7 +195,13 @@ impl Kernel {
     pub(super) fn explore(&mut self, session: &mut Session, slice: &mut Slice) {
         let (rows, before) = (self.step_rows(), slice.facts.len());
         if !session.seeds.is_empty() {
-            for seed in session.seeds.split_off(session.seeds.len().saturating_sub(rows)).into_iter().rev() {
+            let from = session.seeds.len().saturating_sub(rows);
+            let needs =
+                |kernel: &mut Self| session.seeds[from..].iter().for_each(|seed| kernel.need_seed(*seed));
+            if !self.is_at_hand(Source::Cycles, needs) {
+                return;
+            }
+            for seed in session.seeds.split_off(from).into_iter().rev() {
                 self.sow(seed, session, &mut slice.facts);
             }
         } else if session.has_more() {
@@ -204,7 +211,8 @@ impl Kernel {
                 self.describe_slice(session, rows, &mut slice.facts);
             }
             let described = slice.facts.len() - before;
-            slice.rows += if is_marking { self.limits.slice_rows } else { described.max(rows) };
+            let least = if self.is_waiting(Source::Cycles) { 0 } else { rows };
+            slice.rows += if is_marking { self.limits.slice_rows } else { described.max(least) };
             session.described += described;
         }
     }
@@ -229,7 +237,7 @@ impl Kernel {
 
     fn describe_slice(&mut self, session: &mut Session, count: usize, facts: &mut Vec<Fact>) {
         let end = facts.len() + count;
-        while facts.len() < end {
+        while facts.len() < end && self.is_next_node_at_hand(session) {
             let next = match session.reach {
                 Reach::Alone => session.frontier.pop_front(),
                 Reach::Batch | Reach::Whole { .. } => session.frontier.pop_back(),
@@ -245,6 +253,25 @@ impl Kernel {
                 }
             }
         }
+    }
+
+    /// If it is not, those after it are fetched too.
+    fn is_next_node_at_hand(&mut self, session: &Session) -> bool {
+        let (frontier, likeliest) = (&session.frontier, session.tracer.as_ref().map(|asker| asker.pair));
+        let need = |kernel: &mut Self, nth: usize| {
+            let place = if session.reach == Reach::Alone { nth } else { frontier.len() - 1 - nth };
+            kernel.need_node(frontier[place], session.quarry, likeliest);
+        };
+        self.is_at_hand(Source::Cycles, |kernel| {
+            match (frontier.len(), session.maps.last()) {
+                (1.., _) => need(kernel, 0),
+                (0, Some(from)) => kernel.need_maps(from),
+                (0, None) => {}
+            }
+            if kernel.misses().any() {
+                (1..frontier.len().min(kernel.step_rows())).for_each(|nth| need(kernel, nth));
+            }
+        })
     }
 
     fn sow(&mut self, seed: Seed, session: &mut Session, facts: &mut Vec<Fact>) {

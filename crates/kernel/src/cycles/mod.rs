@@ -9,6 +9,7 @@ mod answer;
 mod explore;
 mod judge;
 mod members;
+mod needs;
 mod relay;
 mod rooted;
 mod rounds;
@@ -17,6 +18,7 @@ mod tracer;
 use crate::{
     Kernel,
     graph::{Quarry, Watch},
+    schedule::Source,
     state::Slot,
 };
 
@@ -91,13 +93,19 @@ impl Kernel {
         let own = [cycles.has_verdict().then_some(0), self.next_pile().map(|(due_us, _)| due_us)];
         let running = cycles.traces.iter().flatten().map(tracer::Tracer::due_us);
         let sessions = cycles.sessions.iter().map(explore::Session::due_us);
-        own.into_iter().flatten().chain(running).chain(sessions).min()
+        own.into_iter()
+            .flatten()
+            .chain(running)
+            .chain(sessions)
+            .min()
+            .filter(|_| !self.is_waiting(Source::Cycles))
     }
 
     pub(crate) fn advance_trace(&mut self) -> bool {
         let now = self.clock.now.steady_us;
         self.cycles.sessions.retain(|session| session.question.is_some() || session.expires_us > now);
-        self.advance_answer() | self.advance_own_traces()
+        let has_answered = !self.is_waiting(Source::Cycles) && self.advance_answer();
+        !self.is_waiting(Source::Cycles) && self.advance_own_traces() | has_answered
     }
 
     fn advance_own_traces(&mut self) -> bool {
@@ -106,8 +114,14 @@ impl Kernel {
             return true;
         }
         if let Some((_, pile)) = self.next_pile().filter(|(due_us, _)| *due_us <= now) {
+            if !self.is_at_hand(Source::Cycles, |kernel| kernel.need_suspects(pile)) {
+                return false;
+            }
             self.begin_trace(pile);
         } else if self.cycles.has_verdict() {
+            if !self.is_at_hand(Source::Cycles, Self::need_verdicts) {
+                return false;
+            }
             self.empty_condemned();
             self.clear_acquitted();
         } else {

@@ -112,6 +112,21 @@ impl Kernel {
         due.min_by_key(|(at_us, _)| *at_us)
     }
 
+    pub(super) fn need_suspects(&mut self, pile: Pile) {
+        let (limit, rounds) = (4 * self.limits.slice_rows, &self.cycles.rounds);
+        match pile {
+            Pile::NewWaits => {
+                for (_, id) in rounds.new_waits.iter().take(limit) {
+                    self.graph.suspects(Quarry::Deadlock).get(&(*id).into());
+                }
+            }
+            Pile::NewSuspects => {}
+            _ => {
+                _ = self.graph.suspects(pile.quarry()).slice(&rounds.cursors[pile as usize], limit, |_, _| {})
+            }
+        }
+    }
+
     /// The pile's next batch of suspects that are old enough.
     pub(super) fn next_suspects(&mut self, pile: Pile) -> Vec<Slot> {
         let (limit, wait_ms, now_us) =

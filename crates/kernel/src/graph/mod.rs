@@ -237,6 +237,10 @@ impl Graph {
         self.db.released.put(slot, ());
     }
 
+    pub fn is_deferred(&mut self, slot: Slot) -> bool {
+        self.db.released.get(&slot).is_some()
+    }
+
     pub fn deferred_count(&self) -> u64 {
         self.db.released.len()
     }

@@ -91,7 +91,7 @@ impl Graph {
         }
     }
 
-    fn holds(&mut self, slot: Slot) -> Option<Holds> {
+    pub fn holds(&mut self, slot: Slot) -> Option<Holds> {
         match slot {
             Slot::Object(id) => self.db.objects.get(&id).map(|object| object.holds),
             Slot::Promise(id) => self.db.promises.get(&id).map(|promise| promise.holds),

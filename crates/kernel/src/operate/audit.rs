@@ -204,14 +204,24 @@ impl Kernel {
         let Some(mut purpose) = self.audits.walks.pop_front() else { return false };
         if !self.audits.walking {
             self.begin_walk(&mut |sight| purpose.see(sight));
+            self.audits.walking = true;
         }
-        self.audits.walking = self.continue_walk(&mut |sight| purpose.see(sight));
+        let mut has_seen = false;
+        let is_read = self.is_at_hand(Source::Recount, |kernel| {
+            kernel.audits.walking = kernel.continue_walk(&mut |sight| {
+                has_seen = true;
+                purpose.see(sight);
+            });
+        });
+        if has_seen {
+            self.note_headway(Source::Recount);
+        }
         if self.audits.walking {
             self.audits.walks.push_front(purpose);
         } else {
             self.finish_walk(purpose);
         }
-        true
+        is_read
     }
 
     fn finish_walk(&mut self, purpose: Purpose) {

@@ -101,11 +101,14 @@ impl Kernel {
         let (args, id) = (self.client_message(args)?, code_id(&module));
         let known = self.runner.codes.iter().position(|(known, _)| *known == id);
         let code = CodeNo(known.unwrap_or(self.runner.codes.len()) as u32);
-        if known.is_none() {
+        if known.is_none_or(|known| !self.runner.codes[known].1) {
             self.runner
                 .load(id, &module)
                 .map_err(|error| AdminError(format!("the module is not a vat: {error}")))?;
-            self.runner.codes.push((id, true));
+            match known {
+                Some(known) => self.runner.codes[known].1 = true,
+                None => self.runner.codes.push((id, true)),
+            }
         }
         let ran = self.crank(vat, code, cause(&args), ReplyTo::Nobody).map_err(AdminError::from);
         let failed =

@@ -13,8 +13,9 @@ use vatkeep_wire::{Name, Token};
 use crate::{
     Kernel, Output, Reply, RequestId,
     admin::{Action, AdminError, Answer, Command},
+    cold::Waiter,
     crank::{Cause, Obstacle},
-    state::{CallId, Kind, Slot, Stage, VatId},
+    state::{CallId, CodeNo, Kind, Slot, Stage, VatId},
 };
 
 type Answered = Result<Answer, AdminError>;
@@ -31,11 +32,36 @@ impl From<Obstacle> for AdminError {
 
 impl Kernel {
     pub(crate) fn command(&mut self, id: RequestId, command: Command) {
-        let answered = self.obey(id, command).transpose();
+        self.waits.may_block = true;
+        let answered = match self.code_run_by(&command).map(|code| self.loaded_code(code)) {
+            Some(Err(Obstacle::Loading)) => {
+                self.waits.commands.push((id, command));
+                self.wait_for_misses(Waiter::Commands);
+                None
+            }
+            Some(Err(obstacle)) => Some(Err(obstacle.into())),
+            _ => self.obey(id, command).transpose(),
+        };
         self.finish_step();
         if let Some(answered) = answered {
             self.answer(id, answered);
         }
+    }
+
+    /// The stored code that the command runs a crank on.
+    fn code_run_by(&mut self, command: &Command) -> Option<CodeNo> {
+        match *command {
+            Command::RetryCall { id } => Some(self.db.suspended.get(&CallId(id))?.code),
+            Command::CancelCall { id } => Some(self.vats[self.db.suspended.get(&CallId(id))?.vat].row.code),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn obey_held_commands(&mut self) {
+        self.end_try(Waiter::Commands);
+        std::mem::take(&mut self.waits.commands)
+            .into_iter()
+            .for_each(|(id, command)| self.command(id, command));
     }
 
     fn answer(&mut self, id: RequestId, answered: Answered) {

@@ -3,6 +3,9 @@
 //! An entry is checked in full before it changes anything. A good one is always consumed, however full any queue
 //! is, or two kernels could wait on each other for ever. Taking it commits even if the crank that it causes does not.
 
+#[path = "fetching.rs"]
+mod fetching;
+
 use std::rc::Rc;
 
 use bytes::Buf;
@@ -89,12 +92,19 @@ impl Kernel {
         let mut rest = &batch.entries[..];
         let bytes = record::take_sized(&mut rest).expect("the batch's framing was checked");
         let length = batch.entries.len() - rest.len();
-        link.inbox_bytes -= length;
         if self.log.footprints().step().is_some() {
             self.look_ahead(rest);
         }
 
         let entry = Entry::decode(bytes).ok_or("an entry is malformed");
+        let may_take = entry.as_ref().ok().is_none_or(|entry| self.may_take(id, entry, rest));
+        let link = self.peers[id].link.as_mut().expect("a probe closes no link");
+        if !may_take {
+            drop(entry);
+            link.inbox.push_front(batch);
+            return false;
+        }
+        link.inbox_bytes -= length;
         match entry.and_then(|entry| self.check_entry(id, &entry).map(|()| entry)) {
             Ok(entry) => {
                 let pair = self.pair_mut(id);

@@ -137,8 +137,10 @@ impl Kernel {
     /// The next entries for this connection: about `room_bytes`, or more if none fits. Call it straight after `seal`.
     pub fn outgoing(&mut self, peer: KernelId, room_bytes: usize) -> Option<Batch> {
         let id = self.peers.live(peer)?;
+        let link = self.peers[id].link.as_ref()?;
+        let (first, sealed) = (link.next, link.sealed.filter(|sealed| link.next <= *sealed)?);
+        let sealed = self.outbox_at_hand(id, link.next_chunk, sealed, room_bytes.max(LEAST_LOAN_BYTES)) - 1;
         let link = self.peers[id].link.as_mut()?;
-        let (first, sealed) = (link.next, link.sealed?);
         let (mut parts, mut room_bytes) =
             (smallvec::SmallVec::<[Bytes; 1]>::new(), room_bytes.min(Batch::MAX_BYTES));
         while link.next <= sealed {
@@ -205,7 +207,12 @@ impl Kernel {
     pub(crate) fn trim_outboxes(&mut self) {
         self.peers.trim_at = None;
         self.drain_rate();
-        while let Some(id) = self.peers.to_trim.pop() {
+        for id in std::mem::take(&mut self.peers.to_trim).into_iter().rev() {
+            if !self.may_trim(id) {
+                self.peers.to_trim.push(id);
+                self.peers.trim_at = Some(self.clock.now.steady_us + TRIM_DELAY_US);
+                continue;
+            }
             self.trim(id);
             if !self.peers[id].has_ended() {
                 self.refute_rumours(id);

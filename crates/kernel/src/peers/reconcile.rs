@@ -261,19 +261,41 @@ impl Kernel {
 
     /// Compares or echoes one range. Returns false if none is waiting.
     pub(crate) fn advance_ranges(&mut self) -> bool {
+        let has_range = !self.audits.ranges.echoes.is_empty() || !self.db.markers.is_empty();
+        if !has_range || !self.is_at_hand(Source::Recount, Self::need_range) {
+            return false;
+        }
         if let Some((pair, id, upto, digest)) = self.audits.ranges.echoes.pop_front() {
             self.compare(pair, id, upto, digest, Vec::new());
             return true;
         }
-        let starts = [PairId(self.audits.ranges.next_pair), PairId(0)];
-        let Some(pair) = starts.iter().find_map(|start| self.db.markers.keys(start, 1, |_| true).pop())
-        else {
-            return false;
-        };
+        let Some(pair) = self.next_marked_pair() else { return false };
         self.audits.ranges.next_pair = pair.0 + 1;
         let (id, from, upto) = self.db.markers.remove(&pair).expect("it was just listed");
         self.echo(pair, id, Scope::Range { from, upto, list: false });
         true
+    }
+
+    fn next_marked_pair(&mut self) -> Option<PairId> {
+        let starts = [PairId(self.audits.ranges.next_pair), PairId(0)];
+        starts.iter().find_map(|start| self.db.markers.keys(start, 1, |_| true).pop())
+    }
+
+    fn need_range(&mut self) {
+        let limit = RANGE_SLICES * self.limits.slice_rows + 1;
+        if let Some(&(pair, _, upto, _)) = self.audits.ranges.echoes.front() {
+            if let Some(Check { scope: Scope::Range { from, .. }, .. }) = self.peers[pair].checks.check {
+                self.db
+                    .exports
+                    .keys(&(pair, ObjectId(from)), 4 * limit, |key| *key <= (pair, ObjectId(upto)));
+            }
+        } else if let Some(pair) = self.next_marked_pair()
+            && let Some(&(_, from, _)) = self.db.markers.get(&pair)
+        {
+            self.db
+                .imports
+                .keys(&(pair, Export { number: from, tag: Tag::default() }), limit, |key| key.0 == pair);
+        }
     }
 
     /// The importer's side: our table as it is now.

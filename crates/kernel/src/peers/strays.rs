@@ -13,7 +13,7 @@ use crate::{
 };
 
 impl Kernel {
-    pub(super) fn import_name(&self, pair: PairId, Export { number, tag }: Export) -> Name {
+    pub(crate) fn import_name(&self, pair: PairId, Export { number, tag }: Export) -> Name {
         let row = &self.peers[pair].row;
         Name { home: row.peer, incarnation: row.incarnation, number, tag }
     }

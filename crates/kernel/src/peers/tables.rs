@@ -138,7 +138,7 @@ impl Kernel {
         }
     }
 
-    pub(super) fn find_import(&mut self, pair: PairId, export: Export) -> Option<ObjectId> {
+    pub(crate) fn find_import(&mut self, pair: PairId, export: Export) -> Option<ObjectId> {
         let possible = export.number <= self.peers[pair].row.highest_import;
         possible.then(|| self.db.imports.get(&(pair, export)))?.copied()
     }

@@ -219,11 +219,15 @@ impl Kernel {
     }
 
     fn may_advance_job(&self) -> bool {
-        !self.db.jobs.is_empty() && !self.must_wait_for_checkpoint(self.log.spare_job_steps)
+        !self.db.jobs.is_empty()
+            && !self.is_waiting(Source::Jobs)
+            && !self.must_wait_for_checkpoint(self.log.spare_job_steps)
     }
 
     fn may_collect(&self) -> bool {
-        self.graph.deferred_count() > 0 && !self.must_wait_for_checkpoint(self.log.spare_collection_steps)
+        self.graph.deferred_count() > 0
+            && !self.is_waiting(Source::Released)
+            && !self.must_wait_for_checkpoint(self.log.spare_collection_steps)
     }
 
     fn take_turn(&mut self, source: Source, demand: Demand, until_ns: u64) {

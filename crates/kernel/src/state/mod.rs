@@ -8,6 +8,7 @@ mod footprints;
 mod graves;
 mod ids;
 mod key;
+mod misses;
 mod reader;
 mod rows;
 mod scan;
@@ -24,6 +25,7 @@ pub(crate) use chunk::Chunk;
 pub(crate) use footprints::{Footprints, Print};
 pub(crate) use ids::*;
 pub(crate) use key::{Key, key_via};
+pub(crate) use misses::Misses;
 pub(crate) use reader::Reader;
 pub(crate) use rows::*;
 pub(crate) use small::Body;
@@ -54,7 +56,7 @@ pub(crate) type Tagged<'a> = (u8, &'a mut dyn AnyTable);
 
 macro_rules! tables {
     ($group:ident; $($(#[$doc:meta])* $tag:literal $name:ident: $key:ty => $value:ty,
-        ordered $ordered:literal $(, families $family:expr)?;)+) => {
+        ordered $ordered:literal $(, $option:ident($($argument:expr)?))?;)+) => {
         pub(crate) struct $group {
             $($(#[$doc])* pub $name: Table<$key, $value>,)+
         }
@@ -63,7 +65,7 @@ macro_rules! tables {
             const OWN_COUNT: usize = [$($tag),+].len();
 
             pub fn new(backing: &Rc<Backing>) -> Self {
-                Self { $($name: Table::<$key, $value>::new($tag, $ordered, backing)$(.in_families($family))?,)+ }
+                Self { $($name: Table::<$key, $value>::new($tag, $ordered, backing)$(.$option($($argument)?))?,)+ }
             }
 
             pub fn tagged(&mut self) -> impl Iterator<Item = Tagged<'_>> {
@@ -86,14 +88,14 @@ impl Tables {
 
 tables! {
     GraphTables;
-    7 objects: ObjectId => Object, ordered false;
-    9 promises: PromiseId => Promise, ordered false;
+    7 objects: ObjectId => Object, ordered false, numbered();
+    9 promises: PromiseId => Promise, ordered false, numbered();
     /// What lost a hold and has not been looked at yet.
-    29 released: Slot => (), ordered false;
+    29 released: Slot => (), ordered false, numbered();
     /// What may be on a garbage cycle, and the uptime in milliseconds since when.
-    31 suspects: Slot => u64, ordered false;
+    31 suspects: Slot => u64, ordered false, numbered();
     /// Promises that may wait on themselves, likewise.
-    32 waiters: Slot => u64, ordered false;
+    32 waiters: Slot => u64, ordered false, numbered();
 }
 
 tables! {
@@ -106,18 +108,18 @@ tables! {
     5 vats: VatId => VatRow, ordered false;
     /// Deliveries that were still waiting for their vat when a batch was sealed.
     6 tasks: (VatId, u64) => Task, ordered false;
-    8 maps: MapKey => Message, ordered false, families |key| (key.0.0, key.1);
+    8 maps: MapKey => Message, ordered false, in_families(|key| (key.0.0, key.1));
     /// A promise's listeners after its first.
     10 listeners: (PromiseId, Listener) => (), ordered true;
     /// Calls waiting for a promise.
     11 behind: (PromiseId, u32) => Call, ordered false;
-    12 suspended: CallId => Suspended, ordered false;
+    12 suspended: CallId => Suspended, ordered false, numbered();
     /// Promises left open with no stated deadline, which a restart rejects.
-    13 volatile: PromiseId => (), ordered false;
+    13 volatile: PromiseId => (), ordered false, numbered();
     /// Deadlines that programs stated, by the wall clock.
-    14 deadlines: TimerKey => Timer, ordered true;
+    14 deadlines: TimerKey => Timer, ordered true, numbered();
     /// The kernel's own timers, by its uptime.
-    15 expiries: TimerKey => Timer, ordered true;
+    15 expiries: TimerKey => Timer, ordered true, numbered();
     /// A target and its watcher.
     16 watches: (ObjectId, ObjectId) => (), ordered true;
     17 peers: KernelId => PeerRow, ordered false;
@@ -154,7 +156,7 @@ tables! {
     41 pending_alarms: AlarmKey => AlarmTimer, ordered false;
     42 raised_alarms: AlarmKey => (), ordered true;
     /// The ends of programs' spans, by the steady clock.
-    43 spans: TimerKey => Timer, ordered true;
+    43 spans: TimerKey => Timer, ordered true, numbered();
     /// One row, at 0.
     44 anchor: u8 => Anchor, ordered false;
     /// When each peer's latest incarnation was first met.

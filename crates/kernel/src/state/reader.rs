@@ -54,7 +54,7 @@ impl<'a, K: Key, V: Row> Reader<'a, K, V> {
         if !table.graves.hides(key) {
             let mut buffer = table.backing.key_buffer.borrow_mut();
             write_key(&mut buffer, table.tag, key);
-            table.backing.storage.borrow_mut().get(&buffer, &mut |bytes| row = Some(decode(bytes)));
+            table.backing.get(&buffer, &mut |bytes| row = Some(decode(bytes)));
         }
         row.map(Cow::Owned)
     }

@@ -77,11 +77,19 @@ impl<K: Key, V: Row> Table<K, V> {
     /// false, and thaws it, once there are no more.
     pub fn read_frozen(&mut self, limit: usize, mut visit: impl FnMut(&K, &V)) -> bool {
         let Some(Frozen { cursor, mut saved }) = self.frozen.take() else { return false };
-        let next = self.slice(&cursor, limit, |key, value| {
+        let (backing, mut last) = (self.backing.clone(), None);
+        let misses = backing.misses.noted.borrow().len();
+        let mut next = self.slice(&cursor, limit, |key, value| {
             if !saved.contains_key(key) {
                 visit(key, value);
+                last = Some(key.clone());
             }
         });
+        // A probe goes on from the last row that it showed, which must not be shown again.
+        if backing.misses.noted.borrow().len() > misses {
+            saved.extend(last.clone().map(|last| (last, None)));
+            next = last.or(Some(cursor));
+        }
         let later = next.as_ref().map(|next| saved.split_off(next)).unwrap_or_default();
         saved
             .iter()
@@ -122,7 +130,7 @@ impl<K: Key, V: Row> Table<K, V> {
         let mut going = true;
         let mut start_bytes = self.backing.key_buffer.borrow_mut();
         write_key(&mut start_bytes, self.tag, start);
-        self.backing.storage.borrow_mut().scan(&start_bytes, &mut |key, value| {
+        let is_read = self.backing.scan(&start_bytes, &mut |key, value| {
             let Some((_, mut key)) = key.split_first().filter(|(tag, _)| **tag == self.tag) else {
                 return false;
             };
@@ -138,7 +146,10 @@ impl<K: Key, V: Row> Table<K, V> {
                 };
             going
         });
-        while going && let Some(key) = recent.next() {
+        while going
+            && is_read
+            && let Some(key) = recent.next()
+        {
             going = visit(key, indexed(key));
         }
     }

@@ -15,17 +15,18 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_wire::record::{self, Change};
 
 use super::{
-    Footprints, Key, Scope,
+    Footprints, Key, Misses, Scope,
     cache::{Cache, Place},
     graves::{Grave, Graves},
     unsorted::Unsorted,
 };
-use crate::Storage;
+use crate::{Lookup, Storage};
 
 /// Roughly what a row costs in memory beyond its encoding.
 const ROW_OVERHEAD_BYTES: usize = 128;
 /// The same for a deleted one, here and while a checkpoint takes it.
 const GRAVE_BYTES: usize = 96;
+const MAX_ABSENT_KEYS: usize = 3500;
 const PREFETCHED_ROWS: usize = 8;
 
 pub(crate) trait Row: Clone + Serialize + DeserializeOwned + 'static {}
@@ -39,6 +40,8 @@ pub(crate) struct Backing {
     pub epoch: Cell<u32>,
     /// The last epoch that the storage is known to cover.
     pub checkpointed: Cell<u32>,
+    /// The last local ID that had been drawn by then.
+    pub last_stored_id: Cell<u64>,
     /// A bit for each tag that has changes which are not logged yet.
     pub changed: Cell<u64>,
     /// Memory read from the storage since the last sweep began.
@@ -47,6 +50,7 @@ pub(crate) struct Backing {
     pub pinned_bytes: Cell<usize>,
     pub key_buffer: RefCell<Vec<u8>>,
     pub footprints: Footprints,
+    pub misses: Misses,
 }
 
 impl Backing {
@@ -56,16 +60,19 @@ impl Backing {
             hasher: FixedState::with_seed(seed),
             epoch: Cell::new(checkpointed + 1),
             checkpointed: Cell::new(checkpointed),
+            last_stored_id: Cell::new(u64::MAX),
             changed: Cell::default(),
             loaded_bytes: Cell::default(),
             pinned_bytes: Cell::default(),
             key_buffer: RefCell::default(),
             footprints: Footprints::default(),
+            misses: Misses::default(),
         })
     }
 
     #[inline]
     pub fn note_change(&self, tag: u8) {
+        assert!(!self.misses.is_probing.get(), "a probe changes nothing");
         self.changed.update(|tags| tags | 1 << tag);
     }
 }
@@ -121,13 +128,17 @@ pub(crate) struct Table<K, V> {
     pub(super) rows: u64,
     /// When this equals `rows`, a key that is not in memory is absent.
     cached_rows: u64,
-    /// The last key that the storage was found to lack, until a row is created.
-    absent: Option<K>,
+    /// Keys that the storage was lately found to lack. A probe is followed by a read, and that usually by a write.
+    absent: Lookup<K, ()>,
     /// Every live row that the storage may lack, but for those that are `unsorted`. Unless the table is `ordered`, it is
     /// built on the first scan and dropped when idle.
     pub(super) index: Option<BTreeSet<K>>,
     pub(super) unsorted: Option<Unsorted<K>>,
     ordered: bool,
+    /// Its keys' serial numbers are local IDs.
+    is_numbered: bool,
+    /// All of it stays in memory.
+    is_resident: bool,
     /// How many more sweeps the index outlasts, unless there is another scan.
     pub(super) index_lease: u8,
     /// A range with no live row, so that a table used as a queue does not rescan its graves.
@@ -149,10 +160,12 @@ impl<K: Key, V: Row> Table<K, V> {
             changed: Vec::new(),
             rows: 0,
             cached_rows: 0,
-            absent: None,
+            absent: Lookup::with_hasher(backing.hasher.clone()),
             index: ordered.then(BTreeSet::new),
             unsorted: None,
             ordered,
+            is_numbered: false,
+            is_resident: false,
             index_lease: 0,
             gap: None,
             frozen: None,
@@ -162,6 +175,17 @@ impl<K: Key, V: Row> Table<K, V> {
     /// For a table that is mostly scanned one family at a time. See [`Unsorted`].
     pub fn in_families(self, family: fn(&K) -> (u64, u32)) -> Self {
         Self { index: Some(BTreeSet::new()), unsorted: Some(Unsorted::new(family)), ordered: true, ..self }
+    }
+
+    /// For a table whose keys end in a local ID. The storage has no row for an ID that was drawn after its checkpoint.
+    pub fn numbered(self) -> Self {
+        Self { is_numbered: true, ..self }
+    }
+
+    /// Reads all of a small table, so that no step ever has to.
+    pub fn keep_resident(&mut self, first: &K) {
+        self.is_resident = true;
+        self.keys(first, usize::MAX, |_| true).iter().for_each(|key| _ = self.locate(key));
     }
 
     pub fn len(&self) -> u64 {
@@ -212,7 +236,9 @@ impl<K: Key, V: Row> Table<K, V> {
     fn add(&mut self, key: K, value: V, grave: Grave) {
         self.rows += 1;
         self.cached_rows += 1;
-        self.absent = None;
+        if !self.absent.is_empty() {
+            self.absent.remove(&key);
+        }
         if let Some((from, upto)) = &mut self.gap
             && key >= *from
             && key < *upto
@@ -288,6 +314,17 @@ impl<K: Key, V: Row> Table<K, V> {
         Some(self.cache.remove(place).value)
     }
 
+    /// Removes a row that the caller knows to be there, without reading the storage.
+    pub fn remove_unread(&mut self, key: &K) {
+        if self.frozen.is_some() || self.cache.search(key).is_some() {
+            return drop(self.remove(key));
+        }
+        assert!(self.cached_rows < self.rows && !self.graves.hides(key), "a removed row was there");
+        self.graves.bury(key, Grave { stored: true, unlogged: true }, self.backing.epoch.get());
+        self.backing.note_change(self.tag);
+        self.rows -= 1;
+    }
+
     /// Brings a row into memory, if there is one.
     #[inline]
     fn locate(&mut self, key: &K) -> Option<Place> {
@@ -304,20 +341,26 @@ impl<K: Key, V: Row> Table<K, V> {
 
     #[inline(never)]
     fn load(&mut self, key: &K) -> Option<Place> {
-        // A write usually follows a read of the same key.
-        if self.absent.as_ref() == Some(key) || self.graves.hides(key) {
+        let is_new = self.is_numbered && key.serial() > Some(self.backing.last_stored_id.get());
+        if is_new || self.absent.contains_key(key) || self.graves.hides(key) {
             return None;
         }
         let (backing, cache, mut place) = (&*self.backing, &mut self.cache, None);
         let mut buffer = backing.key_buffer.borrow_mut();
         write_key(&mut buffer, self.tag, key);
-        backing.storage.borrow_mut().get(&buffer, &mut |bytes| {
+        let is_read = backing.get(&buffer, &mut |bytes| {
             backing.loaded_bytes.update(|loaded| loaded + bytes.len() + ROW_OVERHEAD_BYTES);
             place = Some(cache.insert(key.clone(), Cached::new(decode(bytes))));
         });
         match place {
             Some(_) => self.cached_rows += 1,
-            None => self.absent = Some(key.clone()),
+            None if is_read => {
+                if self.absent.len() == MAX_ABSENT_KEYS {
+                    self.absent.clear();
+                }
+                self.absent.insert(key.clone(), ());
+            }
+            None => {}
         }
         drop(buffer);
         place.inspect(|place| self.leave_footprint(*place))
@@ -423,6 +466,10 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
     }
 
     fn sweep(&mut self, from: usize, count: usize, all: bool) -> usize {
+        if from == 0 && all {
+            self.absent.clear();
+            self.absent.shrink_to_fit();
+        }
         if from == 0 && !self.ordered {
             self.index_lease = self.index_lease.saturating_sub(1);
             self.index.take_if(|_| self.index_lease == 0);
@@ -442,7 +489,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             {
                 index.remove(key);
             }
-            if !std::mem::take(&mut row.used) || all {
+            if (!std::mem::take(&mut row.used) || all) && !self.is_resident {
                 self.cached_rows -= 1;
                 self.cache.remove(place);
             }

@@ -62,11 +62,12 @@ pub struct Crank<'a> {
     pub padding: u32,
 }
 
-/// These vats never misuse the host.
+/// These vats never misuse the host. A cold row unwinds to the start of the crank.
 #[track_caller]
 pub(super) fn sure<T>(result: Result<T, Fault>) -> T {
     match result {
         Ok(value) => value,
+        Err(fault) if fault == Fault::COLD => std::panic::resume_unwind(Box::new(fault)),
         Err(fault) => panic!("host: a proper request was refused: {fault}"),
     }
 }
@@ -431,6 +432,8 @@ impl<'a> Crank<'a> {
     }
 }
 
+pub(super) const MAP_NUMBER: u32 = 7;
+
 fn map_of(owner: Ref) -> MapId {
-    MapId { owner: owner.handle, number: 7 }
+    MapId { owner: owner.handle, number: MAP_NUMBER }
 }

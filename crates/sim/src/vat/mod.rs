@@ -7,13 +7,18 @@ mod crank;
 mod payload;
 mod random;
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::Cell,
+    panic::{self, AssertUnwindSafe},
+    rc::Rc,
+};
 
 pub use crank::{Answer, Crank, Ref};
 pub use payload::{Payload, Task};
 pub use random::{FIRST_FRIEND, Mood};
 use vatkeep_abi::{
-    Code, CodeId, Deadline, Delivery, End, Handle, Host, NULL_BODY, Until, Value, ValueBuf, Vm,
+    Code, CodeId, Deadline, Delivery, End, Fault, Handle, Host, Key, MapId, NULL_BODY, SlowWork, Until,
+    Value, ValueBuf, Vm,
 };
 
 use crate::{
@@ -61,6 +66,8 @@ pub struct NativeVm {
     pub deposed: Rc<Cell<bool>>,
     /// Where the oracle stood before the last crank, and the call that it began.
     pub last: (usize, Option<Id>),
+    /// The modules that it has had compiled, if that is an errand.
+    pub compiled: Option<Vec<CodeId>>,
 }
 
 impl Vm for NativeVm {
@@ -71,7 +78,50 @@ impl Vm for NativeVm {
         }
     }
 
+    fn prepare(&mut self, code: CodeId, _: &[u8]) -> Option<SlowWork> {
+        self.compiled.as_mut().filter(|compiled| !compiled.contains(&code))?.push(code);
+        Some(Box::new(|| ()))
+    }
+
     fn run(&mut self, _: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        panic::catch_unwind(AssertUnwindSafe(|| self.crank(fuel, delivery, host))).unwrap_or_else(|cause| {
+            if !cause.is::<Fault>() {
+                panic::resume_unwind(cause);
+            }
+            (End::Trap("a row was cold".into()), 1000)
+        })
+    }
+
+    /// It is out of turn, so it keeps away from the oracle. If any of it were kept, the oracle would soon object.
+    fn rehearse(&mut self, _: CodeId, _: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        let Delivery::Call { target, args, .. } = delivery else { panic!("only calls are rehearsed") };
+        let (map, first) =
+            (MapId { owner: target, number: crank::MAP_NUMBER }, Key { object: None, bytes: &[] });
+        _ = host.map_next(map, first, true);
+        _ = host.map_set(map, first, Some(args));
+        _ = host.call(target, "rehearsed", args);
+        (End::Return(args.to_buf()), 1000)
+    }
+
+    fn discard(&mut self) {
+        if !self.deposed.get() {
+            let mut stage = self.stage.borrow_mut();
+            stage.say(format_args!("  is dropped, to be run again"));
+            stage.oracle.abort(self.kernel, self.last.0);
+        }
+    }
+
+    fn decline(&mut self) {
+        let (mut stage, (savepoint, call)) = (self.stage.borrow_mut(), self.last);
+        stage.say(format_args!("  is declined for want of space"));
+        stage.oracle.abort(self.kernel, savepoint);
+        stage.oracle.declined.extend(call);
+        stage.count("calls declined for want of space");
+    }
+}
+
+impl NativeVm {
+    fn crank(&mut self, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         if self.deposed.get() {
             return (End::Trap("this crank ran in a deposed process".into()), 1);
         }
@@ -106,7 +156,6 @@ impl Vm for NativeVm {
         // It fails last, so that the kernel has all of the crank to drop.
         if crank.stage.sick.contains(&self.kernel) {
             crank.stage.say(format_args!("  is lost to a failure of the host"));
-            crank.stage.oracle.abort(self.kernel, savepoint);
             crank.stage.breaks.truncate(breaks);
             crank.stage.count("cranks that the host failed");
             return (End::HostFailed("the machine is sick".into()), 2000);
@@ -122,14 +171,6 @@ impl Vm for NativeVm {
         };
         crank.stage.unmetered_fuel += used;
         (end, used)
-    }
-
-    fn decline(&mut self) {
-        let (mut stage, (savepoint, call)) = (self.stage.borrow_mut(), self.last);
-        stage.say(format_args!("  is declined for want of space"));
-        stage.oracle.abort(self.kernel, savepoint);
-        stage.oracle.declined.extend(call);
-        stage.count("calls declined for want of space");
     }
 }
 

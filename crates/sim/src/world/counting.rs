@@ -5,11 +5,15 @@ use crate::stage::Counters;
 
 impl Leader {
     pub fn add_counters(&mut self, counters: &mut Counters) {
+        let waited = self.pages.waited();
         let links = self.engine.counters();
         let Ok(kernel) = reading(|| self.engine.kernel_mut().status().counters) else { return };
         for (name, count) in [
             ("cranks", kernel.cranks),
             ("cranks rolled back", kernel.cranks_rolled_back),
+            ("steps put off", kernel.steps_put_off),
+            ("cranks rehearsed", kernel.cranks_rehearsed),
+            ("reads that waited", waited.len() as u64),
             ("entries received", kernel.entries_received),
             ("sends refused", kernel.sends_refused),
             ("sends refused as late", kernel.sends_refused_as_late),

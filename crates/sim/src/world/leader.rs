@@ -15,7 +15,9 @@ use vatkeep_kernel::{Boot, LinkError, Recovery, Request, Start, admin::Command};
 use vatkeep_store::{Error, Reader, Store};
 
 use super::{
-    World, kernel_id, kernel_of,
+    World,
+    cold::{ColdRows, PageCache},
+    kernel_id, kernel_of,
     machine::Chore,
     meter::SimMeter,
     rogue::Ears,
@@ -31,6 +33,8 @@ pub struct Leader {
     pub is_superseded: bool,
     pub rogue: Ears,
     committer: Committer,
+    pub pages: PageCache,
+    pub held_errands: Option<Vec<vatkeep_kernel::Errand>>,
     reader: Reader,
     /// How many records the kernel has ever written.
     position: u64,
@@ -99,13 +103,24 @@ impl World {
         let boot =
             Boot { id, now, entropy: std::array::from_fn(|_| self.rng.u8(..)), key: [id.0[0]; 32], start };
         let is_deposed = Rc::new(Cell::new(is_deposed));
-        let vm = NativeVm { stage: self.stage.clone(), kernel, deposed: is_deposed.clone(), last: (0, None) };
+        let vm = NativeVm {
+            stage: self.stage.clone(),
+            kernel,
+            deposed: is_deposed.clone(),
+            last: (0, None),
+            compiled: (self.setup.cold_percent > 0).then(Vec::new),
+        };
         let (options, seed) =
             (Options { read_barrier: self.setup.copies > 1, ..self.setup.engine }, self.rng.u64(..));
         let meter = SimMeter { stage: self.stage.clone(), rng: self.rng.fork() };
+        let pages = PageCache::default();
         let (incarnation, engine) = reading(|| {
-            let mut recovery =
-                Recovery::new(Box::new(Rows(reader.clone())), Box::new(vm), self.setup.limits, boot);
+            let mut recovery = Recovery::new(
+                Box::new(ColdRows(Rows(reader.clone()), pages.clone())),
+                Box::new(vm),
+                self.setup.limits,
+                boot,
+            );
             tail.iter().for_each(|record| recovery.replay(record).expect("a kernel can read its own log"));
             let mut booted = recovery.boot(&roster).expect("a kernel boots from its own store");
             booted.set_meter(Box::new(meter));
@@ -114,7 +129,10 @@ impl World {
         if !is_deposed.get() && self.operator.has_ended(kernel, incarnation) {
             self.stage.borrow_mut().oracle.cast_out(kernel);
         }
+        pages.chill(self.setup.cold_percent);
         self.machines[machine].leader = Some(Box::new(Leader {
+            pages,
+            held_errands: None,
             engine,
             ends: BTreeMap::new(),
             tenure,
@@ -183,7 +201,7 @@ impl World {
         self.drive(machine, look).map_err(|error| self.fail(machine, error)).ok()
     }
 
-    fn leader(&mut self, machine: usize) -> &mut Leader {
+    pub(super) fn leader(&mut self, machine: usize) -> &mut Leader {
         self.machines[machine].leader.as_mut().expect("callers have a running kernel")
     }
 
@@ -319,6 +337,9 @@ impl World {
     pub(super) fn advance_checkpoint(&mut self, machine: usize) {
         if let Some(leader) = &self.machines[machine].leader {
             leader.reader.advance();
+            if self.setup.cold_percent > 0 && self.rng.u32(..100) < self.setup.eviction_percent {
+                leader.pages.chill(self.setup.cold_percent);
+            }
             self.count("checkpoints");
             self.with_engine(machine, Engine::checkpointed);
         }
@@ -326,6 +347,7 @@ impl World {
 
     /// Carries out the engine's actions, and plans its next step.
     fn act(&mut self, machine: usize) {
+        self.plan_errands(machine);
         while let Some(leader) = &mut self.machines[machine].leader {
             if let Some(action) = leader.engine.next_action() {
                 self.take_action(machine, action);

@@ -26,6 +26,8 @@ pub enum Chore {
     Start,
     Step,
     Dial(usize),
+    /// With the tenure that it is for.
+    Errand(u64, vatkeep_kernel::Errand),
     Solo(SoloChore),
     Copy(CopyChore),
 }
@@ -115,6 +117,7 @@ impl World {
         let done = match chore {
             Chore::Start => return self.start_machine(machine),
             Chore::Dial(peer) => return self.finish_dial(machine, peer),
+            Chore::Errand(tenure, errand) => return self.do_errand(machine, tenure, errand),
             Chore::Copy(chore) => return self.do_copy_chore(machine, chore),
             Chore::Solo(chore) => self.do_solo_chore(machine, chore),
             Chore::Step => self.step(machine),

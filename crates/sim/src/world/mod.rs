@@ -4,6 +4,7 @@
 
 mod babble;
 mod checks;
+mod cold;
 mod copies;
 mod counting;
 mod faults;

@@ -22,6 +22,12 @@ pub struct Setup {
     pub checkpoint_us: u64,
     /// The most work that a kernel does between two looks at its inputs.
     pub budget_us: u64,
+    /// The share of stored rows that are not in memory until they are fetched. If any, modules are compiled aside too.
+    pub cold_percent: u64,
+    /// The chance that a checkpoint leaves all that was fetched cold again.
+    pub eviction_percent: u32,
+    /// The longest that a fetch takes.
+    pub read_us: u64,
     pub trace: bool,
 }
 
@@ -41,6 +47,9 @@ impl Default for Setup {
             sync_us: 500,
             checkpoint_us: 2000,
             budget_us: 500,
+            cold_percent: 0,
+            eviction_percent: 0,
+            read_us: 500,
             trace: true,
         }
     }
@@ -96,6 +105,11 @@ impl Setup {
         links.give_up_ms = one_of(rng, [300, 60_000]);
         links.given_up_redial_ms = 1000;
         setup.engine.max_unsynced_bytes = one_of(rng, [1000, 16 << 20, 16 << 20]);
+        // It draws apart from the rest, so as not to shift them.
+        let rng = &mut rng.clone().fork();
+        setup.cold_percent = one_of(rng, [0]);
+        setup.eviction_percent = one_of(rng, [0, 10, 100]);
+        setup.read_us = one_of(rng, [20, 500, 3000]);
         setup
     }
 

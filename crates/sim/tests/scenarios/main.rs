@@ -4,6 +4,7 @@
 mod backpressure;
 mod barrier;
 mod clocks;
+mod cold;
 mod copies;
 mod cycles;
 mod disks;

@@ -1,0 +1,119 @@
+//! What a slice of a job will read, as [`super::needs`] says it of other steps.
+
+use vatkeep_wire::{Export, Question, Tag};
+
+use super::needs::Slots;
+use crate::{
+    Kernel,
+    state::{
+        CallId, Decider, EndStep, Kind, Local, ObjectId, PairId, Pending, PromiseId, PromiseState, VatId,
+        Work,
+    },
+};
+
+impl Kernel {
+    /// `limit` is the job's own.
+    pub(crate) fn need_job(&mut self, work: Work, limit: usize) {
+        match work {
+            Work::Maps { owner, .. } => self.need_to_clear_maps(owner, limit),
+            Work::Listeners(id) => {
+                self.need(id);
+                let value = self.graph.promises().get(&id).map(|promise| Slots::from_slice(promise.slots()));
+                self.need_to_notify_more(id, &value.unwrap_or_default(), 2);
+            }
+            Work::Watchers(target, _) => self.need_watches(target, limit),
+            Work::Restarted(before) => {
+                for id in self.db.volatile.keys(&PromiseId(0), limit, |id| *id < before) {
+                    self.need_to_settle(id, &[]);
+                }
+            }
+            Work::Terminate { vat, objects, from } => {
+                self.need_to_sweep_terminated(vat, objects, from, limit)
+            }
+            Work::EndPair { pair, step, from } => self.need_to_sweep_ended(pair, step, from, limit),
+            Work::Reindex { from, .. } => {
+                from.map(|from| self.graph.objects().slice(&from, 16 * limit, |_, _| {}));
+            }
+        }
+    }
+
+    fn need_to_sweep_terminated(&mut self, vat: VatId, objects: bool, from: u64, limit: usize) {
+        if self.db.alarm_kinds.get(&vat).is_some() {
+            return self.first_alarms_of(vat).iter().for_each(|key| self.need_alarm(key));
+        }
+        let mut found = Vec::new();
+        if objects {
+            self.graph.objects().slice(&ObjectId(from), limit, |id, object| {
+                if matches!(object.kind, Kind::Local(Local { vat: owner, .. }) | Kind::Resolver { vat: owner, .. } if owner == vat) {
+                    found.push(id.0);
+                }
+            });
+            return found.into_iter().for_each(|id| self.need_to_break(ObjectId(id)));
+        }
+        self.db
+            .suspended
+            .slice(&CallId(from), limit, |id, call| found.extend((call.vat == vat).then_some(id.0)));
+        for id in found.into_iter().map(CallId) {
+            self.need_to_wake(id);
+            self.need_suspended(id).inspect(|reply| self.need_to_reply(*reply, &[]));
+        }
+    }
+
+    fn need_to_sweep_ended(&mut self, pair: PairId, step: EndStep, from: u64, limit: usize) {
+        let mut held = Slots::new();
+        match step {
+            EndStep::Promises if self.peers[pair].row.awaited == 0 => {}
+            EndStep::Promises => {
+                let mut lost = Vec::new();
+                self.graph.promises().slice(&PromiseId(from), limit, |id, promise| {
+                    if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, .. }, .. }) =
+                        promise.state
+                    {
+                        lost.extend(self.peers[pair].has_ended().then_some(*id));
+                    }
+                });
+                lost.into_iter().for_each(|id| self.need_to_settle(id, &[]));
+            }
+            EndStep::Outbox => _ = self.db.outbox.get(&(pair, self.peers[pair].row.first_chunk)),
+            EndStep::Watches => {
+                let mut targets = Vec::new();
+                self.db.watches.slice(&(ObjectId(from), ObjectId(0)), limit, |key, ()| targets.push(key.0));
+                targets.dedup();
+                targets.into_iter().for_each(|target| self.need_watches(target, self.limits.slice_rows));
+            }
+            EndStep::Claims => {
+                for key in self.db.claims.keys(&(pair, 0), limit, |key| key.0 == pair) {
+                    self.db.claims.get(&key);
+                }
+            }
+            EndStep::Passed => {
+                for key in self.db.passed.keys(&(pair, 0), limit, |key| key.0 == pair) {
+                    held.extend(self.db.passed.get(&key).map(|id| (*id).into()));
+                }
+            }
+            EndStep::Answers => {
+                for key in self.db.answers.keys(&(pair, Question::Result(0)), limit, |key| key.0 == pair) {
+                    self.need_answer(pair, key.1);
+                }
+            }
+            EndStep::Pins => {
+                for key in self.db.pins.keys(&(pair, 0), limit, |key| key.0 == pair) {
+                    held.extend(self.db.pins.get(&key).map(|id| (*id).into()));
+                }
+            }
+            EndStep::Exports => {
+                for key in self.db.exports.keys(&(pair, ObjectId(from)), limit + 1, |key| key.0 == pair) {
+                    held.extend(self.db.exports.get(&key).map(|_| key.1.into()));
+                }
+            }
+            EndStep::Imports => {
+                let start = (pair, Export { number: from, tag: Tag::default() });
+                for key in self.db.imports.keys(&start, limit, |key| key.0 == pair) {
+                    self.db.strays.get(&self.import_name(pair, key.1));
+                    held.extend(self.db.imports.get(&key).map(|id| (*id).into()));
+                }
+            }
+        }
+        self.need_all(&held);
+    }
+}

@@ -1,0 +1,186 @@
+//! Never waiting for the disk or a compiler.
+//!
+//! Before a step changes anything, it *probes* the rows that it will need ([`needs`]). A row that is cold starts an
+//! [`Errand`] for another thread, and the step is put off until its errands are done. Only its own source waits. A crank
+//! cannot say what it needs, so it probes as it runs, and is dropped if it has missed ([`crate::crank`]).
+//!
+//! A probe is only a forecast. A step that reads a cold row which it did not probe waits for the disk, and is still right.
+
+mod jobs;
+mod needs;
+
+pub(crate) use needs::Slots;
+use smallvec::SmallVec;
+
+use crate::{
+    Errand, ErrandId, Kernel, Lookup, RequestId,
+    admin::Command,
+    schedule::Source,
+    state::{Misses, PairId, Slot},
+    timers::Dial,
+};
+
+/// A step that has been put off this often waits for the disk instead. Its rows may be pushed out as fast as they come,
+/// or a read may be failing, which only one that waits reports.
+const MAX_TRIES: u32 = 256;
+
+/// What goes on once some errands are done.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+pub(crate) enum Waiter {
+    Source(Source),
+    Timers(Dial),
+    /// Reading an outbox for its link.
+    Outbox(PairId),
+    Trim(PairId),
+    /// Clients' requests for one target, or for one that is not known yet.
+    Requests(Option<Slot>),
+    Commands,
+}
+
+impl From<Source> for Waiter {
+    fn from(source: Source) -> Self {
+        Self::Source(source)
+    }
+}
+
+impl Waiter {
+    fn is_background(self) -> bool {
+        use Source::{Cycles, Jobs, Recount, Released};
+        matches!(
+            self,
+            Self::Source(Cycles | Jobs | Recount | Released) | Self::Timers(Dial::Uptime) | Self::Trim(_)
+        )
+    }
+}
+
+#[derive(Default)]
+struct Wait {
+    errands: usize,
+    tries: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Waits {
+    /// Until it next gets past its step.
+    by_waiter: Lookup<Waiter, Wait>,
+    by_errand: Lookup<ErrandId, SmallVec<[Waiter; 1]>>,
+    /// The rest of this step does not probe.
+    pub may_block: bool,
+    /// For each peer, the last entry whose rows were probed ahead of its turn.
+    pub probed: Lookup<PairId, u64>,
+    /// Those that wait for a module.
+    pub commands: Vec<(RequestId, Command)>,
+}
+
+impl Kernel {
+    /// Work for another thread, which the kernel's owner must do, and then report to [`Self::errand_done`].
+    pub fn next_errand(&self) -> Option<Errand> {
+        self.misses().unsent.borrow_mut().pop_front()
+    }
+
+    pub fn errand_done(&mut self, id: ErrandId) {
+        self.misses().running.borrow_mut().remove(&id);
+        for waiter in self.waits.by_errand.remove(&id).unwrap_or_default() {
+            let wait = self.waits.by_waiter.get_mut(&waiter).expect("a waiter stays until it goes on");
+            wait.errands -= 1;
+            if wait.errands == 0 {
+                self.go_on(waiter);
+            }
+        }
+    }
+
+    fn go_on(&mut self, waiter: Waiter) {
+        match waiter {
+            Waiter::Source(Source::Vat(vat)) => self.unpark(vat),
+            Waiter::Source(source) => self.scheduler.wake(source),
+            // These have times of their own.
+            Waiter::Timers(_) | Waiter::Trim(_) => {}
+            Waiter::Outbox(pair) => self.announce(pair),
+            Waiter::Requests(target) => self.resume_lane(target),
+            Waiter::Commands => self.obey_held_commands(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn misses(&self) -> &Misses {
+        &self.log.backing().misses
+    }
+
+    /// Runs something that only reads. Whatever is cold looks absent to it, and is noted as a miss.
+    #[inline]
+    pub(crate) fn probe<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> T {
+        let was_probing = self.misses().is_probing.replace(!self.waits.may_block);
+        let seen = look(self);
+        self.misses().is_probing.set(was_probing);
+        seen
+    }
+
+    /// Starts to fetch what `look` misses, for no one in particular. Returns whether it missed nothing.
+    #[inline]
+    pub(crate) fn prefetch(&mut self, look: impl FnOnce(&mut Self)) -> bool {
+        let before = self.misses().noted.borrow().len();
+        self.probe(look);
+        self.misses().noted.borrow_mut().drain(before..).len() == 0
+    }
+
+    #[inline]
+    pub(crate) fn is_waiting(&self, waiter: impl Into<Waiter>) -> bool {
+        !self.waits.by_waiter.is_empty()
+            && self.waits.by_waiter.get(&waiter.into()).is_some_and(|wait| wait.errands > 0)
+    }
+
+    /// How often its step has been put off.
+    #[inline]
+    pub(crate) fn tries(&self, waiter: Waiter) -> u32 {
+        if self.waits.by_waiter.is_empty() {
+            0
+        } else {
+            self.waits.by_waiter.get(&waiter).map_or(0, |wait| wait.tries)
+        }
+    }
+
+    /// A step that missed has got some of its work done all the same.
+    pub(crate) fn note_headway(&mut self, waiter: impl Into<Waiter>) {
+        self.waits.by_waiter.entry(waiter.into()).and_modify(|wait| wait.tries = 0);
+    }
+
+    /// Begins a step that may miss. Returns false if it is still waiting.
+    #[inline]
+    pub(crate) fn begin_try(&mut self, waiter: Waiter) -> bool {
+        self.waits.may_block = self.tries(waiter) >= MAX_TRIES;
+        self.misses().is_background.set(waiter.is_background());
+        !self.is_waiting(waiter)
+    }
+
+    /// Has it wait for whatever has been missed, if anything has. Otherwise it has got past its step.
+    #[inline]
+    pub(crate) fn end_try(&mut self, waiter: Waiter) -> bool {
+        self.misses().is_background.set(false);
+        let has_missed = self.misses().any();
+        if has_missed {
+            self.wait_for_misses(waiter);
+        } else if !self.waits.by_waiter.is_empty() && !self.is_waiting(waiter) {
+            self.waits.by_waiter.remove(&waiter);
+        }
+        !has_missed
+    }
+
+    /// Whether a step can go ahead, since all that `needs` reads is at hand. If not, `waiter` is told when to try again.
+    #[inline]
+    pub(crate) fn is_at_hand(&mut self, waiter: impl Into<Waiter>, needs: impl FnOnce(&mut Self)) -> bool {
+        let waiter = waiter.into();
+        self.begin_try(waiter) && {
+            self.probe(needs);
+            self.end_try(waiter)
+        }
+    }
+
+    #[cold]
+    pub(crate) fn wait_for_misses(&mut self, waiter: Waiter) {
+        let missed = self.misses().noted.take();
+        self.counters.steps_put_off += 1;
+        let wait = self.waits.by_waiter.entry(waiter).or_default();
+        (wait.errands, wait.tries) = (wait.errands + missed.len(), wait.tries + 1);
+        missed.into_iter().for_each(|id| self.waits.by_errand.entry(id).or_default().push(waiter));
+    }
+}

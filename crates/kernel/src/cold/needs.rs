@@ -1,0 +1,409 @@
+//! What steps will read. Each function here is for a probe: it reads the rows that the step of the same name will, and
+//! goes as far as those that are at hand let it.
+
+use smallvec::SmallVec;
+use vatkeep_abi::Deadline;
+use vatkeep_wire::{self as wire, Entry, Export, Question, Reference, Target, Token};
+
+use crate::{
+    Kernel,
+    graph::Quarry,
+    objects::{first_map_key, key_slot},
+    state::{
+        AlarmKey, AlarmTimer, CallId, Decider, Expiry, Kind, Listener, ObjectId, PairId, PromiseId,
+        PromiseState, ReplyTo, Report, Scope, Slot, Stage, Task, Timer, VatId,
+    },
+};
+
+/// How far a chain of promises is followed.
+const MAX_DEPTH: u32 = 8;
+
+pub(crate) type Slots = SmallVec<[Slot; 8]>;
+
+impl Kernel {
+    /// For a hold or a release.
+    #[inline]
+    pub(crate) fn need(&mut self, slot: impl Into<Slot>) {
+        let slot = slot.into();
+        let holds = match slot {
+            Slot::Object(id) => self.graph.objects().get(&id).map(|object| object.holds),
+            Slot::Promise(id) => self.graph.promises().get(&id).map(|promise| promise.holds),
+        };
+        if holds.is_some_and(|holds| holds.suspect) {
+            self.graph.suspects(Quarry::Garbage).get(&slot);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn need_all(&mut self, slots: &[Slot]) {
+        slots.iter().for_each(|slot| self.need(*slot));
+    }
+
+    /// For [`Self::way`]. Returns the vat that it leads to, if that is known.
+    pub(crate) fn need_way(&mut self, mut target: Slot) -> Option<VatId> {
+        for _ in 0..8 * MAX_DEPTH {
+            self.need(target);
+            target = match target {
+                Slot::Object(id) => match &self.graph.objects().get(&id)?.kind {
+                    Kind::Local(local) => return Some(local.vat),
+                    _ => return None,
+                },
+                Slot::Promise(id) => match &self.graph.promises().get(&id)?.state {
+                    PromiseState::Settled(outcome) => outcome.as_ref().as_ref().ok()?.as_reference()?,
+                    PromiseState::Pending(pending) => match pending.decider {
+                        Decider::Follows(leader) => leader.into(),
+                        _ => return None,
+                    },
+                },
+            };
+        }
+        None
+    }
+
+    /// For an entry that names these.
+    pub(crate) fn need_to_pass(&mut self, pair: PairId, slots: &[Slot]) {
+        self.need_to_pass_within(pair, slots, 2);
+    }
+
+    fn need_to_pass_within(&mut self, pair: PairId, slots: &[Slot], depth: u32) {
+        for &slot in slots {
+            self.need(slot);
+            match slot {
+                Slot::Object(id) => match self.graph.objects().get(&id).map(|it| (&it.kind, it.exports)) {
+                    Some((Kind::Broken(_), exports)) => {
+                        self.db.stray_names.get(&id);
+                        _ = (exports > 0).then(|| self.db.exports.get(&(pair, id)));
+                    }
+                    Some((_, 1..)) => _ = self.db.exports.get(&(pair, id)),
+                    _ => {}
+                },
+                Slot::Promise(id) if self.graph.pending(id).is_some() => {
+                    self.db.answers.get(&(pair, Question::Passed(id.0)));
+                }
+                Slot::Promise(id) if depth > 0 => {
+                    let held = self.graph.promises().get(&id).map(|it| Slots::from_slice(it.slots()));
+                    self.need_to_pass_within(pair, &held.unwrap_or_default(), depth - 1);
+                }
+                Slot::Promise(_) => {}
+            }
+        }
+    }
+
+    /// For answering a call with a value that holds these.
+    #[inline]
+    pub(crate) fn need_to_reply(&mut self, reply: ReplyTo, value: &[Slot]) {
+        match reply {
+            ReplyTo::Promise(result) => self.need_to_settle(result, value),
+            ReplyTo::Asker(pair, _) => self.need_to_pass(pair, value),
+            ReplyTo::OneWay { .. } | ReplyTo::Nobody => {}
+        }
+    }
+
+    pub(crate) fn need_to_settle(&mut self, id: PromiseId, value: &[Slot]) {
+        self.need_all(value);
+        self.need_to_settle_within(id, value, MAX_DEPTH);
+    }
+
+    fn need_to_settle_within(&mut self, id: PromiseId, value: &[Slot], depth: u32) {
+        self.need(id);
+        let Some(pending) = self.graph.pending(id).filter(|_| depth > 0) else { return };
+        if let Some(Report::Client(key)) = pending.report.as_deref() {
+            self.db.outcomes.get(key);
+        }
+        let (listener, has_more, queued) =
+            (pending.listener, pending.more_listeners > 0, pending.queued_calls);
+        let (decider, is_waiter) = (pending.decider.clone(), pending.waiter);
+        match decider {
+            Decider::Open { expiry: Expiry::Stated(time), .. } => {
+                self.need_deadline(Deadline::Wall(time), id.0)
+            }
+            Decider::Open { expiry: Expiry::Span(moment), .. } => {
+                self.need_deadline(Deadline::Steady(moment), id.0)
+            }
+            Decider::Open { expiry: Expiry::Default { uptime_ms, .. }, .. } => {
+                self.db.expiries.get(&(uptime_ms, id.0));
+                self.db.volatile.get(&id);
+            }
+            Decider::Follows(leader) => self.need_to_unlisten(leader, Listener::Follower(id)),
+            Decider::Embargo(object) => self.need(object),
+            Decider::Queued | Decider::Behind(_) | Decider::Suspended(_) | Decider::Peer { .. } => {}
+        }
+        if is_waiter {
+            self.graph.suspects(Quarry::Deadlock).get(&id.into());
+        }
+        for place in 0..queued {
+            let Some(call) = self.db.behind.get(&(id, place)) else { continue };
+            let (args, reply) = (Slots::from_slice(&call.args.slots), call.reply);
+            match value.first().and_then(|target| self.pair_of(*target)) {
+                Some(pair) => self.need_to_pass(pair, &args),
+                None => self.need_all(&args),
+            }
+            if let ReplyTo::Promise(result) = reply {
+                self.need_to_settle_within(result, &[], depth - 1);
+            }
+        }
+        if let Some(listener) = listener {
+            self.need_to_notify(listener, value, depth - 1);
+        }
+        if has_more {
+            self.need_to_notify_more(id, value, depth.min(2) - 1);
+        }
+    }
+
+    /// The pair that calls to it go to, as far as its own row says.
+    fn pair_of(&mut self, target: Slot) -> Option<PairId> {
+        match target {
+            Slot::Object(id) if let Kind::Import(import) = self.graph.objects().get(&id)?.kind => {
+                Some(import.pair)
+            }
+            Slot::Promise(id) if let Decider::Peer { pair, .. } = self.graph.decider(id)? => Some(*pair),
+            _ => None,
+        }
+    }
+
+    pub(super) fn need_to_notify_more(&mut self, id: PromiseId, value: &[Slot], depth: u32) {
+        for key in self.db.listeners.keys(&(id, Listener::FIRST), self.limits.slice_rows, |key| key.0 == id) {
+            self.db.listeners.get(&key);
+            self.need_to_notify(key.1, value, depth);
+        }
+    }
+
+    fn need_to_notify(&mut self, listener: Listener, value: &[Slot], depth: u32) {
+        let (pair, question) = match listener {
+            Listener::Call(call) => return self.need_to_wake(call),
+            Listener::Follower(other) => return self.need_to_settle_within(other, value, depth),
+            Listener::Embargo(other) => {
+                let Some(&Decider::Embargo(object)) = self.graph.decider(other) else { return };
+                return self.need_to_settle_within(other, &[object.into()], depth);
+            }
+            Listener::Result(pair, number) => (pair, Question::Result(number)),
+            Listener::Passed(pair, number) => (pair, Question::Passed(number)),
+        };
+        self.db.answers.get(&(pair, question));
+        self.need_to_pass(pair, value);
+    }
+
+    fn need_to_unlisten(&mut self, id: PromiseId, listener: Listener) {
+        self.need(id);
+        if self.graph.pending(id).is_some_and(|pending| pending.listener != Some(listener)) {
+            self.db.listeners.get(&(id, listener));
+        }
+    }
+
+    pub(crate) fn need_to_wake(&mut self, id: CallId) {
+        let Some(call) = self.db.suspended.get(&id).filter(|call| call.stage == Stage::Waiting) else {
+            return;
+        };
+        // A long join is poked once for each of its promises, and looks only at its ends until the last.
+        let (promises, deadline) = (call.promises.iter().rev().take(64).copied(), call.deadline);
+        for promise in promises.collect::<SmallVec<[_; 4]>>() {
+            self.need_to_unlisten(promise, Listener::Call(id));
+        }
+        if let Some(deadline) = deadline {
+            self.need_deadline(deadline, id.0);
+        }
+    }
+
+    /// For [`Self::take_suspended`]. Returns where its result goes.
+    pub(crate) fn need_suspended(&mut self, id: CallId) -> Option<ReplyTo> {
+        let call = self.db.suspended.get(&id)?;
+        let (mut held, reply) = (Slots::from_slice(&call.state.slots), call.reply);
+        held.extend(call.promises.iter().map(|promise| Slot::from(*promise)));
+        self.need_all(&held);
+        Some(reply)
+    }
+
+    /// For taking a task off its queue, and up to the start of its crank.
+    pub(crate) fn need_task(&mut self, vat: VatId, place: u64) {
+        let mut held = Slots::new();
+        match self.queued_task(vat, place) {
+            Some(&Task::Resume(id)) => _ = self.need_suspended(id),
+            Some(task) => task.each_slot(|slot| held.push(slot)),
+            None => {}
+        }
+        self.need_all(&held);
+    }
+
+    pub(crate) fn need_alarm(&mut self, key: &AlarmKey) {
+        self.db.alarm_kinds.get(&key.0);
+        match self.db.pending_alarms.get(key) {
+            Some(AlarmTimer::Deadline(timer)) => _ = self.db.deadlines.get(timer),
+            Some(AlarmTimer::Span(timer)) => _ = self.db.spans.get(timer),
+            None => _ = self.db.raised_alarms.get(key),
+        }
+    }
+
+    pub(crate) fn need_url(&mut self, token: Token) -> Option<Slot> {
+        let target = self.db.urls.get(&token)?.target?;
+        self.need(target);
+        Some(target)
+    }
+
+    pub(crate) fn need_to_end_url(&mut self, token: Token) {
+        if let Some(lease) = self.db.urls.get(&token).and_then(|url| url.lease) {
+            self.db.expiries.get(&lease);
+        }
+        if let Some(Slot::Object(id)) = self.need_url(token) {
+            self.db.introductions.get(&id);
+        }
+    }
+
+    pub(crate) fn need_timer(&mut self, timer: &Timer) {
+        match *timer {
+            Timer::Wake(call) => self.need_to_wake(call),
+            Timer::Overdue(promise) => self.need_to_settle(promise, &[]),
+            Timer::Alarm(ref key) => self.need_alarm(key),
+            Timer::Lease(token) => self.need_to_end_url(token),
+            Timer::Release(promise) => self.need(promise),
+            Timer::Outcome(_) | Timer::Outcomes(_) => {}
+        }
+    }
+
+    /// For collecting or emptying it.
+    pub(crate) fn need_to_dismantle(&mut self, slot: Slot) {
+        self.need(slot);
+        let id = match slot {
+            Slot::Object(id) => id,
+            Slot::Promise(id) => {
+                let Some(promise) = self.graph.promises().get(&id) else { return };
+                if let Some((pair, alias)) = promise.relay.as_ref().and_then(|relay| relay.key) {
+                    self.db.relays.get(&(pair, alias.0));
+                }
+                let held = Slots::from_slice(promise.slots());
+                return self.need_all(&held);
+            }
+        };
+        let Some(object) = self.graph.objects().get(&id) else { return };
+        let is_watched = object.watched;
+        match object.kind {
+            Kind::Local(ref local) => {
+                let (slots, has_maps) = (&local.state.slots, local.has_maps);
+                // More than that are passed on to be released later.
+                let held = Slots::from_slice(if slots.len() > self.limits.slice_rows { &[] } else { slots });
+                self.need_all(&held);
+                if has_maps {
+                    self.need_to_clear_maps(id, 8);
+                }
+            }
+            Kind::Import(import) => _ = self.db.imports.get(&(import.pair, import.export)),
+            Kind::Resolver { promise, .. } => self.need_to_settle(promise, &[]),
+            Kind::Broken(_) => _ = self.db.stray_names.get(&id).map(|stray| self.db.strays.get(&stray.name)),
+        }
+        if is_watched {
+            self.need_watches(id, self.limits.slice_rows);
+        }
+    }
+
+    pub(crate) fn need_to_break(&mut self, id: ObjectId) {
+        self.need_to_dismantle(id.into());
+        if let Some(exports @ 1..) = self.graph.objects().get(&id).map(|object| object.exports) {
+            self.find_exports(id, exports, None);
+        }
+    }
+
+    pub(super) fn need_to_clear_maps(&mut self, owner: ObjectId, limit: usize) {
+        let (mut keys, mut held) = (Vec::new(), Slots::new());
+        self.db.maps.scan_within(Scope::Owner, &first_map_key(owner), |key, value| {
+            if held.len() <= self.limits.slice_rows {
+                held.extend(value.slots.iter().copied().chain(key_slot(key)));
+            }
+            keys.push(key.clone());
+            keys.len() < limit
+        });
+        keys.iter().for_each(|key| _ = self.db.maps.get(key));
+        self.need_all(&held);
+    }
+
+    pub(super) fn need_watches(&mut self, target: ObjectId, limit: usize) {
+        self.need(target);
+        for key in self.db.watches.keys(&(target, ObjectId(0)), limit, |key| key.0 == target) {
+            self.db.watches.get(&key);
+            self.need(key.1);
+        }
+    }
+}
+
+/// A peer's entries.
+impl Kernel {
+    /// Returns the vat that the entry calls, if that is known.
+    pub(crate) fn need_entry(&mut self, pair: PairId, entry: &Entry<'_>) -> Option<VatId> {
+        match *entry {
+            Entry::Call { target, ref args, reply, .. } => {
+                if let wire::ReplyTo::Result(number) = reply {
+                    self.db.answers.get(&(pair, Question::Result(number)));
+                }
+                self.need_references(pair, &args.refs);
+                let target = match target {
+                    Target::Object(name) => ObjectId(name.number).into(),
+                    Target::Promise(question) => (*self.db.answers.get(&(pair, question))?).into(),
+                };
+                return self.need_way(target);
+            }
+            Entry::Expired { result, ref refs } => {
+                self.db.answers.get(&(pair, Question::Result(result)));
+                self.need_references(pair, refs);
+            }
+            Entry::Resolve { question, ref outcome, .. } => {
+                let value = self.need_references(pair, outcome.as_ref().map_or(&[], |value| &value.refs));
+                let id = match question {
+                    Question::Result(number) => PromiseId(number),
+                    Question::Passed(number) => *self.db.passed.get(&(pair, number))?,
+                };
+                self.need_to_settle(id, &value);
+            }
+            Entry::Finish(question) => self.need_answer(pair, question),
+            Entry::Forget(number) => self.db.passed.get(&(pair, number)).copied().map(|id| self.need(id))?,
+            Entry::Release { pin } => self.db.pins.get(&(pair, pin)).copied().map(|id| self.need(id))?,
+            Entry::Drop { object, .. } | Entry::Claim(object) => {
+                self.db.exports.get(&(pair, ObjectId(object.number)));
+                self.need(ObjectId(object.number));
+            }
+            Entry::Claimed { claim, .. } => {
+                self.db.claims.get(&(pair, claim)).copied().map(|claim| self.need(claim.import))?
+            }
+            Entry::Gone { object, .. } => {
+                self.need_import(pair, object).map(|id| self.need_watches(id, self.limits.slice_rows))?
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub(super) fn need_answer(&mut self, pair: PairId, question: Question) {
+        if let Some(&id) = self.db.answers.get(&(pair, question)) {
+            self.need_to_unlisten(id, Listener::peer(pair, question));
+        }
+    }
+
+    fn need_import(&mut self, pair: PairId, export: Export) -> Option<ObjectId> {
+        self.find_import(pair, export).inspect(|id| self.need(*id))
+    }
+
+    /// Returns those that the kernel has already.
+    fn need_references(&mut self, pair: PairId, refs: &[Reference]) -> Slots {
+        let known = |reference: &Reference| match *reference {
+            Reference::Mine(export) => self.need_import(pair, export).map(Slot::from),
+            Reference::Yours(name) => Some(ObjectId(name.number).into()).inspect(|slot| self.need(*slot)),
+            Reference::Third { name, .. } if name.home == self.identity.id => {
+                Some(ObjectId(name.number).into()).inspect(|slot| self.need(*slot))
+            }
+            Reference::Third { name, .. } => {
+                let home =
+                    self.peers.find(wire::trace::Party { id: name.home, incarnation: name.incarnation });
+                let export = Export { number: name.number, tag: name.tag };
+                let import = home.and_then(|home| self.need_import(home, export));
+                import
+                    .or_else(|| self.db.strays.get(&name).copied().inspect(|id| self.need(*id)))
+                    .map(Slot::from)
+            }
+            Reference::Promise(passed) => {
+                let own = (passed.origin.home == self.identity.id).then_some(PromiseId(passed.origin.number));
+                let relay = self.db.relays.get(&(pair, passed.alias.0)).copied();
+                let known = [own, relay, self.db.passed.get(&(pair, passed.number)).copied()];
+                known.iter().flatten().for_each(|id| self.need(*id));
+                known.into_iter().flatten().next().map(Slot::from)
+            }
+        };
+        refs.iter().filter_map(known).collect()
+    }
+}

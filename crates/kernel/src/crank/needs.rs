@@ -1,0 +1,105 @@
+//! The rows that a crank's end will read, probed while it can still be dropped.
+
+use super::draft::{Act, Change, Draft, Ending};
+use crate::{
+    Kernel,
+    cold::Slots,
+    objects::key_slot,
+    route::Way,
+    state::{Kind, ReplyTo, Slot},
+};
+
+impl Draft {
+    /// Those that have rows, since the crank did not make them.
+    fn old(&self, slots: &[Slot]) -> Slots {
+        slots.iter().copied().filter(|slot| slot.number() < self.first_new_id).collect()
+    }
+}
+
+impl Kernel {
+    /// With no `ending`, the crank is rolled back.
+    pub(super) fn need_to_end(&mut self, draft: &Draft, ending: Option<&Ending>, reply: ReplyTo) {
+        let Some(ending) = ending else { return self.need_to_reply(reply, &[]) };
+        for (slot, change) in &draft.handles {
+            match (*slot, change) {
+                (_, Change::Created { state, .. }) => self.need_all(&draft.old(&state.slots)),
+                (Slot::Object(id), Change::Written { state, .. }) => {
+                    let Some(Kind::Local(local)) = self.graph.objects().get(&id).map(|it| &it.kind) else {
+                        continue;
+                    };
+                    if local.state.slots != state.slots {
+                        let old = Slots::from_slice(&local.state.slots);
+                        self.need_to_exchange(draft, &old, &state.slots);
+                    }
+                }
+                (Slot::Object(id), Change::Revoked) => self.need_to_break(id),
+                _ => {}
+            }
+        }
+        for (key, value) in &draft.maps {
+            let stored = (key.0.0 < draft.first_new_id).then(|| self.db.maps.get(key)).flatten();
+            let old = stored.map(|stored| Slots::from_slice(&stored.slots)).unwrap_or_default();
+            self.need_to_exchange(draft, &old, value.as_ref().map_or(&[], |value| &value.slots));
+            self.need_all(&draft.old(key_slot(key).as_slice()));
+        }
+        draft.acts.iter().for_each(|act| self.need_to_act(draft, act));
+        match ending {
+            Ending::Return(value) => {
+                let old = draft.old(&value.slots);
+                self.need_to_reply(reply, &old);
+                if let Some(leader @ Slot::Promise(_)) = value.as_reference().filter(|_| !old.is_empty()) {
+                    self.need_way(leader);
+                }
+            }
+            Ending::Wait { state, promises, .. } => {
+                self.need_all(&draft.old(&state.slots));
+                promises.iter().filter(|id| id.0 < draft.first_new_id).for_each(|id| self.need(*id));
+                if let ReplyTo::Promise(result) = reply {
+                    self.need(result);
+                }
+            }
+            Ending::Started(_) => {}
+        }
+    }
+
+    fn need_to_exchange(&mut self, draft: &Draft, old: &[Slot], new: &[Slot]) {
+        let (old, new) = crate::holds::difference(old, new);
+        self.need_all(&draft.old(new));
+        if old.len() <= self.limits.slice_rows {
+            self.need_all(old);
+        }
+    }
+
+    fn need_to_act(&mut self, draft: &Draft, act: &Act) {
+        match *act {
+            Act::Send { ref call, .. } if call.args.slots.is_empty() => {}
+            Act::Send { target, ref call, .. } => {
+                let args = draft.old(&call.args.slots);
+                let pair = match draft.find(target).map(|handle| &draft.handles[handle.0 as usize].1) {
+                    Some(Change::Result { outbox }) => *outbox,
+                    _ if target.number() >= draft.first_new_id => None,
+                    // The crank has been this way already, to make room.
+                    _ if let Way::Peer(pair, ..) = self.way(target) => Some(pair),
+                    _ => None,
+                };
+                match pair {
+                    Some(pair) => self.need_to_pass(pair, &args),
+                    None => self.need_all(&args),
+                }
+            }
+            Act::Resolve(promise, ref outcome) => {
+                let value = draft.old(outcome.as_ref().map_or(&[], |value| &value.slots));
+                match promise.0 < draft.first_new_id {
+                    true => self.need_to_settle(promise, &value),
+                    false => self.need_all(&value),
+                }
+            }
+            Act::Watch { target, watcher } => {
+                self.need_all(&draft.old(&[target.into(), watcher.into()]));
+                self.db.watches.get(&(target, watcher));
+            }
+            Act::Expire { .. } => {}
+            Act::Alarm(ref key, _) => self.need_alarm(key),
+        }
+    }
+}

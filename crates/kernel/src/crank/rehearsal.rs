@@ -1,0 +1,82 @@
+//! Reading ahead for a vat that waits for the disk.
+//!
+//! A vat runs its calls in order, and only running one shows which rows it needs. One cold row after another would leave
+//! the disk with one read at a time. So while the first call waits, those behind it are *rehearsed*: run, for the sake of
+//! what they miss, and dropped.
+
+use std::collections::VecDeque;
+
+use smol_str::SmolStr;
+
+use super::Cause;
+use crate::{
+    ErrandId, Kernel, Lookup,
+    state::{Task, VatId},
+};
+
+/// How far behind the first task a vat reads ahead.
+const MOST_AHEAD: u64 = 128;
+/// A method is not rehearsed once this many rehearsals in a row have missed nothing, until one of its calls misses.
+const MOST_IN_VAIN: u8 = 16;
+const MOST_METHODS: usize = 64;
+pub(super) const REHEARSAL_FUEL: u64 = 1_000_000;
+
+#[derive(Default)]
+pub(crate) struct Rehearsals {
+    /// For each task that has been looked at, from the first, the last read that it missed.
+    pub ahead: VecDeque<Option<ErrandId>>,
+    in_vain: Lookup<SmolStr, u8>,
+}
+
+impl Rehearsals {
+    pub(super) fn note_miss(&mut self, method: &str) {
+        self.in_vain.remove(method);
+    }
+
+    fn note_hit(&mut self, method: SmolStr) {
+        if self.in_vain.len() == MOST_METHODS {
+            self.in_vain.clear();
+        }
+        *self.in_vain.entry(method).or_default() += 1;
+    }
+}
+
+impl Kernel {
+    /// Returns false if there is no task left to look at.
+    pub(super) fn rehearse_next(&mut self, vat: VatId) -> bool {
+        let place = self.vats[vat].rehearsals.ahead.len() as u64;
+        if place >= self.vats[vat].queue().entries.min(MOST_AHEAD) {
+            return false;
+        }
+        self.probe(|kernel| kernel.need_task(vat, place));
+        if !self.misses().any() && place > 0 {
+            self.rehearse(vat, place);
+        }
+        let missed = self.misses().noted.take().pop();
+        self.vats[vat].rehearsals.ahead.push_back(missed);
+        true
+    }
+
+    fn rehearse(&mut self, vat: VatId, place: u64) {
+        let Some(Task::Call { target, call }) = self.queued_task(vat, place) else { return };
+        let (target, method) = (*target, call.method.clone());
+        let (code, is_loaded) = self.runner.codes[self.vats[vat].row.code.0 as usize];
+        let in_vain = self.vats[vat].rehearsals.in_vain.get(&method).copied().unwrap_or(0);
+        if !is_loaded || method.is_empty() || in_vain >= MOST_IN_VAIN || self.breakage(target).is_some() {
+            return;
+        }
+        let Some(Task::Call { call, .. }) = self.queued_task(vat, place).cloned() else { return };
+        let (cause, outputs) =
+            (Cause::Call { target, method: &method, args: &call.args }, self.outputs.len());
+        let mut draft = self.new_draft(vat, cause, call.reply);
+        let (end, _) = self.deliver(&mut draft, code, cause, true);
+        let ending = draft.conclude(self, cause, &end);
+        self.probe(|kernel| kernel.need_to_end(&draft, ending.as_ref().ok(), call.reply));
+        self.outputs.truncate(outputs);
+        self.keep_draft(draft);
+        self.counters.cranks_rehearsed += 1;
+        let has_missed = self.misses().any();
+        let rehearsals = &mut self.vats[vat].rehearsals;
+        if has_missed { rehearsals.note_miss(&method) } else { rehearsals.note_hit(method) }
+    }
+}

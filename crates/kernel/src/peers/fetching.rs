@@ -1,0 +1,94 @@
+//! Fetching the rows that a peer's entries need, and the chunks that it is owed.
+
+use bytes::Bytes;
+use vatkeep_wire::{Entry, record};
+
+use crate::{Kernel, cold::Waiter, schedule::Source, state::PairId};
+
+/// How much of a peer's inbox is probed while its first entry waits, so that their reads run at once.
+const ENTRIES_AHEAD: u64 = 128;
+const BYTES_AHEAD: usize = 128 << 10;
+
+impl Kernel {
+    /// Whether the pair's next entry can be taken now. `rest` is what follows it in its batch.
+    #[inline]
+    pub(in crate::peers) fn may_take(&mut self, pair: PairId, entry: &Entry<'_>, rest: &[u8]) -> bool {
+        let (source, mut vat) = (Source::Peer(pair), None);
+        if self.is_waiting(source) {
+            return false;
+        }
+        if !self.is_at_hand(source, |kernel| vat = kernel.need_entry(pair, entry)) {
+            self.read_ahead(pair, rest);
+            return false;
+        }
+        vat.is_none_or(|vat| !self.holds_back(vat, source))
+    }
+
+    #[cold]
+    fn read_ahead(&mut self, pair: PairId, rest: &[u8]) {
+        // A second miss is of a row that the first led to, and the entries behind it will have such rows too.
+        let (received, is_deeper) =
+            (self.peers[pair].row.received, self.tries(Source::Peer(pair).into()) > 1);
+        let Some(link) = &self.peers[pair].link else { return };
+        if self.waits.probed.get(&pair) > Some(&(received + ENTRIES_AHEAD / 2)) && !is_deeper {
+            return;
+        }
+        let later: Vec<Bytes> =
+            link.inbox.iter().take(ENTRIES_AHEAD as usize).map(|batch| batch.entries.clone()).collect();
+        let (mut entries, mut bytes) = (0, 0);
+        self.prefetch(|kernel| {
+            for mut batch in [rest].into_iter().chain(later.iter().map(|batch| &batch[..])) {
+                while let Ok(entry) = record::take_sized(&mut batch) {
+                    (entries, bytes) = (entries + 1, bytes + entry.len());
+                    if entries > ENTRIES_AHEAD || bytes > BYTES_AHEAD {
+                        return;
+                    }
+                    Entry::decode(entry).and_then(|entry| kernel.need_entry(pair, &entry));
+                }
+            }
+        });
+        self.waits.probed.insert(pair, received + entries);
+    }
+
+    /// How far the link's outbox can be read now, towards `room_bytes`: the number of the first entry that cannot.
+    pub(in crate::peers) fn outbox_at_hand(
+        &mut self,
+        pair: PairId,
+        mut chunk: u64,
+        sealed: u64,
+        room_bytes: usize,
+    ) -> u64 {
+        let mut bytes = 0;
+        let first = chunk;
+        let is_whole = self.is_at_hand(Waiter::Outbox(pair), |kernel| {
+            // The first may be partly sent, and the last is read only to see that it does not fit.
+            while chunk <= sealed
+                && bytes <= room_bytes
+                && let Some(found) = kernel.db.outbox.get(&(pair, chunk))
+            {
+                bytes += if chunk == first { 0 } else { found.entries.len() };
+                chunk += u64::from(found.count);
+            }
+        });
+        if !is_whole && chunk > first {
+            self.note_headway(Waiter::Outbox(pair));
+        }
+        if is_whole { sealed + 1 } else { chunk }
+    }
+
+    /// Whether the chunks that the peer has acknowledged are at hand, and the first that it has not.
+    pub(in crate::peers) fn may_trim(&mut self, pair: PairId) -> bool {
+        let Some(ack) = self.peers[pair].heard else { return true };
+        let (mut chunk, sent) = (self.peers[pair].row.first_chunk, self.peers[pair].row.sent);
+        let last = (ack.received + 1).min(sent - u64::from(self.peers[pair].tail_count));
+        self.is_at_hand(Waiter::Trim(pair), |kernel| {
+            while let Some(found) = (chunk <= last).then(|| kernel.db.outbox.get(&(pair, chunk))).flatten() {
+                chunk += u64::from(found.count);
+            }
+        })
+    }
+
+    pub(crate) fn announce(&mut self, pair: PairId) {
+        self.peers.announced.push(self.peers[pair].row.peer);
+    }
+}

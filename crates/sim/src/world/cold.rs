@@ -1,0 +1,156 @@
+//! Reads that would wait for the disk, and errands, which the world does when it pleases.
+//!
+//! A real page holds many rows, and a real cache keeps what was just written. Here each row is cold by itself, until it
+//! has been fetched, so a forecast that is wrong by one row shows.
+
+use std::{
+    collections::BTreeSet,
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use vatkeep_abi::SlowWork;
+use vatkeep_kernel::{Errand, ErrandKind, Storage};
+
+use super::{World, machine::Chore, rows::Rows};
+
+/// A scan's fetch brings in this many rows.
+const ROWS_AHEAD: usize = 8;
+
+#[derive(Default)]
+struct State {
+    cold_percent: u64,
+    fetched: BTreeSet<Vec<u8>>,
+    /// The table of each read that has waited.
+    waited: Vec<u8>,
+}
+
+impl State {
+    fn is_cold(&self, key: &[u8]) -> bool {
+        let share = || {
+            let mut hasher = DefaultHasher::new();
+            key.hash(&mut hasher);
+            hasher.finish() % 100
+        };
+        // The meta row is read only when it has just been written.
+        self.cold_percent > 0 && key != [0] && share() < self.cold_percent && !self.fetched.contains(key)
+    }
+
+    fn wait_for(&mut self, key: &[u8]) {
+        if self.is_cold(key) {
+            self.fetched.insert(key.to_vec());
+            self.waited.push(key[0]);
+        }
+    }
+}
+
+/// Which of one kernel's rows are in its machine's memory.
+#[derive(Clone, Default)]
+pub struct PageCache(Arc<Mutex<State>>);
+
+impl PageCache {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("there is one thread")
+    }
+
+    /// Forgets all that has been fetched.
+    pub fn chill(&self, cold_percent: u64) {
+        let mut state = self.lock();
+        (state.cold_percent, state.fetched) = (cold_percent, BTreeSet::new());
+    }
+
+    pub fn waited(&self) -> Vec<u8> {
+        self.lock().waited.clone()
+    }
+
+    fn fetch(&self, keys: Vec<Vec<u8>>) -> SlowWork {
+        let cache = self.clone();
+        Box::new(move || cache.lock().fetched.extend(keys))
+    }
+}
+
+pub struct ColdRows(pub Rows, pub PageCache);
+
+impl Storage for ColdRows {
+    fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) {
+        self.1.lock().wait_for(key);
+        self.0.get(key, found);
+    }
+
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.scan(from, &mut |key, value| {
+            self.1.lock().wait_for(key);
+            visit(key, value)
+        });
+    }
+
+    fn try_get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Option<SlowWork> {
+        if self.1.lock().is_cold(key) {
+            return Some(self.1.fetch(vec![key.to_vec()]));
+        }
+        self.0.get(key, found);
+        None
+    }
+
+    fn try_scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Option<SlowWork> {
+        let mut missed = Vec::new();
+        self.0.scan(from, &mut |key, value| {
+            if missed.is_empty() && !self.1.lock().is_cold(key) {
+                return visit(key, value);
+            }
+            missed.push(key.to_vec());
+            missed.len() < ROWS_AHEAD
+        });
+        (!missed.is_empty()).then(|| self.1.fetch(missed))
+    }
+}
+
+impl World {
+    pub(super) fn plan_errands(&mut self, machine: usize) {
+        while let Some(leader) = &mut self.machines[machine].leader
+            && let Some(errand) = leader.engine.kernel().next_errand()
+        {
+            if let Some(held) = &mut leader.held_errands {
+                held.push(errand);
+                continue;
+            }
+            let tenure = leader.tenure;
+            let most_us = self.setup.read_us * if errand.kind == ErrandKind::Compile { 100 } else { 1 };
+            self.count(if errand.kind == ErrandKind::Compile {
+                "modules compiled aside"
+            } else {
+                "rows fetched"
+            });
+            let delay_us = self.rng.u64(..=most_us);
+            self.plan(machine, delay_us, Chore::Errand(tenure, errand));
+        }
+    }
+
+    pub(super) fn do_errand(&mut self, machine: usize, tenure: u64, Errand { id, work, .. }: Errand) {
+        if self.machines[machine].leader.as_ref().is_some_and(|leader| leader.tenure == tenure) {
+            work();
+            self.with_engine(machine, |engine| engine.kernel_mut().errand_done(id));
+        }
+    }
+
+    /// From now on, none of the running kernel's reads or modules comes until [`World::release_errands`].
+    pub fn hold_errands(&mut self, kernel: usize) {
+        self.leader(self.machine_of(kernel)).held_errands.get_or_insert_default();
+    }
+
+    /// Does the errands that are held, and says how many there were. Later ones are held again, if `keep_holding`.
+    pub fn release_errands(&mut self, kernel: usize, keep_holding: bool) -> usize {
+        let machine = self.machine_of(kernel);
+        let leader = self.leader(machine);
+        let held =
+            std::mem::replace(&mut leader.held_errands, keep_holding.then(Vec::new)).unwrap_or_default();
+        let (count, tenure) = (held.len(), leader.tenure);
+        held.into_iter().for_each(|errand| self.do_errand(machine, tenure, errand));
+        count
+    }
+
+    /// The table of each read that the running kernel's thread has waited for since it booted.
+    pub fn reads_waited_for(&mut self, kernel: usize) -> Vec<u8> {
+        self.leader(self.machine_of(kernel)).pages.waited()
+    }
+}

@@ -1,0 +1,182 @@
+//! A cold row or a module that is being compiled delays only the calls that need it, and those ordered behind them.
+
+use vatkeep_kernel::RequestId;
+
+use crate::*;
+
+/// A link that comes up waits to find its place in the outbox.
+const OUTBOX_TABLE: u8 = 19;
+
+fn cold_world<const N: usize>() -> (World, [Vat; N]) {
+    let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
+    World::with_setup(1, Setup { cold_percent: 100, limits, ..Setup::default() })
+}
+
+/// Restarts the vat's kernel with all that it had stored on the disk alone.
+fn chill(world: &mut World, vat: Vat) {
+    world.run_for_ms(10_000);
+    world.kill(vat.kernel);
+    world.start(vat.kernel);
+    world.run_for_ms(1000);
+}
+
+fn set_entry(world: &mut World, vat: Vat) -> Task {
+    world.crank(vat, |vat| vat.set_numbered(vat.root, 1_000_001, Some(&[])));
+    world.script(|vat| {
+        assert!(vat.numbered(vat.root, 1_000_001).is_some());
+        Finish::DONE
+    })
+}
+
+fn submit(world: &mut World, vat: Vat, task: Task, keyed: bool) -> Id {
+    let (id, request) = world.prepare_call(world.root(vat), &[], task, keyed);
+    let _: RequestId = world.submit(vat.kernel, request, move |world, reply, repeated| {
+        world.read_reply(vat.kernel, id, reply, repeated);
+    });
+    id
+}
+
+#[track_caller]
+fn assert_never_waited(world: &mut World, vat: Vat) {
+    let waited = world.reads_waited_for(vat.kernel);
+    assert!(
+        waited.iter().all(|table| *table == OUTBOX_TABLE),
+        "it waited for reads of these tables: {waited:?}"
+    );
+}
+
+#[test]
+fn a_cold_entry_holds_up_its_own_vat_in_order_and_no_other() {
+    let (mut world, [a, cold]) = cold_world();
+    let warm = world.deploy(cold.kernel);
+    let [cold_root, warm_root] = [cold, warm].map(|vat| world.introduce(vat, a));
+    let read = set_entry(&mut world, cold);
+    chill(&mut world, cold);
+    for (vat, root) in [(cold, cold_root), (warm, warm_root)] {
+        assert_eq!(ping(&mut world, a, root), FULFILLED);
+        world.crank(vat, |_| ());
+    }
+
+    world.hold_errands(cold.kernel);
+    let first = world.send(a, cold_root, "read", &[], read);
+    let second = world.send(a, cold_root, "after", &[], Task::Nothing);
+    assert_eq!(ping(&mut world, a, warm_root), FULFILLED);
+    world.crank(warm, |_| ());
+    assert_eq!([first, second].map(|call| world.outcome(call)), [None; 2]);
+
+    world.release_errands(cold.kernel, false);
+    world.run_until_quiet();
+    assert_eq!([first, second].map(|call| world.outcome(call)), [FULFILLED; 2]);
+    assert!(world.deliveries(cold_root).ends_with(&["read", "after"]));
+    assert_never_waited(&mut world, cold);
+}
+
+#[test]
+fn a_cold_key_holds_up_later_calls_to_its_object_and_no_other() {
+    let (mut world, [cold]) = cold_world();
+    let warm = world.deploy(cold.kernel);
+    for _ in 0..20 {
+        submit(&mut world, cold, Task::Nothing, true);
+    }
+    chill(&mut world, cold);
+    [cold, warm].into_iter().for_each(|vat| world.crank(vat, |_| ()));
+
+    world.hold_errands(cold.kernel);
+    let order = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    for (vat, keyed, name) in [(cold, true, "keyed"), (cold, false, "behind it"), (warm, false, "other")] {
+        let order = order.clone();
+        let note = world.script(move |_| {
+            order.borrow_mut().push(name);
+            Finish::DONE
+        });
+        submit(&mut world, vat, note, keyed);
+        world.run_for_ms(100);
+    }
+    assert_eq!(*order.borrow(), ["other"]);
+
+    world.release_errands(cold.kernel, false);
+    world.run_until_quiet();
+    order.borrow_mut().dedup();
+    assert_eq!(*order.borrow(), ["other", "keyed", "behind it"]);
+    assert_never_waited(&mut world, cold);
+}
+
+#[test]
+fn a_module_that_is_being_compiled_holds_up_only_its_own_vats() {
+    let (mut world, [a, slow]) = cold_world();
+    let ready = world.deploy(slow.kernel);
+    let [slow_root, ready_root] = [slow, ready].map(|vat| world.introduce(vat, a));
+    world.order_upgrade(slow);
+    chill(&mut world, slow);
+    assert_eq!(ping(&mut world, a, ready_root), FULFILLED);
+
+    world.hold_errands(slow.kernel);
+    let call = world.send(a, slow_root, "first", &[], Task::Nothing);
+    let mut rounds = 0;
+    // Its object, its module and then the compiler each take a round, and only the first holds up the link.
+    while world.outcome(call).is_none() {
+        world.run_for_ms(100);
+        world.release_errands(slow.kernel, true);
+        world.run_for_ms(100);
+        rounds += 1;
+        if rounds == 2 {
+            assert_eq!((ping(&mut world, a, ready_root), world.outcome(call)), (FULFILLED, None));
+        }
+    }
+    assert!(rounds > 2 && world.outcome(call) == FULFILLED);
+    assert_never_waited(&mut world, slow);
+}
+
+#[test]
+fn the_rows_of_many_calls_to_one_vat_are_fetched_together() {
+    const CALLS: usize = 100;
+    let (mut world, [a, b]) = cold_world();
+    let objects = [(); CALLS].map(|()| world.share_object(b, a));
+    let fill = world.script(|vat| {
+        // Enough that one fetch does not reach the next object's.
+        (0..16).for_each(|number| vat.set_numbered(vat.this, number, Some(&[])));
+        Finish::DONE
+    });
+    let read = world.script(|vat| {
+        assert!(vat.numbered(vat.this, 0).is_some());
+        Finish::DONE
+    });
+    let call_all = |world: &mut World, task| {
+        world.crank(a, move |vat| {
+            objects.map(|object| {
+                let object = vat.get(object);
+                vat.notify(object, "go", &[], task)
+            })
+        })
+    };
+    call_all(&mut world, fill);
+    chill(&mut world, b);
+
+    world.hold_errands(b.kernel);
+    call_all(&mut world, read);
+    let mut rounds = 0;
+    while objects.iter().any(|object| world.deliveries(*object).len() < 2) {
+        world.run_for_ms(100);
+        world.release_errands(b.kernel, true);
+        rounds += 1;
+        assert!(rounds < 20, "one at a time, they would take {} rounds", 2 * CALLS);
+    }
+    assert_never_waited(&mut world, b);
+}
+
+#[test]
+fn waking_answering_expiring_and_collecting_never_wait_for_the_disk() {
+    let (mut world, [a, b]) = cold_world();
+    let objects = [(); 10].map(|()| world.share_object(b, a));
+    let (answered, promise) = await_open_promise(&mut world, a, b, Some(1000));
+    let (overdue, _) = await_open_promise(&mut world, a, b, Some(60));
+    [a, b].into_iter().for_each(|vat| chill(&mut world, vat));
+
+    assert!(fulfil(&mut world, b, promise, None));
+    objects.into_iter().for_each(|object| world.forget(a, object));
+    world.run_for_ms(120_000);
+    assert_eq!(world.outcome(answered), FULFILLED);
+    assert_eq!(world.outcome(overdue), rejected(Code::Overdue, Effect::Ran));
+    assert_eq!(world.rows(b.kernel).exports, 1);
+    [a, b].into_iter().for_each(|vat| assert_never_waited(&mut world, vat));
+}
