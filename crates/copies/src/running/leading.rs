@@ -68,6 +68,7 @@ impl Running {
         let is_founding =
             self.history.current.voters.len() == 1 && config.wanted.len() > 1 && !config.trusted;
         let may_begin = self.tickets.is_some() || !is_founding || self.rejoin.overridden || self.is_backup();
+        let was_serving = self.tickets.is_some();
         let serves = leads && raft.lead_transferee.is_none() && may_begin;
         if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
             let why = if leads && !serves {
@@ -97,6 +98,10 @@ impl Running {
         }
         if !leads {
             self.sending.clear();
+        }
+        // Both followers learn from this how long a leader that they gave up had really stalled.
+        if was_serving && !leads {
+            self.report_to_all(context);
         }
     }
 

@@ -85,8 +85,8 @@ fn a_leader_that_stalls_briefly_keeps_the_lead_and_an_idle_one_may_stall_for_lon
 
 #[test]
 fn a_false_alarm_is_not_repeated_and_patience_shrinks_again_once_the_stalls_end() {
-    for stall_ms in [120, 300, 440] {
-        let mut world = World::with_seed(12);
+    for (seed, stall_ms) in (3..6).zip([120, 300, 440]) {
+        let mut world = World::with_seed(seed);
         let term = world.status(1).term;
         for round in 0..20 {
             world.run_ms(2500 + round * 2);

@@ -187,10 +187,13 @@ fn a_copy_that_stopped_cleanly_and_forgot_its_vote_does_not_vote_again_in_that_t
     let (old, term) = (world.machine(3).disk.image(), world.status(3).term);
     world.cuts.extend([(1, 2), (2, 1), (1, 3), (3, 1)]);
     world.run_until("copy 3 had voted for copy 2", |world| world.status(3).term > term);
+    // Copy 1 is the last that it hears from, and has not heard of the new term.
+    world.cuts = vec![(1, 2), (2, 1), (3, 1), (2, 3)];
+    world.run_ms(600);
     world.cuts = vec![(1, 2), (2, 1), (1, 3), (2, 3)];
     world.stop(3);
     world.run_ms(10);
-    assert_eq!(world.leader(), 2);
+    assert_eq!((world.status(2).elections_won, world.status(1).term), (1, term));
     world.cuts = vec![(1, 2), (2, 1), (2, 3), (3, 2)];
     world.swap_disk(3, old);
     world.run_ms(1500);

@@ -364,8 +364,14 @@ impl World {
                 }
                 (Output::Lead { tenure, store, copied }, kernel) => {
                     self.told_copied.push(copied);
-                    let first = *self.leaders.entry(core.status().term).or_insert(copy);
-                    assert_eq!(first, copy, "two copies led in one term");
+                    // It may have been deposed again within this step.
+                    if let Status { role: Role::Leader, term, .. } = core.status() {
+                        assert_eq!(
+                            *self.leaders.entry(term).or_insert(copy),
+                            copy,
+                            "two copies led in one term"
+                        );
+                    }
                     *kernel = Kernel::boot(tenure, &store).map_err(|error| core.fail(tenure, error)).ok();
                 }
                 (Output::Durable { ticket }, Some(kernel)) => self.check(kernel, ticket),
