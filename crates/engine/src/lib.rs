@@ -152,6 +152,9 @@ impl Engine {
         let is_urgent = |conn, entry| {
             self.sessions.get(&conn).is_some_and(|session| entry <= self.kernel.last_urgent(session.peer))
         };
+        if self.gate.unsynced_bytes() >= self.options.max_unsynced_bytes {
+            return Waiting::Someone;
+        }
         let mut waiting = Waiting::NoOne;
         for held in self.gate.held_from(number) {
             match held {

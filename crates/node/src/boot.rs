@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
-use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
+use vatkeep_abi::{CodeId, Delivery, End, Host, SlowWork, Vm};
 use vatkeep_engine::{Engine, Options};
 use vatkeep_kernel::{Boot, BootError, MachineTime, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
@@ -44,6 +44,10 @@ impl Vm for Runner {
         Ok(())
     }
 
+    fn prepare(&mut self, code: CodeId, module: &[u8]) -> Option<SlowWork> {
+        self.sandbox.compile_aside(code, module)
+    }
+
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         self.sandbox.run(code, fuel, delivery, host)
     }
@@ -64,6 +68,14 @@ impl Storage for Rows {
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.0.scan(from, visit).unwrap_or_else(unwind);
+    }
+
+    fn try_get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Option<SlowWork> {
+        self.0.try_get(key, found).unwrap_or_else(unwind).map(|miss| Box::new(|| miss.fetch()) as _)
+    }
+
+    fn try_scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Option<SlowWork> {
+        self.0.try_scan(from, visit).unwrap_or_else(unwind).map(|miss| Box::new(|| miss.fetch()) as _)
     }
 }
 

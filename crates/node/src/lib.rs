@@ -9,6 +9,7 @@ mod config;
 pub mod connect;
 mod cores;
 mod dir;
+mod errands;
 mod event_loop;
 mod figures;
 pub mod files;

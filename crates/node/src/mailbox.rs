@@ -51,6 +51,10 @@ pub(crate) enum KernelInput {
         id: RequestId,
         request: Result<Request, String>,
     },
+    ErrandDone {
+        tenure: u64,
+        id: vatkeep_kernel::ErrandId,
+    },
     /// Something that the node did, for the record of admin actions.
     Acted(String),
 }

@@ -17,6 +17,7 @@ use vatkeep_wire::Incarnation;
 use crate::{
     boot::Booted,
     commit::Committer,
+    errands::Errands,
     logs::VatLogs,
     mailbox::KernelInput,
     roster,
@@ -38,6 +39,7 @@ pub(crate) struct Running {
     pub engine: Engine,
     pub committer: Committer,
     reader: Reader,
+    errands: Errands,
     sockets: Sockets,
     unnoted: Option<Incarnation>,
     roster: roster::Row,
@@ -58,6 +60,7 @@ impl Running {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());
         Self {
+            errands: Errands::new(shared.clone(), tenure),
             shared,
             port,
             tenure,
@@ -99,7 +102,9 @@ impl Running {
             KernelInput::Accepted(connection) => self.sockets.adopt(engine, connection, Side::Accepted),
             KernelInput::Dialled(_, Ok(connection)) => self.sockets.adopt(engine, connection, Side::Dialled),
             KernelInput::Dialled(peer, Err(why)) => self.sockets.dial_failed(engine, peer, why),
-            KernelInput::Compiled { tenure, .. } if tenure != self.tenure => {}
+            KernelInput::Compiled { tenure, .. } | KernelInput::ErrandDone { tenure, .. }
+                if tenure != self.tenure => {}
+            KernelInput::ErrandDone { id, .. } => engine.kernel_mut().errand_done(id),
             KernelInput::Compiled { id, request: Ok(request), .. } => engine.request(id, request),
             KernelInput::Compiled { id, request: Err(why), .. } => {
                 self.port.reply([(id, Reply::Admin(Box::new(Err(AdminError(why)))))]);
@@ -160,6 +165,8 @@ impl Running {
         if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us))
         {
             self.engine.work(self.slice_us(now.steady_us));
+            // Before any sync on this thread.
+            self.start_errands();
             self.committer.note_work(now.steady_us);
         }
         let pace = (may_work && self.engine.is_ready()).then(|| self.engine.kernel().pace());
@@ -204,8 +211,15 @@ impl Running {
         !self.committer.has_batch() && self.engine.is_synced()
     }
 
+    fn start_errands(&mut self) {
+        while let Some(errand) = self.engine.kernel().next_errand() {
+            self.errands.start(errand);
+        }
+    }
+
     /// Carries out the engine's actions. Returns whether any client has a reply to write.
     pub fn act(&mut self, logs: &mut VatLogs) -> bool {
+        self.start_errands();
         let mut has_replied = false;
         while let Some(action) = self.engine.next_action() {
             match action {

@@ -61,6 +61,10 @@ impl Compiler {
         self.compiled(code, module).map(|_| code)
     }
 
+    pub(crate) fn has(&self, code: CodeId) -> bool {
+        self.ready().contains_key(&code)
+    }
+
     pub(crate) fn compiled(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
         if let Some(compiled) = self.ready().get(&code) {
             return Ok(compiled.clone());

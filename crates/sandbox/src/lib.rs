@@ -18,8 +18,10 @@ mod rewrite;
 
 pub use compiler::Compiler;
 
+use std::sync::{Arc, OnceLock};
+
 use foldhash::HashMap;
-use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
+use vatkeep_abi::{CodeId, Delivery, End, Host, SlowWork, Vm};
 
 use crate::compiler::Compiled;
 use crate::instance::{Instance, Spare};
@@ -40,6 +42,8 @@ const MAX_INSTANCES: usize = 256;
 pub struct Sandbox {
     compiler: Compiler,
     modules: HashMap<CodeId, Loaded>,
+    /// What other threads have made of modules, until they are loaded.
+    aside: HashMap<CodeId, Arc<OnceLock<Result<Compiled, String>>>>,
     spare: Spare,
 }
 
@@ -51,7 +55,17 @@ struct Loaded {
 
 impl Sandbox {
     pub fn new(compiler: Compiler) -> Self {
-        Self { compiler, modules: HashMap::default(), spare: Spare::default() }
+        Self { compiler, modules: HashMap::default(), aside: HashMap::default(), spare: Spare::default() }
+    }
+
+    /// For [`Vm::prepare`], where there is another thread to do it. [`Vm::load`] then gives its result.
+    pub fn compile_aside(&mut self, code: CodeId, module: &[u8]) -> Option<SlowWork> {
+        if self.aside.contains_key(&code) || self.compiler.has(code) {
+            return None;
+        }
+        let (compiler, module, result) =
+            (self.compiler.clone(), module.to_vec(), self.aside.entry(code).or_default().clone());
+        Some(Box::new(move || _ = result.set(compiler.compiled(code, &module))))
     }
 
     /// The other modules' instances make way if there are too many, or too few addresses are left.
@@ -70,7 +84,10 @@ impl Sandbox {
 
 impl Vm for Sandbox {
     fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
-        let compiled = self.compiler.compiled(code, module)?;
+        let compiled = match self.aside.remove(&code).and_then(|result| result.get().cloned()) {
+            Some(result) => result,
+            None => self.compiler.compiled(code, module),
+        }?;
         self.modules.entry(code).or_insert(Loaded { compiled, instance: None });
         Ok(())
     }

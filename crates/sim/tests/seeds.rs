@@ -33,6 +33,9 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "cycle traces cancelled",
         "promise cycles",
         "cranks that the host failed",
+        "cranks rehearsed",
+        "rows fetched",
+        "modules compiled aside",
     ] {
         assert!(report.counters.get(path) > 0, "no seed reached: {path}");
     }

@@ -85,7 +85,7 @@ impl Kernel {
         if let (Task::Call { call, .. }, Obstacle::Cold) = (task, &obstacle) {
             self.vats[vat].rehearsals.note_miss(&call.method);
         }
-        self.vats[vat].rehearsals.ahead.push_front(None);
+        self.vats[vat].rehearsals.put_back_first();
         self.park(vat, obstacle);
     }
 
@@ -114,15 +114,15 @@ impl Kernel {
     #[inline]
     pub(crate) fn may_start_task(&mut self, vat: VatId) -> bool {
         self.begin_try(Source::Vat(vat).into());
-        match self.vats[vat].rehearsals.ahead.front() {
-            Some(&Some(read)) if self.misses().join(read) => {}
+        match self.vats[vat].rehearsals.first_missed() {
+            Some(read) if self.misses().join(read) => {}
             _ => self.probe(|kernel| kernel.need_task(vat, 0)),
         }
         if self.misses().any() {
             self.park(vat, Obstacle::Cold);
             return false;
         }
-        self.vats[vat].rehearsals.ahead.pop_front();
+        self.vats[vat].rehearsals.take_first();
         true
     }
 

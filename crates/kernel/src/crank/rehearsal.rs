@@ -21,14 +21,35 @@ const MOST_IN_VAIN: u8 = 16;
 const MOST_METHODS: usize = 64;
 pub(super) const REHEARSAL_FUEL: u64 = 1_000_000;
 
+struct Look {
+    /// The last read that it missed.
+    missed: Option<ErrandId>,
+    /// It got as far as its crank, for which its own rows and its module must be at hand.
+    is_complete: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Rehearsals {
-    /// For each task that has been looked at, from the first, the last read that it missed.
-    pub ahead: VecDeque<Option<ErrandId>>,
+    /// For each task that has been looked at, from the first.
+    ahead: VecDeque<Look>,
     in_vain: Lookup<SmolStr, u8>,
 }
 
 impl Rehearsals {
+    pub(super) fn first_missed(&self) -> Option<ErrandId> {
+        self.ahead.front()?.missed
+    }
+
+    pub(super) fn take_first(&mut self) {
+        self.ahead.pop_front();
+    }
+
+    /// The task that was taken is first again. Those that could not be rehearsed before are looked at again.
+    pub(super) fn put_back_first(&mut self) {
+        self.ahead.truncate(self.ahead.iter().take_while(|look| look.is_complete).count());
+        self.ahead.push_front(Look { missed: None, is_complete: true });
+    }
+
     pub(super) fn note_miss(&mut self, method: &str) {
         self.in_vain.remove(method);
     }
@@ -49,20 +70,22 @@ impl Kernel {
             return false;
         }
         self.probe(|kernel| kernel.need_task(vat, place));
-        if !self.misses().any() && place > 0 {
+        let is_loaded = self.runner.codes[self.vats[vat].row.code.0 as usize].1;
+        let is_complete = is_loaded && !self.misses().any();
+        if is_complete && place > 0 {
             self.rehearse(vat, place);
         }
         let missed = self.misses().noted.take().pop();
-        self.vats[vat].rehearsals.ahead.push_back(missed);
+        self.vats[vat].rehearsals.ahead.push_back(Look { missed, is_complete });
         true
     }
 
     fn rehearse(&mut self, vat: VatId, place: u64) {
         let Some(Task::Call { target, call }) = self.queued_task(vat, place) else { return };
         let (target, method) = (*target, call.method.clone());
-        let (code, is_loaded) = self.runner.codes[self.vats[vat].row.code.0 as usize];
+        let (code, _) = self.runner.codes[self.vats[vat].row.code.0 as usize];
         let in_vain = self.vats[vat].rehearsals.in_vain.get(&method).copied().unwrap_or(0);
-        if !is_loaded || method.is_empty() || in_vain >= MOST_IN_VAIN || self.breakage(target).is_some() {
+        if method.is_empty() || in_vain >= MOST_IN_VAIN || self.breakage(target).is_some() {
             return;
         }
         let Some(Task::Call { call, .. }) = self.queued_task(vat, place).cloned() else { return };

@@ -12,7 +12,7 @@ const BYTES_AHEAD: usize = 128 << 10;
 impl Kernel {
     /// Whether the pair's next entry can be taken now. `rest` is what follows it in its batch.
     #[inline]
-    pub(in crate::peers) fn may_take(&mut self, pair: PairId, entry: &Entry<'_>, rest: &[u8]) -> bool {
+    pub(super) fn may_take(&mut self, pair: PairId, entry: &Entry<'_>, rest: &[u8]) -> bool {
         let (source, mut vat) = (Source::Peer(pair), None);
         if self.is_waiting(source) {
             return false;
@@ -51,7 +51,7 @@ impl Kernel {
     }
 
     /// How far the link's outbox can be read now, towards `room_bytes`: the number of the first entry that cannot.
-    pub(in crate::peers) fn outbox_at_hand(
+    pub(super) fn outbox_at_hand(
         &mut self,
         pair: PairId,
         mut chunk: u64,
@@ -77,7 +77,7 @@ impl Kernel {
     }
 
     /// Whether the chunks that the peer has acknowledged are at hand, and the first that it has not.
-    pub(in crate::peers) fn may_trim(&mut self, pair: PairId) -> bool {
+    pub(super) fn may_trim(&mut self, pair: PairId) -> bool {
         let Some(ack) = self.peers[pair].heard else { return true };
         let (mut chunk, sent) = (self.peers[pair].row.first_chunk, self.peers[pair].row.sent);
         let last = (ack.received + 1).min(sent - u64::from(self.peers[pair].tail_count));

@@ -3,9 +3,6 @@
 //! An entry is checked in full before it changes anything. A good one is always consumed, however full any queue
 //! is, or two kernels could wait on each other for ever. Taking it commits even if the crank that it causes does not.
 
-#[path = "fetching.rs"]
-mod fetching;
-
 use std::rc::Rc;
 
 use bytes::Buf;

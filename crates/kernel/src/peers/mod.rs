@@ -6,6 +6,7 @@
 mod doubt;
 mod ending;
 mod expiry;
+mod fetching;
 mod handshake;
 mod inbound;
 mod outbound;

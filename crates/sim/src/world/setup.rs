@@ -107,7 +107,7 @@ impl Setup {
         setup.engine.max_unsynced_bytes = one_of(rng, [1000, 16 << 20, 16 << 20]);
         // It draws apart from the rest, so as not to shift them.
         let rng = &mut rng.clone().fork();
-        setup.cold_percent = one_of(rng, [0]);
+        setup.cold_percent = one_of(rng, [0, 0, 0, 10, 50, 100]);
         setup.eviction_percent = one_of(rng, [0, 10, 100]);
         setup.read_us = one_of(rng, [20, 500, 3000]);
         setup
