@@ -6,8 +6,7 @@
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
 use super::{
-    Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Settlement, Status, Witness,
-    tellers::Routed,
+    Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Settlement, Status, tellers::Route,
 };
 use crate::{Decision, HoldCalls, MandateCalls, id_key};
 
@@ -109,14 +108,7 @@ impl Found {
     }
 }
 
-#[record]
-pub(super) enum Admission {
-    New { number: u64, routes: Vec<Routed>, witness: Ref<Witness>, name: String },
-    Known(Status),
-}
-
 /// What the ledgers' answers allow.
-#[record]
 pub(super) enum Verdict {
     Commit,
     Refund(String),
@@ -168,10 +160,13 @@ impl Escrow {
         }
     }
 
+    fn kept(&self, number: u64, id: &str) -> Record {
+        if number == EARLIER { self.earlier(id) } else { self.records.get(&number) }.expect(KEPT)
+    }
+
     /// Every change to a record comes through here, so that its outcome is listed once.
     fn change<R>(&mut self, number: u64, id: &str, change: impl FnOnce(&mut Record) -> R) -> (R, Record) {
-        let mut record =
-            if number == EARLIER { self.earlier(id) } else { self.records.get(&number) }.expect(KEPT);
+        let mut record = self.kept(number, id);
         let was = record.outcome;
         let result = change(&mut record);
         self.save(number, &record, record.outcome != was);
@@ -184,17 +179,12 @@ impl Escrow {
         }
     }
 
-    pub(super) fn admit(
-        &mut self,
-        this: Ref<Self>,
-        settlement: &Settlement,
-        direct: bool,
-    ) -> Result<Admission> {
+    /// Returns a new settlement's number, or the status of a known one.
+    pub(super) fn admit(&mut self, settlement: &Settlement, routes: &[Route]) -> Result<Result<u64, Status>> {
         let (id, when) =
             (&settlement.id, settlement.when.map(|when| when.cast::<Ref>().pipeline().fingerprint()));
-        let (labels, routes) = self.route(this, &settlement.legs, direct)?;
-        let legs: Vec<_> =
-            labels.iter().zip(&settlement.legs).map(|(at, leg)| (at, leg.account, leg.amount)).collect();
+        let legs = routes.iter().zip(&settlement.legs);
+        let legs: Vec<_> = legs.map(|(route, leg)| (&route.label, leg.account, leg.amount)).collect();
         let (legs, key) = (Bytes::from(cbor::encode(&legs).body), id_key(self.salt, id, "", 0));
         match self.find_by(id, &key) {
             Some(Found::Kept(_, known)) => {
@@ -203,7 +193,7 @@ impl Escrow {
                     known.when == when || known.at.is_none(),
                     "the ID `{id}` was used with another `when`"
                 );
-                return Ok(Admission::Known(known.status()));
+                return Ok(Err(known.status()));
             }
             Some(Found::Pruned(status)) => {
                 let outcome = if status.outcome == Outcome::Committed { "committed" } else { "refunded" };
@@ -228,7 +218,11 @@ impl Escrow {
         self.admitted += 1;
         self.numbers.insert(&key, &self.admitted);
         self.records.insert(&self.admitted, &record);
-        Ok(Admission::New { number: self.admitted, routes, witness: self.witness, name: self.name.clone() })
+        Ok(Ok(self.admitted))
+    }
+
+    pub(super) fn postings(&self, run: &Run) -> Vec<Posting> {
+        self.kept(run.number, &run.id).postings()
     }
 
     /// Whether this escrow may have settled something that it no longer knows.
@@ -252,25 +246,27 @@ impl Escrow {
             Verdict::Unknown(_) => {}
         });
         if let (None, Verdict::Unknown(why)) = (record.decision(), verdict) {
-            for leg in 0..run.legs.len() as u32 {
-                self.doubt(run, leg, None, why);
-            }
+            let doubts: Vec<_> = (0..run.legs.len() as u32).map(|leg| (leg, why.clone())).collect();
+            self.doubt(run, None, &doubts);
         }
         record.decision()
     }
 
-    pub(super) fn doubt(&mut self, run: &Run, leg: u32, decision: Option<Decision>, error: &str) {
-        let (id, sent) = (run.id.clone(), run.legs[leg as usize]);
-        error!("leg {leg} of `{id}` is in doubt: {error}");
-        IN_DOUBT.raise(format_args!("{id} leg {leg}"));
-        self.change(run.number, &id, |record| {
-            if let Err(place) = record.in_doubt.binary_search(&leg) {
-                record.in_doubt.insert(place, leg);
-            }
+    /// Lists these legs, each with its error.
+    pub(super) fn doubt(&mut self, run: &Run, decision: Option<Decision>, legs: &[(u32, String)]) {
+        let ((), record) = self.change(run.number, &run.id, |record| {
+            record.in_doubt.extend(legs.iter().map(|(leg, _)| leg));
+            record.in_doubt.sort_unstable();
+            record.in_doubt.dedup();
         });
-        let doubt =
-            Doubt { id, leg, account: sent.account, amount: sent.amount, decision, error: shorten(error) };
-        self.doubts.insert(&(run.id.clone(), leg), &(doubt, sent.hold));
+        let (id, postings) = (&run.id, record.postings());
+        for (place, error) in legs {
+            let Posting { leg, account, amount, .. } = postings[*place as usize];
+            error!("leg {leg} of `{id}` is in doubt: {error}");
+            IN_DOUBT.raise(format_args!("{id} leg {leg}"));
+            let doubt = Doubt { id: id.clone(), leg, account, amount, decision, error: shorten(error) };
+            self.doubts.insert(&(id.clone(), leg), &(doubt, run.legs[leg as usize].hold));
+        }
     }
 
     /// Ends the escrow's own work on a settlement.

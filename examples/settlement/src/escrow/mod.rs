@@ -15,7 +15,7 @@ mod upkeep;
 use book::{EARLIER, Found, Record, Verdict};
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
-use run::{Begun, Run, Sent};
+use run::{Attempt, Run};
 use tellers::Connected;
 pub use tellers::{Connection, Teller};
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status};
@@ -28,8 +28,6 @@ use crate::{
 
 vat!(Escrow, Desk, Witness, Teller, EscrowReader);
 
-const FIRST_PAUSE_MS: u64 = 10;
-const LONGEST_PAUSE_MS: u64 = 500;
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
 /// How often to look again at records that calls of version 0.3 still use.
 const UPKEEP_PAUSE: Duration = Duration::from_secs(2);
@@ -70,9 +68,6 @@ pub struct Escrow {
 /// A settlement's ID, and a leg's place in it.
 type LegId = (String, u32);
 
-/// A leg's place, and the latest sending of the decision to it.
-type Attempt = (u32, Promise<()>);
-
 #[methods]
 impl Escrow {
     /// An escrow that takes the place of one that was lost takes its name too.
@@ -98,37 +93,17 @@ impl Escrow {
 
     /// Answers once every ledger has applied the outcome or been listed as in doubt. A known ID is answered at once.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Status> {
-        settle(this, settlement, true).await
+        run::settle(this, settlement, true).await
     }
 
-    async fn decide(this: Ref<Self>, mut run: Run, when: Option<Promise>, timeout_ms: u64) -> Result<Status> {
-        let patience = Duration::from_millis(timeout_ms);
-        let verdict = match run.reserved(this, when, patience).await {
-            Ok(()) => Verdict::Commit,
-            Err(_) if run.is_a_repeat(this) => {
-                let verdict = run.judge_repeat(patience).await;
-                this.update(|escrow| escrow.record(&run, &verdict));
-                return Ok(this.update(|escrow| escrow.close(&run)));
-            }
-            Err(_) if run.ask_old_ledgers_again(this) => tail!(Self::decide(this, run, when, timeout_ms)),
-            Err(reason) => Verdict::Refund(reason),
-        };
-        let Some(decision) = this.update(|escrow| escrow.record(&run, &verdict)) else {
-            return Ok(this.update(|escrow| escrow.close(&run)));
-        };
-        let attempts: Vec<Attempt> = (0..)
-            .zip(&run.legs)
-            .filter(|(_, leg)| decision == Decision::Commit || !leg.declined())
-            .map(|(place, leg)| (place, leg.end(decision, &run.note)))
-            .collect();
-        if !confirmed(&attempts).await {
-            tail!(Self::insist(this, run, decision, attempts, FIRST_PAUSE_MS));
-        }
-        Ok(this.update(|escrow| escrow.close_with_receipts(&run)))
+    async fn await_condition(this: Ref<Self>, run: Run, when: Promise, timeout_ms: u64) -> Result<Status> {
+        run.await_condition(this, when, timeout_ms).await
     }
 
-    /// Deals with the attempts that failed without waiting for the rest, so that a ledger that is cut off freezes
-    /// nobody else's money.
+    async fn decide(this: Ref<Self>, run: Run, timeout_ms: u64) -> Result<Status> {
+        run.decide(this, timeout_ms).await
+    }
+
     async fn insist(
         this: Ref<Self>,
         run: Run,
@@ -136,32 +111,7 @@ impl Escrow {
         attempts: Vec<Attempt>,
         pause_ms: u64,
     ) -> Result<Status> {
-        sleep(Duration::from_millis(pause_ms)).await;
-        let mut open = Vec::new();
-        for (place, attempt) in attempts {
-            let leg = &run.legs[place as usize];
-            match attempt.settled() {
-                None => open.push((place, attempt)),
-                Some(Ok(())) => {}
-                Some(Err(_)) if leg.declined() => {
-                    if let Some((_, said)) = leg.met_before()
-                        && this.read(Self::may_have_forgotten)
-                    {
-                        this.update(|escrow| escrow.doubt(&run, place, Some(decision), said.message()));
-                    }
-                }
-                Some(Err(error)) if error.is_backpressure() || leg.hold.settled().is_none() => {
-                    open.push((place, leg.end(decision, &run.note)));
-                }
-                Some(Err(error)) => {
-                    this.update(|escrow| escrow.doubt(&run, place, Some(decision), &error.to_string()))
-                }
-            }
-        }
-        if !confirmed(&open).await {
-            tail!(Self::insist(this, run, decision, open, LONGEST_PAUSE_MS.min(2 * pause_ms)));
-        }
-        Ok(this.update(|escrow| escrow.close_with_receipts(&run)))
+        run.insist(this, decision, attempts, pause_ms).await
     }
 
     pub fn status(&self, id: String) -> Option<Status> {
@@ -286,18 +236,6 @@ impl Escrow {
     }
 }
 
-async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bool) -> Result<Status> {
-    match run::begin(this, settlement, direct)? {
-        Begun::Known(status) => Ok(status),
-        Begun::Run(run, when, timeout_ms) => tail!(Escrow::decide(this, run, when, timeout_ms)),
-    }
-}
-
-async fn confirmed(attempts: &[Attempt]) -> bool {
-    let promises: Vec<_> = attempts.iter().map(|&(_, promise)| promise).collect();
-    try_join_all(&promises).await.is_ok()
-}
-
 impl Vat for Escrow {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let name: Option<String> = args.take("name")?;
@@ -312,18 +250,24 @@ impl Vat for Escrow {
     /// An undecided settlement is refunded. No call is left to hear the ledgers confirm, so each leg is sent the
     /// decision and also listed as in doubt.
     fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
-        ensure!(matches!(call.method, "decide" | "insist"), "an operator cancelled `{}`", call.method);
+        ensure!(
+            matches!(call.method, "await_condition" | "decide" | "insist"),
+            "an operator cancelled `{}`",
+            call.method
+        );
         let run: Run = call.args.take("run")?;
         let why = "an operator cancelled the settlement";
         Ok(Reply::new(&this.update(|escrow| {
             let refund = Verdict::Refund(why.to_owned());
             let Some(decision) = escrow.record(&run, &refund) else { return escrow.close(&run) };
+            let mut doubts = Vec::new();
             for (place, leg) in (0..).zip(&run.legs).filter(|(_, leg)| !leg.declined()) {
                 if !escrow.resolutions.contains(&(run.id.clone(), place)) {
                     leg.end(decision, &run.note);
-                    escrow.doubt(&run, place, Some(decision), why);
+                    doubts.push((place, why.to_owned()));
                 }
             }
+            escrow.doubt(&run, Some(decision), &doubts);
             escrow.close(&run)
         })))
     }
@@ -343,7 +287,7 @@ impl Desk {
     /// As [`Escrow::settle`], but each leg must name one of the escrow's tellers.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Status> {
         let (escrow, tellers_only) = this.read(|desk| (desk.escrow, desk.tellers_only));
-        settle(escrow, settlement, !tellers_only).await
+        run::settle(escrow, settlement, !tellers_only).await
     }
 
     pub fn status(&self, id: String) -> Option<Status> {

@@ -1,14 +1,14 @@
-//! A settlement under way: sending its reserves, and reading their answers.
+//! A settlement under way: its reserves, the reading of their answers, and the carrying out of the decision.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{
-    Escrow, Settlement, Status,
-    book::{Admission, Verdict},
-};
+use super::{Escrow, Settlement, Status, book::Verdict};
 use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, is_default, ledger::Earlier};
 
-/// It leaves the memos behind, so they are never saved.
+const FIRST_PAUSE_MS: u64 = 10;
+const LONGEST_PAUSE_MS: u64 = 500;
+
+/// It is saved at every wait, so it leaves behind the memos and all that the record has.
 #[record]
 pub(super) struct Run {
     pub id: String,
@@ -24,13 +24,14 @@ pub(super) struct Run {
 #[derive(Clone, Copy)]
 pub(super) struct Sent {
     pub ledger: Ref<Mandate>,
-    pub account: u64,
-    pub amount: i64,
     pub hold: Promise<Ref<Hold>>,
     /// It cannot be sent again in the form of version 0.3, because it has been, or because that has no currency.
     #[serde(default, skip_serializing_if = "is_default")]
     pub final_form: bool,
 }
+
+/// A leg's place, and the latest sending of the decision to it.
+pub(super) type Attempt = (u32, Promise<()>);
 
 impl Sent {
     /// Pipelined, so it follows the reserve however late that runs.
@@ -47,50 +48,69 @@ impl Sent {
 
     /// Whether it is certain that the ledger made no hold.
     pub fn declined(&self) -> bool {
-        self.refusal()
-            .is_some_and(|it| it.effect() == Some(Effect::DidNotRun) || it.code() == Some(Code::Threw))
+        self.refusal().is_some_and(|refusal| made_no_hold(&refusal))
     }
 
     /// The ledger's word that it has had this very leg from this escrow before.
-    pub fn met_before(&self) -> Option<(Earlier, Error)> {
+    fn met_before(&self) -> Option<(Earlier, Error)> {
         let refusal = self.refusal()?;
         Some((refusal.data()?, refusal))
     }
 }
 
-/// What becomes of a call to `settle` in its first crank.
-pub(super) enum Begun {
-    Run(Run, Option<Promise>, u64),
-    Known(Status),
+fn made_no_hold(refusal: &Error) -> bool {
+    refusal.effect() == Some(Effect::DidNotRun) || refusal.code() == Some(Code::Threw)
 }
 
-pub(super) fn begin(this: Ref<Escrow>, settlement: Settlement, direct: bool) -> Result<Begun> {
+pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bool) -> Result<Status> {
     settlement.check()?;
-    let (number, routes, witness, name) =
-        match this.update(|escrow| escrow.admit(this, &settlement, direct))? {
-            Admission::New { number, routes, witness, name } => (number, routes, witness, name),
-            Admission::Known(status) => return Ok(Begun::Known(status)),
-        };
-    let Settlement { id, legs, timeout_ms, when, note } = settlement;
+    let (number, legs) = match this.update(|escrow| escrow.begin(this, &settlement, direct))? {
+        Ok(begun) => begun,
+        Err(known) => return Ok(known),
+    };
+    let Settlement { id, timeout_ms, when, note, .. } = settlement;
+    let run = Run { id, legs, note, incarnation: incarnation(), number };
     let timeout_ms = timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
-    let due_ms = when.is_none().then_some(timeout_ms);
-    let mut sent = Vec::with_capacity(legs.len());
-    for (place, (leg, route)) in (0..).zip(legs.iter().zip(&routes)) {
-        let args = (&id, place, leg.account, leg.amount, witness, &leg.memo, &name, &route.currency, due_ms);
-        // A reserve that cannot leave in time is withdrawn, and one that plainly will not is refused here.
-        let hold = match due_ms {
-            Some(ms) => route.ledger.with_expiry(Duration::from_millis(ms)).call("reserve", args),
-            None => route.ledger.call("reserve", args),
-        };
-        // Nothing has left yet, so throwing takes back the other reserves and tells the client to retry.
-        if let Some(Err(refusal)) = hold.settled()
-            && refusal.is_backpressure()
-        {
-            return Err(refusal);
-        }
-        sent.push(route.sent(leg, hold));
+    match when {
+        Some(when) => tail!(Escrow::await_condition(this, run, when, timeout_ms)),
+        None => tail!(Escrow::decide(this, run, timeout_ms)),
     }
-    Ok(Begun::Run(Run { id, legs: sent, note, incarnation: incarnation(), number }, when, timeout_ms))
+}
+
+impl Escrow {
+    /// Sends a new settlement's reserves and returns its number, or returns the status of a known one.
+    fn begin(
+        &mut self,
+        this: Ref<Self>,
+        settlement: &Settlement,
+        direct: bool,
+    ) -> Result<Result<(u64, Vec<Sent>), Status>> {
+        let Settlement { id, legs, timeout_ms, when, .. } = settlement;
+        let routes = self.route(this, legs, direct)?;
+        let number = match self.admit(settlement, &routes)? {
+            Ok(number) => number,
+            Err(known) => return Ok(Err(known)),
+        };
+        let due_ms = when.is_none().then(|| timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
+        let mut sent = Vec::with_capacity(legs.len());
+        for (place, (leg, route)) in (0u32..).zip(legs.iter().zip(&routes)) {
+            let (witness, name, currency) = (self.witness, &self.name, &route.currency);
+            let args = (id, place, leg.account, leg.amount, witness, &leg.memo, name, currency, due_ms);
+            // A reserve that cannot leave in time is withdrawn, and one that plainly will not is refused here.
+            let hold = match due_ms {
+                Some(ms) => route.ledger.with_expiry(Duration::from_millis(ms)).call("reserve", args),
+                None => route.ledger.call("reserve", args),
+            };
+            // Nothing has left yet, so throwing takes back the other reserves and tells the client to retry.
+            if let Some(Err(refusal)) = hold.settled()
+                && refusal.is_backpressure()
+            {
+                return Err(refusal);
+            }
+            sent.push(Sent { ledger: route.ledger, hold, final_form: currency.is_some() });
+        }
+        Ok(Ok((number, sent)))
+    }
 }
 
 impl Run {
@@ -98,53 +118,77 @@ impl Run {
         self.legs.iter().map(|leg| leg.hold).collect()
     }
 
-    /// Waits until the settlement can commit, or says why it cannot.
-    pub async fn reserved(
-        &self,
+    /// Wakes for each answer, so that a leg that is declined frees the others however long the condition takes.
+    pub async fn await_condition(
+        mut self,
         this: Ref<Escrow>,
-        when: Option<Promise>,
-        patience: Duration,
-    ) -> Result<(), String> {
-        let holds = self.holds();
-        let mut answer = timeout(patience, try_join_all(&holds)).await;
-        if let Some(condition) = when
-            && !matches!(answer, Ok(Err(_)))
-        {
-            if answer.is_ok() {
-                this.update(|escrow| escrow.mark_funded(self));
+        when: Promise,
+        timeout_ms: u64,
+    ) -> Result<Status> {
+        self.ask_old_ledgers_again(this);
+        let mut open = vec![when];
+        for leg in &self.legs {
+            match leg.hold.settled() {
+                None => open.push(leg.hold.cast()),
+                Some(Ok(_)) => {}
+                Some(Err(_)) => tail!(Escrow::decide(this, self, timeout_ms)),
             }
-            condition.await.map_err(|error| format!("the condition failed: {error}"))?;
-            answer = timeout(patience, try_join_all(&holds)).await;
         }
-        match answer {
-            Ok(Ok(_)) => Ok(()),
-            Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => {
-                Err(format!("leg {leg}: {error}"))
+        match when.settled() {
+            Some(Ok(_)) => tail!(Escrow::decide(this, self, timeout_ms)),
+            Some(Err(error)) => {
+                self.conclude(this, Verdict::Refund(format!("the condition failed: {error}"))).await
             }
-            _ => Err("timed out".to_owned()),
+            None => {
+                if open.len() == 1 {
+                    this.update(|escrow| escrow.mark_funded(&self));
+                }
+                _ = first(&open).await;
+                tail!(Escrow::await_condition(this, self, when, timeout_ms))
+            }
         }
+    }
+
+    pub async fn decide(mut self, this: Ref<Escrow>, timeout_ms: u64) -> Result<Status> {
+        let patience = Duration::from_millis(timeout_ms);
+        let reason = match timeout(patience, try_join_all(&self.holds())).await {
+            Ok(Ok(_)) => return self.conclude(this, Verdict::Commit).await,
+            Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => format!("leg {leg}: {error}"),
+            _ => "timed out".to_owned(),
+        };
+        if self.legs.iter().any(|leg| leg.met_before().is_some()) && this.read(Escrow::may_have_forgotten) {
+            let verdict = self.judge_repeat(patience).await;
+            this.update(|escrow| escrow.record(&self, &verdict));
+            return Ok(this.update(|escrow| escrow.close(&self)));
+        }
+        if self.ask_old_ledgers_again(this) {
+            tail!(Escrow::decide(this, self, timeout_ms));
+        }
+        self.conclude(this, Verdict::Refund(reason)).await
     }
 
     /// A ledger of version 0.3 refuses the last three arguments. Returns whether any leg was sent without them.
-    pub fn ask_old_ledgers_again(&mut self, this: Ref<Escrow>) -> bool {
-        let mut asked = false;
-        for (place, leg) in (0u32..).zip(&mut self.legs) {
-            if !leg.final_form && leg.refusal().is_some_and(|it| it.code() == Some(Code::BadArguments)) {
-                let witness = this.read(|escrow| escrow.witness);
-                leg.hold = leg.ledger.call("reserve", (&self.id, place, leg.account, leg.amount, witness));
-                (leg.final_form, asked) = (true, true);
-            }
+    fn ask_old_ledgers_again(&mut self, this: Ref<Escrow>) -> bool {
+        let is_old = |leg: &Sent| {
+            !leg.final_form && leg.refusal().is_some_and(|it| it.code() == Some(Code::BadArguments))
+        };
+        let old: Vec<usize> = (0..self.legs.len()).filter(|&place| is_old(&self.legs[place])).collect();
+        if old.is_empty() {
+            return false;
         }
-        asked
-    }
-
-    pub fn is_a_repeat(&self, this: Ref<Escrow>) -> bool {
-        self.legs.iter().any(|leg| leg.met_before().is_some()) && this.read(Escrow::may_have_forgotten)
+        let (witness, postings) = this.read(|escrow| (escrow.witness, escrow.postings(self)));
+        for place in old {
+            let (leg, posting) = (&mut self.legs[place], &postings[place]);
+            leg.hold =
+                leg.ledger.call("reserve", (&self.id, place, posting.account, posting.amount, witness));
+            leg.final_form = true;
+        }
+        true
     }
 
     /// It committed in the history that was lost if every ledger says so. Anything less is for an operator, since
     /// the other legs may not be the ones that it had then.
-    pub async fn judge_repeat(&self, patience: Duration) -> Verdict {
+    async fn judge_repeat(&self, patience: Duration) -> Verdict {
         _ = timeout(patience, join_all(&self.holds())).await;
         let answers: Vec<_> = self.legs.iter().map(Sent::met_before).collect();
         if answers.iter().all(|answer| matches!(answer, Some((Earlier::Applied(_), _)))) {
@@ -152,5 +196,71 @@ impl Run {
         }
         let (_, said) = answers.into_iter().flatten().next().expect("it is a repeat");
         Verdict::Unknown(format!("the escrow was restored from before this settlement, and {said}"))
+    }
+
+    /// Decides, and sends the decision in the same crank.
+    async fn conclude(self, this: Ref<Escrow>, verdict: Verdict) -> Result<Status> {
+        let decided = this.update(|escrow| {
+            let decision = escrow.record(&self, &verdict)?;
+            let held =
+                (0..).zip(&self.legs).filter(|(_, leg)| decision == Decision::Commit || !leg.declined());
+            let attempts: Vec<Attempt> =
+                held.map(|(place, leg)| (place, leg.end(decision, &self.note))).collect();
+            Some((decision == Decision::Commit, attempts))
+        });
+        let Some((commits, attempts)) = decided else { return Ok(this.update(|escrow| escrow.close(&self))) };
+        let decision = if commits { Decision::Commit } else { Decision::Release };
+        self.confirm(this, decision, attempts, FIRST_PAUSE_MS).await
+    }
+
+    async fn confirm(
+        self,
+        this: Ref<Escrow>,
+        decision: Decision,
+        attempts: Vec<Attempt>,
+        pause_ms: u64,
+    ) -> Result<Status> {
+        let promises: Vec<_> = attempts.iter().map(|&(_, promise)| promise).collect();
+        // A release fails when its reserve was withdrawn. After a cut there are many of those, so they end at once.
+        let is_done = |&(place, attempt): &Attempt| match self.legs[place as usize].refusal() {
+            Some(refusal) => made_no_hold(&refusal) && refusal.data::<Earlier>().is_none(),
+            None => matches!(attempt.settled(), Some(Ok(()))),
+        };
+        if try_join_all(&promises).await.is_ok() || attempts.iter().all(is_done) {
+            return Ok(this.update(|escrow| escrow.close_with_receipts(&self)));
+        }
+        tail!(Escrow::insist(this, self, decision, attempts, pause_ms))
+    }
+
+    /// Deals with the attempts that failed without waiting for the rest, so that a ledger that is cut off freezes
+    /// nobody else's money.
+    pub async fn insist(
+        self,
+        this: Ref<Escrow>,
+        decision: Decision,
+        attempts: Vec<Attempt>,
+        pause_ms: u64,
+    ) -> Result<Status> {
+        sleep(Duration::from_millis(pause_ms)).await;
+        let (mut open, mut doubts) = (Vec::new(), Vec::new());
+        for (place, attempt) in attempts {
+            let leg = &self.legs[place as usize];
+            match attempt.settled() {
+                None => open.push((place, attempt)),
+                Some(Ok(())) => {}
+                Some(Err(_)) if leg.declined() => {
+                    let said = leg.met_before().filter(|_| this.read(Escrow::may_have_forgotten));
+                    doubts.extend(said.map(|(_, said)| (place, said.to_string())));
+                }
+                Some(Err(error)) if error.is_backpressure() || leg.hold.settled().is_none() => {
+                    open.push((place, leg.end(decision, &self.note)));
+                }
+                Some(Err(error)) => doubts.push((place, error.to_string())),
+            }
+        }
+        if !doubts.is_empty() {
+            this.update(|escrow| escrow.doubt(&self, Some(decision), &doubts));
+        }
+        self.confirm(this, decision, open, LONGEST_PAUSE_MS.min(2 * pause_ms)).await
     }
 }

@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Leg, Sent};
+use super::{Escrow, Label, Leg};
 use crate::{Accounts, Mandate};
 
 /// The right to name one ledger in one escrow's settlements.
@@ -36,24 +36,11 @@ pub struct Connection {
     pub currency: Option<String>,
 }
 
-/// A leg, with the ledger that it leads to.
-#[record]
-pub(super) struct Routed {
+/// Where a leg goes.
+pub(super) struct Route {
+    pub label: Label,
     pub ledger: Ref<Mandate>,
     pub currency: Option<String>,
-}
-
-impl Routed {
-    pub fn sent(&self, leg: &Leg, hold: Promise<Ref<crate::Hold>>) -> Sent {
-        let may_ask_again = self.currency.is_none();
-        Sent {
-            ledger: self.ledger,
-            account: leg.account,
-            amount: leg.amount,
-            hold,
-            final_form: !may_ask_again,
-        }
-    }
 }
 
 impl Escrow {
@@ -85,24 +72,19 @@ impl Escrow {
     /// Finds each leg's ledger, and checks that the legs balance in each currency. With `direct`, the legs may
     /// instead all be references to ledgers, since whoever has those can do as much without an escrow. They cannot
     /// be mixed with tellers, or one that is no ledger would pay for a real one's credit.
-    pub(super) fn route(
-        &self,
-        this: Ref<Self>,
-        legs: &[Leg],
-        direct: bool,
-    ) -> Result<(Vec<Label>, Vec<Routed>)> {
+    pub(super) fn route(&self, this: Ref<Self>, legs: &[Leg], direct: bool) -> Result<Vec<Route>> {
         let direct = direct && !legs.iter().any(|leg| leg.ledger.is_own());
-        let route = |(place, leg): (usize, &Leg)| {
-            if direct {
-                let routed = Routed { ledger: leg.ledger.cast(), currency: leg.currency.clone() };
-                return Ok((Label::Direct(leg.ledger.fingerprint()), routed));
-            }
-            self.follow_teller(this, leg).map_err(|error| Error::new(format!("leg {place}: {error}")))
-        };
-        let (labels, routes): (Vec<_>, Vec<Routed>) =
-            legs.iter().enumerate().map(route).collect::<Result<_>>()?;
+        let mut routes = Vec::with_capacity(legs.len());
+        for (place, leg) in legs.iter().enumerate() {
+            routes.push(if direct {
+                let label = Label::Direct(leg.ledger.fingerprint());
+                Route { label, ledger: leg.ledger.cast(), currency: leg.currency.clone() }
+            } else {
+                self.follow_teller(this, leg).map_err(|error| format!("leg {place}: {error}"))?
+            });
+        }
         let mut sums: Vec<(&Option<String>, i128)> = Vec::new();
-        for (leg, Routed { currency, .. }) in legs.iter().zip(&routes) {
+        for (leg, Route { currency, .. }) in legs.iter().zip(&routes) {
             match sums.iter_mut().find(|(other, _)| *other == currency) {
                 Some((_, sum)) => *sum += i128::from(leg.amount),
                 None => sums.push((currency, leg.amount.into())),
@@ -112,10 +94,10 @@ impl Escrow {
             sums.iter().all(|(_, sum)| *sum == 0),
             "the legs' amounts must add up to zero in each currency"
         );
-        Ok((labels, routes))
+        Ok(routes)
     }
 
-    fn follow_teller(&self, this: Ref<Self>, leg: &Leg) -> Result<(Label, Routed)> {
+    fn follow_teller(&self, this: Ref<Self>, leg: &Leg) -> Result<Route> {
         const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
         ensure!(leg.ledger.is_own(), "{NO_TELLER}");
         let name = leg.ledger.read(|teller| -> Result<String> {
@@ -130,6 +112,6 @@ impl Escrow {
         if let Some(stated) = &leg.currency {
             ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");
         }
-        Ok((Label::Connected(name), Routed { ledger: mandate, currency }))
+        Ok(Route { label: Label::Connected(name), ledger: mandate, currency })
     }
 }

@@ -6,15 +6,6 @@ use vatkeep_sdk::prelude::*;
 use super::{Change, Ledger, once::LegName};
 use crate::{DEFAULT_TIMEOUT_MS, Decision, check_id};
 
-pub(super) const OVERDUE: Alarm = Alarm::new(
-    "overdue_hold",
-    "Money is on hold past its time, or its escrow was lost. The ledger's `holds` lists it. Bring back the escrow \
-     or its link; `resolve` a hold only once you know what became of the other legs.",
-);
-
-/// How long after its timeout a decision may take to arrive.
-const GRACE: Duration = Duration::from_secs(10);
-
 /// The arguments of a reserve, and the mandate through which it came.
 #[derive(Clone, Copy)]
 pub(super) struct Request<'a> {
@@ -43,18 +34,14 @@ pub(super) struct Reserved {
     pub escrow_name: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mandate: Option<String>,
+    /// The first of the holds with which it shares an alarm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<u64>,
 }
 
 impl Reserved {
     pub fn name(&self) -> LegName<'_> {
         LegName { escrow: self.escrow_name.as_deref(), id: &self.id, leg: self.leg }
-    }
-
-    /// An escrow that gives its name and no timeout waits for a condition. One of version 0.3 gives neither.
-    pub fn set_alarm(&self, number: u64, timeout_ms: Option<u64>) {
-        if let Some(ms) = timeout_ms.or(self.escrow_name.is_none().then_some(DEFAULT_TIMEOUT_MS)) {
-            OVERDUE.raise_after(Duration::from_millis(ms) + GRACE, number);
-        }
     }
 
     pub fn show(self, hold: u64, escrow_lost: bool) -> OpenHold {
@@ -127,8 +114,9 @@ impl Ledger {
             let [own, other] = [self.currency.as_deref(), currency].map(|it| it.unwrap_or("no currency"));
             bail!("the ledger is in {own}, and the leg in {other}");
         }
-        let name = LegName { escrow, id, leg };
-        self.check_new(name, (account, amount))?;
+        self.reserved += 1;
+        let number = self.reserved;
+        self.mark_new(LegName { escrow, id, leg }, (account, amount), number)?;
         if let Some(mandate) = mandate {
             let allowed = self.mandates.update(mandate, |grant| grant.reserve(mandate, account, amount));
             allowed.unwrap_or_else(|| bail!("there is no mandate `{mandate}`"))?;
@@ -136,18 +124,18 @@ impl Ledger {
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
         self.accounts.insert(&account, &funds);
-        self.reserved += 1;
-        let number = self.reserved;
         let witness = match self.escrows.get(&witness) {
             Some(known) => known,
             None => self.meet_witness(this, witness)?,
         };
         escrow.map_or(Ok(()), |escrow| self.meet_escrow(escrow))?;
-        self.mark(name, None, Some(-number.cast_signed()));
         let (id, escrow_name, mandate) =
             (id.to_owned(), escrow.map(str::to_owned), mandate.map(str::to_owned));
-        let hold = Reserved { id, leg, account, amount, since: now(), escrow: witness, escrow_name, mandate };
-        hold.set_alarm(number, timeout_ms);
+        // An escrow that gives its name and no timeout waits for a condition. One of version 0.3 gives neither.
+        let timeout_ms = timeout_ms.or(escrow.is_none().then_some(DEFAULT_TIMEOUT_MS));
+        let group = timeout_ms.map(|ms| self.expect_end(number, ms));
+        let hold =
+            Reserved { id, leg, account, amount, since: now(), escrow: witness, escrow_name, mandate, group };
         self.holds.insert(&number, &hold);
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
     }
@@ -185,7 +173,7 @@ impl Ledger {
             self.enter(Change { account, amount, balance, id, leg, escrow, ..Change::default() })
         });
         self.mark(hold.name(), Some(-number.cast_signed()), entry.map(u64::cast_signed));
-        OVERDUE.clear(number);
+        self.clear_alarm(number, &hold);
         self.ended += 1;
         Ok(Some(hold))
     }

@@ -8,6 +8,7 @@ mod account;
 mod hold;
 mod mandate;
 mod once;
+mod overdue;
 mod statement;
 mod upkeep;
 
@@ -19,6 +20,7 @@ use mandate::Grant;
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use once::Earlier;
 use once::{LegName, Mark};
+use overdue::Group;
 use statement::Change;
 pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
 use upkeep::LedgerV1;
@@ -38,6 +40,8 @@ pub struct Ledger {
     statement: Map<u64, Change>,
     holds: Map<u64, Reserved>,
     resolutions: Map<u64, HoldResolution>,
+    /// How many holds are open in each group but the newest.
+    groups: Map<u64, u64>,
     mandates: Map<String, Grant>,
     marks: Map<Bytes, Mark>,
     unnamed_marks: Map<(Bytes, Mark), ()>,
@@ -54,6 +58,8 @@ pub struct Ledger {
     receipts: u64,
     feed: Feed,
     salt: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    group: Option<Group>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     currency: Option<String>,
     /// It has lost an escrow, or adjusted a leg without naming one.

@@ -73,10 +73,6 @@ impl Ledger {
         Match { earlier, same_terms: its_terms == terms }
     }
 
-    fn named(&self, name: LegName<'_>, terms: (u64, i64)) -> Option<Match> {
-        name.escrow.and_then(|_| self.marks.get(&self.key(name))).map(|mark| self.compare(mark, terms))
-    }
-
     fn unnamed(&self, name: LegName<'_>, terms: (u64, i64)) -> Vec<Match> {
         let from = (self.key(LegName { escrow: None, ..name }), Mark::MIN);
         let marks = self.unnamed_marks.iter_from(&from).take_while(|((key, _), ())| *key == from.0);
@@ -109,20 +105,30 @@ impl Ledger {
         Ok(())
     }
 
-    /// Declines a reserve of a leg that is on hold or has been applied.
-    pub(super) fn check_new(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<()> {
-        let mut found = self.named(name, terms);
+    /// Marks a leg as this hold's, unless it is already on hold or has been applied.
+    pub(super) fn mark_new(&mut self, name: LegName<'_>, terms: (u64, i64), hold: u64) -> Result<()> {
+        let (key, mark) = (name.escrow.map(|_| self.key(name)), -hold.cast_signed());
+        let mut found =
+            key.as_ref().and_then(|key| self.marks.get(key)).map(|mark| self.compare(mark, terms));
         if found.is_none() && self.wary && self.has_unnamed {
             found = self.unnamed(name, terms).into_iter().find(|other| other.same_terms);
         }
-        found.map_or(Ok(()), |earlier| Err(earlier.into_error(name)))
+        match (found, key) {
+            (Some(earlier), _) => return Err(earlier.into_error(name)),
+            (None, Some(key)) => self.marks.insert(&key, &mark),
+            (None, None) => self.mark(name, None, Some(mark)),
+        }
+        Ok(())
     }
 
     /// The statement entry that has already applied a leg which an operator wants applied, if there is one.
     pub(super) fn applied(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<Option<u64>> {
         self.check_marked()?;
         let mut found = self.unnamed(name, terms);
-        let of = |escrow: &str| self.named(LegName { escrow: Some(escrow), ..name }, terms);
+        let of = |escrow: &str| {
+            let mark = self.marks.get(&self.key(LegName { escrow: Some(escrow), ..name }))?;
+            Some(self.compare(mark, terms))
+        };
         let mut known = self.escrow_names.iter().map(|(escrow, ())| escrow);
         if let Some(escrow) = name.escrow {
             found.retain(|other| other.same_terms);

@@ -4,7 +4,6 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Ledger, LedgerCalls, Terms,
-    hold::OVERDUE,
     mandate::{Grant, OLD_TELLERS},
     once::LegName,
 };
@@ -85,11 +84,7 @@ impl Ledger {
             if hold.escrow_name.is_none() {
                 self.mark(hold.name(), None, Some(-number.cast_signed()));
             }
-            if self.lost_escrows.contains(&hold.escrow) {
-                OVERDUE.raise(number);
-            } else if hold.escrow_name.is_none() {
-                hold.set_alarm(number, None);
-            }
+            self.review_alarm(number, hold);
         }
     }
 }

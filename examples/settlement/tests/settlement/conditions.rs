@@ -23,4 +23,8 @@ impl Conditions {
         self.resolver = Some(resolver);
         (promise,)
     }
+
+    pub fn refuse(&self) -> bool {
+        self.resolver.is_some_and(|resolver| resolver.reject("no"))
+    }
 }

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use vatkeep_testkit::{Limits, admin::Command};
 
-use super::*;
+use super::{conditions::ConditionsCalls, *};
 
 #[test]
 fn a_crash_of_any_kernel_at_any_step_changes_no_outcome() {
@@ -92,5 +92,52 @@ fn a_cancelled_settlement_is_refunded_and_listed_until_an_operator_closes_it() {
         assert!(market.escrow.resolve("x", leg, Decision::Release, "checked").wait().unwrap().applied);
     }
     assert!(market.escrow.status("x").wait().unwrap().unwrap().applied);
+    market.assert_at_rest();
+}
+
+#[test]
+fn money_is_freed_as_soon_as_a_settlement_with_a_condition_can_no_longer_commit() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
+    for ledger_declines in [true, false] {
+        let mut settlement = market.swap(&ledger_declines.to_string(), 250);
+        settlement.when = Some(keeper.open().wait().unwrap().0);
+        settlement.legs[1].account = 99;
+        world.cut(market.hub, market.banks[1]);
+        let settling = market.escrow.settle(settlement);
+        // The one comes after the timeout, and the other before it.
+        world.advance(Duration::from_secs(if ledger_declines { 100 } else { 1 }));
+        assert_eq!(market.open_holds(0), 1);
+        if ledger_declines {
+            world.heal();
+        } else {
+            assert_eq!(keeper.refuse().wait(), Ok(true));
+        }
+        world.advance(Duration::from_secs(1));
+        assert_eq!(market.open_holds(0), 0);
+        world.heal();
+        assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
+    }
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_long_cut_refuses_new_settlements_before_anything_is_held_and_stale_reserves_never_run() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let settle = |id| market.escrow.settle(Settlement { timeout_ms: Some(10_000), ..market.swap(id, 1) });
+    world.cut(market.hub, market.banks[1]);
+    let stranded = settle("stranded");
+    world.advance(Duration::from_secs(30));
+    assert!(settle("late").wait().unwrap_err().is_backpressure());
+    assert_eq!((market.open_holds(0), market.escrow.status("late").wait()), (0, Ok(None)));
+
+    let cranks = || world.status(market.banks[1]).counters.cranks;
+    let before = cranks();
+    world.heal();
+    let status = stranded.wait().unwrap();
+    assert_eq!((status.outcome, status.applied, cranks()), (Outcome::Refunded, true, before));
+    assert_eq!(settle("late").wait().unwrap().outcome, Outcome::Committed);
     market.assert_at_rest();
 }
