@@ -60,7 +60,9 @@ pub(super) fn cut_down(schema: &[Place], old: &[Place]) -> Vec<Place> {
             Role::Class | Role::Map => true,
         };
         if is_known {
-            places.push(Place { path, parent_bytes: parent.len(), kind: String::new(), ..place.clone() });
+            // The list does not say which fields the old code can do without, so none that remains is held against it.
+            let (parent_bytes, kind) = (parent.len(), String::new());
+            places.push(Place { path, parent_bytes, kind, may_be_skipped: false, ..place.clone() });
         }
     }
     places
