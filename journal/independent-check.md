@@ -296,7 +296,7 @@ All three findings below, and the looser test, were then put right.
 | Finding | Cause |
 |---|---|
 | The manual says that an earlier program refuses an upgraded store, and 495d660 does not | The format has not changed. The new `--same-format` requires it to run on that store instead, under load, and it does. |
-| One `Store::maintain` can rest for many seconds, though a job rests at most 1 s | Each recycled segment is a job of its own. A stop, a reopening, the news of a full disk and a snapshot's next piece wait for them all. `crates/store/tests/rests.rs` keeps the case. |
+| One `Store::maintain` can rest for many seconds, though a job rests at most 1 s | Each recycled segment is a job of its own. A stop, a reopening, the news of a full disk and a snapshot's next piece wait for them all. A test in `crates/store/src/pace.rs` keeps the case. |
 | The fuzz targets do not build on the nightly compiler of 2026-05-19, as they did at 495d660 | On any nightly, the kernel's new dependency `branches` uses an intrinsic, which that one lacks |
 
 One `maintain` after 32 MiB of log, on a disk in memory with a delay for each piece. A snapshot's transfer is given up

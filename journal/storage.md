@@ -100,8 +100,8 @@ it writes.
 **Torn or damaged?** The usual rule, that a bad last entry is a torn tail, silently drops a confirmed record if a bit
 flips in it. A marker written after each sync would tell them apart, at one more write each time. Segments are zeroed
 anyway, so we use that: a torn entry has a sector of zeros or a zero at one end, and a flipped bit makes neither. Each
-header also says which earlier entries had been synced, which catches a zeroed sector before the tail. The price is that
-a recycled segment is zeroed again, so the log is written twice.
+header also says which earlier entries had been synced, which catches a zeroed sector before the tail. The price was that
+a recycled segment was zeroed again, so the log was written twice, until [stamps](aged.md#the-log-was-written-twice) took that away.
 
 That rule forgot that data can be zeros. A memo of 1,500 zero bytes gave its record a sector of zeros, so any flipped bit
 in it passed for a tear, and a confirmed settlement was cut. The test that flips every byte missed it because its values
@@ -112,7 +112,7 @@ were never zero. The cures weighed:
 | Count the zero sectors in the header | A sector with one bit set still becomes zeros by one flip |
 | Search for the one bit that mends the checksum | Quadratic in the record, and that same sector is truly ambiguous |
 | A marker byte inserted in each sector | Exact, but an entry's length then depends on its place, and reading must copy |
-| **Mask eight bytes in each 512** | Chosen. It is done in place, and touches one cache line in eight |
+| **Mask eight bytes in each 256** | Chosen. It is done in place, and touches one cache line in four |
 
 The mask is a hash of the data's checksum, so no data can be chosen to cancel it. Each header counts the entries before
 it that were unsynced, so the rule does not depend on there being one write in flight.

@@ -8,6 +8,7 @@ mod frame;
 mod index;
 mod scan;
 mod segment;
+mod stamp;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -101,7 +102,7 @@ impl Log {
     /// Makes the first segment, and returns where it starts.
     pub fn create(disk: &dyn Disk, options: &Options) -> Result<Cursor> {
         for home in LogFile::all(disk)? {
-            if scan::holds_frames(&home)? {
+            if home.has_been_written()? {
                 return Err(Error::Damaged("there is a log but no checkpoint".into()));
             }
         }
@@ -170,7 +171,7 @@ impl Log {
         }
         let group_bytes = group.iter().map(|entry| frame::frame_bytes(entry.data.len()) as u64).sum::<u64>();
         // With no spare ready, the segment grows instead: a slower sync, but no wait for another thread.
-        if end.offset + group_bytes > state.current().room_bytes
+        if end.offset + group_bytes > state.current().capacity()
             && let Some(spare) = state.spares.pop_front()
         {
             (end.serial, end.offset) = (spare.serial, LABEL_BYTES);
@@ -184,9 +185,9 @@ impl Log {
             let seed = segment.seed(end.offset + buffer.len() as u64);
             frame::encode(buffer, seed, entry, end.number + u64::from(nth), nth);
         }
-        segment.home.file.write_at(end.offset, buffer)?;
+        segment.write(end.offset, buffer)?;
         segment.home.file.sync()?;
-        self.leisure.logged(buffer.len());
+        self.leisure.logged(group_bytes as usize);
         buffer.clear();
         buffer.shrink_to(KEPT_BUFFER_BYTES);
 

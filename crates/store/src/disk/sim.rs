@@ -33,6 +33,7 @@ struct State {
     capacity: Option<u64>,
     refused_writes: u64,
     reads: u64,
+    written_bytes: u64,
     longest_burst: u64,
 }
 
@@ -90,6 +91,7 @@ impl SimDisk {
             capacity: None,
             refused_writes: 0,
             reads: 0,
+            written_bytes: 0,
             longest_burst: 0,
         })))
     }
@@ -188,6 +190,10 @@ impl SimDisk {
     /// Writes that failed for want of space.
     pub fn refused_writes(&self) -> u64 {
         self.0.lock().refused_writes
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.0.lock().written_bytes
     }
 
     pub fn reads(&self) -> u64 {
@@ -289,6 +295,7 @@ impl File for SimFile {
         }
         file.unsent_writes += 1;
         state.longest_burst = state.longest_burst.max(file.unsent_writes);
+        state.written_bytes += bytes.len() as u64;
         state.refused_writes += u64::from(refused);
         if refused { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }

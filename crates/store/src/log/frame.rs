@@ -1,22 +1,23 @@
 //! One entry on disk: a header, the entry's data, and a closing byte.
 //!
 //! The header's first and last bytes and the closing byte are [`EDGE`], which no flipped bit turns into zero.
-//! Segments start as zeros, so a torn frame has a zero edge or a whole sector of zeros, and a frame that fails its
+//! Segments first read as zeros, so a torn frame has a zero edge or a whole sector of zeros, and a frame that fails its
 //! checksum with neither was written whole and damaged later.
 //!
-//! That needs every sector of a whole frame to be far from zeros, whatever the data. So eight bytes in each 512 of
+//! That needs every sector of a whole frame to be far from zeros, whatever the data. So eight bytes in each 256 of
 //! the data are stored masked, with a word that depends on the data's own checksum and so cannot be matched by it.
 //! Frames of format 1 have no mask.
 
 use super::{Entry, Kind, Position};
 use crate::{
-    disk::{SECTOR_BYTES, is_zero},
+    disk::is_zero,
     sum::{xxh3_64, xxh3_64_with_seed},
 };
 
 const EDGE: u8 = 0xA5;
 /// Set in the byte that holds the entry's kind.
 const MASKED: u8 = 0x80;
+const MASK_EVERY_BYTES: usize = 256;
 pub(super) const HEADER_BYTES: usize = 47;
 
 #[derive(Clone, Copy)]
@@ -38,7 +39,7 @@ fn mask_for(data_sum: u64) -> u64 {
 
 /// Doing it again undoes it.
 fn apply_mask(data: &mut [u8], mask: u64) {
-    for stretch in data.chunks_mut(SECTOR_BYTES) {
+    for stretch in data.chunks_mut(MASK_EVERY_BYTES) {
         stretch.iter_mut().zip(mask.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
     }
 }
@@ -103,8 +104,8 @@ impl Header {
 }
 
 /// Whether power loss can explain the bad frame of `length` bytes at `offset`.
-pub(super) fn looks_torn(segment: &[u8], offset: usize, length: usize) -> bool {
+pub(super) fn looks_torn(segment: &[u8], sector_bytes: usize, offset: usize, length: usize) -> bool {
     let Some(frame) = segment.get(offset..offset + length) else { return true };
-    let aligned = frame.get(offset.next_multiple_of(SECTOR_BYTES) - offset..).unwrap_or_default();
-    frame[0] == 0 || frame[length - 1] == 0 || aligned.chunks_exact(SECTOR_BYTES).any(is_zero)
+    let aligned = frame.get(offset.next_multiple_of(sector_bytes) - offset..).unwrap_or_default();
+    frame[0] == 0 || frame[length - 1] == 0 || aligned.chunks_exact(sector_bytes).any(is_zero)
 }

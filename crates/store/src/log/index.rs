@@ -9,7 +9,7 @@ use super::{
     frame::{HEADER_BYTES, Header, frame_bytes},
     segment::Segment,
 };
-use crate::{Result, disk::read_vec};
+use crate::Result;
 
 const READ_BYTES: u64 = 128 << 10;
 
@@ -150,13 +150,12 @@ impl Entries {
                 }
                 end += next.frame_bytes();
             }
-            let frames = read_vec(&*segment.home.file, &segment.home.name, offset, (end - offset) as usize)?;
-            self.buffer = Bytes::from(frames).into();
+            self.buffer = Bytes::from(segment.read(offset..end)?).into();
         }
         let mut frame = self.buffer.split_to(slot.frame_bytes() as usize);
         match Header::decode(&frame, segment.seed(offset)).and_then(|header| header.unmask(&mut frame)) {
             Some(_) => Ok(frame.freeze().slice(HEADER_BYTES..HEADER_BYTES + slot.data_bytes as usize)),
-            None => Err(segment.home.damaged(offset, "has an entry that fails its checksum")),
+            None => Err(segment.damaged(offset, "has an entry that fails its checksum")),
         }
     }
 }

@@ -12,10 +12,7 @@ use super::{
     frame::{HEADER_BYTES, Header, looks_torn},
     segment::{LABEL_BYTES, LogFile, Segment},
 };
-use crate::{
-    Error, Result,
-    disk::{is_zero, read_vec, write_zeros},
-};
+use crate::{Error, Result, disk::is_zero};
 
 pub(super) struct Found {
     pub index: Index,
@@ -34,7 +31,7 @@ pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor) -> 
         match home.segment()? {
             Some(segment) if segment.serial >= start.serial => segments.push(Arc::new(segment)),
             Some(_) => unused.push(home),
-            None if holds_frames(&home)? => return Err(home.damaged(0, "has a bad label")),
+            None if home.may_hold_frames()? => return Err(home.damaged(0, "has a bad label")),
             None => unused.push(home),
         }
     }
@@ -48,9 +45,9 @@ pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor) -> 
     let mut index = Index::after(checkpoint, start.number);
     let (mut end, mut scraps) = (start, Vec::new());
     for segment in &segments {
-        let mut bytes = read_vec(&*segment.home.file, &segment.home.name, 0, segment.room_bytes as usize)?;
+        let mut bytes = segment.read(0..segment.capacity())?;
         let from = if segment.serial == start.serial { start.offset } else { LABEL_BYTES };
-        if from > segment.room_bytes {
+        if from > segment.capacity() {
             return Err(segment.home.damaged(segment.room_bytes, "ends too soon"));
         }
         let stop = read_frames(segment, &mut bytes, from as usize, &mut index, &mut end)?;
@@ -62,16 +59,11 @@ pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor) -> 
     }
     // Only now is the whole log known to be sound. A damaged one is left as it was found.
     for &(segment, from, to) in &scraps {
-        write_zeros(&*segment.home.file, from, to)?;
+        segment.write(from, &mut vec![0; (to - from) as usize])?;
         segment.home.file.sync()?;
     }
     index.synced_number = end.number;
     Ok(Found { torn: !scraps.is_empty(), index, segments: segments.into(), end, unused })
-}
-
-pub(super) fn holds_frames(home: &LogFile) -> Result<bool> {
-    let bytes = read_vec(&*home.file, &home.name, 0, home.file.size()? as usize)?;
-    Ok(!is_zero(bytes.get(LABEL_BYTES as usize..).unwrap_or_default()))
 }
 
 /// Returns the offset of the first thing that is not a whole frame.
@@ -87,7 +79,7 @@ fn read_frames(
     {
         let follows = (index.base.index + 1..=index.last().index + 1).contains(&header.position.index);
         if header.number != end.number || !follows {
-            return Err(segment.home.damaged(offset as u64, "lacks the entries before the one"));
+            return Err(segment.damaged(offset as u64, "lacks the entries before the one"));
         }
         index.push(
             header.position.index,
@@ -111,8 +103,10 @@ fn check_torn(segment: &Segment, bytes: &[u8], scrap: std::ops::Range<usize>, nu
     let header_at = |offset: usize| Header::decode(&bytes[offset..], segment.seed(offset as u64));
     let length = header_at(scrap.start).map_or(HEADER_BYTES, |header| header.frame_bytes());
     let was_synced = |later: Header| later.number.saturating_sub(later.unsynced_before.into()) > number;
-    if !looks_torn(bytes, scrap.start, length) || scrap.clone().filter_map(header_at).any(was_synced) {
-        return Err(segment.home.damaged(scrap.start as u64, "has a synced entry that fails its checksum"));
+    if !looks_torn(bytes, segment.sector_bytes(), scrap.start, length)
+        || scrap.clone().filter_map(header_at).any(was_synced)
+    {
+        return Err(segment.damaged(scrap.start as u64, "has a synced entry that fails its checksum"));
     }
     Ok(())
 }

@@ -1,12 +1,19 @@
-//! The log's files. Each holds one segment: a label, then frames, then zeros.
+//! The log's files. Each holds one segment: a label, then frames, then what reads as zeros.
 //!
-//! Overwriting zeros changes no file-system metadata, so a sync is one write to the device. A label is written only
+//! Overwriting a file changes no file-system metadata, so a sync is one write to the device. A label is written only
 //! after the zeros behind it are durable, and its serial number orders the segments. A segment whose serial is
-//! before the checkpoint's is ignored, whatever it holds, and its file is zeroed and labelled again.
+//! before the checkpoint's is ignored, whatever it holds, and its file is labelled again. Its old sectors then read as
+//! zeros by their [stamps](super::stamp). Segments of format 1 have no stamps, and are zeroed once.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use crate::{Disk, Error, File, Options, Result, pace::Pace, sum::xxh3_64};
+use super::stamp::{self, PAYLOAD_BYTES};
+use crate::{
+    Disk, Error, File, Options, Result,
+    disk::{SECTOR_BYTES, is_zero, read_vec},
+    pace::Pace,
+    sum::xxh3_64_with_seed,
+};
 
 const PREFIX: &str = "log.";
 pub(super) const LABEL_BYTES: u64 = 24;
@@ -20,9 +27,10 @@ pub(super) struct LogFile {
 pub(super) struct Segment {
     pub home: LogFile,
     pub serial: u64,
-    /// How far the zeros went. Frames may run past it.
+    /// How long its file was made. Frames may run past that.
     pub room_bytes: u64,
     salt: u64,
+    is_stamped: bool,
 }
 
 impl LogFile {
@@ -47,7 +55,28 @@ impl LogFile {
         self.file.read_at(0, &mut label)?;
         let [serial, salt, sum] =
             [0, 8, 16].map(|at| u64::from_le_bytes(label[at..at + 8].try_into().unwrap()));
-        Ok((sum == xxh3_64(&label[..16])).then(|| Segment { home: self.clone(), serial, room_bytes, salt }))
+        let is_stamped =
+            [false, true].into_iter().find(|&is_stamped| sum == label_sum(&label[..16], is_stamped));
+        Ok(is_stamped.map(|is_stamped| Segment { home: self.clone(), serial, room_bytes, salt, is_stamped }))
+    }
+
+    fn whole(&self) -> Result<Vec<u8>> {
+        read_vec(&*self.file, &self.name, 0, self.file.size()? as usize)
+    }
+
+    /// Whether anything follows the label, even what is left over.
+    pub fn has_been_written(&self) -> Result<bool> {
+        Ok(!is_zero(self.whole()?.get(LABEL_BYTES as usize..).unwrap_or_default()))
+    }
+
+    /// For a file with a bad label. One that was being labelled again has an empty first sector.
+    pub fn may_hold_frames(&self) -> Result<bool> {
+        if !self.has_been_written()? {
+            return Ok(false);
+        }
+        let whole = self.whole()?;
+        let (label, rest) = whole[..SECTOR_BYTES.min(whole.len())].split_at(LABEL_BYTES as usize);
+        Ok(is_zero(label) || !is_zero(rest))
     }
 
     /// On a full disk, a file that cannot grow to the usual size is used as it is.
@@ -59,7 +88,10 @@ impl LogFile {
             file.truncate(options.segment_bytes)?;
         }
         let size = file.size()?;
-        pace.write_zeros(file, LABEL_BYTES, size)?;
+        let is_stamped = self.segment()?.is_some_and(|old| old.is_stamped);
+        pace.write_zeros(file, LABEL_BYTES, if is_stamped { size.min(SECTOR_BYTES as u64) } else { size })?;
+        // A write to part of a page that is not cached would wait for a read.
+        file.read_ahead(0..size);
         match pace.write_zeros(file, size, wanted).map_err(Error::from) {
             Err(error) if error.is_disk_full() && size >= options.first_segment_bytes => {
                 file.truncate(size)?
@@ -68,11 +100,17 @@ impl LogFile {
         }
         file.sync()?;
         let mut label = [serial, options.salt].map(u64::to_le_bytes).concat();
-        label.extend(xxh3_64(&label).to_le_bytes());
+        label.extend(label_sum(&label, true).to_le_bytes());
         // The serial may now be on disk, so this is no shortage to wait out: another file could get the same one.
         let unknown = |error: std::io::Error| std::io::Error::other(error);
         file.write_at(0, &label).and_then(|()| file.sync()).map_err(unknown)?;
-        Ok(Segment { home: self.clone(), serial, room_bytes: file.size()?, salt: options.salt })
+        Ok(Segment {
+            home: self.clone(),
+            serial,
+            room_bytes: file.size()?,
+            salt: options.salt,
+            is_stamped: true,
+        })
     }
 
     /// Gives the file's space back. A label that may be left could be given out again, so a failure is no shortage.
@@ -85,7 +123,52 @@ impl LogFile {
     }
 }
 
+fn label_sum(label: &[u8], is_stamped: bool) -> u64 {
+    xxh3_64_with_seed(label, is_stamped.into())
+}
+
+/// Offsets leave out stamps.
 impl Segment {
+    /// What each sector holds.
+    pub fn sector_bytes(&self) -> usize {
+        if self.is_stamped { PAYLOAD_BYTES } else { SECTOR_BYTES }
+    }
+
+    /// The offset at which its room ends.
+    pub fn capacity(&self) -> u64 {
+        match self.is_stamped {
+            true => self.room_bytes / SECTOR_BYTES as u64 * PAYLOAD_BYTES as u64,
+            false => self.room_bytes,
+        }
+    }
+
+    fn place(&self, offset: u64) -> u64 {
+        if self.is_stamped { stamp::place(offset) } else { offset }
+    }
+
+    /// Nothing in the same sector may follow `bytes`, which are left as they were written.
+    pub fn write(&self, offset: u64, bytes: &mut Vec<u8>) -> Result<()> {
+        if self.is_stamped {
+            stamp::add(bytes, offset, self.serial);
+        }
+        Ok(self.home.file.write_at(self.place(offset), bytes)?)
+    }
+
+    pub fn read(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>> {
+        let until = if self.is_stamped { end.next_multiple_of(PAYLOAD_BYTES as u64) } else { end };
+        let length = (self.place(until) - self.place(start)) as usize;
+        let mut bytes = read_vec(&*self.home.file, &self.home.name, self.place(start), length)?;
+        if self.is_stamped {
+            stamp::remove(&mut bytes, start, self.serial);
+        }
+        bytes.truncate((end - start) as usize);
+        Ok(bytes)
+    }
+
+    pub fn damaged(&self, offset: u64, what: &str) -> Error {
+        self.home.damaged(self.place(offset), what)
+    }
+
     pub fn seed(&self, offset: u64) -> u64 {
         self.salt ^ self.serial.rotate_left(32) ^ offset
     }

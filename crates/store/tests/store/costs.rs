@@ -135,3 +135,18 @@ fn the_cache_grows_for_rows_that_are_read_again_and_shrinks_when_they_are_not() 
     }
     assert_eq!(cached_mib(), 0);
 }
+
+#[test]
+fn a_segment_is_used_again_without_being_zeroed() {
+    let disk = SimDisk::new(1);
+    let options =
+        vatkeep_store::Options { segment_bytes: 256 << 10, reserve_bytes: 4096, ..Default::default() };
+    let store = Store::open(std::sync::Arc::new(disk.clone()), options).unwrap();
+    for nth in 0..500 {
+        store.append_record(put(b"key", &[7; 50_000], nth % 20 == 0));
+        // So that the store does not look idle, and give its segments back.
+        store.append_record(put(b"key", b"", false));
+        settle(&store).unwrap();
+    }
+    assert!(disk.written_bytes() < store.stats().log_bytes_written * 4 / 3, "{}", disk.written_bytes());
+}

@@ -30,13 +30,35 @@ fn a_flipped_bit_in_the_last_confirmed_record_is_damage_whatever_it_holds() {
         let store = open(&original).unwrap();
         store.append_record(put(b"memo", &value, false));
         store.sync().unwrap();
-        // The record follows the segment's label.
-        for offset in 24..24 + store.stats().log_bytes_written {
+        // The record follows the segment's label, and each 504 bytes are followed by a stamp.
+        for offset in (24..24 + store.stats().log_bytes_written).map(|offset| offset + offset / 504 * 8) {
             let disk = original.image();
             disk.flip_bit_at("log.0", offset, 0);
             assert!(matches!(open(&disk), Err(Error::Damaged(_))), "byte {offset}");
         }
     }
+}
+
+#[test]
+fn garbage_over_any_sector_of_the_last_confirmed_record_in_a_reused_segment_is_damage() {
+    let original = SimDisk::new(1);
+    let (store, _) = filled(&original, 1, 300);
+    let before = original.image();
+    store.append_record(put(b"memo", &[9; 1500], false));
+    store.sync().unwrap();
+    let mut struck = 0;
+    for name in original.names().unwrap().iter().filter(|name| name.starts_with("log.")) {
+        for offset in (0..before.open(name).unwrap().size().unwrap()).step_by(512) {
+            let sector = |disk: &SimDisk| disk.open(name).unwrap().read_new(offset, 512).unwrap();
+            if sector(&before) != sector(&original) {
+                let disk = original.image();
+                disk.open(name).unwrap().write_at(offset, &[0x55; 512]).unwrap();
+                assert!(matches!(open(&disk), Err(Error::Damaged(_))), "byte {offset} of {name}");
+                struck += 1;
+            }
+        }
+    }
+    assert!(struck >= 4);
 }
 
 #[test]
