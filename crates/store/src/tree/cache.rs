@@ -4,7 +4,7 @@
 //! rest only if it is asked for again after it has left. So a scan, or a pass over a backlog, takes no more than the
 //! trial part. Blocks also go when a checkpoint frees their pages, and when a whole period passes without their use.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, sync::Arc};
 
 use foldhash::HashMap;
 
@@ -40,7 +40,7 @@ struct Slot {
     block: Arc<Block>,
     serial: u64,
     is_kept: bool,
-    is_used: bool,
+    is_used: Cell<bool>,
 }
 
 /// A block that has been used since it last came to the front goes round again.
@@ -69,9 +69,9 @@ impl Cache {
     }
 
     #[inline]
-    pub(super) fn get(&mut self, pointer: Pointer) -> Option<&Arc<Block>> {
-        let slot = self.slots.get_mut(&pointer.offset).filter(|slot| slot.pointer == pointer)?;
-        slot.is_used = true;
+    pub(super) fn get(&self, pointer: Pointer) -> Option<&Arc<Block>> {
+        let slot = self.slots.get(&pointer.offset).filter(|slot| slot.pointer == pointer)?;
+        slot.is_used.set(true);
         Some(&slot.block)
     }
 
@@ -101,8 +101,10 @@ impl Cache {
         }
         part.queue.push_back((pointer.offset, serial));
         (part.count, part.bytes, self.next_serial) = (part.count + 1, part.bytes + cost(pointer), serial + 1);
-        self.slots
-            .insert(pointer.offset, Slot { pointer, block: block.clone(), serial, is_kept, is_used: false });
+        self.slots.insert(
+            pointer.offset,
+            Slot { pointer, block: block.clone(), serial, is_kept, is_used: false.into() },
+        );
     }
 
     pub(super) fn remove(&mut self, offset: u64) {
@@ -127,8 +129,8 @@ impl Cache {
     pub(super) fn turn(&mut self, is_kept: bool) {
         let queue = &mut self.parts[usize::from(is_kept)].queue;
         let Some((offset, serial)) = queue.pop_front() else { return };
-        let Some(slot) = self.slots.get_mut(&offset).filter(|slot| slot.serial == serial) else { return };
-        if std::mem::take(&mut slot.is_used) {
+        let Some(slot) = self.slots.get(&offset).filter(|slot| slot.serial == serial) else { return };
+        if slot.is_used.take() {
             return queue.push_back((offset, serial));
         }
         let sum = slot.pointer.sum;

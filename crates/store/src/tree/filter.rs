@@ -8,6 +8,8 @@ use crate::sum::xxh3_64;
 const BUCKET_BYTES: usize = 32;
 const KEYS_PER_BUCKET: usize = 16;
 
+type Bucket = [u8; BUCKET_BYTES];
+
 #[derive(Clone, Copy)]
 pub(super) struct KeyHash(u64);
 
@@ -28,29 +30,42 @@ impl KeyHash {
         fingerprints.as_chunks().0.iter().fold(fingerprints.is_empty(), |any, theirs| any | (*theirs == ours))
     }
 
-    /// One bit in each four bytes of one bucket, as a byte's place and a mask.
     #[inline]
-    fn bits(self, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
-        let bucket = (((self.0 >> 32) * (filter_bytes / BUCKET_BYTES) as u64) >> 32) as usize;
-        let choices = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
-        (0..8).map(move |word| {
-            let bit = (choices >> (5 * word)) as usize & 31;
-            (bucket * BUCKET_BYTES + 4 * word + bit / 8, 1 << (bit % 8))
-        })
+    fn bucket_place(self, buckets: usize) -> usize {
+        (((self.0 >> 32) * buckets as u64) >> 32) as usize
     }
 
+    /// The part of a filter that answers for the key.
     #[inline]
-    pub fn may_be_in(self, filter: &[u8]) -> bool {
-        self.bits(filter.len()).fold(true, |all, (place, mask)| all & (filter[place] & mask != 0))
+    pub fn bucket(self, filter: &[u8]) -> &Bucket {
+        let buckets = filter.as_chunks().0;
+        &buckets[self.bucket_place(buckets.len())]
+    }
+
+    /// The key's bits in its bucket: one in each four bytes.
+    #[inline]
+    pub fn bits(self) -> Bucket {
+        let choices = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
+        let mut bits = [0; BUCKET_BYTES];
+        for (nth, word) in bits.as_chunks_mut().0.iter_mut().enumerate() {
+            *word = (1u32 << ((choices >> (5 * nth)) & 31)).to_le_bytes();
+        }
+        bits
     }
 }
 
+#[inline]
+pub(super) fn has_all(bucket: &Bucket, bits: &Bucket) -> bool {
+    bucket.iter().zip(bits).fold(0, |lacking, (has, needs)| lacking | (needs & !has)) == 0
+}
+
 pub(super) fn build<'a>(count: usize, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
-    let mut filter = vec![0; count.div_ceil(KEYS_PER_BUCKET) * BUCKET_BYTES];
-    for key in keys {
-        KeyHash::of(key).bits(filter.len()).for_each(|(place, mask)| filter[place] |= mask);
+    let mut buckets = vec![[0; BUCKET_BYTES]; count.div_ceil(KEYS_PER_BUCKET)];
+    for hash in keys.map(KeyHash::of) {
+        let place = hash.bucket_place(buckets.len());
+        buckets[place].iter_mut().zip(hash.bits()).for_each(|(has, needs)| *has |= needs);
     }
-    filter
+    buckets.into_flattened()
 }
 
 /// Keys that differ only in their last few bytes are counters. They come in order, so their leaves are at hand, and
@@ -68,8 +83,8 @@ mod tests {
         let keys: Vec<_> = (0..200_000u32).map(u32::to_be_bytes).collect();
         let (held, others) = keys.split_at(100_000);
         let filter = build(held.len(), held.iter().map(|key| &key[..]));
-        let passed =
-            |keys: &[[u8; 4]]| keys.iter().filter(|key| KeyHash::of(*key).may_be_in(&filter)).count();
+        let passes = |hash: &KeyHash| has_all(hash.bucket(&filter), &hash.bits());
+        let passed = |keys: &[[u8; 4]]| keys.iter().map(|key| KeyHash::of(key)).filter(passes).count();
         assert_eq!(passed(held), held.len());
         assert!(passed(others) < 200, "{} false positives", passed(others));
     }

@@ -11,7 +11,12 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{block::Pointer, cache::Keep, filter::KeyHash, source::Source};
+use super::{
+    block::Pointer,
+    cache::Keep,
+    filter::{KeyHash, has_all},
+    source::Source,
+};
 use crate::{File, Result, keys::compare};
 
 /// So many runs of one generation are merged into one of the next.
@@ -166,20 +171,26 @@ pub(super) fn candidates<'a>(
     key: &[u8],
     hash: KeyHash,
 ) -> Result<SmallVec<[&'a Piece; 4]>> {
-    let (mut room, mut pieces) = (source.pages.cache_bytes as u64 / 4, SmallVec::new());
-    let mut cache = source.pages.cache.lock();
+    let (mut room, bits) = (source.pages.cache_bytes as u64 / 4, hash.bits());
+    let cache = source.pages.cache.lock();
+    let mut buckets = SmallVec::<[_; 32]>::new();
     for run in runs {
         room = room.saturating_sub(run.filter_bytes);
         let Some(piece) = run.piece_for(key) else { continue };
-        let may_have = room == 0
-            || match cache.get(piece.filter) {
-                Some(filter) => hash.may_be_in(filter.bytes()),
-                None => {
-                    let read = || source.blob(piece.filter, Keep::Always);
-                    hash.may_be_in(parking_lot::MutexGuard::unlocked(&mut cache, read)?.bytes())
-                }
-            };
-        if may_have {
+        let filter = || cache.get(piece.filter).map(|filter| hash.bucket(filter.bytes()));
+        buckets.push((piece, if room == 0 { Some(&bits) } else { filter() }));
+    }
+    // Each bucket is a miss in the processor's cache. In so short a loop they overlap.
+    let mut passed = SmallVec::<[_; 4]>::new();
+    for (piece, bucket) in buckets {
+        if bucket.is_none_or(|bucket| has_all(bucket, &bits)) {
+            passed.push((piece, bucket.is_some()));
+        }
+    }
+    drop(cache);
+    let mut pieces = SmallVec::new();
+    for (piece, is_tested) in passed {
+        if is_tested || has_all(hash.bucket(source.blob(piece.filter, Keep::Always)?.bytes()), &bits) {
             pieces.push(piece);
         }
     }
