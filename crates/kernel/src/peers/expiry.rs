@@ -15,9 +15,32 @@ use crate::{
 
 /// Acknowledgements are delayed and links are redialled, so a shorter wait than this says nothing about a peer.
 const LEAST_PATIENCE_MS: u64 = 1000;
-/// A peer that is connected may keep an entry waiting for only this share of a call's span. Were it the whole span, an
-/// overload would settle where every call is taken and none is answered in time.
-const CONNECTED_SHARE: u64 = 4;
+/// Once an entry has waited longer than a call's span, the call needs the wait to be within this share of it. The
+/// clients that were refused meanwhile all come back at once, and would otherwise queue up to the whole span again.
+const WARY_SHARE: u64 = 4;
+/// A long wait is forgotten once no entry has had one for this long.
+const WARY_MS: u64 = 10_000;
+
+/// The longest that an entry of one outbox has waited lately.
+#[derive(Default)]
+pub(super) struct LongestWait {
+    ms: u64,
+    last_seen: Moment,
+}
+
+impl LongestWait {
+    fn ms(&self, now: Moment) -> u64 {
+        if now.0 - self.last_seen.0 <= WARY_MS { self.ms } else { 0 }
+    }
+
+    /// An entry that was `made` then has been acknowledged.
+    pub fn note(&mut self, made: Moment, now: Moment) {
+        let waited_ms = now.0.saturating_sub(made.0);
+        if waited_ms > LEAST_PATIENCE_MS {
+            *self = Self { ms: waited_ms.max(self.ms(now)), last_seen: now };
+        }
+    }
+}
 
 pub(super) fn expired() -> Rejection {
     Rejection::new(Code::Overdue, Effect::DidNotRun, "the call expired before it had left")
@@ -33,16 +56,15 @@ impl Kernel {
     pub(crate) fn refuse_if_late(&mut self, id: PairId, span_ms: u64) -> Option<Rejection> {
         // Our own downtime is no sign of the peer's.
         let waited_ms = self.oldest_entry_ms(id)?.min(self.clock.since_boot_ms());
-        let link = self.peers[id].link.as_ref();
-        let connected_ms = link.map_or(0, |link| waited_ms.min(self.clock.ms_since(link.since)));
-        if waited_ms <= span_ms.max(LEAST_PATIENCE_MS)
-            && connected_ms <= (span_ms / CONNECTED_SHARE).max(LEAST_PATIENCE_MS)
-        {
+        let pair = &self.peers[id];
+        let is_wary = pair.longest_wait.ms(self.clock.moment()) > span_ms;
+        let patience_ms = if is_wary { span_ms / WARY_SHARE } else { span_ms };
+        if waited_ms <= patience_ms.max(LEAST_PATIENCE_MS) {
             return None;
         }
         self.counters.sends_refused += 1;
         self.counters.sends_refused_as_late += 1;
-        let state = if link.is_some() { "is behind" } else { "cannot be reached" };
+        let state = if pair.link.is_some() { "is behind" } else { "cannot be reached" };
         let text = format!("the target's kernel {state}, and an entry has waited {waited_ms} ms for it");
         Some(Rejection::new(Code::OutboxFull, Effect::DidNotRun, text))
     }

@@ -71,12 +71,10 @@ impl Kernel {
         };
         // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
         let next_chunk = self.chunk_holding(id, their_received + 1);
-        let since = self.clock.moment();
         let pair = self.pair_mut(id);
         pair.row.open = true;
         pair.link = Some(Link {
             protocol: terms.protocol,
-            since,
             next: their_received + 1,
             next_chunk,
             sealed: None,

@@ -40,7 +40,6 @@ use crate::{
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
     protocol: Protocol,
-    since: Moment,
     /// The next entry to hand out, and the key of the chunk that holds it.
     next: u64,
     next_chunk: u64,
@@ -69,6 +68,7 @@ pub(crate) struct Pair {
     tail_expiries: smallvec::SmallVec<[(u32, u32); 2]>,
     /// When the first unacknowledged entry was made, if there is one.
     oldest: Moment,
+    longest_wait: expiry::LongestWait,
     last_urgent: u64,
     /// An acknowledgement that has not been applied to the outbox yet.
     heard: Option<Ack>,
@@ -93,6 +93,7 @@ impl Pair {
             tail_count: 0,
             tail_expiries: Default::default(),
             oldest: Moment(0),
+            longest_wait: Default::default(),
             heard: None,
             rumours: 0,
             checks: Default::default(),

@@ -226,6 +226,7 @@ impl Kernel {
         let pair = &mut self.peers[id];
         let before = pair.outbox();
         pair.row.acknowledged = ack.received;
+        pair.longest_wait.note(pair.oldest, self.clock.moment());
         // Whatever is left after the last chunk is in the tail, and new.
         pair.oldest = self.clock.moment();
         while pair.row.first_chunk + u64::from(pair.tail_count) <= pair.row.sent {

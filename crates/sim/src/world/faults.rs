@@ -105,6 +105,7 @@ impl World {
         self.say(format_args!("FAULT: m{machine} of k{} loses power", self.machines[machine].kernel));
         self.stop_machine(machine, true);
         self.machines[machine].disk.power_loss();
+        self.machines[machine].powered_us = self.now_us;
     }
 
     /// Starts whatever of the kernel is not running.

@@ -120,7 +120,8 @@ impl World {
                 Box::new(vm),
                 self.setup.limits,
                 boot,
-            );
+            )
+            .on_machine(Some(self.machines[machine].time(machine, self.now_us)));
             tail.iter().for_each(|record| recovery.replay(record).expect("a kernel can read its own log"));
             let mut booted = recovery.boot(&roster).expect("a kernel boots from its own store");
             booted.set_meter(Box::new(meter));

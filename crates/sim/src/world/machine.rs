@@ -5,7 +5,7 @@
 
 use vatkeep_abi::Time;
 use vatkeep_copies::Core;
-use vatkeep_kernel::Now;
+use vatkeep_kernel::{MachineTime, Now};
 use vatkeep_store::{Error, SimDisk};
 use vatkeep_wire::Protocol;
 
@@ -50,6 +50,8 @@ pub struct Machine {
     pub may_be_old: bool,
     pub disks_swapped: u32,
     pub clock_skew_ms: i64,
+    /// When it last lost power, which is when its monotonic clock read zero.
+    pub powered_us: u64,
     /// The newest that its program speaks.
     pub protocol: Protocol,
     pub process: Option<Process>,
@@ -72,6 +74,7 @@ impl Machine {
             may_be_old: false,
             disks_swapped: 0,
             clock_skew_ms: 0,
+            powered_us: 0,
             protocol: Protocol::NEWEST,
             process: None,
             elected: None,
@@ -85,6 +88,11 @@ impl Machine {
     pub fn now(&self, now_us: u64, born_us: u64) -> Now {
         let wall = Time((FIRST_WALL_MS + now_us / 1000).strict_add_signed(self.clock_skew_ms));
         Now { wall, steady_us: now_us - born_us }
+    }
+
+    pub fn time(&self, number: usize, now_us: u64) -> MachineTime {
+        let clock = (u128::from(self.powered_us) << 64 | number as u128).to_le_bytes();
+        MachineTime { clock, us: now_us - self.powered_us }
     }
 
     pub fn catch_up_with(&mut self, wall: Time, now_us: u64) {

@@ -58,24 +58,39 @@ fn a_call_that_ran_before_its_sender_restarted_is_not_reported_as_expired() {
     assert_eq!((world.outcome(call), world.deliveries(ledger)), (FULFILLED, vec!["reserve"]));
 }
 
-#[test]
-fn a_peer_that_is_connected_but_far_behind_is_given_only_calls_that_can_wait() {
+/// Sends calls with spans of 8 and 60 s while a slow link works off a flood from the last 3 s of a cut.
+fn after_a_cut_of(cut_ms: u64) -> [Option<Result<(), (Code, Effect)>>; 2] {
     let mut setup = large(Limits::default());
-    (setup.latency_us, setup.engine.links.base_window_bytes, setup.engine.links.max_window_bytes) =
-        (50_000, 200, 200);
+    setup.latency_us = 50_000;
+    (setup.engine.links.base_window_bytes, setup.engine.links.max_window_bytes) = (200, 200);
     let (mut world, [a, b]) = World::with_setup(1, setup);
     let ledger = world.share_object(b, a);
+    world.cut(a.kernel, b.kernel);
+    world.notify(a, ledger, "first");
+    world.run_for_ms(cut_ms - 3000);
     world.crank(a, move |vat| {
         let ledger = vat.get(ledger);
-        (0..3000).for_each(|_| _ = vat.notify(ledger, "backlog", &[], Task::Nothing));
+        (0..1500).for_each(|_| _ = vat.notify(ledger, "flood", &[], Task::Nothing));
     });
-    world.run_for_ms(2500);
-    let [hasty, patient] = [8000, 60_000].map(|span_ms| send_expiring(&mut world, a, ledger, span_ms));
-    world.run_until_settled();
-    let later = send_expiring(&mut world, a, ledger, 8000);
+    world.run_for_ms(3000);
+    world.heal();
+    world.run_for_ms(1200);
+    let calls = [8000, 60_000].map(|span_ms| send_expiring(&mut world, a, ledger, span_ms));
     world.run_until_settled();
 
-    assert_eq!(world.outcome(hasty), rejected(Code::OutboxFull, Effect::DidNotRun));
-    assert_eq!([world.outcome(patient), world.outcome(later)], [FULFILLED; 2]);
-    assert_eq!(world.deliveries(ledger).len(), 3002);
+    let later = send_expiring(&mut world, a, ledger, 8000);
+    world.run_until_settled();
+    assert_eq!(world.outcome(later), FULFILLED);
+    assert_eq!(world.deliveries(ledger).iter().filter(|method| **method == "flood").count(), 1500);
+    calls.map(|call| world.outcome(call))
+}
+
+#[test]
+fn what_a_short_cut_leaves_behind_only_delays_new_calls() {
+    assert_eq!(after_a_cut_of(4000), [FULFILLED; 2]);
+}
+
+#[test]
+fn after_a_cut_longer_than_its_span_a_call_is_refused_until_the_peer_has_nearly_caught_up() {
+    assert_eq!(after_a_cut_of(9000), [rejected(Code::OutboxFull, Effect::DidNotRun), FULFILLED]);
 }
