@@ -158,6 +158,16 @@ pub struct CodeId(pub [u8; 32]);
 /// Something that waits for a disk or a compiler, and so is for another thread than the kernel's.
 pub type SlowWork = Box<dyn FnOnce() + Send>;
 
+/// How far a crank that runs aside has got.
+pub enum Progress {
+    /// With the fuel that it used.
+    Ended(End, u64),
+    /// It has more for the host to do, at once or when a cold row has come.
+    Again,
+    /// It has nothing for the host to do until this returns.
+    After(SlowWork),
+}
+
 /// Runs vats' code. It keeps nothing from one crank to the next, so vats with the same code may share an instance.
 pub trait Vm {
     /// Makes `module` ready to run, or says what is wrong with it. The kernel calls this once a boot for each
@@ -172,6 +182,22 @@ pub trait Vm {
 
     /// Runs one crank. Returns its end and the fuel that it used.
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64);
+
+    /// Like [`Vm::run`] for a crank that may be long, but returns after a moment. The kernel calls it with the same
+    /// arguments until the crank has ended or it calls [`Vm::abandon`]. A vat has one such crank at a time.
+    fn run_aside(
+        &mut self,
+        _vat: u32,
+        code: CodeId,
+        fuel: u64,
+        delivery: Delivery<'_>,
+        host: &mut dyn Host,
+    ) -> Progress {
+        let (end, fuel) = self.run(code, fuel, delivery, host);
+        Progress::Ended(end, fuel)
+    }
+
+    fn abandon(&mut self, _vat: u32) {}
 
     /// Runs a call ahead of its turn, only for the kernel to see what it reads. Nothing that it does is kept.
     fn rehearse(

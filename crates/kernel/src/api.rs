@@ -42,6 +42,7 @@ pub enum ErrandKind {
     Read,
     /// No call waits for it.
     BackgroundRead,
+    /// Or waits for a crank that is running aside.
     Compile,
 }
 

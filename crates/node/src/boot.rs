@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
-use vatkeep_abi::{CodeId, Delivery, End, Host, SlowWork, Vm};
+use vatkeep_abi::{CodeId, Delivery, End, Host, Progress, SlowWork, Vm};
 use vatkeep_engine::{Engine, Options};
 use vatkeep_kernel::{Boot, BootError, MachineTime, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
@@ -50,6 +50,21 @@ impl Vm for Runner {
 
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         self.sandbox.run(code, fuel, delivery, host)
+    }
+
+    fn run_aside(
+        &mut self,
+        vat: u32,
+        code: CodeId,
+        fuel: u64,
+        delivery: Delivery<'_>,
+        host: &mut dyn Host,
+    ) -> Progress {
+        self.sandbox.run_on_thread(vat, code, fuel, delivery, host)
+    }
+
+    fn abandon(&mut self, vat: u32) {
+        self.sandbox.abandon(vat);
     }
 
     fn recycle(&mut self, end: End) {

@@ -233,6 +233,9 @@ pub struct Counters {
     /// Calls that were run ahead of their turn and dropped, to fetch their rows.
     #[serde(default)]
     pub cranks_rehearsed: u64,
+    /// Cranks that ran on another thread, since their methods had lately been long.
+    #[serde(default)]
+    pub cranks_run_aside: u64,
     pub records: u64,
     pub record_bytes: u64,
     pub calls_sent: u64,

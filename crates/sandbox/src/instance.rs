@@ -191,10 +191,35 @@ impl Instance {
         host: &mut dyn Host,
         spare: &mut Spare,
     ) -> (End, u64) {
+        self.enter(fuel, Some(delivery), delivery.size_bytes(), host, spare)
+    }
+
+    /// The same, for a delivery that is in the form that a vat takes.
+    pub fn crank_laid_out(
+        &mut self,
+        fuel: u64,
+        delivery: Vec<u8>,
+        host: &mut dyn Host,
+        spare: &mut Spare,
+    ) -> (End, u64) {
+        let bytes = delivery.len();
+        self.store.data_mut().reply = delivery;
+        self.enter(fuel, None, bytes, host, spare)
+    }
+
+    #[inline(always)]
+    fn enter(
+        &mut self,
+        fuel: u64,
+        delivery: Option<&Delivery<'_>>,
+        bytes: usize,
+        host: &mut dyn Host,
+        spare: &mut Spare,
+    ) -> (End, u64) {
         let fuel = fuel.min(MAX_FUEL);
-        let mut crank = Crank { host, delivery: Some(delivery), host_fuel: fuel, end: None, spare };
+        let mut crank = Crank { host, delivery, host_fuel: fuel, end: None, spare };
         self.store.data_mut().crank = Some(CrankPointer(NonNull::from(&mut crank).cast()));
-        let result = self.entry.call(&mut self.store, (delivery.size_bytes() as u32, fuel as i64));
+        let result = self.entry.call(&mut self.store, (bytes as u32, fuel as i64));
         self.store.data_mut().crank = None;
 
         let left = result.as_ref().copied().unwrap_or_else(|_| self.fuel.get(&mut self.store).unwrap_i64());

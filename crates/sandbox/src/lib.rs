@@ -7,6 +7,7 @@
 //! A [`Compiler`] is shared between threads. A [`Sandbox`] belongs to one kernel's thread, which needs
 //! [`MAX_STACK_BYTES`] of stack on top of its own.
 
+mod aside;
 mod cache;
 mod check;
 mod compiler;
@@ -21,8 +22,9 @@ pub use compiler::Compiler;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use vatkeep_abi::{CodeId, Delivery, End, Host, SlowWork, Vm};
+use vatkeep_abi::{CodeId, Delivery, End, Host, Progress, SlowWork, Vm};
 
+use crate::aside::Aside;
 use crate::compiler::Compiled;
 use crate::instance::{Instance, Spare};
 
@@ -37,13 +39,20 @@ pub const MAX_STACK_BYTES: usize = 512 << 10;
 
 /// Each instance reserves 8 GiB of addresses, and one is made again in well under a millisecond.
 const MAX_INSTANCES: usize = 256;
+/// Each may take a core and a crank's memory. A crank that finds none free looks again after a wait.
+const MAX_CRANK_THREADS: usize = 4;
+const THREAD_WAIT: std::time::Duration = std::time::Duration::from_millis(5);
 
 /// One instance for each module, shared by all the vats that run it.
 pub struct Sandbox {
     compiler: Compiler,
     modules: HashMap<CodeId, Loaded>,
     /// What other threads have made of modules, until they are loaded.
-    aside: HashMap<CodeId, Arc<OnceLock<Result<Compiled, String>>>>,
+    prepared: HashMap<CodeId, Arc<OnceLock<Result<Compiled, String>>>>,
+    /// By vat.
+    asides: HashMap<u32, Aside>,
+    /// Each thread that runs a crank has a clone.
+    threads: Arc<()>,
     spare: Spare,
 }
 
@@ -55,17 +64,58 @@ struct Loaded {
 
 impl Sandbox {
     pub fn new(compiler: Compiler) -> Self {
-        Self { compiler, modules: HashMap::default(), aside: HashMap::default(), spare: Spare::default() }
+        Self {
+            compiler,
+            modules: HashMap::default(),
+            prepared: HashMap::default(),
+            asides: HashMap::default(),
+            threads: Arc::default(),
+            spare: Spare::default(),
+        }
     }
 
     /// For [`Vm::prepare`], where there is another thread to do it. [`Vm::load`] then gives its result.
     pub fn compile_aside(&mut self, code: CodeId, module: &[u8]) -> Option<SlowWork> {
-        if self.aside.contains_key(&code) || self.compiler.has(code) {
+        if self.prepared.contains_key(&code) || self.compiler.has(code) {
             return None;
         }
         let (compiler, module, result) =
-            (self.compiler.clone(), module.to_vec(), self.aside.entry(code).or_default().clone());
+            (self.compiler.clone(), module.to_vec(), self.prepared.entry(code).or_default().clone());
         Some(Box::new(move || _ = result.set(compiler.compiled(code, &module))))
+    }
+
+    /// For [`Vm::run_aside`], where there is another thread to wait for it.
+    pub fn run_on_thread(
+        &mut self,
+        vat: u32,
+        code: CodeId,
+        fuel: u64,
+        delivery: Delivery<'_>,
+        host: &mut dyn Host,
+    ) -> Progress {
+        let aside = match self.asides.remove(&vat) {
+            Some(aside) => aside,
+            None if Arc::strong_count(&self.threads) > MAX_CRANK_THREADS => {
+                return Progress::After(Box::new(|| std::thread::sleep(THREAD_WAIT)));
+            }
+            None => match Aside::start(
+                self.modules[&code].compiled.clone(),
+                fuel,
+                delivery,
+                host,
+                self.threads.clone(),
+            ) {
+                Ok(aside) => aside,
+                Err(error) => {
+                    return Progress::Ended(End::HostFailed(format!("cannot start a thread: {error}")), 0);
+                }
+            },
+        };
+        let progress = aside.serve(host);
+        if !matches!(progress, Progress::Ended(..)) {
+            self.asides.insert(vat, aside);
+        }
+        progress
     }
 
     /// The other modules' instances make way if there are too many, or too few addresses are left.
@@ -82,9 +132,13 @@ impl Sandbox {
     }
 }
 
+fn no_instance(error: &wasmtime::Error) -> End {
+    End::HostFailed(format!("cannot make an instance of its module: {error:#}"))
+}
+
 impl Vm for Sandbox {
     fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
-        let compiled = match self.aside.remove(&code).and_then(|result| result.get().cloned()) {
+        let compiled = match self.prepared.remove(&code).and_then(|result| result.get().cloned()) {
             Some(result) => result,
             None => self.compiler.compiled(code, module),
         }?;
@@ -96,7 +150,7 @@ impl Vm for Sandbox {
         let mut loaded = self.modules.get_mut(&code).expect("a module is loaded before it is run");
         if loaded.instance.is_none() {
             if let Err(error) = self.instantiate(code) {
-                return (End::HostFailed(format!("cannot make an instance of its module: {error:#}")), 0);
+                return (no_instance(&error), 0);
             }
             loaded = self.modules.get_mut(&code).expect("it was just found");
         }
@@ -104,6 +158,10 @@ impl Vm for Sandbox {
         let outcome = instance.crank(fuel, &delivery, host, &mut self.spare);
         loaded.instance = instance.reset();
         outcome
+    }
+
+    fn abandon(&mut self, vat: u32) {
+        self.asides.remove(&vat);
     }
 
     fn recycle(&mut self, end: End) {

@@ -34,6 +34,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "promise cycles",
         "cranks that the host failed",
         "cranks rehearsed",
+        "cranks run aside",
         "rows fetched",
         "modules compiled aside",
     ] {

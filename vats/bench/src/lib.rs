@@ -3,6 +3,7 @@
 //! Every object keeps enough of a count for a benchmark to check, afterwards, that nothing was lost or repeated.
 
 mod calls;
+mod hog;
 mod payments;
 mod references;
 mod rings;
@@ -12,6 +13,7 @@ mod stamps;
 use vatkeep_sdk::prelude::*;
 
 use calls::{Sink, Source};
+use hog::Hog;
 use payments::Payer;
 use references::{Item, Keeper};
 use rings::{Link, Smith};
@@ -33,6 +35,10 @@ impl Bench {
 
     pub fn payer(&self, ledger: Ref, memo_bytes: u32) -> Ref<Payer> {
         Ref::new(Payer::new(ledger, memo_bytes))
+    }
+
+    pub fn hog(&self) -> Ref<Hog> {
+        Ref::new(Hog::default())
     }
 
     pub fn keeper(&self) -> Ref<Keeper> {
@@ -58,5 +64,5 @@ impl Vat for Bench {
     }
 }
 
-vat!(Bench, Sink, Source, Payer, Keeper, Item, Smith, Link, Sizes, Stamper);
+vat!(Bench, Sink, Source, Payer, Keeper, Item, Smith, Link, Sizes, Hog, Stamper);
 export!(run);

@@ -113,3 +113,17 @@ async fn a_leader_that_cannot_run_a_vat_hands_over() {
     assert_eq!(client.call::<u64>(probe, "add", &(1,)).await.unwrap(), 2);
     assert_ne!(network.ready(0).await.unwrap(), first);
 }
+
+#[tokio::test]
+async fn a_method_that_has_been_long_runs_aside_until_it_has_been_short_for_a_while() {
+    let (network, probe) = probe_on(1).await;
+    let client = network.client(0);
+    let mut count = 0;
+    for (calls, bytes, aside) in [(3, 10 << 20, 2), (100, 1, 2 + 16)] {
+        for _ in 0..calls {
+            count += 1;
+            assert_eq!(client.call::<u64>(probe, "add_with_memory", &(bytes,)).await.unwrap(), count);
+        }
+        assert_eq!(network.status(0).await.unwrap().counters.cranks_run_aside, aside);
+    }
+}

@@ -72,7 +72,7 @@ impl Kernel {
                 let stage = Stage::Waiting;
                 let call =
                     Suspended { vat: draft.vat, code, label, reply, state, promises, until, deadline, stage };
-                self.suspend(call, draft.first_new_id);
+                self.suspend(call, if draft.is_aside { u64::MAX } else { draft.first_new_id });
             }
         }
     }

@@ -54,6 +54,12 @@ pub(super) enum Change {
     Refused(Box<Rejection>),
 }
 
+impl Change {
+    pub fn is_some(&self) -> bool {
+        !matches!(self, Self::None)
+    }
+}
+
 /// What takes effect in the order that the crank did it.
 pub(super) enum Act {
     /// A one-way send to a promise has a `report`, and a result that its vat never sees.
@@ -75,6 +81,12 @@ pub(super) enum Act {
     Alarm(AlarmKey, Raise),
 }
 
+impl Act {
+    pub fn resolves(&self) -> Option<&PromiseId> {
+        if let Self::Resolve(promise, _) = self { Some(promise) } else { None }
+    }
+}
+
 /// How a crank that commits ends.
 pub(super) enum Ending {
     Return(Message),
@@ -94,6 +106,11 @@ pub(super) struct Draft {
     pub vat: VatId,
     pub finishing: bool,
     pub is_upgrade: bool,
+    /// Other steps run before it ends, and draw IDs too.
+    pub is_aside: bool,
+    /// If so, the promises that it was told had not settled.
+    pub seen_pending: Vec<PromiseId>,
+    pub delivered_bytes: u64,
     /// The result of the call that this crank begins, if it begins one.
     pub new_result: Option<PromiseId>,
     pub first_new_id: u64,
@@ -134,6 +151,8 @@ impl Draft {
         if self.handles.len() > 1024 || self.acts.len() > 1024 {
             *self = Self::default();
         }
+        self.is_aside = false;
+        self.seen_pending.clear();
         self.handles.clear();
         self.index.clear();
         // Clearing an empty one would free the node that the next crank needs.

@@ -180,6 +180,7 @@ impl Crank<'_> {
 
     /// The place of a name among those of the vat's alarms. With `advice`, a new name is given one.
     fn alarm_kind(&mut self, name: &str, advice: Option<&str>) -> Result<Option<u8>, Fault> {
+        self.unless_cold(|crank| _ = crank.kernel.db.alarm_kinds.get(&crank.draft.vat))?;
         let drafted = self.draft.alarm_kinds.as_ref();
         let kinds = drafted
             .or_else(|| self.kernel.db.alarm_kinds.get(&self.draft.vat))
@@ -489,7 +490,7 @@ impl Host for Crank<'_> {
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
         self.charge(0)?;
         let id = self.draft.promise(promise)?;
-        if id.0 >= self.draft.first_new_id {
+        if self.draft.entry(promise)?.1.is_some() {
             let change = &self.draft.entry(promise)?.1;
             return Ok(if let Change::Refused(error) = change {
                 Some(Settled::Rejected(error))
@@ -498,6 +499,9 @@ impl Host for Crank<'_> {
             });
         }
         self.kernel.graph.promises().get(&id).ok_or(Fault::COLD)?;
+        if self.draft.is_aside && self.kernel.graph.pending(id).is_some() {
+            self.draft.seen_pending.push(id);
+        }
         Ok(self.kernel.graph.outcome(id).map(|outcome| match &**outcome {
             Ok(value) => Settled::Fulfilled(lend(self.draft, value)),
             Err(error) => Settled::Rejected(error),

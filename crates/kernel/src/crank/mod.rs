@@ -4,6 +4,7 @@
 //! commits and thrown away if not. So there is nothing to undo, and no other input can be undone with it.
 
 mod apply;
+mod aside;
 mod draft;
 mod host;
 mod low_space;
@@ -11,7 +12,9 @@ mod needs;
 mod parking;
 mod rehearsal;
 
-use vatkeep_abi::{Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Rejection, Value, Vm};
+use vatkeep_abi::{
+    Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Progress, Rejection, Value, Vm,
+};
 
 pub(crate) use self::parking::{Obstacle, Parked};
 pub(crate) use self::rehearsal::Rehearsals;
@@ -34,6 +37,7 @@ pub(crate) struct Runner {
     /// Each module's hash, and whether the VM has it yet.
     pub codes: Vec<(CodeId, bool)>,
     pub parking: Parking,
+    asides: aside::Asides,
 }
 
 /// What a delivery borrows. The tables may change while it does.
@@ -53,6 +57,7 @@ impl Runner {
             lent: Lent::default(),
             codes,
             parking: Parking::default(),
+            asides: Default::default(),
         }
     }
 
@@ -61,12 +66,19 @@ impl Runner {
     }
 }
 
+#[derive(Clone, Copy)]
+enum How {
+    Now,
+    Rehearsal,
+    Aside,
+}
+
 /// Why a vat is being run, in the kernel's terms.
 #[derive(Clone, Copy)]
 pub(crate) enum Cause<'a> {
     Start { args: &'a Message },
     Call { target: ObjectId, method: &'a str, args: &'a Message },
-    Resume { state: &'a Message, timed_out: bool },
+    Resume { state: &'a Message, timed_out: bool, label: &'a str },
     SendFailed { label: u64, method: &'a str, error: &'a Rejection },
     Broken { watcher: ObjectId, target: ObjectId, error: &'a Rejection },
     Upgrade { args: &'a Message },
@@ -79,6 +91,14 @@ impl<'a> Cause<'a> {
             Self::Start { args } | Self::Call { args, .. } | Self::Upgrade { args } => Some(args),
             Self::Resume { state, .. } | Self::Cancel { state } => Some(state),
             Self::SendFailed { .. } | Self::Broken { .. } => None,
+        }
+    }
+
+    /// What cranks that are alike have in common.
+    fn method(self) -> &'a str {
+        match self {
+            Self::Call { method, .. } | Self::Resume { label: method, .. } => method,
+            _ => "",
         }
     }
 
@@ -136,8 +156,12 @@ impl Kernel {
         let (Stage::Woken { timed_out } | Stage::Trapped { timed_out, .. }) = call.stage else {
             unreachable!("only a call that has woken is resumed")
         };
-        let ran =
-            self.crank(call.vat, call.code, Cause::Resume { state: &call.state, timed_out }, call.reply)?;
+        let ran = self.crank(
+            call.vat,
+            call.code,
+            Cause::Resume { state: &call.state, timed_out, label: &call.label },
+            call.reply,
+        )?;
         self.take_suspended(id);
         let Err(error) = ran else { return Ok(()) };
         let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
@@ -159,11 +183,18 @@ impl Kernel {
         reply: ReplyTo,
     ) -> Result<Result<(), Rejection>, Obstacle> {
         let (id, outputs) = (self.loaded_code(code)?, self.outputs.len());
-        let mut draft = self.new_draft(vat, cause, reply);
-        let (end, _) = self.deliver(&mut draft, id, cause, false);
-        let cost_ns = self.scheduler.lap_ns();
+        let (mut draft, end, fuel, aside_ns) = if self.goes_aside(vat, cause) {
+            self.run_aside(vat, id, cause, reply)?
+        } else {
+            self.abandon_aside(vat);
+            let mut draft = self.new_draft(vat, cause, reply);
+            let (end, fuel) = self.run_here(&mut draft, id, cause, How::Now);
+            (draft, end, fuel, 0)
+        };
+        let cost_ns = self.scheduler.lap_ns().max(aside_ns);
         let concluded = draft.conclude(self, cause, &end);
         self.probe(|kernel| kernel.need_to_end(&draft, concluded.as_ref().ok(), reply));
+        self.note_fuel(&draft, cause, fuel, concluded.is_ok());
         let obstacle = match &end {
             _ if self.misses().any() => Some(Obstacle::Cold),
             End::HostFailed(why) => Some(Obstacle::Host(why.clone())),
@@ -237,13 +268,20 @@ impl Kernel {
         Ok(())
     }
 
-    fn deliver(
-        &mut self,
-        draft: &mut Draft,
-        code: CodeId,
-        cause: Cause<'_>,
-        is_rehearsal: bool,
-    ) -> (End, u64) {
+    #[inline]
+    fn run_here(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>, how: How) -> (End, u64) {
+        let Progress::Ended(end, fuel) = self.deliver(draft, code, cause, how) else {
+            unreachable!("only a crank that runs aside has turns")
+        };
+        (end, fuel)
+    }
+
+    /// An operator's command is about to run, or has. It needs its answer in that step.
+    pub(crate) fn set_commanding(&mut self, is_commanding: bool) {
+        (self.waits.may_block, self.runner.asides.are_barred) = (is_commanding, is_commanding);
+    }
+
+    fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>, how: How) -> Progress {
         let mut lent = std::mem::take(&mut self.runner.lent);
         let Lent { record, handles } = &mut lent;
         let (mut class, mut bytes) = (0, cause.message().map_or(0, Message::size_bytes));
@@ -282,12 +320,17 @@ impl Kernel {
             Cause::Upgrade { .. } => Delivery::Upgrade { root: handle(root), args: value },
             Cause::Cancel { .. } => Delivery::Cancel { root: handle(root), state: value },
         };
-        draft.bytes = bytes as usize;
+        (draft.bytes, draft.delivered_bytes) = (draft.bytes.max(bytes as usize), bytes);
         let fuel = self.limits.crank_fuel.saturating_add(bytes.saturating_mul(self.limits.fuel_per_byte));
         let mut vm = self.runner.vm.take().expect("cranks do not nest");
-        let ran = self.probe(|kernel| match is_rehearsal {
-            true => vm.rehearse(code, fuel.min(REHEARSAL_FUEL), delivery, &mut Crank { kernel, draft }),
-            false => vm.run(code, fuel, delivery, &mut Crank { kernel, draft }),
+        let ran = self.probe(|kernel| {
+            let (vat, host) = (draft.vat, &mut Crank { kernel, draft });
+            let (end, fuel) = match how {
+                How::Now => vm.run(code, fuel, delivery, host),
+                How::Rehearsal => vm.rehearse(code, fuel.min(REHEARSAL_FUEL), delivery, host),
+                How::Aside => return vm.run_aside(vat.0, code, fuel, delivery, host),
+            };
+            Progress::Ended(end, fuel)
         });
         self.runner.vm = Some(vm);
         if bytes <= KEPT_LENT_BYTES {

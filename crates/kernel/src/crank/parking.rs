@@ -30,11 +30,14 @@ pub(crate) enum Obstacle {
     Cold,
     /// The module is being fetched or compiled.
     Loading,
+    /// The crank is running aside, and needs another turn.
+    Aside,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Parked {
     Failed,
+    Aside,
     Cold,
     Loading,
 }
@@ -43,7 +46,9 @@ impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Host(why) => write!(f, "this machine could not run the code, so nothing changed: {why}"),
-            Self::Cold | Self::Loading => unreachable!("a command waits for its module and its rows"),
+            Self::Cold | Self::Loading | Self::Aside => {
+                unreachable!("a command waits for its module and its rows")
+            }
         }
     }
 }
@@ -96,6 +101,11 @@ impl Kernel {
                 self.let_sources_go(vat);
                 Parked::Failed
             }
+            Obstacle::Aside if !self.misses().any() => return self.unpark(vat),
+            Obstacle::Aside => {
+                self.let_sources_go(vat);
+                Parked::Aside
+            }
             Obstacle::Cold => Parked::Cold,
             Obstacle::Loading => Parked::Loading,
         });
@@ -139,7 +149,7 @@ impl Kernel {
         let most_entries = match self.vats[vat].parked {
             Some(Parked::Cold) => half.min(COLD_QUEUE_ENTRIES),
             Some(Parked::Loading) => half,
-            Some(Parked::Failed) | None => return false,
+            Some(Parked::Failed | Parked::Aside) | None => return false,
         };
         let queue = self.vats[vat].queue();
         if queue.fits(most_entries, self.limits.vat_queue_bytes / 2) {
@@ -180,6 +190,7 @@ impl Kernel {
     #[inline]
     pub(crate) fn note_progress(&mut self, vat: VatId) {
         self.end_try(Source::Vat(vat).into());
+        self.abandon_aside(vat);
         self.runner.parking.failures.remove(&vat);
         if let Some(held) = self.runner.parking.held_back.get_mut(&vat) {
             held.tasks -= 1;

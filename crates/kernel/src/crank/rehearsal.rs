@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use smol_str::SmolStr;
 
-use super::Cause;
+use super::{Cause, How};
 use crate::{
     ErrandId, Kernel, Lookup,
     state::{Task, VatId},
@@ -92,7 +92,7 @@ impl Kernel {
         let (cause, outputs) =
             (Cause::Call { target, method: &method, args: &call.args }, self.outputs.len());
         let mut draft = self.new_draft(vat, cause, call.reply);
-        let (end, _) = self.deliver(&mut draft, code, cause, true);
+        let (end, _) = self.run_here(&mut draft, code, cause, How::Rehearsal);
         let ending = draft.conclude(self, cause, &end);
         self.probe(|kernel| kernel.need_to_end(&draft, ending.as_ref().ok(), call.reply));
         self.outputs.truncate(outputs);

@@ -32,7 +32,7 @@ impl From<Obstacle> for AdminError {
 
 impl Kernel {
     pub(crate) fn command(&mut self, id: RequestId, command: Command) {
-        self.waits.may_block = true;
+        self.set_commanding(true);
         let answered = match self.code_run_by(&command).map(|code| self.loaded_code(code)) {
             Some(Err(Obstacle::Loading)) => {
                 self.waits.commands.push((id, command));
@@ -42,6 +42,7 @@ impl Kernel {
             Some(Err(obstacle)) => Some(Err(obstacle.into())),
             _ => self.obey(id, command).transpose(),
         };
+        self.set_commanding(false);
         self.finish_step();
         if let Some(answered) = answered {
             self.answer(id, answered);

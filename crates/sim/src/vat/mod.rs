@@ -17,8 +17,8 @@ pub use crank::{Answer, Crank, Ref};
 pub use payload::{Payload, Task};
 pub use random::{FIRST_FRIEND, Mood};
 use vatkeep_abi::{
-    Code, CodeId, Deadline, Delivery, End, Fault, Handle, Host, Key, MapId, NULL_BODY, SlowWork, Until,
-    Value, ValueBuf, Vm,
+    Code, CodeId, Deadline, Delivery, End, Fault, Handle, Host, Key, MapId, NULL_BODY, Progress, SlowWork,
+    Until, Value, ValueBuf, Vm,
 };
 
 use crate::{
@@ -90,6 +90,24 @@ impl Vm for NativeVm {
             }
             (End::Trap("a row was cold".into()), 1000)
         })
+    }
+
+    /// Where errands are slow, it lets other steps run between the start of its draft and the crank.
+    fn run_aside(
+        &mut self,
+        _: u32,
+        code: CodeId,
+        fuel: u64,
+        delivery: Delivery<'_>,
+        host: &mut dyn Host,
+    ) -> Progress {
+        match self.compiled.as_ref().map(|_| self.stage.borrow_mut().rng.u32(..3)) {
+            Some(0) => return Progress::Again,
+            Some(1) => return Progress::After(Box::new(|| ())),
+            _ => {}
+        }
+        let (end, fuel) = self.run(code, fuel, delivery, host);
+        Progress::Ended(end, fuel)
     }
 
     /// It is out of turn, so it keeps away from the oracle. If any of it were kept, the oracle would soon object.

@@ -115,7 +115,7 @@ impl World {
                 continue;
             }
             let tenure = leader.tenure;
-            let most_us = self.setup.read_us * if errand.kind == ErrandKind::Compile { 100 } else { 1 };
+            let most_us = self.setup.read_us * if errand.kind == ErrandKind::Compile { 20 } else { 1 };
             self.count(if errand.kind == ErrandKind::Compile {
                 "modules compiled aside"
             } else {

@@ -12,6 +12,7 @@ impl Leader {
             ("cranks", kernel.cranks),
             ("cranks rolled back", kernel.cranks_rolled_back),
             ("steps put off", kernel.steps_put_off),
+            ("cranks run aside", kernel.cranks_run_aside),
             ("cranks rehearsed", kernel.cranks_rehearsed),
             ("reads that waited", waited.len() as u64),
             ("entries received", kernel.entries_received),

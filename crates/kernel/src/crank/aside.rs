@@ -1,0 +1,121 @@
+//! Long cranks run aside, on another thread, while the kernel takes other steps.
+//!
+//! Nothing interrupts a step, so one crank that held the thread for 50 ms would defeat any scheduler. A method that has
+//! had a long crank therefore has its next ones run aside, with a draft that lasts from turn to turn. Its vat is parked
+//! meanwhile, and only a vat's own cranks change its objects, so what the crank reads of them stays as it was. A promise
+//! may settle, though. If the crank saw that one pending, it is dropped and run again. So each crank is still as if it
+//! had run in the step that commits it.
+
+use smol_str::SmolStr;
+use vatkeep_abi::{CodeId, End, Progress};
+
+use super::{Cause, How, Obstacle, draft::Draft};
+use crate::{
+    ErrandKind, Kernel, Lookup,
+    schedule::Source,
+    state::{PromiseId, ReplyTo, VatId},
+};
+
+/// A crank is long if it burns this much fuel, besides what it takes to read its delivery.
+const LONG_FUEL: u64 = 2_000_000;
+const FUEL_PER_DELIVERED_BYTE: u64 = 16;
+/// Each time that a long crank burns this much, one more of its method's runs aside. A short crank takes about as long
+/// there, so a method that is seldom long loses no more than its long cranks cost.
+const FUEL_PER_CRANK_ASIDE: u64 = 500_000;
+/// A crank that commits more changes than this holds the thread to apply them, so it gains little by running aside.
+const MANY_CHANGES: usize = 256;
+const MAX_LONG_METHODS: usize = 1024;
+
+struct Run {
+    draft: Box<Draft>,
+    began_us: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Asides {
+    /// How many more cranks of each run aside.
+    long_methods: Lookup<(VatId, SmolStr), u64>,
+    runs: Lookup<VatId, Run>,
+    pub are_barred: bool,
+}
+
+impl Kernel {
+    #[inline]
+    pub(super) fn goes_aside(&self, vat: VatId, cause: Cause<'_>) -> bool {
+        let asides = &self.runner.asides;
+        !asides.long_methods.is_empty()
+            && !asides.are_barred
+            && asides.long_methods.contains_key(&(vat, cause.method().into()))
+    }
+
+    /// Begins the crank, or gives it a turn. Once it has ended, returns its draft, end and fuel, and how long it took.
+    #[cold]
+    pub(super) fn run_aside(
+        &mut self,
+        vat: VatId,
+        code: CodeId,
+        cause: Cause<'_>,
+        reply: ReplyTo,
+    ) -> Result<(Box<Draft>, End, u64, u64), Obstacle> {
+        let now_us = self.clock.now.steady_us;
+        let mut run = self.runner.asides.runs.remove(&vat).unwrap_or_else(|| {
+            self.counters.cranks_run_aside += 1;
+            let mut draft = self.new_draft(vat, cause, reply);
+            draft.is_aside = true;
+            self.runner.draft = Some(Box::default());
+            Run { draft, began_us: now_us }
+        });
+        match self.deliver(&mut run.draft, code, cause, How::Aside) {
+            Progress::Ended(end, fuel) if self.is_up_to_date(&run.draft) => {
+                return Ok((run.draft, end, fuel, (now_us - run.began_us) * 1000));
+            }
+            Progress::Ended(..) => {
+                self.runner.vm.as_mut().expect("the crank is over").discard();
+                return Err(Obstacle::Aside);
+            }
+            Progress::Again => {}
+            Progress::After(work) => {
+                let errand = self.log.backing().errand_id((vat, run.draft.first_new_id, run.began_us));
+                self.misses().start(errand, ErrandKind::Compile, work);
+            }
+        }
+        self.note_headway(Source::Vat(vat));
+        self.runner.asides.runs.insert(vat, run);
+        Err(Obstacle::Aside)
+    }
+
+    fn is_up_to_date(&mut self, draft: &Draft) -> bool {
+        let is_old = |id: &&PromiseId| id.0 < draft.first_new_id;
+        let mut resolved = draft.acts.iter().filter_map(|act| act.resolves()).filter(is_old);
+        draft.seen_pending.iter().all(|id| self.graph.pending(*id).is_some())
+            && resolved.all(|id| self.is_open(*id))
+    }
+
+    /// The vat has got past the task, or another of its cranks is about to run.
+    #[inline]
+    pub(super) fn abandon_aside(&mut self, vat: VatId) {
+        if !self.runner.asides.runs.is_empty() && self.runner.asides.runs.remove(&vat).is_some() {
+            self.runner.vm.as_mut().expect("no crank is running").abandon(vat.0);
+        }
+    }
+
+    /// Decides where the method's next cranks run.
+    #[inline]
+    pub(super) fn note_fuel(&mut self, draft: &Draft, cause: Cause<'_>, fuel: u64, commits: bool) {
+        let fuel = fuel.saturating_sub(FUEL_PER_DELIVERED_BYTE * draft.delivered_bytes);
+        if fuel < LONG_FUEL && !draft.is_aside {
+            return;
+        }
+        let (methods, key) = (&mut self.runner.asides.long_methods, (draft.vat, cause.method().into()));
+        let changes =
+            draft.maps.len() + draft.acts.len() + draft.handles.iter().filter(|it| it.1.is_some()).count();
+        let left = match methods.remove(&key).unwrap_or(0) {
+            _ if commits && changes > MANY_CHANGES => 0,
+            left if fuel < LONG_FUEL => left.saturating_sub(1),
+            left => left.max(fuel / FUEL_PER_CRANK_ASIDE),
+        };
+        if left > 0 && methods.len() < MAX_LONG_METHODS {
+            methods.insert(key, left);
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! Running a long crank on a thread of its own.
+//!
+//! The kernel's tables stay on the kernel's thread. So each call to the host is a question, which the crank's thread asks
+//! and the kernel's answers in the vat's turn. The two alternate, and each spins for a moment before it sleeps, since most
+//! answers and questions come within microseconds.
+
+use std::{
+    mem,
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use vatkeep_abi::{
+    AlarmId, Code, Deadline, Delivery, End, Fault, Handle, Host, Key, Level, MapEntry, MapId, Moment,
+    Progress, Raise, Rejection, Settled, Time, Value, ValueBuf,
+};
+use vatkeep_guest::layout::Given;
+
+use crate::{
+    MAX_STACK_BYTES,
+    compiler::Compiled,
+    instance::{Instance, Spare},
+};
+
+/// How long the kernel's thread answers questions at a time.
+const SERVING: Duration = Duration::from_micros(50);
+/// How long it spins for the next question, and the crank's thread for an answer.
+const KERNEL_SPIN: Duration = Duration::from_micros(10);
+const CRANK_SPIN: Duration = Duration::from_micros(200);
+
+/// Returns false if it met a cold row, and must be put again.
+type Question<'a> = &'a mut (dyn FnMut(&mut dyn Host) -> bool + Send);
+
+enum State {
+    Running,
+    /// The crank's thread waits until the state changes, and so keeps what this borrows.
+    Asking(Question<'static>),
+    Ended(End, u64),
+    Abandoned,
+}
+
+struct Exchange {
+    state: Mutex<State>,
+    changed: Condvar,
+    /// A hint, to spin on.
+    is_running: AtomicBool,
+}
+
+impl Exchange {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        // A read that fails unwinds through the kernel's side, which then abandons the crank.
+        self.state.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+
+    fn set(&self, mut state: MutexGuard<'_, State>, to: State) {
+        self.is_running.store(matches!(to, State::Running), Relaxed);
+        *state = to;
+        drop(state);
+        self.changed.notify_all();
+    }
+
+    fn spin_until(&self, is_running: bool, most: Duration) {
+        let began = Instant::now();
+        while self.is_running.load(Relaxed) != is_running && began.elapsed() < most {
+            std::hint::spin_loop();
+        }
+    }
+
+    fn wait_while(&self, is_so: fn(&mut State) -> bool) {
+        drop(self.changed.wait_while(self.lock(), is_so));
+    }
+}
+
+/// The kernel's side. Dropping it abandons the crank.
+pub(crate) struct Aside(Arc<Exchange>);
+
+impl Aside {
+    /// `place` is held for as long as the thread runs.
+    pub fn start(
+        compiled: Compiled,
+        fuel: u64,
+        delivery: Delivery<'_>,
+        host: &mut dyn Host,
+        place: Arc<()>,
+    ) -> std::io::Result<Self> {
+        let exchange = Arc::new(Exchange {
+            state: Mutex::new(State::Running),
+            changed: Condvar::new(),
+            is_running: true.into(),
+        });
+        let mut laid_out = vec![0; delivery.size_bytes()];
+        delivery.write(&mut laid_out);
+        let mut asker = Asker {
+            exchange: exchange.clone(),
+            now: host.now(),
+            moment: host.moment(),
+            lent: Lent::default(),
+        };
+        thread::Builder::new().name("crank".into()).stack_size(MAX_STACK_BYTES + (1 << 20)).spawn(
+            move || {
+                let mut instance = Instance::new(&compiled);
+                let (end, fuel) = match &mut instance {
+                    Ok(instance) => {
+                        instance.crank_laid_out(fuel, laid_out, &mut asker, &mut Spare::default())
+                    }
+                    Err(error) => (crate::no_instance(error), 0),
+                };
+                asker.exchange.set(asker.exchange.lock(), State::Ended(end, fuel));
+                drop((instance, place));
+            },
+        )?;
+        Ok(Self(exchange))
+    }
+
+    /// Answers its questions for a moment.
+    pub fn serve(&self, host: &mut dyn Host) -> Progress {
+        let (exchange, began) = (&self.0, Instant::now());
+        loop {
+            exchange.spin_until(false, KERNEL_SPIN);
+            let mut state = exchange.lock();
+            match &mut *state {
+                State::Running => {
+                    let exchange = exchange.clone();
+                    let wait = move || exchange.wait_while(|state| matches!(state, State::Running));
+                    return Progress::After(Box::new(wait));
+                }
+                State::Asking(question) => {
+                    if began.elapsed() > SERVING || !question(host) {
+                        return Progress::Again;
+                    }
+                    exchange.set(state, State::Running);
+                }
+                State::Ended(end, fuel) => return Progress::Ended(mem::replace(end, End::OutOfFuel), *fuel),
+                State::Abandoned => unreachable!("this is still here"),
+            }
+        }
+    }
+}
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        self.0.set(self.0.lock(), State::Abandoned);
+    }
+}
+
+/// Copies of what the host last gave.
+#[derive(Default)]
+struct Lent {
+    value: ValueBuf,
+    key: Vec<u8>,
+    rejection: Option<Rejection>,
+}
+
+/// The host, as the crank's thread sees it.
+struct Asker {
+    exchange: Arc<Exchange>,
+    now: Time,
+    moment: Moment,
+    lent: Lent,
+}
+
+impl Asker {
+    fn ask<T: Send>(
+        &self,
+        mut ask: impl FnMut(&mut dyn Host) -> Result<T, Fault> + Send,
+    ) -> Result<T, Fault> {
+        let mut answer = None;
+        let mut question = |host: &mut dyn Host| {
+            answer = Some(ask(host)).filter(|answer| answer.as_ref().err() != Some(&Fault::COLD));
+            answer.is_some()
+        };
+        let state = self.exchange.lock();
+        if matches!(*state, State::Running) {
+            // SAFETY: this changes only the lifetime. The question is used only under the lock while the state has it,
+            // and this function does not return until the state has not.
+            let question = unsafe { mem::transmute::<Question<'_>, Question<'static>>(&mut question) };
+            self.exchange.set(state, State::Asking(question));
+            self.exchange.spin_until(true, CRANK_SPIN);
+            self.exchange.wait_while(|state| matches!(state, State::Asking(_)));
+        }
+        answer.unwrap_or_else(|| Err(Fault("the crank was abandoned".into())))
+    }
+
+    fn lend(&mut self, value: ValueBuf) -> Value<'_> {
+        self.lent.value = value;
+        self.lent.value.as_value()
+    }
+}
+
+/// Methods whose answers borrow nothing.
+macro_rules! ask {
+    ($($name:ident($($argument:ident: $type:ty),*) -> $answer:ty;)+) => {$(
+        fn $name(&mut self, $($argument: $type),*) -> Result<$answer, Fault> {
+            self.ask(|host| host.$name($($argument),*))
+        }
+    )+};
+}
+
+impl Host for Asker {
+    ask! {
+        has_open_calls() -> bool;
+        set_alarm(alarm: AlarmId<'_>, advice: &str, when: Raise) -> ();
+        create(class: u32, state: Value<'_>) -> Handle;
+        class_of(handle: Handle) -> Option<u32>;
+        is_promise(handle: Handle) -> bool;
+        fingerprint(handle: Handle) -> u64;
+        write(object: Handle, state: Value<'_>) -> ();
+        revoke(object: Handle) -> ();
+        watch(target: Handle, watcher: Handle) -> ();
+        map_set(map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> ();
+        call(target: Handle, method: &str, args: Value<'_>) -> Handle;
+        call_expiring(target: Handle, method: &str, args: Value<'_>, span_ms: u64) -> Handle;
+        notify(target: Handle, method: &str, args: Value<'_>, label: u64) -> Option<Code>;
+        open(deadline: Option<Deadline>) -> (Handle, Handle);
+        fulfil(resolver: Handle, value: Value<'_>) -> bool;
+        reject(resolver: Handle, message: &str, data: &[u8]) -> bool;
+    }
+
+    fn now(&mut self) -> Time {
+        self.now
+    }
+
+    fn moment(&mut self) -> Moment {
+        self.moment
+    }
+
+    fn random(&mut self) -> u64 {
+        self.ask(|host| Ok(host.random())).unwrap_or_default()
+    }
+
+    fn incarnation(&mut self) -> u64 {
+        self.ask(|host| Ok(host.incarnation())).unwrap_or_default()
+    }
+
+    fn log(&mut self, level: Level, text: &str) {
+        _ = self.ask(|host| {
+            host.log(level, text);
+            Ok(())
+        });
+    }
+
+    fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
+        let value = self.ask(|host| host.read(object).map(Value::to_buf))?;
+        Ok(self.lend(value))
+    }
+
+    fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
+        let value = self.ask(|host| Ok(host.map_get(map, key)?.map(Value::to_buf)))?;
+        Ok(value.map(|value| self.lend(value)))
+    }
+
+    fn map_next(
+        &mut self,
+        map: MapId,
+        from: Key<'_>,
+        inclusive: bool,
+    ) -> Result<Option<MapEntry<'_>>, Fault> {
+        let copy = |MapEntry { key, value }: MapEntry<'_>| (key.object, key.bytes.to_vec(), value.to_buf());
+        let Some((object, key, value)) =
+            self.ask(|host| Ok(host.map_next(map, from, inclusive)?.map(copy)))?
+        else {
+            return Ok(None);
+        };
+        (self.lent.key, self.lent.value) = (key, value);
+        Ok(Some(MapEntry { key: Key { object, bytes: &self.lent.key }, value: self.lent.value.as_value() }))
+    }
+
+    fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
+        let copy = |settled: Settled<'_>| match settled {
+            Settled::Fulfilled(value) => Ok(value.to_buf()),
+            Settled::Rejected(rejection) => Err(rejection.clone()),
+        };
+        Ok(match self.ask(|host| Ok(host.outcome(promise)?.map(copy)))? {
+            Some(Ok(value)) => Some(Settled::Fulfilled(self.lend(value))),
+            Some(Err(rejection)) => Some(Settled::Rejected(self.lent.rejection.insert(rejection))),
+            None => None,
+        })
+    }
+}
