@@ -22,6 +22,7 @@ mod report;
 mod rig;
 mod settle;
 mod storm;
+mod waiters;
 mod waits;
 
 use std::process::ExitCode;
@@ -54,6 +55,8 @@ enum Benchmark {
     Commit(commit::Args),
     /// Millions of awaited calls behind a cut.
     Backlog(backlog::Args),
+    /// More callers than there are places wait for one ledger, beside bystanders.
+    Waiters(waiters::Args),
     /// A hub whose peers all reconnect, are audited and start again.
     Storm(storm::Args),
     /// The fastest rate of settlements that a full-size hub holds.
@@ -80,6 +83,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Aged(args) => aged::run(args, rig, out).await,
             Benchmark::Commit(args) => commit::run(args, rig, out).await,
             Benchmark::Backlog(args) => backlog::run(args, rig, out).await,
+            Benchmark::Waiters(args) => waiters::run(args, rig, out).await,
             Benchmark::Storm(args) => storm::run(args, rig, out).await,
             // A drill has runtimes of its own.
             Benchmark::Hub(args) => tokio::task::block_in_place(|| hub::run(args, rig, out)),

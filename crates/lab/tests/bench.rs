@@ -96,6 +96,13 @@ fn garbage_cycles_go_and_live_ones_stay() {
 }
 
 #[test]
+fn callers_who_give_up_their_places_are_each_paid_once() {
+    let args = "waiters --callers 1000 --places 100 --seconds 0.2 --calm-s 0.2 --bystanders 100";
+    bench(args, "answered_s bystander_ratio");
+    bench(&format!("{args} --eager"), "repeats_per_s");
+}
+
+#[test]
 fn dropped_references_are_collected_and_held_ones_stay_good() {
     bench("drops --seconds 1 --per-s 5000 --held 1000", "drops_per_s");
 }

@@ -1,5 +1,6 @@
 //! Settlements whose clients hang up once they are saved, so that millions can wait for a ledger that is cut off.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -10,9 +11,9 @@ use rand::rngs::SmallRng;
 use serde::Deserialize;
 use tokio::task::unconstrained;
 use tokio::time::sleep;
-use vatkeep_client::{Code, Json};
+use vatkeep_client::{Client, Code, Json};
 
-use super::{Bank, Status};
+use super::{Bank, Deal, Status};
 use crate::flow::Tally;
 use crate::rig::Object;
 
@@ -36,6 +37,30 @@ struct Book {
     waited: u64,
     /// The last settlement of each batch that waits, and how many waited up to it.
     marks: Vec<(String, u64)>,
+}
+
+impl Bank {
+    /// Commits a deal however long that takes. With `eager_repeats`, it asks again with no pause, and counts that.
+    pub async fn settle_patiently(
+        &self,
+        deal: &Deal,
+        client: &Client,
+        eager_repeats: Option<&AtomicU64>,
+    ) -> Result<()> {
+        let request = self.request(deal, &self.ids.draw(), Some(A_DAY))?;
+        let status: Status = loop {
+            let Some(repeats) = eager_repeats else { break client.request(&request).await? };
+            match client.attempt(&request).await {
+                Err(error) if error.retry => repeats.fetch_add(1, Relaxed),
+                reply => break reply?,
+            };
+            tokio::task::yield_now().await;
+        }
+        .decode()?;
+        ensure!(status.outcome == "committed" && status.applied, "a good settlement ended as {status:?}");
+        self.expect(deal);
+        Ok(())
+    }
 }
 
 impl Stranded {
