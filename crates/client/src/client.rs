@@ -11,13 +11,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 use vatkeep_api::{Code, Effect, Error, Json, Ref};
 
-use crate::{Address, Connection, Reply, Request, Trust, leader::Leader};
-
-const FIRST_BACKOFF: Duration = Duration::from_millis(5);
-const LAST_BACKOFF: Duration = Duration::from_millis(200);
-/// Calls pile up while a kernel refuses them. At the shorter limit, refusing their retries would take nearly all of
-/// its time afterwards, and the pile would hardly shrink.
-const LAST_BUSY_BACKOFF: Duration = Duration::from_secs(5);
+use crate::{
+    Address, Connection, Reply, Request, Trust,
+    leader::Leader,
+    retries::{Backoff, Refused},
+};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -46,6 +44,7 @@ pub fn new_key() -> String {
 #[derive(Clone)]
 pub struct Client {
     leader: Arc<Leader>,
+    refused: Arc<Refused>,
     timeout: Option<Duration>,
 }
 
@@ -57,7 +56,11 @@ impl Client {
 
     pub fn with_options(addresses: &[Address], options: Options) -> Self {
         assert!(!addresses.is_empty(), "a client needs at least one address");
-        Self { leader: Leader::new(addresses.to_vec(), options.trust), timeout: options.timeout }
+        Self {
+            leader: Leader::new(addresses.to_vec(), options.trust),
+            refused: Arc::default(),
+            timeout: options.timeout,
+        }
     }
 
     /// A client of the kernel that a capability URL names, and that URL's reference.
@@ -67,7 +70,7 @@ impl Client {
 
     /// The same connection, with another time limit.
     pub fn with_timeout(&self, timeout: Option<Duration>) -> Self {
-        Self { leader: self.leader.clone(), timeout }
+        Self { timeout, ..self.clone() }
     }
 
     /// Calls a method under a fresh key. `args` is a tuple, such as `&()`, `&(5,)` or `&("alice", 5)`.
@@ -178,6 +181,7 @@ impl Client {
             Some(limit) => timeout(limit, retrying).await.ok(),
             None => Some(retrying.await),
         };
+        self.refused.call_ended();
         let error = match ended {
             Some(Ok(reply)) => return Ok(reply),
             Some(Err(error)) => error,
@@ -199,7 +203,7 @@ impl Client {
 
     async fn retry(&self, request: &Request, key: Key, tries: &mut Tries) -> Result<Reply, Error> {
         let repeatable = matches!(key, Key::Needless) || !matches!(request, Request::Call { key: None, .. });
-        let mut backoff = Backoff(FIRST_BACKOFF);
+        let mut backoff = Backoff::new();
         loop {
             let error = match self.connection().await {
                 Ok(connection) => {
@@ -220,9 +224,11 @@ impl Client {
                 return Err(error);
             }
             let pause = backoff.after(&error);
-            let awaits_leader = !self.leader.is_found();
+            let (awaits_room, awaits_leader) = (error.is_backpressure(), !self.leader.is_found());
             tries.last = Some(error);
-            if awaits_leader {
+            if awaits_room {
+                Box::pin(self.refused.wait(pause)).await;
+            } else if awaits_leader {
                 drop(Box::pin(timeout(pause, self.leader.found())).await);
             } else {
                 sleep(pause).await;
@@ -240,38 +246,10 @@ enum Key {
     Needless,
 }
 
-struct Backoff(Duration);
-
-impl Backoff {
-    /// How long to wait after a try that failed.
-    fn after(&mut self, error: &Error) -> Duration {
-        let pause = self.0.min(if error.is_backpressure() { LAST_BUSY_BACKOFF } else { LAST_BACKOFF });
-        self.0 = 2 * pause;
-        pause.mul_f64(0.5 + fastrand::f64())
-    }
-}
-
 struct Tries {
     /// One of these tries may have been admitted.
     doubted: bool,
     /// A try has been sent and not answered.
     waiting: bool,
     last: Option<Error>,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_busy_kernel_is_asked_seldom_and_one_that_is_failing_over_is_asked_soon() {
-        let (mut backoff, mut waited, mut tries) = (Backoff(FIRST_BACKOFF), Duration::ZERO, 0);
-        while waited < Duration::from_secs(60) {
-            waited += backoff.after(&Error::refused(Code::Busy, ""));
-            tries += 1;
-        }
-
-        assert!((15..=35).contains(&tries), "{tries} tries in a minute");
-        assert!(backoff.after(&Error::refused(Code::NotLeader, "")) <= Duration::from_millis(300));
-    }
 }

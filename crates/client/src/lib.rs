@@ -22,6 +22,7 @@ mod connection;
 mod dial;
 mod leader;
 mod request;
+mod retries;
 
 pub use address::Address;
 pub use admin::Admin;

@@ -20,6 +20,7 @@ mod requests;
 mod server;
 mod session;
 mod stream;
+mod throttle;
 
 pub use backend::{Backend, Batch, BoxFuture, Input, Role};
 pub use metrics::{Family, Metrics};

@@ -21,7 +21,7 @@ use tokio::{
 use vatkeep_api::{Code, Error, stream::STANDBY};
 use vatkeep_kernel::{Reply, RequestId};
 
-use crate::{Limits, Role, health::Scrapes, places::Places};
+use crate::{Limits, Role, health::Scrapes, places::Places, throttle::Throttle};
 
 /// A reply this small is bounded by its request's place among the open ones, and is never turned away.
 const SMALL_REPLY_BYTES: usize = 512;
@@ -130,6 +130,7 @@ pub(crate) struct Shared {
     pub reply_bytes: Meter,
     pub places: Places,
     pub scrapes: Scrapes,
+    pub throttle: Throttle,
     pub answered: AtomicU64,
     pub refused_busy: AtomicU64,
     pub refusals: Mutex<BTreeMap<&'static str, u64>>,
@@ -152,6 +153,7 @@ impl Port {
             reply_bytes: Meter::default(),
             places: Places::new(limits.connections, limits.large_requests),
             scrapes: Scrapes::default(),
+            throttle: Throttle::default(),
             answered: AtomicU64::new(0),
             refused_busy: AtomicU64::new(0),
             refusals: Mutex::default(),

@@ -10,13 +10,13 @@ use serde::Deserialize;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{OwnedSemaphorePermit, watch},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use vatkeep_api::{
     Error, MAX_REQUEST_BYTES, Ref,
     stream::{Op, RequestLine},
 };
-use vatkeep_kernel::{Reply, Request};
+use vatkeep_kernel::{Refusal, Reply, Request};
 use vatkeep_wire::Token;
 
 use crate::{
@@ -26,6 +26,7 @@ use crate::{
     port::Charge,
     requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
     session::Session,
+    throttle::{Account, EVICTION_WEIGHT},
 };
 
 const READ_BYTES: usize = 32 << 10;
@@ -43,7 +44,8 @@ pub(crate) async fn serve(
     let mut input = Input::default();
     let context = &place.context;
     let session = Session::new(context.clone());
-    let mut stream = Stream { place, session, output: Output::default(), shown: Vec::new() };
+    let mut stream =
+        Stream { place, session, output: Output::default(), shown: Vec::new(), account: Account::default() };
     let last_word = loop {
         let has_room = stream.output.bytes.len() < FULL_OUTPUT_BYTES;
         let may_read =
@@ -66,7 +68,7 @@ pub(crate) async fn serve(
                 }
             }
             _ = stops.changed() => break None,
-            read = input.read(place, &mut reader), if may_read => {
+            read = input.read(place, stream.account.paused_until, &mut reader), if may_read => {
                 let handled = match read {
                     Ok(0) | Err(_) => return,
                     Ok(count) => input.lines(count, |line| stream.handle(line)),
@@ -107,7 +109,15 @@ struct Input {
 
 impl Input {
     /// Safe to cancel.
-    async fn read(&mut self, place: &Place, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+    async fn read(
+        &mut self,
+        place: &Place,
+        not_before: Option<Instant>,
+        socket: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<usize> {
+        if let Some(at) = not_before.filter(|at| *at > Instant::now()) {
+            sleep_until(at).await;
+        }
         let shared = &place.context.shared;
         shared.untaken_bytes.has_room(shared.limits.untaken_bytes).await;
         if self.bytes.len() > SMALL_REQUEST_BYTES && self.long.is_none() {
@@ -184,11 +194,18 @@ struct Stream<'a> {
     output: Output,
     /// The URLs that a stranger has named in this read.
     shown: Vec<Token>,
+    account: Account,
 }
 
 impl Stream<'_> {
     fn answer(&mut self, id: Option<u64>, outcome: Outcome) {
-        let (_, charge) = outcome.write(&self.place.context.shared, id, "", &mut self.output.bytes);
+        let shared = &self.place.context.shared;
+        let weight =
+            if matches!(outcome.reply, Ok(Reply::Refused(Refusal::Evicted))) { EVICTION_WEIGHT } else { 1 };
+        let (status, charge) = outcome.write(shared, id, "", &mut self.output.bytes);
+        if status == 429 {
+            shared.throttle.charge(&mut self.account, weight);
+        }
         self.output.charges.extend(charge);
     }
 
