@@ -118,6 +118,10 @@ impl Ledger {
         let number = self.reserved;
         self.mark_new(LegName { escrow, id, leg }, (account, amount), number)?;
         if let Some(mandate) = mandate {
+            ensure!(
+                self.open_in == incarnation(),
+                "the ledger was restored, and its operator has not called `reopen`"
+            );
             let allowed = self.mandates.update(mandate, |grant| grant.reserve(mandate, account, amount));
             allowed.unwrap_or_else(|| bail!("there is no mandate `{mandate}`"))?;
         }

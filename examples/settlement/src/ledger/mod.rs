@@ -58,6 +58,8 @@ pub struct Ledger {
     receipts: u64,
     feed: Feed,
     salt: u64,
+    /// The incarnation in which its balances are known to be up to date.
+    open_in: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     group: Option<Group>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -103,7 +105,7 @@ impl Vat for Ledger {
 #[methods]
 impl Ledger {
     pub fn create(currency: Option<String>) -> Ref<Self> {
-        Ref::new(Self { currency, salt: random() | 1, ..Self::default() })
+        Ref::new(Self { currency, salt: random() | 1, open_in: incarnation(), ..Self::default() })
     }
 
     /// Returns how many of the accounts were new.
@@ -281,6 +283,12 @@ impl Ledger {
         self.mark(name, None, Some(self.feed.last.cast_signed() + 1));
         let (id, leg, note) = (Some(id), Some(leg), Some(note));
         Ok(self.enter(Change { account, amount, balance, id, leg, note, escrow, ..Change::default() }))
+    }
+
+    /// Lets mandates reserve again after a restore. Call it once every lost leg has been put back, since money that
+    /// one of them spent could until then be spent again.
+    pub fn reopen(&mut self) {
+        self.open_in = incarnation();
     }
 
     /// The ledger calls this itself, after an upgrade or the loss of an escrow. Calling it again does no harm.

@@ -42,7 +42,7 @@ impl Ledger {
     }
 
     fn take_over(&mut self) {
-        self.salt = random() | 1;
+        (self.salt, self.open_in) = (random() | 1, incarnation());
         self.feed.note_incarnation();
         (self.unmarked, self.unreviewed) = (self.feed.last, Some(0));
         self.wary = self.lost_escrows.iter().next().is_some() || self.adjustments.iter().next().is_some();

@@ -120,3 +120,23 @@ fn an_escrow_restored_from_before_its_decision_does_not_guess() {
     assert_eq!(market.escrow.status("x").wait().unwrap().unwrap().outcome, Outcome::Committed);
     assert_eq!([beside.balance(1).wait().unwrap().balance, market.balances()[1]], [750, 1250]);
 }
+
+#[test]
+fn money_that_was_spent_after_a_backup_cannot_be_spent_again_before_the_ledger_is_put_right() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (payer, backup) = (market.ledgers[0], world.backup(market.banks[0]));
+    market.settle("all of it", OPENING).wait().unwrap();
+    world.restore(market.banks[0], &backup);
+    market.connect(market.escrow);
+    let again = market.settle("again", OPENING).wait().unwrap();
+    assert_eq!(
+        again.reason.unwrap(),
+        "leg 0: the ledger was restored, and its operator has not called `reopen`"
+    );
+
+    payer.adjust("all of it", 0, 1, -OPENING, "lost", None).wait().unwrap();
+    payer.reopen().wait().unwrap();
+    assert_eq!(market.settle("back", -1).wait().unwrap().outcome, Outcome::Committed);
+    market.assert_at_rest();
+}

@@ -123,6 +123,7 @@ fn two_escrows_equal_ids_do_not_collide_even_after_a_restore() {
         ledger.adjust("x", 1, 2, 100, "lost", Some(escrow.name().wait().unwrap())).wait().unwrap();
         market.connect(escrow);
     }
+    ledger.reopen().wait().unwrap();
     for settling in [market.settle("y", 100), second.settle(swap("y"))] {
         assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
     }
