@@ -14,6 +14,7 @@ mod drops;
 mod failover;
 mod features;
 mod flow;
+mod hog;
 mod hub;
 mod pair;
 mod plant;
@@ -67,6 +68,8 @@ enum Benchmark {
     Cycles(cycles::Args),
     /// A steady stream of dropped references on one pair.
     Drops(drops::Args),
+    /// Swaps beside a vat that walks a large table until it is stopped.
+    Hog(hog::Args),
     /// Each feature, small and large.
     Features(features::Args),
 }
@@ -90,6 +93,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Failover(args) => failover::run(args, rig, out).await,
             Benchmark::Cycles(args) => cycles::run(args, rig, out).await,
             Benchmark::Drops(args) => drops::run(args, rig, out).await,
+            Benchmark::Hog(args) => hog::run(args, rig, out).await,
             Benchmark::Features(args) => features::run(args, rig, out).await,
         }
     });

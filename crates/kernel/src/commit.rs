@@ -22,6 +22,8 @@ const SPARE_STEPS: u32 = 64;
 const IDLE_CUT_US: u64 = 3_000_000;
 /// An epoch smaller than this share of the usual one is not worth an idle cut.
 const IDLE_CUT_SHARE: usize = 32;
+/// Unless this much is cached.
+const IDLE_CACHE_BYTES: usize = 4 << 20;
 /// A log that cannot grow must reuse its segments, and only a checkpoint frees those.
 const LOW_SPACE_EPOCH_BYTES: usize = 16 << 10;
 
@@ -33,6 +35,8 @@ pub(crate) struct Log {
     uncovered: VecDeque<(u32, usize)>,
     last_record_us: u64,
     last_record_bytes: usize,
+    /// The count of cranks at the last seal, and when it last changed.
+    last_cranks: (u64, u64),
     last_cut_was_idle: bool,
     /// The table and the place in it that a sweep has reached.
     sweep: Option<(usize, usize)>,
@@ -48,6 +52,7 @@ impl Log {
             uncovered: VecDeque::new(),
             last_record_us: 0,
             last_record_bytes: 0,
+            last_cranks: (0, 0),
             last_cut_was_idle: false,
             sweep: None,
             spare_job_steps: 0,
@@ -98,6 +103,10 @@ impl Log {
 impl Kernel {
     /// Ends the batch. Changes that nothing waits for, such as a trimmed outbox, may be left for a later record.
     pub fn seal(&mut self) -> Sealed {
+        if self.log.last_cranks.0 != self.counters.cranks {
+            self.log.last_cranks = (self.counters.cranks, self.clock.now.steady_us);
+            self.log.last_cut_was_idle = false;
+        }
         let idle_cut = self.idle_cut_at().is_some_and(|due| due <= self.clock.now.steady_us);
         if self.log.has_changes() || idle_cut || self.trim_is_due() {
             self.trim_outboxes();
@@ -140,7 +149,17 @@ impl Kernel {
 
     pub(crate) fn idle_cut_at(&self) -> Option<u64> {
         let worthwhile = self.log.volume() > self.limits.checkpoint_bytes / IDLE_CUT_SHARE;
-        worthwhile.then_some(self.log.last_record_us + IDLE_CUT_US)
+        if worthwhile {
+            return Some(self.log.last_record_us + IDLE_CUT_US);
+        }
+        // Calls that only read fill the cache, and write no record.
+        let is_full = self.log.backing.budget.kept_bytes() > IDLE_CACHE_BYTES;
+        is_full.then_some(self.log.last_record_us.max(self.log.last_cranks.1) + IDLE_CUT_US)
+    }
+
+    /// The most memory for rows that a checkpoint covers. It is used only as rows are reused.
+    pub fn set_row_cache_bytes(&mut self, bytes: usize) {
+        self.log.backing.budget.most_bytes.set(bytes);
     }
 
     /// The storage has moved to a later checkpoint, so cached rows can be let go.
@@ -172,7 +191,9 @@ impl Kernel {
     }
 
     pub(crate) fn sweep_is_due(&self) -> bool {
-        self.log.sweep.is_some() || self.log.backing.loaded_bytes.get() > 2 * self.limits.checkpoint_bytes
+        let Backing { loaded_bytes, budget, .. } = &*self.log.backing;
+        self.log.sweep.is_some()
+            || loaded_bytes.get() > budget.most_bytes.get().min(2 * self.limits.checkpoint_bytes)
     }
 
     /// The cache is filling fast, or another checkpoint is already on its way.
@@ -185,7 +206,10 @@ impl Kernel {
     pub(crate) fn sweep_cache(&mut self, rows: usize) {
         let (first, mut from) = self.log.sweep.take().unwrap_or_default();
         if (first, from) == (0, 0) {
-            self.log.backing.loaded_bytes.set(0);
+            self.log
+                .backing
+                .budget
+                .begin_sweep(self.log.backing.loaded_bytes.take(), self.log.last_cut_was_idle);
         }
         let mut left = rows;
         for (number, table) in self.db.all(&mut self.graph).into_iter().enumerate().skip(first) {

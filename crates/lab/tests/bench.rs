@@ -108,6 +108,11 @@ fn dropped_references_are_collected_and_held_ones_stay_good() {
 }
 
 #[test]
+fn long_cranks_give_right_answers_from_another_thread() {
+    bench("hog --seconds 1 --table-mib 2 --bystanders 200 --calm-s 1", "bystander_ratio cranks_run_aside");
+}
+
+#[test]
 fn every_feature_gives_right_answers_at_each_size() {
     bench("features --shrink 200", "objects_growth timers_growth legs_growth http_calls_growth");
 }

@@ -154,6 +154,7 @@ pub(crate) fn boot(
         kernel.greet_every_member();
     }
     kernel.set_meter(Box::new(crate::meter::ThreadMeter::new()));
+    kernel.set_row_cache_bytes(config.memory().row_cache_bytes());
     let incarnation = kernel.status().incarnation;
     let last = dir.last_incarnation();
     ensure!(

@@ -2,6 +2,7 @@
 //!
 //! A row's key is its table's tag, then the key's parts, big-endian. Its value is postcard. Tag 0 is [`Meta`].
 
+mod budget;
 mod cache;
 mod chunk;
 mod footprints;

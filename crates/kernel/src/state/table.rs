@@ -7,6 +7,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
     rc::Rc,
 };
 
@@ -16,6 +17,7 @@ use vatkeep_wire::record::{self, Change};
 
 use super::{
     Footprints, Key, Misses, Scope,
+    budget::Budget,
     cache::{Cache, Place},
     graves::{Grave, Graves},
     unsorted::Unsorted,
@@ -51,6 +53,7 @@ pub(crate) struct Backing {
     pub key_buffer: RefCell<Vec<u8>>,
     pub footprints: Footprints,
     pub misses: Misses,
+    pub budget: Budget,
 }
 
 impl Backing {
@@ -67,6 +70,7 @@ impl Backing {
             key_buffer: RefCell::default(),
             footprints: Footprints::default(),
             misses: Misses::default(),
+            budget: Budget::default(),
         })
     }
 
@@ -83,7 +87,7 @@ pub(super) struct Cached<V> {
     pub written: u32,
     /// The epoch in which it was created, if no checkpoint can have an earlier row with its key.
     pub born: u32,
-    /// What it has added to this epoch's pinned bytes.
+    /// Roughly its size in memory. If it was written in this epoch, it has added that to the pinned bytes.
     pub weight: u32,
     /// The last step whose footprint has it.
     pub step: u16,
@@ -91,6 +95,8 @@ pub(super) struct Cached<V> {
     /// No record has it yet.
     pub unlogged: bool,
     pub used: bool,
+    /// See [`Budget::keeps`].
+    pub life: u8,
     pub indexed: bool,
 }
 
@@ -105,6 +111,7 @@ impl<V> Cached<V> {
             changed: false,
             unlogged: false,
             used: false,
+            life: 0,
             indexed: false,
         }
     }
@@ -349,8 +356,14 @@ impl<K: Key, V: Row> Table<K, V> {
         let mut buffer = backing.key_buffer.borrow_mut();
         write_key(&mut buffer, self.tag, key);
         let is_read = backing.get(&buffer, &mut |bytes| {
-            backing.loaded_bytes.update(|loaded| loaded + bytes.len() + ROW_OVERHEAD_BYTES);
-            place = Some(cache.insert(key.clone(), Cached::new(decode(bytes))));
+            let weight = bytes.len() + ROW_OVERHEAD_BYTES;
+            backing.loaded_bytes.update(|loaded| loaded + weight);
+            let life = backing.budget.first_life(backing.hasher.hash_one(&buffer[..]));
+            place =
+                Some(cache.insert(
+                    key.clone(),
+                    Cached { weight: weight as u32, life, ..Cached::new(decode(bytes)) },
+                ));
         });
         match place {
             Some(_) => self.cached_rows += 1,
@@ -401,8 +414,8 @@ pub(crate) trait AnyTable {
     fn log(&mut self, record: &mut record::Writer);
     /// Applies a logged change, whose key starts with this table's tag. Returns `None` if it is malformed.
     fn replay(&mut self, change: Change<'_>) -> Option<()>;
-    /// Looks at `count` places from `from` on, and lets go of their checkpointed rows: those not used since the last
-    /// sweep, or with `all`, every one. Returns how many places there are.
+    /// Looks at `count` places from `from` on, and lets go of their checkpointed rows: those that the budget does not
+    /// keep, or with `all`, every one. Returns how many places there are.
     fn sweep(&mut self, from: usize, count: usize, all: bool) -> usize;
 }
 
@@ -489,7 +502,8 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             {
                 index.remove(key);
             }
-            if (!std::mem::take(&mut row.used) || all) && !self.is_resident {
+            let (used, bytes) = (std::mem::take(&mut row.used), ROW_OVERHEAD_BYTES.max(row.weight as usize));
+            if !self.is_resident && (all || !self.backing.budget.keeps(used, &mut row.life, bytes)) {
                 self.cached_rows -= 1;
                 self.cache.remove(place);
             }

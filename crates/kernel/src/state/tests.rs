@@ -199,3 +199,27 @@ fn a_tail_is_stored_and_ordered_as_its_bytes_are() {
         }
     }
 }
+
+#[test]
+fn the_cache_grows_with_what_is_reread_and_only_within_its_budget() {
+    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, Index::OnDemand);
+    (0..1000).for_each(|key| rig.table.create(key, key));
+    rig.seal(true);
+    rig.checkpoint();
+    rig.backing.checkpointed.set(1);
+    let cached_after = |rig: &mut Rig, keys: std::ops::Range<u64>, sweeps: u32| {
+        keys.for_each(|key| assert_eq!(rig.table.get(&key), Some(&key)));
+        for _ in 0..sweeps {
+            rig.backing.budget.begin_sweep(rig.backing.loaded_bytes.take(), false);
+            rig.table.sweep(0, 10_000, false);
+        }
+        rig.table.cache.len()
+    };
+    assert_eq!(cached_after(&mut rig, 0..0, 2), 0);
+    assert_eq!(cached_after(&mut rig, 0..1000, 2), 0);
+    assert_eq!(cached_after(&mut rig, 0..300, 10), 300);
+
+    rig.backing.budget.most_bytes.set(rig.backing.budget.kept_bytes() / 3);
+    assert!((90..=101).contains(&cached_after(&mut rig, 0..300, 1)));
+    assert_eq!(cached_after(&mut rig, 0..0, 3), 0);
+}
