@@ -10,6 +10,8 @@ use vatkeep_link::Settings;
 use vatkeep_wire::KernelId;
 
 const FIRST_WAIT_MS: u64 = 5;
+/// The mean gap between a new incarnation's dials to members that it has no business with.
+const GREETING_GAP_US: u64 = 250_000;
 
 #[derive(Debug)]
 struct Target {
@@ -66,6 +68,13 @@ impl Dialler {
         } else if want == Want::Nothing {
             self.schedule(peer, None);
         }
+    }
+
+    /// The peer is one of this many that are only to be greeted. Dialled all at once, by several new incarnations, they
+    /// would take the time of every kernel on those machines.
+    pub fn put_off_greeting(&mut self, now_us: u64, peer: KernelId, members: usize) {
+        let wait_us = self.random.u64(..=(members as u64 - 1) * GREETING_GAP_US);
+        self.schedule(peer, Some(now_us + wait_us));
     }
 
     pub fn engage(&mut self, peer: KernelId) {

@@ -195,6 +195,9 @@ impl Engine {
         let live = state.live;
         if std::mem::replace(&mut state.want, want) != want {
             self.dialler.set_want(self.now_us, peer, want, live.is_some());
+            if want == Want::Table && self.kernel.has_yet_to_greet(peer) {
+                self.dialler.put_off_greeting(self.now_us, peer, self.roster.len());
+            }
             if let Some(conn) = live {
                 self.touch(conn);
             }

@@ -108,3 +108,20 @@ fn an_idle_pair_sleeps() {
     assert!(wake_ups <= 40, "{wake_ups} wake-ups in ten minutes");
     assert!(world.members[0].engine.links()[0].connected);
 }
+
+#[test]
+fn a_new_incarnation_greets_hundreds_of_members_a_few_at_a_time() {
+    let mut world = World::connected();
+    let roster = Vec::from_iter((2..=200).map(|number| KernelId([number; 8])));
+    world.is_reachable = false;
+    world.members[0].dials_ms.clear();
+
+    world.members[0].engine.set_roster(&roster);
+    world.members[0].engine.kernel_mut().greet_every_member();
+    world.turn(0);
+    world.run(300);
+    assert!(world.members[0].dials_ms.len() < 10);
+
+    world.run(50_000);
+    assert!(world.members[0].dials_ms.len() >= roster.len());
+}

@@ -33,10 +33,14 @@ pub(crate) fn incarnation_after(earlier: Incarnation, wall: Time, secrets: &mut 
 }
 
 impl Kernel {
-    /// Has a new incarnation dial every member, so that it learns at once if its number is too low.
+    /// Has a new incarnation dial every member, so that it learns soon if its number is too low.
     pub fn greet_every_member(&mut self) {
         self.peers.succession.ungreeted = self.peers.roster.iter().copied().collect();
         self.peers.announced.extend(&self.peers.roster);
+    }
+
+    pub fn has_yet_to_greet(&self, peer: KernelId) -> bool {
+        self.peers.succession.ungreeted.contains(&peer)
     }
 
     /// At least how long we have known the peer's latest incarnation.
