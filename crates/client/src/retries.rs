@@ -53,9 +53,10 @@ impl Drop for Counted<'_> {
 
 impl Refused {
     pub async fn wait(&self, backoff: Duration) {
+        let (_, _counted) = (self.count.fetch_add(1, Relaxed), Counted(&self.count));
         sleep(backoff).await;
-        let (others, _counted) = (self.count.fetch_add(1, Relaxed), Counted(&self.count));
-        drop(timeout(TRICKLE * others, self.room.notified()).await);
+        let others = self.count.load(Relaxed) - 1;
+        drop(timeout(TRICKLE * fastrand::u32(..=others), self.room.notified()).await);
     }
 
     pub fn call_ended(&self) {
@@ -90,14 +91,15 @@ mod tests {
     async fn refused_calls_come_back_in_a_trickle_and_as_fast_as_others_end() {
         let (refused, mut calls) = (Arc::new(Refused::default()), JoinSet::new());
         for refused in std::iter::repeat_n(refused.clone(), 10_000) {
-            calls.spawn(async move { refused.wait(Duration::ZERO).await });
+            calls.spawn(async move { refused.wait(TRICKLE).await });
         }
-        let mut returned_after = async |pause| {
+        let returned_after = async |pause| {
             sleep(pause).await;
-            std::iter::from_fn(|| calls.try_join_next()).count()
+            10_000 - refused.count.load(Relaxed)
         };
-        assert!((400..600).contains(&returned_after(Duration::from_secs(1)).await));
+        let in_a_second = returned_after(Duration::from_secs(1)).await;
+        assert!((300..700).contains(&in_a_second), "{in_a_second}");
         (0..5000).for_each(|_| refused.call_ended());
-        assert!((5000..5010).contains(&returned_after(Duration::from_millis(1)).await));
+        assert!((5000..5050).contains(&(returned_after(Duration::from_millis(1)).await - in_a_second)));
     }
 }
