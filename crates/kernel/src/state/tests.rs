@@ -221,5 +221,5 @@ fn the_cache_grows_with_what_is_reread_and_only_within_its_budget() {
 
     rig.backing.budget.most_bytes.set(rig.backing.budget.kept_bytes() / 3);
     assert!((90..=101).contains(&cached_after(&mut rig, 0..300, 1)));
-    assert_eq!(cached_after(&mut rig, 0..0, 3), 0);
+    assert_eq!(cached_after(&mut rig, 0..0, 32), 0);
 }
