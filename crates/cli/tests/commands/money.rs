@@ -76,3 +76,24 @@ async fn everything_is_exported_once_and_pruned_under_load_and_a_failover() {
     assert!(repeat.message.ends_with("was committed, and is pruned"), "{repeat}");
     assert_eq!(world.account(1).await, (lines.len() as i64, 0));
 }
+
+/// No peer saw the lost lines, so the kernel goes on in the same incarnation.
+#[tokio::test]
+async fn a_cursor_is_refused_after_a_restore_that_lost_only_local_changes() {
+    let world = World::new().await;
+    let bank = world.at(2);
+    world.quiet().await;
+    bank.ok("backup old").await;
+    bank.ok("call ledger open_accounts 100 3 7").await;
+    let cursor = bank.call("ledger statement").await["next"].take();
+    world.network.kill(2);
+    bank.ok("restore old --yes").await;
+    world.restart(2).await;
+
+    // Before the numbers have been used again, and after.
+    for first in [200, 300] {
+        let lost = world.banks[1].call::<Value>(world.example.ledgers[1], "statement", &(&cursor,)).await;
+        assert!(lost.unwrap_err().message.ends_with("the two part after number 10"));
+        bank.ok(format_args!("call ledger open_accounts {first} 5 0")).await;
+    }
+}

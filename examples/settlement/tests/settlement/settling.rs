@@ -193,3 +193,15 @@ fn a_timeout_is_a_span_whatever_the_wall_clock_does() {
         assert_eq!(market.open_holds(0), 0);
     }
 }
+
+#[test]
+fn the_shortest_and_the_longest_timeout_both_get_an_outcome() {
+    let world = World::new();
+    let market = Market::native(&world);
+    for ms in [0, u64::MAX] {
+        let settlement = Settlement { timeout_ms: Some(ms), ..market.swap(&ms.to_string(), 5) };
+        let status = market.escrow.settle(settlement).wait().unwrap();
+        assert!(status.applied && (ms == 0 || status.outcome == Outcome::Committed), "{status:?}");
+    }
+    market.assert_at_rest();
+}

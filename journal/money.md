@@ -1,0 +1,92 @@
+# Who may move money, and how a leg is applied once
+
+## The problems
+
+Each was reproduced on 0.3.0. A client with a teller called `reserve` and `commit` and made 10^15. `adjust` applied a
+leg that was already in the statement, and so did a restored escrow that was sent a settlement again. A follower of a
+restored ledger missed lines. Two more were found by reading: a client could put a ledger of its own in one leg and a
+real one in the other, and could spend again what a restored ledger had forgotten.
+
+## Authority
+
+A ledger cannot tell an escrow from a client that holds the same reference. So some operator has to take a step, and
+the old set-up could not be made safe as typed. The README's request could.
+
+| Design | Why not |
+|---|---|
+| The teller checks the escrow's witness | The escrow sends its witness to whatever a client calls a ledger. A secret for each ledger needs a list at the escrow anyway. |
+| Only a scope and a limit on the teller | Within the limit a client still changes a balance with no settlement. |
+| **The escrow keeps the mandate; the client holds an object of the escrow's with no methods** | Chosen. It also ends fake ledgers, and gives each ledger a name that outlasts a restore, which listing legs by ledger needs. |
+
+Direct references stay, through the escrow's root, since their holder can already do all that the escrow would. Old
+clients, pipelined ledgers and the drill need them. They cannot be mixed with tellers.
+
+Old tellers keep their power after an upgrade, because an old escrow is still using them. This is the one default that
+is not safe; the upgrade ends with revoking them.
+
+## Once
+
+A witness breaks in a restore, and a mandate may be given again under another name, so neither identifies an escrow.
+Each reserve carries a name that the escrow stores. A 0.3 ledger refuses extra arguments.
+
+| How to send the name | Why not |
+|---|---|
+| Inside the memo | Other ledgers would see it, and a client could forge it through an old escrow |
+| The ledger asks the witness, or the escrow greets each ledger first | A round trip at first contact. In a network of 600 kernels most contacts are first. |
+| **New arguments; send again without them on `BadArguments`** | Chosen. It costs a round trip only while a ledger is old. |
+
+The ledger *declines* a leg that it has, and says so in the error's data. Returning a finished hold would have been
+simpler, and wrong: after a restore a client could repeat an ID with the old debit and a new credit. So a repeat commits
+only if every ledger has applied its leg. Handing an open hold to the repeat was also dropped, since anyone with a mandate
+can claim an escrow's name.
+
+A test found that a client who retried straight after a restore was told "refunded", because the mandates had broken,
+for a settlement that had been paid. A teller is now refused until its ledger is connected again.
+
+## Layout
+
+With random IDs on a store larger than memory, each row under a random key is a read and a dirty page.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Escrow, rows under a random key | The whole record, written three times | 18 bytes and a number, written once, and never touched by pruning |
+| Escrow, rows in order | | The record, and its place among the outcomes |
+| Ledger, for each leg | None | A mark of 18 bytes and a number |
+
+The key is an ID's first 8 bytes and 80 bits of a keyed digest, so IDs in time order stay together. Listing by ledger
+filters the outcomes, and finds a time by bisection. An index would cost two more rows a swap, to speed up something
+that is done after a restore.
+
+Marks could be made lazily, from the statement, when an escrow is lost or a line is pruned. That would save the 9% below.
+But the scan would fall in the middle of a recovery and take minutes on an old ledger, and a caller that repeats a
+reserve by hand would be believed.
+
+## What it cost
+
+`bench settle --accounts 100000`, one kernel build, with the variants running at the same time on a loaded machine.
+Settlements a second for each core:
+
+| Modules | Runs | Against 0.3.0 | Fuel a swap |
+|---|---|---|---|
+| 0.3.0 | 8,362, 8,510 | 1 | 96,000 |
+| First version, with an alarm for each hold | 6,359, 6,294 | 0.75 | 169,000 |
+| The same without alarms | 6,689, 6,811 | 0.80 | |
+| And without marks | 7,305, 7,531 | 0.88 | |
+| Alarms shared, and sends inside steps (another hour: 6,537, 6,823 and 7,373 for 0.3.0) | 5,151, 5,222, 5,696 | 0.77 to 0.79 | 151,000 |
+
+The guess was that two small rows for an alarm would not show. They were 6%. Holds that fall due together now share
+one, counted in the root. A call that patrols the holds would cost nothing for each, but would keep a call open at
+every busy ledger, which holds up upgrades. The rest of the profile is flat: more numbers in each root, and more rows.
+The modules grew from 300 and 235 KB to 590 and 525, and take about two and a half times as long to compile.
+
+## Cursors
+
+A cursor lists each incarnation that wrote lines, and where it began. The newest alone is not enough: after two restores
+from different backups the ledger may never have heard of it, and could not say where the histories part. A backup that
+lacks only local changes is restored with no new incarnation, so the cursor has its line's time too.
+
+## After a cut
+
+Reserves expire with the timeout, so the kernel refuses a settlement once a link has been down that long, before the
+payer's money is held. Sending the release only after the reserve's answer would halve what is stranded. It was not
+built: it needs a wake for each answer, and expiry already bounds the pile at one timeout's traffic.
