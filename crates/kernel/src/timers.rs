@@ -156,6 +156,7 @@ impl Kernel {
                 Timer::Alarm(key) => self.alarm_is_due(key),
                 Timer::Lease(token) => self.end_lease(token),
                 Timer::Release(promise) => self.graph.release(promise, crate::graph::By::Root),
+                Timer::Kept(expired) => self.forget_outcomes(&expired),
                 Timer::Outcome(key) => self.db.outcomes.remove_unread(&key),
                 Timer::Outcomes(keys) => {
                     keys.iter().for_each(|key| self.db.outcomes.remove_unread(key));

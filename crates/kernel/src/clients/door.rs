@@ -114,7 +114,7 @@ impl Kernel {
         let may_pass = door.after_revoke <= door.taken;
         let is_live = self.knows_url(request.target());
         if place.is_none() && (is_slow || !is_live) {
-            let is_known = key.as_ref().is_some_and(|key| self.db.outcomes.get(key).is_some());
+            let is_known = key.as_ref().is_some_and(|key| self.db.has_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
                 return self.serve(&[id], request, now_us);
             }

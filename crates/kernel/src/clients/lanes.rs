@@ -23,9 +23,7 @@ pub(super) struct Lanes {
 impl Kernel {
     /// Returns the vat that the request calls, if that is known.
     pub(super) fn need_request(&mut self, request: &Request) -> Option<VatId> {
-        if let Some(&Err(open)) = key_of(request).and_then(|key| Some(&self.db.outcomes.get(&key)?.outcome)) {
-            self.need(open);
-        }
+        key_of(request).inspect(|key| self.need_key(key));
         let target = self.need_url(request.target());
         match request {
             Request::Call { args, .. } => {

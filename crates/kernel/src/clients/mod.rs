@@ -5,6 +5,7 @@
 
 mod admission;
 mod door;
+mod keys;
 mod lanes;
 mod pressure;
 mod reads;
@@ -30,9 +31,6 @@ use crate::{
     },
 };
 
-/// How many outcomes may share the timer that forgets them.
-const OUTCOMES_PER_TIMER: usize = 16;
-
 #[derive(Default)]
 pub(crate) struct Clients {
     lanes: lanes::Lanes,
@@ -42,8 +40,7 @@ pub(crate) struct Clients {
     timings: waits::Timings,
     /// The result of the call that is being taken in, while that may be only a read.
     unstored_result: Option<PromiseId>,
-    /// Outcomes of this batch that have no timer yet.
-    untimed: Vec<OutcomeKey>,
+    filling: keys::Filling,
 }
 
 impl Clients {
@@ -132,7 +129,6 @@ impl Kernel {
 
     /// The kernel has been fenced. Calls that it had admitted may have run, which the refusal says.
     pub(crate) fn refuse_open_requests(&mut self) {
-        self.time_outcomes();
         self.clients.door = Default::default();
         let open = std::mem::take(&mut self.clients.waiters).into_open();
         let refusal = self.unavailable().expect("the kernel is not running");
@@ -198,7 +194,7 @@ impl Kernel {
     fn recorded(&mut self, key: &OutcomeKey) -> Result<Option<Recorded>, Refusal> {
         match self.url(key.0) {
             Err(Refusal::UrlRevoked) => Err(Refusal::UrlRevoked),
-            _ => Ok(self.db.outcomes.get(key).cloned()),
+            _ => Ok(self.recorded_under(key)),
         }
     }
 
@@ -234,8 +230,8 @@ impl Kernel {
         self.admit_new_call(way, Load { entries: 1, bytes: args.size_bytes() }).map_err(Refusal::Busy)?;
         let result = PromiseId(self.next_id());
         if let Some((key, call)) = key {
-            self.create_promise(result, Decider::Queued, Some(Report::Client(key.clone())));
-            self.db.outcomes.create(key, Recorded { call, outcome: Err(result) });
+            self.open_key(&key, call, result);
+            self.create_promise(result, Decider::Queued, Some(Report::Client(key)));
         }
         Ok(Verdict::Run(result, way, Call { method: method.into(), args, reply: ReplyTo::Promise(result) }))
     }
@@ -265,33 +261,18 @@ impl Kernel {
         }
         let reply = match (outcome, key) {
             (Err(error), Some(key)) if error.code.is_backpressure() && error.effect == Effect::DidNotRun => {
-                self.db.outcomes.remove(&key);
+                self.free_key(&key);
                 Reply::Refused(Refusal::Busy(error.clone().into()))
             }
             (_, key) => {
                 let outcome = self.for_clients(outcome);
                 if let Some(key) = key {
-                    self.db.outcomes.get_mut(&key).expect("an open call's key is recorded").outcome =
-                        Ok(outcome.clone());
-                    self.clients.untimed.push(key);
-                    if self.clients.untimed.len() == OUTCOMES_PER_TIMER {
-                        self.time_outcomes();
-                    }
+                    self.keep_outcome(&key, outcome.clone());
                 }
                 Reply::Outcome(outcome)
             }
         };
         self.reply_to_all(&ids, reply);
-    }
-
-    /// Must come before each record is written, or an outcome in it might be kept for ever.
-    pub(crate) fn time_outcomes(&mut self) {
-        let timer = match self.clients.untimed.len() {
-            0 => return,
-            1 => Timer::Outcome(self.clients.untimed.remove(0)),
-            _ => Timer::Outcomes(self.clients.untimed.drain(..).collect()),
-        };
-        self.expire_after(self.limits.outcome_retention_ms, timer);
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {

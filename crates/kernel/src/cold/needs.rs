@@ -108,7 +108,7 @@ impl Kernel {
         self.need(id);
         let Some(pending) = self.graph.pending(id).filter(|_| depth > 0) else { return };
         if let Some(Report::Client(key)) = pending.report.as_deref() {
-            self.db.outcomes.get(key);
+            self.db.has_key(key);
         }
         let (listener, has_more, queued) =
             (pending.listener, pending.more_listeners > 0, pending.queued_calls);
@@ -255,7 +255,7 @@ impl Kernel {
             Timer::Alarm(ref key) => self.need_alarm(key),
             Timer::Lease(token) => self.need_to_end_url(token),
             Timer::Release(promise) => self.need(promise),
-            Timer::Outcome(_) | Timer::Outcomes(_) => {}
+            Timer::Outcome(_) | Timer::Outcomes(_) | Timer::Kept(_) => {}
         }
     }
 

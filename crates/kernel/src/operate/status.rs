@@ -44,7 +44,7 @@ impl Kernel {
             map_entries: db.maps.len(),
             timers: db.deadlines.len() + db.spans.len() + db.expiries.len(),
             urls: db.urls.len(),
-            outcomes: db.outcomes.len(),
+            outcomes: db.keys.len() + db.outcomes.len(),
             dead_letters: db.dead_letters.len(),
             suspects: self.graph.suspect_count(Quarry::Garbage),
         };

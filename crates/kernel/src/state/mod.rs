@@ -49,6 +49,8 @@ pub(crate) type MapKey = (ObjectId, u32, ObjectId, Tail);
 pub(crate) type TimerKey = (u64, u64);
 /// A URL and an idempotency key.
 pub(crate) type OutcomeKey = (Token, Tail);
+/// A hash of an [`OutcomeKey`].
+pub(crate) type KeyHash = [u8; 16];
 /// A vat, the place of a name among those of its alarms, and a subject.
 pub(crate) type AlarmKey = (VatId, u8, Tail);
 
@@ -138,6 +140,7 @@ tables! {
     /// Our unanswered claims, by their numbers in the stream to the home.
     25 claims: (PairId, u64) => Claim, ordered false;
     26 urls: Token => Url, ordered false;
+    /// Only what was stored before format 3.
     27 outcomes: OutcomeKey => Recorded, ordered false;
     /// The URLs of objects that operators imported by name.
     28 introductions: ObjectId => Token, ordered false;
@@ -168,4 +171,5 @@ tables! {
     47 roster: u8 => serde_bytes::ByteBuf, ordered false;
     /// A peer's marker that we have taken and not yet echoed: its ID, and the first and last number of its range.
     48 markers: PairId => (u64, u64, u64), ordered true;
+    49 keys: KeyHash => KeyRow, ordered false;
 }

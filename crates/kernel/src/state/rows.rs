@@ -9,8 +9,8 @@ use vatkeep_abi::{Code, Deadline, Moment, NULL_BODY, REF_BODY, Rejection, Time, 
 use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Question, Tag, Token, reconcile::Digest};
 
 use super::{
-    AlarmKey, CallId, CodeNo, Footprints, ObjectId, OutcomeKey, PairId, Print, PromiseId, Slot, TimerKey,
-    VatId, key_via,
+    AlarmKey, CallId, CodeNo, Footprints, KeyHash, ObjectId, OutcomeKey, PairId, Print, PromiseId, Slot,
+    TimerKey, VatId, key_via,
 };
 use crate::{ClientOutcome, MachineTime, admin::Mode};
 
@@ -380,6 +380,7 @@ pub(crate) enum Timer {
     Release(PromiseId),
     Outcomes(Box<[OutcomeKey]>),
     Alarm(AlarmKey),
+    Kept(Vec<Kept>),
 }
 
 /// The alarms of one vat that share a name.
@@ -509,6 +510,26 @@ pub(crate) struct Recorded {
     /// A hash of the method and arguments.
     pub call: Tag,
     pub outcome: Result<ClientOutcome, PromiseId>,
+}
+
+/// What an idempotency key stands for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum KeyRow {
+    Open {
+        call: Tag,
+        result: PromiseId,
+    },
+    /// The timer among the expiries that holds its outcome.
+    Ended(TimerKey),
+}
+
+/// An outcome under its key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Kept {
+    pub key: KeyHash,
+    /// A hash of the method and arguments.
+    pub call: Tag,
+    pub outcome: ClientOutcome,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,120 @@
+//! Idempotency keys, and the outcomes kept under them.
+//!
+//! Keys are often random, and a row in random order is rewritten at every merge of the store. So that row is only a
+//! hash and a place. The outcomes lie in the order in which they ended, inside the timers that will forget them, where
+//! they are written once. Expiry reads those timers in order, and deletes each key's row without reading it.
+//!
+//! Until row format 3, an outcome was in its key's row, in `outcomes`. Those are served until they expire.
+
+use siphasher::sip128::SipHasher24;
+use vatkeep_wire::Tag;
+
+use crate::{
+    ClientOutcome, Kernel,
+    state::{Kept, KeyHash, KeyRow, OutcomeKey, PromiseId, Recorded, Tables, Timer, TimerKey},
+};
+
+/// How many outcomes, and how many bytes of them, may share a timer. A look-up reads them all.
+const OUTCOMES_PER_TIMER: usize = 16;
+const BYTES_PER_TIMER: usize = 4096;
+
+/// A timer that no record has yet, and the bytes in it.
+#[derive(Default)]
+pub(super) struct Filling(Option<(TimerKey, usize)>);
+
+/// The URL's token is the hash's secret, so no client can make a key collide with another URL's.
+fn hash((token, key): &OutcomeKey) -> KeyHash {
+    SipHasher24::new_with_key(&token.0).hash(key).as_bytes()
+}
+
+impl Tables {
+    pub(crate) fn has_key(&mut self, key: &OutcomeKey) -> bool {
+        self.keys.get(&hash(key)).is_some() || self.outcomes.get(key).is_some()
+    }
+}
+
+impl Kernel {
+    /// A probe for what a request with this key will read.
+    pub(super) fn need_key(&mut self, key: &OutcomeKey) {
+        let open = match self.db.keys.get(&hash(key)) {
+            Some(KeyRow::Ended(timer)) => {
+                self.db.expiries.get(timer);
+                None
+            }
+            Some(&KeyRow::Open { result, .. }) => Some(result),
+            None => self.db.outcomes.get(key).and_then(|recorded| recorded.outcome.as_ref().err().copied()),
+        };
+        if let Some(result) = open {
+            self.need(result);
+        }
+    }
+
+    pub(super) fn recorded_under(&mut self, key: &OutcomeKey) -> Option<Recorded> {
+        let hash = hash(key);
+        match self.db.keys.get(&hash) {
+            None => self.db.outcomes.get(key).cloned(),
+            Some(&KeyRow::Open { call, result }) => Some(Recorded { call, outcome: Err(result) }),
+            Some(KeyRow::Ended(timer)) => {
+                let Some(Timer::Kept(kept)) = self.db.expiries.get(timer) else {
+                    unreachable!("they go together")
+                };
+                let kept =
+                    kept.iter().find(|kept| kept.key == hash).expect("a key's timer holds its outcome");
+                Some(Recorded { call: kept.call, outcome: Ok(kept.outcome.clone()) })
+            }
+        }
+    }
+
+    /// No call has this key.
+    pub(super) fn open_key(&mut self, key: &OutcomeKey, call: Tag, result: PromiseId) {
+        self.db.keys.create(hash(key), KeyRow::Open { call, result });
+    }
+
+    /// The open call with this key was refused after all, so the key is free again.
+    pub(super) fn free_key(&mut self, key: &OutcomeKey) {
+        if self.db.keys.remove(&hash(key)).is_none() {
+            self.db.outcomes.remove(key);
+        }
+    }
+
+    /// The open call with this key has ended.
+    pub(super) fn keep_outcome(&mut self, key: &OutcomeKey, outcome: ClientOutcome) {
+        let hash = hash(key);
+        let call = match self.db.keys.get(&hash) {
+            Some(&KeyRow::Open { call, .. }) => call,
+            _ => self.db.outcomes.remove(key).expect("an open call's key is recorded").call,
+        };
+        let timer = self.add_to_timer(Kept { key: hash, call, outcome });
+        self.db.keys.put(hash, KeyRow::Ended(timer));
+    }
+
+    fn add_to_timer(&mut self, kept: Kept) -> TimerKey {
+        let bytes = match &kept.outcome {
+            Ok(value) => value.body.len() + size_of_val(&value.refs[..]),
+            Err(error) => error.message.len() + error.data.len(),
+        };
+        let due_ms = self.clock.uptime_ms().saturating_add(self.limits.outcome_retention_ms);
+        if let Some((timer, filled)) = &mut self.clients.filling.0
+            && timer.0 == due_ms
+            && *filled + bytes <= BYTES_PER_TIMER
+            && let Some(Timer::Kept(others)) = self.db.expiries.get_mut(timer)
+            && others.len() < OUTCOMES_PER_TIMER
+        {
+            others.push(kept);
+            *filled += bytes;
+            return *timer;
+        }
+        let timer = self.expire_after(self.limits.outcome_retention_ms, Timer::Kept(vec![kept]));
+        self.clients.filling.0 = Some((timer, bytes));
+        timer
+    }
+
+    /// A record is being written. Adding to a timer that is in it would log that timer again.
+    pub(crate) fn time_outcomes(&mut self) {
+        self.clients.filling.0 = None;
+    }
+
+    pub(crate) fn forget_outcomes(&mut self, expired: &[Kept]) {
+        expired.iter().for_each(|kept| self.db.keys.remove_unread(&kept.key));
+    }
+}
