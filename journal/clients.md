@@ -61,7 +61,7 @@ settlements in 50 s:
 | Version 7 UUIDs | 124 MB | 135 MB |
 | 128 random bits | 548 MB | 197 MB |
 
-Both clients therefore make keys that begin with the time.
+Both clients therefore make keys that begin with the time. That no longer matters to the store: see [keys](keys.md).
 
 ## Overload
 
@@ -106,9 +106,13 @@ Rejections are 422 and never 5xx, because proxies and HTTP libraries repeat 5xx 
 ## A leader that goes silent
 
 A paused leader closes no socket. A timeout on each call cannot tell that from a long hold, and resending to a kernel that
-is only slow slows it more. The Rust client pings after 100 ms of silence while calls are open. An unanswered ping makes it
-ask the other copies, and it moves only when one of them is serving. The Python client has no second channel, so it waits a
-second at a time and moves on when an answer is 2 s late.
+is only slow slows it more. At first the Rust client asked the other copies once a ping went unanswered, which took 200 ms
+and never noticed a leader that was deaf to its copies but answered pings. The Python client moved after 3 s of silence.
+
+Both now leave a request at every copy, which holds it until it serves in a later term. For Rust that request is the
+stream's own upgrade, so the answer is the new connection. The term is needed because a deposed leader may still claim to
+serve: without it, the standby left at the old leader would be answered at once, and the client would go back. A push on an
+open stream would do as well for Rust, but Python speaks only HTTP, and a held request serves both.
 
 ## The dashboard
 

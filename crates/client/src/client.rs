@@ -32,8 +32,7 @@ impl Default for Options {
     }
 }
 
-/// A fresh idempotency key: a version 7 UUID. Keys made close in time sort together, which keeps the kernel's
-/// index of outcomes cheap to write.
+/// A fresh idempotency key: a version 7 UUID. Keys sort in the order that they were made.
 pub fn new_key() -> String {
     uuid::Uuid::now_v7().simple().to_string()
 }

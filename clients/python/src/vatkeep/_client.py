@@ -41,7 +41,7 @@ PENDING: Final = Pending.PENDING
 
 
 def new_key() -> str:
-    """A fresh idempotency key. Keys made close in time sort together, which is cheaper for the kernel."""
+    """A fresh idempotency key. It begins with the time, so keys sort as they were made."""
     return f"{time.time_ns() // 1_000_000:012x}{secrets.token_hex(10)}"
 
 
