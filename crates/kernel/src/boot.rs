@@ -48,7 +48,7 @@ fn decode_meta(bytes: &[u8]) -> Result<Meta, BootError> {
 }
 
 impl Recovery {
-    /// `storage` must stay at one checkpoint until [`Recovery::boot`] returns.
+    /// `storage` must stay at one checkpoint until [`Recovery::boot`] returns, but see [`Recovery::checkpointed`].
     pub fn new(mut storage: Box<dyn Storage>, vm: Box<dyn Vm>, limits: Limits, boot: Boot) -> Self {
         let meta = stored_meta(&mut *storage);
         let checkpointed = meta.as_ref().map_or(0, |meta| meta.epoch);
@@ -86,6 +86,18 @@ impl Recovery {
         }
         self.log.note_record(record.len(), record::is_cut(record));
         Ok(())
+    }
+
+    /// The storage has moved to a later checkpoint, all of whose records have been replayed.
+    pub fn checkpointed(&mut self) {
+        self.log.checkpointed();
+    }
+
+    /// Looks at about this many rows, and lets go of those that the checkpoint has.
+    pub fn sweep(&mut self, rows: usize) {
+        if self.log.is_sweeping() {
+            self.log.sweep(&mut self.db.all(&mut self.graph), rows);
+        }
     }
 
     /// `roster` is every other member. Seal before anything else: each boot starts a branch of history.

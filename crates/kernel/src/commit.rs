@@ -10,7 +10,7 @@ use vatkeep_wire::record;
 use crate::{
     Kernel, Sealed,
     boot::stored_meta,
-    state::{Backing, Footprints, META_KEY, Meta},
+    state::{AnyTable, Backing, Footprints, META_KEY, Meta},
 };
 
 /// How many epochs' volume may wait for a checkpoint.
@@ -98,6 +98,39 @@ impl Log {
     pub fn has_changes(&self) -> bool {
         self.backing.changed.get() != 0
     }
+
+    pub fn checkpointed(&mut self) {
+        let backing = &self.backing;
+        let Meta { epoch, last_id, .. } =
+            stored_meta(&mut **backing.storage.borrow_mut()).expect("we wrote this row");
+        if epoch > backing.checkpointed.get() {
+            backing.checkpointed.set(epoch);
+            backing.last_stored_id.set(last_id);
+            self.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
+            self.sweep.get_or_insert((0, 0));
+            (self.spare_job_steps, self.spare_collection_steps) = (SPARE_STEPS, SPARE_STEPS);
+        }
+    }
+
+    pub fn is_sweeping(&self) -> bool {
+        self.sweep.is_some()
+    }
+
+    pub fn sweep(&mut self, tables: &mut [&mut dyn AnyTable], rows: usize) {
+        let (first, mut from) = self.sweep.take().unwrap_or_default();
+        if (first, from) == (0, 0) {
+            self.backing.budget.begin_sweep(self.backing.loaded_bytes.take(), self.last_cut_was_idle);
+        }
+        let mut left = rows;
+        for (number, table) in tables.iter_mut().enumerate().skip(first) {
+            let places = table.sweep(from, left, self.last_cut_was_idle);
+            if from + left < places {
+                self.sweep = Some((number, from + left));
+                return;
+            }
+            (left, from) = (left - places.saturating_sub(from), 0);
+        }
+    }
 }
 
 impl Kernel {
@@ -164,16 +197,7 @@ impl Kernel {
 
     /// The storage has moved to a later checkpoint, so cached rows can be let go.
     pub fn checkpointed(&mut self) {
-        let backing = &self.log.backing;
-        let Meta { epoch, last_id, .. } =
-            stored_meta(&mut **backing.storage.borrow_mut()).expect("we wrote this row");
-        if epoch > backing.checkpointed.get() {
-            backing.checkpointed.set(epoch);
-            backing.last_stored_id.set(last_id);
-            self.log.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
-            self.log.sweep.get_or_insert((0, 0));
-            (self.log.spare_job_steps, self.log.spare_collection_steps) = (SPARE_STEPS, SPARE_STEPS);
-        }
+        self.log.checkpointed();
     }
 
     /// Checkpoints are too far behind. `work` does nothing, and requests wait or are refused, until the next one.
@@ -204,21 +228,6 @@ impl Kernel {
 
     /// Sweeps about `rows` cached rows. It keeps pace with the work that fills the cache, so it is not scheduled.
     pub(crate) fn sweep_cache(&mut self, rows: usize) {
-        let (first, mut from) = self.log.sweep.take().unwrap_or_default();
-        if (first, from) == (0, 0) {
-            self.log
-                .backing
-                .budget
-                .begin_sweep(self.log.backing.loaded_bytes.take(), self.log.last_cut_was_idle);
-        }
-        let mut left = rows;
-        for (number, table) in self.db.all(&mut self.graph).into_iter().enumerate().skip(first) {
-            let places = table.sweep(from, left, self.log.last_cut_was_idle);
-            if from + left < places {
-                self.log.sweep = Some((number, from + left));
-                return;
-            }
-            (left, from) = (left - places.saturating_sub(from), 0);
-        }
+        self.log.sweep(&mut self.db.all(&mut self.graph), rows);
     }
 }

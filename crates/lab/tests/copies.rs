@@ -132,8 +132,14 @@ async fn a_quiet_leader_whose_disk_hangs_under_a_read_is_replaced_and_the_read_i
 
 #[tokio::test]
 async fn a_new_leader_has_replayed_most_of_its_log_beforehand_and_has_every_row() {
-    const WRITES: u64 = 250;
-    let ledger = Ledger::open(1 << 30).await;
+    // The smaller has several checkpoints meanwhile.
+    for checkpoint_bytes in [1 << 30, 4 << 20] {
+        fail_over_after_many_writes(Ledger::open(checkpoint_bytes).await).await;
+    }
+}
+
+async fn fail_over_after_many_writes(ledger: Ledger) {
+    const WRITES: u64 = 400;
     for _ in 0..WRITES {
         ledger.write().await;
     }

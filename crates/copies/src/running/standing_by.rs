@@ -9,7 +9,6 @@ const STEP_BYTES: u64 = 128 << 10;
 
 #[derive(Default)]
 pub(super) struct StandingBy {
-    checkpoint: u64,
     /// Of entries since the last step.
     pub bytes: u64,
     has_begun: bool,
@@ -28,11 +27,11 @@ impl Running {
         }
     }
 
-    /// After a checkpoint, or when the store closes.
+    /// After a checkpoint, or when the store closes. A kernel that has gone idle cuts, which empties the log.
     pub(super) fn stand_down(&mut self, context: &mut Context, is_closing: bool) {
-        let checkpoint = self.store().snapshot().position().index;
-        let has_moved = std::mem::replace(&mut self.standing_by.checkpoint, checkpoint) != checkpoint;
-        if (is_closing || has_moved) && std::mem::take(&mut self.standing_by.has_begun) {
+        let is_needless =
+            is_closing || (!self.has_steady_traffic() && self.store().stats().log_bytes_held < LEAST_BYTES);
+        if is_needless && std::mem::take(&mut self.standing_by.has_begun) {
             context.outputs.push_back(Output::StandBy(None));
         }
     }
