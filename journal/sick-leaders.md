@@ -17,7 +17,8 @@ nothing happens. If all three sync and the kernel stays stuck, the long timeout 
 turns out to end.
 
 The loop's mailbox already knew whether the loop was asleep and when it last took mail, so the watchdog costs the
-kernel one increment a turn. It also sees a block outside any step, in a client's connection.
+kernel one increment a turn. It also sees a block outside any step, in a client's connection. When cold reads moved to
+other threads, the kernel no longer stopped and this row's test failed again, so the oldest such read is watched as well.
 
 A hung copy then hung a second time, under its lock, as it saved its successor's term, and could no longer say what was
 wrong. It now steps down in its old term and ignores later ones. The kernel's thread no longer waits for that lock.

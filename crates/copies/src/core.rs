@@ -21,6 +21,10 @@ const UNFIT_TICKS: u64 = 600;
 const MOST_UNFIT_DOUBLINGS: u32 = 6;
 const PIECES_PER_MAINTENANCE: u32 = 64;
 
+/// The step that the kernel's thread is in, and the oldest read that a call waits for. Each is any number that changes
+/// when that ends, or `None` if there is none.
+pub type InHand = [Option<u64>; 2];
+
 /// What outlasts one opening of the store.
 pub(crate) struct Context {
     pub config: Config,
@@ -40,7 +44,7 @@ pub(crate) struct Context {
     /// How many notices there have been, and the last.
     pub notice: (u64, Bytes),
     pub syncs: Times,
-    pub kernel_steps: u64,
+    pub in_hand: InHand,
     pub unfit_until_tick: u64,
     /// What this copy had promised when its store failed, until it promises more.
     pub pledge: Option<Pledge>,
@@ -144,7 +148,7 @@ impl Core {
             noted_trouble: None,
             notice: Default::default(),
             syncs: Times::default(),
-            kernel_steps: 0,
+            in_hand: InHand::default(),
             unfit_until_tick: 0,
             pledge: None,
         };
@@ -179,9 +183,9 @@ impl Core {
         self.context.now_us = now_us;
     }
 
-    /// Call it before each tick. `steps` changes with each step of the kernel's thread, and is odd unless it is idle.
-    pub fn watch_kernel(&mut self, steps: u64) {
-        self.context.kernel_steps = steps;
+    /// Call it before each tick.
+    pub fn watch_kernel(&mut self, in_hand: InHand) {
+        self.context.in_hand = in_hand;
     }
 
     /// However late it is called, it counts as on time: a copy that was paused must not blame the others.

@@ -24,7 +24,7 @@ mod transfer;
 use vatkeep_store::Store;
 
 pub use crate::{
-    core::{Core, Done, Job, Lane},
+    core::{Core, Done, InHand, Job, Lane},
     runtime::{Copies, Post},
     status::{CopyStatus, Role, Status, Trouble},
 };

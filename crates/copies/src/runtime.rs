@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Store, Tenure, spawn};
 
-use crate::{Config, Core, Job, Lane, Output, Status, Trouble};
+use crate::{Config, Core, InHand, Job, Lane, Output, Status, Trouble};
 
 /// While the kernel has traffic, each piece of a checkpoint is followed by a rest this many times as long as it took.
 const REST_PER_PIECE: u32 = 3;
@@ -45,7 +45,7 @@ pub trait Post: Send + Sync {
     /// See [`Output::StandBy`]. It is called under the core's lock, in order with the events.
     fn stand_by(&self, log: Option<(Store, u64)>);
     /// See [`Core::watch_kernel`].
-    fn kernel_steps(&self) -> u64;
+    fn work_in_hand(&self) -> InHand;
     /// Called within [`Copies::receive`], it runs `job` on that thread once no more messages are waiting. Called from
     /// elsewhere, it wakes a spare thread, which runs `job` and takes over the reading if the first is stuck.
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>);
@@ -364,7 +364,7 @@ impl Shared {
     fn keep_time(self: Arc<Self>) {
         let tick = |core: &mut Core| {
             self.empty_inbox(core);
-            core.watch_kernel(self.post.kernel_steps());
+            core.watch_kernel(self.post.work_in_hand());
             core.tick(self.now_us());
             let last_status = &mut *self.last_status.lock();
             if last_status.0.elapsed() >= STATUS_GAP {

@@ -51,7 +51,7 @@ impl fmt::Display for Trouble {
             Self::Failing => "its disk is failing",
             Self::Hung => "its disk has hung",
             Self::Damaged => "its store is damaged",
-            Self::Stuck => "its kernel's thread is stuck",
+            Self::Stuck => "its kernel is stuck",
             Self::Unfit => "its machine could not run a vat",
         })
     }

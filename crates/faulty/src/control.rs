@@ -58,7 +58,7 @@ impl Control {
         self.order(Order::Room(bytes)).await.map(drop)
     }
 
-    /// While hung, every read, write and sync waits.
+    /// While hung, every read, write and sync waits, and nothing is in the page cache.
     pub async fn set_hung(&self, hung: bool) -> Result<()> {
         self.order(Order::Hung(hung)).await.map(drop)
     }

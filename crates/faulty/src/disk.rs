@@ -258,6 +258,9 @@ impl File for FaultyFile {
     }
 
     fn read_cached(&self, offset: u64, bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        if self.shared.hung.load(Relaxed) {
+            return Ok(None);
+        }
         let _running = self.shared.running.read();
         self.real.read_cached(offset, bytes)
     }

@@ -49,8 +49,12 @@ impl Errands {
             drop(locked);
             let (line, mailbox, tenure) = (line.clone(), self.shared.mailbox.clone(), self.tenure);
             self.shared.side.spawn_blocking(move || {
-                while let Some(Errand { id, work, .. }) = next(&line) {
-                    work();
+                while let Some(Errand { id, work, kind, .. }) = next(&line) {
+                    if matches!(kind, ErrandKind::Read) {
+                        mailbox.while_reading(work)
+                    } else {
+                        work()
+                    }
                     mailbox.tell(KernelInput::ErrandDone { tenure, id });
                 }
             });

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tokio::runtime::Handle;
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
-use vatkeep_copies::{Copies, Role};
+use vatkeep_copies::{Copies, InHand, Role};
 use vatkeep_store::{Disk, Events, Options, Solo, Store};
 
 use crate::{
@@ -49,8 +49,8 @@ impl vatkeep_copies::Post for Post {
         self.shared.mailbox.send(Input::StandBy(log));
     }
 
-    fn kernel_steps(&self) -> u64 {
-        self.shared.mailbox.progress()
+    fn work_in_hand(&self) -> InHand {
+        self.shared.mailbox.work_in_hand()
     }
 
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {

@@ -2,12 +2,14 @@
 //! wake-up each, the store by one event a sync.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex, MutexGuard},
     task::{Wake, Waker},
 };
 
 use tokio::sync::oneshot;
 use vatkeep_api::node::{NodeAnswer, NodeCommand};
+use vatkeep_copies::InHand;
 use vatkeep_engine::ConnId;
 use vatkeep_kernel::{Request, RequestId, admin::AdminError};
 use vatkeep_wire::{KernelId, Token};
@@ -65,6 +67,9 @@ struct Queue {
     /// Set only while the loop is waiting.
     waiting: Option<Waker>,
     turns: u64,
+    /// The reads on other threads that calls are waiting for, numbered in order.
+    reads: BTreeSet<u64>,
+    last_read: u64,
 }
 
 #[derive(Clone, Default)]
@@ -105,10 +110,21 @@ impl Mailbox {
         std::mem::swap(&mut queue.inputs, empty);
     }
 
-    /// Changes with each turn of the loop, and is odd unless the loop is waiting for mail.
-    pub fn progress(&self) -> u64 {
+    /// Runs a read whose end the loop will be told of.
+    pub fn while_reading(&self, read: impl FnOnce()) {
+        let mut queue = self.lock();
+        queue.last_read += 1;
+        let number = queue.last_read;
+        queue.reads.insert(number);
+        drop(queue);
+        read();
+        self.lock().reads.remove(&number);
+    }
+
+    /// The loop's turn unless it is waiting for mail, and the oldest read.
+    pub fn work_in_hand(&self) -> InHand {
         let queue = self.lock();
-        2 * queue.turns + u64::from(queue.waiting.is_none())
+        [queue.waiting.is_none().then_some(queue.turns), queue.reads.first().copied()]
     }
 
     /// A waker that names the connection, so the loop polls only sockets that have news.

@@ -27,8 +27,8 @@ pub(super) struct Health {
     stalled_beats: u64,
     has_hung: bool,
     disk_patience: Patience,
-    /// See [`crate::Core::watch_kernel`]. For how long it has been in this step.
-    kernel_steps: u64,
+    /// For how long each has been in hand, and the longer of the two.
+    in_hand: [(Option<u64>, u64); 2],
     stuck_beats: u64,
     has_probed: bool,
     kernel_patience: Patience,
@@ -79,13 +79,14 @@ impl Running {
         if is_behind && !self.unsynced.is_empty() {
             health.stalled_beats += beats;
         }
-        if std::mem::replace(&mut health.kernel_steps, context.kernel_steps) != context.kernel_steps {
-            let stuck_beats = std::mem::take(&mut health.stuck_beats);
+        for (watched, work) in health.in_hand.iter_mut().zip(context.in_hand) {
+            *watched = (work, if work.is_some() && work == watched.0 { watched.1 + beats } else { 0 });
+        }
+        let before = std::mem::replace(&mut health.stuck_beats, health.in_hand[0].1.max(health.in_hand[1].1));
+        if health.stuck_beats < before {
             // A step that waited for the disk says nothing of how long a healthy one can be.
-            health.kernel_patience.learn(if health.has_hung { 0 } else { stuck_beats });
+            health.kernel_patience.learn(if health.has_hung { 0 } else { before });
             health.has_probed = false;
-        } else if !context.kernel_steps.is_multiple_of(2) {
-            health.stuck_beats += beats;
         }
         let beats = health.stalled_beats.min(health.stuck_beats);
         health.has_hung |= health.stalled_beats >= HUNG_BEATS

@@ -1,7 +1,7 @@
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use vatkeep_copies::{Config, Copies, Post};
+use vatkeep_copies::{Config, Copies, InHand, Post};
 use vatkeep_store::{Event, Options, SimDisk, Store};
 
 use crate::world::{Kernel, numbered};
@@ -27,8 +27,8 @@ impl Post for Postbox {
 
     fn stand_by(&self, _: Option<(Store, u64)>) {}
 
-    fn kernel_steps(&self) -> u64 {
-        0
+    fn work_in_hand(&self) -> InHand {
+        [None; 2]
     }
 
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {

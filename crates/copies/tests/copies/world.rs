@@ -324,9 +324,8 @@ impl World {
         let inbox = std::mem::take(&mut machine.inbox);
         let Some(core) = &mut machine.core else { return };
         core.set_time(self.now_us);
-        machine.kernel_steps =
-            if machine.kernel_hangs { machine.kernel_steps | 1 } else { (machine.kernel_steps | 1) + 1 };
-        core.watch_kernel(machine.kernel_steps);
+        machine.kernel_steps += u64::from(!machine.kernel_hangs);
+        core.watch_kernel([Some(machine.kernel_steps), None]);
         // The kernel goes first, as one that wakes from a pause may, before its copy has heard any news.
         if let Some(kernel) =
             machine.kernel.as_mut().filter(|_| self.rng.u8(..4) == 0 && self.reading && !machine.kernel_hangs)
