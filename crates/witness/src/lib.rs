@@ -4,6 +4,8 @@
 //! promise that needs an operator or an exact moment. Neither uses the simulator, the drill or the client library's
 //! calls, so a mistake that those share with the kernel does not hide here.
 
+pub mod aged;
+mod follower;
 pub mod judge;
 pub mod record;
 mod site;

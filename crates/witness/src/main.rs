@@ -10,13 +10,13 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand, ValueEnum};
 use vatkeep_witness::{
-    Promise, Verdict,
+    Promise, Verdict, aged,
     judge::judge,
     stories,
     storm::{self, Upgrade, Weather},
 };
 
-/// Checks Vatkeep's guarantees on real kernels. With no command, it runs every story and one storm of each kind.
+/// Checks Vatkeep's guarantees on real kernels. With no command, it runs every story, one storm of each kind and `aged`.
 #[derive(Parser)]
 #[command(name = "vatkeep-witness", version)]
 struct Args {
@@ -50,6 +50,8 @@ enum Command {
         #[arg(long)]
         short: bool,
     },
+    /// Settle with random IDs on stores that outgrow their memory, first with one copy and then with three.
+    Aged,
     /// Replace an earlier program with a later one under load, first with one copy and then with three.
     Upgrade(Upgrade),
     /// Judge a saved record again.
@@ -61,6 +63,7 @@ enum Command {
 fn main() -> Result<ExitCode> {
     let mut args = Args::parse();
     let mut upgrade = None;
+    let ages = matches!(args.command, None | Some(Command::Aged | Command::Upgrade(_)));
     let (weathers, stories) = match args.command.take() {
         Some(Command::Kernel(kernel)) => {
             tracing_subscriber::fmt().with_writer(std::io::stderr).init();
@@ -71,6 +74,7 @@ fn main() -> Result<ExitCode> {
             let verdict = judge(&serde_json::from_reader(BufReader::new(file))?);
             return Ok(ExitCode::from(u8::from(!args.report("the record", Ok(verdict)))));
         }
+        Some(Command::Aged) => (Vec::new(), None),
         Some(Command::Storm { weather }) => (vec![weather], None),
         Some(Command::Upgrade(programs)) => {
             upgrade = Some(programs);
@@ -86,10 +90,14 @@ fn main() -> Result<ExitCode> {
             held &= args.report(story, verdict);
         }
     }
+    let during = if upgrade.is_some() { " during an upgrade," } else { "" };
     for weather in weathers {
         let verdict = runtime.block_on(args.storm(&program, weather, upgrade.as_ref()));
-        let during = if upgrade.is_some() { " during an upgrade," } else { "" };
         held &= args.report(&format!("{weather:?}{during} with seed {}", args.seed), verdict);
+    }
+    for (copies, name) in [(1, "Aged stores"), (3, "Aged copies")].into_iter().filter(|_| ages) {
+        let verdict = runtime.block_on(aged::run(&program, copies, args.seed, upgrade.as_ref()));
+        held &= args.report(&format!("{name}{during} with seed {}", args.seed), verdict);
     }
     Ok(ExitCode::from(u8::from(!held)))
 }

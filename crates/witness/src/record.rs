@@ -8,13 +8,18 @@ use vatkeep_abi::Effect;
 use vatkeep_kernel::admin::{PeerInfo, RowCounts};
 pub use vatkeep_witness_vat::{Deed, End, Errand, Failure, Line, Outcome, Plan};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// Life `n` has the accounts from `n` times this, so a leg's account says which incarnation it was meant for.
 pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 2000;
 
 pub fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).expect("it is after 1970").as_millis() as u64
+}
+
+/// As a UUID of version 4 is: in no order.
+pub fn random_id(dice: &mut fastrand::Rng) -> String {
+    format!("{:032x}", dice.u128(..))
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,6 +58,7 @@ pub enum FaultKind {
     Pause,
     PowerLoss,
     FullDisk,
+    HungDisk,
     Cut,
     OneWayCut,
     Isolate,
@@ -73,6 +79,10 @@ pub enum FaultKind {
     Blackout,
     BlackoutAndOldCopy,
     Churn,
+    /// A copy is killed, and bits of its store are flipped.
+    Damage,
+    /// One copy is dead while the other two are stopped and started, one at a time.
+    TwoRestarts,
     /// Each copy is restarted with a later program.
     NewProgram,
 }
@@ -83,6 +93,8 @@ pub struct Request {
     pub life: usize,
     pub ask: Ask,
     pub tries: Vec<Try>,
+    /// What a settlement got at the end, under a new key.
+    pub repeat: Option<Answer>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,6 +152,7 @@ pub struct Error {
     pub message: String,
     pub retry: bool,
     pub state_lost: Option<bool>,
+    pub data: Option<Value>,
 }
 
 impl Answer {
@@ -173,6 +186,10 @@ impl Answer {
     /// Whether no kernel has said anything about the request, so that it is worth repeating.
     pub fn is_passing(&self) -> bool {
         matches!(self, Self::Silence | Self::Unsent | Self::Error(Error { retry: true, .. }))
+    }
+
+    pub fn result(&self) -> Option<&Value> {
+        if let Self::Result(value) = self { Some(value) } else { None }
     }
 
     pub fn code(&self) -> Option<&str> {
@@ -210,6 +227,18 @@ pub struct Life {
     pub balances: Vec<Balance>,
     pub holds: Vec<Hold>,
     pub holds_in_doubt: Vec<Hold>,
+    /// By the kernel that it was given to.
+    pub mandates: Vec<Position>,
+    /// What its back office copied while the faults struck.
+    pub followed: Option<(Vec<Entry>, Vec<Decided>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Position {
+    pub name: String,
+    pub net: i64,
+    pub held: i64,
+    pub incoming: i64,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -222,10 +251,30 @@ pub struct Status {
     pub in_doubt: Vec<usize>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Entry {
+    pub number: u64,
+    pub at: Option<u64>,
     pub id: Option<String>,
     pub leg: Option<usize>,
+    pub account: u64,
+    pub amount: i64,
+}
+
+/// A row of an escrow's `outcomes`.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Decided {
+    pub number: u64,
+    pub at: u64,
+    pub id: String,
+    pub outcome: String,
+    pub reason: Option<String>,
+    pub legs: Vec<Posting>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Posting {
+    pub leg: usize,
     pub account: u64,
     pub amount: i64,
 }
@@ -251,15 +300,18 @@ pub struct Tables {
     /// By the peer's place in the network.
     pub peers: Vec<Option<PeerInfo>>,
     pub differences_found: u64,
+    /// How many objects its vats keep for good.
+    pub standing_objects: u64,
 }
 
 impl Tables {
-    /// Once shelves are cleared, a kernel has five objects, and imports each peer's actor, teller and escrow.
+    /// Once shelves are cleared, a kernel imports only each peer's actor, mandate and escrow.
     pub fn is_tidy(&self, kernels: usize, after_losses: bool) -> bool {
         let (rows, shared) = (&self.rows, 3 * (kernels as u64 - 1));
         let open = rows.open_promises + rows.suspended_calls + rows.trapped_calls + rows.in_flight;
         // Broken references stay while URLs and lists of doubts hold them.
-        let nothing_else = after_losses || (rows.objects <= 5 + rows.imports && rows.promises == 0);
+        let nothing_else =
+            after_losses || (rows.objects <= self.standing_objects + rows.imports && rows.promises == 0);
         open == 0 && rows.imports <= shared && rows.exports <= shared && nothing_else
     }
 }

@@ -10,7 +10,11 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 use vatkeep_client::Ref;
 use vatkeep_faulty::{Control, Faults};
 use vatkeep_local::{Network, Options, Program, Slot};
@@ -18,7 +22,7 @@ use vatkeep_node::{Config, Dir};
 use vatkeep_proxy::{End, Ends, Proxy, source_ip};
 
 use crate::{
-    record::{Answer, Form, Line},
+    record::{Answer, Form, Line, random_id},
     stream::Door,
 };
 
@@ -51,6 +55,12 @@ pub struct Url {
 impl Url {
     pub fn argument(&self) -> Value {
         json!({"$ref": self.token.0.to_string()})
+    }
+
+    /// The URL of a reference in a result from this one's kernel.
+    pub fn beside(&self, reference: &Value) -> Result<Self> {
+        let token = reference["$ref"].as_str().context("the result is no reference")?.parse()?;
+        Ok(Self { kernel: self.kernel, token: Ref(token) })
     }
 
     pub fn call(&self, method: &str, args: Value, key: Option<&str>) -> Value {
@@ -188,7 +198,11 @@ impl Site {
     }
 
     pub async fn deploy(&self, kernel: usize, name: &str, module: &[u8]) -> Result<Url> {
-        let token = self.operate(|| self.network.deploy(kernel, name, module, json!([]))).await?;
+        self.deploy_with(kernel, name, module, json!([])).await
+    }
+
+    pub async fn deploy_with(&self, kernel: usize, name: &str, module: &[u8], args: Value) -> Result<Url> {
+        let token = self.operate(|| self.network.deploy(kernel, name, module, args.clone())).await?;
         Ok(Url { kernel, token: Ref(token) })
     }
 
@@ -223,11 +237,40 @@ impl Site {
         }
     }
 
+    /// Calls once, under a new key.
+    pub async fn call(&self, url: &Url, method: &str, args: Value) -> Result<Answer> {
+        self.ask(url.kernel, &url.call(method, args, Some(&random_id(&mut fastrand::Rng::new())))).await
+    }
+
+    /// As `get`, for a method that must not run twice.
+    pub async fn change(&self, url: &Url, method: &str, args: Value) -> Result<Value> {
+        match self.call(url, method, args).await? {
+            Answer::Result(value) => Ok(value),
+            other => bail!("`{method}` at kernel {} got {other:?}", url.kernel),
+        }
+    }
+
+    /// Gives an escrow a ledger's mandate, as `docs/operations.md` does. Returns the teller.
+    pub async fn connect(&self, escrow: &Url, ledger: &Url, terms: &Value) -> Result<Url> {
+        let mandate = self.get_url(ledger, "mandate", json!([escrow.kernel.to_string(), terms])).await?;
+        let mandate = self.introduce(&mandate, escrow.kernel).await?;
+        let teller = self.change(escrow, "connect", json!([ledger.kernel.to_string(), mandate.argument()]));
+        escrow.beside(&teller.await?)
+    }
+
+    /// The status and the whole reply that a copy gives one plain HTTP request.
+    pub async fn http(&self, slot: impl Into<Slot>, request: &str, body: &str) -> Result<(u16, String)> {
+        let (address, length) = (self.network.addresses(slot).client, body.len());
+        let head = format!("Host: {address}\r\nConnection: close\r\nContent-Length: {length}");
+        let (mut socket, mut reply) = (TcpStream::connect(address).await?, String::new());
+        socket.write_all(format!("{request} HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes()).await?;
+        timeout(LIMIT, socket.read_to_string(&mut reply)).await??;
+        Ok((reply.split(' ').nth(1).context("a status")?.parse()?, reply))
+    }
+
     /// Calls a method whose result is a reference.
     pub async fn get_url(&self, url: &Url, method: &str, args: Value) -> Result<Url> {
-        let result: Value = self.get(url, method, args).await?;
-        let token = result["$ref"].as_str().context("the result is no reference")?.parse()?;
-        Ok(Url { kernel: url.kernel, token: Ref(token) })
+        url.beside(&self.get(url, method, args).await?)
     }
 
     pub async fn diary(&self, actor: &Url) -> Result<Vec<Line>> {

@@ -15,10 +15,13 @@ pub enum Promise {
     NothingEarly,
     GivingUp,
     Authority,
+    Clocks,
     Rejections,
     Keys,
     Disks,
     Money,
+    /// What `check` and `/health/ready` say.
+    Alarms,
     /// Those of `docs/copies.md`.
     Copies,
     /// The check could not be carried out.

@@ -124,7 +124,10 @@ async fn send(
     };
     let (mut results, ballast) = (Vec::new(), Some(Bytes::from(vec![0; errand.ballast_bytes])));
     for plan in &errand.plans {
-        let result = (!errand.one_way).then(|| target.call::<u64>("act", (plan, coin, &ballast)));
+        let result = (!errand.one_way).then(|| match errand.expiry_ms {
+            Some(ms) => target.with_expiry(Duration::from_millis(ms)).call("act", (plan, coin, &ballast)),
+            None => target.call::<u64>("act", (plan, coin, &ballast)),
+        });
         let refused = match result {
             Some(result) => result.settled().is_some(),
             None => target.notify_as(plan.id).act(plan, coin, &ballast).is_err(),

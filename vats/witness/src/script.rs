@@ -27,6 +27,8 @@ pub struct Errand {
     /// The pause after each send, so that some leave before that promise resolves and some after.
     pub gap_ms: u64,
     pub one_way: bool,
+    /// Calls that have not left by then may be withdrawn.
+    pub expiry_ms: Option<u64>,
     /// Extra bytes in each message.
     pub ballast_bytes: usize,
     /// An actor who is passed each result, and writes down what it sees.

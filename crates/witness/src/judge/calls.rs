@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Call, Facts};
+use super::{Call, DECLINED, Facts, Seen};
 use crate::{
     Promise::{AtomicCranks, Backpressure, Delivery, NothingEarly, Settling},
     Verdict,
@@ -27,7 +27,8 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
         };
         verdict.require(AtomicCranks, "a crank that fails leaves no write or message", !trace, example);
         if let Deed::Refused { resumed } = seen.line.deed {
-            verdict.require(Backpressure, "a call that has begun has room to finish", !resumed, example);
+            let has_room = !resumed || facts.has_expiry(*id);
+            verdict.require(Backpressure, "a call that has begun has room to finish", has_room, example);
         }
         if *id != 0 {
             verdict.require(
@@ -113,8 +114,16 @@ fn once(facts: &Facts, call: &Call, verdict: &mut Verdict) {
     }
     let heard = count(|deed| matches!(deed, Deed::Heard(_))) == 1;
     verdict.require(Settling, "a call's result settles once", heard, example);
-    if count(|deed| *deed == Deed::Told) > 0 && errand.tell.is_some_and(|to| !facts.lost_during(call, to)) {
-        let overheard = count(|deed| matches!(deed, Deed::Overheard(_))) == 1;
+    if let (Some(told), Some(to)) = (facts.find(id, |deed| *deed == Deed::Told), errand.tell)
+        && !facts.lost_during(call, to)
+    {
+        // The send that passes it on has no label.
+        let is_declined = |report: Seen| {
+            (report.life, report.line.deed) == (told.life, Deed::Failed(DECLINED))
+                && facts.record.was_full(|full| full == to, told.line.at_ms, report.line.at_ms)
+        };
+        let times = count(|deed| matches!(deed, Deed::Overheard(_)));
+        let overheard = times == 1 || times == 0 && facts.about(0).any(is_declined);
         verdict.require(Settling, "a promise that is passed on settles there too", overheard, example);
     }
 }

@@ -1,9 +1,11 @@
 //! What clients were told: under their keys, and when they read.
 
+use std::collections::BTreeMap;
+
 use crate::{
     Promise::{Keys, NothingEarly, Settling},
     Verdict,
-    record::{Answer, Ask, Form, Line, Record, Request},
+    record::{Answer, Ask, Deed, Form, Line, Record, Request},
     site::LIMIT,
 };
 
@@ -46,6 +48,20 @@ fn keyed(record: &Record, request: &Request, verdict: &mut Verdict) {
     }
 }
 
+/// When each of a life's calls was answered, in order, and the last line of the diary that was certain by then.
+fn confirmed_lines(record: &Record, life: usize) -> Vec<(u64, usize)> {
+    let lines = record.lives[life].diary.iter().enumerate();
+    let runs = lines.filter(|(_, line)| matches!(line.deed, Deed::Ran { .. }));
+    let runs = BTreeMap::from_iter(runs.map(|(place, line)| (line.id, place)));
+    let mut confirmed = Vec::from_iter(record.requests.iter().filter_map(|request| {
+        let Ask::Act(plan) = &request.ask else { return None };
+        Some((request.outcome()?.answered_ms, *runs.get(&plan.id)?))
+    }));
+    confirmed.sort_unstable();
+    (1..confirmed.len()).for_each(|next| confirmed[next].1 = confirmed[next].1.max(confirmed[next - 1].1));
+    confirmed
+}
+
 fn peeks(record: &Record, life: usize, verdict: &mut Verdict) {
     let lived = &record.lives[life];
     let requests = record.requests.iter().filter(|it| it.life == life && matches!(it.ask, Ask::Peek));
@@ -62,11 +78,16 @@ fn peeks(record: &Record, life: usize, verdict: &mut Verdict) {
     }
     reads.sort_by_key(|(tried, _)| tried.answered_ms);
     let mut newest = Vec::new();
+    let confirmed = confirmed_lines(record, life);
     for (tried, place) in &reads {
         let earlier = reads.partition_point(|(other, _)| other.answered_ms < tried.sent_ms);
         let known = newest[..earlier].last().copied().flatten();
         let example = || format!("life {life} showed line {place:?} at {}, after {known:?}", tried.sent_ms);
         verdict.require(NothingEarly, "a read is never older than an earlier one", *place >= known, example);
+        let known = confirmed[..confirmed.partition_point(|(at_ms, _)| *at_ms < tried.sent_ms)].last();
+        let example = || format!("life {life} showed line {place:?} at {}, after {known:?}", tried.sent_ms);
+        let is_fresh = *place >= known.map(|(_, place)| *place);
+        verdict.require(NothingEarly, "a read sees every call that had been answered", is_fresh, example);
         newest.push(newest.last().copied().flatten().max(*place));
     }
 }

@@ -11,9 +11,11 @@ mod references;
 
 use std::collections::BTreeMap;
 
+use vatkeep_abi::{Code, Effect};
+
 use crate::{
     Promise, Verdict,
-    record::{Ask, Deed, Errand, FaultKind, Line, Plan, Record, Request, VERSION},
+    record::{Ask, Deed, Errand, FaultKind, Line, Outcome, Plan, Record, Request, VERSION},
 };
 
 pub fn judge(record: &Record) -> Verdict {
@@ -41,11 +43,19 @@ impl Record {
         self.faults.iter().filter(|fault| fault.kind == FaultKind::Wipe)
     }
 
+    /// Whether one of these kernels had a full disk at some time in the span, and so could decline new work.
+    fn was_full(&self, kernels: impl Fn(usize) -> bool, from_ms: u64, until_ms: u64) -> bool {
+        let mut fills = self.faults.iter().filter(|fault| fault.kind == FaultKind::FullDisk);
+        fills.any(|fill| kernels(fill.kernel) && fill.from_ms <= until_ms && from_ms <= fill.until_ms)
+    }
+
     /// Whether a disk was lost early enough to be the cause of something seen at this time.
     fn any_lost_by(&self, at_ms: u64) -> bool {
         self.wipes().any(|wipe| wipe.from_ms <= at_ms)
     }
 }
+
+const DECLINED: Outcome = Outcome::Rejected(Code::QueueFull, Effect::DidNotRun);
 
 /// A planned call, whether or not it was ever sent.
 struct Call<'a> {
@@ -119,6 +129,15 @@ impl<'a> Facts<'a> {
     /// Whether the kernel was lost, or not yet introduced again, at any time since the call's client began.
     fn lost_during(&self, call: &Call, kernel: usize) -> bool {
         self.record.wipes().any(|wipe| wipe.kernel == kernel && wipe.until_ms >= call.request.began_ms())
+    }
+
+    fn has_expiry(&self, id: u64) -> bool {
+        self.calls.get(&id).and_then(|call| call.sender?.2.expiry_ms).is_some()
+    }
+
+    /// Whether the kernel's disk was full between the start of the call's client and that time.
+    fn full_during(&self, call: &Call, kernel: usize, until_ms: u64) -> bool {
+        self.record.was_full(|full| full == kernel, call.request.began_ms(), until_ms)
     }
 
     fn story(&self, call: &Call) -> String {

@@ -42,9 +42,52 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         example,
     );
     if record.lives.iter().all(|life| !life.lost) {
+        back_offices(record, verdict);
         let total: i64 = record.lives.iter().flat_map(|life| &life.balances).map(|it| it.balance).sum();
         let opened = (record.kernels as u64 * ACCOUNTS) as i64 * OPENING_BALANCE;
         verdict.require(Money, "money is conserved", total == opened, || format!("{total}, not {opened}"));
+    }
+}
+
+/// Followers' copies, and mandates' positions. No kernel has been lost, so a life's number is its kernel's.
+fn back_offices(record: &Record, verdict: &mut Verdict) {
+    let asked = BTreeMap::from_iter(record.requests.iter().filter_map(|request| match &request.ask {
+        Ask::Settle { id, legs } => Some((id, legs)),
+        _ => None,
+    }));
+    let mut nets = BTreeMap::<_, i64>::new();
+    for life in &record.lives {
+        let Some((statement, outcomes)) = &life.followed else { return };
+        let whole = *statement == life.statement
+            && statement.iter().zip(1..).all(|(entry, number)| entry.number == number && entry.at.is_some())
+            && outcomes.iter().zip(1..).all(|(decided, number)| decided.number == number)
+            && outcomes.len() == life.settlements.len();
+        verdict.require(Money, "a follower gets each row once, and none is undone", whole, || {
+            format!("kernel {}", life.kernel)
+        });
+        let kept = BTreeMap::from_iter(life.settlements.iter().map(|status| (&status.id, &status.outcome)));
+        for decided in outcomes {
+            let legs =
+                Vec::from_iter(decided.legs.iter().map(|it| Leg { account: it.account, amount: it.amount }));
+            let is_true =
+                asked.get(&decided.id) == Some(&&legs) && kept.get(&decided.id) == Some(&&decided.outcome);
+            verdict.require(Money, "an escrow lists each outcome with its legs", is_true, || {
+                format!("{decided:?}")
+            });
+            for leg in legs.iter().filter(|_| decided.outcome == "committed") {
+                *nets.entry(((leg.account / ACCOUNTS) as usize, life.kernel.to_string())).or_default() +=
+                    leg.amount;
+            }
+        }
+    }
+    for (life, position) in
+        record.lives.iter().flat_map(|life| life.mandates.iter().map(move |it| (life, it)))
+    {
+        let net = nets.get(&(life.kernel, position.name.clone())).copied().unwrap_or_default();
+        let right = (position.net, position.held, position.incoming) == (net, 0, 0);
+        verdict.require(Money, "a mandate's position is the sum of its legs", right, || {
+            format!("{position:?}, not {net}")
+        });
     }
 }
 
@@ -87,11 +130,26 @@ fn settlement<'a>(
     let status = told.as_ref().or(kept);
     if let Some(status) = status.filter(|status| status.outcome == "refunded") {
         let reason = status.reason.as_deref().unwrap_or_default();
+        let has_leg_at =
+            |kernel| asked.iter().any(|leg| record.lives[(leg.account / ACCOUNTS) as usize].kernel == kernel);
+        let answered_ms = request.outcome().map_or(u64::MAX, |it| it.answered_ms);
+        let declined =
+            reason.contains("disk") && record.was_full(has_leg_at, request.began_ms(), answered_ms);
         let called_for =
-            reason == "timed out" || reason.contains("insufficient") || asked.iter().any(is_lost);
+            reason == "timed out" || declined || reason.contains("insufficient") || asked.iter().any(is_lost);
         verdict.require(Money, "a refund has a cause", called_for, example);
     }
     if let Some(told) = &told {
+        if !escrow_lost {
+            // A pruned ID's status is its error's data.
+            let again = request.repeat.as_ref().and_then(|answer| match answer {
+                Answer::Error(error) => error.data.as_ref(),
+                other => other.result(),
+            });
+            let same = again.is_some_and(|again| again["outcome"] == told.outcome);
+            let example = || format!("{:?}; {}", request.repeat, example());
+            verdict.require(Money, "an ID that is repeated under a new key has its outcome", same, example);
+        }
         let explained = told.in_doubt.iter().all(|leg| asked.get(*leg).is_some_and(is_lost));
         let complete = explained && told.applied == told.in_doubt.is_empty();
         verdict.require(

@@ -104,7 +104,23 @@ fn rejected(facts: &Facts, call: &Call, code: Code, effect: Effect, at_ms: u64, 
     let unresolved = resolved(facts, call).is_none_or(|(in_time, _)| !in_time);
     let (claim, has_cause) = match (&call.plan.end, code, effect) {
         (_, STATE_LOST, _) | (_, Code::NoSuchObject, DidNotRun) => ("only a lost disk breaks a call", lost),
-        (_, Code::QueueFull, DidNotRun) => ("backpressure rejects only what it may", true),
+        (_, Code::QueueFull, DidNotRun) => {
+            let mut way = via.iter().chain([&call.kernel]);
+            ("only a full disk declines a call", way.any(|it| facts.full_during(call, *it, at_ms)))
+        }
+        (End::Knot(path), Code::QueueFull, Ran) => {
+            let mut path = path.iter().chain([&call.kernel]);
+            ("only a full disk declines a call", path.any(|it| facts.full_during(call, *it, at_ms)))
+        }
+        (_, Code::Overdue, DidNotRun) => {
+            let sent = facts.find(call.plan.id, |deed| *deed == Deed::Sent).map(|seen| seen.line.at_ms);
+            let due_ms =
+                sent.zip(call.sender.and_then(|(_, _, errand)| errand.expiry_ms)).map(|(at, span)| at + span);
+            (
+                "a call is withdrawn only after its own expiry",
+                due_ms.is_some_and(|due_ms| at_ms + CLOCKS_DIFFER_MS >= due_ms),
+            )
+        }
         // The call that finds the target is new work, and so is each link of a knot.
         (_, Code::BadTarget, DidNotRun) => ("backpressure rejects only what it may", !via.is_empty()),
         (End::Fail(Failure::Throw), Code::OutboxFull, DidNotRun) | (End::Knot(_), Code::OutboxFull, Ran) => {

@@ -2,7 +2,7 @@
 
 use vatkeep_abi::{Code, Effect};
 
-use super::Facts;
+use super::{DECLINED, Facts};
 use crate::{
     Promise::Identity,
     Verdict,
@@ -17,6 +17,12 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
         let may_be_broken = |name| {
             let minted_ms = facts.calls.get(&name).map_or(0, |call| call.request.began_ms());
             record.wipes().any(|wipe| wipe.from_ms <= seen.line.at_ms && minted_ms <= wipe.until_ms)
+        };
+        let was_declined = |name| {
+            let (asker, home) = (facts.calls.get(&seen.line.id), facts.calls.get(&name));
+            asker
+                .zip(home)
+                .is_some_and(|(asker, home)| facts.full_during(asker, home.kernel, seen.line.at_ms))
         };
         let is_broken = |outcome| {
             matches!(
@@ -33,7 +39,8 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
                 verdict.require(Identity, "two objects are never equal", !equal && keyed.is_none(), example);
             }
             Deed::Asked { name, answer } => {
-                let refused = answer == Outcome::Rejected(Code::OutboxFull, Effect::DidNotRun);
+                let refused = answer == Outcome::Rejected(Code::OutboxFull, Effect::DidNotRun)
+                    || answer == DECLINED && was_declined(name);
                 let works =
                     answer == Outcome::Value(name) || refused || is_broken(answer) && may_be_broken(name);
                 verdict.require(
@@ -45,7 +52,8 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
             }
             // Coins' own sends, and those that pass a promise on, have no label.
             Deed::Failed(outcome) if seen.line.id == 0 => {
-                let excused = is_broken(outcome) && record.any_lost_by(seen.line.at_ms);
+                let excused = is_broken(outcome) && record.any_lost_by(seen.line.at_ms)
+                    || outcome == DECLINED && record.was_full(|_| true, 0, seen.line.at_ms);
                 verdict.require(Identity, "an object that is held is not collected", excused, example);
             }
             _ => {}

@@ -1,24 +1,34 @@
 //! Promises that need an operator or an exact moment, each staged on three kernels of its own.
 
+mod alarms;
 mod authority;
+mod clocks;
 mod copies;
 mod disks;
 mod floods;
 mod fuel;
 mod keys;
 mod long;
+mod machines;
+mod market;
 mod memory;
 mod money;
+mod once;
 mod operators;
 mod promises;
+mod trust;
 
-use std::{fmt::Debug, path::Path};
+use std::{
+    fmt::Debug,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream};
 use serde_json::{Value, json};
 use vatkeep_abi::Effect;
 use vatkeep_kernel::admin::{Command, Mode, Paging, RowCounts};
+use vatkeep_local::{Program, Slot};
 use vatkeep_proxy::Fault;
 
 use crate::{
@@ -43,7 +53,14 @@ macro_rules! stories {
     };
 }
 
-const LONG: &[Story] = stories![1; promises::a_cut_past_the_real_deadlines, promises::a_cycle_in_a_crowd];
+const LONG: &[Story] = stories![
+    1;
+    promises::a_cut_past_the_real_deadlines,
+    promises::a_cycle_in_a_crowd,
+    alarms::a_hold_past_its_time,
+    clocks::jumps_of_the_clock,
+    machines::idle_strangers,
+];
 /// These fill the thread or are timed, so they run one at a time.
 const ALONE: [&[Story]; 4] = [
     stories![1; long::a_backlog_of_long_messages, long::a_backlog_through_a_narrow_window],
@@ -57,6 +74,10 @@ const WITH_COPIES: &[Story] = stories![
     operators::a_replaced_copy,
     operators::a_new_incarnation_of_three_copies,
     operators::redirects,
+    trust::a_withdrawn_key,
+    alarms::a_leg_in_doubt,
+    alarms::a_follower_with_a_full_disk,
+    clocks::a_new_leader_with_another_clock,
 ];
 const SHORT: &[Story] = stories![
     1;
@@ -78,6 +99,15 @@ const SHORT: &[Story] = stories![
     disks::a_new_incarnation_from_a_backup,
     money::a_restored_escrow,
     money::a_ledger_lost_before_its_commit,
+    once::a_leg_by_every_route,
+    once::a_ledger_recovered_by_the_manual,
+    once::currencies_and_conditions,
+    trust::what_a_client_holds,
+    trust::a_mandates_bounds,
+    machines::a_ledger_with_too_few_addresses,
+    machines::a_flipped_bit_among_zeros,
+    machines::a_repeat_at_a_busy_or_full_kernel,
+    machines::a_full_ledger,
     authority::forged_names_and_urls,
     authority::a_giver_that_dies,
 ];
@@ -111,6 +141,8 @@ struct Stage {
     site: Site,
     actors: Vec<Url>,
     verdict: Verdict,
+    /// This program, which also runs the kernels.
+    program: PathBuf,
 }
 
 fn plan(id: u64, end: End) -> Plan {
@@ -139,7 +171,8 @@ fn rejection(answer: &Answer) -> Option<(&str, Effect)> {
 impl Stage {
     async fn set(program: &Path, copies: usize) -> Result<Self> {
         let site = Site::start(Runner::Faulty(program), 3, copies, |_| {}).await?;
-        let mut stage = Self { site, actors: Vec::new(), verdict: Verdict::default() };
+        let mut stage =
+            Self { site, actors: Vec::new(), verdict: Verdict::default(), program: program.into() };
         for kernel in [A, B, C] {
             stage.actors.push(stage.site.deploy_actor(kernel).await?);
         }
@@ -222,6 +255,22 @@ impl Stage {
     /// An operator's command, and its answer as JSON.
     async fn command(&self, kernel: usize, command: Command) -> Result<Value> {
         Ok(serde_json::to_value(self.site.network.command(kernel, command).await?)?)
+    }
+
+    /// Runs the `vatkeep` that lies beside this program, in a copy's directory. Returns its exit code and its output.
+    async fn vatkeep(&self, slot: impl Into<Slot>, line: &str) -> Result<(Option<i32>, String)> {
+        let mut command = std::process::Command::new(self.program.with_file_name("vatkeep"));
+        command.arg("-d").arg(self.site.network.dir(slot)).args(line.split(' '));
+        let output = tokio::task::spawn_blocking(move || command.output()).await?;
+        let output = output.context("this story needs the program `vatkeep`, so build that too")?;
+        Ok((output.status.code(), String::from_utf8([output.stdout, output.stderr].concat())?))
+    }
+
+    /// From its next start, the copy's process begins with these shell commands.
+    fn start_with(&self, slot: impl Into<Slot>, commands: &str) {
+        let script = format!(r#"{commands}; exec "$0" kernel "$@""#);
+        let program = Program::new("/bin/sh", &["-c", &script, &self.program.to_string_lossy()]);
+        self.site.network.set_program(slot, program);
     }
 
     async fn wait_for_mode(&self, kernel: usize, wanted: impl Fn(&Mode) -> bool) -> Result<()> {

@@ -2,14 +2,10 @@
 
 use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::join_all;
 use serde_json::json;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use tokio::time::sleep;
 use vatkeep_abi::{Code, Effect::InDoubt};
 use vatkeep_client::node::NodeCommand;
 use vatkeep_local::Slot;
@@ -18,7 +14,7 @@ use super::{A, B, HOUR_MS, Stage, open, plan, sending};
 use crate::{
     Promise::{Copies, Disks},
     record::{Answer, End, Outcome},
-    site::{LIMIT, until},
+    site::until,
     storm::until_whole,
 };
 
@@ -59,25 +55,21 @@ impl Stage {
 
     /// The status and `Location` that a copy of A gives a plain HTTP call.
     async fn post(&self, slot: Slot, id: u64) -> Result<(u16, Option<String>)> {
-        let (address, body) = (self.site.network.addresses(slot).client, json!([plan(id, End::Return)]));
-        let (token, length) = (self.actors[A].token.0, body.to_string().len());
-        let head = format!("Host: {address}\r\nConnection: close\r\nContent-Length: {length}");
-        let (mut socket, mut reply) = (TcpStream::connect(address).await?, String::new());
-        let request = format!("POST /v1/refs/{token}/act HTTP/1.1\r\n{head}\r\n\r\n{body}");
-        socket.write_all(request.as_bytes()).await?;
-        timeout(LIMIT, socket.read_to_string(&mut reply)).await??;
+        let request = format!("POST /v1/refs/{}/act", self.actors[A].token.0);
+        let (status, reply) =
+            self.site.http(slot, &request, &json!([plan(id, End::Return)]).to_string()).await?;
         let mut headers = reply.lines().filter_map(|line| line.split_once(": "));
         let location = headers.find(|(name, _)| name.eq_ignore_ascii_case("location"));
-        Ok((reply.split(' ').nth(1).context("a status")?.parse()?, location.map(|(_, to)| to.to_owned())))
+        Ok((status, location.map(|(_, to)| to.to_owned())))
     }
 
-    async fn leader_of_all(&self) -> Result<Slot> {
+    pub(super) async fn leader_of_all(&self) -> Result<Slot> {
         until_whole(&self.site, A).await?;
         self.site.network.ready(A).await
     }
 }
 
-fn next(slot: Slot) -> Slot {
+pub(super) fn next(slot: Slot) -> Slot {
     Slot { copy: (slot.copy + 1) % 3, ..slot }
 }
 

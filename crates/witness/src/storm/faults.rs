@@ -4,9 +4,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use futures::future::{try_join, try_join_all};
+use serde_json::json;
 use tokio::time::sleep;
 use vatkeep_client::node::CopiesInfo;
 use vatkeep_kernel::admin::Mode;
@@ -23,9 +24,9 @@ use crate::{
     site::{Site, until},
 };
 
-const ANYWHERE: [FaultKind; 13] = [
-    Kill, Stutter, Upgrade, Audit, Stop, Pause, PowerLoss, PowerLoss, FullDisk, Cut, OneWayCut, Isolate,
-    Reset,
+const ANYWHERE: [FaultKind; 14] = [
+    Kill, Stutter, Upgrade, Audit, Stop, Pause, PowerLoss, PowerLoss, FullDisk, HungDisk, Cut, OneWayCut,
+    Isolate, Reset,
 ];
 
 struct Strike {
@@ -42,7 +43,7 @@ pub async fn run(storm: &Storm) -> Result<Vec<Fault>> {
     let own: &[FaultKind] = match storm.options.weather {
         Weather::Crashes | Weather::Crowds => &[Move, Restore],
         Weather::Losses => &[Wipe, Wipe, Wipe, Move],
-        Weather::Copies => &[EmptyCopy, OldCopy, Blackout, BlackoutAndOldCopy, Churn],
+        Weather::Copies => &[EmptyCopy, OldCopy, Blackout, BlackoutAndOldCopy, Churn, Damage, TwoRestarts],
     };
     let mut dice = Rng::with_seed(!storm.options.seed);
     strike(storm, &mut dice, &[&ANYWHERE, own].concat(), storm.options.faults).await
@@ -79,7 +80,7 @@ pub async fn strike(storm: &Storm, dice: &mut Rng, kinds: &[FaultKind], count: u
     Ok(faults)
 }
 
-async fn lose_power(site: &Site, slot: Slot) -> Result<vatkeep_proxy::Fault> {
+pub async fn lose_power(site: &Site, slot: Slot) -> Result<vatkeep_proxy::Fault> {
     site.disk(slot).lose_power().await?;
     let off = site.proxy.power_off(site.end(slot));
     site.network.kill(slot);
@@ -110,6 +111,35 @@ async fn churn(site: &Site, first: Slot, gap: Duration) -> Result<()> {
         sleep(gap).await;
     }
     Ok(())
+}
+
+/// Flips a bit in every 16 KiB or so of one of the store's files.
+fn damage(site: &Site, slot: Slot, seed: u64) -> Result<()> {
+    site.network.kill(slot);
+    let (mut dice, store) = (Rng::with_seed(seed), site.network.store_dir(slot));
+    let files = std::fs::read_dir(&store)?.map(|file| file.map(|file| file.path()));
+    let mut files = files.collect::<Result<Vec<_>, _>>()?;
+    let kind = ["log", "rows"][dice.usize(..2)];
+    files.retain(|path| path.file_stem().is_some_and(|stem| stem == kind));
+    let path = &files[dice.usize(..files.len())];
+    let mut bytes = std::fs::read(path)?;
+    bytes.chunks_mut(16 << 10).for_each(|piece| piece[dice.usize(..piece.len())] ^= 1 << dice.u8(..8));
+    Ok(std::fs::write(path, bytes)?)
+}
+
+async fn restart_beside_the_dead(storm: &Storm, dead: Slot) -> Result<()> {
+    let (site, network) = (&storm.site, &storm.site.network);
+    let (actor, others) = (&storm.living()[dead.kernel].actor, site.slots(dead.kernel));
+    network.kill(dead);
+    for slot in others.filter(|slot| *slot != dead) {
+        site.call(actor, "last_line", json!([])).await.context("with one copy dead")?;
+        ensure!(network.stop(slot).await?.success(), "{slot} did not stop cleanly");
+        network.start(slot)?;
+    }
+    site.call(actor, "last_line", json!([]))
+        .await
+        .context("after a clean restart beside a dead copy")
+        .map(drop)
 }
 
 impl Strike {
@@ -149,6 +179,7 @@ impl Strike {
             Pause => network.pause(slot),
             PowerLoss => outages.push(lose_power(site, slot).await?),
             FullDisk => site.disk(slot).set_full(true).await?,
+            HungDisk => site.disk(slot).set_hung(true).await?,
             Cut => outages.push(proxy.cut(site.ends(kernel), site.ends(other))),
             OneWayCut => outages.push(proxy.cut_one_way(site.end(slot), Ends::All)),
             Isolate => outages.push(proxy.cut(site.end(slot), Ends::All)),
@@ -163,6 +194,8 @@ impl Strike {
                 }
             }
             Churn => churn(site, slot, self.lasts / 4).await?,
+            Damage => damage(site, slot, self.lasts.as_millis() as u64)?,
+            TwoRestarts => restart_beside_the_dead(storm, slot).await?,
             NewProgram => unreachable!("it is never drawn"),
         }
         let dead_ms = site.slots(kernel).all(|slot| network.pid(slot).is_none()).then(now_ms);
@@ -172,10 +205,17 @@ impl Strike {
         outages.clear();
         match kind {
             Pause => network.resume(slot),
-            FullDisk => site.disk(slot).set_full(false).await?,
-            Kill | Stutter | Stop | PowerLoss | Move | Restore | EmptyCopy | OldCopy => {
-                network.start(slot)?
+            FullDisk => {
+                site.disk(slot).set_full(false).await?;
+                let has_room = || async {
+                    let status = site.http(slot, "GET /health/ready", "").await.ok()?.0;
+                    (status == 200 || network.copies() > 1).then_some(())
+                };
+                until("a kernel to find its space", has_room).await?;
             }
+            HungDisk => site.disk(slot).set_hung(false).await?,
+            Kill | Stutter | Stop | PowerLoss | Move | Restore | EmptyCopy | OldCopy | Damage
+            | TwoRestarts => network.start(slot)?,
             Blackout | BlackoutAndOldCopy => site.slots(kernel).try_for_each(|slot| network.start(slot))?,
             Cut | OneWayCut | Isolate | Reset | Upgrade | Audit | Wipe | Churn | NewProgram => {}
         }

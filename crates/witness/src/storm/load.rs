@@ -18,7 +18,7 @@ use tokio::{
 
 use super::{Home, KERNELS, Storm, plans::Planner};
 use crate::{
-    record::{ACCOUNTS, Ask, Form, Leg, Request, Try, now_ms},
+    record::{ACCOUNTS, Ask, Form, Leg, Request, Try, now_ms, random_id},
     site::{LIMIT, Url},
 };
 
@@ -31,12 +31,12 @@ pub struct Asked {
     home: Arc<Home>,
     target: Url,
     key: String,
+    call: Value,
 }
 
 /// What one client is about to do.
 struct Client {
     asked: Asked,
-    call: Value,
     takes_no_for_an_answer: bool,
     /// A second client sends the same call at the same time.
     has_twin: bool,
@@ -57,14 +57,14 @@ pub async fn run(storm: Arc<Storm>, calm: Arc<AtomicBool>) -> Vec<Asked> {
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
         let living = storm.living();
         let home = living[planner.dice.usize(..) % living.len()].clone();
-        let (client, storm, calm) = (client(&mut planner, home, clients.len()), storm.clone(), calm.clone());
+        let (client, storm, calm) = (client(&mut planner, home), storm.clone(), calm.clone());
         clients.push(tokio::spawn(async move { (client.run(&storm, &calm).await, drop(place)).0 }));
     }
     stream::iter(clients).then(|client| async { client.await.expect("no client panics") }).collect().await
 }
 
-fn client(planner: &mut Planner, home: Arc<Home>, number: usize) -> Client {
-    let key = format!("s{number}");
+fn client(planner: &mut Planner, home: Arc<Home>) -> Client {
+    let key = random_id(&mut planner.dice);
     let (ask, target, call) = match planner.dice.u8(..10) {
         0..4 => {
             let plan = planner.plan(2, false);
@@ -73,15 +73,20 @@ fn client(planner: &mut Planner, home: Arc<Home>, number: usize) -> Client {
         }
         4..8 => {
             let (legs, terms) = settlement(&mut planner.dice, &home, &key);
-            let call = home.escrow.call("settle", json!([terms]), Some(&key));
-            (Ask::Settle { id: key.clone(), legs }, home.escrow.clone(), call)
+            let call = home.desk.call("settle", json!([terms]), Some(&key));
+            (Ask::Settle { id: key.clone(), legs }, home.desk.clone(), call)
         }
         _ => (Ask::Peek, home.actor.clone(), home.actor.call("last_line", json!([]), None)),
     };
     let keyed = !matches!(ask, Ask::Peek);
     Client {
-        asked: Asked { request: Request { life: home.life, ask, tries: Vec::new() }, home, target, key },
-        call,
+        asked: Asked {
+            request: Request { life: home.life, ask, tries: Vec::new(), repeat: None },
+            home,
+            target,
+            key,
+            call,
+        },
         takes_no_for_an_answer: planner.dice.bool(),
         has_twin: keyed && planner.dice.u8(..10) == 0,
     }
@@ -114,7 +119,7 @@ impl Client {
         loop {
             // A peek also tries copies that should not answer, such as a leader that has been deposed.
             let skip = if is_peek { fastrand::usize(..3) } else { tries.len() };
-            tries.push(door.send(skip, Form::Call, &self.call).await);
+            tries.push(door.send(skip, Form::Call, &self.asked.call).await);
             let answer = &tries[tries.len() - 1].answer;
             let gives_up = self.takes_no_for_an_answer && tries.iter().all(|it| it.answer.is_refusal());
             let too_late = calm.load(Relaxed)
@@ -127,9 +132,13 @@ impl Client {
     }
 }
 
-/// Looks every key up again, and uses each key that has an outcome for another call.
+/// Looks every key up again, and uses each key that has an outcome for another call. Repeats each settlement
+/// under a new key.
 pub async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
-    let again = async |Asked { request, target, key, .. }: &mut Asked| {
+    let again = async |Asked { request, target, key, call, .. }: &mut Asked| {
+        if matches!(request.ask, Ask::Settle { .. }) && request.outcome().is_some() {
+            request.repeat = storm.site.call(target, "settle", call["args"].take()).await.ok();
+        }
         let reuse = request.outcome().map(|_| (Form::Reuse, target.call("other", json!([]), Some(key))));
         for (form, line) in [(Form::LookUp, target.look_up(key))].into_iter().chain(reuse) {
             let sent_ms = now_ms();

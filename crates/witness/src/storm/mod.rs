@@ -4,6 +4,7 @@
 
 mod faults;
 mod load;
+mod office;
 mod plans;
 mod upgrade;
 
@@ -22,11 +23,14 @@ use parking_lot::Mutex;
 use serde_json::json;
 use vatkeep_proxy::{Ends, Shape};
 
-pub(crate) use self::faults::until_whole;
 pub use self::upgrade::Upgrade;
+pub(crate) use self::{
+    faults::{lose_power, until_whole},
+    upgrade::upgrade_examples,
+};
 use crate::{
     record::{ACCOUNTS, Life, OPENING_BALANCE, Record, Tables, VERSION, now_ms},
-    site::{ACTOR, Runner, Site, Url, until},
+    site::{Runner, Site, Url, until},
 };
 
 const KERNELS: usize = 4;
@@ -58,7 +62,9 @@ struct Home {
     actor: Url,
     escrow: Url,
     ledger: Url,
-    teller: Url,
+    desk: Url,
+    /// What version 0.3 gave to clients, in place of a mandate.
+    old_teller: Option<Url>,
     /// Each kernel's teller as this one knows it, with the life that it belongs to.
     tellers: Mutex<Vec<Option<(usize, Url)>>>,
     lost: AtomicBool,
@@ -69,6 +75,7 @@ struct Storm {
     options: Options,
     /// The modules of the actor, the escrow and the ledger.
     vats: [Vec<u8>; 3],
+    begins_earlier: bool,
     /// By life.
     homes: Mutex<Vec<Arc<Home>>>,
     lost_lives: Mutex<Vec<(usize, Life)>>,
@@ -78,10 +85,8 @@ struct Storm {
 /// With an `upgrade`, the weather gives only the number of copies.
 pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) -> Result<Record> {
     let copies = if options.weather == Weather::Copies { 3 } else { 1 };
-    let (runner, vats) = match upgrade {
-        Some(upgrade) => (Runner::Installed(&upgrade.from), upgrade.earlier_vats()?),
-        None => (Runner::Faulty(program), [ACTOR, vatkeep_vats::ESCROW, vatkeep_vats::LEDGER].map(Vec::from)),
-    };
+    let runner = upgrade.map_or(Runner::Faulty(program), |it| Runner::Installed(&it.from));
+    let vats = Upgrade::first_vats(upgrade)?;
     // Small limits, so that refusals, checkpoints, sliced jobs and traces all happen within seconds.
     let site = Site::start(runner, KERNELS, copies, |config| {
         config.limits.peer_outbox_entries = if upgrade.is_some() { 20_000 } else { 200 };
@@ -89,6 +94,7 @@ pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) ->
             config.limits.client_queue_entries = 4;
         }
         config.limits.checkpoint_bytes = 256 << 10;
+        config.memory_bytes = upgrade.is_none().then_some(32 << 20);
         config.limits.slice_rows = 16;
         config.limits.suspect_ms = 200;
         config.limits.crank_fuel = 20_000_000;
@@ -100,6 +106,7 @@ pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) ->
         site,
         options,
         vats,
+        begins_earlier: upgrade.is_some(),
         homes: Mutex::default(),
         lost_lives: Mutex::default(),
         differences: Mutex::default(),
@@ -114,6 +121,8 @@ impl Storm {
         }
         let calm = Arc::new(AtomicBool::new(false));
         let load = tokio::spawn(load::run(self.clone(), calm.clone()));
+        let has_offices = upgrade.is_none() && self.options.weather != Weather::Losses;
+        let offices = has_offices.then(|| tokio::spawn(office::run(self.clone(), calm.clone())));
         let faults = match upgrade {
             Some(upgrade) => upgrade.roll(self).await,
             None => faults::run(self).await,
@@ -122,6 +131,10 @@ impl Storm {
         calm.store(true, Relaxed);
         let faults = faults?;
         let mut asked = load.await?;
+        let offices = match offices {
+            Some(offices) => offices.await??,
+            None => Vec::new(),
+        };
         let tables = self.go_quiet().await?;
         load::ask_again(self, &mut asked).await;
 
@@ -130,6 +143,9 @@ impl Storm {
             lives.push((home.life, self.read(&home).await?));
         }
         lives.sort_by_key(|(number, _)| *number);
+        for (office, (_, life)) in offices.into_iter().zip(&mut lives) {
+            office.complete(self, life).await?;
+        }
         Ok(Record {
             version: VERSION,
             kernels: KERNELS,
@@ -158,11 +174,17 @@ impl Storm {
         let ledger = site.deploy(kernel, "ledger", ledger).await?;
         let accounts = json!([life as u64 * ACCOUNTS, ACCOUNTS, OPENING_BALANCE]);
         site.get::<u64>(&ledger, "open_accounts", accounts).await?;
+        let escrow = site.deploy(kernel, "escrow", escrow).await?;
+        let old_teller = match self.begins_earlier {
+            true => Some(site.get_url(&ledger, "teller", json!([])).await?),
+            false => None,
+        };
         let home = Arc::new(Home {
             life,
             actor: site.deploy(kernel, "actor", actor).await?,
-            escrow: site.deploy(kernel, "escrow", escrow).await?,
-            teller: ledger.clone(),
+            desk: site.get_url(&escrow, "desk", json!([])).await?,
+            escrow,
+            old_teller,
             ledger,
             tellers: Mutex::new(vec![None; KERNELS]),
             lost: false.into(),
@@ -173,7 +195,12 @@ impl Storm {
         let outward = others.iter().map(|other| (&home, other));
         for (taker, giver) in outward.chain(others.iter().map(|other| (other, &home))) {
             site.meet(&taker.actor, &giver.actor).await?;
-            let teller = site.introduce(&giver.teller, taker.actor.kernel).await?;
+            let first = giver.life as u64 * ACCOUNTS;
+            let terms = json!({"debit": [[first, first + ACCOUNTS - 1]], "limit": u32::MAX});
+            let teller = match &giver.old_teller {
+                Some(teller) => site.introduce(teller, taker.actor.kernel).await?,
+                None => site.connect(&taker.escrow, &giver.ledger, &terms).await?,
+            };
             taker.tellers.lock()[giver.actor.kernel] = Some((giver.life, teller));
         }
         Ok(())
@@ -202,6 +229,8 @@ impl Storm {
             balances: site.listing(&home.ledger, "balances").await?,
             holds: site.listing(&home.ledger, "holds").await?,
             holds_in_doubt: site.listing(&home.ledger, "in_doubt").await?,
+            mandates: site.listing(&home.ledger, "mandates").await?,
+            followed: None,
         })
     }
 
@@ -235,6 +264,8 @@ impl Storm {
             rows: status.rows,
             peers: (0..KERNELS).map(peer).collect(),
             differences_found: status.counters.table_differences,
+            // Three roots, a desk and the escrow's witness, and then a teller, or a mandate and a teller for each kernel.
+            standing_objects: 5 + if self.begins_earlier { 1 } else { 2 * KERNELS as u64 },
         })
     }
 }

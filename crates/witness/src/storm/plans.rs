@@ -35,6 +35,7 @@ impl Planner {
             linger_ms: self.dice.u64(..2) * self.dice.u64(..30),
             gap_ms: if may_wait && (pipelined || self.dice.bool()) { self.dice.u64(..25) } else { 0 },
             one_way,
+            expiry_ms: (!one_way && self.dice.u8(..3) == 0).then(|| self.dice.u64(1..800)),
             ballast_bytes: match self.dice.u32(..2000) {
                 0 => self.dice.usize(..600_000),
                 1..20 => self.dice.usize(..70_000),

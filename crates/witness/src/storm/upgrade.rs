@@ -17,7 +17,7 @@ use crate::{
         FaultKind::{self, *},
         now_ms,
     },
-    site::{Site, until},
+    site::{ACTOR, Site, until},
 };
 
 /// Those that need no faulty disk, and no module that an earlier program might refuse.
@@ -41,10 +41,24 @@ pub struct Upgrade {
     pub same_format: bool,
 }
 
+/// Gives the escrow and the ledger their present modules, if each is `chosen`.
+pub async fn upgrade_examples(site: &Site, kernel: usize, chosen: [bool; 2]) -> Result<()> {
+    let vats = [("escrow", vatkeep_vats::ESCROW), ("ledger", vatkeep_vats::LEDGER)];
+    for ((name, module), _) in vats.into_iter().zip(chosen).filter(|(_, chosen)| *chosen) {
+        site.operate(|| async { Ok(site.network.operator(kernel).await?.upgrade(name, module, &()).await?) })
+            .await?;
+    }
+    Ok(())
+}
+
 impl Upgrade {
-    pub(super) fn earlier_vats(&self) -> Result<[Vec<u8>; 3]> {
+    /// The modules of the actor, the escrow and the ledger with which a run begins.
+    pub(crate) fn first_vats(upgrade: Option<&Self>) -> Result<[Vec<u8>; 3]> {
+        let Some(upgrade) = upgrade else {
+            return Ok([ACTOR, vatkeep_vats::ESCROW, vatkeep_vats::LEDGER].map(Vec::from));
+        };
         let read = |name| {
-            let path = self.vats.join(name);
+            let path = upgrade.vats.join(name);
             std::fs::read(&path).with_context(|| path.display().to_string())
         };
         Ok([read("witness.wasm")?, read("escrow.wasm")?, read("ledger.wasm")?])
@@ -56,6 +70,11 @@ impl Upgrade {
         for kernel in 0..KERNELS {
             faults.extend(strike(storm, &mut dice, &BETWEEN, share).await?);
             faults.push(self.replace(storm, kernel).await.with_context(|| format!("kernel {kernel}"))?);
+            // So earlier and later escrows each meet earlier and later ledgers.
+            upgrade_examples(&storm.site, kernel, [kernel != 1, kernel != 0]).await?;
+        }
+        for kernel in 0..KERNELS {
+            upgrade_examples(&storm.site, kernel, [true; 2]).await?;
         }
         // Calls that the earlier program suspended on the earlier module must finish beside the later module.
         faults.extend(strike(storm, &mut dice, &[FaultKind::Upgrade, Kill, Audit], share).await?);

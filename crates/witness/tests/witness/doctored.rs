@@ -116,6 +116,25 @@ pub const ANY_RECORD: &[Doctoring] = &[
         (stale.tries[0].sent_ms, stale.tries[0].answered_ms) = (u64::MAX, u64::MAX);
         it.requests.push(stale);
     }),
+    ("a read sees every call that had been answered", |it| {
+        let reads = it.requests.iter_mut().filter(|it| matches!(it.ask, Ask::Peek));
+        reads.for_each(|read| tell_all(read, &Answer::Result(json!(null))));
+    }),
+    ("a call is withdrawn only after its own expiry", |it| {
+        replace(it, heard(Code::Threw, Effect::DidNotRun), heard(Code::Overdue, Effect::DidNotRun));
+    }),
+    ("an ID that is repeated under a new key has its outcome", |it| committed(it).repeat = None),
+    ("a follower gets each row once, and none is undone", |it| {
+        drop(it.lives[0].followed.as_mut().unwrap().0.pop())
+    }),
+    ("an escrow lists each outcome with its legs", |it| {
+        it.lives[0].followed.as_mut().unwrap().1[0].legs[0].amount += 1
+    }),
+    ("a mandate's position is the sum of its legs", |it| it.lives[0].mandates[0].net += 1),
+    ("only a full disk declines a call", |it| {
+        replace(it, heard(Code::Threw, Effect::DidNotRun), heard(Code::QueueFull, Effect::DidNotRun));
+        it.faults.retain(|fault| fault.kind != FaultKind::FullDisk);
+    }),
     ("money is conserved", |it| it.lives[0].balances[0].balance += 1),
     ("a committed leg is entered once", |it| drop(it.lives[0].statement.pop())),
     ("a committed leg is entered once", |it| {

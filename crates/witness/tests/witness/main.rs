@@ -12,10 +12,10 @@ fn witness(args: &[&str]) {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
 }
 
-/// Eighteen strikes include every kind of fault.
+/// Twenty-two strikes include every kind of fault.
 fn storm(weather: &str) -> Record {
     let dir = tempfile::tempdir().unwrap();
-    witness(&["storm", weather, "--strikes=18", "--rate=150", "--save", dir.path().to_str().unwrap()]);
+    witness(&["storm", weather, "--strikes=22", "--rate=150", "--save", dir.path().to_str().unwrap()]);
     serde_json::from_slice(&std::fs::read(dir.path().join(format!("{weather}-1.json"))).unwrap()).unwrap()
 }
 

@@ -1,0 +1,245 @@
+//! Each leg is applied once, through repeats, pruning and restores.
+
+use std::{cell::RefCell, collections::BTreeMap, path::Path, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::{
+    A, B, C, Stage,
+    market::{ACCOUNTS, Condition, Market, OPENING, PAYEE, PAYER, leg, open_ledger, wide_terms},
+};
+use crate::{
+    Promise::Money,
+    follower::Follower,
+    record::{Answer, Decided, Entry, now_ms, random_id},
+    site::until,
+};
+
+impl Stage {
+    async fn go_back(&self, kernel: usize, backup: &Path) -> Result<()> {
+        self.site.restore(kernel, backup)?;
+        self.site.network.new_incarnation(kernel)?;
+        self.site.restart(kernel).await
+    }
+
+    async fn expect_paid(&mut self, market: &Market, claim: &'static str, amount: i64) -> Result<()> {
+        let got = market.gains(&self.site, 1).await?;
+        self.expect(Money, claim, got, [-amount, amount]);
+        Ok(())
+    }
+
+    /// Adjusts both legs of a payment of 10 to account 1, with the escrow's name and without.
+    async fn adjust_again(&self, market: &Market, id: &str) -> Result<()> {
+        let name: Value = self.site.get(&market.escrow, "name", json!([])).await?;
+        for (place, amount) in [(PAYER, -10), (PAYEE, 10)] {
+            for name in [&name, &Value::Null] {
+                let args = json!([id, place, 1, amount, "again", name]);
+                self.site.call(&market.ledgers[place], "adjust", args).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
+    let market = Market::open(&stage.site).await?;
+    let backup = stage.back_up(A).await?;
+    for _ in 0..2 {
+        let got = market.pay(&stage.site, "first", 1, 10).await?;
+        stage.expect(Money, "a repeated ID gets its outcome", &*got, "committed");
+    }
+    let got = market.pay(&stage.site, "first", 1, 11).await?;
+    stage.expect(Money, "a repeated ID with other amounts is an error", &*got, "Threw");
+    stage.adjust_again(&market, "first").await?;
+    stage.expect_paid(&market, "adjust does not apply a leg that is in the statement", 10).await?;
+
+    let when = Condition::new(&stage.site, "condition").await?;
+    let held = market.fund(&stage.site, market.payment("held", 1, 10), &when).await?;
+    stage.adjust_again(&market, "held").await?;
+    when.fulfil(&stage.site).await?;
+    market.outcome(&stage.site, &held).await?;
+    stage.expect_paid(&market, "adjust does not apply a leg that is on hold", 20).await?;
+
+    stage.go_back(A, &backup).await?;
+    let got = market.pay(&stage.site, "first", 1, 10).await?;
+    stage.expect(Money, "a restored escrow decides nothing until it is connected again", &*got, "Threw");
+    let market = Market::join(&stage.site, market.escrow, market.ledgers).await?;
+    let got = market.pay(&stage.site, "first", 1, 10).await?;
+    stage.expect(Money, "a restored escrow learns that a repeat was committed", &*got, "committed");
+    market.pay(&stage.site, "held", 1, 7).await?;
+    stage.expect_paid(&market, "a restored escrow pays nothing twice", 20).await?;
+
+    for (vat, listing) in [
+        (&market.ledgers[PAYER], "statement"),
+        (&market.ledgers[PAYEE], "statement"),
+        (&market.escrow, "outcomes"),
+    ] {
+        let page: Value = stage.site.get(vat, listing, json!([])).await?;
+        stage.site.change(vat, "prune", json!([page["next"]])).await?;
+    }
+    market.pay(&stage.site, "first", 1, 10).await?;
+    stage.adjust_again(&market, "first").await?;
+    stage.expect_paid(&market, "a pruned leg is not applied again", 20).await?;
+
+    let name: Value = stage.site.get(&market.escrow, "name", json!([])).await?;
+    stage.site.wipe(A).await?;
+    let heir = stage.site.deploy_with(A, "escrow", vatkeep_vats::ESCROW, json!([name])).await?;
+    let market = Market::join(&stage.site, heir, market.ledgers).await?;
+    let got = market.pay(&stage.site, "first", 1, 10).await?;
+    stage.verdict.require(Money, "what was paid is not then called refunded", got != "refunded", String::new);
+    stage.expect_paid(&market, "an escrow that takes a lost one's name pays nothing twice", 20).await?;
+
+    let rival = stage.site.deploy(C, "escrow", vatkeep_vats::ESCROW).await?;
+    let market = Market::join(&stage.site, rival, market.ledgers).await?;
+    market.pay(&stage.site, "first", 1, 10).await?;
+    stage.expect_paid(&market, "two escrows' equal IDs do not collide", 30).await
+}
+
+/// The payer's ledger is backed up under load and later goes back to that, while a back office follows it.
+pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
+    let (site, told) = (&stage.site, RefCell::new(BTreeMap::new()));
+    let market = Market::open(site).await?;
+    let ledger = &market.ledgers[PAYER];
+    let mut follower = Follower::<Entry>::new(site.get_url(ledger, "reader", json!([])).await?);
+    let open = std::cell::Cell::new(true);
+    let client = async |account: u64| {
+        while open.get() {
+            let (id, amount) = (random_id(&mut fastrand::Rng::new()), fastrand::i64(-600..600));
+            let outcome = market.pay(site, &id, account, amount).await?;
+            told.borrow_mut().insert(id, (outcome, account, amount));
+            sleep(Duration::from_millis(5)).await;
+        }
+        anyhow::Ok(())
+    };
+    let lose_history = async {
+        sleep(Duration::from_millis(300)).await;
+        let (since, backup) = (now_ms(), stage.back_up(B).await?);
+        ensure!(market.pay(site, "everything", 1, OPENING).await? == "committed", "nothing was lost");
+        sleep(Duration::from_millis(300)).await;
+        follower.read(site, "statement").await?;
+        open.set(false);
+        stage.go_back(B, &backup).await.map(|()| since)
+    };
+    let (since, _) = tokio::try_join!(lose_history, try_join_all((2..=ACCOUNTS).map(client)))?;
+    let restored: Vec<Entry> = site.listing(ledger, "statement").await?;
+    let shared = restored.iter().zip(&follower.rows).take_while(|(one, other)| one == other).count();
+
+    site.connect(&market.escrow, ledger, &wide_terms()).await?;
+    let spent_early = market.pay(site, "everything too soon", 1, OPENING).await?;
+    ensure!(spent_early == "refunded", "a client spent money twice, before the ledger was put right");
+    recover(stage, &market, since).await?;
+    let spent_again = market.pay(site, "everything again", 1, OPENING).await?;
+    let refusal = site.ask(B, &follower.line("statement")).await?;
+    let Answer::Error(crate::record::Error { data: Some(parted), .. }) = &refusal else {
+        bail!("a cursor from a lost history got {refusal:?}")
+    };
+    follower.rows.truncate(parted["last_shared"].as_u64().context("`last_shared`")? as usize);
+    let kept = follower.rows.len();
+    follower.cursor = parted["resume"].clone();
+    follower.catch_up(site, "statement").await?;
+    let statement: Vec<Entry> = site.listing(ledger, "statement").await?;
+    let mut gains = BTreeMap::from([(1, OPENING)]);
+    for (id, (outcome, account, amount)) in told.take() {
+        let status: Value = site.get(&market.desk, "status", json!([id])).await?;
+        ensure!(status["outcome"] == outcome, "{id} was {outcome}, and is now {status}");
+        *gains.entry(account).or_default() += if outcome == "committed" { amount } else { 0 };
+    }
+    let (doubts, positions): (Vec<Value>, Vec<Value>) =
+        (site.listing(&market.escrow, "in_doubt").await?, site.listing(ledger, "mandates").await?);
+
+    stage.expect(Money, "a cursor from a lost history says where the two part", kept, shared);
+    stage.expect(Money, "a follower that resumes has the statement", follower.rows == statement, true);
+    stage.expect(Money, "each line has a time", statement.iter().all(|it| it.at.is_some()), true);
+    stage.expect(Money, "what was spent in a lost history stays spent", &*spent_again, "refunded");
+    stage.expect(Money, "recovery leaves no doubt", doubts, Vec::new());
+    let net = -gains.values().sum::<i64>();
+    stage.expect(Money, "recovery puts a mandate's position right", &positions[0]["net"], &json!(net));
+    for (account, gain) in gains {
+        let got = market.gains(&stage.site, account).await?;
+        stage.expect(
+            Money,
+            "recovery by the manual gives the balances that clients were told",
+            got,
+            [-gain, gain],
+        );
+    }
+    let got = market.pay(&stage.site, "back", 1, -1).await?;
+    stage.expect(Money, "a ledger that is reopened settles", &*got, "committed");
+    market.wait_for_holds(&stage.site, PAYER, 0).await
+}
+
+/// "After an in-doubt settlement" in `docs/operations.md`, for the payer's ledger.
+async fn recover(stage: &Stage, market: &Market, since: u64) -> Result<()> {
+    let (site, escrow, ledger) = (&stage.site, &market.escrow, &market.ledgers[PAYER]);
+    let decision = async |id: &Value| {
+        let status: Value = site.get(escrow, "status", json!([id])).await?;
+        anyhow::Ok(if status["outcome"] == "committed" { "commit" } else { "release" })
+    };
+    let heard = || async { (stage.rows(A).await.ok()?.suspended_calls == 0).then_some(()) };
+    until("the escrow to end its settlements", heard).await?;
+    for hold in site.listing::<Value>(ledger, "holds").await? {
+        site.change(ledger, "resolve", json!([hold["hold"], decision(&hold["id"]).await?, "lost"])).await?;
+    }
+    let name: Value = site.get(escrow, "name", json!([])).await?;
+    let mut outcomes = Follower::<Decided>::new(escrow.clone());
+    outcomes.filter = Some(json!({"ledger": B.to_string(), "since": since}));
+    outcomes.catch_up(site, "outcomes").await?;
+    let (summary, mut new) = (site.get::<Value>(ledger, "summary", json!([])).await?, 0);
+    for Decided { id, legs, .. } in outcomes.rows.iter().filter(|it| it.outcome == "committed") {
+        for leg in legs {
+            let args = json!([id, leg.leg, leg.account, leg.amount, "lost", name]);
+            let number = site.change(ledger, "adjust", args).await?;
+            new += if number.as_u64() > summary["entries"].as_u64() { leg.amount } else { 0 };
+        }
+    }
+    site.change(ledger, "shift_position", json!([A.to_string(), new])).await?;
+    for doubt in site.listing::<Value>(escrow, "in_doubt").await? {
+        let args = json!([doubt["id"], doubt["leg"], decision(&doubt["id"]).await?, "put right"]);
+        site.change(escrow, "resolve", args).await?;
+    }
+    site.change(ledger, "reopen", json!([])).await.map(drop)
+}
+
+pub async fn currencies_and_conditions(stage: &mut Stage) -> Result<()> {
+    let site = &stage.site;
+    let euros = open_ledger(site, B, "ledger", json!(["EUR"])).await?;
+    let ledgers = [euros, open_ledger(site, C, "ledger", json!(["USD"])).await?];
+    let market = Market::join(site, site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?, ledgers).await?;
+    let plain = open_ledger(site, A, "ledger", json!([])).await?;
+    let plain = site.connect(&market.escrow, &plain, &wide_terms()).await?;
+    let [euros, dollars] = &market.tellers;
+    let roots = [site.introduce(&market.ledgers[0], A).await?, site.introduce(&market.ledgers[1], A).await?];
+    for (place, legs) in [[euros, dollars], [euros, &plain], [&roots[0], &roots[1]]].iter().enumerate() {
+        for currency in [Value::Null, json!("EUR"), json!("USD")] {
+            let mut legs = [leg(legs[0], 1, -100), leg(legs[1], 1, 100)];
+            legs.iter_mut().for_each(|leg| leg["currency"] = currency.clone());
+            let settlement = json!({"id": format!("{place} {currency}"), "legs": legs});
+            site.call(&market.escrow, "settle", json!([settlement])).await?;
+        }
+    }
+    stage.expect_paid(&market, "one currency does not pay for another", 0).await?;
+
+    let site = &stage.site;
+    let legs = [leg(euros, 1, -90), leg(euros, 2, 90), leg(dollars, 2, -100), leg(dollars, 1, 100)];
+    let (when, other) = (Condition::new(site, "one").await?, Condition::new(site, "other").await?);
+    let swap = market.fund(site, json!({"id": "swap", "legs": legs}), &when).await?;
+    for wanted in ["pending", "committed"] {
+        for (when, wanted) in
+            [(when.promise.argument(), wanted), (other.promise.argument(), "Threw"), (Value::Null, "Threw")]
+        {
+            let got = market.settle(&stage.site, json!({"id": "swap", "legs": legs, "when": when})).await?;
+            stage.expect(Money, "an ID may be repeated only with its own `when`", &*got, wanted);
+        }
+        if wanted == "pending" {
+            when.fulfil(&stage.site).await?;
+            market.outcome(&stage.site, &swap).await?;
+            stage.site.restart(A).await?;
+        }
+    }
+    let got = market.gains(&stage.site, 1).await?;
+    stage.expect(Money, "legs that balance in each currency commit", got, [-90, 100]);
+    Ok(())
+}

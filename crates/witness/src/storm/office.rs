@@ -1,0 +1,79 @@
+//! Each kernel's back office. It follows the statement and the outcomes through every fault, and `adjust`s legs that
+//! need none. At odd kernels it prunes what it has copied.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::{Home, Storm};
+use crate::{
+    follower::Follower,
+    record::{ACCOUNTS, Decided, Entry, Form, Life, Status},
+};
+
+pub struct Office {
+    home: Arc<Home>,
+    statement: Follower<Entry>,
+    outcomes: Follower<Decided>,
+}
+
+pub async fn run(storm: Arc<Storm>, calm: Arc<AtomicBool>) -> Result<Vec<Office>> {
+    try_join_all(storm.living().into_iter().map(|home| Office::work(&storm, home, &calm))).await
+}
+
+impl Office {
+    async fn work(storm: &Storm, home: Arc<Home>, calm: &AtomicBool) -> Result<Self> {
+        let site = &storm.site;
+        let (statement, outcomes) = (Follower::new(home.ledger.clone()), Follower::new(home.escrow.clone()));
+        let mut office = Self { home, statement, outcomes };
+        let Home { escrow, ledger, .. } = &*office.home;
+        let name: Value = site.get(escrow, "name", json!([])).await?;
+        while !calm.load(Relaxed) {
+            sleep(Duration::from_millis(100)).await;
+            office.statement.read(site, "statement").await?;
+            office.outcomes.read(site, "outcomes").await?;
+            let mut errands = Vec::new();
+            if let Some(last) = office.outcomes.rows.last().filter(|it| it.outcome == "committed") {
+                for leg in &last.legs {
+                    let home = storm.homes.lock()[(leg.account / ACCOUNTS) as usize].clone();
+                    let args = json!([last.id, leg.leg, leg.account, leg.amount, "needless", name]);
+                    errands.push((home.ledger.clone(), "adjust", args));
+                }
+            }
+            if ledger.kernel % 2 == 1 {
+                errands.push((ledger.clone(), "prune", json!([office.statement.cursor])));
+                errands.push((escrow.clone(), "prune", json!([office.outcomes.cursor])));
+            }
+            for (vat, method, args) in errands {
+                let (door, line) = (site.door(vat.kernel), vat.call(method, args, None));
+                door.send_within(Duration::from_millis(200), 0, Form::Call, &line).await;
+            }
+        }
+        Ok(office)
+    }
+
+    /// Puts back what was pruned, and keeps the copies for the judge.
+    pub async fn complete(mut self, storm: &Storm, life: &mut Life) -> Result<()> {
+        self.statement.catch_up(&storm.site, "statement").await?;
+        self.outcomes.catch_up(&storm.site, "outcomes").await?;
+        let kept_from = life.statement.first().map_or(u64::MAX, |entry| entry.number);
+        let pruned = self.statement.rows.iter().take_while(|entry| entry.number < kept_from);
+        life.statement.splice(..0, pruned.cloned());
+        let kept = std::collections::BTreeSet::from_iter(life.settlements.iter().map(|it| it.id.clone()));
+        for Decided { id, reason, .. } in self.outcomes.rows.iter().filter(|it| !kept.contains(&it.id)) {
+            let status: Status = storm.site.get(&self.home.desk, "status", json!([id])).await?;
+            life.settlements.push(Status { reason: reason.clone(), ..status });
+        }
+        life.followed = Some((self.statement.rows, self.outcomes.rows));
+        Ok(())
+    }
+}
