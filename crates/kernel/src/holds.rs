@@ -120,7 +120,7 @@ impl Kernel {
         };
         let Some((holds, has_edges, is_watched)) = found else { return };
         if holds.all > 0 {
-            if holds.rooted == 0 && has_edges {
+            if holds.rooted == 0 && has_edges && !self.graph.holds_only_rooted(slot) {
                 self.graph.suspect(slot, self.clock.uptime_ms());
             }
             return;

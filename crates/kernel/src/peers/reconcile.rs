@@ -237,7 +237,11 @@ impl Kernel {
                         self.scheduler.wake(Source::Recount);
                     }
                 }
-                _ => self.compare(pair, id, upto, digest, rows),
+                Some(Check { marker, .. }) if *marker == id => {
+                    let ours = self.read_echoed(pair, upto);
+                    self.compare(pair, id, upto, ours, digest, rows);
+                }
+                _ => {}
             },
             Reconcile::Missing(names) => self.look_for_missing(pair, &names),
             Reconcile::Unknown(names) => self.disown_unknown(pair, &names),
@@ -261,18 +265,27 @@ impl Kernel {
 
     /// Compares or echoes one range. Returns false if none is waiting.
     pub(crate) fn advance_ranges(&mut self) -> bool {
-        let has_range = !self.audits.ranges.echoes.is_empty() || !self.db.markers.is_empty();
-        if !has_range || !self.is_at_hand(Source::Recount, Self::need_range) {
-            return false;
-        }
-        if let Some((pair, id, upto, digest)) = self.audits.ranges.echoes.pop_front() {
-            self.compare(pair, id, upto, digest, Vec::new());
+        let mut rows = Vec::new();
+        if let Some(&(pair, id, covered, theirs)) = self.audits.ranges.echoes.front() {
+            if !self.is_at_hand(Source::Recount, |kernel| rows = kernel.read_echoed(pair, covered)) {
+                return false;
+            }
+            self.audits.ranges.echoes.pop_front();
+            self.compare(pair, id, covered, rows, theirs, Vec::new());
             return true;
         }
-        let Some(pair) = self.next_marked_pair() else { return false };
+        let mut read = None;
+        let is_at_hand = !self.db.markers.is_empty()
+            && self.is_at_hand(Source::Recount, |kernel| {
+                read = kernel.next_marked_pair().and_then(|pair| {
+                    let &(id, from, upto) = kernel.db.markers.get(&pair)?;
+                    Some((pair, id, from, kernel.read_imports(pair, from, upto)))
+                });
+            });
+        let Some((pair, id, from, range)) = read.filter(|_| is_at_hand) else { return false };
         self.audits.ranges.next_pair = pair.0 + 1;
-        let (id, from, upto) = self.db.markers.remove(&pair).expect("it was just listed");
-        self.echo(pair, id, Scope::Range { from, upto, list: false });
+        self.db.markers.remove(&pair);
+        self.echo_range(pair, id, from, range, false);
         true
     }
 
@@ -281,26 +294,9 @@ impl Kernel {
         starts.iter().find_map(|start| self.db.markers.keys(start, 1, |_| true).pop())
     }
 
-    fn need_range(&mut self) {
-        let limit = RANGE_SLICES * self.limits.slice_rows + 1;
-        if let Some(&(pair, _, upto, _)) = self.audits.ranges.echoes.front() {
-            if let Some(Check { scope: Scope::Range { from, .. }, .. }) = self.peers[pair].checks.check {
-                self.db
-                    .exports
-                    .keys(&(pair, ObjectId(from)), 4 * limit, |key| *key <= (pair, ObjectId(upto)));
-            }
-        } else if let Some(pair) = self.next_marked_pair()
-            && let Some(&(_, from, _)) = self.db.markers.get(&pair)
-        {
-            self.db
-                .imports
-                .keys(&(pair, Export { number: from, tag: Tag::default() }), limit, |key| key.0 == pair);
-        }
-    }
-
     /// The importer's side: our table as it is now.
     fn echo(&mut self, pair: PairId, id: u64, scope: Scope) {
-        let Scope::Range { from, mut upto, list } = scope else {
+        let Scope::Range { from, upto, list } = scope else {
             let digest = self.peers[pair].row.imports;
             self.send(
                 pair,
@@ -308,6 +304,12 @@ impl Kernel {
             );
             return;
         };
+        let range = self.read_imports(pair, from, upto);
+        self.echo_range(pair, id, from, range, list);
+    }
+
+    /// One range's worth of the pair's imports in `from..=upto`, and how far they reach.
+    fn read_imports(&mut self, pair: PairId, from: u64, mut upto: u64) -> (Vec<Export>, u64) {
         let (mut rows, limit) = (Vec::<Export>::new(), RANGE_SLICES * self.limits.slice_rows);
         self.db.imports.scan(&(pair, Export { number: from, tag: Tag::default() }), |(owner, name), _| {
             if *owner != pair || name.number > upto {
@@ -325,6 +327,10 @@ impl Kernel {
                 }
             }
         });
+        (rows, upto)
+    }
+
+    fn echo_range(&mut self, pair: PairId, id: u64, from: u64, (rows, upto): (Vec<Export>, u64), list: bool) {
         if let Some(digest) = self.peers[pair].checks.fresh_imports.read(from, upto, &rows) {
             self.pair_mut(pair).row.imports = digest;
         }
@@ -352,7 +358,30 @@ impl Kernel {
         rows.into_iter().map(|(id, born)| self.export_name(id, born)).collect()
     }
 
-    fn compare(&mut self, pair: PairId, id: u64, covered: u64, theirs: Digest, their_rows: Vec<Export>) {
+    /// We read more than the importer does, so that rows which it lacks seldom make it start again.
+    fn most_exports(&self) -> usize {
+        4 * RANGE_SLICES * self.limits.slice_rows
+    }
+
+    /// Our exports in the range that the pair's echo has covered.
+    fn read_echoed(&mut self, pair: PairId, covered: u64) -> Vec<Export> {
+        match self.peers[pair].checks.check {
+            Some(Check { scope: Scope::Range { from, upto, .. }, .. }) => {
+                self.read_exports(pair, from, covered.clamp(from, upto), self.most_exports())
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn compare(
+        &mut self,
+        pair: PairId,
+        id: u64,
+        covered: u64,
+        mut ours: Vec<Export>,
+        theirs: Digest,
+        their_rows: Vec<Export>,
+    ) {
         let Some(check) = self.peers[pair].checks.check.take_if(|check| check.marker == id) else { return };
         let Check { scope, saved, refused, mut tally, askers, .. } = check;
         let Some(saved) = saved else { return self.send_marker(pair, scope, tally, askers) };
@@ -371,8 +400,7 @@ impl Kernel {
             };
         };
 
-        let (upto, limit) = (covered.clamp(from, upto), 4 * RANGE_SLICES * self.limits.slice_rows);
-        let mut ours = self.read_exports(pair, from, upto, limit);
+        let (upto, limit) = (covered.clamp(from, upto), self.most_exports());
         if let Some(last) = ours.last().filter(|last| ours.len() == limit && last.number < upto) {
             return self.send_marker(pair, Scope::Range { from, upto: last.number, list }, tally, askers);
         }

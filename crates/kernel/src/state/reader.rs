@@ -44,6 +44,11 @@ impl<'a, K: Key, V: Row> Reader<'a, K, V> {
 }
 
 impl<'a, K: Key, V: Row> Reader<'a, K, V> {
+    /// The row, if it is in memory.
+    pub fn cached(self, key: &K) -> Option<&'a V> {
+        Some(&self.0.cache.row(self.0.cache.search(key)?).value)
+    }
+
     /// Like `get`, but what the cache keeps stays as it would have been.
     pub fn peek(self, key: &K) -> Option<Cow<'a, V>> {
         let table = &*self.0;

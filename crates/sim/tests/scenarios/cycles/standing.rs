@@ -105,3 +105,29 @@ fn a_new_cycle_is_collected_in_time_among_a_third_of_a_million_suspects_that_can
 
     assert_eq!(world.rows(member.kernel).objects, 1);
 }
+
+#[test]
+fn an_object_that_holds_only_what_a_root_holds_is_not_suspected_until_that_root_lets_go() {
+    let (mut world, [a, b]) = world_of();
+    let (root, ledger) = (world.introduce(a, b), create(&mut world, a));
+    let reserve = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        Finish::with(vat.create(&[ledger]))
+    });
+    let hold = world.send(b, root, "reserve", &[], reserve);
+    world.run_until_settled();
+    assert_eq!(world.rows(a.kernel).suspects, 0);
+    let close = world.script(|vat| {
+        vat.hold(vat.held[0], &[vat.this]);
+        Finish::DONE
+    });
+    let call = world.send(b, hold, "close the cycle", &[], close);
+    world.run_until_settled();
+    [hold, call].into_iter().for_each(|id| world.forget(b, id));
+    world.run_for_ms(60_000);
+
+    world.forget(a, ledger);
+    world.run_for_ms(60_000);
+
+    assert_eq!(world.rows(a.kernel).objects, 1);
+}
