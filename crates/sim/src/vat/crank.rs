@@ -133,6 +133,11 @@ impl<'a> Crank<'a> {
         Payload::pack(number, task, &refs, self.padding)
     }
 
+    fn pack_call(&mut self, call: Id, task: Task, refs: &[Ref]) -> ValueBuf {
+        self.stage.oracle.carry(call, refs.iter().map(Ref::id));
+        self.pack_to_send(call.0, task, refs)
+    }
+
     pub(super) fn pack_answer(&mut self, promise: Id, answer: &Answer) -> (ValueBuf, Decision) {
         let refs = match answer {
             Answer::Value(refs) => refs,
@@ -332,8 +337,7 @@ impl<'a> Crank<'a> {
     pub fn call(&mut self, target: Ref, method: &'static str, refs: &[Ref], task: Task) -> Ref {
         let id = self.stage.oracle.send(Some(self.vat), target.label, method, false);
         self.stage.say(format_args!("  calls {target:?}.{method}{refs:?} as {id:?}"));
-        self.stage.oracle.carry(id, refs.iter().map(Ref::id));
-        let args = self.pack_to_send(id.0, task, refs);
+        let args = self.pack_call(id, task, refs);
         let handle = sure(self.host.call(target.handle, method, args.as_value()));
         self.meet(handle, Label::new(id, Kind::Promise))
     }
@@ -349,7 +353,7 @@ impl<'a> Crank<'a> {
         let id = self.stage.oracle.send(Some(self.vat), target.label, method, false);
         self.stage
             .say(format_args!("  calls {target:?}.{method}{refs:?} as {id:?}, to expire in {span_ms} ms"));
-        let (args, end) = (self.pack_to_send(id.0, task, refs), self.after_ms(span_ms));
+        let (args, end) = (self.pack_call(id, task, refs), self.after_ms(span_ms));
         let due = self.due(Some(end));
         self.stage.oracle.set_expiry(id, due);
         let handle = sure(self.host.call_expiring(target.handle, method, args.as_value(), span_ms));
@@ -360,8 +364,7 @@ impl<'a> Crank<'a> {
     pub fn notify(&mut self, target: Ref, method: &'static str, refs: &[Ref], task: Task) -> Id {
         let id = self.stage.oracle.send(Some(self.vat), target.label, method, true);
         self.stage.say(format_args!("  notifies {target:?}.{method}{refs:?} as {id:?}"));
-        self.stage.oracle.carry(id, refs.iter().map(Ref::id));
-        let args = self.pack_to_send(id.0, task, refs);
+        let args = self.pack_call(id, task, refs);
         if let Some(code) = sure(self.host.notify(target.handle, method, args.as_value(), id.label())) {
             self.see(id, Seen::Rejected(code, Effect::DidNotRun));
         }
