@@ -231,11 +231,12 @@ impl Kernel {
             }
             Reconcile::Marker { id, scope } => self.echo(pair, id, scope),
             Reconcile::Echo { id, upto, digest, rows } => match &mut self.peers[pair].checks.check {
-                Some(Check { marker, scope: Scope::Range { list: false, .. }, is_echoed, .. }) => {
-                    if *marker == id && !std::mem::replace(is_echoed, true) {
-                        self.audits.ranges.echoes.push_back((pair, id, upto, digest));
-                        self.scheduler.wake(Source::Recount);
-                    }
+                Some(Check { marker, scope: Scope::Range { list: false, .. }, is_echoed, .. })
+                    if *marker == id =>
+                {
+                    let is_first = !std::mem::replace(is_echoed, true);
+                    self.audits.ranges.echoes.extend(is_first.then_some((pair, id, upto, digest)));
+                    self.scheduler.wake(Source::Recount);
                 }
                 Some(Check { marker, .. }) if *marker == id => {
                     let ours = self.read_echoed(pair, upto);
