@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// How long cranks run between two looks at the sockets.
-const WORK_SLICE_US: u64 = 80;
+const WORK_SLICE_US: u64 = 200;
 /// While clients are queueing, a slice is several times as long as the last look, within these bounds. So those who
 /// send without pause, and are refused, cannot take the thread from the cranks.
 const SLICE_PER_LOOK: u64 = 3;

@@ -83,6 +83,7 @@ impl Kernel {
             expected: pair.row.received + 1,
             acknowledged: None,
             backlog: 0,
+            is_catching_up: None,
             shortest_outbox: pair.outbox().entries,
         });
         self.reconcile_on_connect(id);

@@ -53,6 +53,8 @@ pub(crate) struct Link {
     acknowledged: Option<u64>,
     /// Entries that the peer says it has yet to send.
     backlog: u64,
+    /// Not known until the peer has sent something.
+    is_catching_up: Option<bool>,
     /// The fewest entries that the outbox has had during this connection.
     shortest_outbox: u64,
 }
@@ -122,6 +124,12 @@ impl Pair {
     /// Entries that are still to be taken, both ways.
     pub fn backlog_entries(&self) -> u64 {
         self.outbox().entries + self.inbound_entries()
+    }
+
+    pub fn is_catching_up(&mut self) -> bool {
+        let (inbound, all) = (self.inbound_entries(), self.backlog_entries());
+        let Some(link) = &mut self.link else { return false };
+        *link.is_catching_up.insert(crate::schedule::is_catching_up(link.is_catching_up, inbound, all))
     }
 
     fn save_mark(&mut self, mark: Mark) {

@@ -1,7 +1,8 @@
-//! Chooses whose turn it is. Each lane has a share of the measured time, and its own order.
+//! Chooses whose turn it is, by fair queueing on measured time.
 //!
-//! Peers, vats, timers and clients wait in two lanes at once. One takes the shortest queue first, so a call passes any
-//! number of backlogs. The other takes the least served first, so no queue starves and a costly source waits its turn.
+//! Time is shared first between [`Lane`]s, and then between the sources in each. At both levels the least served goes
+//! next, and one that was idle saves nothing up. With a single level, 300 backlogs would leave 1% for the three sources
+//! of an unrelated settlement.
 
 use std::collections::BTreeSet;
 
@@ -9,23 +10,31 @@ use super::{Pace, Source};
 use crate::Lookup;
 
 /// How long a source runs before the next is chosen. A step is never interrupted.
-pub(super) const TURN_NS: u64 = 40_000;
-/// A source keeps its lane until it has been served this much more than the next. Passing among 300 peers at every
+pub(super) const TURN_NS: u64 = 60_000;
+/// A backlog keeps its lane until it has been served this much more than the next. Passing among 300 peers at every
 /// turn would make each batch log, acknowledge and grant credit to dozens of them.
 pub(super) const RUN_NS: u64 = 1_000_000;
-/// What a source has used in a period this long counts as part of its queue. Otherwise two vats that answer each other
-/// for ever would always be the shortest.
-const PERIOD_NS: u64 = 2_000_000;
 /// What an entry is taken to cost until one has been measured.
 const FIRST_ENTRY_NS: u64 = 4000;
 /// Someone is waiting for the batch that serves a queue this short.
 const SHORT_ENTRIES: u64 = 256;
+/// A queue that holds this much work cannot be served promptly.
+const FLOOD_NS: u64 = 60_000_000;
+/// Nor can others be, beside steps that take this long.
+const COSTLY_NS: u64 = 300_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
-enum Lane {
-    Shortest,
-    LeastServed,
-    /// Jobs, collection and audits.
+pub(super) enum Lane {
+    /// Clients, timers, and peers and vats with short queues.
+    Live,
+    /// A peer or vat that has begun to fall behind. Short queues feed long ones, so it must gain on them to recover.
+    Behind,
+    /// A peer or vat with far more waiting than could be served promptly.
+    Flood,
+    /// A peer that has yet to clear what built up before it connected. Were it a flood, a live peer that once fell behind
+    /// would join hundreds of these, and never again get the share that it needs to leave.
+    CatchingUp,
+    /// Jobs, collection and audits, and any peer or vat whose steps are costly.
     Background,
     /// Clients, while many of their calls are under way. Beginning a call is the cheap part of it, so with a full share
     /// they would begin more than the kernel can finish.
@@ -33,26 +42,42 @@ enum Lane {
 }
 
 impl Lane {
-    const ALL: [Self; 4] = [Self::Shortest, Self::LeastServed, Self::Background, Self::Crowd];
+    const ALL: [Self; 6] =
+        [Self::Live, Self::Behind, Self::Flood, Self::CatchingUp, Self::Background, Self::Crowd];
 
     /// The inverse of its share.
     fn price(self, is_late: bool) -> u64 {
         match self {
-            Self::LeastServed if is_late => 3,
-            Self::Shortest => 10,
-            Self::LeastServed => 16,
-            Self::Background => 25,
-            Self::Crowd => 120,
+            Self::Flood | Self::CatchingUp if is_late => 1,
+            Self::Behind => 1,
+            Self::Live => 2,
+            Self::Flood => 4,
+            Self::CatchingUp | Self::Background => 8,
+            Self::Crowd => 32,
         }
+    }
+}
+
+/// Whether a peer connected with a backlog, and still has more to send or much to take. A live link always has some
+/// entries unacknowledged. `was` is the last answer on this connection.
+pub(crate) fn is_catching_up(was: Option<bool>, inbound_entries: u64, all_entries: u64) -> bool {
+    match was {
+        None => all_entries >= SHORT_ENTRIES / 8,
+        Some(was) => was && (inbound_entries > 0 || all_entries >= 4 * SHORT_ENTRIES),
     }
 }
 
 /// What a source has waiting.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
-pub(super) enum Demand {
-    Entries(u64),
-    Background,
-    Crowd,
+pub(super) struct Demand {
+    pub lane: Lane,
+    pub entries: u64,
+}
+
+impl Demand {
+    pub fn is_short(self) -> bool {
+        self.lane == Lane::Live
+    }
 }
 
 /// What a source did in a turn.
@@ -66,50 +91,38 @@ pub(super) struct Turn {
 
 #[derive(Clone, Copy)]
 struct Account {
-    /// While it is ready.
-    demand: Option<Demand>,
-    /// Its place in [`Lane::Shortest`].
-    length_ns: u64,
-    /// Its other lane, and its place there.
-    lane: Lane,
+    is_ready: bool,
+    /// As of when it last became ready.
+    demand: Demand,
+    /// Its place in its lane: the time that it has had there.
     served_ns: u64,
     entry_ns: u64,
-    /// In this period.
-    used_ns: u64,
 }
 
 impl Account {
     const NEW: Self = Self {
-        demand: None,
-        length_ns: 0,
-        lane: Lane::LeastServed,
+        is_ready: false,
+        demand: Demand { lane: Lane::Live, entries: 0 },
         served_ns: 0,
         entry_ns: FIRST_ENTRY_NS,
-        used_ns: 0,
     };
-}
 
-impl Demand {
-    /// The lane in which it waits by what it has been served.
-    fn lane(self) -> Lane {
-        match self {
-            Self::Entries(_) => Lane::LeastServed,
-            Self::Background => Lane::Background,
-            Self::Crowd => Lane::Crowd,
+    fn lane_for(&self, Demand { lane, entries }: Demand) -> Lane {
+        match lane {
+            Lane::Live if entries > 0 && self.entry_ns >= COSTLY_NS => Lane::Background,
+            Lane::Live if entries.saturating_mul(self.entry_ns) >= FLOOD_NS => Lane::Flood,
+            Lane::Live if entries >= SHORT_ENTRIES => Lane::Behind,
+            lane => lane,
         }
-    }
-
-    pub fn is_short(self) -> bool {
-        matches!(self, Self::Entries(entries) if entries < SHORT_ENTRIES)
     }
 }
 
 #[derive(Default)]
 struct Queue {
     ready: BTreeSet<(u64, Source)>,
-    /// Of the lanes that have work, the one that has been charged least goes next.
+    /// The lane's own place among the lanes.
     charged_ns: u64,
-    /// The place of the source that was last at the front. One that was idle starts no earlier.
+    /// The place of the source that was last at the front.
     floor_ns: u64,
     /// The source that it ran last.
     running: Option<Source>,
@@ -119,98 +132,67 @@ struct Queue {
 pub(super) struct Lanes {
     queues: [Queue; Lane::ALL.len()],
     accounts: Lookup<Source, Account>,
-    /// What the lane that went last had been charged. One that was idle starts no earlier.
+    /// The place of the lane that went last.
     floor_ns: u64,
-    /// The lane that chose the turn in progress.
-    chooser: usize,
-    period_ns: u64,
-    /// The sources that have run in this period.
-    users: Vec<Source>,
     ready: usize,
     ready_and_short: usize,
     has_served_short: bool,
-    /// A backlog needs most of the thread if its promises are to settle in time.
+    /// Backlogs need most of the thread if their promises are to settle in time.
     pub is_late: bool,
 }
 
 impl Lanes {
     pub fn is_ready(&self, source: Source) -> bool {
-        self.accounts.get(&source).is_some_and(|account| account.demand.is_some())
+        self.accounts.get(&source).is_some_and(|account| account.is_ready)
     }
 
     /// The source must not be ready already.
-    pub fn add(&mut self, source: Source, demand: Demand) {
+    pub fn add(&mut self, source: Source, mut demand: Demand) {
         let account = self.accounts.entry(source).or_insert(Account::NEW);
-        let queue = &mut self.queues[demand.lane() as usize];
-        account.demand = Some(demand);
-        let is_new_here = std::mem::replace(&mut account.lane, demand.lane()) != demand.lane();
-        account.served_ns = queue.floor_ns.max(if is_new_here { 0 } else { account.served_ns });
+        demand.lane = account.lane_for(demand);
+        // What it owes goes with it to another lane.
+        let owed_ns = account.served_ns.saturating_sub(self.queues[account.demand.lane as usize].floor_ns);
+        let queue = &mut self.queues[demand.lane as usize];
+        *account = Account { is_ready: true, demand, served_ns: queue.floor_ns + owed_ns, ..*account };
         queue.ready.insert((account.served_ns, source));
-        if let Demand::Entries(entries) = demand {
-            let waiting_ns = entries.max(1).saturating_mul(account.entry_ns);
-            account.length_ns = waiting_ns.saturating_add(account.used_ns);
-            self.queues[Lane::Shortest as usize].ready.insert((account.length_ns, source));
-        }
+        queue.charged_ns = queue.charged_ns.max(self.floor_ns);
         self.ready += 1;
         self.ready_and_short += usize::from(demand.is_short());
     }
 
     /// Takes the source whose turn it is, which is then not ready until [`Lanes::end_turn`].
     pub fn next(&mut self) -> Option<(Source, Demand)> {
-        let busy = self.queues.iter_mut().enumerate().filter(|(_, queue)| !queue.ready.is_empty());
-        let (lane, queue) = busy.min_by_key(|(_, queue)| queue.charged_ns.max(self.floor_ns))?;
-        queue.charged_ns = queue.charged_ns.max(self.floor_ns);
-        (self.chooser, self.floor_ns) = (lane, queue.charged_ns);
+        let busy = Lane::ALL.into_iter().zip(&mut self.queues).filter(|(_, queue)| !queue.ready.is_empty());
+        let (lane, queue) = busy.min_by_key(|(_, queue)| queue.charged_ns)?;
         let &(least_ns, first) = queue.ready.first().expect("the lane has work");
+        (self.floor_ns, queue.floor_ns) = (queue.charged_ns, least_ns);
         let keeps_lane = |source: &Source| {
-            let account = &self.accounts[source];
-            account.demand.is_some_and(|demand| demand.lane() as usize == lane && !demand.is_short())
-                && account.served_ns < least_ns + RUN_NS
+            let Account { is_ready, demand, served_ns, .. } = self.accounts[source];
+            is_ready && demand.lane == lane && served_ns < least_ns + RUN_NS
         };
-        let source = *queue.running.insert(queue.running.filter(keeps_lane).unwrap_or(first));
-
+        let source = queue
+            .running
+            .filter(|source| matches!(lane, Lane::Flood | Lane::CatchingUp) && keeps_lane(source))
+            .unwrap_or(first);
         let account = self.accounts.get_mut(&source).expect("a ready source has an account");
-        let demand = account.demand.take().expect("it is ready");
-        let queue = &mut self.queues[demand.lane() as usize];
-        queue.floor_ns = queue.ready.first().expect("it is in this lane").0;
+        (queue.running, account.is_ready) = (Some(source), false);
         queue.ready.remove(&(account.served_ns, source));
-        self.queues[Lane::Shortest as usize].ready.remove(&(account.length_ns, source));
         self.ready -= 1;
-        self.ready_and_short -= usize::from(demand.is_short());
-        Some((source, demand))
+        self.ready_and_short -= usize::from(account.demand.is_short());
+        Some((source, account.demand))
     }
 
     pub fn end_turn(&mut self, source: Source, turn: Turn) {
-        self.queues[self.chooser].charged_ns += turn.spent_ns * Lane::ALL[self.chooser].price(self.is_late);
         let account = self.accounts.get_mut(&source).expect("a ready source has an account");
-        // The shortest lane has its own share, so what it gives must not put a source out of the other's reach.
-        let floor_ns = self.queues[account.lane as usize].floor_ns;
-        account.served_ns = account.served_ns.min(floor_ns + RUN_NS) + turn.spent_ns;
-        self.users.extend((account.used_ns == 0).then_some(source));
-        account.used_ns += turn.spent_ns;
+        let lane = account.demand.lane;
+        self.queues[lane as usize].charged_ns += turn.spent_ns * lane.price(self.is_late);
+        account.served_ns += turn.spent_ns;
         if let Some(entry_ns) = turn.spent_ns.checked_div(turn.steps) {
             account.entry_ns = (3 * account.entry_ns + entry_ns) / 4;
-            self.has_served_short |= turn.demand.is_short();
+            self.has_served_short |= account.lane_for(turn.demand) == Lane::Live;
         }
         if turn.has_more {
             self.add(source, turn.demand);
-        }
-        self.period_ns += turn.spent_ns;
-        if self.period_ns >= PERIOD_NS {
-            self.end_period();
-        }
-    }
-
-    fn end_period(&mut self) {
-        self.period_ns = 0;
-        let shortest = &mut self.queues[Lane::Shortest as usize].ready;
-        for source in self.users.drain(..) {
-            let account = self.accounts.get_mut(&source).expect("it has run");
-            let used_ns = std::mem::take(&mut account.used_ns);
-            if shortest.remove(&(account.length_ns, source)) {
-                account.length_ns -= used_ns;
-                shortest.insert((account.length_ns, source));
-            }
         }
     }
 

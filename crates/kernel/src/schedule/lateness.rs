@@ -1,6 +1,6 @@
 //! Notices when backlogs can spare no more time, if their promises are to settle within 60 s.
 //!
-//! Short batches and the shortest lane keep other calls prompt during a drain, and slow it. The 60 s are a promise and
+//! Short batches and the live lane's share keep other calls prompt during a drain, and slow it. The 60 s are a promise and
 //! promptness is not, so a kernel that is late gives that up.
 
 const SAMPLE_US: u64 = 1_000_000;

@@ -11,7 +11,8 @@ mod pacing;
 #[cfg(test)]
 mod tests;
 
-use lanes::{Demand, Lanes, TURN_NS, Turn};
+pub(crate) use lanes::is_catching_up;
+use lanes::{Demand, Lane, Lanes, TURN_NS, Turn};
 pub use meter::Meter;
 
 use crate::{
@@ -20,12 +21,10 @@ use crate::{
     state::{PairId, VatId},
 };
 
-/// How many cached rows are swept for each microsecond of other work. Hurried, a sweep takes half of the thread, and a
-/// kernel that was half busy falls behind until it ends.
-const SWEPT_PER_US_HURRIED: u64 = 16;
-const SWEPT_PER_US: u64 = 1;
-/// The answers to a queue this long come after the processor's caches have turned over, so its steps leave no footprints.
-const UNCACHED_ENTRIES: u64 = 16_384;
+/// Eviction from the row cache gets one part of the thread for this many that turns get, or fewer once it is behind.
+const TURNS_PER_EVICTION: u64 = 24;
+const TURNS_PER_LATE_EVICTION: u64 = 4;
+const EVICTED_AT_ONCE: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub(crate) enum Source {
@@ -120,13 +119,7 @@ impl Kernel {
     /// are left. Returns whether more is ready.
     pub fn work(&mut self, budget_us: u64) -> bool {
         self.scheduler.lap_ns();
-        // One large step can overrun the budget many times over, and fills the cache in proportion.
-        let last_us = std::mem::take(&mut self.scheduler.unswept_ns) / 1000;
-        if self.sweep_is_due() {
-            let per_us = if self.sweep_is_late() { SWEPT_PER_US_HURRIED } else { SWEPT_PER_US };
-            self.sweep_cache(budget_us.max(last_us).saturating_mul(per_us).clamp(64, 1 << 20) as usize);
-            self.scheduler.time.eviction_ns += self.scheduler.lap_ns();
-        }
+        self.evict(budget_us);
         if !self.is_running() || self.is_stalled() {
             return self.sweep_is_due();
         }
@@ -149,25 +142,40 @@ impl Kernel {
         !self.scheduler.is_idle() || self.sweep_is_due()
     }
 
+    /// It is in no lane, since it must go on while the kernel is stalled or fenced, and need not delay a seal.
+    fn evict(&mut self, budget_us: u64) {
+        let turns = if self.sweep_is_late() { TURNS_PER_LATE_EVICTION } else { TURNS_PER_EVICTION };
+        let worked_ns = std::mem::take(&mut self.scheduler.unswept_ns).max(budget_us.saturating_mul(1000));
+        let began_ns = self.scheduler.clock_ns;
+        while self.sweep_is_due() && self.scheduler.clock_ns - began_ns <= worked_ns / turns {
+            self.sweep_cache(EVICTED_AT_ONCE);
+            self.scheduler.time.eviction_ns += self.scheduler.lap_ns();
+        }
+    }
+
     fn line_up(&mut self) {
         while let Some(source) = self.scheduler.woken.pop() {
             let demand = self.demand(source);
             // Most of a vat's tasks have been run by the source that queued them.
-            let is_done = matches!((source, demand), (Source::Vat(_), Demand::Entries(0)));
+            let is_done = matches!(source, Source::Vat(_)) && demand.entries == 0;
             if !is_done && !self.scheduler.lanes.is_ready(source) {
                 self.scheduler.lanes.add(source, demand);
             }
         }
     }
 
-    fn demand(&self, source: Source) -> Demand {
-        match source {
-            Source::Peer(pair) => Demand::Entries(self.peers[pair].backlog_entries()),
-            Source::Vat(vat) => Demand::Entries(self.vats[vat].queue().entries),
-            Source::Clients if self.clients_are_a_crowd() => Demand::Crowd,
-            Source::Clients | Source::Timers => Demand::Entries(1),
-            Source::Released | Source::Jobs | Source::Cycles | Source::Recount => Demand::Background,
-        }
+    fn demand(&mut self, source: Source) -> Demand {
+        let (lane, entries) = match source {
+            Source::Peer(pair) => {
+                let pair = &mut self.peers[pair];
+                (if pair.is_catching_up() { Lane::CatchingUp } else { Lane::Live }, pair.backlog_entries())
+            }
+            Source::Vat(vat) => (Lane::Live, self.vats[vat].queue().entries),
+            Source::Clients if self.clients_are_a_crowd() => (Lane::Crowd, 0),
+            Source::Clients | Source::Timers => (Lane::Live, 0),
+            Source::Released | Source::Jobs | Source::Cycles | Source::Recount => (Lane::Background, 0),
+        };
+        Demand { lane, entries }
     }
 
     /// Wakes the sources whose work is found by looking rather than announced.
@@ -233,7 +241,7 @@ impl Kernel {
     fn take_turn(&mut self, source: Source, demand: Demand, until_ns: u64) {
         let began_ns = self.scheduler.clock_ns;
         let until_ns = until_ns.min(began_ns + TURN_NS);
-        self.log.footprints().pause(matches!(demand, Demand::Entries(UNCACHED_ENTRIES..)));
+        self.log.footprints().pause(demand.lane == Lane::CatchingUp);
         let (mut has_more, mut steps) = (true, 0);
         self.scheduler.pacers.running = Some(source);
         while has_more && self.scheduler.clock_ns < until_ns {

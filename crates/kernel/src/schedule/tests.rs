@@ -4,6 +4,10 @@ use crate::Lookup;
 const LIVE_PEER: Source = Source::Peer(PairId(1000));
 const ENTRY_NS: u64 = 4000;
 
+fn live(entries: u64) -> Demand {
+    Demand { lane: Lane::Live, entries }
+}
+
 /// Sources that always have more to do.
 #[derive(Default)]
 struct Rig {
@@ -20,15 +24,20 @@ impl Rig {
     }
 
     fn with(self, source: Source, entries: u64) -> Self {
-        self.with_cost(source, Demand::Entries(entries), ENTRY_NS)
+        self.with_cost(source, live(entries), ENTRY_NS)
     }
 
     fn with_peers(self, count: u32, entries: u64) -> Self {
         (0..count).fold(self, |rig, pair| rig.with(Source::Peer(PairId(pair)), entries))
     }
 
+    fn with_reconnected_peers(self, count: u32, entries: u64) -> Self {
+        let demand = Demand { lane: Lane::CatchingUp, entries };
+        (0..count).fold(self, |rig, pair| rig.with_cost(Source::Peer(PairId(pair)), demand, ENTRY_NS))
+    }
+
     fn with_job(self, source: Source, step_ns: u64) -> Self {
-        self.with_cost(source, Demand::Background, step_ns)
+        self.with_cost(source, Demand { lane: Lane::Background, entries: 0 }, step_ns)
     }
 
     fn turn(&mut self) -> (Source, u64) {
@@ -54,13 +63,15 @@ fn three_hundred_backlogs_leave_most_of_the_time_to_one_short_queue() {
 }
 
 #[test]
-fn a_live_peer_that_has_fallen_behind_does_not_join_three_hundred_longer_backlogs() {
-    assert!(Rig::default().with_peers(300, 100_000).with(LIVE_PEER, 50_000).percent_for(LIVE_PEER) > 60);
+fn a_live_peer_that_has_fallen_behind_does_not_join_those_that_are_catching_up() {
+    let mut rig = Rig::default().with_reconnected_peers(300, 100_000).with(LIVE_PEER, 100_000);
+    assert!(rig.percent_for(LIVE_PEER) > 60);
 }
 
 #[test]
-fn a_peer_whose_live_traffic_is_unacknowledged_still_passes_backlogs() {
-    assert!(Rig::default().with_peers(300, 1000).with(LIVE_PEER, 200).percent_for(LIVE_PEER) > 60);
+fn a_peer_has_caught_up_once_it_has_no_more_to_send_though_its_live_traffic_is_unacknowledged() {
+    assert!(is_catching_up(None, 5000, 5000) && is_catching_up(Some(true), 1, 200));
+    assert!(!is_catching_up(Some(true), 0, 200) && !is_catching_up(Some(false), 5000, 5000));
 }
 
 #[test]
@@ -69,13 +80,12 @@ fn a_few_clients_get_an_equal_share_and_a_crowd_little_but_not_nothing() {
         let rig = Rig::default().with(LIVE_PEER, 10);
         rig.with_cost(Source::Clients, demand, ENTRY_NS).percent_for(Source::Clients)
     };
-    assert_eq!((percent(Demand::Entries(10)), percent(Demand::Crowd)), (50, 5));
+    assert_eq!((percent(live(0)), percent(Demand { lane: Lane::Crowd, entries: 0 })), (50, 6));
 }
 
 #[test]
-fn a_live_peer_that_has_begun_to_fall_behind_leaves_short_queues_a_third_and_keeps_a_third() {
-    let percent = Rig::default().with_peers(1, 1000).with(LIVE_PEER, 10).percent_for(LIVE_PEER);
-    assert!((33..=67).contains(&percent), "{percent}");
+fn a_live_peer_that_has_begun_to_fall_behind_gains_on_short_queues_and_leaves_them_a_third() {
+    assert_eq!(Rig::default().with_peers(1, 1000).with(LIVE_PEER, 10).percent_for(LIVE_PEER), 33);
 }
 
 #[test]
@@ -89,16 +99,16 @@ fn jobs_go_on_beside_live_traffic_and_take_a_fifth_whatever_their_number_and_the
 #[test]
 fn a_source_with_costly_steps_gets_no_more_time_than_any_other() {
     let costly = Source::Vat(VatId(0));
-    for (entries, step_ns) in [(1, 300_000), (1, 20_000_000), (1000, 5_000_000)] {
-        let mut rig = Rig::default().with_peers(3, 10).with_cost(costly, Demand::Entries(entries), step_ns);
+    for (entries, step_ns) in [(1, 200_000), (1, 400_000), (1, 20_000_000), (1000, 5_000_000)] {
+        let mut rig = Rig::default().with_peers(3, 10).with_cost(costly, live(entries), step_ns);
         assert!((8..=25).contains(&rig.percent_for(costly)), "{entries} of {step_ns} ns");
     }
 }
 
 #[test]
-fn vats_that_answer_each_other_for_ever_do_not_keep_a_longer_queue_from_its_share() {
+fn vats_that_answer_each_other_for_ever_get_no_more_than_a_longer_queue() {
     let rig = Rig::default().with(Source::Vat(VatId(0)), 1).with(Source::Vat(VatId(1)), 1);
-    assert!(rig.with_peers(300, 100_000).with(LIVE_PEER, 30).percent_for(LIVE_PEER) >= 10);
+    assert_eq!(rig.with(LIVE_PEER, 200).percent_for(LIVE_PEER), 33);
 }
 
 #[test]
@@ -112,18 +122,18 @@ fn a_source_saves_up_nothing_while_it_is_idle() {
 
 #[test]
 fn peers_with_backlogs_each_get_a_run_of_turns_and_all_get_one() {
-    let mut rig = Rig::default().with_peers(300, 100_000).with(LIVE_PEER, 10);
+    let mut rig = Rig::default().with_reconnected_peers(300, 100_000).with(LIVE_PEER, 10);
     let turns = std::iter::repeat_with(|| rig.turn().0).filter(|&source| source != LIVE_PEER);
-    let mut turns = Vec::from_iter(turns.take((300 * RUN_NS / TURN_NS) as usize));
+    let mut turns = Vec::from_iter(turns.take((300 * RUN_NS.div_ceil(TURN_NS)) as usize));
     turns.dedup();
     assert_eq!(turns, Vec::from_iter((0..300).map(|pair| Source::Peer(PairId(pair)))));
 }
 
 #[test]
-fn a_late_backlog_gets_most_of_the_time_and_leaves_short_queues_a_quarter() {
-    let mut rig = Rig::default().with_peers(300, 100_000).with(LIVE_PEER, 10);
+fn a_late_backlog_gets_most_of_the_time_and_leaves_short_queues_a_third() {
+    let mut rig = Rig::default().with_reconnected_peers(300, 100_000).with(LIVE_PEER, 10);
     rig.lanes.is_late = true;
-    assert!((20..30).contains(&rig.percent_for(LIVE_PEER)));
+    assert_eq!(rig.percent_for(LIVE_PEER), 33);
 }
 
 #[test]

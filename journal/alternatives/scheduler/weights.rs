@@ -1,0 +1,216 @@
+//! Chooses whose turn it is, by weighted fair queueing on measured time.
+//!
+//! Time is shared first between [`Lane`]s, and then between the sources in each. At both levels the least served goes
+//! next, and one that was idle saves nothing up. With a single level, 300 backlogs would leave 1% for the three sources
+//! of an unrelated settlement.
+
+use std::collections::BTreeSet;
+
+use super::{Pace, Source};
+use crate::Lookup;
+
+/// How long a source runs before the next is chosen. A step is never interrupted.
+pub(super) const TURN_NS: u64 = 40_000;
+/// A backlog keeps its lane until it has been served this much more than the next. Passing among 300 peers at every
+/// turn would make each batch log, acknowledge and grant credit to dozens of them.
+pub(super) const RUN_NS: u64 = 1_000_000;
+/// What an entry is taken to cost until one has been measured.
+const FIRST_ENTRY_NS: u64 = 4000;
+/// Someone is waiting for the batch that serves a queue this short.
+const SHORT_ENTRIES: u64 = 256;
+/// A live queue's weight rises with its length, up to this. Short queues feed long ones, so with equal weights a peer
+/// that had begun to fall behind would never recover.
+static MOST_WEIGHT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("W", 4));
+/// A queue that holds this much work is a flood.
+static FLOOD_NS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("F", 50) * 1_000_000);
+pub static TURN: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("T", 40) * 1000);
+pub static SLICE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("S", 1));
+static PER: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("P", 64));
+static LIVE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("L", 2));
+static FLOOD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("D", 4));
+fn knob(name: &str, default: u64) -> u64 { std::env::var(format!("K{name}")).map_or(default, |v| v.parse().unwrap()) }
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(super) enum Lane {
+    /// Peers, vats, timers and clients, while someone may be waiting for each of their steps.
+    Live,
+    /// A peer or vat with far more waiting than could be served promptly.
+    Flood,
+    /// A peer that has yet to clear what built up before it connected. Were it a flood, a live peer that once fell behind
+    /// would join hundreds of these, and never again get the share that it needs to leave.
+    CatchingUp,
+    /// Jobs, collection and audits.
+    Background,
+    /// Clients, while many of their calls are under way. Beginning a call is the cheap part of it, so with a full share
+    /// they would begin more than the kernel can finish.
+    Crowd,
+}
+
+impl Lane {
+    const ALL: [Self; 5] = [Self::Live, Self::Flood, Self::CatchingUp, Self::Background, Self::Crowd];
+
+    /// The inverse of its share.
+    fn price(self, is_late: bool) -> u64 {
+        match self {
+            Self::CatchingUp if is_late => 1,
+            Self::Live => *LIVE,
+            Self::Flood => *FLOOD,
+            Self::CatchingUp | Self::Background => 8,
+            Self::Crowd => 32,
+        }
+    }
+}
+
+/// What a source has waiting.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(super) struct Demand {
+    pub lane: Lane,
+    pub entries: u64,
+}
+
+impl Demand {
+    pub fn is_short(self) -> bool {
+        self.lane == Lane::Live && self.entries < SHORT_ENTRIES
+    }
+}
+
+/// What a source did in a turn.
+pub(super) struct Turn {
+    pub spent_ns: u64,
+    pub steps: u64,
+    /// What it has waiting now.
+    pub demand: Demand,
+    pub has_more: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Account {
+    is_ready: bool,
+    /// As of when it last became ready.
+    demand: Demand,
+    /// Its place in its lane: the time that it has had there, over its weight.
+    served_ns: u64,
+    entry_ns: u64,
+}
+
+impl Account {
+    const NEW: Self = Self {
+        is_ready: false,
+        demand: Demand { lane: Lane::Live, entries: 0 },
+        served_ns: 0,
+        entry_ns: FIRST_ENTRY_NS,
+    };
+
+    /// Costly entries earn no weight by their number.
+    fn weight(&self) -> u64 {
+        match self.demand.lane {
+            Lane::Live if self.entry_ns < TURN_NS => (self.demand.entries / *PER).clamp(1, *MOST_WEIGHT),
+            _ => 1,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    ready: BTreeSet<(u64, Source)>,
+    /// The lane's own place among the lanes.
+    charged_ns: u64,
+    /// The place of the source that was last at the front.
+    floor_ns: u64,
+    /// The source that it ran last.
+    running: Option<Source>,
+}
+
+#[derive(Default)]
+pub(super) struct Lanes {
+    queues: [Queue; Lane::ALL.len()],
+    accounts: Lookup<Source, Account>,
+    /// The place of the lane that went last.
+    floor_ns: u64,
+    ready: usize,
+    ready_and_short: usize,
+    has_served_short: bool,
+    /// Backlogs need most of the thread if their promises are to settle in time.
+    pub is_late: bool,
+}
+
+impl Lanes {
+    pub fn is_ready(&self, source: Source) -> bool {
+        self.accounts.get(&source).is_some_and(|account| account.is_ready)
+    }
+
+    /// The source must not be ready already.
+    pub fn add(&mut self, source: Source, mut demand: Demand) {
+        let account = self.accounts.entry(source).or_insert(Account::NEW);
+        if demand.lane == Lane::Live && demand.entries.saturating_mul(account.entry_ns) >= *FLOOD_NS {
+            demand.lane = Lane::Flood;
+        }
+        // What it owes goes with it to another lane.
+        let owed_ns = account.served_ns.saturating_sub(self.queues[account.demand.lane as usize].floor_ns);
+        let queue = &mut self.queues[demand.lane as usize];
+        *account = Account { is_ready: true, demand, served_ns: queue.floor_ns + owed_ns, ..*account };
+        queue.ready.insert((account.served_ns, source));
+        queue.charged_ns = queue.charged_ns.max(self.floor_ns);
+        self.ready += 1;
+        self.ready_and_short += usize::from(demand.is_short());
+    }
+
+    /// Takes the source whose turn it is, which is then not ready until [`Lanes::end_turn`].
+    pub fn next(&mut self) -> Option<(Source, Demand)> {
+        let busy = Lane::ALL.into_iter().zip(&mut self.queues).filter(|(_, queue)| !queue.ready.is_empty());
+        let (lane, queue) = busy.min_by_key(|(_, queue)| queue.charged_ns)?;
+        let &(least_ns, first) = queue.ready.first().expect("the lane has work");
+        (self.floor_ns, queue.floor_ns) = (queue.charged_ns, least_ns);
+        let keeps_lane = |source: &Source| {
+            let Account { is_ready, demand, served_ns, .. } = self.accounts[source];
+            is_ready && demand.lane == lane && served_ns < least_ns + RUN_NS
+        };
+        let source = queue.running.filter(|source| lane != Lane::Live && keeps_lane(source)).unwrap_or(first);
+        let account = self.accounts.get_mut(&source).expect("a ready source has an account");
+        (queue.running, account.is_ready) = (Some(source), false);
+        queue.ready.remove(&(account.served_ns, source));
+        self.ready -= 1;
+        self.ready_and_short -= usize::from(account.demand.is_short());
+        Some((source, account.demand))
+    }
+
+    pub fn end_turn(&mut self, source: Source, turn: Turn) {
+        let account = self.accounts.get_mut(&source).expect("a ready source has an account");
+        let lane = account.demand.lane;
+        self.queues[lane as usize].charged_ns += turn.spent_ns * lane.price(self.is_late);
+        account.served_ns += turn.spent_ns / account.weight();
+        if let Some(entry_ns) = turn.spent_ns.checked_div(turn.steps) {
+            account.entry_ns = (7 * account.entry_ns + entry_ns) / 8;
+            self.has_served_short |= turn.demand.is_short();
+        }
+        if turn.has_more {
+            self.add(source, turn.demand);
+        }
+    }
+
+    /// How long the thread would take over this many of the source's entries.
+    pub fn time_for(&self, source: Source, entries: u64) -> u64 {
+        entries.saturating_mul(self.accounts.get(&source).map_or(FIRST_ENTRY_NS, |account| account.entry_ns))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.ready == 0
+    }
+
+    /// Short queues have been served, and only long ones and the background are left.
+    pub fn has_answers_waiting(&self) -> bool {
+        self.has_served_short && self.ready_and_short == 0
+    }
+
+    pub fn pace(&self) -> Pace {
+        match self.has_served_short && !self.is_late {
+            true if self.ready > self.ready_and_short => Pace::Soon,
+            true => Pace::Now,
+            false => Pace::Later,
+        }
+    }
+
+    pub fn sealed(&mut self) {
+        self.has_served_short = false;
+    }
+}
