@@ -213,7 +213,7 @@ impl Kernel {
         self.vats[vat].note_crank(cost_ns + rest_ns);
 
         let result = match concluded {
-            Ok(_) if let Some(error) = self.want_of_space(&draft, cause, &end) => {
+            Ok(_) if let Some(error) = self.want_of_space(&draft, cause, reply, &end) => {
                 self.runner.vm.as_mut().expect("the crank is over").decline();
                 self.outputs.truncate(outputs);
                 self.counters.cranks_rolled_back += 1;

@@ -86,6 +86,35 @@ fn a_disk_that_fills_declines_calls_that_only_add_and_goes_on_answering() {
 }
 
 #[test]
+fn a_call_that_began_before_the_disk_filled_may_still_send_to_its_own_vat() {
+    let (mut world, [a, b]) = World::with_setup(1, large(Limits::default()));
+    let object = world.share_object(b, a);
+    let grow = world.script(|vat| {
+        let object = vat.create(&[]);
+        vat.keep(object);
+        Finish::DONE
+    });
+    let go_on = world.script(move |vat| Finish::with(vat.call(vat.this, "go on", &[], grow)));
+    let begin = world.script(move |vat| Finish::Wait {
+        promises: vec![],
+        until: vatkeep_abi::Until::All,
+        deadline: Some(vat.in_s(30)),
+        keep: vec![],
+        then: go_on,
+    });
+    let begun = world.send(a, object, "begin", &[], begin);
+
+    let disk = world.disk(b.kernel);
+    disk.set_capacity(Some(disk.used_bytes()));
+    let calls = Vec::from_iter((0..8000).map(|_| world.send(a, object, "grow", &[], grow)));
+    assert_eq!(world.outcome(begun), None);
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(calls[7999]), rejected(Code::QueueFull, Effect::DidNotRun));
+    assert_eq!(world.outcome(begun), FULFILLED);
+}
+
+#[test]
 fn a_flipped_bit_is_detected_or_harmless_and_never_served() {
     let mut detected = 0;
     for seed in 0..100 {
