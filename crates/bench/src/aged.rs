@@ -24,7 +24,7 @@ const HUB: usize = 0;
 const LEAST_MEMORY_MIB: u64 = 32;
 const EVICT_EVERY: Duration = Duration::from_millis(100);
 /// Swaps in flight at saturation.
-const WINDOW: u32 = 1024;
+const WINDOW: u32 = 3072;
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
