@@ -162,7 +162,14 @@ impl File for RealFile {
         let mut buffer = vec![0; bytes];
         let flags = rustix::io::ReadWriteFlags::NOWAIT;
         let read = rustix::io::preadv2(&self.file, &mut [io::IoSliceMut::new(&mut buffer)], offset, flags);
-        Ok((read == Ok(bytes)).then_some(buffer))
+        let is_read = match read {
+            // As on tmpfs, and on a container's overlay.
+            Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::NOSYS) => {
+                self.is_resident(offset, bytes).unwrap_or(false) && self.read_at(offset, &mut buffer).is_ok()
+            }
+            read => read == Ok(bytes),
+        };
+        Ok(is_read.then_some(buffer))
     }
 
     #[cfg(target_os = "linux")]
@@ -202,6 +209,25 @@ impl File for RealFile {
 }
 
 impl RealFile {
+    /// Whether the operating system has these bytes in memory.
+    #[cfg(target_os = "linux")]
+    fn is_resident(&self, offset: u64, bytes: usize) -> io::Result<bool> {
+        use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+        let page_bytes = rustix::param::page_size();
+        let skipped = offset as usize % page_bytes;
+        let (start, length) = (offset - skipped as u64, skipped + bytes);
+        let mut pages = vec![0; length.div_ceil(page_bytes)];
+        // SAFETY: the mapping is new, is never read and ends here, and `pages` has a byte for each of its pages.
+        let answer = unsafe {
+            let mapping =
+                mmap(std::ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, &self.file, start)?;
+            let answer = libc::mincore(mapping, length, pages.as_mut_ptr());
+            munmap(mapping, length)?;
+            answer
+        };
+        Ok(answer == 0 && pages.iter().all(|page| page & 1 == 1))
+    }
+
     #[cfg(target_os = "linux")]
     fn advise(&self, range: Range<u64>, advice: rustix::fs::Advice) {
         if let Some(bytes) = std::num::NonZeroU64::new(range.end - range.start) {
@@ -219,6 +245,16 @@ impl RealFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn what_is_in_memory_is_read_at_once_on_a_file_system_that_refuses_reads_without_waiting() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let file = RealDisk::open(directory.path()).unwrap().open("file").unwrap();
+        file.write_at(0, &[7; 10_000]).unwrap();
+        assert_eq!(file.read_cached(4000, 5000).unwrap(), Some(vec![7; 5000]));
+        assert_eq!(file.read_cached(9000, 5000).unwrap(), None);
+    }
 
     #[test]
     fn a_read_gives_just_the_bytes_asked_for_or_says_that_the_file_ends_first() {
