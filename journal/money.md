@@ -90,3 +90,9 @@ lacks only local changes is restored with no new incarnation, so the cursor has 
 Reserves expire with the timeout, so the kernel refuses a settlement once a link has been down that long, before the
 payer's money is held. Sending the release only after the reserve's answer would halve what is stranded. It was not
 built: it needs a wake for each answer, and expiry already bounds the pile at one timeout's traffic.
+
+A release whose reserve was withdrawn used to cost a second crank and a timer; the settlement now ends in one. On a
+machine at a load of 70 to 240, `bench backlog --load refunds` drained 177,000 stranded settlements in 3.8 s, 500,000 in
+37 s, and once 143,000 in 23 s, of which the kernel was idle for 16. With `--load payments --calls 2000000` the ledger's
+thread is the limit: 28 µs a payment, against 19 with the ledger of 0.3.0. Giving those reserves an escrow's name, which
+spares a row, made no difference (33.6 s against 34.7).
