@@ -114,9 +114,53 @@ A ring of a million, in the simulator: collected about 135 simulated seconds aft
 after the two smaller traces. The whole trace took 3.5 million facts and raised the process's peak by about 250 MiB.
 Judging it was one step of 89 ms, against 22 ms at the old limit (one run, on a busy machine).
 
+## A hub's standing references
+
+A hub with 300 peers of 40,000 references each had 6 million suspects that did not fall, and spent 26% of its thread
+answering its peers' traces, inside their streams. At 5,000 settlements a second its p99 was 8.8 s. There were four causes.
+
+**Every stored import was a suspect**, unless a vat's root object held it directly.
+
+| Option | Verdict |
+|---|---|
+| The home says on the wire that an object holds nothing | It can gain an edge later, so every importer would have to be told |
+| Count the holds of anything that a root holds as rooted | Losing that root would have to rewrite all that it holds |
+| A parent pointer in each row | A change to every stored object, for a hint |
+| Remember the edges that the step has just made | Built |
+
+Only a lost hold makes garbage. So what a step stores in something that a root holds is no suspect: if that root goes,
+its holder becomes one, and leads there. The same argument the other way round clears an object that holds only what
+roots hold. The hub now has no suspects after its set-up. References that are stored deeper are traced once.
+
+**Wrong guess.** The first draft looked only at the step that stores the reference. But an import arrives a step earlier,
+in a promise's value, and was suspected there. A promise that a waiting call holds now counts as a keeper too.
+
+**A trace that cleared its suspects was taken to have found nothing**, and rested 300 times its cost. Clearing is
+done once for each suspect, so it now earns no rest, and the scheduler's background share is its only limit. Only
+undecided suspects earn one. New suspects are listed in memory and go first, newest first, so that a cycle does not wait
+for a backlog.
+
+**Wrong guess.** We gave the new suspects no rest at all. A live structure of 300,000 objects then had 256 batches each
+explore 65,536 of them, and one scenario took 43 s in place of about 15. A batch that runs out of room now leaves the
+rest of its flood to the slow rounds.
+
+**Questions were answered in the stream.** They are now noted there, and worked on from the background share, 32 rows of
+each in turn. We first meant to drop those that had waited past the tracer's 5 s, which under a flood of older peers
+would waste nearly all the work. But the protocol already lets an answer be partial. A hub that is behind says "more" every
+second or so, and the older tracer waits as long as it takes. Nothing changed on the wire.
+
+**Describing an object looked for its exports in up to 300 tables**, and kept every row that it read. An object that
+holds nothing is now described as a dead end, without its exports, and rows are read past the cache.
+
+An audit had the same fault: each range of 1,024 rows was read in its peer's stream, so only eight pairs were compared
+at once, and round trips set the pace. Reading a range later seemed to need a record of every change since its marker.
+It needs none. A range that changed meanwhile only seems to differ, and is then listed in stream order, exactly. The
+marker does have to be stored, or a restart between taking and echoing it would leave the peer waiting for ever.
+
 ## Left as it is
 
 Judging a graph is one step, and a whole trace holds its graph in memory. A live structure of many objects has as many
-suspects, and the slow round through them can keep other garbage waiting for hours. A member that answers each question
+suspects, and the slow round through them can keep garbage waiting for hours, if its one trace as a new suspect was
+undecided or lost in a restart. A member that answers each question
 just in time, and always has more to say, can hold up a tracer for as long. The collector's other figures are in
 [performance](../docs/performance.md).

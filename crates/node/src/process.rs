@@ -1,6 +1,6 @@
 //! Starting and stopping. A process has five threads: the kernel's (cranks, peers' sockets and the gateway), the side
-//! thread (handshakes and signals), the store's two and the allocator's. Copies add three more. Compiling and backups
-//! borrow another while they run.
+//! thread (handshakes and signals), the store's two and the allocator's. Copies add three more, and a hub up to three
+//! for its sockets. Compiling and backups borrow another while they run.
 
 use std::{
     sync::{Arc, Mutex},

@@ -20,7 +20,7 @@ use crate::mailbox::{KernelInput, Mailbox};
 
 /// With too few cores, they would only take the kernel's.
 const CORES_PER_THREAD: usize = 4;
-/// One does the sockets of about 10,000 settlements a second.
+/// Together they are under a core busy when the kernel's thread is full.
 const MAX_THREADS: usize = 3;
 
 type Lines = Vec<Weak<Line>>;
