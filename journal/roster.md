@@ -34,3 +34,8 @@ command that undid an earlier one for an old file, so each saved file now begins
 `copies set` finds a staying copy's address by its place in the member's list. Once that list was shared, the second
 copy to run the command read the new order with its old numbers, and refused with "each copy needs its own address". An
 existing test caught it.
+
+Addresses were first shared outright. The drill on three machines reaches peers through a proxy on each, at new ports
+after a restart. So a machine that came back from a power cut gave its loopback ports to the other two, and the next
+leader could dial no one. Any site with per-machine addresses would have met the same. A change of address now names
+what it replaces, and a file with something else is left alone.

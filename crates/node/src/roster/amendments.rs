@@ -3,7 +3,7 @@
 //! Each key, name and list of addresses keeps its latest change, with a version. A withdrawn key keeps a tombstone, so
 //! no file that still lists it can bring it back. Of two changes with one version, the one that admits less wins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
@@ -14,7 +14,7 @@ use crate::{Member, PublicKey, Roster};
 pub(crate) struct Amendments {
     members: Latest<KernelId, Presence>,
     names: Latest<KernelId, String>,
-    addresses: Latest<KernelId, Vec<String>>,
+    addresses: Latest<KernelId, Move>,
     keys: Latest<PublicKey, Standing>,
 }
 
@@ -32,6 +32,14 @@ enum Standing {
     /// Its member was removed, and may bring it back.
     Left,
     Withdrawn,
+}
+
+/// A member's addresses, and the lists that they replace. A copy whose file has some other list reaches that member
+/// by a way of its own, such as a proxy on its machine, and keeps it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
+struct Move {
+    to: Vec<String>,
+    from: BTreeSet<Vec<String>>,
 }
 
 /// Whether a change may admit a key that was withdrawn. A file that lists one may only be old.
@@ -99,6 +107,7 @@ impl Amendments {
         }
         for gone in before.members.iter().filter(|member| after.member(member.id).is_none()) {
             self.members.set(gone.id, Presence::Removed);
+            self.record_move(gone.id, &gone.addresses, &[]);
         }
         for Member { id, name, addresses, .. } in &after.members {
             let was = before.member(*id);
@@ -109,9 +118,18 @@ impl Amendments {
                 self.names.set(*id, name.clone());
             }
             if was.is_none_or(|was| was.addresses != *addresses) {
-                self.addresses.set(*id, addresses.clone());
+                self.record_move(*id, was.map_or(&[], |was| &was.addresses), addresses);
             }
         }
+    }
+
+    fn record_move(&mut self, id: KernelId, before: &[String], after: &[String]) {
+        let last = self.addresses.get(id).filter(|last| last.to == before || last.from.contains(before));
+        let mut from: BTreeSet<_> =
+            last.iter().flat_map(|last| last.from.iter().chain([&last.to])).cloned().collect();
+        from.insert(before.to_vec());
+        from.remove(after);
+        self.addresses.set(id, Move { to: after.to_vec(), from });
     }
 
     pub fn is_withdrawn(&self, key: PublicKey) -> bool {
@@ -127,7 +145,11 @@ impl Amendments {
         for member in &mut members {
             let (id, own) = (member.id, Standing::Of(member.id));
             self.names.get(id).inspect(|name| member.name.clone_from(name));
-            self.addresses.get(id).inspect(|addresses| member.addresses.clone_from(addresses));
+            let moved = self
+                .addresses
+                .get(id)
+                .filter(|it| file.member(id).is_none() || it.from.contains(&member.addresses));
+            moved.inspect(|moved| member.addresses.clone_from(&moved.to));
             member.keys.retain(|&key| self.keys.get(key).is_none_or(|standing| *standing == own));
             for (key, _) in self.keys.0.iter().filter(|(_, (_, standing))| *standing == own) {
                 if !member.keys.contains(key) {
@@ -166,6 +188,19 @@ mod tests {
         let (old, mut new) = (roster(&[(1, &[1]), (2, &[2])]), roster(&[(1, &[4]), (3, &[3])]));
         (new.members[0].name, new.members[0].addresses) = ("moved".into(), vec!["elsewhere:1".into()]);
         assert_eq!(amendments(&[&old, &new], Withdrawn::Stay).apply(&old), new);
+    }
+
+    #[test]
+    fn a_member_s_moves_reach_an_old_file_but_not_one_with_its_own_way_to_that_member() {
+        let at = |address: &str| {
+            let mut roster = roster(&[(1, &[1])]);
+            roster.members[0].addresses = vec![address.into()];
+            roster
+        };
+        let mut moves = amendments(&[&at("a:1"), &at("b:1"), &at("c:1")], Withdrawn::Stay);
+        assert_eq!([moves.apply(&at("a:1")), moves.apply(&at("proxy:1"))], [at("c:1"), at("proxy:1")]);
+        moves.record(&at("proxy:1"), &at("proxy:2"), Withdrawn::Stay);
+        assert_eq!(moves.apply(&at("c:1")), at("c:1"));
     }
 
     #[test]
