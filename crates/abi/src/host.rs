@@ -80,6 +80,12 @@ pub enum Raise {
 }
 
 pub trait Host {
+    /// What the crank's reads and writes have cost so far, if the host counts. It is not for vats: whoever reads ahead on a
+    /// crank's behalf moves each charge to when the crank takes the entry.
+    fn charged_bytes(&mut self) -> Option<&mut usize> {
+        None
+    }
+
     /// Fixed for the whole crank.
     fn now(&mut self) -> Time;
     /// Fixed for the whole crank.

@@ -5,9 +5,10 @@
 //! answers and questions come within microseconds.
 
 use std::{
+    collections::VecDeque,
     mem,
     sync::{
-        Arc, Condvar, Mutex, MutexGuard,
+        Arc, Condvar, LazyLock, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -29,8 +30,14 @@ use crate::{
 /// How long the kernel's thread answers questions at a time.
 const SERVING: Duration = Duration::from_micros(50);
 /// How long it spins for the next question, and the crank's thread for an answer.
-const KERNEL_SPIN: Duration = Duration::from_micros(10);
-const CRANK_SPIN: Duration = Duration::from_micros(200);
+const KERNEL_SPIN: Duration = Duration::from_micros(200);
+const CRANK_SPIN: Duration = Duration::from_millis(2);
+/// With few cores, the thread that spins is often in the other's way.
+static SPINS: LazyLock<bool> =
+    LazyLock::new(|| thread::available_parallelism().is_ok_and(|cores| cores.get() >= 4));
+/// The most that one question brings of a map that is being walked.
+const ENTRIES_AHEAD: usize = 128;
+const BYTES_AHEAD: usize = 64 << 10;
 
 /// Returns false if it met a cold row, and must be put again.
 type Question<'a> = &'a mut (dyn FnMut(&mut dyn Host) -> bool + Send);
@@ -65,7 +72,7 @@ impl Exchange {
 
     fn spin_until(&self, is_running: bool, most: Duration) {
         let began = Instant::now();
-        while self.is_running.load(Relaxed) != is_running && began.elapsed() < most {
+        while *SPINS && self.is_running.load(Relaxed) != is_running && began.elapsed() < most {
             std::hint::spin_loop();
         }
     }
@@ -99,6 +106,8 @@ impl Aside {
             now: host.now(),
             moment: host.moment(),
             lent: Lent::default(),
+            walk: None,
+            owed_bytes: 0,
         };
         thread::Builder::new().name("crank".into()).stack_size(MAX_STACK_BYTES + (1 << 20)).spawn(
             move || {
@@ -109,6 +118,9 @@ impl Aside {
                     }
                     Err(error) => (crate::no_instance(error), 0),
                 };
+                if asker.owed_bytes > 0 {
+                    _ = asker.ask(|_| Ok(()));
+                }
                 asker.exchange.set(asker.exchange.lock(), State::Ended(end, fuel));
                 drop((instance, place));
             },
@@ -151,8 +163,66 @@ impl Drop for Aside {
 #[derive(Default)]
 struct Lent {
     value: ValueBuf,
-    key: Vec<u8>,
     rejection: Option<Rejection>,
+}
+
+struct Entry {
+    object: Option<Handle>,
+    key: Vec<u8>,
+    value: ValueBuf,
+    /// What the host charged for it and gave back, since the crank may never ask for it.
+    unpaid_bytes: usize,
+}
+
+impl Entry {
+    fn after(host: &mut dyn Host, map: MapId, from: Key<'_>, inclusive: bool) -> Result<Option<Self>, Fault> {
+        Ok(host.map_next(map, from, inclusive)?.map(|MapEntry { key, value }| Self {
+            object: key.object,
+            key: key.bytes.to_vec(),
+            value: value.to_buf(),
+            unpaid_bytes: 0,
+        }))
+    }
+
+    fn key(&self) -> Key<'_> {
+        Key { object: self.object, bytes: &self.key }
+    }
+}
+
+/// The crank's latest walk through a map. A question for each entry would be slow when cores are short, so the further
+/// it goes, the more is read ahead. A write to a map ends it.
+struct Walk {
+    map: MapId,
+    steps: usize,
+    at: Entry,
+    ahead: VecDeque<Entry>,
+}
+
+impl Walk {
+    fn read_ahead(&mut self, host: &mut dyn Host) -> Result<(), Fault> {
+        let Some(&mut paid) = host.charged_bytes() else { return Ok(()) };
+        let (mut charged, mut result) = (paid, Ok(()));
+        while self.ahead.len() < self.steps.min(ENTRIES_AHEAD) && charged - paid < BYTES_AHEAD {
+            match Entry::after(host, self.map, self.ahead.back().unwrap_or(&self.at).key(), false) {
+                Ok(Some(entry)) => {
+                    let before =
+                        mem::replace(&mut charged, host.charged_bytes().map_or(paid, |bytes| *bytes));
+                    self.ahead.push_back(Entry { unpaid_bytes: charged - before, ..entry });
+                }
+                Err(fault) if fault == Fault::COLD => {
+                    self.ahead.clear();
+                    result = Err(fault);
+                    break;
+                }
+                // The crank meets the end, or the fault, if it gets this far.
+                Ok(None) | Err(_) => break,
+            }
+        }
+        if let Some(bytes) = host.charged_bytes() {
+            *bytes = paid;
+        }
+        result
+    }
 }
 
 /// The host, as the crank's thread sees it.
@@ -161,15 +231,21 @@ struct Asker {
     now: Time,
     moment: Moment,
     lent: Lent,
+    walk: Option<Walk>,
+    /// For entries that were read ahead and then taken. It is paid with the next question.
+    owed_bytes: usize,
 }
 
 impl Asker {
     fn ask<T: Send>(
-        &self,
+        &mut self,
         mut ask: impl FnMut(&mut dyn Host) -> Result<T, Fault> + Send,
     ) -> Result<T, Fault> {
-        let mut answer = None;
+        let (mut answer, mut owed_bytes) = (None, mem::take(&mut self.owed_bytes));
         let mut question = |host: &mut dyn Host| {
+            if let Some(bytes) = host.charged_bytes() {
+                *bytes += mem::take(&mut owed_bytes);
+            }
             answer = Some(ask(host)).filter(|answer| answer.as_ref().err() != Some(&Fault::COLD));
             answer.is_some()
         };
@@ -209,9 +285,7 @@ impl Host for Asker {
         is_promise(handle: Handle) -> bool;
         fingerprint(handle: Handle) -> u64;
         write(object: Handle, state: Value<'_>) -> ();
-        revoke(object: Handle) -> ();
         watch(target: Handle, watcher: Handle) -> ();
-        map_set(map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> ();
         call(target: Handle, method: &str, args: Value<'_>) -> Handle;
         call_expiring(target: Handle, method: &str, args: Value<'_>, span_ms: u64) -> Handle;
         notify(target: Handle, method: &str, args: Value<'_>, label: u64) -> Option<Code>;
@@ -259,14 +333,29 @@ impl Host for Asker {
         from: Key<'_>,
         inclusive: bool,
     ) -> Result<Option<MapEntry<'_>>, Fault> {
-        let copy = |MapEntry { key, value }: MapEntry<'_>| (key.object, key.bytes.to_vec(), value.to_buf());
-        let Some((object, key, value)) =
-            self.ask(|host| Ok(host.map_next(map, from, inclusive)?.map(copy)))?
-        else {
-            return Ok(None);
+        let mut walk = self.walk.take().filter(|walk| !inclusive && (walk.map, walk.at.key()) == (map, from));
+        if let Some(walk) = walk.as_mut().filter(|walk| walk.ahead.is_empty()) {
+            self.ask(|host| walk.read_ahead(host))?;
+        }
+        let (steps, mut ahead) = walk.map_or_else(Default::default, |walk| (walk.steps, walk.ahead));
+        let next = match ahead.pop_front() {
+            None => self.ask(|host| Entry::after(host, map, from, inclusive))?,
+            found => found,
         };
-        (self.lent.key, self.lent.value) = (key, value);
-        Ok(Some(MapEntry { key: Key { object, bytes: &self.lent.key }, value: self.lent.value.as_value() }))
+        let Some(at) = next else { return Ok(None) };
+        self.owed_bytes += at.unpaid_bytes;
+        let at = &self.walk.insert(Walk { map, steps: steps + 1, at, ahead }).at;
+        Ok(Some(MapEntry { key: at.key(), value: at.value.as_value() }))
+    }
+
+    fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {
+        self.walk = None;
+        self.ask(|host| host.map_set(map, key, value))
+    }
+
+    fn revoke(&mut self, object: Handle) -> Result<(), Fault> {
+        self.walk = None;
+        self.ask(|host| host.revoke(object))
     }
 
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {

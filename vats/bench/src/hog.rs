@@ -36,6 +36,12 @@ impl Hog {
     /// A long call that ends. Returns how many of these there have been, and the sum of that many keys.
     pub fn survey(&mut self, entries: usize) -> (u64, u64) {
         self.surveys += 1;
+        // A walk sees a write, though the host may have read ahead.
+        let last = self.table.iter().nth(99).map(|(key, _)| key);
+        if let Some(value) = self.table.remove(&100) {
+            assert_eq!(self.table.iter_after(last.as_ref()).next().map(|(key, _)| key), Some(101));
+            self.table.insert(&100, &value);
+        }
         (self.surveys, self.table.iter().take(entries).map(|(key, _)| key).sum())
     }
 }

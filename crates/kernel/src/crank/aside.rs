@@ -24,6 +24,8 @@ const FUEL_PER_DELIVERED_BYTE: u64 = 16;
 const FUEL_PER_CRANK_ASIDE: u64 = 500_000;
 /// A crank that commits more changes than this holds the thread to apply them, so it gains little by running aside.
 const MANY_CHANGES: usize = 256;
+/// Aside, each question waits for two threads to be run. On a busy machine this many take far longer than the crank.
+const MANY_QUESTIONS: usize = 1024;
 const MAX_LONG_METHODS: usize = 1024;
 
 struct Run {
@@ -110,7 +112,7 @@ impl Kernel {
         let changes =
             draft.maps.len() + draft.acts.len() + draft.handles.iter().filter(|it| it.1.is_some()).count();
         let left = match methods.remove(&key).unwrap_or(0) {
-            _ if commits && changes > MANY_CHANGES => 0,
+            _ if commits && (changes > MANY_CHANGES || draft.questions > MANY_QUESTIONS) => 0,
             left if fuel < LONG_FUEL => left.saturating_sub(1),
             left => left.max(fuel / FUEL_PER_CRANK_ASIDE),
         };

@@ -128,6 +128,8 @@ pub(super) struct Draft {
     /// The last backpressure that it met.
     pub refusal: Option<Code>,
     pub bytes: usize,
+    /// Calls to the host that need leave no change behind. A walk through a map is one.
+    pub questions: usize,
     pub log_lines: u32,
     /// Backs the values that the host lends to the vat.
     pub lent_refs: Vec<Handle>,
@@ -137,7 +139,7 @@ pub(super) struct Draft {
 impl Draft {
     pub fn begin(&mut self, vat: VatId, finishing: bool, first_new_id: u64) {
         (self.vat, self.finishing, self.first_new_id) = (vat, finishing, first_new_id);
-        (self.refusal, self.bytes, self.log_lines) = (None, 0, 0);
+        (self.refusal, self.bytes, self.log_lines, self.questions) = (None, 0, 0, 0);
         self.queued_in_outboxes = Load::default();
     }
 

@@ -243,6 +243,10 @@ fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
 }
 
 impl Host for Crank<'_> {
+    fn charged_bytes(&mut self) -> Option<&mut usize> {
+        Some(&mut self.draft.bytes)
+    }
+
     fn now(&mut self) -> Time {
         self.kernel.wall()
     }
@@ -256,6 +260,7 @@ impl Host for Crank<'_> {
     }
 
     fn random(&mut self) -> u64 {
+        self.draft.questions += 1;
         self.kernel.secrets.random()
     }
 
@@ -292,6 +297,7 @@ impl Host for Crank<'_> {
     }
 
     fn class_of(&mut self, handle: Handle) -> Result<Option<u32>, Fault> {
+        self.draft.questions += 1;
         let vat = self.draft.vat;
         Ok(match self.draft.entry(handle)? {
             (_, Change::Created { class, revoked: false, .. } | Change::Written { class, .. }) => {
@@ -306,10 +312,12 @@ impl Host for Crank<'_> {
     }
 
     fn is_promise(&mut self, handle: Handle) -> Result<bool, Fault> {
+        self.draft.questions += 1;
         Ok(matches!(self.draft.slot(handle)?, Slot::Promise(_)))
     }
 
     fn fingerprint(&mut self, handle: Handle) -> Result<u64, Fault> {
+        self.draft.questions += 1;
         self.charge(0)?;
         let (id, import) = match *self.draft.entry(handle)? {
             (Slot::Promise(id), _) => (id.0, None),
@@ -322,6 +330,7 @@ impl Host for Crank<'_> {
     }
 
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
+        self.draft.questions += 1;
         self.charge(0)?;
         let (id, _) = self.own(object)?;
         if let Change::Created { state, .. } | Change::Written { state, .. } = &self.draft.entry(object)?.1 {
@@ -344,6 +353,7 @@ impl Host for Crank<'_> {
     }
 
     fn write(&mut self, object: Handle, state: Value<'_>) -> Result<(), Fault> {
+        self.draft.questions += 1;
         let (_, class) = self.own(object)?;
         let state = self.take(state)?;
         match &mut self.draft.entry(object)?.1 {
@@ -373,11 +383,13 @@ impl Host for Crank<'_> {
     }
 
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
+        self.draft.questions += 1;
         let key = self.map_key(map, key)?;
         self.map_value(&key)
     }
 
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {
+        self.draft.questions += 1;
         let key = self.map_key(map, key)?;
         let value = value.map(|value| self.take(value)).transpose()?;
         self.draft.maps.insert(key, value);
@@ -390,6 +402,7 @@ impl Host for Crank<'_> {
         from: Key<'_>,
         inclusive: bool,
     ) -> Result<Option<MapEntry<'_>>, Fault> {
+        self.draft.questions += usize::from(inclusive);
         let from = self.map_key(map, from)?;
         let Some(key) = self.unless_cold(|crank| crank.next_key(&from, inclusive))? else { return Ok(None) };
         let object = key_slot(&key).map(|slot| self.draft.handle(slot));
@@ -488,6 +501,7 @@ impl Host for Crank<'_> {
     }
 
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
+        self.draft.questions += 1;
         self.charge(0)?;
         let id = self.draft.promise(promise)?;
         if self.draft.entry(promise)?.1.is_some() {
