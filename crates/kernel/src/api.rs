@@ -42,8 +42,9 @@ pub enum ErrandKind {
     Read,
     /// No call waits for it.
     BackgroundRead,
-    /// Or waits for a crank that is running aside.
     Compile,
+    /// Waits for a crank that is running aside.
+    Crank,
 }
 
 /// Both clocks. Deadlines that programs state use `wall`. Everything else uses `steady_us`, so a wall clock that

@@ -15,6 +15,8 @@ use crate::{
 /// Enough to keep a solid-state disk's queue full.
 const READERS: usize = 32;
 const BACKGROUND_READERS: usize = 8;
+/// More than there are threads for cranks, since some cranks wait for one.
+const CRANK_WATCHERS: usize = 16;
 
 #[derive(Default)]
 struct Line {
@@ -26,7 +28,7 @@ struct Line {
 pub(crate) struct Errands {
     shared: Arc<Shared>,
     tenure: u64,
-    lines: [Arc<Mutex<Line>>; 3],
+    lines: [Arc<Mutex<Line>>; 4],
     compilers: usize,
 }
 
@@ -41,6 +43,7 @@ impl Errands {
             ErrandKind::Read => (&self.lines[0], READERS),
             ErrandKind::BackgroundRead => (&self.lines[1], BACKGROUND_READERS),
             ErrandKind::Compile => (&self.lines[2], self.compilers),
+            ErrandKind::Crank => (&self.lines[3], CRANK_WATCHERS),
         };
         let mut locked = lock(line);
         locked.waiting.push_back(errand);

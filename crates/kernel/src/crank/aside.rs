@@ -50,7 +50,7 @@ impl Kernel {
             && asides.long_methods.contains_key(&(vat, cause.method().into()))
     }
 
-    /// Begins the crank, or gives it a turn. Once it has ended, returns its draft, end and fuel, and how long it took.
+    /// Begins the crank, or gives it a turn. Once it has ended, returns its draft, end and fuel, and how long it ran.
     #[cold]
     pub(super) fn run_aside(
         &mut self,
@@ -69,7 +69,9 @@ impl Kernel {
         });
         match self.deliver(&mut run.draft, code, cause, How::Aside) {
             Progress::Ended(end, fuel) if self.is_up_to_date(&run.draft) => {
-                return Ok((run.draft, end, fuel, (now_us - run.began_us) * 1000));
+                // Its vat is not to blame for a pause of the machine, or for waiting its turn.
+                let ran_ns = self.scheduler.meter.fuel_ns(fuel).min((now_us - run.began_us) * 1000);
+                return Ok((run.draft, end, fuel, ran_ns));
             }
             Progress::Ended(..) => {
                 self.runner.vm.as_mut().expect("the crank is over").discard();
@@ -78,7 +80,7 @@ impl Kernel {
             Progress::Again => {}
             Progress::After(work) => {
                 let errand = self.log.backing().errand_id((vat, run.draft.first_new_id, run.began_us));
-                self.misses().start(errand, ErrandKind::Compile, work);
+                self.misses().start(errand, ErrandKind::Crank, work);
             }
         }
         self.note_headway(Source::Vat(vat));

@@ -7,6 +7,11 @@ use crate::admin::TimeSpent;
 pub trait Meter {
     /// How long the thread has run since the last call.
     fn lap_ns(&mut self) -> u64;
+
+    /// About how long another thread runs to burn that much fuel.
+    fn fuel_ns(&self, fuel: u64) -> u64 {
+        fuel
+    }
 }
 
 /// For a driver that has no clock: every lap takes the same time.

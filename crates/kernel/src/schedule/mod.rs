@@ -50,7 +50,7 @@ pub enum Pace {
 }
 
 pub(crate) struct Scheduler {
-    meter: Box<dyn Meter>,
+    pub meter: Box<dyn Meter>,
     /// The sum of the meter's laps.
     clock_ns: u64,
     /// Sources that may have work, and have yet to be asked how much.

@@ -115,12 +115,14 @@ impl World {
                 continue;
             }
             let tenure = leader.tenure;
-            let most_us = self.setup.read_us * if errand.kind == ErrandKind::Compile { 20 } else { 1 };
-            self.count(if errand.kind == ErrandKind::Compile {
-                "modules compiled aside"
-            } else {
-                "rows fetched"
-            });
+            let read_us = self.setup.read_us;
+            let (most_us, count) = match errand.kind {
+                ErrandKind::Read | ErrandKind::BackgroundRead => (read_us, "rows fetched"),
+                ErrandKind::Compile => (20 * read_us, "modules compiled aside"),
+                // No longer than its fuel lasts, or the vat would be slower than it is charged for.
+                ErrandKind::Crank => (read_us.min(3000), "waits for a crank aside"),
+            };
+            self.count(count);
             let delay_us = self.rng.u64(..=most_us);
             self.plan(machine, delay_us, Chore::Errand(tenure, errand));
         }

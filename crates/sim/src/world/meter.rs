@@ -17,4 +17,8 @@ impl Meter for SimMeter {
         let most_ns = if self.rng.u32(..1000) == 0 { 500_000 } else { 3000 };
         fuel / FUEL_PER_NS + self.rng.u64(1000..most_ns)
     }
+
+    fn fuel_ns(&self, fuel: u64) -> u64 {
+        fuel / FUEL_PER_NS
+    }
 }
