@@ -1,4 +1,4 @@
-//! `aged-alternatives store|fjall DIR MILLIONS`: an escrow's rows, with random IDs and no kernel.
+//! `aged-alternatives runs|tree|fjall DIR MILLIONS`: an escrow's rows, with random IDs and no kernel.
 //!
 //! Each swap proves two random keys absent, and adds them and one row in order. The store grows with everything
 //! cached. It is then opened with a cache of a twentieth of its size, and leaves the page cache after each checkpoint.
@@ -18,9 +18,9 @@ type Edits = BTreeMap<Vec<u8>, Vec<u8>>;
 trait Rows {
     fn commit(&mut self, edits: &Edits);
     fn has(&self, key: &[u8]) -> bool;
-    /// Bytes that the others are not asked to write.
-    fn log_bytes(&self) -> u64 {
-        0
+    /// Bytes so far, leaving out any log.
+    fn written(&self) -> f64 {
+        counter("/proc/self/io", "wchar:")
     }
 }
 
@@ -43,9 +43,8 @@ impl Rows for Ours {
         found
     }
 
-    /// Each is zeroed first.
-    fn log_bytes(&self) -> u64 {
-        2 * self.1.stats().log_bytes_written
+    fn written(&self) -> f64 {
+        self.1.stats().checkpoint_bytes_written as f64
     }
 }
 
@@ -74,7 +73,11 @@ fn open(name: &str, directory: &Path, cache_bytes: u64) -> Box<dyn Rows> {
         };
         return Box::new(Fjall(database.keyspace("rows", options).unwrap(), database));
     }
-    let options = Options { cache_bytes: cache_bytes as usize, ..Options::default() };
+    let mut options = Options { cache_bytes: cache_bytes as usize, ..Options::default() };
+    if name == "tree" {
+        // Every change goes into the tree, whose leaves still have fingerprints.
+        options.scattered_pages = usize::MAX;
+    }
     let store = Store::open(Arc::new(RealDisk::open(directory).unwrap()), options).unwrap();
     Box::new(Ours(store.recover().0, store))
 }
@@ -122,10 +125,7 @@ fn cpu_s() -> f64 {
 }
 
 fn stretch(label: &str, rows: &mut dyn Rows, next: &mut u64, checkpoints: u64, between: &dyn Fn()) {
-    let counts = |rows: &dyn Rows| {
-        let io = |name| counter("/proc/self/io", name);
-        [io("wchar:") - rows.log_bytes() as f64, io("read_bytes:"), cpu_s() * 1e6]
-    };
+    let counts = |rows: &dyn Rows| [rows.written(), counter("/proc/self/io", "read_bytes:"), cpu_s() * 1e6];
     let (before, mut seconds) = (counts(rows), [0.0; 2]);
     for _ in 0..checkpoints {
         between();

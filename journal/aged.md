@@ -1,0 +1,107 @@
+# A store ten times its memory, with random keys
+
+The tree was [chosen](storage.md) with everything cached and IDs in time order. With random IDs each settlement proves
+two keys absent, by two reads, and dirties a page for each. `vatkeep-lab bench aged` shows it: at 2.5 million
+settlements, 0.3.0 wrote 14,371 bytes a swap, and once its store left the page cache it fell from 16,000 swaps a second
+to 2,438.
+
+## The choices
+
+| Design | Outcome |
+|---|---|
+| The tree, with a fingerprint of each key beside its leaf's pointer | Built. It cures the reads, and not the writes. Kept as the bottom layer. |
+| fjall 3.1, fed by bulk ingestion, filters and indexes pinned | Built, and lost; see below |
+| **The tree, under sorted runs for scattered changes only** | Built, and chosen |
+| Sorted runs for everything | Not built. Most tables are queues, whose rows would pass through runs as tombstones. On a backlog fjall had cost 16 times the tree. |
+| Runs for each 32 MiB range of keys | Not built. Merges would be short, but a checkpoint's share of each range falls under a page at about 25 GB. |
+| Levels that are each a tree, merged range by range | Not built. We put it at 18 writes of each row, against 5 for tiers. |
+
+`alternatives/aged` runs the three that were built, with no kernel. A swap is two absent keys and three rows, 380 bytes in
+all. Cold means a cache of a twentieth of the store, and nothing in the page cache. These are single runs on a shared
+32-core EPYC whose load was several times its cores, so trust the bytes before the times. Our CPU includes the log's.
+
+| A swap, at a million | The tree | fjall | Tree and runs |
+|---|---|---|---|
+| Bytes written, over the second half | 6,523 | 3,229 | 871 |
+| CPU, µs, the same | 31.8 | 30.4 | 11.3 |
+| Cold: bytes read from the disk | 10,181 | 3,689 | 879 |
+| Cold: gets, µs | 42.3 | 44.8 | 5.9 |
+| Cold: CPU, µs | 122.8 | 34.1 | 15.2 |
+| On disk, MiB | 511 | 386 | 407 |
+
+At three million, fjall wrote 3,774 bytes and read 8,141 cold, and the runs wrote 997 and read 373.
+
+fjall is well kept, and halves the tree's writes. But it opens its own files, so the simulator cannot cut its
+power, and it has no read that gives up rather than wait, which the kernel's thread needs. It also brings threads and a
+cache for each of 600 kernels. Its cold reads here include its compactions', and we tuned it no further than pinning.
+
+## How changes are routed
+
+No table is named. A checkpoint walks the tree's upper blocks, and calls the changes under a child scattered if they weigh
+less than a quarter of a page. If a table has 1,024 pages' worth of those, they become a run. Everything else goes into
+the tree as before, unless a run's filter says that it may hold the key. So a small store, a backlog and a statement
+never meet a run, and a store of format 1 is already the bottom layer: its migration is only to rewrite the leaves that lack
+fingerprints.
+
+A merge moves 8 MiB of keys at a time, and each step is a version like any checkpoint. There is no second kind of
+recovery, no second thread, and no need for twice the space.
+
+Wrong guesses:
+
+- That counting neighbouring runs of one generation would show merges falling behind. Merges under way split them into
+  groups of six, so it showed nothing while a test gathered 237 runs. Each generation is now counted whole.
+- That a key's probes of a dozen filters would overlap in the processor. The search for each run's piece mispredicts, so
+  they came one after another, and took 4.8% of the kernel's thread, beside 1.6% to find them. Gathering the buckets
+  first left 2.5% for both, in a profile with about as many runs.
+- That `RWF_NOWAIT` could be relied on. tmpfs refuses it, so every page there looked cold and went through another thread.
+  `mincore` now answers where it is refused.
+
+## The log was written twice
+
+With runs in place an escrow still wrote 6,433 bytes a swap, and only 1,400 of them were checkpoints. The log was 2,400,
+and each segment was zeroed again before reuse, because zeros are what tell a torn tail from damage.
+
+| Cure | |
+|---|---|
+| Compress the records | Not built. It adds work before every sync. |
+| `fallocate` with `ZERO_RANGE` | Not built. It leaves unwritten extents, so each sync would change metadata. |
+| **End each sector with its segment's serial** | 3,634 bytes a swap. A sector of an earlier segment reads as zeros, so the rule for torn tails is unchanged. |
+
+The stamp checks itself. If any wrong stamp had meant "left over", garbage over the last confirmed record would have
+passed for a tear.
+
+## Memory
+
+A cache that may take gigabytes must not take them for nothing. Blocks start on trial in 16 MiB, and are kept only if
+they are asked for again after leaving. Pages that a checkpoint frees are dropped at once: under copy-on-write, dead
+blocks would otherwise fill any cache. Filters live in the same cache. If a table's would take over a quarter of it, the
+oldest runs fall back on their fingerprints, since a filter that is read again for each key costs 64 KB a time.
+
+## Space held by a reader
+
+Freed pages waited in one queue behind the oldest version that was still read, so a refill held back every page freed
+while it lasted. A version now holds only the pages that it uses. The test rewrites a store 37 times under a snapshot,
+and the disk stays under twice its size.
+
+## End to end
+
+`bench aged --settlements 2500000 --seconds 5`, one run each, on 32-core EPYC virtual machines. 0.3.0 had a machine to
+itself. The new store shared one with builds, so its waits say little.
+
+| | 0.3.0 | Runs and stamps |
+|---|---|---|
+| Swaps a second: fresh, growing, cold | 15,981; 12,096 to 12,542; 2,438 | 13,444; 11,421 to 15,396; 16,368 and 13,156 |
+| Bytes written a swap | 14,371 | 3,190 |
+| Longest gap through a backup, a pruning and an expiry | | 153 ms |
+
+A fresh store is no faster, and with the new examples it is slower. In turn on an idle machine, 0.3.0 held 15,981, 17,550
+and 14,123 swaps a second, and the new program 11,253, 10,287 and 14,695; its first run then grew at only 8,759 and 7,207,
+and was stopped. To find whose cost that was, three networks ran side by side. CPU of the kernel's thread, in µs a swap:
+
+| | Escrow | Ledger |
+|---|---|---|
+| 0.3.0 | 68 | 33 |
+| The new program, with 0.3.0's vats | 66 | 37 |
+| The new program and vats | 76 | 49 |
+
+So most of it is the work that the examples have gained. The store's reads are about 8% of the escrow's thread.
