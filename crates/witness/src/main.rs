@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use clap::{Parser, Subcommand, ValueEnum};
+use clap::{Parser, Subcommand, ValueEnum, builder::TypedValueParser};
 use vatkeep_witness::{
     Promise, Verdict, aged,
     judge::judge,
@@ -31,6 +31,9 @@ struct Args {
     /// Requests a second in each storm.
     #[arg(long, global = true, default_value_t = 400, value_parser = clap::value_parser!(u64).range(1..=1000))]
     rate: u64,
+    /// Run only the storms and aged stores that have this many copies.
+    #[arg(long, global = true, value_parser = clap::builder::PossibleValuesParser::new(["1", "3"]).try_map(|it| it.parse::<usize>()))]
+    copies: Option<usize>,
     /// A directory for the storms' records.
     #[arg(long, global = true)]
     save: Option<PathBuf>,
@@ -91,11 +94,14 @@ fn main() -> Result<ExitCode> {
         }
     }
     let during = if upgrade.is_some() { " during an upgrade," } else { "" };
-    for weather in weathers {
+    let is_chosen = |copies| args.copies.is_none_or(|chosen| chosen == copies);
+    for weather in weathers.into_iter().filter(|weather| is_chosen(weather.copies())) {
         let verdict = runtime.block_on(args.storm(&program, weather, upgrade.as_ref()));
         held &= args.report(&format!("{weather:?}{during} with seed {}", args.seed), verdict);
     }
-    for (copies, name) in [(1, "Aged stores"), (3, "Aged copies")].into_iter().filter(|_| ages) {
+    for (copies, name) in
+        [(1, "Aged stores"), (3, "Aged copies")].into_iter().filter(|it| ages && is_chosen(it.0))
+    {
         let verdict = runtime.block_on(aged::run(&program, copies, args.seed, upgrade.as_ref()));
         held &= args.report(&format!("{name}{during} with seed {}", args.seed), verdict);
     }

@@ -55,6 +55,9 @@ pub async fn what_a_client_holds(stage: &mut Stage) -> Result<()> {
         }
     }
 
+    let private = site.call(&market.escrow, "decide", json!([])).await?.code() == Some("NoSuchMethod");
+    verdict.require(Authority, "not even an escrow's root can decide a settlement", private, String::new);
+
     let own = open_ledger(site, A, "own-ledger", json!([])).await?;
     let own_escrow = site.deploy(A, "own-escrow", vatkeep_vats::ESCROW).await?;
     let own_teller = site.connect(&own_escrow, &own, &wide_terms()).await?;

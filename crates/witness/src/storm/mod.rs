@@ -48,6 +48,12 @@ pub enum Weather {
     Crowds,
 }
 
+impl Weather {
+    pub fn copies(self) -> usize {
+        if self == Self::Copies { 3 } else { 1 }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     pub weather: Weather,
@@ -84,11 +90,10 @@ struct Storm {
 
 /// With an `upgrade`, the weather gives only the number of copies.
 pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) -> Result<Record> {
-    let copies = if options.weather == Weather::Copies { 3 } else { 1 };
     let runner = upgrade.map_or(Runner::Faulty(program), |it| Runner::Installed(&it.from));
     let vats = Upgrade::first_vats(upgrade)?;
     // Small limits, so that refusals, checkpoints, sliced jobs and traces all happen within seconds.
-    let site = Site::start(runner, KERNELS, copies, |config| {
+    let site = Site::start(runner, KERNELS, options.weather.copies(), |config| {
         config.limits.peer_outbox_entries = if upgrade.is_some() { 20_000 } else { 200 };
         if options.weather == Weather::Crowds {
             config.limits.client_queue_entries = 4;
