@@ -20,13 +20,16 @@ use crate::{
     storm::until_whole,
 };
 
-/// The longest times in the table of `docs/copies.md`, and whether they are for steady traffic.
-const ELECTED_MS: [(FaultKind, bool, u128); 5] = [
-    (Kill, false, 200),
-    (Pause, true, 450),
-    (Isolate, true, 450),
-    (Pause, false, 800),
-    (Isolate, false, 800),
+/// The longest times in the table of `docs/copies.md`, whether they are for steady traffic, and whether the leader
+/// comes back as soon as it has been replaced. That is a false alarm, after which the followers are more patient.
+const ELECTED_MS: [(FaultKind, bool, bool, u128); 7] = [
+    (Kill, false, false, 200),
+    (Pause, true, false, 200),
+    (Isolate, true, false, 200),
+    (Pause, true, true, 800),
+    (Isolate, true, true, 800),
+    (Pause, false, true, 800),
+    (Isolate, false, true, 800),
 ];
 /// After the election, for the new leader to replay its log and be asked.
 const NOTICED_MS: u128 = 50;
@@ -39,13 +42,13 @@ async fn term(stage: &Stage, slot: Slot) -> Result<u64> {
 
 pub async fn failovers(stage: &mut Stage) -> Result<()> {
     let mut ids = 1..;
-    for (kind, is_busy, most_ms) in ELECTED_MS {
+    for (kind, is_busy, comes_back, most_ms) in ELECTED_MS {
         let mut waits_ms = Vec::new();
         for id in ids.by_ref().take(TRIES) {
             let call = sending(B, false, plan(id, End::Return));
             let before = stage.act(A, call.clone()).await?;
             waits_ms.push(tokio::select! {
-                wait = fail_over(stage, kind) => wait?.as_millis(),
+                wait = fail_over(stage, kind, comes_back) => wait?.as_millis(),
                 () = keep_busy(stage), if is_busy => unreachable!("it never ends"),
             });
             let after = stage.act(A, call).await?;
@@ -58,22 +61,36 @@ pub async fn failovers(stage: &mut Stage) -> Result<()> {
             );
         }
         waits_ms.sort_unstable();
-        let waits = format!("{kind:?}, busy: {is_busy}: a new leader answered in {waits_ms:?} ms");
+        let waits = format!(
+            "{kind:?}, busy: {is_busy}, back: {comes_back}: a new leader answered in {waits_ms:?} ms"
+        );
         eprintln!("{waits}");
         let (claim, in_time) =
             ("a leader is replaced in the stated time", waits_ms[TRIES / 2] <= most_ms + NOTICED_MS);
         stage.verdict.require(Copies, claim, in_time, || waits);
     }
+    a_follower_that_loses_the_leader(stage).await
+}
 
-    let leader = stage.site.network.ready(A).await?;
-    let before = term(stage, leader).await?;
-    let follower = Slot { copy: (leader.copy + 1) % 3, ..leader };
-    let cut = stage.site.proxy.cut(stage.site.end(leader), stage.site.end(follower));
-    sleep(Duration::from_secs(3)).await;
-    drop(cut);
-    until_whole(&stage.site, A).await?;
-    let after = term(stage, leader).await?;
-    stage.expect(Copies, "one follower that loses the leader causes no election", after, before);
+pub async fn a_follower_that_loses_the_leader(stage: &mut Stage) -> Result<()> {
+    for step in [1, 2] {
+        let leader = stage.leader_of_all().await?;
+        let before = term(stage, leader).await?;
+        let follower = Slot { copy: (leader.copy + step) % 3, ..leader };
+        let cut = stage.site.proxy.cut(stage.site.end(leader), stage.site.end(follower));
+        sleep(Duration::from_secs(3)).await;
+        drop(cut);
+        until_whole(&stage.site, A).await?;
+        let stays = term(stage, leader).await? == before;
+        let logs = || {
+            stage
+                .site
+                .slots(A)
+                .map(|slot| format!("\n{slot}:\n{}", stage.site.network.log_tail(slot)))
+                .collect()
+        };
+        stage.verdict.require(Copies, "one follower that loses the leader causes no election", stays, logs);
+    }
     Ok(())
 }
 
@@ -86,7 +103,7 @@ async fn keep_busy(stage: &Stage) {
 }
 
 /// Returns how long it took another copy to lead.
-async fn fail_over(stage: &Stage, kind: FaultKind) -> Result<Duration> {
+async fn fail_over(stage: &Stage, kind: FaultKind, comes_back: bool) -> Result<Duration> {
     let (site, network) = (&stage.site, &stage.site.network);
     until_whole(site, A).await?;
     // Long enough for traffic, or its absence, to be steady.
@@ -107,6 +124,9 @@ async fn fail_over(stage: &Stage, kind: FaultKind) -> Result<Duration> {
         None
     };
     let wait = until("a new leader", replaced).await?;
+    if !comes_back {
+        sleep(Duration::from_millis(1500)).await;
+    }
     drop(cut);
     network.resume(leader);
     network.start_all().await?;
