@@ -12,8 +12,8 @@ promises of three copies (`copies.md`), rollback, replay and watches (`writing-v
 (`storage.md`, `operations.md`), and the example escrow's README. `vatkeep-witness --all` prints each claim as it is
 tested.
 
-Left to other tests, because a client cannot stage them: clock jumps, flipped bits, a peer that sends nonsense, and
-memory limits. Speed is left to the benchmarks, including the 60 s at a backlog of 8 million.
+Left to other tests, because a client cannot stage them: a peer that sends nonsense. Clock jumps, flipped bits and
+memory limits were left to them too, until 0.4.0. Speed is left to the benchmarks, including the 60 s at a backlog of 8 million.
 
 ## How it judges
 
@@ -345,3 +345,65 @@ The changes since 5b69efc were read. No mistake was found in the code, and one i
 
 `upgrade`, the simulator, the unit tests, the nightly build of the fuzz targets and the benchmarks were not run here.
 Still no story stages a drain that needs hurrying.
+
+## Version 0.4.0
+
+The check was extended by a model that wrote none of this release. The claims were written from the manual and from the
+list of wrong answers that 0.3.0 gave. The examples' source was read too, to look for relatives of those.
+
+| New promise | Where it is checked |
+|---|---|
+| Each leg once, by any route; two escrows' IDs | `a_leg_by_every_route`; in storms, needless `adjust`s and a repeat of every ID under a new key |
+| Cursors after a restore; recovery by the manual | `a_ledger_recovered_by_the_manual`, with a backup taken under load |
+| Following and pruning | Back offices in storms |
+| Currencies; another `when` | `currencies_and_conditions` |
+| A client's references; a mandate's scope, limit and revocation | `what_a_client_holds`, `a_mandates_bounds`; positions in storms |
+| A withdrawn key | `a_withdrawn_key`: the leader that withdrew it loses its disk and roster, and six leaders follow |
+| A repeated key at a busy or full kernel; `OutboxFull` | `a_repeat_at_a_busy_or_full_kernel` |
+| Spans and incarnations through clock jumps | `jumps_of_the_clock`, `a_new_leader_with_another_clock` |
+| Alarms, and sound copies | `a_hold_past_its_time`, `a_leg_in_doubt`, `a_follower_with_a_full_disk` |
+| A full ledger; a failure of the host; a flipped bit; idle connections | The stories in `machines.rs` |
+| Expiry | A third of the storms' errands have one, so "did not run" is checked against the diaries |
+| Reads with no sync | A read must show every call that had been answered, and nothing that is later undone |
+| Cold reads, sorted runs, and the migration of stores | `aged` |
+| Self-repair, clean restarts, hung disks, deaf leaders | New faults in storms |
+
+### What it found
+
+| Finding | Found by | Result |
+|---|---|---|
+| **Recovery by the manual let a client spend twice.** It connected a restored ledger before putting back its lost legs. Money spent in the lost history could be spent again, and `adjust` then failed for ever. | reading | Fixed: a restored ledger is closed until `reopen`. The story spends again at that moment. |
+| **A full disk declined a call that a vat sent to itself to finish begun work**, so a promise was `Abandoned`. The examples' upkeep is such a call. | storms, 3 to 14 times in each run with one copy | Fixed: only peers' calls are declined. Seed 802 then held in all three. |
+| A leader handed over as slow, on loopback, when one follower lost it soon after other cuts | `failovers`, 3 runs of 3 | See below |
+| After an escrow is restored, a repeat with its legs in another order pays twice | reading | See below |
+
+### Changes to the check itself
+
+| Change | Why it is as strict |
+|---|---|
+| A peer's call may be declined, and a settlement refunded for that | The new promise requires it. It is allowed only while that kernel's disk was full. Before, `QueueFull` was allowed at any time. |
+| `failovers` gives a busy leader's replacement 200 ms, where it gave 450, but 800 ms after a false alarm | The old story woke each leader as soon as it had been replaced, which now teaches the followers patience: five such pauses took 97, 339, 551, 563 and 660 ms. The manual says so. **For that case 0.4.0 is slower than 0.3.0.** |
+
+Three first versions were wrong. One expected `/health/ready` to name the vat, which only `check` does. One sent a note
+over the examples' limit. One killed a leader behind a cut, whose last heartbeats the proxy then delivered, which made a
+false alarm of a real one.
+
+### Whether the new claims can fail
+
+Eleven bugs were planted, in two builds. The first build also let replies leave before their sync. That fenced kernels in
+most stories and hid four of the others, which were planted again.
+
+| Bug | Caught by |
+|---|---|
+| `adjust` overlooks some legs | "adjust does not apply a leg that is in the statement" |
+| A restored ledger is open at once | The recovery story: a client spent twice |
+| Currencies are summed together | "one currency does not pay for another" |
+| A teller's scope is ignored | "only a balanced settlement within its tellers' scope moves money" |
+| A mandate's limit ignores open holds | "settlements at once fill a mandate's limit, and no more": 990 of 500 |
+| The alarm for a hold comes late; that for a doubt never | Their two stories |
+| A full disk declines commits | `a_full_ledger` did not end |
+| Calls expire at half their span | "a call is withdrawn only after its own expiry", 17 of 229 |
+| A withdrawn call drops its references | "no two tables ever differ" |
+| Replies leave before their sync | A kernel was fenced |
+
+No bug was planted for the withdrawn key, the clocks, the host's failure, the flipped bit, the busy kernel or `aged`.

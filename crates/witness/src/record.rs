@@ -61,6 +61,8 @@ pub enum FaultKind {
     HungDisk,
     Cut,
     OneWayCut,
+    /// It can send, and hears nothing.
+    Deaf,
     Isolate,
     Reset,
     /// The actor gets a module with another hash, while its calls are suspended.

@@ -24,9 +24,9 @@ use crate::{
     site::{Site, until},
 };
 
-const ANYWHERE: [FaultKind; 14] = [
+const ANYWHERE: [FaultKind; 15] = [
     Kill, Stutter, Upgrade, Audit, Stop, Pause, PowerLoss, PowerLoss, FullDisk, HungDisk, Cut, OneWayCut,
-    Isolate, Reset,
+    Deaf, Isolate, Reset,
 ];
 
 struct Strike {
@@ -182,6 +182,7 @@ impl Strike {
             HungDisk => site.disk(slot).set_hung(true).await?,
             Cut => outages.push(proxy.cut(site.ends(kernel), site.ends(other))),
             OneWayCut => outages.push(proxy.cut_one_way(site.end(slot), Ends::All)),
+            Deaf => outages.push(proxy.cut_one_way(Ends::All, site.end(slot))),
             Isolate => outages.push(proxy.cut(site.end(slot), Ends::All)),
             Reset => proxy.reset(site.end(slot), Ends::All),
             Wipe => storm.lose(kernel).await?,
@@ -217,7 +218,7 @@ impl Strike {
             Kill | Stutter | Stop | PowerLoss | Move | Restore | EmptyCopy | OldCopy | Damage
             | TwoRestarts => network.start(slot)?,
             Blackout | BlackoutAndOldCopy => site.slots(kernel).try_for_each(|slot| network.start(slot))?,
-            Cut | OneWayCut | Isolate | Reset | Upgrade | Audit | Wipe | Churn | NewProgram => {}
+            Cut | OneWayCut | Deaf | Isolate | Reset | Upgrade | Audit | Wipe | Churn | NewProgram => {}
         }
         until_whole(site, kernel).await?;
         Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms: now_ms() })

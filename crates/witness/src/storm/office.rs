@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -69,10 +69,12 @@ impl Office {
         let pruned = self.statement.rows.iter().take_while(|entry| entry.number < kept_from);
         life.statement.splice(..0, pruned.cloned());
         let kept = std::collections::BTreeSet::from_iter(life.settlements.iter().map(|it| it.id.clone()));
-        for Decided { id, reason, .. } in self.outcomes.rows.iter().filter(|it| !kept.contains(&it.id)) {
+        let look_up = async |Decided { id, reason, .. }: &Decided| {
             let status: Status = storm.site.get(&self.home.desk, "status", json!([id])).await?;
-            life.settlements.push(Status { reason: reason.clone(), ..status });
-        }
+            anyhow::Ok(Status { reason: reason.clone(), ..status })
+        };
+        let pruned = stream::iter(self.outcomes.rows.iter().filter(|it| !kept.contains(&it.id)));
+        life.settlements.extend(pruned.map(look_up).buffered(500).try_collect::<Vec<_>>().await?);
         life.followed = Some((self.statement.rows, self.outcomes.rows));
         Ok(())
     }
