@@ -38,7 +38,8 @@ Without the second half of that, `followers_that_stall_together_do_not_blame_the
 Timing the leader's commits says that they are slow, but not that another copy's would be quicker. The reports that
 copies already exchange now carry clocks, which gives each the round trip to both others for no new message. The measure
 is a mean of 16 without the worst two: a median misses a link that stalls a fifth of the time, and a plain mean hands
-over after one pause.
+over after one pause. An idle leader, which samples twice a second, still handed over after a few short cuts, so no sample
+now counts for more than 40 ms above the median.
 
 A delay that comes of leading, such as a saturated link, makes every leader look worst. With 50 ms added to whichever
 copy led, the lead went round for ever in simulation. A copy that has handed over now goes on reporting its old delay,

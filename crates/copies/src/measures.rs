@@ -6,6 +6,8 @@ use std::collections::VecDeque;
 const FADE_TICKS: u64 = 200;
 const SAMPLES: usize = 16;
 const OUTLIERS: usize = 2;
+/// No time counts for more than this above the median.
+const MOST_EXCESS_US: u64 = 40_000;
 
 /// How many beats to wait before taking a delay for a failure. It outgrows each delay that ended by itself, so a false
 /// alarm is not repeated, and shrinks again over minutes.
@@ -46,11 +48,12 @@ impl Times {
         self.0.iter().copied().min()
     }
 
-    /// The mean without the worst few, so that one stall does not count and regular ones do. `None` at first.
+    /// The mean without the worst few, so that a few stalls do not count and constant ones do. `None` at first.
     pub fn usual_us(&self) -> Option<u64> {
         let mut times = Vec::from_iter(self.0.iter().copied());
         times.sort_unstable();
         times.truncate(times.len().saturating_sub(OUTLIERS));
-        (times.len() > OUTLIERS).then(|| times.iter().sum::<u64>() / times.len() as u64)
+        let most_us = times.get(times.len() / 2).filter(|_| times.len() > OUTLIERS)? + MOST_EXCESS_US;
+        Some(times.iter().map(|&us| us.min(most_us)).sum::<u64>() / times.len() as u64)
     }
 }

@@ -203,3 +203,19 @@ fn a_copy_that_steps_aside_is_passed_over_and_three_that_keep_asking_slow_down()
     let elections = world.status(1).term - term;
     assert!(elections <= 12, "{elections}");
 }
+
+#[test]
+fn a_few_short_outages_of_an_idle_leader_do_not_make_it_slow() {
+    for seed in 0..10 {
+        let mut world = World::with_seed(seed);
+        world.writing = false;
+        world.run_ms(10_000);
+        let (leader, term) = (world.leader(), world.status(1).term);
+        for _ in 0..5 {
+            world.stall(leader, 420);
+            world.run_ms(700 + seed * 30);
+        }
+        world.run_ms(10_000);
+        assert_eq!(world.status(1).term, term);
+    }
+}
