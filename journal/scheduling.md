@@ -1,5 +1,7 @@
 # Sharing one thread fairly, and refusing early
 
+This is the scheduler that estimated its costs. [Measured time](measured-time.md) replaced the estimates, and kept most of its classes.
+
 ## The problem
 
 A kernel is one thread. A peer draining 6 million entries, 300 peers being audited, a vat in a loop and a client at

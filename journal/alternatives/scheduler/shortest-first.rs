@@ -1,3 +1,5 @@
+//! Not built with the product. It replaced `crates/kernel/src/schedule/lanes.rs` in the runs of `journal/measured-time.md`.
+//!
 //! Chooses whose turn it is. Each lane has a share of the measured time, and its own order.
 //!
 //! Peers, vats, timers and clients wait in two lanes at once. One takes the shortest queue first, so a call passes any

@@ -1,3 +1,5 @@
+//! Not built with the product. It replaced `crates/kernel/src/schedule/lanes.rs` in the runs of `journal/measured-time.md`.
+//!
 //! Chooses whose turn it is, by weighted fair queueing on measured time.
 //!
 //! Time is shared first between [`Lane`]s, and then between the sources in each. At both levels the least served goes
