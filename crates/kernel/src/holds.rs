@@ -96,7 +96,7 @@ impl Kernel {
             }
         });
         let slots = if is_at_hand { self.graph.first_deferred(self.step_rows()) } else { Vec::new() };
-        let until = self.counters.objects_collected + self.step_rows() as u64 / 3;
+        let until = self.counters.objects_collected + self.step_rows() as u64;
         for slot in &slots {
             self.graph.take_deferred(*slot);
             self.finish_step();

@@ -3,7 +3,7 @@
 //! A vat runs its tasks in the order queued. A task that is queued and run within one batch is never stored.
 //!
 //! A peer or client normally runs the vat that it calls, in its own turn, so its own buffers take the strain. A vat
-//! that is slow or resting is left to its own turns instead, behind a bounded queue, so that it cannot hold up the
+//! that is slow or throttled is left to its own turns instead, behind a bounded queue, so that it cannot hold up the
 //! other traffic on a link.
 
 use std::{
@@ -27,8 +27,8 @@ const SLOW_NS: u64 = 2_000_000;
 /// Once a vat has been slow for this many cranks in a row, it sheds the calls that it could not reach in `SHED_NS`.
 const SHED_STREAK: u32 = 16;
 const SHED_NS: u64 = 30_000_000_000;
-/// A vat may owe this much rest before it has to take it.
-const REST_GRACE_US: u64 = 10_000;
+/// A vat may owe this much delay before it is throttled.
+const DELAY_GRACE_US: u64 = 10_000;
 
 pub(crate) struct Vat {
     pub row: VatRow,
@@ -38,11 +38,11 @@ pub(crate) struct Vat {
     /// Why its first task cannot run yet.
     pub parked: Option<Parked>,
     pub rehearsals: Rehearsals,
-    /// What its cranks cost lately, with any rest that they earned.
+    /// What its cranks cost lately, with any delay that they earned.
     pub average_ns: u64,
     slow_streak: u32,
-    /// The `steady_us` at which it has served the rest that it owes.
-    rested_at: u64,
+    /// The `steady_us` at which it has served the delay that it owes.
+    throttled_until_us: u64,
     pub cranks: u64,
     pub rolled_back: u64,
 }
@@ -57,7 +57,7 @@ impl Vat {
             rehearsals: Rehearsals::default(),
             average_ns: 0,
             slow_streak: 0,
-            rested_at: 0,
+            throttled_until_us: 0,
             cranks: 0,
             rolled_back: 0,
         }
@@ -85,8 +85,8 @@ impl Vat {
         self.slow_streak >= SHED_STREAK && self.queue().entries.saturating_mul(self.average_ns) > SHED_NS
     }
 
-    fn is_resting(&self, now_us: u64) -> bool {
-        self.rested_at > now_us + REST_GRACE_US && !self.row.terminated
+    fn is_throttled(&self, now_us: u64) -> bool {
+        self.throttled_until_us > now_us + DELAY_GRACE_US && !self.row.terminated
     }
 }
 
@@ -96,14 +96,14 @@ pub(crate) struct Vats {
     /// Those that have not been terminated.
     pub by_name: BTreeMap<String, VatId>,
     changed: Vec<VatId>,
-    resting: BTreeSet<(u64, VatId)>,
+    throttled: BTreeSet<(u64, VatId)>,
     /// The vat that was last given a task.
     pub last_queued: Option<VatId>,
 }
 
 impl Vats {
     pub fn next_rested_us(&self) -> Option<u64> {
-        self.resting.first().map(|(at, _)| *at)
+        self.throttled.first().map(|(at, _)| *at)
     }
 }
 
@@ -202,8 +202,8 @@ impl Kernel {
         if vat.queue().entries == 0 {
             return false;
         }
-        if vat.is_resting(self.clock.now.steady_us) {
-            self.vats.resting.insert((vat.rested_at - REST_GRACE_US, id));
+        if vat.is_throttled(self.clock.now.steady_us) {
+            self.vats.throttled.insert((vat.throttled_until_us - DELAY_GRACE_US, id));
             return false;
         }
         if vat.parked.is_some() || !self.may_start_task(id) {
@@ -244,7 +244,7 @@ impl Kernel {
     pub(crate) fn is_brisk(&self, id: VatId) -> bool {
         self.vats[id].parked.is_none()
             && !self.vats[id].is_slow()
-            && !self.vats[id].is_resting(self.clock.now.steady_us)
+            && !self.vats[id].is_throttled(self.clock.now.steady_us)
     }
 
     /// Whether a call from a peer or client would be refused.
@@ -306,16 +306,16 @@ impl Kernel {
     }
 
     /// Makes a vat that burns fuel or floods a queue sit out some time.
-    pub(crate) fn impose_rest(&mut self, id: VatId, rest_us: u64) {
+    pub(crate) fn throttle(&mut self, id: VatId, delay_us: u64) {
         let vat = &mut self.vats[id];
-        vat.rested_at = vat.rested_at.max(self.clock.now.steady_us) + rest_us;
+        vat.throttled_until_us = vat.throttled_until_us.max(self.clock.now.steady_us) + delay_us;
     }
 
     pub(crate) fn wake_rested_vats(&mut self) {
-        while let Some(&(at, id)) = self.vats.resting.first()
+        while let Some(&(at, id)) = self.vats.throttled.first()
             && at <= self.clock.now.steady_us
         {
-            self.vats.resting.pop_first();
+            self.vats.throttled.pop_first();
             self.scheduler.wake(Source::Vat(id));
         }
     }

@@ -3,28 +3,13 @@
 use vatkeep_abi::Code;
 use vatkeep_wire::Question;
 
-use super::draft::{Act, Change, Draft, Ending, Queue};
+use super::draft::{Act, Change, Draft, Ending};
 use crate::{
     Kernel,
     graph::By,
     objects::key_slot,
-    state::{
-        CodeNo, Decider, Kind, Load, Local, MapKey, Message, ObjectId, PairId, ReplyTo, Slot, Stage,
-        Suspended, VatId,
-    },
+    state::{CodeNo, Decider, Kind, Local, MapKey, Message, ObjectId, ReplyTo, Slot, Stage, Suspended},
 };
-
-/// A queue longer than this is crowded, and vats that add to it may have to rest.
-const CROWDED_OUTBOX_ENTRIES: u64 = 65_536;
-const CROWDED_OUTBOX_BYTES: u64 = 64 << 20;
-const CROWDED_VAT_ENTRIES: u64 = 1024;
-/// The rest for each entry added to a crowded outbox: several times what it takes to drain one.
-const REST_PER_ENTRY_US: u64 = 20;
-const BYTES_PER_REST_US: u64 = 64;
-/// A vat's queue is long if it would wait over this, were each task to earn the same rest. The vat then rests only
-/// while checkpoints are behind, and for this share of the time: a full outbox's 4 GiB then earn 17 s.
-const LONGEST_QUEUE_REST_US: u64 = 2_000_000;
-const LONG_QUEUE_SHARE: u64 = 4;
 
 impl Kernel {
     pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, mut ending: Ending, reply: ReplyTo) {
@@ -74,49 +59,6 @@ impl Kernel {
                     Suspended { vat: draft.vat, code, label, reply, state, promises, until, deadline, stage };
                 self.suspend(call, if draft.is_aside { u64::MAX } else { draft.first_new_id });
             }
-        }
-    }
-
-    /// Records overdrafts, and slows a vat that floods a queue which others share.
-    fn account_for_sends(&mut self, draft: &Draft) {
-        for &(queue, load) in &draft.queued {
-            let rest_each_us = match queue {
-                Queue::Outbox(pair) => {
-                    if !self.outbox_has_room(pair, load, draft.queued_in_outboxes) {
-                        self.overdraw(pair, draft.vat, load);
-                    }
-                    self.rest_each_us(draft.vat, pair, load)
-                }
-                Queue::Vat(vat)
-                    if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES =>
-                {
-                    (2 * self.vats[vat].average_ns / 1000).min(REST_PER_ENTRY_US)
-                }
-                Queue::Vat(_) => 0,
-            };
-            if rest_each_us > 0 {
-                self.impose_rest(draft.vat, rest_each_us * load.entries);
-            }
-        }
-    }
-
-    /// The rest for each entry of `load`, which a crank of `vat` adds to this outbox.
-    fn rest_each_us(&self, vat: VatId, pair: PairId, load: Load) -> u64 {
-        let (pair, bytes_us) = (&self.peers[pair], load.bytes / load.entries.max(1) / BYTES_PER_REST_US);
-        let is_crowded = !pair.outbox().fits(CROWDED_OUTBOX_ENTRIES, CROWDED_OUTBOX_BYTES);
-        // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall.
-        let are_long = bytes_us > REST_PER_ENTRY_US;
-        let could_stall = are_long && self.checkpoints_are_behind();
-        if !(could_stall || is_crowded && (are_long || pair.link.is_some())) {
-            return 0;
-        }
-        // Promises wait in the vat's queue, and must settle in time whatever becomes of this outbox.
-        let each_us = bytes_us.max(REST_PER_ENTRY_US);
-        let queue_us = (each_us * load.entries).saturating_mul(self.vats[vat].queue().entries);
-        match queue_us {
-            ..=LONGEST_QUEUE_REST_US => each_us,
-            _ if could_stall => each_us / LONG_QUEUE_SHARE,
-            _ => 0,
         }
     }
 

@@ -11,6 +11,7 @@ mod low_space;
 mod needs;
 mod parking;
 mod rehearsal;
+mod throttle;
 
 use vatkeep_abi::{
     Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Progress, Rejection, Value, Vm,
@@ -25,8 +26,8 @@ use crate::{
     state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Tables, Task, VatId},
 };
 
-/// A vat that runs out of fuel rests for this many times what that cost, so a loop takes a small share of the time.
-const REST_FACTOR: u64 = 20;
+/// A vat that runs out of fuel is throttled for this many times what that cost, so a loop takes a small share of the time.
+const DELAY_FACTOR: u64 = 20;
 const KEPT_LENT_BYTES: u64 = 16 << 10;
 
 pub(crate) struct Runner {
@@ -207,10 +208,10 @@ impl Kernel {
             return Err(obstacle);
         }
         self.counters.cranks += 1;
-        let rest_ns =
-            if matches!(end, End::OutOfFuel | End::OutOfMemory) { REST_FACTOR * cost_ns } else { 0 };
-        self.impose_rest(vat, rest_ns / 1000);
-        self.vats[vat].note_crank(cost_ns + rest_ns);
+        let delay_ns =
+            if matches!(end, End::OutOfFuel | End::OutOfMemory) { DELAY_FACTOR * cost_ns } else { 0 };
+        self.throttle(vat, delay_ns / 1000);
+        self.vats[vat].note_crank(cost_ns + delay_ns);
 
         let result = match concluded {
             Ok(_) if let Some(error) = self.want_of_space(&draft, cause, reply, &end) => {

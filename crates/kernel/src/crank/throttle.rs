@@ -1,0 +1,64 @@
+//! Throttling a vat that floods a queue which others share. It then owes a delay, and runs nothing until that has passed.
+
+use super::draft::{Draft, Queue};
+use crate::{
+    Kernel,
+    state::{Load, PairId, VatId},
+};
+
+/// A queue longer than this is crowded, and vats that add to it may be throttled.
+const CROWDED_OUTBOX_ENTRIES: u64 = 65_536;
+const CROWDED_OUTBOX_BYTES: u64 = 64 << 20;
+const CROWDED_VAT_ENTRIES: u64 = 1024;
+/// The delay for each entry added to a crowded outbox: several times what it takes to drain one.
+const DELAY_PER_ENTRY_US: u64 = 20;
+const BYTES_PER_DELAY_US: u64 = 64;
+/// A vat's queue is long if it would wait over this, were each task to earn the same delay. The vat is then throttled only
+/// while checkpoints are behind, and for this share of the time: a full outbox's 4 GiB then earn 17 s.
+const LONGEST_QUEUE_DELAY_US: u64 = 2_000_000;
+const LONG_QUEUE_SHARE: u64 = 4;
+
+impl Kernel {
+    /// Records overdrafts, and throttles a vat that floods a queue which others share.
+    pub(super) fn account_for_sends(&mut self, draft: &Draft) {
+        for &(queue, load) in &draft.queued {
+            let delay_each_us = match queue {
+                Queue::Outbox(pair) => {
+                    if !self.outbox_has_room(pair, load, draft.queued_in_outboxes) {
+                        self.overdraw(pair, draft.vat, load);
+                    }
+                    self.delay_each_us(draft.vat, pair, load)
+                }
+                Queue::Vat(vat)
+                    if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES =>
+                {
+                    (2 * self.vats[vat].average_ns / 1000).min(DELAY_PER_ENTRY_US)
+                }
+                Queue::Vat(_) => 0,
+            };
+            if delay_each_us > 0 {
+                self.throttle(draft.vat, delay_each_us * load.entries);
+            }
+        }
+    }
+
+    /// The delay for each entry of `load`, which a crank of `vat` adds to this outbox.
+    fn delay_each_us(&self, vat: VatId, pair: PairId, load: Load) -> u64 {
+        let (pair, bytes_us) = (&self.peers[pair], load.bytes / load.entries.max(1) / BYTES_PER_DELAY_US);
+        let is_crowded = !pair.outbox().fits(CROWDED_OUTBOX_ENTRIES, CROWDED_OUTBOX_BYTES);
+        // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall.
+        let are_long = bytes_us > DELAY_PER_ENTRY_US;
+        let could_stall = are_long && self.checkpoints_are_behind();
+        if !(could_stall || is_crowded && (are_long || pair.link.is_some())) {
+            return 0;
+        }
+        // Promises wait in the vat's queue, and must settle in time whatever becomes of this outbox.
+        let each_us = bytes_us.max(DELAY_PER_ENTRY_US);
+        let queue_us = (each_us * load.entries).saturating_mul(self.vats[vat].queue().entries);
+        match queue_us {
+            ..=LONGEST_QUEUE_DELAY_US => each_us,
+            _ if could_stall => each_us / LONG_QUEUE_SHARE,
+            _ => 0,
+        }
+    }
+}
