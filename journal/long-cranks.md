@@ -1,0 +1,34 @@
+# Long cranks
+
+## The problem
+
+Nothing interrupts a step. A vat that walks a large table until its fuel ends holds the kernel's thread for tens of
+milliseconds a call, and no order of turns can hide that from bystanders. Resting it afterwards makes the stalls rarer,
+but no shorter.
+
+| Option | |
+|---|---|
+| Longer rests | Leaves each stall, freezes the vat's other methods, and misses long cranks that succeed. Kept as it was. |
+| Price host calls and memory in fuel, to bound a crank at a few milliseconds | Breaks vats that follow the documented limits. Not built. |
+| Suspend the crank on the kernel's thread, with Wasmtime's fibers | Page faults and the reset of a large memory stay on the thread. Not built. |
+| Run it elsewhere, and start it again with a tape of answers at each new read | Quadratic for a walk. Not built. |
+| **Run it on another thread, and answer its calls to the host between steps** | Tables stay on one thread, and the draft lasts from turn to turn. |
+
+Fuel decides which methods go aside, so the choice repeats in the simulator. Each 500,000 fuel of a long crank sends one
+more of that method's cranks aside. A fixed time would have made a busy method with one long call pay for a minute.
+
+## What went wrong first
+
+- One question for each entry of a map is cheap only while both threads have a core. On an overloaded machine a walk of
+  20,000 entries took 7 s, against 50 ms on the kernel's thread. A walk now reads up to 128 entries ahead, and each is
+  charged when the crank takes it. That walk then took 50 to 130 ms there, and 0.2 s on one core. A method whose cranks
+  commit after over 1,024 other calls to the host stays on the kernel's thread.
+- A crank was charged the time from its start to its end, so a pause of the machine made its vat look swamped and shed
+  calls. One seed in 500 found it. It is now charged at most a nanosecond for each unit of fuel.
+
+## What is left
+
+A method's first long crank holds the thread, and so does one that commits many changes or lookups. A crank whose last
+rows turn out to be cold is run again from its start.
+
+`vatkeep-lab bench hog` measures bystanders beside a walk of memory, a walk of a map, and a long call that succeeds.
