@@ -18,8 +18,8 @@ use vatkeep_api::Error;
 const FIRST_BACKOFF: Duration = Duration::from_millis(5);
 const LAST_BACKOFF: Duration = Duration::from_millis(200);
 const LAST_BUSY_BACKOFF: Duration = Duration::from_secs(5);
-/// If no call ends, the refused ones are tried at about one in this long.
-const TRICKLE: Duration = Duration::from_millis(2);
+/// If no call ends, the refused ones are tried at about two in this long.
+const TRICKLE: Duration = Duration::from_millis(10);
 
 pub(crate) struct Backoff(Duration);
 
@@ -98,7 +98,7 @@ mod tests {
             10_000 - refused.count.load(Relaxed)
         };
         let in_a_second = returned_after(Duration::from_secs(1)).await;
-        assert!((300..700).contains(&in_a_second), "{in_a_second}");
+        assert!((40..200).contains(&in_a_second), "{in_a_second}");
         (0..5000).for_each(|_| refused.call_ended());
         assert!((5000..5050).contains(&(returned_after(Duration::from_millis(1)).await - in_a_second)));
     }

@@ -15,7 +15,7 @@ const ALLOWANCE: u64 = 1000;
 /// Well within the time after which a client takes silence for a lost kernel.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// An eviction refuses no new work, so there is less to lose by slowing those who cause many.
-pub(crate) const EVICTION_WEIGHT: u64 = 3;
+pub(crate) const EVICTION_WEIGHT: u64 = 5;
 
 #[derive(Default)]
 pub(crate) struct Throttle(Mutex<Option<Period>>);
