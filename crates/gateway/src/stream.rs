@@ -31,7 +31,8 @@ use crate::{
 
 const READ_BYTES: usize = 32 << 10;
 const FULL_OUTPUT_BYTES: usize = 64 << 10;
-/// A stranger is read this much at a time, and not while it has this many requests open.
+/// A stranger, or a stream that was throttled a moment ago, is read this much at a time. A stranger is not read while it
+/// has this many requests open.
 const STRANGERS_READ_BYTES: usize = 4 << 10;
 const STRANGERS_REQUESTS: usize = 64;
 
@@ -123,7 +124,8 @@ impl Input {
         if self.bytes.len() > SMALL_REQUEST_BYTES && self.long.is_none() {
             self.long = Some((place.room_for_large(self.first_ref()).await, Instant::now() + PATIENCE));
         }
-        let most_bytes = if place.is_stranger() { STRANGERS_READ_BYTES } else { READ_BYTES };
+        let was_paused = not_before.is_some_and(|at| at.elapsed() < LINGER);
+        let most_bytes = if place.is_stranger() || was_paused { STRANGERS_READ_BYTES } else { READ_BYTES };
         self.bytes.reserve(most_bytes);
         let mut socket = socket.take(most_bytes as u64);
         match self.long {

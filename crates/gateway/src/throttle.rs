@@ -1,56 +1,50 @@
 //! Keeps refusals from taking the kernel's thread.
 //!
-//! A refusal costs a third of what a call does, so clients who ask again at once could keep an overload going for ever.
-//! Past a steady allowance, the streams that get more than an even share of the refusals are not read for a moment.
-//! The rest, and every stream while the allowance lasts, are not slowed.
+//! A refusal costs a good part of what a call does, so clients who ask again at once could keep an overload going for
+//! ever. Each refusal moves one clock on. While that is ahead of real time, a stream that gets many is not read until
+//! time has caught up. Streams that get few are never slowed.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+/// 50,000 a second.
+const EACH: Duration = Duration::from_micros(20);
+/// An eviction refuses no new work, so there is less to lose by slowing those who cause many.
+pub(crate) const EVICTION_WEIGHT: u32 = 5;
+/// How far the clock may fall behind, which allows a burst.
 const PERIOD: Duration = Duration::from_millis(20);
-/// For all streams in one period.
-const ALLOWANCE: u64 = 1000;
+/// A stream gets many if it has more than this in a period.
+const FEW: u32 = 100;
 /// Well within the time after which a client takes silence for a lost kernel.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// An eviction refuses no new work, so there is less to lose by slowing those who cause many.
-pub(crate) const EVICTION_WEIGHT: u64 = 5;
 
 #[derive(Default)]
-pub(crate) struct Throttle(Mutex<Option<Period>>);
-
-struct Period {
-    end: Instant,
-    refusals: u64,
-    streams: u64,
-}
+pub(crate) struct Throttle(Mutex<Option<Instant>>);
 
 /// One stream's refusals.
 #[derive(Default)]
 pub(crate) struct Account {
     /// The end of the period in which they were counted.
     period_end: Option<Instant>,
-    refusals: u64,
+    refusals: u32,
     /// It is not read before this.
     pub paused_until: Option<Instant>,
 }
 
 impl Throttle {
-    pub fn charge(&self, account: &mut Account, weight: u64) {
-        let (now, mut period) = (Instant::now(), self.0.lock());
-        period.take_if(|period| period.end <= now);
-        let period = period.get_or_insert(Period { end: now + PERIOD, refusals: 0, streams: 0 });
-        if account.period_end.replace(period.end) != Some(period.end) {
-            (account.refusals, period.streams) = (0, period.streams + 1);
+    pub fn charge(&self, account: &mut Account, weight: u32) {
+        let (now, mut clock) = (Instant::now(), self.0.lock());
+        // It is kept a period ahead, so that no time before the process began is needed.
+        let ahead = (clock.map_or(now, |clock| clock.max(now)) + EACH * weight).min(now + LONGEST_PAUSE);
+        *clock = Some(ahead);
+        if account.period_end.is_none_or(|end| end <= now) {
+            (account.period_end, account.refusals) = (Some(now + PERIOD), 0);
         }
-        account.refusals += weight;
-        period.refusals += weight;
-        if period.refusals > ALLOWANCE && account.refusals * period.streams > ALLOWANCE {
-            // Much may have been read before its refusals came back, so each is paid for at the stream's share.
-            let owed = PERIOD.mul_f64((weight * period.streams) as f64 / ALLOWANCE as f64);
-            let from = account.paused_until.map_or(period.end, |until| until.max(period.end));
-            account.paused_until = Some((from + owed).min(now + LONGEST_PAUSE));
+        account.refusals = account.refusals.saturating_add(weight);
+        if ahead > now + PERIOD && account.refusals > FEW {
+            account.paused_until = Some(ahead - PERIOD);
         }
     }
 }
@@ -60,16 +54,14 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_stream_with_more_than_its_share_is_paused_and_only_past_the_allowance() {
-        let (throttle, [mut eager, mut calm]) = (Throttle::default(), <[Account; 2]>::default());
-        throttle.charge(&mut eager, ALLOWANCE);
-        assert_eq!(eager.paused_until, None);
-        throttle.charge(&mut calm, 10);
-        throttle.charge(&mut eager, ALLOWANCE);
-        assert_eq!((eager.paused_until, calm.paused_until), (Some(Instant::now() + 3 * PERIOD), None));
-
-        tokio::time::advance(PERIOD).await;
-        throttle.charge(&mut calm, ALLOWANCE);
-        assert_eq!(calm.paused_until, None);
+    async fn streams_with_many_refusals_share_one_allowance_and_one_with_few_is_not_paused() {
+        let (throttle, [mut first, mut second, mut calm]) = (Throttle::default(), <[Account; 3]>::default());
+        throttle.charge(&mut first, 1000);
+        assert_eq!(first.paused_until, None);
+        throttle.charge(&mut first, 1000);
+        throttle.charge(&mut second, 1000);
+        throttle.charge(&mut calm, FEW);
+        let paused = [first, second, calm].map(|account| account.paused_until.map(|at| at - Instant::now()));
+        assert_eq!(paused, [Some(PERIOD), Some(2 * PERIOD), None]);
     }
 }
