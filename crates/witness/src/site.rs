@@ -3,6 +3,7 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::Path,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -223,8 +224,9 @@ impl Site {
 
     /// Repeats a request that may be repeated, until a kernel answers it.
     pub async fn ask(&self, kernel: usize, request: &Value) -> Result<Answer> {
+        let tries = AtomicUsize::new(0);
         let ask = || async {
-            let skip = fastrand::usize(..self.network.copies());
+            let skip = tries.fetch_add(1, Relaxed);
             Some(self.door(kernel).send(skip, Form::Call, request).await.answer).filter(|it| !it.is_passing())
         };
         until(&format!("kernel {kernel} to answer {request}"), ask).await
