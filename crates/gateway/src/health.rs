@@ -140,6 +140,9 @@ fn kernel_metrics(metrics: &mut Metrics, status: &Status) {
     );
     metrics.gauge("jobs", "Background jobs in progress.", status.jobs.len());
     let mut alarms = metrics.gauges("vat_alarms", "Alarms that a vat has raised and not cleared.");
+    if status.alarms.is_empty() {
+        alarms.sample(&[], 0);
+    }
     for of_vat in status.alarms.chunk_by(|one, next| one.vat == next.vat) {
         alarms.sample(&[("vat", &of_vat[0].vat)], of_vat.iter().map(|alarm| alarm.count).sum::<u64>());
     }
