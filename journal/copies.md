@@ -130,6 +130,8 @@ Working through this turned up two ways to lose confirmed records that were alre
 hear each other and the third, and elect the third however far behind it was. And a founder with only learners erased
 its damaged store on their word. An empty voter now waits beside another, and only voters vouch for an erasure.
 
+With one keeper, 20,000 seeds of clean stops and old disks pass, and 20,000 of the older mix of faults.
+
 Each rule was taken out in turn, with 200 seeds of clean stops and old disks, and the named tests:
 
 | Taken out | First seed to fail | Named tests that failed |

@@ -124,3 +124,75 @@ with the 36 copies of `faults.toml`, where it might gain more.
 left from one burst. An idle small store now gives those back, and the whole run takes 16 GB.
 
 An idle copy still ticks 20 times a second. Ticking less would slow the failover of a kernel with light traffic.
+
+## A fifth of a second
+
+The parts above describe 0.3.0. The targets then became 100 ms for a killed leader and 200 ms for a silent one, as the
+longest wait of any swap, with no needless election. **Both are missed as measured**, and no run was on a quiet machine.
+On the busy one, the longest wait with no fault at all was 160 to 750 ms, so these figures bound the result and do not find it.
+
+### Noticing
+
+| Design | Silence before standing | Verdict |
+|---|---|---|
+| 0.3.0: six ticks of 50 ms under traffic | 300 ms | Too slow |
+| A 10 ms tick for all | | Not built. Every idle copy would wake five times as often. |
+| A busy leader promises a pulse, and only then do copies count in beats of 12.5 ms | 75 ms | Chosen |
+
+Entries count as pulses, so the busiest kernels send few. A lightly busy one pays most: its three copies went from 180 to
+210 ms of CPU a second, in one pair of runs. Idle copies wake and send as before, which a test counts. In simulation,
+from 10 ms after the fault to the next confirmed record, a silent busy leader now costs 84 ms at the median and 118 at most
+(396 and 450 before), and one that hangs up 26 and 74 (112 and 162).
+
+Patience first followed the longest silence that each follower had seen. In `bench failover` a deaf leader then lasted
+250 to 300 ms, always because of the follower that had just been healed. Our guess was the silences that it had while
+catching up, and an election does need both followers, so patience now follows only what both saw. That left 137 to
+162 ms. The rest was the round trip, which is added to patience: its mean included reports that had sat out the copy's
+pause. It now uses the least.
+
+### Booting
+
+With noticing cut to 75 ms, replaying the log was the longest part. Milliseconds from the election to a running kernel,
+on a machine with a load of 60 to 140 on 32 cores:
+
+| Design | Swaps a second | Each failover |
+|---|---|---|
+| Replay when elected | 3,000 | 62, 78, 87, 90, 102, 134, 164, 193, 258, 275, 294, 308 |
+| Followers replay as entries commit, and begin again at each checkpoint | 3,000 | 1, 1, 1, 1, 2, 2, 3, 6, 8, 50, 156, 270 |
+| The same, moving from checkpoint to checkpoint as a kernel does | 4,000 | 1 to 3 fifteen times, and 13 |
+
+The second was caught in the middle of starting again, with an epoch of log behind the new checkpoint. In a profile it
+cost each follower 15% of what the leader's kernel thread uses, or about 13% more CPU for the three copies. The third
+reads each record only once, and was not profiled. Keeping only one follower ready would halve the cost, but the other
+wins whenever its log is longer.
+
+### What was measured
+
+`bench failover --strikes 3 --rate 2000` at ef0a839, on a 32-core machine whose load rose from 160 to 650. With no fault
+the median wait was 33 ms, and the longest 161. Every answer was right. There was no needless election in 10 s of calm,
+in 10 s with 40 ms between the copies, or among the strikes; the target's 30 minutes were not run.
+
+| The leader | Longest wait in each strike, ms: Rust | Python |
+|---|---|---|
+| Killed | 102, 122, 144 | 96, 101, 127 |
+| Power lost | 210, 277, 356 | 183, 258, 321 |
+| Paused | 173, 191, 583 | 161, 174, 411 |
+| Deaf | 160, 204, 406 | 146, 147, 308 |
+| Disk full | 127, 131, 141 | 108, 110, 138 |
+| Disk hung | 210, 210, 324 | 106, 150, 258 |
+
+At the full 8,334 swaps a second that machine often could not carry the load at all, and waits grew to minutes.
+
+### On three machines
+
+Three VMs of 8 cores, 2 ms or more apart, each with one copy of six kernels and a third of the clients. The load was that
+of `lost-machines.toml`. All six kernels began with their leaders on one machine, which could not carry 8,334 swaps a
+second: it refused 24%.
+
+| Fault | Swaps a second | Result |
+|---|---|---|
+| Each machine in turn loses power, with its unsynced writes | 1,500 | Every invariant held, and nothing was refused. A second in which six leaders were lost had a p99 of 333 or 365 ms, against 50 to 100. |
+| The leaders' machine loses 10% of its packets and adds 30 ms | 1,500 | The median went from 28 to 300 ms. All six handed over after 3.1 to 3.3 s, and it was 29 to 35 ms for the rest of the fault. |
+| The file's own faults | 3,500 | Every invariant held. The longest wait was 1.1 s, and bystanders' p99 was 222 ms against the limit of 50. It was 264 before the first fault. |
+
+The first of these also found the fault in [sharing addresses](roster.md#what-went-wrong).
