@@ -86,6 +86,11 @@ pub trait Host {
         None
     }
 
+    /// Nor is this: whether the kernel's thread has had nothing else to do lately, and so may spin for a crank aside.
+    fn is_idle(&self) -> bool {
+        false
+    }
+
     /// Fixed for the whole crank.
     fn now(&mut self) -> Time;
     /// Fixed for the whole crank.

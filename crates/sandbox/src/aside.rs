@@ -30,7 +30,8 @@ use crate::{
 /// How long the kernel's thread answers questions at a time.
 const SERVING: Duration = Duration::from_micros(50);
 /// How long it spins for the next question, and the crank's thread for an answer.
-const KERNEL_SPIN: Duration = Duration::from_micros(200);
+const KERNEL_SPIN: Duration = Duration::from_micros(10);
+const IDLE_KERNEL_SPIN: Duration = Duration::from_micros(200);
 const CRANK_SPIN: Duration = Duration::from_millis(2);
 /// With few cores, the thread that spins is often in the other's way.
 static SPINS: LazyLock<bool> =
@@ -132,7 +133,7 @@ impl Aside {
     pub fn serve(&self, host: &mut dyn Host) -> Progress {
         let (exchange, began) = (&self.0, Instant::now());
         loop {
-            exchange.spin_until(false, KERNEL_SPIN);
+            exchange.spin_until(false, if host.is_idle() { IDLE_KERNEL_SPIN } else { KERNEL_SPIN });
             let mut state = exchange.lock();
             match &mut *state {
                 State::Running => {

@@ -27,6 +27,7 @@ const MANY_CHANGES: usize = 256;
 /// Aside, each question waits for two threads to be run. On a busy machine this many take far longer than the crank.
 const MANY_QUESTIONS: usize = 1024;
 const MAX_LONG_METHODS: usize = 1024;
+const IDLE_US: u64 = 2000;
 
 struct Run {
     draft: Box<Draft>,
@@ -39,6 +40,8 @@ pub(super) struct Asides {
     long_methods: Lookup<(VatId, SmolStr), u64>,
     runs: Lookup<VatId, Run>,
     pub are_barred: bool,
+    /// When the kernel counts as idle, unless another crank runs on its thread first.
+    pub idle_from_us: u64,
 }
 
 impl Kernel {
@@ -108,6 +111,7 @@ impl Kernel {
     pub(super) fn note_fuel(&mut self, draft: &Draft, cause: Cause<'_>, fuel: u64, commits: bool) {
         let fuel = fuel.saturating_sub(FUEL_PER_DELIVERED_BYTE * draft.delivered_bytes);
         if fuel < LONG_FUEL && !draft.is_aside {
+            self.runner.asides.idle_from_us = self.clock.now.steady_us + IDLE_US;
             return;
         }
         let (methods, key) = (&mut self.runner.asides.long_methods, (draft.vat, cause.method().into()));

@@ -247,6 +247,10 @@ impl Host for Crank<'_> {
         Some(&mut self.draft.bytes)
     }
 
+    fn is_idle(&self) -> bool {
+        self.kernel.clock.now.steady_us >= self.kernel.runner.asides.idle_from_us
+    }
+
     fn now(&mut self) -> Time {
         self.kernel.wall()
     }
