@@ -29,7 +29,13 @@ impl Kernel {
         while let Some((key, value)) = draft.maps.pop_first() {
             self.write_map_entry(key, value, draft.first_new_id);
         }
-        if let Some(kinds) = draft.alarm_kinds.take() {
+        if let Some(mut kinds) = draft.alarm_kinds.take() {
+            // A timer may have raised an alarm since a crank that ran aside copied these.
+            for (kind, stored) in
+                kinds.iter_mut().zip(self.db.alarm_kinds.get(&draft.vat).into_iter().flatten())
+            {
+                kind.raised = stored.raised;
+            }
             self.db.alarm_kinds.put(draft.vat, kinds);
         }
         for act in draft.acts.drain(..) {

@@ -70,7 +70,12 @@ impl Kernel {
             self.runner.draft = Some(Box::default());
             Run { draft, began_us: now_us }
         });
-        match self.deliver(&mut run.draft, code, cause, How::Aside) {
+        let progress = self.deliver(&mut run.draft, code, cause, How::Aside);
+        // A row that never comes must use up its tries, so that a read waits for it and reports why.
+        if !self.misses().any() {
+            self.note_headway(Source::Vat(vat));
+        }
+        match progress {
             Progress::Ended(end, fuel) if self.is_up_to_date(&run.draft) => {
                 // Its vat is not to blame for a pause of the machine, or for waiting its turn.
                 let ran_ns = self.scheduler.meter.fuel_ns(fuel).min((now_us - run.began_us) * 1000);
@@ -86,7 +91,6 @@ impl Kernel {
                 self.misses().start(errand, ErrandKind::Crank, work);
             }
         }
-        self.note_headway(Source::Vat(vat));
         self.runner.asides.runs.insert(vat, run);
         Err(Obstacle::Aside)
     }

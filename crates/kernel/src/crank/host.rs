@@ -128,7 +128,8 @@ impl Crank<'_> {
             (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
             (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
             &mut (slot, _) => {
-                match self.unless_cold(|crank| crank.kernel.need_way(slot)).map(|_| self.kernel.way(slot))? {
+                self.unless_cold(|crank| crank.kernel.need_way(slot))?;
+                match self.kernel.way_even_if_cold(slot) {
                     Way::Vat(vat, _) => Some(Queue::Vat(vat)),
                     Way::Peer(pair, ..) => Some(Queue::Outbox(pair)),
                     Way::Behind(_) | Way::Broken(_) => None,

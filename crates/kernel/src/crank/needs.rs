@@ -62,6 +62,14 @@ impl Kernel {
         }
     }
 
+    /// The way may be longer than a probe follows, and a crank that runs aside may outlast the rows that it has read.
+    pub(super) fn way_even_if_cold(&mut self, target: Slot) -> Way {
+        let was_probing = self.misses().is_probing.replace(false);
+        let way = self.way(target);
+        self.misses().is_probing.set(was_probing);
+        way
+    }
+
     fn need_to_exchange(&mut self, draft: &Draft, old: &[Slot], new: &[Slot]) {
         let (old, new) = crate::holds::difference(old, new);
         self.need_all(&draft.old(new));
@@ -79,7 +87,7 @@ impl Kernel {
                     Some(Change::Result { outbox }) => *outbox,
                     _ if target.number() >= draft.first_new_id => None,
                     // The crank has been this way already, to make room.
-                    _ if let Way::Peer(pair, ..) = self.way(target) => Some(pair),
+                    _ if let Way::Peer(pair, ..) = self.way_even_if_cold(target) => Some(pair),
                     _ => None,
                 };
                 match pair {
