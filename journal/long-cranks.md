@@ -21,14 +21,15 @@ more of that method's cranks aside. A fixed time would have made a busy method w
 
 - One question for each entry of a map is cheap only while both threads have a core. On an overloaded machine a walk of
   20,000 entries took 7 s, against 50 ms on the kernel's thread. A walk now reads up to 128 entries ahead, and each is
-  charged when the crank takes it. That walk then took 50 to 130 ms there, and 0.2 s on one core. A method whose cranks
-  commit after over 1,024 other calls to the host stays on the kernel's thread.
+  charged when the crank takes it. That walk then took 50 to 130 ms there, and 0.2 s on one core. That is still slow for
+  a listing of many pages, so a method whose cranks commit after about a thousand calls to the host stays on the kernel's thread.
 - A crank was charged the time from its start to its end, so a pause of the machine made its vat look swamped and shed
   calls. One seed in 500 found it. It is now charged at most a nanosecond for each unit of fuel.
 
 ## What is left
 
-A method's first long crank holds the thread, and so does one that commits many changes or lookups. A crank whose last
+A method's first long crank holds the thread, and so does one that commits after many reads or changes: the benchmark's
+`survey` is one, and misses the goal of at most twice the calm p99. A crank whose last
 rows turn out to be cold is run again from its start.
 
 `vatkeep-lab bench hog` measures bystanders beside a walk of memory, a walk of a map, and a long call that succeeds.

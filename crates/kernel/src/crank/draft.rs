@@ -128,7 +128,7 @@ pub(super) struct Draft {
     /// The last backpressure that it met.
     pub refusal: Option<Code>,
     pub bytes: usize,
-    /// Calls to the host that need leave no change behind. A walk through a map is one.
+    /// Roughly, its calls to the host. Each checks its object's class too, so an entry walked is one and a lookup two.
     pub questions: usize,
     pub log_lines: u32,
     /// Backs the values that the host lends to the vat.

@@ -407,7 +407,6 @@ impl Host for Crank<'_> {
         from: Key<'_>,
         inclusive: bool,
     ) -> Result<Option<MapEntry<'_>>, Fault> {
-        self.draft.questions += usize::from(inclusive);
         let from = self.map_key(map, from)?;
         let Some(key) = self.unless_cold(|crank| crank.next_key(&from, inclusive))? else { return Ok(None) };
         let object = key_slot(&key).map(|slot| self.draft.handle(slot));
