@@ -26,7 +26,7 @@ Nothing else matters. An arrival, a look-up or a crank can outlast its step only
 |---|---|---|
 | Hold, release, emptying an object, setting an import adrift | `object_mut` | a root takes hold of one of its objects |
 | Hold, release, a new decider, settling, emptying a promise | `promise_mut` | a root takes hold of one of its promises |
-| Collecting a node | `remove_object`, `remove_promise` | a suspect that counting frees |
+| Collecting a node | `remove_object`, `remove_promise` | `graph/tests.rs`, below |
 | A call's target | `send` | a call to it sets out |
 | A reference sent home, and an export's mention | `send` | a reference to it sets out for home; from home |
 | A crank's target; a reference that comes home; finding an import, a stray or a passed promise | Removed: each is an arrival or a look-up | |
@@ -35,7 +35,8 @@ Nothing else matters. An arrival, a look-up or a crank can outlast its step only
 
 Collecting a node is not needed for safety, since its last release was heard of. But a node that was let go before
 the trace and waits its turn to be collected is described with no holds, and the verdict then named a promise that was
-gone.
+gone. The scenario of a suspect that counting frees showed that, until a change of scheduler moved its window. So a test
+of the graph alone, with no timing in it, stands for that call.
 
 **Wrong guess.** We expected to need a long search over timings for these tests. A kernel that does not answer holds
 the first pass open for 5 s, and a one-way cut keeps a call in flight until all have described themselves. One story

@@ -30,7 +30,7 @@ on 420696e.
 | Handing over | 5,932 | 64 | 6,018 | 5,932 |
 | Threads that own sockets | 6,542; 6,473 | 35; 54 | 337; 693 | 7,354; 6,473 |
 
-Only the third keeps up with that step. It was chosen, though two runs each cannot tell the peaks apart.
+Only the third nearly keeps up with that step. It was chosen, though two runs each cannot tell the peaks apart.
 
 **Wrong guess.** Handing over looked best on paper: it needs no rule for which sockets move, and an idle kernel never
 uses it. But the loop looks at its sockets every 80 µs and finds about four ready, and waking a thread for them costs as

@@ -255,3 +255,6 @@ impl Graph {
         self.released.push(slot);
     }
 }
+
+#[cfg(test)]
+mod tests;

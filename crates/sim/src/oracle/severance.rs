@@ -76,3 +76,31 @@ impl Severance {
         !self.outcasts.is_empty() && !self.kernels(id).is_disjoint(&self.outcasts)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vatkeep_abi::{Code, Effect};
+
+    use crate::oracle::{Kind, Label, Oracle, Seen, Vat};
+
+    /// Kernel 0 has retired kernel 1, and sees its call to an object of `home` fail for that reason.
+    fn see_a_call_lost(home: usize) {
+        let mut oracle = Oracle::default();
+        (0..3).for_each(|_| oracle.add_kernel());
+        oracle.retire(0, 1);
+        let target = Label::new(oracle.create(Vat { kernel: home, number: 1 }), Kind::Object);
+        let call = oracle.send(Some(Vat { kernel: 0, number: 0 }), target, "go", false);
+        oracle.observe(Some(0), call, Seen::Rejected(Code::PeerRetired, Effect::DidNotRun));
+    }
+
+    #[test]
+    #[should_panic(expected = "outcomes: #1 was seen as")]
+    fn a_retirement_does_not_excuse_the_loss_of_a_call_to_another_peer() {
+        see_a_call_lost(2);
+    }
+
+    #[test]
+    fn a_retirement_excuses_the_loss_of_a_call_to_that_peer() {
+        see_a_call_lost(1);
+    }
+}
