@@ -374,7 +374,8 @@ list of wrong answers that 0.3.0 gave. The examples' source was read too, to loo
 |---|---|---|
 | **Recovery by the manual let a client spend twice.** It connected a restored ledger before putting back its lost legs. Money spent in the lost history could be spent again, and `adjust` then failed for ever. | reading | Fixed: a restored ledger is closed until `reopen`. The story spends again at that moment. |
 | **A full disk declined a call that a vat sent to itself to finish begun work**, so a promise was `Abandoned`. The examples' upkeep is such a call. | storms, 3 to 14 times in each run with one copy | Fixed: only peers' calls are declined. Seed 802 then held in all three. |
-| A leader handed over as slow, on loopback, when one follower lost it soon after other cuts | `failovers`, 3 runs of 3 | See below |
+| A leader handed over as slow, on loopback, when one follower lost it soon after other cuts | `failovers`, 4 runs of 4 | Fixed: one long round trip no longer weighs on the estimate |
+| The test for the barrier's call at a removal passed without that call. Only random seeds failed. | removing it | See below |
 | After an escrow is restored, a repeat with its legs in another order pays twice | reading | See below |
 
 ### Changes to the check itself
@@ -387,6 +388,10 @@ list of wrong answers that 0.3.0 gave. The examples' source was read too, to loo
 Three first versions were wrong. One expected `/health/ready` to name the vat, which only `check` does. One sent a note
 over the examples' limit. One killed a leader behind a cut, whose last heartbeats the proxy then delivered, which made a
 false alarm of a real one.
+
+One storm (`crashes`, seed 811, on a machine at load 200) ended with one object too many at one kernel, and one URL too
+many there. Only its set-up makes URLs, and that asked for a desk with no key, so a slow answer would make two. It now
+uses a key, and the claim is unchanged. That cause was inferred from the counts, not seen.
 
 ### Whether the new claims can fail
 

@@ -272,7 +272,7 @@ impl Site {
 
     /// Calls a method whose result is a reference.
     pub async fn get_url(&self, url: &Url, method: &str, args: Value) -> Result<Url> {
-        url.beside(&self.get(url, method, args).await?)
+        url.beside(&self.change(url, method, args).await?)
     }
 
     pub async fn diary(&self, actor: &Url) -> Result<Vec<Line>> {
