@@ -116,7 +116,8 @@ impl Ledger {
         }
         self.reserved += 1;
         let number = self.reserved;
-        self.mark_new(LegName { escrow, id, leg }, (account, amount), number)?;
+        let known_witness = self.escrows.get(&witness);
+        self.mark_new(LegName { escrow, id, leg }, (account, amount), number, known_witness)?;
         if let Some(mandate) = mandate {
             ensure!(
                 self.open_in == incarnation(),
@@ -128,7 +129,7 @@ impl Ledger {
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
         self.accounts.insert(&account, &funds);
-        let witness = match self.escrows.get(&witness) {
+        let witness = match known_witness {
             Some(known) => known,
             None => self.meet_witness(this, witness)?,
         };

@@ -43,7 +43,7 @@ pub struct Ledger {
     /// How many holds are open in each group but the newest.
     groups: Map<u64, u64>,
     mandates: Map<String, Grant>,
-    marks: Map<Bytes, Mark>,
+    marks: Map<Bytes, once::Marks>,
     unnamed_marks: Map<(Bytes, Mark), ()>,
     /// Version 0.3's marks of adjusted legs, until they have been replaced.
     adjustments: Map<(String, u32), u64>,

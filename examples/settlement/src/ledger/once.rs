@@ -1,7 +1,8 @@
 //! A leg is applied once, whether by a hold, `resolve` or `adjust`, and whatever has been pruned or restored.
 //!
 //! A leg is known by its escrow's name, its settlement's ID and its place. Its mark is made when it is reserved, so
-//! a reserve costs one look-up by a random key, and goes only if it is released.
+//! a reserve costs one look-up by a random key, and goes only if it is released. A settlement's marks are kept together,
+//! so a repeat is known even if it has its legs in another order.
 //!
 //! An escrow of version 0.3 gives no name, and an operator need not. Such a leg could be any escrow's, so it matches
 //! any leg with its ID, place, account and amount. An escrow repeats a leg only after a restore, so reserves are
@@ -14,6 +15,9 @@ use crate::{check_name, id_key};
 
 /// A statement entry's number, or an open hold's negated.
 pub(super) type Mark = i64;
+
+/// The places and marks of one settlement's legs at this ledger.
+pub(super) type Marks = Vec<(u32, Mark)>;
 
 /// The data of the error that declines a leg because the ledger has met it before.
 #[record]
@@ -57,7 +61,7 @@ impl Match {
 
 impl Ledger {
     fn key(&self, LegName { escrow, id, leg }: LegName<'_>) -> Bytes {
-        id_key(self.salt, id, escrow.unwrap_or(""), leg)
+        escrow.map_or_else(|| id_key(self.salt, id, "", leg), |escrow| id_key(self.salt, id, escrow, 0))
     }
 
     fn compare(&self, mark: Mark, terms: (u64, i64)) -> Match {
@@ -83,9 +87,13 @@ impl Ledger {
     pub(super) fn mark(&mut self, name: LegName<'_>, old: Option<Mark>, new: Option<Mark>) {
         let key = self.key(name);
         if name.escrow.is_some() {
-            return match new {
-                Some(mark) => self.marks.insert(&key, &mark),
-                None => _ = self.marks.remove(&key),
+            let mut marks = self.marks.get(&key).unwrap_or_default();
+            marks.retain(|(place, _)| *place != name.leg);
+            marks.extend(new.map(|mark| (name.leg, mark)));
+            return if marks.is_empty() {
+                _ = self.marks.remove(&key)
+            } else {
+                self.marks.insert(&key, &marks)
             };
         }
         if let Some(old) = old {
@@ -105,17 +113,43 @@ impl Ledger {
         Ok(())
     }
 
+    /// The leg among `marks` that a reserve repeats. A settlement reserves all its legs through one witness before any
+    /// is applied, so a mark at another place is a sibling's only if it is a hold of the same `witness`.
+    fn repeated(&self, marks: &Marks, leg: u32, terms: (u64, i64), witness: Option<u64>) -> Option<Match> {
+        let is_sibling = |&(place, mark): &(u32, Mark)| {
+            place != leg
+                && mark < 0
+                && self.holds.get(&mark.unsigned_abs()).map(|hold| hold.escrow) == witness
+        };
+        // No new mark joins those of an earlier try, so the first tells for all.
+        if marks.first().is_none_or(is_sibling) && marks.iter().all(|(place, _)| *place != leg) {
+            return None;
+        }
+        let earlier = marks.iter().filter(|mark| !is_sibling(mark));
+        let matches = earlier.map(|&(place, mark)| (place, self.compare(mark, terms)));
+        matches.min_by_key(|(place, found)| (!found.same_terms, *place != leg)).map(|(_, found)| found)
+    }
+
     /// Marks a leg as this hold's, unless it is already on hold or has been applied.
-    pub(super) fn mark_new(&mut self, name: LegName<'_>, terms: (u64, i64), hold: u64) -> Result<()> {
+    pub(super) fn mark_new(
+        &mut self,
+        name: LegName<'_>,
+        terms: (u64, i64),
+        hold: u64,
+        witness: Option<u64>,
+    ) -> Result<()> {
         let (key, mark) = (name.escrow.map(|_| self.key(name)), -hold.cast_signed());
-        let mut found =
-            key.as_ref().and_then(|key| self.marks.get(key)).map(|mark| self.compare(mark, terms));
+        let mut marks = key.as_ref().and_then(|key| self.marks.get(key)).unwrap_or_default();
+        let mut found = self.repeated(&marks, name.leg, terms, witness);
         if found.is_none() && self.wary && self.has_unnamed {
             found = self.unnamed(name, terms).into_iter().find(|other| other.same_terms);
         }
         match (found, key) {
             (Some(earlier), _) => return Err(earlier.into_error(name)),
-            (None, Some(key)) => self.marks.insert(&key, &mark),
+            (None, Some(key)) => {
+                marks.push((name.leg, mark));
+                self.marks.insert(&key, &marks);
+            }
             (None, None) => self.mark(name, None, Some(mark)),
         }
         Ok(())
@@ -126,7 +160,8 @@ impl Ledger {
         self.check_marked()?;
         let mut found = self.unnamed(name, terms);
         let of = |escrow: &str| {
-            let mark = self.marks.get(&self.key(LegName { escrow: Some(escrow), ..name }))?;
+            let marks = self.marks.get(&self.key(LegName { escrow: Some(escrow), ..name }))?;
+            let (_, mark) = marks.into_iter().find(|(place, _)| *place == name.leg)?;
             Some(self.compare(mark, terms))
         };
         let mut known = self.escrow_names.iter().map(|(escrow, ())| escrow);

@@ -43,6 +43,41 @@ fn a_restored_escrow_that_repeats_a_settlement_learns_that_it_was_committed() {
 }
 
 #[test]
+fn a_repeat_with_its_legs_in_another_order_does_not_pay_again() {
+    for payee in [0, 1] {
+        let world = World::new();
+        let market = Market::native(&world);
+        let backup = world.backup(market.hub);
+        let mut legs = vec![Leg::new(market.tellers[0], 1, -250), Leg::new(market.tellers[payee], 2, 250)];
+        market.escrow.settle(Settlement::new("x", legs.clone())).wait().unwrap();
+        world.restore(market.hub, &backup);
+        market.connect(market.escrow);
+
+        legs.reverse();
+        let status = market.escrow.settle(Settlement::new("x", legs)).wait().unwrap();
+        assert_eq!((status.outcome, market.balances()[0]), (Outcome::Committed, 750));
+        market.assert_at_rest();
+    }
+}
+
+#[test]
+fn a_repeat_in_another_order_does_not_double_holds_that_the_lost_history_left() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backup = world.backup(market.hub);
+    let first_try = commit_one_leg(&market);
+    world.restore(market.hub, &backup);
+    world.heal();
+    first_try.wait().unwrap_err();
+    market.connect(market.escrow);
+
+    let mut repeat = market.swap("x", 250);
+    repeat.legs.reverse();
+    assert_eq!(market.escrow.settle(repeat).wait().unwrap().outcome, Outcome::Pending);
+    assert_eq!((market.open_holds(1), market.balances()), (1, [750, 1000]));
+}
+
+#[test]
 fn a_forgotten_id_with_one_old_leg_and_one_new_makes_no_money() {
     let world = World::new();
     let market = Market::native(&world);
