@@ -116,8 +116,7 @@ fn a_source_saves_up_nothing_while_it_is_idle() {
     let mut rig = Rig::default().with(LIVE_PEER, 10);
     rig.percent_for(LIVE_PEER);
     rig = rig.with(Source::Clients, 1).with_job(Source::Jobs, ENTRY_NS);
-    let turns = Vec::from_iter((0..100).map(|_| rig.turn().0));
-    assert!(turns.iter().filter(|&&source| source == LIVE_PEER).count() >= 25);
+    assert!((0..25).all(|_| [(); 4].map(|()| rig.turn().0).contains(&LIVE_PEER)));
 }
 
 #[test]
@@ -182,6 +181,22 @@ fn a_drain_that_would_end_after_a_minute_ends_within_it_however_often_its_links_
             assert!(seconds <= 56 && late_s > 0, "{work_s} s of work took {seconds}, reset every {reset_s}");
         }
     }
+}
+
+#[test]
+fn a_drain_that_starts_fast_and_then_slows_is_late_while_it_can_still_end_in_time() {
+    let (mut lateness, mut left_us) = (Lateness::default(), 30_000_000);
+    for second in 0..40 {
+        let is_late = lateness.sample(second * 1_000_000, left_us);
+        assert_eq!(is_late, second >= 26, "at {second} s");
+        left_us -= if second < 16 { 950_000 } else { 70_000 };
+    }
+}
+
+#[test]
+fn a_backlog_that_grows_is_late_while_it_can_still_end_in_time() {
+    let mut lateness = Lateness::default();
+    assert_eq!((1..60).find(|&second| lateness.sample(second * 1_000_000, second * 500_000)), Some(28));
 }
 
 #[test]
