@@ -49,6 +49,10 @@ Period by period, the streams that were paused did not count, so each that woke 
 allowance. Two more runs of the last row are left out, since the machine's load rose to 230 and 670: in one the calm p99
 was 1.8 s and eager callers made it 7.8 s, and the other did not end in 80 s.
 
+With 100,000 callers, 20,000 places and 1,000 bystanders a second, once each, the p99 went from 88 ms in the calm to 80
+with the shipped client, and from 81 to 68 with eager ones. Every caller was answered within 17 s of the heal. A calm that
+slow could hide a cost of some milliseconds, and the default size of 500,000 callers has not been run.
+
 Holding an eviction's answer back would slow an eager client without delaying the other calls on its stream. But a held
 answer is memory, and the point is to bear any number. So a client that never backs off slows its own stream.
 
