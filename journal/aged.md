@@ -85,18 +85,29 @@ and the disk stays under twice its size.
 
 ## End to end
 
-`bench aged --settlements 2500000 --seconds 5`, one run each, on 32-core EPYC virtual machines. 0.3.0 had a machine to
-itself. The new store shared one with builds, so its waits say little.
+`vatkeep-lab bench aged --settlements N --seconds S`, one run each, on 32-core EPYC virtual machines with ext4. It has not
+been run at its default of 20 million. The shared machine was building too, at several times its cores.
 
-| | 0.3.0 | Runs and stamps |
-|---|---|---|
-| Swaps a second: fresh, growing, cold | 15,981; 12,096 to 12,542; 2,438 | 13,444; 11,421 to 15,396; 16,368 and 13,156 |
-| Bytes written a swap | 14,371 | 3,190 |
-| Longest gap through a backup, a pruning and an expiry | | 153 ms |
+| | 0.3.0 | Runs | Runs | Runs |
+|---|---|---|---|---|
+| Machine | idle | idle | shared | shared |
+| Millions; seconds | 2.5; 5 | 3; 8 | 2.5; 5 | 9; 8 |
+| The escrow's store, MiB | 1,205 | 1,130 | 960 | 3,090 |
+| Swaps a second: fresh | 15,981 | 14,432 | 13,444 | 14,841 |
+| While growing, by quarter | 12,096 to 12,542 | 12,838 to 13,766 | 11,421 to 15,396 | 9,579 to 14,585 |
+| Cold, just restarted | 2,438 | 14,034 | 16,368 | 13,157 |
+| `aged_throughput_ratio` | stopped | 1.00 | 0.98 | 0.87 |
+| p99 at 2,000 a second, fresh and aged, ms | 7.0; stopped | 6.9; 6.5 | 95; 13 | 18; 22 |
+| `written_bytes_per_swap` | 14,371 | 3,266 | 3,190 | 3,293 |
+| `longest_gap_ms` | | 26 | 153 | 93 |
+| p99 during the backup, and the pruning, ms | | 11; 61 | 131; 303 | 19; 118 |
+
+0.3.0 has no memory budget, so only the page cache was taken from it. In the 9 million's slow quarters all the kernels'
+syncs were slow, with others' work on the disk. A pruning at full speed raises the p99 ninefold; we did not find out why.
 
 A fresh store is no faster, and with the new examples it is slower. In turn on an idle machine, 0.3.0 held 15,981, 17,550
 and 14,123 swaps a second, and the new program 11,253, 10,287 and 14,695; its first run then grew at only 8,759 and 7,207,
-and was stopped. To find whose cost that was, three networks ran side by side. CPU of the kernel's thread, in µs a swap:
+and was stopped. The later run above did not repeat that. To find whose cost that was, three networks ran side by side. CPU of the kernel's thread, in µs a swap:
 
 | | Escrow | Ledger |
 |---|---|---|
@@ -104,4 +115,5 @@ and was stopped. To find whose cost that was, three networks ran side by side. C
 | The new program, with 0.3.0's vats | 66 | 37 |
 | The new program and vats | 76 | 49 |
 
-So most of it is the work that the examples have gained. The store's reads are about 8% of the escrow's thread.
+So most of it is the work that the examples have gained. The store's reads are about 8% of a young escrow's thread, and
+14% at 8 million, with 19 runs.
