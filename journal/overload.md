@@ -49,6 +49,21 @@ last run relapsed 50 s after the heal, as the machine's load average went from 9
 The 5 s cut had 2,828 operations refused, although a short cut should only delay. That is why `quarter` became `wary`.
 After a cut longer than the timeout the two set the same limit.
 
+With `wary`, four runs side by side on the same kind of machine, and the 20-minute cut again on a busy one:
+
+| Case | Saturation, a second | First commit, s | Calm, s | Later seconds not calm |
+|---|---|---|---|---|
+| 5 s cut | 1,816 | 0.3 | 41 | 0 |
+| 30 s cut, and the hub killed 1 s after the heal | 1,998 | 0.2 | 44 | 0 |
+| The same with three copies | 2,066 | 0.4 | 35 | 0 |
+| 20 retries, 250 ms apart | 1,946 | 0.6 | 46 | 0 |
+| 20-minute cut | 1,640, measured earlier | 0.3 | 17 | 2 |
+
+These are slower to be calm than with `quarter`, from single runs at other true shares. The 5 s cut still had 2,227
+operations refused, 1.7% of the run's. The likely cause is that the hub shares its time equally, so the busiest member's
+queue outlasts the timeout while the others catch up; that was not confirmed. Four more runs of the 5 s cut and the
+restart, at load averages of 270 to 650, were void and never calm.
+
 ## The parts compared
 
 The first comparison let each design measure its own saturation, and they came out from 800 to 3,000 a second. The
