@@ -375,19 +375,24 @@ list of wrong answers that 0.3.0 gave. The examples' source was read too, to loo
 | **Recovery by the manual let a client spend twice.** It connected a restored ledger before putting back its lost legs. Money spent in the lost history could be spent again, and `adjust` then failed for ever. | reading | Fixed: a restored ledger is closed until `reopen`. The story spends again at that moment. |
 | **A full disk declined a call that a vat sent to itself to finish begun work**, so a promise was `Abandoned`. The examples' upkeep is such a call. | storms, 3 to 14 times in each run with one copy | Fixed: only peers' calls are declined. Seed 802 then held in all three. |
 | A leader handed over as slow, on loopback, when one follower lost it soon after other cuts | `failovers`, 4 runs of 4 | Fixed: one long round trip no longer weighs on the estimate |
-| The test for the barrier's call at a removal passed without that call. Only random seeds failed. | removing it | See below |
-| After an escrow is restored, a repeat with its legs in another order pays twice | reading | See below |
+| A slow vat sheds its queue as `QueueFull`, far below its limit. 0.3.0 did too, and the manual did not say so. | a storm | The rejections were true |
+| The test for the barrier's call at a removal passed without that call. Only random seeds failed. | removing it | It has a test with no timing now |
+| After an escrow is restored, a repeat with its legs in another order paid twice | reading | Fixed: a settlement's marks are kept together. `a_leg_by_every_route` has the case. |
 
 ### Changes to the check itself
 
 | Change | Why it is as strict |
 |---|---|
-| A peer's call may be declined, and a settlement refunded for that | The new promise requires it. It is allowed only while that kernel's disk was full. Before, `QueueFull` was allowed at any time. |
+| A peer's call may be declined, and a settlement refunded for that | The new promise requires it. It is allowed only while that kernel's disk was full. A plan's own call could always get `QueueFull`, and still can. |
 | `failovers` gives a busy leader's replacement 200 ms, where it gave 450, but 800 ms after a false alarm | The old story woke each leader as soon as it had been replaced, which now teaches the followers patience: five such pauses took 97, 339, 551, 563 and 660 ms. The manual says so. **For that case 0.4.0 is slower than 0.3.0.** |
 
 Three first versions were wrong. One expected `/health/ready` to name the vat, which only `check` does. One sent a note
 over the examples' limit. One killed a leader behind a cut, whose last heartbeats the proxy then delivered, which made a
 false alarm of a real one.
+
+One new claim was taken back: that only a full disk gives a plan's call `QueueFull`. It broke 9 times in `copies`, seed
+805, at 800 requests a second on an overloaded machine. Clients' errors in the same seconds said that too many calls were
+waiting, so the vat was shedding its queue. Refunds, coins and knots are still held to the stricter rule.
 
 One storm (`crashes`, seed 811, on a machine at load 200) ended with one object too many at one kernel, and one URL too
 many there. Only its set-up makes URLs, and that asked for a desk with no key, so a slow answer would make two. It now

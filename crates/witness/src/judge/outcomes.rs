@@ -104,10 +104,8 @@ fn rejected(facts: &Facts, call: &Call, code: Code, effect: Effect, at_ms: u64, 
     let unresolved = resolved(facts, call).is_none_or(|(in_time, _)| !in_time);
     let (claim, has_cause) = match (&call.plan.end, code, effect) {
         (_, STATE_LOST, _) | (_, Code::NoSuchObject, DidNotRun) => ("only a lost disk breaks a call", lost),
-        (_, Code::QueueFull, DidNotRun) => {
-            let mut way = via.iter().chain([&call.kernel]);
-            ("only a full disk declines a call", way.any(|it| facts.full_during(call, *it, at_ms)))
-        }
+        // A vat whose cranks are slow sheds its queue, and a diary cannot tell that from a full disk.
+        (_, Code::QueueFull, DidNotRun) => ("backpressure rejects only what it may", true),
         (End::Knot(path), Code::QueueFull, Ran) => {
             let mut path = path.iter().chain([&call.kernel]);
             ("only a full disk declines a call", path.any(|it| facts.full_during(call, *it, at_ms)))

@@ -63,6 +63,7 @@ pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
     market.outcome(&stage.site, &held).await?;
     stage.expect_paid(&market, "adjust does not apply a leg that is on hold", 20).await?;
 
+    market.pay(&stage.site, "swapped", 2, 10).await?;
     stage.go_back(A, &backup).await?;
     let got = market.pay(&stage.site, "first", 1, 10).await?;
     stage.expect(Money, "a restored escrow decides nothing until it is connected again", &*got, "Threw");
@@ -70,6 +71,12 @@ pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
     let got = market.pay(&stage.site, "first", 1, 10).await?;
     stage.expect(Money, "a restored escrow learns that a repeat was committed", &*got, "committed");
     market.pay(&stage.site, "held", 1, 7).await?;
+    let [payer, payee] = &market.tellers;
+    market
+        .settle(&stage.site, json!({"id": "swapped", "legs": [leg(payee, 2, 10), leg(payer, 2, -10)]}))
+        .await?;
+    let got = market.gains(&stage.site, 2).await?;
+    stage.expect(Money, "a repeat with its legs in another order pays nothing twice", got, [-10, 10]);
     stage.expect_paid(&market, "a restored escrow pays nothing twice", 20).await?;
 
     for (vat, listing) in [

@@ -132,7 +132,7 @@ pub const ANY_RECORD: &[Doctoring] = &[
     }),
     ("a mandate's position is the sum of its legs", |it| it.lives[0].mandates[0].net += 1),
     ("only a full disk declines a call", |it| {
-        replace(it, heard(Code::Threw, Effect::DidNotRun), heard(Code::QueueFull, Effect::DidNotRun));
+        replace(it, heard(Code::Cycle, Effect::Ran), heard(Code::QueueFull, Effect::Ran));
         it.faults.retain(|fault| fault.kind != FaultKind::FullDisk);
     }),
     ("money is conserved", |it| it.lives[0].balances[0].balance += 1),
