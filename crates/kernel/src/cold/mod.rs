@@ -141,7 +141,12 @@ impl Kernel {
 
     /// A step that missed has got some of its work done all the same.
     pub(crate) fn note_headway(&mut self, waiter: impl Into<Waiter>) {
-        self.waits.by_waiter.entry(waiter.into()).and_modify(|wait| wait.tries = 0);
+        self.rewind_tries(waiter.into(), 0);
+    }
+
+    /// Forgets all but its first `tries`.
+    pub(crate) fn rewind_tries(&mut self, waiter: Waiter, tries: u32) {
+        self.waits.by_waiter.entry(waiter).and_modify(|wait| wait.tries = tries);
     }
 
     /// Begins a step that may miss. Returns false if it is still waiting.

@@ -32,6 +32,8 @@ const IDLE_US: u64 = 2000;
 struct Run {
     draft: Box<Draft>,
     began_us: u64,
+    /// How often the task had been put off when this run began. A run that is dropped has made no headway.
+    earlier_tries: u32,
 }
 
 #[derive(Default)]
@@ -62,18 +64,18 @@ impl Kernel {
         cause: Cause<'_>,
         reply: ReplyTo,
     ) -> Result<(Box<Draft>, End, u64, u64), Obstacle> {
-        let now_us = self.clock.now.steady_us;
+        let (now_us, waiter) = (self.clock.now.steady_us, Source::Vat(vat).into());
         let mut run = self.runner.asides.runs.remove(&vat).unwrap_or_else(|| {
             self.counters.cranks_run_aside += 1;
             let mut draft = self.new_draft(vat, cause, reply);
             draft.is_aside = true;
             self.runner.draft = Some(Box::default());
-            Run { draft, began_us: now_us }
+            Run { draft, began_us: now_us, earlier_tries: self.tries(waiter) }
         });
         let progress = self.deliver(&mut run.draft, code, cause, How::Aside);
         // A row that never comes must use up its tries, so that a read waits for it and reports why.
         if !self.misses().any() {
-            self.note_headway(Source::Vat(vat));
+            self.rewind_tries(waiter, run.earlier_tries);
         }
         match progress {
             Progress::Ended(end, fuel) if self.is_up_to_date(&run.draft) => {

@@ -1,0 +1,141 @@
+//! One kernel, with checkpoints that trail its log by several epochs.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+};
+
+use vatkeep_abi::{NULL_BODY, Time, Value, Vm};
+use vatkeep_kernel::{
+    Boot, ClientValue, Kernel, Limits, Now, Output, Recovery, Reply, Request, RequestId, Start, Storage,
+    admin::{Answer, Command},
+};
+use vatkeep_wire::{
+    Incarnation, KernelId, Token,
+    record::{self, Change},
+};
+
+pub const EPOCH_BYTES: usize = 1 << 20;
+/// More than jobs wait for, and fewer than stall the kernel.
+const LAG_EPOCHS: usize = 3;
+pub const NULL: Value<'_> = Value { body: NULL_BODY, refs: &[] };
+
+#[derive(Clone, Default)]
+pub struct Checkpoint(Rc<RefCell<BTreeMap<Vec<u8>, Vec<u8>>>>);
+
+impl Storage for Checkpoint {
+    fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) {
+        self.0.borrow().get(key).inspect(|value| found(value));
+    }
+
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.borrow().range(from.to_vec()..).all(|(key, value)| visit(key, value));
+    }
+}
+
+pub struct Leader {
+    pub kernel: Kernel,
+    checkpoint: Checkpoint,
+    /// The records since the checkpoint.
+    log: VecDeque<Vec<u8>>,
+    now: Now,
+    replies: BTreeMap<RequestId, Reply>,
+}
+
+impl Leader {
+    pub fn new<S: Storage + 'static>(vm: impl Vm + 'static, storage: impl FnOnce(Checkpoint) -> S) -> Self {
+        let (checkpoint, now) = (Checkpoint::default(), Now { wall: Time(1), ..Now::default() });
+        let start = Start::NewIncarnation { after: Incarnation(0) };
+        let boot = Boot { id: KernelId([1; 8]), now, entropy: [1; 32], key: [0; 32], start };
+        let limits = Limits { checkpoint_bytes: EPOCH_BYTES, ..Limits::default() };
+        let recovery = Recovery::new(Box::new(storage(checkpoint.clone())), Box::new(vm), limits, boot);
+        Self {
+            kernel: recovery.boot(&[]).unwrap(),
+            checkpoint,
+            log: VecDeque::new(),
+            now,
+            replies: BTreeMap::new(),
+        }
+    }
+
+    /// Lets 10 ms pass.
+    pub fn turn(&mut self) {
+        self.now.steady_us += 10_000;
+        self.kernel.set_time(self.now);
+        self.kernel.work(1000);
+        let sealed = self.kernel.seal();
+        self.log.extend(sealed.record);
+        self.trail_the_log();
+        for output in sealed.outputs {
+            if let Output::Reply(id, reply) = output {
+                self.replies.insert(id, reply);
+            }
+        }
+        while let Some(errand) = self.kernel.next_errand() {
+            (errand.work)();
+            self.kernel.errand_done(errand.id);
+        }
+    }
+
+    fn submit(&mut self, request: Request) -> RequestId {
+        let id = RequestId(self.now.steady_us);
+        self.kernel.request(id, request);
+        self.turn();
+        id
+    }
+
+    fn reply_to(&mut self, id: RequestId) -> Reply {
+        for _ in 0..1000 {
+            if let Some(reply) = self.replies.remove(&id) {
+                return reply;
+            }
+            self.turn();
+        }
+        panic!("there is no reply");
+    }
+
+    fn trail_the_log(&mut self) {
+        while self.log.iter().filter(|record| record::is_cut(record)).count() > LAG_EPOCHS {
+            let record = self.log.pop_front().unwrap();
+            for change in record::changes(&record) {
+                let rows = &mut self.checkpoint.0.borrow_mut();
+                match change.unwrap() {
+                    Change::Put { key, value } | Change::Create { key, value } => {
+                        rows.insert(key.into(), value.into())
+                    }
+                    Change::Delete { key } => rows.remove(key),
+                };
+            }
+            if record::is_cut(&record) {
+                self.kernel.checkpointed();
+            }
+        }
+    }
+
+    pub fn deploy(&mut self, vat: &str) -> Token {
+        let deploy = Command::Deploy { vat: vat.into(), module: vec![0], args: no_arguments() };
+        let id = self.submit(Request::Admin(Box::new(deploy)));
+        let Reply::Admin(answer) = self.reply_to(id) else { panic!("no answer") };
+        let Ok(Answer::Url(root)) = *answer else { panic!("no URL") };
+        root
+    }
+
+    pub fn begin_call(&mut self, target: Token, method: &str) -> RequestId {
+        self.submit(Request::Call { target, method: method.into(), args: no_arguments(), key: None })
+    }
+
+    pub fn end_call(&mut self, id: RequestId) {
+        let reply = self.reply_to(id);
+        assert!(matches!(reply, Reply::Outcome(Ok(_))), "{reply:?}");
+    }
+
+    pub fn call(&mut self, target: Token, method: &str) {
+        let id = self.begin_call(target, method);
+        self.end_call(id);
+    }
+}
+
+fn no_arguments() -> ClientValue {
+    ClientValue { body: vec![0x80], refs: Vec::new() }
+}
