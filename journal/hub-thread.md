@@ -73,3 +73,27 @@ On one machine even that could not be shown. At 8,000 operations a second the 30
 kept 70% of the 32 cores busy and had most of the rest waiting for the disk. At that cost for each, the machine is full
 at about 11,500 whatever the hub does. So sharding was not built. It is worth weighing again with the hub on a machine
 of its own.
+
+## Clearing ended incarnations got slower
+
+In `vatkeep-lab bench storm --peers 60 --planted 6 --idle-s 2`, `sweep_s` went from 5.9 s at 5359b7c to 11.7 s. We
+suspected that jobs were held back, by rounds or by checkpoints, or were scanning past tombstones in the sorted runs.
+Under `perf` the kernel's thread is busy for the whole sweep, so it is not held back, and no function of the store takes
+2% of it. Most of the time goes on finding, adding and removing cached rows, as it did before.
+
+The largest function was a new one. The cache's budget notes each read from the store as one bit in a mebibyte, and the
+bit was chosen by a hash of the whole key, so a walk in key order touched another cache line for every row. Now 64
+neighbouring serial numbers share a word. Keys without one, such as those of imports, are still scattered.
+
+All under `perf`, on a shared 32-core machine with a load of 7 to 20. The share is of the thread's samples from the
+hub's restart on.
+
+| | `sweep_s` | Noting reads |
+|---|---|---|
+| 5359b7c | 5.7 | none |
+| A bit anywhere | 7.7; 7.3; 8.7 | 9.8%; 7.8%; 8.6% |
+| Neighbours in one word | 9.7; 6.5 | 2.3%; 3.3% |
+
+That saves about 6% of the thread, which is less than the runs differ by, so **no gain in `sweep_s` has been shown, and
+it is still slower than at 5359b7c.** The probes in `advance_job` repeat each step's scan and look-ups. They are also
+where its rows are first read, so removing them would save only part of their 18%. That was not tried.

@@ -358,7 +358,7 @@ impl<K: Key, V: Row> Table<K, V> {
         let is_read = backing.get(&buffer, &mut |bytes| {
             let weight = bytes.len() + ROW_OVERHEAD_BYTES;
             backing.loaded_bytes.update(|loaded| loaded + weight);
-            let life = backing.budget.first_life(backing.hasher.hash_one(&buffer[..]));
+            let life = backing.budget.first_life(read_hash(&backing.hasher, buffer[0], key));
             place =
                 Some(cache.insert(
                     key.clone(),
@@ -387,6 +387,16 @@ impl<K: Key, V: Row> Table<K, V> {
             self.changed.push(place);
             self.backing.note_change(self.tag);
         }
+    }
+}
+
+/// Neighbouring serial numbers differ only in the low six bits, so the budget notes their reads in one word. A walk
+/// would otherwise miss the processor's cache at every row.
+#[inline]
+fn read_hash<K: Key>(hasher: &FixedState, tag: u8, key: &K) -> u64 {
+    match key.serial() {
+        Some(serial) => hasher.hash_one((tag, key.with_serial(serial / 64 * 64))) ^ (serial % 64),
+        None => hasher.hash_one((tag, key)),
     }
 }
 
