@@ -1,7 +1,8 @@
 // Preloaded into a kernel. Its wall clock is off by the seconds that the link at $CLOCK_SKEW names, and a look-up of
-// slow.test takes 1.2 s and gives the loopback address.
+// slow.test takes 1.2 s and gives the loopback address. While the file at $DISK_FULL exists, its store can write nothing.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <netdb.h>
 #include <stdlib.h>
 #include <string.h>
@@ -17,6 +18,15 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
         time->tv_sec += atol(seconds);
     }
     return result;
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    const char *flag = getenv("DISK_FULL");
+    if (flag && access(flag, F_OK) == 0) {
+        errno = ENOSPC;
+        return -1;
+    }
+    return syscall(SYS_pwrite64, file, bytes, count, offset);
 }
 
 typedef int LookUp(const char *, const char *, const struct addrinfo *, struct addrinfo **);

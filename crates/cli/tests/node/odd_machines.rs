@@ -1,4 +1,4 @@
-//! Kernels whose wall clocks jump and whose name server is slow, by way of `odd_machine.c`.
+//! Kernels whose wall clocks jump, whose disks fill and whose name server is slow, by way of `odd_machine.c`.
 
 use std::{
     fs,
@@ -34,7 +34,7 @@ static LIBRARY: LazyLock<String> = LazyLock::new(|| {
 });
 
 fn odd_network(copies: usize) -> Network {
-    let script = r#"LD_PRELOAD="$0" CLOCK_SKEW="$2/skew" exec "$1" run "$2""#;
+    let script = r#"LD_PRELOAD="$0" CLOCK_SKEW="$2/skew" DISK_FULL="$2/full" exec "$1" run "$2""#;
     let program = Program::new("/bin/sh", &["-c", script, &LIBRARY, env!("CARGO_BIN_EXE_vatkeep")]);
     Network::create(Options { program, copies, ..options(2) }).unwrap()
 }
@@ -119,6 +119,33 @@ async fn an_incarnation_begun_on_a_new_machine_with_a_slow_clock_is_accepted() {
     let ledger = network.deploy(1, "ledger", vatkeep_vats::LEDGER, json!([])).await.unwrap();
     let imported = Ref(network.introduce(1, ledger, 0).await.unwrap());
     network.client(0).call::<Value>(imported, "open_accounts", &(1, 1, 5)).await.unwrap();
+}
+
+/// The exit code and output of `vatkeep check`.
+async fn check(network: &Network, slot: Slot) -> (Option<i32>, String) {
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_vatkeep"));
+    let output = command.arg("check").env("VATKEEP_DIR", network.dir(slot)).output().await.unwrap();
+    (output.status.code(), String::from_utf8(output.stdout).unwrap())
+}
+
+#[tokio::test]
+async fn check_is_critical_at_a_follower_whose_disk_is_full_until_it_has_space() {
+    let bank = bank_on(odd_network(3)).await;
+    let follower = Slot { kernel: 0, copy: (whole(&bank, 0).await.copy + 1) % 3 };
+    let flag = bank.network.dir(follower).join("full");
+    let pay_and_check = async || {
+        bank.pay().await;
+        check(&bank.network, follower).await
+    };
+    until(&pay_and_check, |(code, _)| *code == Some(0)).await;
+
+    fs::write(&flag, "").unwrap();
+    let is_told = |text: &str| text.contains("CRITICAL: this copy is not sound: its disk is full");
+    assert_eq!(until(&pay_and_check, |(_, text)| is_told(text)).await.0, Some(2));
+
+    fs::remove_file(flag).unwrap();
+    until(&pay_and_check, |(code, _)| *code == Some(0)).await;
+    bank.check_balances().await;
 }
 
 #[tokio::test]

@@ -171,6 +171,20 @@ fn callers_who_wait_on_a_peer_give_up_their_places_and_keep_their_calls() {
 }
 
 #[test]
+fn the_repeat_of_a_call_that_ran_gets_its_outcome_while_every_place_is_taken() {
+    let mut world = World::with_limits(Options::default(), Limits { open_requests: 10, ..Limits::default() });
+    world.queue_own("echo", "ran");
+    world.turn(0);
+    let stranded = Vec::from_iter((0..11).map(|key| world.call_peer(key)));
+    assert_eq!(world.refusal(stranded[0]), Some(&Refusal::Evicted));
+
+    let (before, repeat) = (world.cranks(0), world.queue_own("echo", "ran"));
+    world.turn(0);
+    assert!(world.is_fulfilled(0, repeat));
+    assert_eq!(world.cranks(0), before);
+}
+
+#[test]
 fn requests_for_unknown_urls_cannot_fill_the_door() {
     let limits = Limits { client_queue_entries: 10, ..Limits::default() };
     let mut world = World::with_limits(Options::default(), limits);
