@@ -417,3 +417,49 @@ most stories and hid four of the others, which were planted again.
 | Replies leave before their sync | A kernel was fenced |
 
 No bug was planted for the withdrawn key, the clocks, the host's failure, the flipped bit, the busy kernel or `aged`.
+
+### Results
+
+The whole check was run once at 12ecf9f, with all its parts at once, on a shared 32-core machine. It took five minutes.
+**Of 222 claims, 221 held and one was broken.** No data was lost, no money was made, and every rejection's effect was true.
+
+| Run | Seed | Faults | Requests in storms | Checks | Broken |
+|---|---|---|---|---|---|
+| All 53 stories | | | | 114,110 | 0 |
+| `crashes`, `losses`, `copies` | 901 | 120 | 65,875 | 1,599,144 | 0 |
+| `crowds` | 901 | 40 | 20,907 | 486,190 | **1** |
+| `aged`, with one copy and three | 901 | 99 | | 1,839,986 | 0 |
+| `upgrade` from 5359b7c, storms | 902 | 88 | 54,082 | 1,531,776 | 0 |
+| The same, aged stores | 902 | 32 | | 1,840,000 | 0 |
+
+Three longer storms held at 6993477: seed 821, 270 faults and 336,000 requests.
+
+**"A refund has a cause" was broken, for 2 of 3,252 refunds, and is not fixed.** A disk was full for 0.6 s. It was given
+room, and `/health/ready` answered 200. From 45 to 135 ms after that, the kernel said that its disk was full: it refused
+clients, and declined two reserves, whose settlements were refunded. By reading, `Store::maintain` publishes a shortage
+only at the end of the round that met it, which may rest for a second. So both readiness and declining can lag a full disk
+by that long. The claim was left as it is, so a storm with one copy can fail on it again.
+
+| Median of five, until another copy leads | ms |
+|---|---|
+| Killed | 28 |
+| Busy, and paused or cut off | 90, 89 |
+| The same, after false alarms | 558, 564 |
+| Idle, and paused or cut off | 600, 688 |
+
+Not checked: overload and its recovery, a hub, the 60 s at a full backlog, the refusal of an upgrade that changes a stored
+type, the client libraries' failover, TLS, and faults on more than one machine. `aged` does not confirm that the store
+wrote sorted runs; it only makes the load that should.
+
+### Changed tests
+
+Each change to an earlier test, and to the simulator's oracle, was read. These are looser; the rest are as strict.
+
+| Test | Now |
+|---|---|
+| A late drain | May end at 56 s, not 52. One that slows is late from 26 s, not 23. |
+| A busy leader that stalls and keeps the lead | Stalls for 50 ms, not 300, since failover is faster |
+| A swap's fuel | 190,000, not 120,000 |
+| The oracle | Believes the kernel that it declined a call for want of space. An expiring call whose result no one reads may vanish. |
+| The simulator's wait for a crank that runs aside | At most 3 ms. With a longer one, seeds 915 and 2258 did not settle in 60 s. |
+| The simulator's fixed seeds | Draw other runs, so they may no longer reach the bugs that they once found |
