@@ -89,8 +89,7 @@ impl Compiler {
         let linked = linker
             .instantiate_pre(&native)
             .map_err(|error| format!("the module needs a host function that this kernel lacks: {error:#}"))?;
-        let image = initial_image(&linked)
-            .map_err(|error| format!("cannot make an instance of the module: {error:#}"))?;
+        let image = initial_image(&linked).map_err(|error| format!("the module cannot start: {error:#}"))?;
         Ok(self.ready().entry(code).or_insert(Compiled { linked, image: Arc::new(image) }).clone())
     }
 

@@ -134,7 +134,7 @@ impl ResourceLimiter for State {
         if desired > MAX_MEMORY_BYTES { Err(Stop(End::OutOfMemory).into()) } else { Ok(true) }
     }
 
-    /// The system has refused, or else the module has passed a maximum of its own.
+    /// Only the system's refusal is a failure of the host.
     fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
         let refusal = error.downcast_ref::<rustix::io::Errno>();
         let failed = |refusal| End::HostFailed(format!("cannot grow its memory: {refusal}"));

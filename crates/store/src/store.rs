@@ -317,15 +317,30 @@ impl Store {
             if !self.is_space_low() {
                 prepare_segments()?;
             }
+            // The rest of a round can take a second, and the disk may have room again by then.
+            let is_newly_short = || short.get() && !self.0.space_low.swap(true, Relaxed);
+            if is_newly_short() {
+                return Ok(false);
+            }
             let merged = match self.merge() {
                 Err(error) if error.is_disk_full() && self.is_space_low() => Ok(false),
                 merged => merged,
             };
-            let moved = unless_full(merged)? || unless_full(self.checkpoint())?;
+            let moved = unless_full(merged)?;
+            if is_newly_short() {
+                return Ok(false);
+            }
+            let moved = moved || unless_full(self.checkpoint())?;
+            if is_newly_short() {
+                return Ok(moved);
+            }
             prepare_segments()?;
             if !short.get() {
                 let needed_bytes = rows_bytes() + self.0.log.bytes_to_drain();
                 unless_full(self.0.reserve.fill(needed_bytes, self.is_space_low()).map(|()| false))?;
+            }
+            if is_newly_short() {
+                return Ok(moved);
             }
             self.0.space_low.store(short.get(), Relaxed);
             if short.get() || self.0.log.ready_cuts() == 0 {

@@ -42,9 +42,9 @@ fn memory_stops_at_its_limit() {
 }
 
 #[test]
-fn a_maximum_that_a_module_sets_itself_is_its_own_limit() {
+fn a_maximum_that_a_module_sets_itself_gives_way_to_the_kernels_and_is_no_failure_of_the_host() {
     let text = r#"(module (memory (export "memory") 1 2)
-        (func (export "vatkeep_crank_v1") (param i32) (drop (memory.grow (i32.const 2)))))"#;
+        (func (export "vatkeep_crank_v1") (param i32) (drop (memory.grow (i32.const 2))) (drop (memory.grow (i32.const 70000)))))"#;
     assert_eq!(
         Vat::with(vatkeep_sandbox::Compiler::new(None).unwrap(), &wat::parse_str(text).unwrap()).run(0).0,
         End::OutOfMemory

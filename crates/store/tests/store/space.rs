@@ -48,6 +48,21 @@ fn a_store_that_fills_its_disk_says_so_and_can_still_drain() {
 }
 
 #[test]
+fn a_shortage_is_reported_before_any_other_work_can_make_it_old_news() {
+    let disk = SimDisk::new(1);
+    let store = open(&disk).unwrap();
+    store.maintain().unwrap();
+    for number in 0..40 {
+        store.append_record(put(&key(1, 0), &[3; 40], number == 39));
+        store.commit(store.sync().unwrap());
+    }
+
+    disk.set_capacity(Some(disk.used_bytes()));
+    assert!(!store.maintain().unwrap() && store.is_space_low());
+    assert!(store.maintain().unwrap(), "the checkpoint is written in the space of the reserve");
+}
+
+#[test]
 fn the_log_is_kept_for_a_slow_copy_but_only_up_to_a_limit() {
     let store = open(&SimDisk::new(1)).unwrap();
     store.keep_log_from(10);
