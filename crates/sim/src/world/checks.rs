@@ -1,8 +1,9 @@
 //! What must hold once the faults are over: everything settles, the tables agree, and nothing is left.
 
+use vatkeep_engine::{Engine, Waiting};
 use vatkeep_kernel::{
     Request,
-    admin::{Answer, AuditReport, Command, Mode, PeerInfo, RowCounts},
+    admin::{Answer, AuditReport, Command, Counters, Mode, PeerInfo, RowCounts, Status},
 };
 
 use super::{Url, World, kernel_id};
@@ -13,6 +14,14 @@ use crate::{
 
 /// The contract's bound on settling, and the collector's on cycles.
 const PATIENCE_MS: u64 = 60_000;
+
+/// A kernel as it was when it was first seen with these counts of traffic.
+#[derive(Clone, Copy)]
+pub struct Rest {
+    traffic: [u64; 6],
+    position: u64,
+    outcomes: u64,
+}
 
 impl World {
     /// Runs until `complaint` has none, and panics with the last one if that takes too long.
@@ -32,16 +41,34 @@ impl World {
     /// The first sign of traffic: a request, a delivery, an entry or a job.
     fn first_traffic(&mut self) -> Option<String> {
         self.first_open_request().or_else(|| {
-            self.all_kernels().find_map(|kernel| {
+            let complaints = self.all_kernels().filter_map(|kernel| {
                 let Some(status) = self.status(kernel) else {
                     return Some(format!("k{kernel} is not running"));
                 };
-                let is_synced = self.peek(self.machine_of(kernel), |engine| engine.is_synced()) == Some(true);
-                let has_sent_all = is_synced && status.outbox_entries == 0;
+                let has_sent_all = self.has_synced_its_traffic(kernel, &status) && status.outbox_entries == 0;
                 let is_idle = has_sent_all && status.queued == 0 && status.mode == Mode::Running;
                 (!is_idle).then(|| format!("settling: k{kernel} is still busy: {status:?}"))
-            })
+            });
+            // Every kernel is looked at, so that each is seen as soon as it rests.
+            complaints.reduce(|first, _| first)
         })
+    }
+
+    /// Outcomes expire for as long as they were made, and the log keeps each such record back for a while. So a kernel
+    /// that does nothing else need only have synced what it had sealed when it was first seen at rest.
+    fn has_synced_its_traffic(&mut self, kernel: usize, status: &Status) -> bool {
+        let machine = self.machine_of(kernel);
+        let look = |engine: &mut Engine| (engine.is_synced(), engine.waiting_for(0));
+        let Some((is_synced, waiting)) = self.peek(machine, look) else { return false };
+        let Counters { cranks, entries_received, calls_sent, resolutions_sent, drops_sent, .. } =
+            status.counters;
+        let traffic =
+            [self.requests_made(), cranks, entries_received, calls_sent, resolutions_sent, drops_sent];
+        let (leader, outcomes) = (self.leader(machine), status.rows.outcomes);
+        let rest = leader.rest.filter(|rest| rest.traffic == traffic);
+        let rest = rest.unwrap_or(Rest { traffic, position: leader.position, outcomes });
+        leader.rest = Some(rest);
+        is_synced || waiting == Waiting::NoOne && outcomes < rest.outcomes && leader.has_synced(rest.position)
     }
 
     /// Runs until no message is on its way. Promises may still be open.

@@ -16,6 +16,7 @@ use vatkeep_store::{Error, Reader, Store};
 
 use super::{
     World,
+    checks::Rest,
     cold::{ColdRows, PageCache},
     kernel_id, kernel_of,
     machine::Chore,
@@ -37,7 +38,8 @@ pub struct Leader {
     pub held_errands: Option<Vec<vatkeep_kernel::Errand>>,
     reader: Reader,
     /// How many records the kernel has ever written.
-    position: u64,
+    pub(super) position: u64,
+    pub(super) rest: Option<Rest>,
     /// The position of each record that the committer has kept back.
     kept: VecDeque<u64>,
     waiting: VecDeque<Waiting>,
@@ -51,6 +53,14 @@ pub struct Leader {
     step_at_us: Option<u64>,
     /// Work takes as long as its budget.
     busy_until_us: u64,
+}
+
+impl Leader {
+    /// Whether the engine knows that the records up to this position are durable.
+    pub(super) fn has_synced(&self, position: u64) -> bool {
+        let first = self.waiting.front().map(|waiting| &waiting.position).or(self.kept.front());
+        first.is_none_or(|&first| first > position)
+    }
 }
 
 /// One of the engine's records, which the engine has not been told is durable.
@@ -142,6 +152,7 @@ impl World {
             committer: Committer::default(),
             reader,
             position,
+            rest: None,
             kept: VecDeque::new(),
             waiting: VecDeque::new(),
             is_deposed,

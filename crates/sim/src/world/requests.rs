@@ -106,6 +106,10 @@ impl World {
         }
     }
 
+    pub(super) fn requests_made(&self) -> u64 {
+        self.requests.last
+    }
+
     pub fn first_open_request(&self) -> Option<String> {
         let open = self.requests.open.values().next()?;
         Some(format!("settling: k{} never answered {:?}", open.kernel, open.request))

@@ -141,3 +141,25 @@ fn a_flipped_bit_is_detected_or_harmless_and_never_served() {
     }
     assert!(detected > 10, "only {detected} flips were detected");
 }
+
+#[test]
+fn kernels_at_rest_have_synced_their_calls_while_old_outcomes_go_on_expiring() {
+    let limits = Limits { outcome_retention_ms: 70_000, ..Limits::default() };
+    let (mut world, vats) = World::with_setup::<3>(1, large(limits));
+    let roots = vats.map(|vat| world.root(vat));
+    for _ in 0..700 {
+        for root in roots {
+            let (_, request) = world.prepare_call(root, &[], Task::Nothing, true);
+            world.submit(root.kernel, request, |_, _, _| {});
+        }
+        world.run_for_ms(100);
+    }
+    let object = world.share_object(vats[0], vats[1]);
+    world.notify(vats[1], object, "deposit");
+
+    world.run_until_quiet();
+
+    assert!(world.status(vats[0].kernel).unwrap().rows.outcomes > 0, "it waited until the last had expired");
+    world.lose_power_and_recover(vats[0].kernel);
+    assert_eq!(world.deliveries(object), ["deposit"]);
+}
