@@ -42,6 +42,7 @@ impl Example {
 
 /// The URL that the escrow's kernel keeps for an object: it has no lease, and is the same at every start.
 async fn lasting(network: &Network, object: Ref) -> Result<Ref> {
-    let operator = network.operator(ESCROW_KERNEL).await?;
-    Ok(operator.import(operator.share(object).await?).await?)
+    network
+        .ask_leader(ESCROW_KERNEL, |leader| async move { leader.import(leader.share(object).await?).await })
+        .await
 }

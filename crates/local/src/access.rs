@@ -7,6 +7,8 @@ use vatkeep_wire::Token;
 
 use crate::{Network, Slot};
 
+const LEADER_TRIES: u32 = 20;
+
 impl Network {
     /// A new client, with a connection of its own, that knows every copy on this machine.
     pub fn client(&self, kernel: usize) -> Client {
@@ -26,6 +28,21 @@ impl Network {
         Ok(self.admin(if self.copies() == 1 { kernel.into() } else { self.ready(kernel).await? }))
     }
 
+    /// Asks the leader something that is safe to repeat, and asks again if the lead moves meanwhile.
+    pub async fn ask_leader<T, Asked>(&self, kernel: usize, ask: impl Fn(Admin) -> Asked) -> Result<T>
+    where
+        Asked: Future<Output = Result<T, vatkeep_client::Error>>,
+    {
+        let mut tries_left = if self.copies() == 1 { 0 } else { LEADER_TRIES };
+        loop {
+            match ask(self.operator(kernel).await?).await {
+                Err(error) if error.retry && tries_left > 0 => tries_left -= 1,
+                answer => return Ok(answer?),
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    }
+
     pub async fn command(&self, kernel: usize, command: Command) -> Result<Answer> {
         Ok(self.operator(kernel).await?.kernel(command).await?)
     }
@@ -42,7 +59,8 @@ impl Network {
         module: &[u8],
         args: serde_json::Value,
     ) -> Result<Token> {
-        Ok(self.operator(kernel).await?.deploy(vat, module, &args).await?.0)
+        let args = &args;
+        Ok(self.ask_leader(kernel, |leader| async move { leader.deploy(vat, module, args).await }).await?.0)
     }
 
     /// Gives kernel `to` a first reference to the object behind `home`'s token.
@@ -50,7 +68,7 @@ impl Network {
         if home == to {
             return Ok(token);
         }
-        let name = self.operator(home).await?.share(Ref(token)).await?;
-        Ok(self.operator(to).await?.import(name).await?.0)
+        let name = &self.ask_leader(home, |leader| async move { leader.share(Ref(token)).await }).await?;
+        Ok(self.ask_leader(to, |leader| async move { leader.import(*name).await }).await?.0)
     }
 }
