@@ -156,11 +156,9 @@ impl Kernel {
                 Timer::Alarm(key) => self.alarm_is_due(key),
                 Timer::Lease(token) => self.end_lease(token),
                 Timer::Release(promise) => self.graph.release(promise, crate::graph::By::Root),
-                Timer::Kept(expired) => self.forget_outcomes(&expired),
-                Timer::Outcome(key) => self.db.outcomes.remove_unread(&key),
-                Timer::Outcomes(keys) => {
-                    keys.iter().for_each(|key| self.db.outcomes.remove_unread(key));
-                }
+                Timer::Kept(expired) => self.forget_outcomes(expired),
+                Timer::Outcome(key) => self.forget_old_outcome(&key),
+                Timer::Outcomes(keys) => keys.iter().for_each(|key| self.forget_old_outcome(key)),
             }
             self.pay_for_queued();
         }

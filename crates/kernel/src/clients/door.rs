@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
-use super::{Verdict, callee, outcome_key, pressure::SHORT_ENTRIES, waits::Timing};
+use super::{Verdict, callee, keys::Pin, outcome_key, pressure::SHORT_ENTRIES, waits::Timing};
 use crate::{
     Busy, Kernel, Lookup, Refusal, Reply, Request, RequestId, Shortage, schedule::Source, state::OutcomeKey,
 };
@@ -27,6 +27,7 @@ struct Waiting {
     request: Request,
     since_us: u64,
     is_indexed: bool,
+    pin: Pin,
 }
 
 #[derive(Default)]
@@ -114,7 +115,7 @@ impl Kernel {
         let may_pass = door.after_revoke <= door.taken;
         let is_live = self.knows_url(request.target());
         if place.is_none() && (is_slow || !is_live) {
-            let is_known = key.as_ref().is_some_and(|key| self.db.has_key(key));
+            let is_known = key.as_ref().is_some_and(|key| self.knows_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
                 return self.serve(&[id], request, now_us);
             }
@@ -139,7 +140,8 @@ impl Kernel {
         door.queued_bytes += size_bytes(&request);
         let is_indexed = is_call && key.is_some() && place.is_none();
         door.places.extend(key.filter(|_| is_indexed).map(|key| (key, end)));
-        door.queue.push_back(Waiting { ids: smallvec::smallvec![id], request, since_us: now_us, is_indexed });
+        let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
+        door.queue.push_back(Waiting { ids, request, since_us: now_us, is_indexed, pin });
         self.scheduler.wake(Source::Clients);
     }
 
@@ -154,8 +156,9 @@ impl Kernel {
         if !is_at_hand || vat.is_some_and(|vat| self.holds_back(vat, Source::Clients)) {
             return false;
         }
-        let Some(Waiting { ids, request, since_us, .. }) = self.clients.door.pop() else { return false };
+        let Some(Waiting { ids, request, since_us, pin, .. }) = self.clients.door.pop() else { return false };
         self.serve(&ids, request, since_us);
+        self.clients.pins.unpin(pin);
         true
     }
 

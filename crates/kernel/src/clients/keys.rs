@@ -4,13 +4,17 @@
 //! hash and a place. The outcomes lie in the order in which they ended, inside the timers that will forget them, where
 //! they are written once. Expiry reads those timers in order, and deletes each key's row without reading it.
 //!
+//! A request is judged when its turn comes. If its key expires while it waits, the outcome stays in memory for it.
+//!
 //! Until row format 3, an outcome was in its key's row, in `outcomes`. Those are served until they expire.
 
+use std::collections::hash_map::Entry;
+
 use siphasher::sip128::SipHasher24;
-use vatkeep_wire::Tag;
+use vatkeep_wire::{Tag, Token};
 
 use crate::{
-    ClientOutcome, Kernel,
+    ClientOutcome, Kernel, Lookup, Request,
     state::{Kept, KeyHash, KeyRow, OutcomeKey, PromiseId, Recorded, Tables, Timer, TimerKey},
 };
 
@@ -24,7 +28,51 @@ pub(super) struct Filling(Option<(TimerKey, usize)>);
 
 /// The URL's token is the hash's secret, so no client can make a key collide with another URL's.
 fn hash((token, key): &OutcomeKey) -> KeyHash {
+    hash_parts(token, key)
+}
+
+fn hash_parts(token: &Token, key: &[u8]) -> KeyHash {
     SipHasher24::new_with_key(&token.0).hash(key).as_bytes()
+}
+
+/// The keys of the requests that wait for their turn: how many have each, and its outcome if that has expired since.
+#[derive(Default)]
+pub(super) struct Pins(Lookup<KeyHash, (u32, Option<Box<Recorded>>)>);
+
+/// To be given back once the request has been judged, or has joined another queue.
+pub(super) struct Pin(Option<KeyHash>);
+
+impl Pins {
+    pub fn pin(&mut self, request: &Request) -> Pin {
+        let (Request::Call { target, key: Some(key), .. } | Request::Outcome { target, key, .. }) = request
+        else {
+            return Pin(None);
+        };
+        let hash = hash_parts(target, key.as_bytes());
+        self.0.entry(hash).or_default().0 += 1;
+        Pin(Some(hash))
+    }
+
+    pub fn unpin(&mut self, Pin(hash): Pin) {
+        let Some(Entry::Occupied(mut pinned)) = hash.map(|hash| self.0.entry(hash)) else { return };
+        pinned.get_mut().0 -= 1;
+        if pinned.get().0 == 0 {
+            pinned.remove();
+        }
+        if self.0.is_empty() {
+            self.0.shrink_to(4096);
+        }
+    }
+
+    fn expired(&self, hash: &KeyHash) -> Option<&Recorded> {
+        self.0.get(hash)?.1.as_deref()
+    }
+
+    fn expire(&mut self, hash: &KeyHash, recorded: impl FnOnce() -> Option<Recorded>) {
+        if let Some((_, expired)) = self.0.get_mut(hash) {
+            *expired = recorded().map(Box::new);
+        }
+    }
 }
 
 impl Tables {
@@ -34,6 +82,10 @@ impl Tables {
 }
 
 impl Kernel {
+    pub(super) fn knows_key(&mut self, key: &OutcomeKey) -> bool {
+        self.db.has_key(key) || self.clients.pins.expired(&hash(key)).is_some()
+    }
+
     /// A probe for what a request with this key will read.
     pub(super) fn need_key(&mut self, key: &OutcomeKey) {
         let open = match self.db.keys.get(&hash(key)) {
@@ -52,7 +104,7 @@ impl Kernel {
     pub(super) fn recorded_under(&mut self, key: &OutcomeKey) -> Option<Recorded> {
         let hash = hash(key);
         match self.db.keys.get(&hash) {
-            None => self.db.outcomes.get(key).cloned(),
+            None => self.db.outcomes.get(key).or_else(|| self.clients.pins.expired(&hash)).cloned(),
             Some(&KeyRow::Open { call, result }) => Some(Recorded { call, outcome: Err(result) }),
             Some(KeyRow::Ended(timer)) => {
                 let Some(Timer::Kept(kept)) = self.db.expiries.get(timer) else {
@@ -114,7 +166,15 @@ impl Kernel {
         self.clients.filling.0 = None;
     }
 
-    pub(crate) fn forget_outcomes(&mut self, expired: &[Kept]) {
-        expired.iter().for_each(|kept| self.db.keys.remove_unread(&kept.key));
+    pub(crate) fn forget_outcomes(&mut self, expired: Vec<Kept>) {
+        for Kept { key, call, outcome } in expired {
+            self.db.keys.remove_unread(&key);
+            self.clients.pins.expire(&key, || Some(Recorded { call, outcome: Ok(outcome) }));
+        }
+    }
+
+    pub(crate) fn forget_old_outcome(&mut self, key: &OutcomeKey) {
+        self.clients.pins.expire(&hash(key), || self.db.outcomes.get(key).cloned());
+        self.db.outcomes.remove_unread(key);
     }
 }

@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::door::{QUEUE_BYTES, key_of, size_bytes};
+use super::{
+    door::{QUEUE_BYTES, key_of, size_bytes},
+    keys::Pin,
+};
 use crate::{
     Kernel, Refusal, Reply, Request, RequestId,
     cold::Waiter,
@@ -15,7 +18,7 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Lanes {
     /// None is empty.
-    by_target: BTreeMap<Option<Slot>, VecDeque<(RequestId, Request)>>,
+    by_target: BTreeMap<Option<Slot>, VecDeque<(RequestId, Request, Pin)>>,
     requests: u64,
     bytes: usize,
 }
@@ -55,19 +58,21 @@ impl Kernel {
         let lanes = &mut self.clients.lanes;
         (lanes.requests, lanes.bytes) = (lanes.requests + 1, lanes.bytes + size_bytes(&request));
         let lane = lanes.by_target.entry(target).or_default();
-        lane.push_back((id, request));
+        let pin = self.clients.pins.pin(&request);
+        lane.push_back((id, request, pin));
         if lane.len() == 1 {
             self.advance_lane(target);
         }
     }
 
     fn advance_lane(&mut self, lane: Option<Slot>) {
-        while let Some((id, request)) = self.next_in_lane(lane) {
+        while let Some((id, request, pin)) = self.next_in_lane(lane) {
             let target = if lane.is_none() { self.url(request.target()).ok() } else { None };
             match target {
                 Some(_) => self.join_lane(target, id, request),
                 None => self.queue_request(id, request),
             }
+            self.clients.pins.unpin(pin);
         }
     }
 
@@ -79,9 +84,9 @@ impl Kernel {
         }
     }
 
-    fn next_in_lane(&mut self, lane: Option<Slot>) -> Option<(RequestId, Request)> {
+    fn next_in_lane(&mut self, lane: Option<Slot>) -> Option<(RequestId, Request, Pin)> {
         let mut queue = self.clients.lanes.by_target.remove(&lane)?;
-        let (_, request) = queue.front().expect("no lane is empty");
+        let (_, request, _) = queue.front().expect("no lane is empty");
         // A revocation neither passes a request that names its URL, nor is passed by one.
         let is_revocation = matches!(request, Request::Revoke(_));
         let may_go = (!is_revocation || self.clients.lanes.by_target.is_empty() || lane.is_some())
@@ -94,7 +99,7 @@ impl Kernel {
         if !queue.is_empty() {
             lanes.by_target.insert(lane, queue);
         }
-        next.inspect(|(_, request)| {
+        next.inspect(|(_, request, _)| {
             (lanes.requests, lanes.bytes) = (lanes.requests - 1, lanes.bytes - size_bytes(request))
         })
     }

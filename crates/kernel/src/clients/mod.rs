@@ -41,6 +41,7 @@ pub(crate) struct Clients {
     /// The result of the call that is being taken in, while that may be only a read.
     unstored_result: Option<PromiseId>,
     filling: keys::Filling,
+    pins: keys::Pins,
 }
 
 impl Clients {

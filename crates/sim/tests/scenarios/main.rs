@@ -13,6 +13,7 @@ mod false_traces;
 mod floods;
 mod handoff;
 mod incarnations;
+mod keys;
 mod nonsense;
 mod open_promises;
 mod prior_art;

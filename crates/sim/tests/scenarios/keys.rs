@@ -1,0 +1,50 @@
+//! An idempotency key protects every repeat that reaches the kernel in time, however long that then waits.
+
+use std::{cell::RefCell, rc::Rc};
+
+use vatkeep_kernel::{ClientOutcome, Refusal, Reply, Request};
+
+use crate::{Limits, Setup, Task, World};
+
+fn outcome(reply: Reply) -> ClientOutcome {
+    let Reply::Outcome(outcome) = reply else { panic!("{reply:?} is no outcome") };
+    outcome
+}
+
+#[test]
+fn a_repeat_does_not_run_again_if_its_key_expires_while_it_waits() {
+    let limits = Limits { outcome_retention_ms: 2000, checkpoint_bytes: 2000, ..Limits::default() };
+    let (mut world, [vat]) = World::with_setup(1, Setup { cold_percent: 100, limits, ..Setup::default() });
+    let cold = world.deploy(vat.kernel);
+    for _ in 0..40 {
+        let (_, call) = world.prepare_call(world.root(vat), &[], Task::Nothing, true);
+        world.ask(vat.kernel, call);
+    }
+    world.run_for_ms(10_000);
+    world.kill(vat.kernel);
+    world.start(vat.kernel);
+    world.run_for_ms(5000);
+    let root = world.root(vat);
+    let (_, call) = world.prepare_call(root, &[], Task::Nothing, true);
+    let first = outcome(world.ask(vat.kernel, call.clone()));
+    assert!(first.is_ok());
+
+    // A call to the same object holds up the repeat, since its argument has to be read from the disk.
+    world.hold_errands(vat.kernel);
+    let (_, ahead) = world.prepare_call(root, &[world.root(cold)], Task::Nothing, false);
+    world.submit(vat.kernel, ahead, |_, _, _| {});
+    let Request::Call { key: Some(key), .. } = call.clone() else { unreachable!("it is keyed") };
+    let look_up = Request::Outcome { target: root.token, key, wait: false };
+    let replies = Rc::new(RefCell::new(Vec::new()));
+    for request in [call, look_up.clone()] {
+        let replies = replies.clone();
+        world.submit(vat.kernel, request, move |_, reply, _| replies.borrow_mut().push(outcome(reply)));
+    }
+    world.run_for_ms(3000);
+    assert_eq!(*replies.borrow(), []);
+
+    world.release_errands(vat.kernel, false);
+    world.run_for_ms(1000);
+    assert_eq!(*replies.borrow(), [first.clone(), first]);
+    assert!(matches!(world.ask(vat.kernel, look_up), Reply::Refused(Refusal::UnknownKey)));
+}
