@@ -78,14 +78,17 @@ impl Kernel {
 
     /// Whether the chunks that the peer has acknowledged are at hand, and the first that it has not.
     pub(super) fn may_trim(&mut self, pair: PairId) -> bool {
-        let Some(ack) = self.peers[pair].heard else { return true };
+        self.peers[pair].heard.is_none()
+            || self.is_at_hand(Waiter::Trim(pair), |kernel| kernel.need_to_trim(pair))
+    }
+
+    pub(crate) fn need_to_trim(&mut self, pair: PairId) {
+        let Some(ack) = self.peers[pair].heard else { return };
         let (mut chunk, sent) = (self.peers[pair].row.first_chunk, self.peers[pair].row.sent);
         let last = (ack.received + 1).min(sent - u64::from(self.peers[pair].tail_count));
-        self.is_at_hand(Waiter::Trim(pair), |kernel| {
-            while let Some(found) = (chunk <= last).then(|| kernel.db.outbox.get(&(pair, chunk))).flatten() {
-                chunk += u64::from(found.count);
-            }
-        })
+        while let Some(found) = (chunk <= last).then(|| self.db.outbox.get(&(pair, chunk))).flatten() {
+            chunk += u64::from(found.count);
+        }
     }
 
     pub(crate) fn announce(&mut self, pair: PairId) {

@@ -17,7 +17,7 @@ const CHUNK_BYTES: usize = 32 << 10;
 pub(crate) const MAX_ENTRY_BYTES: usize = Batch::MAX_BYTES - 2 * CHUNK_BYTES;
 /// How much a batch may ask the peer for, however narrow its window.
 const LEAST_LOAN_BYTES: usize = 4 << 10;
-/// How long a trim waits for a record to ride in. Nothing depends on it, so it is not worth a sync of its own.
+/// How long a trim waits for a record to ride in. It is not worth a sync of its own.
 const TRIM_DELAY_US: u64 = 20_000;
 /// Bytes allowed for each entry of a short outbox.
 const SHORT_ENTRY_BYTES: u64 = 512;

@@ -180,3 +180,37 @@ fn waking_answering_expiring_and_collecting_never_wait_for_the_disk() {
     assert_eq!(world.rows(b.kernel).exports, 1);
     [a, b].into_iter().for_each(|vat| assert_never_waited(&mut world, vat));
 }
+
+#[test]
+fn a_failed_send_is_reported_once_though_its_outbox_was_too_cold_to_trim() {
+    let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
+    let setup = Setup { cold_percent: 100, eviction_percent: 100, limits, ..Setup::default() };
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let object = world.share_object(b, a);
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+
+    // The sends leave from memory, and a checkpoint lets go of them before they are acknowledged.
+    let machine = world.machine_of(b.kernel);
+    world.run_for_ms(10);
+    world.pause_machine(machine);
+    let sends = [(); 40].map(|()| {
+        let throw = world.script(|_| Finish::Fail(Code::Threw));
+        world.crank(a, move |vat| {
+            let object = vat.get(object);
+            vat.notify(object, "pay", &[], throw)
+        })
+    });
+    world.run_for_ms(500);
+    assert_eq!(world.outcome(sends[0]), None);
+    world.hold_errands(a.kernel);
+    world.resume_machine(machine);
+    world.run_for_ms(1000);
+    assert!(world.peer(a.kernel, b.kernel).is_some_and(|peer| peer.acknowledged < 40), "it has trimmed");
+
+    world.kill(a.kernel);
+    world.order_new_incarnation(a.kernel);
+    world.start(a.kernel);
+    world.run_until_settled();
+
+    assert!(sends.iter().all(|send| matches!(world.outcome(*send), Some(Err(_)))));
+}
