@@ -38,6 +38,8 @@ pub struct Oracle {
     /// Vats that an operator has asked to terminate, or whose disk was wiped.
     doomed: BTreeSet<Vat>,
     severance: Severance,
+    /// The kernel that each forged name gives as its home.
+    forged_homes: BTreeMap<Id, usize>,
     versions: u32,
     born_before_loss: usize,
     born_before_rollback: usize,
@@ -204,11 +206,19 @@ impl Oracle {
         id
     }
 
-    /// What a forged name stands for: an object of no vat, broken from the start.
-    pub fn create_phantom(&mut self) -> Id {
+    /// What a forged name stands for: an object of no vat, broken from the start. Only `home` can tell, so calls
+    /// to it go there.
+    pub fn create_phantom(&mut self, home: usize) -> Id {
         let id = self.create(Vat { kernel: usize::MAX, number: u32::MAX });
         self.object_mut(id).revoked = true;
+        self.forged_homes.insert(id, home);
+        self.severance.reaches(id, home);
         id
+    }
+
+    /// The kernel that calls to this object are sent to.
+    fn home(&self, id: Id) -> usize {
+        self.forged_homes.get(&id).copied().unwrap_or(self.object(id).vat.kernel)
     }
 
     pub fn revoke(&mut self, id: Id) {
@@ -270,9 +280,9 @@ impl Oracle {
             waits,
         };
         match sender.filter(|_| target.kind == Kind::Object) {
-            Some(vat) => [vat, self.object(target.id).vat]
-                .iter()
-                .for_each(|vat| self.severance.reaches(id, vat.kernel)),
+            Some(vat) => [vat.kernel, self.home(target.id)]
+                .into_iter()
+                .for_each(|kernel| self.severance.reaches(id, kernel)),
             None => self.severance.goes_with(id, target.id),
         }
         self.add_promise(Origin::Call(call))
@@ -373,7 +383,7 @@ impl Oracle {
     fn decide(&mut self, kernel: usize, id: Id, decision: Decision) {
         let stamp = self.note(kernel, Fact::Decided(id));
         match decision {
-            Decision::Object(object) => self.severance.reaches(id, self.object(object).vat.kernel),
+            Decision::Object(object) => self.severance.reaches(id, self.home(object)),
             Decision::Follows(leader) => self.severance.goes_with(id, leader),
             Decision::Value(_) | Decision::Rejected(_) => {}
         }

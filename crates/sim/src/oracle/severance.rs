@@ -103,4 +103,25 @@ mod tests {
     fn a_retirement_excuses_the_loss_of_a_call_to_that_peer() {
         see_a_call_lost(1);
     }
+
+    /// Kernel 0 has retired kernel 1, and is left in doubt of its call to a forged name that gives `home`.
+    fn doubt_a_call_to_a_forgery(home: usize) {
+        let mut oracle = Oracle::default();
+        (0..3).for_each(|_| oracle.add_kernel());
+        oracle.retire(0, 1);
+        let target = Label::new(oracle.create_phantom(home), Kind::Object);
+        let call = oracle.send(Some(Vat { kernel: 0, number: 0 }), target, "go", false);
+        oracle.observe(Some(0), call, Seen::Rejected(Code::PeerRetired, Effect::InDoubt));
+    }
+
+    #[test]
+    #[should_panic(expected = "marks: #1 was rejected as")]
+    fn a_retirement_leaves_no_doubt_of_a_call_to_a_forged_name_of_another_peer() {
+        doubt_a_call_to_a_forgery(2);
+    }
+
+    #[test]
+    fn a_retirement_may_leave_in_doubt_a_call_to_a_forged_name_of_that_peer() {
+        doubt_a_call_to_a_forgery(1);
+    }
 }

@@ -10,7 +10,7 @@ use vatkeep_wire::{
     ReplyTo, Tag, Target, record, trace::Trace,
 };
 
-use super::{World, babble::Babble, kernel_id};
+use super::{World, babble::Babble, kernel_id, kernel_of};
 use crate::{
     oracle::{Id, Kind, Label},
     vat::{self, Task},
@@ -120,7 +120,9 @@ impl World {
         forged: &[Name],
         task: Task,
     ) -> (Vec<u8>, Vec<Id>) {
-        let phantoms = Vec::from_iter(forged.iter().map(|_| self.stage.borrow_mut().oracle.create_phantom()));
+        let phantoms = Vec::from_iter(
+            forged.iter().map(|name| self.stage.borrow_mut().oracle.create_phantom(kernel_of(name.home))),
+        );
         let refs = forged.iter().zip(&phantoms);
         let refs = refs.map(|(&name, &id)| (Reference::Third { name, pin: id.0.into() }, id));
         (self.rogue_call_with(target, name, method, &Vec::from_iter(refs), task), phantoms)
