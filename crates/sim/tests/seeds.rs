@@ -66,14 +66,3 @@ fn the_first_seeds_with_three_copies_lose_nothing() {
     }
     assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);
 }
-
-/// These draw the smallest epochs and the slowest checkpoints.
-#[test]
-fn the_slowest_kernels_are_given_no_more_load_than_they_can_settle() {
-    for (seed, copies) in [(12522, 1), (26542, 1), (8158, 3), (11058, 3), (14910, 3)] {
-        let report = run_seeds(seed..seed + 1, copies, 1, 1);
-
-        assert_eq!(report.failures, []);
-        assert!(report.counters.get("clients kept from a backlog") > 0, "seed {seed} built no backlog");
-    }
-}

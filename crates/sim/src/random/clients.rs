@@ -2,7 +2,7 @@
 
 use vatkeep_kernel::Request;
 
-use super::{Run, has_backlog};
+use super::Run;
 use crate::{
     oracle::Kind,
     vat::Task,
@@ -25,9 +25,6 @@ impl Run {
         let Some(index) = world.rng.choice(0..world.roots().len()) else { return };
         let root = world.roots()[index].1;
         let kernel = root.kernel;
-        if has_backlog(world, kernel) {
-            return world.count("clients kept from a backlog");
-        }
         let recent = |world: &mut World| {
             let memory = self.memory.borrow();
             let mut urls = memory.urls.iter().rev().filter(|url| url.kernel == kernel);

@@ -14,9 +14,6 @@ use crate::{
 };
 
 const FEWEST_CRANKS: u64 = 2000;
-/// A kernel that owes this many answers is given no more load. It is about a whole run's planned calls, and twice what
-/// makes clients a crowd.
-const BACKLOG_REQUESTS: usize = 512;
 
 /// What a run's clients and operators remember.
 #[derive(Default)]
@@ -70,9 +67,7 @@ pub fn run(world: &mut World) {
             // Perhaps every vat is gone, or a copied store waits for the rogue to confirm it.
             let kernel = world.rng.usize(world.all_kernels());
             world.order_retirement(kernel, world.rogue());
-            if !has_backlog(world, kernel) {
-                run.replace_vat(world, kernel);
-            }
+            run.replace_vat(world, kernel);
         }
         run.plan_disturbances(world, 300_000, 2);
         run.plan_clients(world, 300_000, 500 + 2 * missing as u32);
@@ -92,12 +87,6 @@ pub fn run(world: &mut World) {
     world.assert_all_is_collected();
     let differences = world.counters().get("table differences");
     assert!(differences == 0 || world.has_heard_rogue(), "tables: {differences} false alarms");
-}
-
-/// Load is added for as long as too few cranks have run. Without this check, the slowest disks and links would be given
-/// the most, and more than they could carry in the time that is allowed for settling.
-fn has_backlog(world: &World, kernel: usize) -> bool {
-    world.open_requests(kernel) >= BACKLOG_REQUESTS
 }
 
 impl Run {

@@ -110,11 +110,6 @@ impl World {
         self.requests.last
     }
 
-    /// How many requests the kernel has yet to answer.
-    pub fn open_requests(&self, kernel: usize) -> usize {
-        self.requests.open.values().filter(|open| open.kernel == kernel).count()
-    }
-
     pub fn first_open_request(&self) -> Option<String> {
         let open = self.requests.open.values().next()?;
         Some(format!("settling: k{} never answered {:?}", open.kernel, open.request))
