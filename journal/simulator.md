@@ -191,3 +191,23 @@ Seed 339091 is a limit of one copy. A kernel ended a vat and said that a queued 
 rolled back unnoticed, to when the call was still queued, and it ran. That disk looks just as it would after a crash
 before the vat was ended, when the call must run. The oracle allows this only for a vat that was ended before the
 rollback. The seed has since changed, so a scenario holds the case, and `docs/guarantees.md` states the limit.
+
+## The seeds of 0.4.0
+
+At 12ecf9f, 19 of 60,000 seeds failed: 8 of 40,000 with one copy, and 11 of 20,000 with three.
+
+| Seeds (three copies in italics) | Cause | Now |
+|---|---|---|
+| *7360, 13880, 19435* | A key expired while its repeat waited for a turn, so the call ran again | Fixed, with a scenario |
+| 21632 | An outbox that was too cold to trim reported a failure a second time, after a crash | Fixed, with a scenario |
+| 21700, 24753, 39467 | The oracle gave a forged name no home, so a call to it could not cross a retired pair | The oracle is corrected |
+| 10756, 25891, *568, 2367, 4696* | The check for quiet never saw every record synced, since outcomes kept expiring and such records wait 1 s | The check is corrected |
+| 12522, 26542, *8158, 9090, 10756, 11058, 14910* | Calls waited 63 to 147 s at a kernel that was held up by its checkpoints | **Open** |
+
+The last row's seeds all have epochs of 2,000 bytes and slow checkpoints, so a kernel runs about 100 cranks a second while the
+simulator keeps adding clients. Admission counts a stall as at most 25 ms of service, so it is slow to call that overload, and
+over 7,000 requests gathered at one door. Capping the simulator's load made them pass, and was taken back, since it is the kernel that
+should refuse. Once their duplicates were cured, *7360* and *13880* failed in this way too.
+
+Two faults are known and not fixed. The oracle does not model a key's expiry, so a repeat that arrives after it can be a false
+alarm. And, by reading, a trim that is late behind a resolution could list an answered call as a dead letter in doubt.
