@@ -434,11 +434,15 @@ The whole check was run once at 12ecf9f, with all its parts at once, on a shared
 
 Three longer storms held at 6993477: seed 821, 270 faults and 336,000 requests.
 
-**"A refund has a cause" was broken, for 2 of 3,252 refunds, and is not fixed.** A disk was full for 0.6 s. It was given
+**"A refund has a cause" was broken, for 2 of 3,252 refunds.** A disk was full for 0.6 s. It was given
 room, and `/health/ready` answered 200. From 45 to 135 ms after that, the kernel said that its disk was full: it refused
 clients, and declined two reserves, whose settlements were refunded. By reading, `Store::maintain` publishes a shortage
 only at the end of the round that met it, which may rest for a second. So both readiness and declining can lag a full disk
-by that long. The claim was left as it is, so a storm with one copy can fail on it again.
+by that long. The claim was left as it is, and the store now ends a round as soon as it meets a shortage.
+
+After that and the [simulator's fixes](simulator.md#the-seeds-of-040), at 436f085, all 53 stories and the four storms on seeds 901 and 911
+held: 216 claims, 320 faults and 4.5 million checks. `aged` and `upgrade` were not run again. Each storm fills only about two disks, so this
+supports that fix without proving it.
 
 | Median of five, until another copy leads | ms |
 |---|---|

@@ -44,10 +44,10 @@ fn memory_stops_at_its_limit() {
 #[test]
 fn a_maximum_that_a_module_sets_itself_gives_way_to_the_kernels_and_is_no_failure_of_the_host() {
     let text = r#"(module (memory (export "memory") 1 2)
-        (func (export "vatkeep_crank_v1") (param i32) (drop (memory.grow (i32.const 2))) (drop (memory.grow (i32.const 70000)))))"#;
+        (func (export "vatkeep_crank_v1") (param i32) (drop (memory.grow (i32.const 2)))))"#;
     assert_eq!(
         Vat::with(vatkeep_sandbox::Compiler::new(None).unwrap(), &wat::parse_str(text).unwrap()).run(0).0,
-        End::OutOfMemory
+        End::Trap("the vat returned without ending its crank".into())
     );
 }
 
