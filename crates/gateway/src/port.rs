@@ -215,7 +215,7 @@ impl Table {
                 ..Error::refused(Code::NotLeader, format!("this copy follows the one at {leader}"))
             }),
             Role::Follower { leader: None } => {
-                Err(Error::refused(Code::Unavailable, "this kernel's copies have no leader at the moment"))
+                Err(Error::refused(Code::Unavailable, "this copy knows of no leader at the moment"))
             }
             Role::Unavailable(why) => Err(Error::refused(Code::Unavailable, why.clone())),
         }
