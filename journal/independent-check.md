@@ -2,7 +2,7 @@
 
 The simulator and the drill were written beside the kernel, from the same understanding of it. This check was written
 afterwards, by a model that wrote none of the product, from the contract and the manual. It has two halves: reading the
-code for ways that a promise could break, and `crates/witness`, which tests each promise on real processes.
+code for ways that a promise could break, and `lab/witness`, which tests each promise on real processes.
 
 ## The promises that were listed
 
@@ -55,7 +55,7 @@ broken references, the excuse was removed, and the storms still passed.
 ## Can it fail?
 
 `tests/witness/doctored.rs` makes one change at a time to the record of a sound run, and requires a named claim to
-break. Each bug in `planted/` was also built into the kernels and run with `storm crashes --strikes 30`: the two about
+break. Each bug in `lab/planted/` was also built into the kernels and run with `storm crashes --strikes 30`: the two about
 syncs at dcac732, and the rest at e280834.
 
 | Planted bug | Caught as |
@@ -135,7 +135,7 @@ It does not cut power, since the shipped program has no faulty disk, and its bac
 | `bench storm` kills all of a peer's copies before it wipes any | The same fault, without elections among the doomed |
 | The limits of `drop-storm` and `release-storm` were set after measuring | They guard a gain, and prove none |
 
-At 6b1d59f, `planted/run --sim-only` passed the clean tree and caught all seven bugs, each by seed 4. The last
+At 6b1d59f, `lab/planted/run --sim-only` passed the clean tree and caught all seven bugs, each by seed 4. The last
 changes to the oracle came later, and it was not run again.
 
 ### Results

@@ -59,4 +59,4 @@ breaks every reference when a connection drops.
   that kernel's life.
 - **Back tracing** (Maheshwari and Liskov) for cycles; see [cycles](cycles.md).
 
-Each fault that the survey found in those systems is a named scenario in `crates/sim/tests/scenarios`.
+Each fault that the survey found in those systems is a named scenario in `lab/sim/tests/scenarios`.
