@@ -166,7 +166,7 @@ impl From<Rejection> for Error {
         let Rejection { code, effect, message, data } = rejection;
         Self {
             retry: code.is_backpressure() && effect == Effect::DidNotRun,
-            // Data is cut at the text limit, which may leave it unreadable; the message still stands.
+            // Data is truncated at the text limit, which may leave it unreadable; the message still stands.
             data: if data.is_empty() { None } else { transcode::to_json(&data, &[]).ok() },
             state_lost: match code {
                 vatkeep_abi::Code::PeerRestarted { state_lost } => Some(state_lost),

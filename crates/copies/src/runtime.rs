@@ -21,8 +21,8 @@ use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Store, Tenure, 
 
 use crate::{Config, Core, InHand, Job, Lane, Output, Status, Trouble};
 
-/// While the kernel has traffic, each piece of a checkpoint is followed by a rest this many times as long as it took.
-const REST_PER_PIECE: u32 = 3;
+/// While the kernel has traffic, each piece of a checkpoint is followed by a delay this many times as long as it took.
+const DELAY_PER_PIECE: u32 = 3;
 /// A sync that takes longer is left to the sync thread next time, so that messages are read meanwhile.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
 /// How long a status and a hand-over wait for the core's lock.
@@ -352,11 +352,11 @@ impl Shared {
                 thread::park();
                 continue;
             };
-            let (began, rests) = (Instant::now(), job.competes_with_traffic());
+            let (began, must_wait) = (Instant::now(), job.competes_with_traffic());
             let done = job.run();
             self.with(|core| core.finish(done));
-            if rests {
-                thread::sleep(began.elapsed() * REST_PER_PIECE);
+            if must_wait {
+                thread::sleep(began.elapsed() * DELAY_PER_PIECE);
             }
         }
     }

@@ -1,5 +1,5 @@
-//! What the page shows, for the whole network or one kernel. Lists are sorted worst first and cut here, so the page's
-//! size grows with the number of kernels and not with the number of links.
+//! What the page shows, for the whole network or one kernel. Lists are sorted worst first and truncated here, so the
+//! page's size grows with the number of kernels and not with the number of links.
 
 use std::cmp::Reverse;
 

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use vatkeep_kernel::Pace;
-use vatkeep_wire::record::is_cut;
+use vatkeep_wire::record::ends_epoch;
 
 use crate::{Record, Waiting};
 
@@ -91,14 +91,14 @@ impl Committer {
 
     pub fn take(&mut self, record: Record) {
         self.kept_bytes += record.bytes.len();
-        if self.kept_bytes > MAX_KEPT_BYTES || is_cut(&record.bytes) {
-            self.hurry();
+        if self.kept_bytes > MAX_KEPT_BYTES || ends_epoch(&record.bytes) {
+            self.flush();
         }
         self.kept.push(record);
     }
 
     /// Keeps nothing back at the next `append_due`.
-    pub fn hurry(&mut self) {
+    pub fn flush(&mut self) {
         self.append_by_us = Some(0);
     }
 

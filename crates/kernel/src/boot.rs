@@ -84,7 +84,7 @@ impl Recovery {
                 }
             }
         }
-        self.log.note_record(record.len(), record::is_cut(record));
+        self.log.note_record(record.len(), record::ends_epoch(record));
         Ok(())
     }
 
@@ -94,9 +94,9 @@ impl Recovery {
     }
 
     /// Looks at about this many rows, and lets go of those that the checkpoint has.
-    pub fn sweep(&mut self, rows: usize) {
-        if self.log.is_sweeping() {
-            self.log.sweep(&mut self.db.all(&mut self.graph), rows);
+    pub fn evict(&mut self, rows: usize) {
+        if self.log.is_evicting() {
+            self.log.evict(&mut self.db.all(&mut self.graph), rows);
         }
     }
 

@@ -1,6 +1,6 @@
-//! Sealing a batch into one record, choosing cuts, and letting go of rows once checkpoints cover them.
+//! Sealing a batch into one record, ending epochs, and letting go of rows once checkpoints cover them.
 //!
-//! Memory and the log's tail are both bounded by volume: an epoch is cut at `checkpoint_bytes`, and the kernel
+//! Memory and the log's tail are both bounded by volume: an epoch ends at `checkpoint_bytes`, and the kernel
 //! stalls while several wait for a checkpoint.
 
 use std::{collections::VecDeque, rc::Rc};
@@ -18,10 +18,10 @@ const STALL_EPOCHS: usize = 5;
 const BEHIND_EPOCHS: usize = 2;
 /// What jobs and collection may each do after every checkpoint, however far behind other work keeps the next.
 const SPARE_STEPS: u32 = 64;
-/// A kernel that has been quiet this long cuts early, to give back memory and log space.
-const IDLE_CUT_US: u64 = 3_000_000;
-/// An epoch smaller than this share of the usual one is not worth an idle cut.
-const IDLE_CUT_SHARE: usize = 32;
+/// A kernel that has been quiet this long ends its epoch early, to give back memory and log space.
+const IDLE_EPOCH_US: u64 = 3_000_000;
+/// An epoch smaller than this share of the usual one is not worth ending early.
+const IDLE_EPOCH_SHARE: usize = 32;
 /// Unless this much is cached.
 const IDLE_CACHE_BYTES: usize = 4 << 20;
 /// A log that cannot grow must reuse its segments, and only a checkpoint frees those.
@@ -37,9 +37,9 @@ pub(crate) struct Log {
     last_record_bytes: usize,
     /// The count of cranks at the last seal, and when it last changed.
     last_cranks: (u64, u64),
-    last_cut_was_idle: bool,
-    /// The table and the place in it that a sweep has reached.
-    sweep: Option<(usize, usize)>,
+    epoch_ended_idle: bool,
+    /// The table and the place in it that an eviction pass has reached.
+    eviction: Option<(usize, usize)>,
     pub spare_job_steps: u32,
     pub spare_collection_steps: u32,
 }
@@ -53,8 +53,8 @@ impl Log {
             last_record_us: 0,
             last_record_bytes: 0,
             last_cranks: (0, 0),
-            last_cut_was_idle: false,
-            sweep: None,
+            epoch_ended_idle: false,
+            eviction: None,
             spare_job_steps: 0,
             spare_collection_steps: 0,
         }
@@ -69,10 +69,10 @@ impl Log {
         self.uncovered.iter().map(|(_, volume)| volume).sum()
     }
 
-    pub fn note_record(&mut self, bytes: usize, cut: bool) {
+    pub fn note_record(&mut self, bytes: usize, ends_epoch: bool) {
         self.logged_bytes += bytes;
         self.last_record_bytes = bytes;
-        if cut {
+        if ends_epoch {
             self.uncovered.push_back((self.backing.epoch.get(), self.volume()));
             self.backing.epoch.update(|epoch| epoch + 1);
             self.backing.pinned_bytes.set(0);
@@ -107,25 +107,25 @@ impl Log {
             backing.checkpointed.set(epoch);
             backing.last_stored_id.set(last_id);
             self.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
-            self.sweep.get_or_insert((0, 0));
+            self.eviction.get_or_insert((0, 0));
             (self.spare_job_steps, self.spare_collection_steps) = (SPARE_STEPS, SPARE_STEPS);
         }
     }
 
-    pub fn is_sweeping(&self) -> bool {
-        self.sweep.is_some()
+    pub fn is_evicting(&self) -> bool {
+        self.eviction.is_some()
     }
 
-    pub fn sweep(&mut self, tables: &mut [&mut dyn AnyTable], rows: usize) {
-        let (first, mut from) = self.sweep.take().unwrap_or_default();
+    pub fn evict(&mut self, tables: &mut [&mut dyn AnyTable], rows: usize) {
+        let (first, mut from) = self.eviction.take().unwrap_or_default();
         if (first, from) == (0, 0) {
-            self.backing.budget.begin_sweep(self.backing.loaded_bytes.take(), self.last_cut_was_idle);
+            self.backing.budget.begin_eviction(self.backing.loaded_bytes.take(), self.epoch_ended_idle);
         }
         let mut left = rows;
         for (number, table) in tables.iter_mut().enumerate().skip(first) {
-            let places = table.sweep(from, left, self.last_cut_was_idle);
+            let places = table.evict(from, left, self.epoch_ended_idle);
             if from + left < places {
-                self.sweep = Some((number, from + left));
+                self.eviction = Some((number, from + left));
                 return;
             }
             (left, from) = (left - places.saturating_sub(from), 0);
@@ -138,24 +138,24 @@ impl Kernel {
     pub fn seal(&mut self) -> Sealed {
         if self.log.last_cranks.0 != self.counters.cranks {
             self.log.last_cranks = (self.counters.cranks, self.clock.now.steady_us);
-            self.log.last_cut_was_idle = false;
+            self.log.epoch_ended_idle = false;
         }
-        let idle_cut = self.idle_cut_at().is_some_and(|due| due <= self.clock.now.steady_us);
-        if self.log.has_changes() || idle_cut || self.trim_is_due() {
+        let ends_idle = self.idle_epoch_end_at().is_some_and(|due| due <= self.clock.now.steady_us);
+        if self.log.has_changes() || ends_idle || self.trim_is_due() {
             self.trim_outboxes();
         }
-        let record = (self.log.has_changes() || idle_cut).then(|| {
+        let record = (self.log.has_changes() || ends_idle).then(|| {
             self.time_outcomes();
             self.save_vats();
             self.save_pairs();
-            self.write_record(idle_cut)
+            self.write_record(ends_idle)
         });
         self.scheduler.sealed();
         let peers = self.announce_to_peers();
         Sealed { record, outputs: std::mem::take(&mut self.outputs), peers }
     }
 
-    fn write_record(&mut self, idle_cut: bool) -> Vec<u8> {
+    fn write_record(&mut self, ends_idle: bool) -> Vec<u8> {
         let most_bytes = if self.is_space_low() { LOW_SPACE_EPOCH_BYTES } else { usize::MAX };
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
@@ -171,23 +171,23 @@ impl Kernel {
 
         let bytes = writer.size_bytes();
         let volume = log.volume().max((log.logged_bytes + bytes) / 2);
-        let cut = idle_cut || volume >= self.limits.checkpoint_bytes.min(most_bytes);
-        log.note_record(bytes, cut);
+        let ends_epoch = ends_idle || volume >= self.limits.checkpoint_bytes.min(most_bytes);
+        log.note_record(bytes, ends_epoch);
         log.last_record_us = self.clock.now.steady_us;
-        log.last_cut_was_idle = idle_cut;
+        log.epoch_ended_idle = ends_idle;
         self.counters.records += 1;
         self.counters.record_bytes += bytes as u64;
-        writer.finish(cut)
+        writer.finish(ends_epoch)
     }
 
-    pub(crate) fn idle_cut_at(&self) -> Option<u64> {
-        let worthwhile = self.log.volume() > self.limits.checkpoint_bytes / IDLE_CUT_SHARE;
+    pub(crate) fn idle_epoch_end_at(&self) -> Option<u64> {
+        let worthwhile = self.log.volume() > self.limits.checkpoint_bytes / IDLE_EPOCH_SHARE;
         if worthwhile {
-            return Some(self.log.last_record_us + IDLE_CUT_US);
+            return Some(self.log.last_record_us + IDLE_EPOCH_US);
         }
         // Calls that only read fill the cache, and write no record.
         let is_full = self.log.backing.budget.kept_bytes() > IDLE_CACHE_BYTES;
-        is_full.then_some(self.log.last_record_us.max(self.log.last_cranks.1) + IDLE_CUT_US)
+        is_full.then_some(self.log.last_record_us.max(self.log.last_cranks.1) + IDLE_EPOCH_US)
     }
 
     /// The most memory for rows that a checkpoint covers. It is used only as rows are reused.
@@ -214,20 +214,20 @@ impl Kernel {
         spare_steps == 0 && self.checkpoints_are_behind()
     }
 
-    pub(crate) fn sweep_is_due(&self) -> bool {
+    pub(crate) fn eviction_is_due(&self) -> bool {
         let Backing { loaded_bytes, budget, .. } = &*self.log.backing;
-        self.log.sweep.is_some()
+        self.log.eviction.is_some()
             || loaded_bytes.get() > budget.most_bytes.get().min(2 * self.limits.checkpoint_bytes)
     }
 
     /// The cache is filling fast, or another checkpoint is already on its way.
-    pub(crate) fn sweep_is_late(&self) -> bool {
+    pub(crate) fn eviction_is_late(&self) -> bool {
         self.log.backing.loaded_bytes.get() > self.limits.checkpoint_bytes / 2
             || !self.log.uncovered.is_empty()
     }
 
-    /// Sweeps about `rows` cached rows. It keeps pace with the work that fills the cache, so it is not scheduled.
-    pub(crate) fn sweep_cache(&mut self, rows: usize) {
-        self.log.sweep(&mut self.db.all(&mut self.graph), rows);
+    /// Looks at about `rows` cached rows. It keeps pace with the work that fills the cache, so it is not scheduled.
+    pub(crate) fn evict_rows(&mut self, rows: usize) {
+        self.log.evict(&mut self.db.all(&mut self.graph), rows);
     }
 }

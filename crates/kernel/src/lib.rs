@@ -106,7 +106,7 @@ impl Kernel {
 /// A hash map that is only ever looked up in, never iterated, so that runs repeat exactly.
 type Lookup<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
-/// `text`, cut to the most that is kept.
+/// `text`, truncated to the most that is kept.
 fn clipped(text: &str) -> &str {
     &text[..text.floor_char_boundary(vatkeep_abi::MAX_TEXT_BYTES)]
 }

@@ -102,7 +102,7 @@ pub(crate) struct Vats {
 }
 
 impl Vats {
-    pub fn next_rested_us(&self) -> Option<u64> {
+    pub fn next_throttle_end_us(&self) -> Option<u64> {
         self.throttled.first().map(|(at, _)| *at)
     }
 }
@@ -311,7 +311,7 @@ impl Kernel {
         vat.throttled_until_us = vat.throttled_until_us.max(self.clock.now.steady_us) + delay_us;
     }
 
-    pub(crate) fn wake_rested_vats(&mut self) {
+    pub(crate) fn end_due_throttles(&mut self) {
         while let Some(&(at, id)) = self.vats.throttled.first()
             && at <= self.clock.now.steady_us
         {

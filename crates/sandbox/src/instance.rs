@@ -232,7 +232,7 @@ impl Instance {
             (Ok(_), _) if used >= fuel => (End::OutOfFuel, fuel),
             (Ok(_), Some(end)) => (end, charged),
             (Ok(_), None) => (End::Trap("the vat returned without ending its crank".into()), charged),
-            (Err(error), announced) => cut_short(error, announced, charged, fuel),
+            (Err(error), announced) => end_by_trap(error, announced, charged, fuel),
         }
     }
 
@@ -251,7 +251,7 @@ impl Instance {
 
 /// How a crank ended that did not return, and what it is charged.
 #[cold]
-fn cut_short(error: wasmtime::Error, announced: Option<End>, charged: u64, fuel: u64) -> (End, u64) {
+fn end_by_trap(error: wasmtime::Error, announced: Option<End>, charged: u64, fuel: u64) -> (End, u64) {
     match error.downcast::<Stop>() {
         Ok(Stop(End::OutOfFuel)) => (End::OutOfFuel, fuel),
         Ok(Stop(end)) => (end, charged),

@@ -84,7 +84,7 @@ pub struct Options {
     pub page_bytes: u32,
     /// The most that the cache of checked blocks may grow to.
     pub cache_bytes: usize,
-    /// A checkpoint that is behind skips cuts, but nets no more than this at once unless one cut is longer.
+    /// A checkpoint that is behind takes several epochs, but nets no more than this at once unless one is longer.
     pub net_bytes: u64,
     /// A checkpoint puts a table's scattered changes in a run if they would dirty this many pages of the tree.
     pub scattered_pages: usize,

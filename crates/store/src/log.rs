@@ -150,7 +150,7 @@ impl Log {
             number: state.next_number,
             data_bytes: entry.data.len() as u32,
             kind: entry.kind,
-            cut: entry.kind == Kind::Record && record::is_cut(&entry.data),
+            ends_epoch: entry.kind == Kind::Record && record::ends_epoch(&entry.data),
             place: Place::Memory(entry.data.clone()),
         };
         state.is_idle &= entry.data.is_empty();
@@ -271,9 +271,9 @@ impl Log {
         Pace::new(behind).at_leisure(&self.leisure, spare_bytes)
     }
 
-    /// How many cuts wait for a checkpoint.
+    /// How many epochs wait for a checkpoint.
     pub fn ready_cuts(&self) -> usize {
-        self.state.lock().ready_cuts().count()
+        self.state.lock().ready_epoch_ends().count()
     }
 
     /// The entries for the checkpoint after the one at `after`, and where the log goes on from them.
@@ -281,12 +281,12 @@ impl Log {
         let state = self.state.lock();
         let slot = |index| state.index.slot(index).expect("the log holds all that follows the checkpoint");
         let (mut last, mut bytes) = (after, 0);
-        for cut in state.ready_cuts() {
-            bytes += (last + 1..=cut).map(|index| slot(index).frame_bytes()).sum::<u64>();
+        for end in state.ready_epoch_ends() {
+            bytes += (last + 1..=end).map(|index| slot(index).frame_bytes()).sum::<u64>();
             if last > after && bytes > self.options.net_bytes {
                 break;
             }
-            last = cut;
+            last = end;
         }
         (last > after).then_some(())?;
         Some((state.index.entries(after + 1, last, u64::MAX)?, slot(last).end().expect("it is durable")))
@@ -298,7 +298,7 @@ impl Log {
         state.start_serial = start.serial;
         let mut later = state.index.slots.iter().skip((index - state.index.base.index) as usize);
         state.is_idle = later.all(|slot| slot.data_bytes == 0);
-        state.index.cuts.retain(|&cut| cut > index);
+        state.index.epoch_ends.retain(|&end| end > index);
         while state.index.base.index < index
             && (state.index.base.index + 1 < state.keep_from || state.index.held_bytes > most_kept_bytes)
         {
@@ -387,9 +387,9 @@ impl State {
         self.written.back().expect("the segment being written is never recycled")
     }
 
-    fn ready_cuts(&self) -> impl Iterator<Item = u64> {
-        let ready = |&cut: &u64| cut <= self.committed && cut <= self.index.durable();
-        self.index.cuts.iter().copied().take_while(ready)
+    fn ready_epoch_ends(&self) -> impl Iterator<Item = u64> {
+        let ready = |&end: &u64| end <= self.committed && end <= self.index.durable();
+        self.index.epoch_ends.iter().copied().take_while(ready)
     }
 
     fn least_spares(&self, options: &Options) -> usize {

@@ -19,20 +19,20 @@ const REQUEST_BYTES: usize = 16 << 10;
 /// How much it goes through before it offers its core to others: about a fifth of a millisecond.
 const TURN_BYTES: usize = 128 << 10;
 
-/// A job with time to spare rests this many times as long as each piece took. A dozen kernels that share a disk, and
+/// A job with time to spare waits this many times as long as each piece took. A dozen kernels that share a disk, and
 /// checkpoint together, then have two pieces ahead of a log sync, and not twelve.
-const REST_FACTOR: u32 = 5;
-/// One round of jobs rests no longer than this in all, however quiet the log is. A stop, the news of a full disk and a
+const DELAY_FACTOR: u32 = 5;
+/// One round of jobs waits no longer than this in all, however quiet the log is. A stop, the news of a full disk and a
 /// snapshot's next piece all wait for the round.
-const MOST_REST_US: u64 = 1_000_000;
-/// A shorter rest would take as long as this anyway.
-const LEAST_REST: Duration = Duration::from_micros(100);
+const MOST_DELAY_US: u64 = 1_000_000;
+/// A shorter delay would take as long as this anyway.
+const LEAST_DELAY: Duration = Duration::from_micros(100);
 
-/// What a store's jobs share, to know whether they may rest.
+/// What a store's jobs share, to know whether they may wait.
 #[derive(Default)]
 pub(crate) struct Leisure {
     logged_bytes: AtomicU64,
-    rested_us: AtomicU64,
+    delayed_us: AtomicU64,
 }
 
 impl Leisure {
@@ -41,7 +41,7 @@ impl Leisure {
     }
 
     pub fn begin_round(&self) {
-        self.rested_us.store(0, Relaxed);
+        self.delayed_us.store(0, Relaxed);
     }
 }
 
@@ -60,19 +60,19 @@ impl Pace {
         Self { leisure: None, behind, unsent_bytes: 0, turn_bytes: 0 }
     }
 
-    /// Unless it is behind, the job also rests between pieces, until the log has grown by `spare_bytes`.
+    /// Unless it is behind, the job also waits between pieces, until the log has grown by `spare_bytes`.
     pub fn at_leisure(self, leisure: &Arc<Leisure>, spare_bytes: u64) -> Self {
         let until_bytes = leisure.logged_bytes.load(Relaxed) + spare_bytes;
         Self { leisure: (self.behind == 0).then(|| (leisure.clone(), until_bytes)), ..self }
     }
 
-    fn rest_after(&self, piece: Duration) -> Option<Duration> {
+    fn delay_after(&self, piece: Duration) -> Option<Duration> {
         let (leisure, until_bytes) = self.leisure.as_ref()?;
-        let left_us = MOST_REST_US.saturating_sub(leisure.rested_us.load(Relaxed));
-        let rest = (piece * REST_FACTOR).min(Duration::from_micros(left_us));
-        (rest >= LEAST_REST && leisure.logged_bytes.load(Relaxed) < *until_bytes).then(|| {
-            leisure.rested_us.fetch_add(rest.as_micros() as u64, Relaxed);
-            rest
+        let left_us = MOST_DELAY_US.saturating_sub(leisure.delayed_us.load(Relaxed));
+        let delay = (piece * DELAY_FACTOR).min(Duration::from_micros(left_us));
+        (delay >= LEAST_DELAY && leisure.logged_bytes.load(Relaxed) < *until_bytes).then(|| {
+            leisure.delayed_us.fetch_add(delay.as_micros() as u64, Relaxed);
+            delay
         })
     }
 
@@ -94,8 +94,8 @@ impl Pace {
             self.unsent_bytes = 0;
             let began = Instant::now();
             file.write_back()?;
-            if let Some(rest) = self.rest_after(began.elapsed()) {
-                std::thread::sleep(rest);
+            if let Some(delay) = self.delay_after(began.elapsed()) {
+                std::thread::sleep(delay);
             }
         }
         Ok(())
@@ -121,17 +121,20 @@ mod tests {
     const PIECE: Duration = Duration::from_millis(30);
 
     #[test]
-    fn jobs_rest_only_while_the_log_has_room_and_share_a_second_in_each_round() {
+    fn jobs_wait_only_while_the_log_has_room_and_share_a_second_in_each_round() {
         let leisure = Arc::<Leisure>::default();
         leisure.logged(500);
         let job = |behind| Pace::new(behind).at_leisure(&leisure, 100);
-        assert_eq!(job(1).rest_after(PIECE), None);
-        assert_eq!(std::iter::from_fn(|| job(0).rest_after(PIECE)).sum::<Duration>(), Duration::from_secs(1));
+        assert_eq!(job(1).delay_after(PIECE), None);
+        assert_eq!(
+            std::iter::from_fn(|| job(0).delay_after(PIECE)).sum::<Duration>(),
+            Duration::from_secs(1)
+        );
 
         leisure.begin_round();
         let busy = job(0);
-        assert_eq!(busy.rest_after(PIECE), Some(PIECE * REST_FACTOR));
+        assert_eq!(busy.delay_after(PIECE), Some(PIECE * DELAY_FACTOR));
         leisure.logged(100);
-        assert_eq!(busy.rest_after(PIECE), None);
+        assert_eq!(busy.delay_after(PIECE), None);
     }
 }

@@ -5,8 +5,8 @@ use crate::{Options, tree::Progress};
 /// A pass reads a slice and then pauses, for about 5 MB a second.
 pub(crate) const SLICE_BYTES: u64 = 512 << 10;
 const BYTES_PER_US: u64 = 5;
-/// The rest between passes is [`Options::upkeep_us`] and this many times the pass, up to a day.
-const REST_FACTOR: u64 = 200;
+/// The interval between passes is [`Options::upkeep_us`] and this many times the pass, up to a day.
+const INTERVAL_FACTOR: u64 = 200;
 const DAY_US: u64 = 24 * 3600 * 1_000_000;
 
 /// Times are from the first that the store was told.
@@ -62,7 +62,7 @@ impl Upkeep {
             Some(_) => bytes / BYTES_PER_US,
             None => {
                 let pass_us = std::mem::take(&mut self.pass_bytes) / BYTES_PER_US;
-                self.period_us.saturating_add((REST_FACTOR * pass_us).min(DAY_US))
+                self.period_us.saturating_add((INTERVAL_FACTOR * pass_us).min(DAY_US))
             }
         };
         (self.progress, self.check_at_us) = (next.unwrap_or_default(), self.now_us.saturating_add(pause_us));

@@ -1,4 +1,4 @@
-//! A kernel's store in memory. Every record is durable at once, and every cut is checkpointed at once.
+//! A kernel's store in memory. Every record is durable at once, and every epoch is checkpointed at once.
 
 use std::{cell::RefCell, collections::BTreeMap, ops::Bound, rc::Rc};
 
@@ -15,9 +15,9 @@ pub struct Disk {
 impl Disk {
     /// Returns whether that made a checkpoint.
     pub(crate) fn append(&mut self, record: Vec<u8>) -> bool {
-        let cut = record::is_cut(&record);
+        let ends_epoch = record::ends_epoch(&record);
         self.log.push(record);
-        if cut {
+        if ends_epoch {
             for change in std::mem::take(&mut self.log).iter().flat_map(|record| record::changes(record)) {
                 match change.expect("the kernel writes whole records") {
                     Change::Put { key, value } | Change::Create { key, value } => {
@@ -27,7 +27,7 @@ impl Disk {
                 };
             }
         }
-        cut
+        ends_epoch
     }
 }
 

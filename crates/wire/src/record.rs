@@ -3,10 +3,10 @@
 //! A record is one byte of flags, then its changes. A change is an operation byte, a key and, unless it deletes, a
 //! value; each is its length as a varint, then its bytes. A key appears at most once in a record.
 //!
-//! A record may be a **cut**. A checkpoint always covers the log exactly up to a cut, though it may skip cuts. The
-//! kernel relies on that to forget rows that are born and die between two cuts.
+//! The log is divided into **epochs**, and a flag marks the last record of each. A checkpoint always covers whole
+//! epochs. The kernel relies on that to forget rows that are born and die within one.
 
-const CUT: u8 = 1;
+const ENDS_EPOCH: u8 = 1;
 const PUT: u8 = 0;
 const CREATE: u8 = 1;
 const DELETE: u8 = 2;
@@ -79,15 +79,15 @@ impl Writer {
         self.0.len()
     }
 
-    pub fn finish(mut self, cut: bool) -> Vec<u8> {
-        self.0[0] = if cut { CUT } else { 0 };
+    pub fn finish(mut self, ends_epoch: bool) -> Vec<u8> {
+        self.0[0] = if ends_epoch { ENDS_EPOCH } else { 0 };
         self.0
     }
 }
 
-/// The empty record is no cut.
-pub fn is_cut(record: &[u8]) -> bool {
-    record.first().is_some_and(|flags| flags & CUT != 0)
+/// The empty record ends no epoch.
+pub fn ends_epoch(record: &[u8]) -> bool {
+    record.first().is_some_and(|flags| flags & ENDS_EPOCH != 0)
 }
 
 /// The empty record has no changes. The iterator ends after an error.

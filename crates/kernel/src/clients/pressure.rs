@@ -108,7 +108,7 @@ mod tests {
     }
 
     #[test]
-    fn overload_is_cut_to_a_short_queue_and_the_server_is_never_idle() {
+    fn overload_is_shed_to_a_short_queue_and_the_server_is_never_idle() {
         let mut queue = Queue::default();
         assert_eq!(queue.run(1000, 20, 10), 0);
         assert!(queue.run(100, 20, 10) > 0);
@@ -118,7 +118,7 @@ mod tests {
     }
 
     #[test]
-    fn a_long_queue_that_neither_grows_nor_shrinks_is_cut_too() {
+    fn a_long_queue_that_neither_grows_nor_shrinks_is_shed_too() {
         let mut queue = Queue::default();
         assert_eq!(queue.run(100, 200, 10) + queue.run(800, 10, 10), 0);
         queue.run(4000, 10, 10);

@@ -1,10 +1,10 @@
-//! Which suspects to trace next, and how long to rest in between.
+//! Which suspects to trace next, and how long to back off in between.
 //!
 //! Each new suspect, and each new wait, is traced once as soon as it is old enough. Those lists are only in memory. The
 //! tables are also gone through in rounds, for what a restart lost or a trace left undecided. A trace that decides
-//! needs no rest, since that work is done once and the scheduler limits its share. One that does not would be repeated
-//! for ever, so its pile rests after it. Millions of calls may rightly wait for days, so their rounds are slow, and
-//! hurry only when the list of new waits may have missed something.
+//! needs no backoff, since that work is done once and the scheduler limits its share. One that does not would be repeated
+//! for ever, so its pile backs off after it. Millions of calls may rightly wait for days, so their rounds are slow, and
+//! run fast only when the list of new waits may have missed something.
 
 use std::collections::VecDeque;
 
@@ -14,14 +14,14 @@ use crate::{
     state::{PromiseId, Slot},
 };
 
-/// The rest for each fact of a trace that decided nothing: a few hundred times what the fact cost.
-const REST_PER_FACT_US: u64 = 120;
+/// The backoff for each fact of a trace that decided nothing: a few hundred times what the fact cost.
+const BACKOFF_PER_FACT_US: u64 = 120;
 const MAX_NEW_WAITS: usize = 1 << 19;
 /// The round that is under way, and one whole one.
-const HURRIED_ROUNDS: u8 = 2;
+const FAST_ROUNDS: u8 = 2;
 
-pub(super) fn rest_us(facts: usize) -> u64 {
-    facts as u64 * REST_PER_FACT_US
+pub(super) fn backoff_us(facts: usize) -> u64 {
+    facts as u64 * BACKOFF_PER_FACT_US
 }
 
 /// Where a trace's suspects come from.
@@ -48,10 +48,10 @@ pub(super) struct Rounds {
     cursors: [Slot; 4],
     /// Each with the time from which it is old enough to trace.
     new_waits: VecDeque<(u64, PromiseId)>,
-    hurried_rounds: u8,
+    fast_rounds: u8,
     /// The last batch of new suspects was the latest of those that were new by this uptime.
     taken_by_ms: u64,
-    /// When a whole trace may next begin. They rest apart, so that one does not hold up the batches for hours.
+    /// When a whole trace may next begin. They back off apart, so that one does not hold up the batches for hours.
     pub whole_due_us: u64,
     /// A trace of waiters has gone without a peer that was away.
     pub has_missed_a_peer: bool,
@@ -63,7 +63,7 @@ impl Default for Rounds {
             due_us: [0; 4],
             cursors: [Slot::FIRST; 4],
             new_waits: VecDeque::new(),
-            hurried_rounds: HURRIED_ROUNDS,
+            fast_rounds: FAST_ROUNDS,
             taken_by_ms: 0,
             whole_due_us: 0,
             has_missed_a_peer: false,
@@ -79,14 +79,14 @@ impl Kernel {
                 self.clock.now.steady_us.saturating_add(self.limits.suspect_ms.saturating_mul(1000));
             rounds.new_waits.push_back((ripe_us, id));
         } else {
-            rounds.hurried_rounds = HURRIED_ROUNDS;
+            rounds.fast_rounds = FAST_ROUNDS;
         }
     }
 
     /// A peer has connected.
     pub(crate) fn retrace_waiters(&mut self) {
         if std::mem::take(&mut self.cycles.rounds.has_missed_a_peer) {
-            self.cycles.rounds.hurried_rounds = HURRIED_ROUNDS;
+            self.cycles.rounds.fast_rounds = FAST_ROUNDS;
         }
     }
 
@@ -154,12 +154,12 @@ impl Kernel {
             suspects.retain(|slot| pile == Pile::Waiters || !self.graph.is_new_suspect(*slot));
             *cursor = next.unwrap_or(Slot::FIRST);
             if pile == Pile::Waiters && next.is_none() {
-                rounds.hurried_rounds = rounds.hurried_rounds.saturating_sub(1);
+                rounds.fast_rounds = rounds.fast_rounds.saturating_sub(1);
             }
             next.is_some()
         };
-        let rest_us = if has_more { 0 } else { wait_ms.saturating_mul(1000).max(1000) };
-        rounds.due_us[pile as usize] = now_us.saturating_add(rest_us);
+        let backoff_us = if has_more { 0 } else { wait_ms.saturating_mul(1000).max(1000) };
+        rounds.due_us[pile as usize] = now_us.saturating_add(backoff_us);
         suspects
     }
 
@@ -168,16 +168,16 @@ impl Kernel {
         self.graph.take_new_suspects(self.cycles.rounds.taken_by_ms, usize::MAX);
     }
 
-    /// Makes a pile rest after a trace in which this many facts decided nothing.
-    pub(super) fn rest_pile(&mut self, pile: Pile, facts: usize) {
+    /// Makes a pile back off after a trace in which this many facts decided nothing.
+    pub(super) fn back_off(&mut self, pile: Pile, facts: usize) {
         let rounds = &mut self.cycles.rounds;
         let most_us = match pile {
             Pile::NewWaits => 0,
-            Pile::Waiters if rounds.hurried_rounds > 0 => 0,
+            Pile::Waiters if rounds.fast_rounds > 0 => 0,
             Pile::NewSuspects => self.limits.suspect_ms.saturating_mul(1000),
             Pile::Waiters | Pile::Garbage => u64::MAX,
         };
         let due_us = &mut rounds.due_us[pile as usize];
-        *due_us = (*due_us).max(self.clock.now.steady_us + rest_us(facts).min(most_us));
+        *due_us = (*due_us).max(self.clock.now.steady_us + backoff_us(facts).min(most_us));
     }
 }

@@ -13,7 +13,7 @@ use super::{
     explore::{SESSION_US, Session, weight},
     judge::{Fate, Graph},
     members::{Member, Members, Part, Place, US},
-    rounds::{Pile, rest_us},
+    rounds::{Pile, backoff_us},
 };
 use crate::{
     Kernel,
@@ -266,9 +266,9 @@ impl Kernel {
         match trace.reach {
             // It reads every object, whatever it decides.
             Reach::Whole { .. } if self.cycles.condemned.is_empty() => {
-                self.cycles.rounds.whole_due_us = self.clock.now.steady_us + rest_us(trace.facts);
+                self.cycles.rounds.whole_due_us = self.clock.now.steady_us + backoff_us(trace.facts);
             }
-            _ => self.rest_pile(trace.pile, wasted_facts),
+            _ => self.back_off(trace.pile, wasted_facts),
         }
     }
 

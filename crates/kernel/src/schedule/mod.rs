@@ -59,8 +59,8 @@ pub(crate) struct Scheduler {
     lateness: lateness::Lateness,
     pub pacers: pacing::Pacers,
     pub time: TimeSpent,
-    /// Time spent in turns since the cache last had its chance to be swept.
-    unswept_ns: u64,
+    /// Time spent in turns since the cache last had its chance to evict.
+    since_eviction_ns: u64,
 }
 
 impl Default for Scheduler {
@@ -73,7 +73,7 @@ impl Default for Scheduler {
             lateness: Default::default(),
             pacers: Default::default(),
             time: TimeSpent::default(),
-            unswept_ns: 0,
+            since_eviction_ns: 0,
         }
     }
 }
@@ -121,7 +121,7 @@ impl Kernel {
         self.scheduler.lap_ns();
         self.evict(budget_us);
         if !self.is_running() || self.is_stalled() {
-            return self.sweep_is_due();
+            return self.eviction_is_due();
         }
         let until_ns = self.scheduler.clock_ns.saturating_add(budget_us.saturating_mul(1000));
         self.check_lateness();
@@ -139,16 +139,17 @@ impl Kernel {
                 break;
             }
         }
-        !self.scheduler.is_idle() || self.sweep_is_due()
+        !self.scheduler.is_idle() || self.eviction_is_due()
     }
 
     /// It is in no lane, since it must go on while the kernel is stalled or fenced, and need not delay a seal.
     fn evict(&mut self, budget_us: u64) {
-        let turns = if self.sweep_is_late() { TURNS_PER_LATE_EVICTION } else { TURNS_PER_EVICTION };
-        let worked_ns = std::mem::take(&mut self.scheduler.unswept_ns).max(budget_us.saturating_mul(1000));
+        let turns = if self.eviction_is_late() { TURNS_PER_LATE_EVICTION } else { TURNS_PER_EVICTION };
+        let worked_ns =
+            std::mem::take(&mut self.scheduler.since_eviction_ns).max(budget_us.saturating_mul(1000));
         let began_ns = self.scheduler.clock_ns;
-        while self.sweep_is_due() && self.scheduler.clock_ns - began_ns <= worked_ns / turns {
-            self.sweep_cache(EVICTED_AT_ONCE);
+        while self.eviction_is_due() && self.scheduler.clock_ns - began_ns <= worked_ns / turns {
+            self.evict_rows(EVICTED_AT_ONCE);
             self.scheduler.time.eviction_ns += self.scheduler.lap_ns();
         }
     }
@@ -180,15 +181,15 @@ impl Kernel {
 
     /// Wakes the sources whose work is found by looking rather than announced.
     fn wake_sources(&mut self) {
-        self.wake_rested_vats();
+        self.end_due_throttles();
         let now = self.clock.now.steady_us;
         let (timers_us, sweeping_us) = (self.timers_at(), self.sweeping_at());
         let may_sweep = sweeping_us.is_some_and(|due| due <= now);
         if self.next_timer_us().is_none_or(|due| due > now) {
-            self.scheduler.pacers.timers.rest();
+            self.scheduler.pacers.timers.reset();
         }
         if self.graph.deferred_count() == 0 && self.db.jobs.is_empty() {
-            self.scheduler.pacers.sweeping.rest();
+            self.scheduler.pacers.sweeping.reset();
         }
         for (source, ready) in [
             (Source::Timers, timers_us.is_some_and(|due| due <= now)),
@@ -255,7 +256,7 @@ impl Kernel {
         self.scheduler.pacers.running = None;
         let spent_ns = self.scheduler.clock_ns - began_ns;
         *meter::account_of(&mut self.scheduler.time, source) += spent_ns;
-        self.scheduler.unswept_ns += spent_ns;
+        self.scheduler.since_eviction_ns += spent_ns;
         let turn = Turn { spent_ns, steps, demand: self.demand(source), has_more };
         self.scheduler.lanes.end_turn(source, turn);
     }
@@ -284,9 +285,9 @@ impl Kernel {
     /// The `steady_us` at which to call `work` and `seal` even with no input.
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
-        let upkeep = [self.sweep_is_due().then_some(now), self.idle_cut_at(), self.peers.trim_at];
+        let upkeep = [self.eviction_is_due().then_some(now), self.idle_epoch_end_at(), self.peers.trim_at];
         let ready = if self.scheduler.is_idle() { self.sweeping_at() } else { Some(now) };
-        let work = [ready, self.timers_at(), self.next_trace_us(), self.vats.next_rested_us()];
+        let work = [ready, self.timers_at(), self.next_trace_us(), self.vats.next_throttle_end_us()];
         let can_work = self.is_running() && !self.is_stalled();
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()
     }

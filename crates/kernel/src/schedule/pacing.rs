@@ -100,7 +100,7 @@ impl Pacer {
     }
 
     /// The source has nothing to do, so what comes next is no part of a flood.
-    pub fn rest(&mut self) {
+    pub fn reset(&mut self) {
         if self.began_us.is_some() {
             *self = Self::default();
         }
@@ -173,7 +173,7 @@ mod tests {
             pacer.sent(PairId(0), number, false, number);
             assert_eq!(pacer.held_until_us(), 0);
             if number % 20 == 0 {
-                pacer.rest();
+                pacer.reset();
             }
         }
     }

@@ -136,7 +136,7 @@ fn a_late_backlog_gets_most_of_the_time_and_leaves_short_queues_a_third() {
 }
 
 #[test]
-fn only_a_short_queue_hurries_a_batch_and_less_so_beside_a_backlog() {
+fn only_a_short_queue_ends_a_batch_early_and_less_so_beside_a_backlog() {
     let mut rig = Rig::default().with_peers(3, 100_000).with_job(Source::Jobs, ENTRY_NS);
     rig.percent_for(Source::Jobs);
     assert_eq!(rig.lanes.pace(), Pace::Later);

@@ -1,20 +1,21 @@
 //! Which rows stay in memory once a checkpoint covers them.
 //!
 //! Most rows are used in one burst and never again, so by default a row stays only while it is used between each two
-//! sweeps. One that is read from the storage a second time has shown that it is in the working set, and outlasts many.
+//! eviction passes. One that is read from the storage a second time has shown that it is in the working set, and
+//! outlasts many.
 //! Memory therefore grows with what is reused, and not with a backlog or a walk. All that stays must fit the budget.
 
 use std::cell::{Cell, RefCell};
 
-/// How many sweeps a row of the working set outlasts without being used.
-const REUSED_SWEEPS: u8 = 32;
+/// How many eviction passes a row of the working set outlasts without being used.
+const REUSED_PASSES: u8 = 32;
 /// Recent reads are remembered as one bit each, until an eighth of the bits are set.
 const READ_BITS: u64 = 1 << 23;
 const DEFAULT_BYTES: usize = 64 << 20;
 
 pub(crate) struct Budget {
     pub most_bytes: Cell<usize>,
-    /// What the sweep in progress has kept, or else the last.
+    /// What the pass in progress has kept, or else the last.
     kept_bytes: Cell<usize>,
     /// Unused rows must make room.
     is_tight: Cell<bool>,
@@ -47,20 +48,20 @@ impl Budget {
         was_set
     }
 
-    /// `loaded_bytes` have been read since the last. A sweep of `all` rows also forgets the reads.
-    pub fn begin_sweep(&self, loaded_bytes: usize, all: bool) {
+    /// `loaded_bytes` have been read since the last. A pass of `all` rows also forgets the reads.
+    pub fn begin_eviction(&self, loaded_bytes: usize, all: bool) {
         self.is_tight.set(self.kept_bytes.take() + loaded_bytes > self.most_bytes.get());
         if all {
             self.reads.take();
         }
     }
 
-    /// Whether a row stays. `life` is zero unless it is of the working set, and then counts its sweeps down.
+    /// Whether a row stays. `life` is zero unless it is of the working set, and then counts its passes down.
     #[inline]
     pub(super) fn keeps(&self, used: bool, life: &mut u8, bytes: usize) -> bool {
         *life = match *life {
-            1.. if used => REUSED_SWEEPS,
-            life => life.saturating_sub(if self.is_tight.get() { REUSED_SWEEPS / 2 } else { 1 }),
+            1.. if used => REUSED_PASSES,
+            life => life.saturating_sub(if self.is_tight.get() { REUSED_PASSES / 2 } else { 1 }),
         };
         let keeps = (used || *life > 0) && self.kept_bytes.get() + bytes <= self.most_bytes.get();
         self.kept_bytes.update(|kept| kept + if keeps { bytes } else { 0 });
@@ -69,6 +70,6 @@ impl Budget {
 
     /// For a row that has just been read from the storage.
     pub(super) fn first_life(&self, hash: u64) -> u8 {
-        if self.is_reread(hash) { REUSED_SWEEPS } else { 0 }
+        if self.is_reread(hash) { REUSED_PASSES } else { 0 }
     }
 }

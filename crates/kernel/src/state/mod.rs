@@ -6,7 +6,6 @@ mod budget;
 mod cache;
 mod chunk;
 mod footprints;
-mod graves;
 mod ids;
 mod key;
 mod misses;
@@ -18,6 +17,7 @@ mod table;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 mod unsorted;
 
 use std::rc::Rc;

@@ -9,8 +9,8 @@ use super::{
     table::{Frozen, Row, Table, decode, write_key},
 };
 
-/// Keeping an index costs every write, and building one is a pause, so it lasts this many sweeps after a scan.
-const INDEX_SWEEPS: u8 = 8;
+/// Keeping an index costs every write, and building one is a pause, so it outlasts a scan by this many eviction passes.
+const INDEX_PASSES: u8 = 8;
 
 impl<K: Key, V: Row> Table<K, V> {
     /// Shows `visit` each row from `from` on, until it returns false.
@@ -100,7 +100,7 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     fn build_index(&mut self) {
-        self.index_lease = INDEX_SWEEPS;
+        self.index_lease = INDEX_PASSES;
         if self.index.is_some() {
             return;
         }
@@ -142,7 +142,7 @@ impl<K: Key, V: Row> Table<K, V> {
             going = going
                 && match cached(&key) {
                     Some(value) => visit(&key, value),
-                    None => self.graves.hides(&key) || visit(&key, &decode(value)),
+                    None => self.tombstones.hides(&key) || visit(&key, &decode(value)),
                 };
             going
         });

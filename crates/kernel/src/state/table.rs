@@ -1,8 +1,8 @@
 //! A table: typed rows in memory over the checkpoint's bytes.
 //!
-//! An epoch is the stretch of log up to and including a cut. A row written in an epoch stays in memory until a
-//! checkpoint covers that epoch, so whatever is not in memory is the same in every checkpoint that the storage may
-//! show. A row that is born and dies in one batch is never logged; in one epoch, it leaves no grave.
+//! The log is divided into epochs. A row written in an epoch stays in memory until a checkpoint covers that epoch,
+//! so whatever is not in memory is the same in every checkpoint that the storage may show.
+//! A row that is born and dies in one batch is never logged; in one epoch, it leaves no tombstone.
 
 use std::{
     cell::{Cell, RefCell},
@@ -19,7 +19,7 @@ use super::{
     Footprints, Key, Misses, Scope,
     budget::Budget,
     cache::{Cache, Place},
-    graves::{Grave, Graves},
+    tombstones::{Tombstone, Tombstones},
     unsorted::Unsorted,
 };
 use crate::{Lookup, Storage};
@@ -27,7 +27,7 @@ use crate::{Lookup, Storage};
 /// Roughly what a row costs in memory beyond its encoding.
 const ROW_OVERHEAD_BYTES: usize = 128;
 /// The same for a deleted one, here and while a checkpoint takes it.
-const GRAVE_BYTES: usize = 96;
+const TOMBSTONE_BYTES: usize = 96;
 const MAX_ABSENT_KEYS: usize = 3500;
 const PREFETCHED_ROWS: usize = 8;
 
@@ -46,7 +46,7 @@ pub(crate) struct Backing {
     pub last_stored_id: Cell<u64>,
     /// A bit for each tag that has changes which are not logged yet.
     pub changed: Cell<u64>,
-    /// Memory read from the storage since the last sweep began.
+    /// Memory read from the storage since the last eviction pass began.
     pub loaded_bytes: Cell<usize>,
     /// Memory that this epoch's writes keep from being let go.
     pub pinned_bytes: Cell<usize>,
@@ -129,7 +129,7 @@ pub(crate) struct Table<K, V> {
     pub(super) tag: u8,
     pub(super) backing: Rc<Backing>,
     pub(super) cache: Cache<K, Cached<V>>,
-    pub(super) graves: Graves<K>,
+    pub(super) tombstones: Tombstones<K>,
     /// Rows to log. A place may have been freed or reused since, so only a row's own flag counts.
     changed: Vec<Place>,
     pub(super) rows: u64,
@@ -146,9 +146,9 @@ pub(crate) struct Table<K, V> {
     is_numbered: bool,
     /// All of it stays in memory.
     is_resident: bool,
-    /// How many more sweeps the index outlasts, unless there is another scan.
+    /// How many more eviction passes the index outlasts, unless there is another scan.
     pub(super) index_lease: u8,
-    /// A range with no live row, so that a table used as a queue does not rescan its graves.
+    /// A range with no live row, so that a table used as a queue does not rescan its tombstones.
     pub(super) gap: Option<(K, K)>,
     pub(super) frozen: Option<Frozen<K, V>>,
 }
@@ -163,7 +163,7 @@ impl<K: Key, V: Row> Table<K, V> {
             tag,
             backing: backing.clone(),
             cache: Cache::new(backing.hasher.clone(), 0),
-            graves: Graves::new(backing.hasher.clone()),
+            tombstones: Tombstones::new(backing.hasher.clone()),
             changed: Vec::new(),
             rows: 0,
             cached_rows: 0,
@@ -228,19 +228,19 @@ impl<K: Key, V: Row> Table<K, V> {
 
     #[inline]
     fn create_absent(&mut self, key: K, value: V) {
-        let grave = self.graves.exhume(&key);
-        self.add(key, value, grave);
+        let tombstone = self.tombstones.take(&key);
+        self.add(key, value, tombstone);
     }
 
-    /// Adds a row whose key has never been used, which saves looking for its grave.
+    /// Adds a row whose key has never been used, which saves looking for its tombstone.
     #[inline]
     pub fn create_new(&mut self, key: K, value: V) {
-        debug_assert!(self.cache.search(&key).is_none() && !self.graves.hides(&key));
-        self.add(key, value, Grave::default());
+        debug_assert!(self.cache.search(&key).is_none() && !self.tombstones.hides(&key));
+        self.add(key, value, Tombstone::default());
     }
 
     #[inline]
-    fn add(&mut self, key: K, value: V, grave: Grave) {
+    fn add(&mut self, key: K, value: V, tombstone: Tombstone) {
         self.rows += 1;
         self.cached_rows += 1;
         if !self.absent.is_empty() {
@@ -254,9 +254,9 @@ impl<K: Key, V: Row> Table<K, V> {
         }
         save_frozen(&mut self.frozen, &key, None);
         let row = Cached {
-            born: if grave.stored { 0 } else { self.backing.epoch.get() },
+            born: if tombstone.stored { 0 } else { self.backing.epoch.get() },
             changed: true,
-            unlogged: !grave.stored && !grave.unlogged,
+            unlogged: !tombstone.stored && !tombstone.unlogged,
             ..Cached::new(value)
         };
         let place = self.insert_new(key, row);
@@ -308,7 +308,7 @@ impl<K: Key, V: Row> Table<K, V> {
             self.backing.pinned_bytes.update(|pinned| pinned.saturating_sub(row.weight as usize));
         }
         if !row.unlogged {
-            self.graves.bury(key, Grave { stored: row.born != epoch, unlogged: true }, epoch);
+            self.tombstones.insert(key, Tombstone { stored: row.born != epoch, unlogged: true }, epoch);
         }
         if row.indexed
             && let Some(index) = &mut self.index
@@ -326,8 +326,8 @@ impl<K: Key, V: Row> Table<K, V> {
         if self.frozen.is_some() || self.cache.search(key).is_some() {
             return drop(self.remove(key));
         }
-        assert!(self.cached_rows < self.rows && !self.graves.hides(key), "a removed row was there");
-        self.graves.bury(key, Grave { stored: true, unlogged: true }, self.backing.epoch.get());
+        assert!(self.cached_rows < self.rows && !self.tombstones.hides(key), "a removed row was there");
+        self.tombstones.insert(key, Tombstone { stored: true, unlogged: true }, self.backing.epoch.get());
         self.backing.note_change(self.tag);
         self.rows -= 1;
     }
@@ -349,7 +349,7 @@ impl<K: Key, V: Row> Table<K, V> {
     #[inline(never)]
     fn load(&mut self, key: &K) -> Option<Place> {
         let is_new = self.is_numbered && key.serial() > Some(self.backing.last_stored_id.get());
-        if is_new || self.absent.contains_key(key) || self.graves.hides(key) {
+        if is_new || self.absent.contains_key(key) || self.tombstones.hides(key) {
             return None;
         }
         let (backing, cache, mut place) = (&*self.backing, &mut self.cache, None);
@@ -426,7 +426,7 @@ pub(crate) trait AnyTable {
     fn replay(&mut self, change: Change<'_>) -> Option<()>;
     /// Looks at `count` places from `from` on, and lets go of their checkpointed rows: those that the budget does not
     /// keep, or with `all`, every one. Returns how many places there are.
-    fn sweep(&mut self, from: usize, count: usize, all: bool) -> usize;
+    fn evict(&mut self, from: usize, count: usize, all: bool) -> usize;
 }
 
 impl<K: Key, V: Row> AnyTable for Table<K, V> {
@@ -455,9 +455,9 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             row.weight = (bytes + ROW_OVERHEAD_BYTES) as u32;
             pinned += row.weight as usize;
         }
-        self.graves.take_unlogged(|key, stored| {
+        self.tombstones.take_unlogged(|key, stored| {
             record.delete(|out| tagged(key, out));
-            pinned += if stored { GRAVE_BYTES } else { 0 };
+            pinned += if stored { TOMBSTONE_BYTES } else { 0 };
         });
         self.changed.clear();
         self.changed.shrink_to(4096);
@@ -478,17 +478,17 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         self.cached_rows = self.cached_rows + u64::from(value.is_some()) - u64::from(born.is_some());
         let Some(value) = value else {
             if born != Some(epoch) {
-                self.graves.bury(&key, Grave { stored: true, unlogged: false }, epoch);
+                self.tombstones.insert(&key, Tombstone { stored: true, unlogged: false }, epoch);
             }
             return Some(());
         };
-        let is_new = !self.graves.exhume(&key).stored && matches!(change, Change::Create { .. });
+        let is_new = !self.tombstones.take(&key).stored && matches!(change, Change::Create { .. });
         let born = born.unwrap_or(if is_new { epoch } else { 0 });
         self.insert_new(key, Cached { born, written: epoch, ..Cached::new(value) });
         Some(())
     }
 
-    fn sweep(&mut self, from: usize, count: usize, all: bool) -> usize {
+    fn evict(&mut self, from: usize, count: usize, all: bool) -> usize {
         if from == 0 && all {
             self.absent.clear();
             self.absent.shrink_to_fit();
@@ -522,6 +522,6 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             self.sort_new_rows(Scope::Table, None);
             self.cache.compact();
         }
-        places.max(self.graves.sweep(from..from + count, checkpointed, all))
+        places.max(self.tombstones.evict(from..from + count, checkpointed, all))
     }
 }

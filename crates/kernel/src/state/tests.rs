@@ -1,4 +1,4 @@
-//! A table against a plain map, through seals, cuts, late checkpoints, sweeps and restarts.
+//! A table against a plain map, through seals, epochs, late checkpoints, eviction and restarts.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
@@ -49,24 +49,24 @@ impl Rig {
         }
         for record in &log {
             record::changes(record).for_each(|change| table.replay(change.unwrap()).unwrap());
-            backing.epoch.update(|epoch| epoch + u32::from(record::is_cut(record)));
+            backing.epoch.update(|epoch| epoch + u32::from(record::ends_epoch(record)));
         }
         *table.rows_mut() = len as u64;
         Self { rows, covered, log, backing, table }
     }
 
-    fn seal(&mut self, cut: bool) -> usize {
+    fn seal(&mut self, ends_epoch: bool) -> usize {
         let mut writer = record::Writer::with_capacity(0);
         self.table.log(&mut writer);
-        self.log.push(writer.finish(cut));
-        self.backing.epoch.update(|epoch| epoch + u32::from(cut));
+        self.log.push(writer.finish(ends_epoch));
+        self.backing.epoch.update(|epoch| epoch + u32::from(ends_epoch));
         record::changes(self.log.last().unwrap()).count()
     }
 
     fn checkpoint(&mut self) {
-        let Some(cut) = self.log.iter().position(|record| record::is_cut(record)) else { return };
+        let Some(end) = self.log.iter().position(|record| record::ends_epoch(record)) else { return };
         let mut rows = self.rows.0.borrow_mut();
-        for record in self.log.drain(..=cut) {
+        for record in self.log.drain(..=end) {
             for change in record::changes(&record) {
                 match change.unwrap() {
                     Change::Create { key, value } => assert_eq!(rows.insert(key.into(), value.into()), None),
@@ -119,7 +119,7 @@ fn a_table_always_reads_like_a_plain_map() {
                 70..80 => _ = rig.seal(random.u32(..3) == 0),
                 80..84 => rig.checkpoint(),
                 84..88 => rig.backing.checkpointed.set(rig.covered),
-                88..92 => _ = rig.table.sweep(0, random.usize(1..600), random.bool()),
+                88..92 => _ = rig.table.evict(0, random.usize(1..600), random.bool()),
                 92 => {
                     rig.seal(false);
                     rig = Rig::open(rig.rows, rig.covered, rig.log, model.len(), index);
@@ -155,7 +155,7 @@ fn a_row_that_dies_in_its_batch_is_never_logged_and_in_its_epoch_leaves_nothing_
     assert_eq!(rig.seal(false), 1);
     rig.table.remove(&2);
     assert_eq!(rig.seal(false), 1);
-    assert_eq!((rig.table.cache.len(), rig.table.graves.plots()), (0, 0));
+    assert_eq!((rig.table.cache.len(), rig.table.tombstones.groups()), (0, 0));
 }
 
 #[test]
@@ -167,14 +167,14 @@ fn draining_stored_rows_in_order_keeps_one_row_and_a_bit_for_each_in_memory() {
     let mut rig = Rig::open(rig.rows, rig.covered, rig.log, 6400, Index::OnDemand);
 
     (0..6399).for_each(|key| assert_eq!(rig.table.remove(&key), Some(key)));
-    assert_eq!((rig.table.cache.places(), rig.table.graves.plots()), (64, 100));
+    assert_eq!((rig.table.cache.places(), rig.table.tombstones.groups()), (64, 100));
     assert_eq!((rig.table.get(&6398).copied(), rig.table.get(&6399).copied()), (None, Some(6399)));
 
     assert_eq!(rig.seal(true), 6399);
     rig.checkpoint();
     rig.backing.checkpointed.set(rig.covered);
-    rig.table.sweep(0, 1000, false);
-    assert_eq!((rig.table.graves.plots(), rig.table.get(&6398).copied()), (0, None));
+    rig.table.evict(0, 1000, false);
+    assert_eq!((rig.table.tombstones.groups(), rig.table.get(&6398).copied()), (0, None));
 }
 
 #[test]
@@ -207,11 +207,11 @@ fn the_cache_grows_with_what_is_reread_and_only_within_its_budget() {
     rig.seal(true);
     rig.checkpoint();
     rig.backing.checkpointed.set(1);
-    let cached_after = |rig: &mut Rig, keys: std::ops::Range<u64>, sweeps: u32| {
+    let cached_after = |rig: &mut Rig, keys: std::ops::Range<u64>, passes: u32| {
         keys.for_each(|key| assert_eq!(rig.table.get(&key), Some(&key)));
-        for _ in 0..sweeps {
-            rig.backing.budget.begin_sweep(rig.backing.loaded_bytes.take(), false);
-            rig.table.sweep(0, 10_000, false);
+        for _ in 0..passes {
+            rig.backing.budget.begin_eviction(rig.backing.loaded_bytes.take(), false);
+            rig.table.evict(0, 10_000, false);
         }
         rig.table.cache.len()
     };

@@ -96,7 +96,7 @@ impl Leader {
     }
 
     fn trail_the_log(&mut self) {
-        while self.log.iter().filter(|record| record::is_cut(record)).count() > LAG_EPOCHS {
+        while self.log.iter().filter(|record| record::ends_epoch(record)).count() > LAG_EPOCHS {
             let record = self.log.pop_front().unwrap();
             for change in record::changes(&record) {
                 let rows = &mut self.checkpoint.0.borrow_mut();
@@ -107,7 +107,7 @@ impl Leader {
                     Change::Delete { key } => rows.remove(key),
                 };
             }
-            if record::is_cut(&record) {
+            if record::ends_epoch(&record) {
                 self.kernel.checkpointed();
             }
         }

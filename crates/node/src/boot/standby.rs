@@ -9,8 +9,8 @@ use vatkeep_store::{Kind, Reader, Store};
 use super::{Runner, begin_recovery, unless_unreadable};
 use crate::shared::Shared;
 
-/// At each step. A step replays far fewer rows, so a sweep ends well before the next checkpoint.
-const SWEPT_ROWS: usize = 16_384;
+/// At each step. A step replays far fewer rows, so an eviction pass ends well before the next checkpoint.
+const EVICTED_AT_ONCE: usize = 16_384;
 
 pub(crate) struct Standby {
     recovery: Recovery,
@@ -41,7 +41,7 @@ impl Standby {
             (checkpoint_of(store) <= self.through).then_some(())?;
             self.recovery.checkpointed();
         }
-        self.recovery.sweep(SWEPT_ROWS);
+        self.recovery.evict(EVICTED_AT_ONCE);
         Some(self)
     }
 

@@ -13,7 +13,7 @@ use super::{Effect, Outline, Scratch, Step};
 
 /// Bounds what runs between two checks.
 const MAX_DEBT: i64 = 4096;
-/// Each function on the stack may owe this much, which is not counted if the crank is cut short.
+/// Each function on the stack may owe this much, which is not counted if the crank ends by a trap.
 const MAX_DEBT_AT_CALL: i64 = 256;
 const MAX_UNCHECKED_BULK_BYTES: u32 = 512;
 

@@ -26,7 +26,7 @@ pub(super) struct Slot {
     pub number: u64,
     pub data_bytes: u32,
     pub kind: Kind,
-    pub cut: bool,
+    pub ends_epoch: bool,
     pub place: Place,
 }
 
@@ -34,8 +34,8 @@ pub(super) struct Index {
     /// The entry before the first slot.
     pub base: Position,
     pub slots: VecDeque<Slot>,
-    /// The indexes of the cuts after the checkpoint.
-    pub cuts: VecDeque<u64>,
+    /// The indexes of the records that end an epoch, after the checkpoint.
+    pub epoch_ends: VecDeque<u64>,
     /// Every frame with a lower number is durable.
     pub synced_number: u64,
     pub held_bytes: u64,
@@ -55,7 +55,7 @@ impl Slot {
 
 impl Index {
     pub fn after(base: Position, synced_number: u64) -> Self {
-        Self { base, slots: VecDeque::new(), cuts: VecDeque::new(), synced_number, held_bytes: 0 }
+        Self { base, slots: VecDeque::new(), epoch_ends: VecDeque::new(), synced_number, held_bytes: 0 }
     }
 
     pub fn last(&self) -> Position {
@@ -85,9 +85,9 @@ impl Index {
         for replaced in self.slots.drain((index - self.base.index - 1) as usize..) {
             self.held_bytes -= replaced.frame_bytes();
         }
-        while self.cuts.pop_back_if(|cut| *cut >= index).is_some() {}
-        if slot.cut {
-            self.cuts.push_back(index);
+        while self.epoch_ends.pop_back_if(|end| *end >= index).is_some() {}
+        if slot.ends_epoch {
+            self.epoch_ends.push_back(index);
         }
         self.held_bytes += slot.frame_bytes();
         self.slots.push_back(slot);

@@ -87,7 +87,7 @@ fn read_frames(
                 term: header.position.term,
                 number: header.number,
                 data_bytes: data.len() as u32,
-                cut: header.kind == Kind::Record && record::is_cut(data),
+                ends_epoch: header.kind == Kind::Record && record::ends_epoch(data),
                 kind: header.kind,
                 place: Place::Disk(segment.clone(), offset as u64),
             },

@@ -215,7 +215,7 @@ impl Block {
     }
 }
 
-/// Rows waiting to be cut into blocks of one level.
+/// Rows waiting to be packed into blocks of one level.
 #[derive(Default)]
 pub(super) struct Packer {
     /// Each row's whole key, then its value.
@@ -269,7 +269,7 @@ impl Packer {
         BLOCK_HEADER_BYTES + self.rows[count - 1].end + count * ROW_OVERHEAD_BYTES - shared
     }
 
-    /// Whether there is enough to cut a full block and still leave a good one. It is cheap, and errs on the late side.
+    /// Whether there is enough to pack a full block and still leave a good one. It is cheap, and errs on the late side.
     #[inline]
     pub fn has_plenty(&self, page_bytes: usize) -> bool {
         self.bytes.len() > 8 * page_bytes && self.rows.len() > 2 * LEAST_ROWS
@@ -296,7 +296,7 @@ impl Packer {
     }
 
     /// Moves the first `count` rows into `block`.
-    pub fn cut(&mut self, level: usize, count: usize, block: &mut Vec<u8>) {
+    pub fn pack(&mut self, level: usize, count: usize, block: &mut Vec<u8>) {
         let prefix = self.prefix_bytes(count);
         block.clear();
         block.extend([level as u8, prefix as u8]);

@@ -221,7 +221,7 @@ impl Draft {
             packer.key(count - 1).clone_into(&mut self.last_key);
             packer.add_fingerprints(count, &mut fingerprints);
         }
-        packer.cut(level, count, &mut block);
+        packer.pack(level, count, &mut block);
         let pointer = self.write(&block)?;
         block.clear();
         block.extend(pointer.encode().into_iter().chain(fingerprints));

@@ -87,7 +87,7 @@ impl Space {
         self.is_sparse = 8 * self.free.iter().map(|(_, count)| count).sum::<u64>() > self.end;
     }
 
-    /// Cuts `extents` into the parts that are free here, and those that are not.
+    /// Splits `extents` into the parts that are free here, and those that are not.
     pub fn split(&self, extents: &[Extent]) -> (Vec<Extent>, Vec<Extent>) {
         let (mut free, mut used) = (Vec::new(), Vec::new());
         for &(mut first, count) in extents {

@@ -62,7 +62,7 @@ fn garbage_over_any_sector_of_the_last_confirmed_record_in_a_reused_segment_is_d
 }
 
 #[test]
-fn a_record_of_zeros_that_power_loss_tore_is_still_cut() {
+fn a_record_of_zeros_that_power_loss_tore_is_still_truncated() {
     let mut torn_tails = 0;
     for seed in 0..200 {
         let disk = SimDisk::new(seed);

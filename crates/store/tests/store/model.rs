@@ -16,14 +16,14 @@ pub fn key(table: u8, number: u64) -> Vec<u8> {
     [&[table][..], &number.to_be_bytes()].concat()
 }
 
-pub fn record<'a>(changes: impl IntoIterator<Item = Change<'a>>, cut: bool) -> Vec<u8> {
+pub fn record<'a>(changes: impl IntoIterator<Item = Change<'a>>, ends_epoch: bool) -> Vec<u8> {
     let mut writer = record::Writer::with_capacity(64);
     changes.into_iter().for_each(|change| writer.push(change));
-    writer.finish(cut)
+    writer.finish(ends_epoch)
 }
 
-pub fn put(key: &[u8], value: &[u8], cut: bool) -> Vec<u8> {
-    record([Change::Put { key, value }], cut)
+pub fn put(key: &[u8], value: &[u8], ends_epoch: bool) -> Vec<u8> {
+    record([Change::Put { key, value }], ends_epoch)
 }
 
 pub fn apply(rows: &mut Rows, record: &[u8]) {
@@ -48,7 +48,7 @@ pub fn recovered(store: &Store) -> Result<Rows> {
     Ok(rows)
 }
 
-/// Syncs, commits, and checkpoints as far as the cuts allow.
+/// Syncs, commits, and checkpoints as far as epochs have ended.
 pub fn settle(store: &Store) -> Result<()> {
     store.commit(store.sync()?);
     while store.maintain()? {}

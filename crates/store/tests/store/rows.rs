@@ -55,7 +55,7 @@ fn a_reader_stays_at_its_checkpoint_until_it_advances() {
 }
 
 #[test]
-fn a_checkpoint_ends_at_a_cut_and_the_rest_is_the_tail() {
+fn a_checkpoint_covers_whole_epochs_and_the_rest_is_the_tail() {
     let store = open(&SimDisk::new(1)).unwrap();
     store.append_record(put(b"before", b"", true));
     store.append_record(put(b"after", b"", false));
@@ -76,16 +76,16 @@ fn a_checkpoint_of_a_log_that_takes_many_reads_has_the_last_of_everything() {
         store.append(Entry { position, kind: Kind::Members, data: nth.to_le_bytes().to_vec().into() });
         store.sync().unwrap();
     }
-    let cut = store.append_record(record([], true));
+    let end = store.append_record(record([], true));
     settle(&store).unwrap();
     assert!(store.stats().log_bytes_written > 1 << 20);
-    assert_eq!((store.stats().checkpoints, store.snapshot().position().index), (1, cut));
+    assert_eq!((store.stats().checkpoints, store.snapshot().position().index), (1, end));
     assert_eq!(store.snapshot().members(), 1999u32.to_le_bytes()[..]);
     assert!(recovered(&store).unwrap() == rows);
 }
 
 #[test]
-fn a_row_that_is_born_and_dies_between_cuts_is_never_written() {
+fn a_row_that_is_born_and_dies_in_one_epoch_is_never_written() {
     let store = open(&SimDisk::new(1)).unwrap();
     store.append_record(record([Change::Create { key: b"brief", value: &[1; 5000] }], false));
     store.append_record(record([Change::Delete { key: b"brief" }], true));

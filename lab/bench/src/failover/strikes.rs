@@ -17,7 +17,7 @@ const HOLD: Duration = Duration::from_millis(1000);
 /// It is healed after this long if none does. A full disk is not noticed until the store next grows.
 const GIVE_UP: Duration = Duration::from_secs(20);
 /// Between all three being sound and the next strike.
-const REST: Duration = Duration::from_millis(700);
+const INTERVAL: Duration = Duration::from_millis(700);
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Debug, clap::ValueEnum)]
@@ -108,7 +108,7 @@ impl Target {
             Kind::DiskHung => disk.set_hung(false).await?,
         }
         self.until_sound(rig).await?;
-        sleep(REST).await;
+        sleep(INTERVAL).await;
         Ok(has_passed)
     }
 }

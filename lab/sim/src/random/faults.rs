@@ -119,7 +119,7 @@ impl Run {
                 } else if choice == 9 {
                     world.kill_machine(machine)
                 } else {
-                    world.cut_power(machine)
+                    world.power_off(machine)
                 }
                 self.undo_later(world, move |world| {
                     if world.rng.u32(..3) == 0 {
@@ -167,7 +167,7 @@ impl Run {
             }
             28 => world.hand_over(a),
             29 => {
-                world.copies_of(a).for_each(|machine| world.cut_power(machine));
+                world.copies_of(a).for_each(|machine| world.power_off(machine));
                 self.undo_later(world, move |world| world.start(a));
             }
             choice => {

@@ -17,7 +17,7 @@ const PATIENCE_MS: u64 = 60_000;
 
 /// A kernel as it was when it was first seen with these counts of traffic.
 #[derive(Clone, Copy)]
-pub struct Rest {
+pub struct Quiet {
     traffic: [u64; 6],
     position: u64,
     outcomes: u64,
@@ -49,13 +49,13 @@ impl World {
                 let is_idle = has_sent_all && status.queued == 0 && status.mode == Mode::Running;
                 (!is_idle).then(|| format!("settling: k{kernel} is still busy: {status:?}"))
             });
-            // Every kernel is looked at, so that each is seen as soon as it rests.
+            // Every kernel is looked at, so that each is seen as soon as it is quiet.
             complaints.reduce(|first, _| first)
         })
     }
 
     /// Outcomes expire for as long as they were made, and the log keeps each such record back for a while. So a kernel
-    /// that does nothing else need only have synced what it had sealed when it was first seen at rest.
+    /// that does nothing else need only have synced what it had sealed when it was first seen quiet.
     fn has_synced_its_traffic(&mut self, kernel: usize, status: &Status) -> bool {
         let machine = self.machine_of(kernel);
         let look = |engine: &mut Engine| (engine.is_synced(), engine.waiting_for(0));
@@ -65,10 +65,11 @@ impl World {
         let traffic =
             [self.requests_made(), cranks, entries_received, calls_sent, resolutions_sent, drops_sent];
         let (leader, outcomes) = (self.leader(machine), status.rows.outcomes);
-        let rest = leader.rest.filter(|rest| rest.traffic == traffic);
-        let rest = rest.unwrap_or(Rest { traffic, position: leader.position, outcomes });
-        leader.rest = Some(rest);
-        is_synced || waiting == Waiting::NoOne && outcomes < rest.outcomes && leader.has_synced(rest.position)
+        let quiet = leader.quiet.filter(|quiet| quiet.traffic == traffic);
+        let quiet = quiet.unwrap_or(Quiet { traffic, position: leader.position, outcomes });
+        leader.quiet = Some(quiet);
+        is_synced
+            || waiting == Waiting::NoOne && outcomes < quiet.outcomes && leader.has_synced(quiet.position)
     }
 
     /// Runs until no message is on its way. Promises may still be open.

@@ -98,10 +98,10 @@ impl World {
     }
 
     pub fn lose_power(&mut self, kernel: usize) {
-        self.cut_power(self.machine_of(kernel));
+        self.power_off(self.machine_of(kernel));
     }
 
-    pub fn cut_power(&mut self, machine: usize) {
+    pub fn power_off(&mut self, machine: usize) {
         self.say(format_args!("FAULT: m{machine} of k{} loses power", self.machines[machine].kernel));
         self.stop_machine(machine, true);
         self.machines[machine].disk.power_loss();

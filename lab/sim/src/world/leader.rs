@@ -16,7 +16,7 @@ use vatkeep_store::{Error, Reader, Store};
 
 use super::{
     World,
-    checks::Rest,
+    checks::Quiet,
     cold::{ColdRows, PageCache},
     kernel_id, kernel_of,
     machine::Chore,
@@ -39,7 +39,7 @@ pub struct Leader {
     reader: Reader,
     /// How many records the kernel has ever written.
     pub(super) position: u64,
-    pub(super) rest: Option<Rest>,
+    pub(super) quiet: Option<Quiet>,
     /// The position of each record that the committer has kept back.
     kept: VecDeque<u64>,
     waiting: VecDeque<Waiting>,
@@ -152,7 +152,7 @@ impl World {
             committer: Committer::default(),
             reader,
             position,
-            rest: None,
+            quiet: None,
             kept: VecDeque::new(),
             waiting: VecDeque::new(),
             is_deposed,
@@ -163,7 +163,7 @@ impl World {
             busy_until_us: 0,
         }));
         self.seal(machine)?;
-        self.leader(machine).committer.hurry();
+        self.leader(machine).committer.flush();
         self.append_due(machine);
         self.wake(machine);
         self.send_waiting_requests(kernel);
@@ -282,9 +282,9 @@ impl World {
     }
 
     /// Has the kernel sync what it has done, though no one waits for that.
-    pub fn hurry_log(&mut self, kernel: usize) {
+    pub fn flush_log(&mut self, kernel: usize) {
         let machine = self.machine_of(kernel);
-        self.leader(machine).committer.hurry();
+        self.leader(machine).committer.flush();
         self.wake(machine);
     }
 

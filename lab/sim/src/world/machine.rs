@@ -1,6 +1,6 @@
 //! One machine: its disk, its clock, and the process that runs on it.
 //!
-//! What the node does on threads is done here as chores. A machine's epoch changes whenever its process ends, which
+//! What the node does on threads is done here as chores. A machine's generation changes whenever its process ends, which
 //! voids the chores that were planned.
 
 use vatkeep_abi::Time;
@@ -59,7 +59,7 @@ pub struct Machine {
     pub leader: Option<Box<Leader>>,
     /// Chores that fell due while it was paused.
     pub put_off: Vec<Chore>,
-    epoch: u64,
+    generation: u64,
 }
 
 impl Machine {
@@ -80,7 +80,7 @@ impl Machine {
             elected: None,
             leader: None,
             put_off: vec![],
-            epoch: 0,
+            generation: 0,
         }
     }
 
@@ -112,11 +112,14 @@ impl Machine {
 
 impl World {
     pub(super) fn plan(&mut self, machine: usize, delay_us: u64, chore: Chore) {
-        self.schedule(delay_us, Event::Chore { machine, epoch: self.machines[machine].epoch, chore });
+        self.schedule(
+            delay_us,
+            Event::Chore { machine, generation: self.machines[machine].generation, chore },
+        );
     }
 
-    pub(super) fn do_chore(&mut self, machine: usize, epoch: u64, chore: Chore) {
-        if self.machines[machine].epoch != epoch {
+    pub(super) fn do_chore(&mut self, machine: usize, generation: u64, chore: Chore) {
+        if self.machines[machine].generation != generation {
             return;
         }
         if self.machines[machine].is_paused {
@@ -140,7 +143,7 @@ impl World {
         if self.machines[machine].process.is_some() {
             return;
         }
-        self.machines[machine].epoch += 1;
+        self.machines[machine].generation += 1;
         self.machines[machine].has_power = true;
         self.retry_stalled();
         let options = vatkeep_store::Options { salt: self.rng.u64(..), ..self.setup.store };
@@ -185,7 +188,7 @@ impl World {
         if has_crashed {
             self.count("crashes inside the disk's work");
             if self.rng.u32(..4) > 0 {
-                self.cut_power(machine)
+                self.power_off(machine)
             } else {
                 self.kill_machine(machine)
             }
@@ -198,7 +201,7 @@ impl World {
     /// Ends the process. If `silently`, no one is told.
     pub(super) fn stop_machine(&mut self, machine: usize, silently: bool) {
         let host = &mut self.machines[machine];
-        (host.epoch, host.is_paused, host.has_power) = (host.epoch + 1, false, !silently);
+        (host.generation, host.is_paused, host.has_power) = (host.generation + 1, false, !silently);
         host.put_off.clear();
         self.end_tenure(machine, silently);
         self.machines[machine].add_counters(&mut self.stage.borrow_mut().counters);

@@ -45,7 +45,7 @@ use crate::stage::{Counters, Shared, Stage};
 const MOST_EVENTS_A_SECOND: u64 = 3_000_000;
 
 enum Event {
-    Chore { machine: usize, epoch: u64, chore: Chore },
+    Chore { machine: usize, generation: u64, chore: Chore },
     Arrive(usize),
     Later(Box<dyn FnOnce(&mut World)>),
 }
@@ -185,7 +185,7 @@ impl World {
             assert!(self.scheduled - second.1 < MOST_EVENTS_A_SECOND, "settling: the world is in a livelock");
             self.free_events.push(slot);
             match self.events[slot].take().expect("a queued slot is filled") {
-                Event::Chore { machine, epoch, chore } => self.do_chore(machine, epoch, chore),
+                Event::Chore { machine, generation, chore } => self.do_chore(machine, generation, chore),
                 Event::Arrive(end) => self.arrive(end),
                 Event::Later(action) => action(self),
             }

@@ -51,7 +51,7 @@ fn an_old_disk_and_a_lagging_copy_wait_for_the_one_that_is_up_to_date() {
     world.isolate_machine(followers[1]);
     assert_eq!(ping(&mut world, a, object), FULFILLED);
 
-    world.cut_power(leader);
+    world.power_off(leader);
     world.swap_disk(followers[0], Some(&old));
     world.start_machine(followers[0]);
     world.heal();
@@ -72,7 +72,7 @@ fn all_three_copies_losing_power_together_recover_unaided() {
 
         let mut events = 0..seed * 3;
         world.run_until(1000, |_| events.next().is_none());
-        world.copies_of(b.kernel).for_each(|machine| world.cut_power(machine));
+        world.copies_of(b.kernel).for_each(|machine| world.power_off(machine));
         world.start(b.kernel);
         world.run_until_settled();
 

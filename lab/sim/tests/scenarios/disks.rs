@@ -143,7 +143,7 @@ fn a_flipped_bit_is_detected_or_harmless_and_never_served() {
 }
 
 #[test]
-fn kernels_at_rest_have_synced_their_calls_while_old_outcomes_go_on_expiring() {
+fn quiet_kernels_have_synced_their_calls_while_old_outcomes_go_on_expiring() {
     let limits = Limits { outcome_retention_ms: 70_000, ..Limits::default() };
     let (mut world, vats) = World::with_setup::<3>(1, large(limits));
     let roots = vats.map(|vat| world.root(vat));

@@ -1,4 +1,4 @@
-//! Long messages, whose vats are made to rest, and whose backlogs share each seal with short queues.
+//! Long messages, whose vats are throttled, and whose backlogs share each seal with short queues.
 
 use std::{
     ops::Range,
@@ -94,7 +94,7 @@ async fn drain(stage: &mut Stage, calls: u64) -> Result<()> {
         let deeds = Vec::from_iter(diary.iter().filter(|line| line.id == id).map(|line| line.deed));
         let runs = runs.get(&id).map_or(&[][..], Vec::as_slice);
         let example = || format!("{id}: {deeds:?}, and ran {runs:?}");
-        let claim = "a resting vat's calls and sends are not refused";
+        let claim = "a throttled vat's calls and sends are not refused";
         stage.verdict.require(Backpressure, claim, deeds.first() == Some(&Deed::Sent), example);
         let is_true = matches!(runs, [(place, nonce)]
             if *place > last_place && deeds == [Deed::Sent, Deed::Heard(Outcome::Value(*nonce))]);
@@ -110,7 +110,7 @@ async fn drain(stage: &mut Stage, calls: u64) -> Result<()> {
 }
 
 /// A fills its outbox to B nearly to the default 4 GiB. C's call to A waits on no link but their own, which is up.
-pub async fn a_call_behind_a_resting_vat(stage: &mut Stage) -> Result<()> {
+pub async fn a_call_behind_a_throttled_vat(stage: &mut Stage) -> Result<()> {
     let _cut = stage.part(A, B).await?;
     pass_on_4_gb(stage).await?;
     time_a_call(stage).await
@@ -159,6 +159,8 @@ async fn time_a_call(stage: &mut Stage) -> Result<()> {
     let told = format!("a call behind {} messages got {heard:?} in {waited:.1?}", outbox.outbox_entries);
     eprintln!("{told}");
     let in_time = matches!(tried.answer, Answer::Result(_)) && waited <= LIMIT;
-    stage.verdict.require(Settling, "a call that waits for a resting vat settles in 60 s", in_time, || told);
+    stage
+        .verdict
+        .require(Settling, "a call that waits for a throttled vat settles in 60 s", in_time, || told);
     Ok(())
 }

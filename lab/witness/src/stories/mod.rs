@@ -64,7 +64,7 @@ const LONG: &[Story] = stories![
 /// These fill the thread or are timed, so they run one at a time.
 const ALONE: [&[Story]; 4] = [
     stories![1; long::a_backlog_of_long_messages, long::a_backlog_through_a_narrow_window],
-    stories![1; long::a_call_behind_a_resting_vat, long::a_call_beside_a_slow_link, long::a_call_behind_many_short_sends],
+    stories![1; long::a_call_behind_a_throttled_vat, long::a_call_beside_a_slow_link, long::a_call_behind_many_short_sends],
     stories![1; floods::a_burst, floods::an_overload, floods::repeats_at_a_full_door, floods::a_flood_of_timers_and_drops],
     stories![3; copies::failovers, copies::a_follower_that_loses_the_leader],
 ];
