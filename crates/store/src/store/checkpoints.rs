@@ -1,0 +1,131 @@
+//! New versions of the rows: a checkpoint of the log up to a cut, or a step of a merge.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+
+use super::Store;
+use crate::{
+    Kind, Position, Result,
+    log::Cursor,
+    net::Net,
+    pace::Pace,
+    tree::{Draft, Header, Tree},
+};
+
+/// A log that has grown by this share of [`Options::net_bytes`] during a checkpoint has another coming: that much is
+/// enough for a kernel to cut even if it goes idle.
+const BUSY_SHARE: u64 = 32;
+const MERGE_RETRY_US: u64 = 5_000_000;
+
+pub(super) struct Rows {
+    pub tree: Tree,
+    /// Empty. It holds memory only while another checkpoint is on its way.
+    pub net: Net,
+    /// A checkpoint that is arriving from elsewhere. The store makes none of its own meanwhile.
+    pub arriving: Option<Draft>,
+    /// Steps of merging that come before the next checkpoint.
+    pub arrears: usize,
+}
+
+impl Store {
+    pub(super) fn checkpoint(&self) -> Result<bool> {
+        let Rows { tree, net: spare, arriving: None, arrears } = &mut *self.0.rows.lock() else {
+            return Ok(false);
+        };
+        let header = tree.version().header.clone();
+        let Some((entries, log_start)) = self.0.log.next_cut(header.position.index) else { return Ok(false) };
+        let (mut net, mut position, mut members) = (std::mem::take(spare), None, None);
+        let mut pace = Pace::new(self.0.log.ready_cuts() - 1);
+        for entry in entries.newest_first() {
+            let entry = entry?;
+            position.get_or_insert(entry.position);
+            match entry.kind {
+                Kind::Record => net.add_earlier(&entry.data, &mut pace)?,
+                Kind::Members => _ = members.get_or_insert_with(|| entry.data.to_vec().into()),
+            }
+        }
+        let (position, members) = (position.expect("the cut is an entry"), members.unwrap_or(header.members));
+        net.sort(&mut pace);
+        let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_cuts() - 1))?;
+        draft.checkpoint(&mut net, &self.0.options)?;
+        let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
+        let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
+        self.publish(tree, draft, position, log_start, members, trim)?;
+        *arrears = tree.version().arrears();
+        if self.0.log.bytes_after(position.index) > self.0.options.net_bytes / BUSY_SHARE {
+            net.clear();
+            *spare = net;
+        }
+        Ok(true)
+    }
+
+    /// A checkpoint that is ready goes first, unless merges are falling behind.
+    pub(super) fn merge(&self) -> Result<bool> {
+        let Rows { tree, arriving: None, arrears, .. } = &mut *self.0.rows.lock() else { return Ok(false) };
+        let (cuts, now_us) = (self.0.log.ready_cuts(), self.0.upkeep.lock().now_us);
+        let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
+        if !self.0.has_merges.load(Relaxed) || (cuts > 0 && *arrears == 0) || must_wait {
+            return Ok(false);
+        }
+        *arrears = arrears.saturating_sub(1);
+        self.0.merge_at_us.store(now_us + MERGE_RETRY_US, Relaxed);
+        let Header { position, log_start, members, .. } = tree.version().header.clone();
+        let mut draft = tree.draft(self.0.log.pace(cuts + tree.version().arrears()))?;
+        if self.is_space_low() {
+            // What the reserve gave up is for checkpoints and the log.
+            draft.most_file_bytes = self.0.pages.file.size()?;
+        }
+        draft.merge(&self.0.options)?;
+        self.publish(tree, draft, position, log_start, members, || {})?;
+        self.0.merge_at_us.store(0, Relaxed);
+        Ok(true)
+    }
+
+    pub(super) fn publish(
+        &self,
+        tree: &mut Tree,
+        mut draft: Draft,
+        position: Position,
+        log_start: Cursor,
+        members: Bytes,
+        move_log: impl FnOnce(),
+    ) -> Result<()> {
+        let header = tree.seal(&mut draft, position, log_start, members)?;
+        self.guard(|| tree.save(&header))?;
+        let is_checkpoint = position != tree.version().header.position;
+        let written = tree.publish(draft, header, move_log);
+        self.0.has_merges.store(tree.version().has_merges(), Relaxed);
+        self.0.counters.checkpoints.fetch_add(is_checkpoint.into(), Relaxed);
+        self.0.counters.checkpoint_bytes.fetch_add(written, Relaxed);
+        self.0.counters.rows_file_bytes.store(tree.file_bytes(), Relaxed);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vatkeep_wire::record::{self, Change};
+
+    use super::*;
+    use crate::{Options, SimDisk};
+
+    #[test]
+    fn memory_for_netting_is_kept_only_while_the_log_grows_fast() {
+        let store = Store::open(Arc::new(SimDisk::new(1)), Options::tiny()).unwrap();
+        let append = |bytes, cut| {
+            let mut writer = record::Writer::with_capacity(0);
+            writer.push(Change::Put { key: b"key", value: &vec![1; bytes] });
+            store.append_record(writer.finish(cut));
+        };
+        for (bytes_meanwhile, is_kept) in [(1000, true), (10, false)] {
+            append(1000, true);
+            append(bytes_meanwhile, false);
+            store.commit(store.sync().unwrap());
+            assert!(store.maintain().unwrap());
+            assert_eq!(store.0.rows.lock().net.holds_memory(), is_kept);
+        }
+    }
+}

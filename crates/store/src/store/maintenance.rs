@@ -1,0 +1,143 @@
+//! The order of background work, and what becomes of it when the disk fills.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::Store;
+use crate::{Error, Result, upkeep::SLICE_BYTES};
+
+struct Round<'a> {
+    store: &'a Store,
+    /// One of its jobs has found the disk full.
+    is_short: bool,
+    has_moved: bool,
+}
+
+/// Why a round ends early.
+enum Exit {
+    /// The rest of a round can take a second, and the disk may have room again by then. The news must not wait.
+    NewlyShort,
+    Failed(Error),
+}
+
+impl From<Error> for Exit {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl Round<'_> {
+    fn run(&mut self) -> Result<(), Exit> {
+        let (store, was_low) = (self.store, self.store.is_space_low());
+        // Space that the reserve has given up goes to the checkpoint first, since that frees segments.
+        if !was_low {
+            self.prepare_segments()?;
+        }
+        let merged = match store.merge() {
+            Err(error) if error.is_disk_full() && was_low => Ok(false),
+            merged => merged,
+        };
+        self.has_moved = self.unless_full(merged)? || self.unless_full(store.checkpoint())?;
+        self.prepare_segments()?;
+        if !self.is_short {
+            let needed_bytes = self.rows_bytes() + store.0.log.bytes_to_drain();
+            self.unless_full(store.0.reserve.fill(needed_bytes, was_low))?;
+        }
+        store.0.space_low.store(self.is_short, Relaxed);
+        if self.is_short || store.0.log.ready_cuts() == 0 {
+            store.keep_up()?;
+        }
+        Ok(())
+    }
+
+    fn rows_bytes(&self) -> u64 {
+        self.store.0.counters.rows_file_bytes.load(Relaxed)
+    }
+
+    fn prepare_segments(&mut self) -> Result<(), Exit> {
+        // Only a large store can have much to drain. Space given back to a full disk may never return.
+        let is_low = self.store.is_space_low();
+        let idle_bytes = if is_low { u64::MAX } else { self.rows_bytes() };
+        self.unless_full(self.store.0.log.prepare_segments(idle_bytes, is_low))
+    }
+
+    /// A job that found the disk full has done nothing, and the reserve is given up.
+    fn unless_full<T: Default>(&mut self, result: Result<T>) -> Result<T, Exit> {
+        let shared = &self.store.0;
+        match result {
+            Err(error) if error.is_disk_full() && shared.failure.get().is_none() => {
+                self.is_short = true;
+                shared.reserve.release()?;
+                shared.space_low.swap(true, Relaxed).then(T::default).ok_or(Exit::NewlyShort)
+            }
+            result => Ok(result?),
+        }
+    }
+}
+
+impl Store {
+    /// While space is low this stays true, so pause between tries.
+    pub fn needs_maintenance(&self) -> bool {
+        self.is_space_low()
+            || self.0.log.wants_segment()
+            || self.0.log.ready_cuts() > 0
+            || self.0.has_merges.load(Relaxed)
+            || self.upkeep_due_in_us() == 0
+    }
+
+    /// One round of background work: a checkpoint or a step of a merge, then segments and the reserve. Returns whether
+    /// readers should advance. A full disk is no failure here; see [`Store::is_space_low`].
+    pub fn maintain(&self) -> Result<bool> {
+        self.0.log.leisure.begin_round();
+        let mut round = Round { store: self, is_short: false, has_moved: false };
+        self.guard(|| match round.run() {
+            Ok(()) | Err(Exit::NewlyShort) => Ok(round.has_moved),
+            Err(Exit::Failed(error)) => Err(error),
+        })
+    }
+
+    /// The disk has filled, and the reserve has been given up to let the kernel drain. Refuse new work.
+    pub fn is_space_low(&self) -> bool {
+        self.0.space_low.load(Relaxed)
+    }
+
+    /// Lets time pass, by any steady clock. Without it, stored pages are not checked.
+    pub fn set_time(&self, now_us: u64) {
+        self.0.upkeep.lock().set_time(now_us);
+    }
+
+    /// How long after the last [`Store::set_time`] the store will need maintenance, even if nothing is appended.
+    pub fn upkeep_due_in_us(&self) -> u64 {
+        self.0.upkeep.lock().due_in_us()
+    }
+
+    /// Damage in a page that no call has needed yet. The only copy serves on until one does. One of several fails at
+    /// once, since the others can refill it.
+    pub fn damage(&self) -> Option<Error> {
+        self.0.damage.lock().clone()
+    }
+
+    fn keep_up(&self) -> Result<()> {
+        let mut upkeep = self.0.upkeep.lock();
+        let (ages, progress) = (upkeep.take_ageing(), upkeep.is_check_due().then(|| upkeep.progress.clone()));
+        drop(upkeep);
+        if ages {
+            self.0.pages.age();
+        }
+        let Some(progress) = progress else { return Ok(()) };
+        let version = self.0.latest.lock().clone();
+        let (bytes, next) = match version.check(&progress, SLICE_BYTES) {
+            Ok((bytes, None)) => {
+                *self.0.damage.lock() = None;
+                (bytes, None)
+            }
+            Err(error) if self.ballot().is_empty() => {
+                *self.0.damage.lock() = Some(error);
+                (0, None)
+            }
+            checked => checked?,
+        };
+        self.0.counters.checked_bytes.fetch_add(bytes, Relaxed);
+        self.0.upkeep.lock().checked(bytes, next);
+        Ok(())
+    }
+}

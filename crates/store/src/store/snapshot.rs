@@ -1,0 +1,101 @@
+//! A whole checkpoint on its way out of one store and into another, for a backup or to refill a copy.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use vatkeep_wire::record::{self, Change};
+
+use super::{Rows, Store};
+use crate::{
+    Position, Result,
+    log::Entries,
+    net::Net,
+    pace::Pace,
+    tree::{Version, View},
+};
+
+/// One checkpoint's rows, read in pieces. Its space is not reused until it is dropped.
+pub struct Snapshot {
+    version: Arc<Version>,
+    next_key: Option<Vec<u8>>,
+}
+
+impl Snapshot {
+    pub fn position(&self) -> Position {
+        self.version.header.position
+    }
+
+    /// The last [`Kind::Members`] entry that it covers, or nothing.
+    pub fn members(&self) -> Bytes {
+        self.version.header.members.clone()
+    }
+
+    /// A record that puts the next rows: about `bytes` of them, or one longer row. `None` after the last.
+    pub fn next_chunk(&mut self, bytes: usize) -> Result<Option<Vec<u8>>> {
+        let Some(from) = self.next_key.take() else { return Ok(None) };
+        let mut chunk = record::Writer::with_capacity(bytes + bytes / 8);
+        View::bulk(self.version.clone()).scan(&from, true, &mut |key, value| {
+            chunk.push(Change::Put { key, value });
+            self.next_key = (chunk.size_bytes() >= bytes).then(|| [key, &[0]].concat());
+            self.next_key.is_none()
+        })?;
+        Ok(Some(chunk.finish(false)))
+    }
+}
+
+impl Store {
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { version: self.0.latest.lock().clone(), next_key: Some(Vec::new()) }
+    }
+
+    /// The checkpoint, and the committed entries after it.
+    pub(crate) fn snapshot_and_log(&self) -> (Snapshot, Entries) {
+        let (version, entries) =
+            self.version_and_log(self.0.log.committed().max(self.0.confirmed.load(Relaxed)));
+        (Snapshot { version, next_key: Some(Vec::new()) }, entries)
+    }
+
+    /// Starts to take in another store's [`Snapshot`], in place of any that was arriving. Until
+    /// [`Store::finish_install`] returns, the store is as it was.
+    pub fn begin_install(&self) -> Result<()> {
+        let rows = &mut *self.0.rows.lock();
+        rows.arriving = Some(self.guard(|| rows.tree.empty_draft())?);
+        self.0.has_merges.store(false, Relaxed);
+        Ok(())
+    }
+
+    pub fn install_chunk(&self, chunk: &[u8]) -> Result<()> {
+        let rows = &mut *self.0.rows.lock();
+        let draft = rows.arriving.as_mut().expect("an install has begun");
+        let (mut net, pace) = (Net::default(), &mut Pace::new(1));
+        self.guard(|| net.add_earlier(chunk, pace).and_then(|()| draft.apply(net.sort(pace).sorted())))
+    }
+
+    pub fn cancel_install(&self) {
+        let rows = &mut *self.0.rows.lock();
+        rows.arriving = None;
+        self.0.has_merges.store(rows.tree.version().has_merges(), Relaxed);
+    }
+
+    /// Atomically replaces the rows and the whole log. Nothing may be appended meanwhile.
+    pub fn finish_install(&self, position: Position, members: Bytes) -> Result<()> {
+        self.guard(|| {
+            self.0.log.sync()?;
+            let Rows { tree, arriving, .. } = &mut *self.0.rows.lock();
+            let draft = arriving.take().expect("an install has begun");
+            let end = self.0.log.end();
+            self.publish(tree, draft, position, end, members, || self.0.log.restart(position, end))
+        })
+    }
+
+    /// Ends an install into an empty store. The rows must end at a cut, so the records after it go in the log.
+    pub(crate) fn finish_restore(&self, tail: Vec<Bytes>) -> Result<()> {
+        self.change_state(|state| (state.identity, state.restoring) = (0, true))?;
+        self.finish_install(Position { index: 1, term: 1 }, Bytes::new())?;
+        for record in tail {
+            self.append_record(record.into());
+        }
+        self.0.log.sync()?;
+        self.change_state(|state| state.restoring = false)
+    }
+}
