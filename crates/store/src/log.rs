@@ -272,12 +272,12 @@ impl Log {
     }
 
     /// How many epochs wait for a checkpoint.
-    pub fn ready_cuts(&self) -> usize {
+    pub fn ready_epochs(&self) -> usize {
         self.state.lock().ready_epoch_ends().count()
     }
 
     /// The entries for the checkpoint after the one at `after`, and where the log goes on from them.
-    pub fn next_cut(&self, after: u64) -> Option<(Entries, Cursor)> {
+    pub fn next_epochs(&self, after: u64) -> Option<(Entries, Cursor)> {
         let state = self.state.lock();
         let slot = |index| state.index.slot(index).expect("the log holds all that follows the checkpoint");
         let (mut last, mut bytes) = (after, 0);
@@ -361,7 +361,7 @@ impl Log {
                 files.next_serial,
                 &self.options,
                 is_short,
-                self.pace(self.ready_cuts()),
+                self.pace(self.ready_epochs()),
             )?;
             files.unused.pop();
             files.next_serial += 1;

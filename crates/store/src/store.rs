@@ -1,6 +1,6 @@
 //! The log and the checkpoint as one store.
 //!
-//! A checkpoint covers only entries that are both committed and durable here, and ends at a cut. After a failure
+//! A checkpoint covers only entries that are both committed and durable here, and ends with an epoch. After a failure
 //! that leaves the disk's contents unknown, every later step fails too, so nothing is confirmed until the store has
 //! been opened again.
 

@@ -1,4 +1,4 @@
-//! New versions of the rows: a checkpoint of the log up to a cut, or a step of a merge.
+//! New versions of the rows: a checkpoint of the log up to the end of an epoch, or a step of a merge.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A log that has grown by this share of [`Options::net_bytes`] during a checkpoint has another coming: that much is
-/// enough for a kernel to cut even if it goes idle.
+/// enough for a kernel to end an epoch even if it goes idle.
 const BUSY_SHARE: u64 = 32;
 const MERGE_RETRY_US: u64 = 5_000_000;
 
@@ -34,9 +34,11 @@ impl Store {
             return Ok(false);
         };
         let header = tree.version().header.clone();
-        let Some((entries, log_start)) = self.0.log.next_cut(header.position.index) else { return Ok(false) };
+        let Some((entries, log_start)) = self.0.log.next_epochs(header.position.index) else {
+            return Ok(false);
+        };
         let (mut net, mut position, mut members) = (std::mem::take(spare), None, None);
-        let mut pace = Pace::new(self.0.log.ready_cuts() - 1);
+        let mut pace = Pace::new(self.0.log.ready_epochs() - 1);
         for entry in entries.newest_first() {
             let entry = entry?;
             position.get_or_insert(entry.position);
@@ -45,9 +47,10 @@ impl Store {
                 Kind::Members => _ = members.get_or_insert_with(|| entry.data.to_vec().into()),
             }
         }
-        let (position, members) = (position.expect("the cut is an entry"), members.unwrap_or(header.members));
+        let (position, members) =
+            (position.expect("an epoch has an entry"), members.unwrap_or(header.members));
         net.sort(&mut pace);
-        let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_cuts() - 1))?;
+        let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_epochs() - 1))?;
         draft.checkpoint(&mut net, &self.0.options)?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
@@ -63,15 +66,15 @@ impl Store {
     /// A checkpoint that is ready goes first, unless merges are falling behind.
     pub(super) fn merge(&self) -> Result<bool> {
         let Rows { tree, arriving: None, arrears, .. } = &mut *self.0.rows.lock() else { return Ok(false) };
-        let (cuts, now_us) = (self.0.log.ready_cuts(), self.0.upkeep.lock().now_us);
+        let (epochs, now_us) = (self.0.log.ready_epochs(), self.0.upkeep.lock().now_us);
         let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
-        if !self.0.has_merges.load(Relaxed) || (cuts > 0 && *arrears == 0) || must_wait {
+        if !self.0.has_merges.load(Relaxed) || (epochs > 0 && *arrears == 0) || must_wait {
             return Ok(false);
         }
         *arrears = arrears.saturating_sub(1);
         self.0.merge_at_us.store(now_us + MERGE_RETRY_US, Relaxed);
         let Header { position, log_start, members, .. } = tree.version().header.clone();
-        let mut draft = tree.draft(self.0.log.pace(cuts + tree.version().arrears()))?;
+        let mut draft = tree.draft(self.0.log.pace(epochs + tree.version().arrears()))?;
         if self.is_space_low() {
             // What the reserve gave up is for checkpoints and the log.
             draft.most_file_bytes = self.0.pages.file.size()?;
@@ -115,10 +118,10 @@ mod tests {
     #[test]
     fn memory_for_netting_is_kept_only_while_the_log_grows_fast() {
         let store = Store::open(Arc::new(SimDisk::new(1)), Options::tiny()).unwrap();
-        let append = |bytes, cut| {
+        let append = |bytes, ends_epoch| {
             let mut writer = record::Writer::with_capacity(0);
             writer.push(Change::Put { key: b"key", value: &vec![1; bytes] });
-            store.append_record(writer.finish(cut));
+            store.append_record(writer.finish(ends_epoch));
         };
         for (bytes_meanwhile, is_kept) in [(1000, true), (10, false)] {
             append(1000, true);

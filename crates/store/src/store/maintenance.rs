@@ -43,7 +43,7 @@ impl Round<'_> {
             self.unless_full(store.0.reserve.fill(needed_bytes, was_low))?;
         }
         store.0.space_low.store(self.is_short, Relaxed);
-        if self.is_short || store.0.log.ready_cuts() == 0 {
+        if self.is_short || store.0.log.ready_epochs() == 0 {
             store.keep_up()?;
         }
         Ok(())
@@ -79,7 +79,7 @@ impl Store {
     pub fn needs_maintenance(&self) -> bool {
         self.is_space_low()
             || self.0.log.wants_segment()
-            || self.0.log.ready_cuts() > 0
+            || self.0.log.ready_epochs() > 0
             || self.0.has_merges.load(Relaxed)
             || self.upkeep_due_in_us() == 0
     }

@@ -88,7 +88,7 @@ impl Store {
         })
     }
 
-    /// Ends an install into an empty store. The rows must end at a cut, so the records after it go in the log.
+    /// Ends an install into an empty store. The rows must end with an epoch, so the records after it go in the log.
     pub(crate) fn finish_restore(&self, tail: Vec<Bytes>) -> Result<()> {
         self.change_state(|state| (state.identity, state.restoring) = (0, true))?;
         self.finish_install(Position { index: 1, term: 1 }, Bytes::new())?;

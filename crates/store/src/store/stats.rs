@@ -37,7 +37,7 @@ pub struct Stats {
     pub log_bytes_held: u64,
     /// The space that the log and the checkpoint take up.
     pub disk_bytes: u64,
-    /// Opening cut a torn tail from the log.
+    /// Opening truncated a torn tail from the log.
     pub torn_tail: bool,
 }
 
