@@ -43,6 +43,19 @@ can claim an escrow's name.
 A test found that a client who retried straight after a restore was told "refunded", because the mandates had broken,
 for a settlement that had been paid. A teller is now refused until its ledger is connected again.
 
+The same false "refunded" had five more routes: no ledger answered in time, the `when` failed first, an operator
+cancelled the call, every ledger declined before it looked (a revoked mandate, a ledger that was itself restored), or the
+repeat had other amounts. All came from taking "it cannot commit now" for "it was never paid".
+
+| What a restored escrow could do | Why not |
+|---|---|
+| List it as in doubt | One cut would leave thousands of new IDs for an operator, and a restore is never over |
+| Wait for every ledger | A cut-off ledger would freeze the other's money |
+| Take any decline as proof | The ledger may not have looked, or may have forgotten too |
+| **Refund on one ledger's hold, or its word that it has no mark; else wait; refuse if no answer can come** | Chosen. A commit marks every ledger, so one is enough, and until one answers nothing is held. |
+
+An escrow that was upgraded from 0.3 cannot tell whether it was ever restored, so it takes the same care.
+
 ## Layout
 
 With random IDs on a store larger than memory, each row under a random key is a read and a dirty page.

@@ -1,7 +1,7 @@
 //! The escrow's records.
 //!
 //! Settlements are numbered as they come, and their records are kept in that order. Only the way from an ID to its
-//! number is under a random key. It is written once and kept for ever, so an ID can never be settled twice.
+//! number is under a random key. It is kept for ever once any ledger may know the ID, so an ID can never be settled twice.
 
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
@@ -228,6 +228,12 @@ impl Escrow {
     /// Whether this escrow may have settled something that it no longer knows.
     pub(super) fn may_have_forgotten(&self) -> bool {
         self.born != incarnation()
+    }
+
+    /// Frees the ID of a settlement of which no ledger has anything.
+    pub(super) fn forget(&mut self, run: &Run) {
+        self.numbers.remove(&id_key(self.salt, &run.id, "", 0));
+        self.records.remove(&run.number);
     }
 
     pub(super) fn mark_funded(&mut self, run: &Run) {

@@ -7,6 +7,7 @@
 
 mod book;
 mod outcomes;
+mod repeat;
 mod run;
 mod tellers;
 mod terms;
@@ -102,6 +103,16 @@ impl Escrow {
 
     async fn decide(this: Ref<Self>, run: Run, timeout_ms: u64) -> Result<Status> {
         run.decide(this, timeout_ms).await
+    }
+
+    async fn inquire(this: Ref<Self>, run: Run, reason: String, timeout_ms: u64) -> Result<Status> {
+        run.inquire(this, reason, timeout_ms).await
+    }
+
+    /// Throws in a crank of its own, so that what came before stands.
+    async fn refuse(_this: Ref<Self>, message: String) -> Result<Status> {
+        sleep(Duration::ZERO).await;
+        Err(message.into())
     }
 
     async fn insist(
@@ -247,19 +258,20 @@ impl Vat for Escrow {
         args.finish().and_then(|()| Self::upgraded(this))
     }
 
-    /// An undecided settlement is refunded. No call is left to hear the ledgers confirm, so each leg is sent the
-    /// decision and also listed as in doubt.
+    /// An undecided settlement is refunded, unless it may be a forgotten one. No call is left to hear the ledgers
+    /// confirm, so each leg is sent the decision and also listed as in doubt.
     fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         ensure!(
-            matches!(call.method, "await_condition" | "decide" | "insist"),
+            matches!(call.method, "await_condition" | "decide" | "inquire" | "insist"),
             "an operator cancelled `{}`",
             call.method
         );
         let run: Run = call.args.take("run")?;
         let why = "an operator cancelled the settlement";
         Ok(Reply::new(&this.update(|escrow| {
-            let refund = Verdict::Refund(why.to_owned());
-            let Some(decision) = escrow.record(&run, &refund) else { return escrow.close(&run) };
+            let unpaid = !escrow.may_have_forgotten() || run.is_shown_unpaid();
+            let verdict = if unpaid { Verdict::Refund } else { Verdict::Unknown }(why.to_owned());
+            let Some(decision) = escrow.record(&run, &verdict) else { return escrow.close(&run) };
             let mut doubts = Vec::new();
             for (place, leg) in (0..).zip(&run.legs).filter(|(_, leg)| !leg.declined()) {
                 if !escrow.resolutions.contains(&(run.id.clone(), place)) {

@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Settlement, Status, book::Verdict};
-use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, is_default, ledger::Earlier};
+use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, is_default};
 
 const FIRST_PAUSE_MS: u64 = 10;
 const LONGEST_PAUSE_MS: u64 = 500;
@@ -42,19 +42,13 @@ impl Sent {
         }
     }
 
-    fn refusal(&self) -> Option<Error> {
+    pub fn refusal(&self) -> Option<Error> {
         self.hold.settled()?.err()
     }
 
     /// Whether it is certain that the ledger made no hold.
     pub fn declined(&self) -> bool {
         self.refusal().is_some_and(|refusal| made_no_hold(&refusal))
-    }
-
-    /// The ledger's word that it has had this very leg from this escrow before.
-    fn met_before(&self) -> Option<(Earlier, Error)> {
-        let refusal = self.refusal()?;
-        Some((refusal.data()?, refusal))
     }
 }
 
@@ -114,7 +108,7 @@ impl Escrow {
 }
 
 impl Run {
-    fn holds(&self) -> Vec<Promise<Ref<Hold>>> {
+    pub fn holds(&self) -> Vec<Promise<Ref<Hold>>> {
         self.legs.iter().map(|leg| leg.hold).collect()
     }
 
@@ -136,9 +130,7 @@ impl Run {
         }
         match when.settled() {
             Some(Ok(_)) => tail!(Escrow::decide(this, self, timeout_ms)),
-            Some(Err(error)) => {
-                self.conclude(this, Verdict::Refund(format!("the condition failed: {error}"))).await
-            }
+            Some(Err(error)) => self.refund(this, format!("the condition failed: {error}"), timeout_ms).await,
             None => {
                 if open.len() == 1 {
                     this.update(|escrow| escrow.mark_funded(&self));
@@ -156,19 +148,14 @@ impl Run {
             Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => format!("leg {leg}: {error}"),
             _ => "timed out".to_owned(),
         };
-        if self.legs.iter().any(|leg| leg.met_before().is_some()) && this.read(Escrow::may_have_forgotten) {
-            let verdict = self.judge_repeat(patience).await;
-            this.update(|escrow| escrow.record(&self, &verdict));
-            return Ok(this.update(|escrow| escrow.close(&self)));
-        }
         if self.ask_old_ledgers_again(this) {
             tail!(Escrow::decide(this, self, timeout_ms));
         }
-        self.conclude(this, Verdict::Refund(reason)).await
+        self.refund(this, reason, timeout_ms).await
     }
 
     /// A ledger of version 0.3 refuses the last three arguments. Returns whether any leg was sent without them.
-    fn ask_old_ledgers_again(&mut self, this: Ref<Escrow>) -> bool {
+    pub fn ask_old_ledgers_again(&mut self, this: Ref<Escrow>) -> bool {
         let is_old = |leg: &Sent| {
             !leg.final_form && leg.refusal().is_some_and(|it| it.code() == Some(Code::BadArguments))
         };
@@ -186,20 +173,15 @@ impl Run {
         true
     }
 
-    /// It committed in the history that was lost if every ledger says so. Anything less is for an operator, since
-    /// the other legs may not be the ones that it had then.
-    async fn judge_repeat(&self, patience: Duration) -> Verdict {
-        _ = timeout(patience, join_all(&self.holds())).await;
-        let answers: Vec<_> = self.legs.iter().map(Sent::met_before).collect();
-        if answers.iter().all(|answer| matches!(answer, Some((Earlier::Applied(_), _)))) {
-            return Verdict::Commit;
+    async fn refund(self, this: Ref<Escrow>, reason: String, timeout_ms: u64) -> Result<Status> {
+        if this.read(Escrow::may_have_forgotten) {
+            tail!(Escrow::inquire(this, self, reason, timeout_ms));
         }
-        let (_, said) = answers.into_iter().flatten().next().expect("it is a repeat");
-        Verdict::Unknown(format!("the escrow was restored from before this settlement, and {said}"))
+        self.conclude(this, Verdict::Refund(reason)).await
     }
 
     /// Decides, and sends the decision in the same crank.
-    async fn conclude(self, this: Ref<Escrow>, verdict: Verdict) -> Result<Status> {
+    pub async fn conclude(self, this: Ref<Escrow>, verdict: Verdict) -> Result<Status> {
         let decided = this.update(|escrow| {
             let decision = escrow.record(&self, &verdict)?;
             let held =
@@ -223,7 +205,7 @@ impl Run {
         let promises: Vec<_> = attempts.iter().map(|&(_, promise)| promise).collect();
         // A release fails when its reserve was withdrawn. After a cut there are many of those, so they end at once.
         let is_done = |&(place, attempt): &Attempt| match self.legs[place as usize].refusal() {
-            Some(refusal) => made_no_hold(&refusal) && refusal.data::<Earlier>().is_none(),
+            Some(refusal) => made_no_hold(&refusal) && self.legs[place as usize].met_before().is_none(),
             None => matches!(attempt.settled(), Some(Ok(()))),
         };
         if try_join_all(&promises).await.is_ok() || attempts.iter().all(is_done) {

@@ -118,17 +118,7 @@ impl Ledger {
         let number = self.reserved;
         let known_witness = self.escrows.get(&witness);
         self.mark_new(LegName { escrow, id, leg }, (account, amount), number, known_witness)?;
-        if let Some(mandate) = mandate {
-            ensure!(
-                self.open_in == incarnation(),
-                "the ledger was restored, and its operator has not called `reopen`"
-            );
-            let allowed = self.mandates.update(mandate, |grant| grant.reserve(mandate, account, amount));
-            allowed.unwrap_or_else(|| bail!("there is no mandate `{mandate}`"))?;
-        }
-        let mut funds = self.account(account)?;
-        funds.reserve(account, amount)?;
-        self.accounts.insert(&account, &funds);
+        self.set_aside(account, amount, mandate).map_err(|refusal| self.decline_new(refusal))?;
         let witness = match known_witness {
             Some(known) => known,
             None => self.meet_witness(this, witness)?,
@@ -143,6 +133,21 @@ impl Ledger {
             Reserved { id, leg, account, amount, since: now(), escrow: witness, escrow_name, mandate, group };
         self.holds.insert(&number, &hold);
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
+    }
+
+    fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<&str>) -> Result<()> {
+        if let Some(mandate) = mandate {
+            ensure!(
+                self.open_in == incarnation(),
+                "the ledger was restored, and its operator has not called `reopen`"
+            );
+            let allowed = self.mandates.update(mandate, |grant| grant.reserve(mandate, account, amount));
+            allowed.unwrap_or_else(|| bail!("there is no mandate `{mandate}`"))?;
+        }
+        let mut funds = self.account(account)?;
+        funds.reserve(account, amount)?;
+        self.accounts.insert(&account, &funds);
+        Ok(())
     }
 
     /// Numbers it after its first hold.

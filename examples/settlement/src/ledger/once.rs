@@ -19,7 +19,7 @@ pub(super) type Mark = i64;
 /// The places and marks of one settlement's legs at this ledger.
 pub(super) type Marks = Vec<(u32, Mark)>;
 
-/// The data of the error that declines a leg because the ledger has met it before.
+/// The data of the error that declines a leg: what the ledger has of its settlement. There is none if it cannot tell.
 #[record]
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 #[serde(rename_all = "snake_case")]
@@ -30,6 +30,10 @@ pub enum Earlier {
     Pruned(u64),
     /// It is this open hold.
     Held(u64),
+    /// It has that settlement, with another account or amount.
+    Other,
+    /// It has no trace of it, and declines it for another reason.
+    Never,
 }
 
 /// A leg, as far as it decides whether two are the same.
@@ -51,9 +55,11 @@ impl Match {
         let what = match self.earlier {
             Earlier::Applied(entry) | Earlier::Pruned(entry) => format!("has been applied, as entry {entry}"),
             Earlier::Held(hold) => format!("is on hold, as hold {hold}"),
+            Earlier::Other | Earlier::Never => unreachable!("a match is an entry or a hold"),
         };
         if !self.same_terms {
-            return Error::new(format!("leg {leg} of `{id}` {what}, with another account or amount"));
+            let message = format!("leg {leg} of `{id}` {what}, with another account or amount");
+            return Error::new(message).with_data(&Earlier::Other);
         }
         Error::new(format!("leg {leg} of `{id}` {what}")).with_data(&self.earlier)
     }
@@ -153,6 +159,12 @@ impl Ledger {
             (None, None) => self.mark(name, None, Some(mark)),
         }
         Ok(())
+    }
+
+    /// Adds to the refusal of a leg that has no mark that the ledger never met it, if it has all its marks.
+    pub(super) fn decline_new(&self, refusal: Error) -> Error {
+        let is_whole = self.open_in == incarnation() && self.unmarked == 0;
+        if is_whole { refusal.with_data(&Earlier::Never) } else { refusal }
     }
 
     /// The statement entry that has already applied a leg which an operator wants applied, if there is one.

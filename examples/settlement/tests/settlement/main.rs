@@ -6,6 +6,7 @@ mod cost;
 mod faults;
 mod lost_disks;
 mod once;
+mod repeats;
 mod settling;
 mod upgrade;
 

@@ -125,9 +125,10 @@ fn a_refund_that_turns_out_to_have_been_paid_is_listed() {
     market.settle("x", 250).wait().unwrap();
     world.restore(market.hub, &backup);
     market.connect(market.escrow);
-    // One ledger declines at once, and the other answers after the refund.
+    // A ledger that had no part in it declines at once, and the other answers after the refund.
+    let third = world.deploy::<Ledger>(market.hub, "third", ledger::run, ());
     let mut repeat = market.swap("x", 250);
-    repeat.legs[1].account = 99;
+    repeat.legs[1].ledger = market.escrow.connect("third", third.reference().cast()).wait().unwrap();
     world.cut(market.hub, market.banks[0]);
     let settling = market.escrow.settle(repeat);
     world.run();

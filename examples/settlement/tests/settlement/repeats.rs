@@ -1,0 +1,119 @@
+//! A restored escrow says "refunded" only once a ledger has told it that the ID was not paid before.
+
+use std::time::Duration;
+
+use vatkeep_testkit::admin::Command;
+
+use super::*;
+
+/// The escrow has forgotten that it paid `x`.
+fn forgetful(world: &World) -> Market<'_> {
+    let market = Market::native(world);
+    let backup = world.backup(market.hub);
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+    market
+}
+
+impl Market<'_> {
+    fn outcome(&self, id: &str) -> Option<Outcome> {
+        self.escrow.status(id).wait().unwrap().map(|status| status.outcome)
+    }
+
+    fn cut_off_the_hub(&self) {
+        self.banks.iter().for_each(|&bank| self.world.cut(self.hub, bank));
+    }
+}
+
+#[test]
+fn a_repeat_of_a_paid_id_that_reaches_no_ledger_is_never_refunded() {
+    let world = World::new();
+    let market = forgetful(&world);
+    market.cut_off_the_hub();
+    let repeat = market.settle("x", 250);
+    world.advance(Duration::from_secs(90));
+    assert_ne!(market.outcome("x"), Some(Outcome::Refunded));
+    world.heal();
+    assert!(repeat.wait().unwrap_err().message().contains("no ledger has said whether `x` was settled"));
+    assert_eq!(market.outcome("x"), None);
+
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+    assert_eq!(market.balances(), [750, 1250]);
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_repeat_whose_condition_fails_first_waits_for_the_ledgers() {
+    let world = World::new();
+    let market = forgetful(&world);
+    market.cut_off_the_hub();
+    let when = Some(market.condition("keeper"));
+    let settling = ["x", "new"].map(|id| market.escrow.settle(Settlement { when, ..market.swap(id, 250) }));
+    world.advance(Duration::from_secs(2 * 3600));
+    assert_eq!(["x", "new"].map(|id| market.outcome(id)), [Some(Outcome::Pending); 2]);
+    world.heal();
+    assert_eq!(settling.map(|it| it.wait().unwrap().outcome), [Outcome::Committed, Outcome::Refunded]);
+    assert_eq!(market.balances(), [750, 1250]);
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_repeat_that_the_ledgers_decline_without_looking_is_refused() {
+    let world = World::new();
+    let market = forgetful(&world);
+    _ = market.ledgers.map(|ledger| ledger.revoke_mandate("hub").wait().unwrap());
+    market.settle("x", 250).wait().unwrap_err();
+    assert_eq!(market.outcome("x"), None);
+    market.assert_at_rest();
+}
+
+#[test]
+fn a_restored_ledger_does_not_vouch_for_a_repeat() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backups = [market.hub, market.banks[0]].map(|kernel| (kernel, world.backup(kernel)));
+    market.settle("x", 250).wait().unwrap();
+    backups.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
+    market.connect(market.escrow);
+    world.cut(market.hub, market.banks[1]);
+    let repeat = market.settle("x", 250);
+    world.run();
+    world.heal();
+    let status = repeat.wait().unwrap();
+    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
+}
+
+#[test]
+fn a_paid_id_with_other_amounts_is_in_doubt() {
+    let world = World::new();
+    let status = forgetful(&world).settle("x", 251).wait().unwrap();
+    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
+}
+
+#[test]
+fn a_repeat_that_is_cancelled_before_any_answer_is_in_doubt() {
+    let world = World::new();
+    let market = forgetful(&world);
+    market.cut_off_the_hub();
+    let repeat = market.settle("x", 250);
+    world.run();
+    world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
+    let status = repeat.wait().unwrap();
+    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
+}
+
+#[test]
+fn one_ledgers_answer_is_enough_to_refund_a_new_id_and_free_its_money() {
+    let world = World::new();
+    let market = forgetful(&world);
+    world.cut(market.hub, market.banks[1]);
+    let settling = [market.settle("too much", 5000), market.settle("too late", 1)];
+    world.run();
+    assert_eq!(market.outcome("too much"), Some(Outcome::Refunded));
+    world.advance(Duration::from_secs(61));
+    assert_eq!((market.outcome("too late"), market.open_holds(0)), (Some(Outcome::Refunded), 0));
+    world.heal();
+    assert_eq!(settling.map(|it| it.wait().unwrap().applied), [true; 2]);
+    market.assert_at_rest();
+}
