@@ -20,7 +20,7 @@ fn a_hold_past_its_time_raises_an_alarm_until_it_ends() {
     world.advance(Duration::from_secs(4));
     world.restart(market.banks[1]);
     settling.wait().unwrap();
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -80,5 +80,5 @@ fn holds_that_share_an_alarm_keep_it_until_the_last_of_them_ends() {
     assert_eq!(market.alarms(market.banks[0]), []);
     long.release(None).wait().unwrap();
     world.advance(Duration::from_secs(700));
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }

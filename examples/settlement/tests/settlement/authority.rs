@@ -61,7 +61,7 @@ fn a_ledger_or_an_escrow_of_the_clients_own_cannot_pay_a_real_ledger() {
     assert!(reason(own_escrow.settle(Settlement::new("mint", through_own))).contains("NoSuchMethod"));
     assert!(own_escrow.connect("real", market.tellers[1].cast()).wait().is_err());
     assert_eq!(market.balances(), [OPENING; 2]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn a_mandate_and_a_teller_debit_only_their_own_accounts() {
     market.escrow.disconnect(NAMES[0]).wait().unwrap();
     assert!(pay("g", market.tellers[0], 1, 5).wait().unwrap_err().message().contains("no ledger `east`"));
     assert_eq!(market.balances(), [995, 1005]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -135,5 +135,5 @@ fn a_revoked_mandate_fails_at_the_kernel_that_imported_it_and_its_holds_still_en
     market.connect(market.escrow);
     assert_eq!(market.settle("again", 5).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.ledgers[0].mandates(None, None).wait().unwrap().rows[0].net, -255);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }

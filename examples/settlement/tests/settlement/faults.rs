@@ -16,7 +16,7 @@ fn a_crash_of_any_kernel_at_any_step_changes_no_outcome() {
 
             assert_eq!(settling.wait().unwrap().outcome, outcome);
             assert_eq!(market.balances(), [OPENING - moved, OPENING + moved]);
-            market.assert_at_rest();
+            market.assert_nothing_frozen();
         }
     }
 }
@@ -38,7 +38,7 @@ fn a_cut_at_any_step_frees_the_other_leg_and_half_applies_nothing() {
         assert_eq!(settling.wait().unwrap().outcome, decided);
         let moved = if decided == Outcome::Committed { 250 } else { 0 };
         assert_eq!(market.balances(), [OPENING - moved, OPENING + moved]);
-        market.assert_at_rest();
+        market.assert_nothing_frozen();
         outcomes.push(decided);
     }
     outcomes.dedup();
@@ -73,7 +73,7 @@ fn a_full_outbox_refuses_new_settlements_whole_and_the_old_ones_still_end() {
         }
     }
     assert!((10..20).contains(&refused), "{refused}");
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn a_cancelled_settlement_is_refunded_and_listed_until_an_operator_closes_it() {
         assert!(market.escrow.resolve("x", leg, Decision::Release, "checked").wait().unwrap().applied);
     }
     assert!(market.escrow.status("x").wait().unwrap().unwrap().applied);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn money_is_freed_as_soon_as_a_settlement_with_a_condition_can_no_longer_commit(
         world.heal();
         assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
     }
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -139,5 +139,5 @@ fn a_long_cut_refuses_new_settlements_before_anything_is_held_and_stale_reserves
     let status = stranded.wait().unwrap();
     assert_eq!((status.outcome, status.applied, cranks()), (Outcome::Refunded, true, before));
     assert_eq!(settle("late").wait().unwrap().outcome, Outcome::Committed);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }

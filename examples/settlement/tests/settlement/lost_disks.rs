@@ -36,7 +36,7 @@ fn a_commit_whose_ledger_is_lost_is_listed_and_never_refunded() {
     assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
     assert_eq!(market.escrow.resolutions(None, None).wait().unwrap().rows[0].note, "adjusted");
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn a_hold_whose_escrow_is_lost_stays_frozen_and_listed_until_it_is_resolved() {
     assert!(ledger.resolve(hold.hold, Decision::Release, "second thoughts").wait().is_err());
     assert_eq!(ledger.resolutions(None, None).wait().unwrap().rows, [resolution]);
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -138,5 +138,5 @@ fn money_that_was_spent_after_a_backup_cannot_be_spent_again_before_the_ledger_i
     payer.adjust("all of it", 0, 1, -OPENING, "lost", None).wait().unwrap();
     payer.reopen().wait().unwrap();
     assert_eq!(market.settle("back", -1).wait().unwrap().outcome, Outcome::Committed);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }

@@ -113,7 +113,7 @@ impl<'w> Market<'w> {
 
     /// No money is frozen, made or lost, and no call is left waiting.
     #[track_caller]
-    fn assert_at_rest(&self) {
+    fn assert_nothing_frozen(&self) {
         self.world.run();
         let mut total = 0;
         for ledger in self.ledgers {

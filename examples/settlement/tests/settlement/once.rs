@@ -38,7 +38,7 @@ fn a_restored_escrow_that_repeats_a_settlement_learns_that_it_was_committed() {
         assert_eq!((status.outcome, status.applied), (Outcome::Committed, true));
         assert_eq!(market.settle("y", 1).wait().unwrap().outcome, Outcome::Committed);
         assert_eq!(market.balances(), [749, 1251]);
-        market.assert_at_rest();
+        market.assert_nothing_frozen();
     }
 }
 
@@ -56,7 +56,7 @@ fn a_repeat_with_its_legs_in_another_order_does_not_pay_again() {
         legs.reverse();
         let status = market.escrow.settle(Settlement::new("x", legs)).wait().unwrap();
         assert_eq!((status.outcome, market.balances()[0]), (Outcome::Committed, 750));
-        market.assert_at_rest();
+        market.assert_nothing_frozen();
     }
 }
 
@@ -93,7 +93,7 @@ fn a_forgotten_id_with_one_old_leg_and_one_new_makes_no_money() {
         market.escrow.resolve("x", leg, Decision::Release, "not the same").wait().unwrap();
     }
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn a_repeat_does_not_double_a_hold_that_the_lost_history_left() {
         market.escrow.resolve("x", leg, Decision::Commit, "checked").wait().unwrap();
     }
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn two_escrows_equal_ids_do_not_collide_even_after_a_restore() {
         assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
     }
     assert_eq!(market.balances(), [600, 1400]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]

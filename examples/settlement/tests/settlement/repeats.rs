@@ -40,7 +40,7 @@ fn a_repeat_of_a_paid_id_that_reaches_no_ledger_is_never_refunded() {
 
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn a_repeat_whose_condition_fails_first_waits_for_the_ledgers() {
     world.heal();
     assert_eq!(settling.map(|it| it.wait().unwrap().outcome), [Outcome::Committed, Outcome::Refunded]);
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn a_repeat_that_the_ledgers_decline_without_looking_is_refused() {
     _ = market.ledgers.map(|ledger| ledger.revoke_mandate("hub").wait().unwrap());
     market.settle("x", 250).wait().unwrap_err();
     assert_eq!(market.outcome("x"), None);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -115,5 +115,5 @@ fn one_ledgers_answer_is_enough_to_refund_a_new_id_and_free_its_money() {
     assert_eq!((market.outcome("too late"), market.open_holds(0)), (Some(Outcome::Refunded), 0));
     world.heal();
     assert_eq!(settling.map(|it| it.wait().unwrap().applied), [true; 2]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }

@@ -21,7 +21,7 @@ fn a_swap_moves_the_money_once_and_leaves_nothing_behind() {
 
     assert_eq!(market.balances(), [750, 1250]);
     assert_eq!(market.ledgers[1].summary().wait().unwrap().receipts, 2);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
     world.advance(Duration::from_secs(60));
     assert_eq!([market.hub, market.banks[0], market.banks[1]].map(objects), before);
 }
@@ -51,7 +51,7 @@ fn held_money_cannot_be_spent_twice() {
     assert_eq!((second.outcome, second.applied), (Outcome::Refunded, true));
     assert_eq!(second.reason.unwrap(), "leg 0: insufficient funds in account 1");
     assert_eq!(market.balances(), [400, 1600]);
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn an_amount_that_would_overflow_is_declined_before_anything_commits() {
     settlement.legs[0].account = 9;
     let status = market.escrow.settle(settlement).wait().unwrap();
     assert_eq!(status.reason.unwrap(), "leg 1: the amount would overflow account 2");
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn a_leg_that_is_no_ledger_refunds_the_others() {
     settlement.legs[1].ledger = market.escrow.reference().cast();
     let status = market.escrow.settle(settlement).wait().unwrap();
     assert_eq!((status.outcome, status.applied), (Outcome::Refunded, true));
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
 
 #[test]
@@ -203,5 +203,5 @@ fn the_shortest_and_the_longest_timeout_both_get_an_outcome() {
         let status = market.escrow.settle(settlement).wait().unwrap();
         assert!(status.applied && (ms == 0 || status.outcome == Outcome::Committed), "{status:?}");
     }
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }

@@ -69,7 +69,7 @@ fn open_settlements_carry_on_through_a_rolling_upgrade_in_any_order() {
         assert_eq!(market.escrow.settlements(None, None).wait().unwrap().rows.len(), 11);
         let outcomes = market.escrow.outcomes(None, None, None).wait().unwrap().rows;
         assert_eq!((outcomes.len(), outcomes.iter().map(|row| row.legs.len()).sum::<usize>()), (11, 22));
-        market.assert_at_rest();
+        market.assert_nothing_frozen();
     }
 }
 
@@ -148,5 +148,5 @@ fn an_old_call_is_cancelled_into_the_new_code_and_old_holds_and_doubts_raise_ala
         _ = [0, 1].map(|leg| market.escrow.resolve(id, leg, Decision::Release, "checked").wait().unwrap());
     }
     world.advance(Duration::from_secs(5));
-    market.assert_at_rest();
+    market.assert_nothing_frozen();
 }
