@@ -351,7 +351,6 @@ impl Kernel {
                 };
                 self.need_to_settle(id, &value);
             }
-            Entry::Failed { .. } => self.need_to_trim(pair),
             Entry::Finish(question) => self.need_answer(pair, question),
             Entry::Forget(number) => self.db.passed.get(&(pair, number)).copied().map(|id| self.need(id))?,
             Entry::Release { pin } => self.db.pins.get(&(pair, pin)).copied().map(|id| self.need(id))?,

@@ -39,7 +39,7 @@ impl Kernel {
         if self.peers.live(peer) == Some(id) {
             self.disconnect(peer);
         }
-        self.trim(id);
+        self.save_acknowledgement(id);
         self.pair_mut(id).row.standing = Standing::Ended(code);
         self.close_chunk(id);
         self.peers.outbox = self.peers.outbox - self.peers[id].outbox();

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use vatkeep_wire::{Entry, record};
 
+use super::Pair;
 use crate::{Kernel, cold::Waiter, schedule::Source, state::PairId};
 
 /// How much of a peer's inbox is probed while its first entry waits, so that their reads run at once.
@@ -78,17 +79,14 @@ impl Kernel {
 
     /// Whether the chunks that the peer has acknowledged are at hand, and the first that it has not.
     pub(super) fn may_trim(&mut self, pair: PairId) -> bool {
-        self.peers[pair].heard.is_none()
-            || self.is_at_hand(Waiter::Trim(pair), |kernel| kernel.need_to_trim(pair))
-    }
-
-    pub(crate) fn need_to_trim(&mut self, pair: PairId) {
-        let Some(ack) = self.peers[pair].heard else { return };
-        let (mut chunk, sent) = (self.peers[pair].row.first_chunk, self.peers[pair].row.sent);
-        let last = (ack.received + 1).min(sent - u64::from(self.peers[pair].tail_count));
-        while let Some(found) = (chunk <= last).then(|| self.db.outbox.get(&(pair, chunk))).flatten() {
-            chunk += u64::from(found.count);
-        }
+        let Pair { row, tail_count, .. } = &self.peers[pair];
+        let (mut chunk, last) =
+            (row.first_chunk, (row.acknowledged + 1).min(row.sent - u64::from(*tail_count)));
+        self.is_at_hand(Waiter::Trim(pair), |kernel| {
+            while let Some(found) = (chunk <= last).then(|| kernel.db.outbox.get(&(pair, chunk))).flatten() {
+                chunk += u64::from(found.count);
+            }
+        })
     }
 
     pub(crate) fn announce(&mut self, pair: PairId) {

@@ -22,7 +22,7 @@ impl Kernel {
     /// Our half of a handshake. It does not disturb a connection that is up.
     pub fn greet(&mut self, peer: KernelId) -> Hello {
         // The peer must be checked against every acknowledgement that we will act on.
-        self.peers.live(peer).into_iter().for_each(|pair| self.trim(pair));
+        self.peers.live(peer).into_iter().for_each(|pair| self.save_acknowledgement(pair));
         let row = self.peers.live(peer).map(|pair| &self.peers[pair].row);
         Hello {
             incarnation: self.identity.incarnation,

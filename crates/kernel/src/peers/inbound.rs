@@ -235,9 +235,6 @@ impl Kernel {
             Entry::Finish(question) => self.forget_answer(pair, question),
             Entry::Forget(number) => self.forget_passed(pair, number),
             Entry::Failed { receipt: wire::Receipt { vat, label, .. }, method, error } => {
-                // The call's acknowledgement came first. Unless both are saved together, a crash could leave the call
-                // in the outbox, to be reported again if the pair ends.
-                self.trim(pair);
                 self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error)
             }
             Entry::Drop { object, seen } => self.take_drop(pair, object, seen),

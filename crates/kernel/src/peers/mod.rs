@@ -72,8 +72,9 @@ pub(crate) struct Pair {
     oldest: Moment,
     longest_wait: expiry::LongestWait,
     last_urgent: u64,
-    /// An acknowledgement that has not been applied to the outbox yet.
+    /// An acknowledgement that has not been saved yet.
     heard: Option<Ack>,
+    awaits_trim: bool,
     /// How many unknown incarnations the peer has named since boot.
     rumours: usize,
     pub checks: reconcile::Checks,
@@ -97,6 +98,7 @@ impl Pair {
             oldest: Moment(0),
             longest_wait: Default::default(),
             heard: None,
+            awaits_trim: false,
             rumours: 0,
             checks: Default::default(),
         }
@@ -168,7 +170,7 @@ pub(crate) struct Peers {
     to_trim: Vec<PairId>,
     /// When the outboxes are trimmed even if there is nothing else to log.
     pub trim_at: Option<u64>,
-    /// Entries trimmed or taken since boot.
+    /// Entries acknowledged or taken since boot.
     pub drained: u64,
     /// The pair that the last search for an object's exports found one in.
     last_exporter: PairId,
@@ -232,6 +234,12 @@ impl Kernel {
         for (pair, id) in peers.pairs.iter_mut().zip(0..).filter(|(pair, _)| pair.outbox().entries > 0) {
             let first = self.db.outbox.get(&(PairId(id), pair.row.first_chunk));
             pair.oldest = first.expect("unacknowledged entries are stored").made;
+        }
+        for id in (0..self.peers.pairs.len() as u32).map(PairId) {
+            let row = &self.peers[id].row;
+            if row.first_chunk <= row.acknowledged {
+                self.trim_soon(id);
+            }
         }
         self.set_roster(roster);
     }

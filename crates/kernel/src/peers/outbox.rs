@@ -2,6 +2,9 @@
 //!
 //! An entry is numbered and stored in the commit that causes it. Nothing but the peer's acknowledgement, or the end
 //! of the pair, removes one. Limits refuse new sends before they are made, and never apply here.
+//!
+//! An acknowledgement comes before the answers to its entries, and is saved no later than they are. So an entry that
+//! has been answered is never taken for lost. The trim, which removes its chunk, may have to wait for a read.
 
 use bytes::Bytes;
 use vatkeep_wire::{Ack, Batch, Entry, KernelId, Protocol, record};
@@ -191,13 +194,18 @@ impl Kernel {
             )));
         }
         if ack.received > pair.heard.map_or(pair.row.acknowledged, |heard| heard.received) {
-            if pair.heard.replace(ack).is_none() {
-                self.peers.to_trim.push(id);
-            }
+            pair.heard = Some(ack);
             self.scheduler.pacers.acknowledged(id, ack.received, self.clock.now.steady_us);
-            self.peers.trim_at.get_or_insert(self.clock.now.steady_us + TRIM_DELAY_US);
+            self.trim_soon(id);
         }
         Ok(())
+    }
+
+    pub(super) fn trim_soon(&mut self, id: PairId) {
+        if !std::mem::replace(&mut self.peers[id].awaits_trim, true) {
+            self.peers.to_trim.push(id);
+        }
+        self.peers.trim_at.get_or_insert(self.clock.now.steady_us + TRIM_DELAY_US);
     }
 
     pub(crate) fn trim_is_due(&self) -> bool {
@@ -208,31 +216,47 @@ impl Kernel {
         self.peers.trim_at = None;
         self.drain_rate();
         for id in std::mem::take(&mut self.peers.to_trim).into_iter().rev() {
-            if !self.may_trim(id) {
-                self.peers.to_trim.push(id);
-                self.peers.trim_at = Some(self.clock.now.steady_us + TRIM_DELAY_US);
+            self.peers[id].awaits_trim = false;
+            // The sweep of an ended pair removes its chunks.
+            if self.peers[id].has_ended() {
                 continue;
             }
-            self.trim(id);
-            if !self.peers[id].has_ended() {
-                self.refute_rumours(id);
+            self.save_acknowledgement(id);
+            if self.may_trim(id) {
+                self.trim(id)
+            } else {
+                self.trim_soon(id)
             }
+            self.refute_rumours(id);
         }
     }
 
-    pub(super) fn trim(&mut self, id: PairId) {
+    /// It reads no row, so that nothing can put it off.
+    pub(super) fn save_acknowledgement(&mut self, id: PairId) {
         let Some(ack) = self.peers[id].heard.take() else { return };
-        self.pair_mut(id).save_mark(ack.mark);
+        let now = self.clock.moment();
+        let pair = self.pair_mut(id);
+        pair.save_mark(ack.mark);
+        let entries = ack.received - std::mem::replace(&mut pair.row.acknowledged, ack.received);
+        pair.longest_wait.note(pair.oldest, now);
+        let left = pair.outbox().entries;
+        if let Some(link) = &mut pair.link {
+            link.shortest_outbox = link.shortest_outbox.min(left);
+        }
+        self.peers.outbox.entries -= entries;
+        self.peers.drained += entries;
+    }
+
+    /// Removes the chunks that hold only acknowledged entries.
+    fn trim(&mut self, id: PairId) {
+        let before_bytes = self.pair_mut(id).row.outbox_bytes;
         let pair = &mut self.peers[id];
-        let before = pair.outbox();
-        pair.row.acknowledged = ack.received;
-        pair.longest_wait.note(pair.oldest, self.clock.moment());
         // Whatever is left after the last chunk is in the tail, and new.
         pair.oldest = self.clock.moment();
         while pair.row.first_chunk + u64::from(pair.tail_count) <= pair.row.sent {
             let key = (id, pair.row.first_chunk);
             let chunk = self.db.outbox.get(&key).expect("unacknowledged entries are stored");
-            if key.1 + u64::from(chunk.count) > ack.received + 1 {
+            if key.1 + u64::from(chunk.count) > pair.row.acknowledged + 1 {
                 pair.oldest = chunk.made;
                 break;
             }
@@ -240,13 +264,7 @@ impl Kernel {
             pair.row.outbox_bytes -= chunk.entries.len() as u64;
             self.db.outbox.remove(&key);
         }
-        let after = pair.outbox();
-        if let Some(link) = &mut pair.link {
-            link.shortest_outbox = link.shortest_outbox.min(after.entries);
-        }
-        let trimmed = before - after;
-        self.peers.outbox = self.peers.outbox - trimmed;
-        self.peers.drained += trimmed.entries;
+        self.peers.outbox.bytes -= before_bytes - self.peers[id].row.outbox_bytes;
         let one = Load { entries: 1, bytes: 0 };
         if !self.peers[id].row.overdrafts.is_empty() && self.outbox_has_room(id, one, one) {
             self.peers[id].row.overdrafts.clear();

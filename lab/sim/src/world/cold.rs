@@ -21,6 +21,8 @@ const ROWS_AHEAD: usize = 8;
 struct State {
     cold_percent: u64,
     fetched: BTreeSet<Vec<u8>>,
+    /// A table whose fetched rows are pushed out again at once.
+    kept_cold: Option<u8>,
     /// The table of each read that has waited.
     waited: Vec<u8>,
 }
@@ -65,7 +67,10 @@ impl PageCache {
 
     fn fetch(&self, keys: Vec<Vec<u8>>) -> SlowWork {
         let cache = self.clone();
-        Box::new(move || cache.lock().fetched.extend(keys))
+        Box::new(move || {
+            let State { fetched, kept_cold, .. } = &mut *cache.lock();
+            fetched.extend(keys.into_iter().filter(|key| Some(key[0]) != *kept_cold))
+        })
     }
 }
 
@@ -138,6 +143,11 @@ impl World {
     /// From now on, none of the running kernel's reads or modules comes until [`World::release_errands`].
     pub fn hold_errands(&mut self, kernel: usize) {
         self.leader(self.machine_of(kernel)).held_errands.get_or_insert_default();
+    }
+
+    /// From now on, the running kernel can read a cold row of this table only by waiting for it.
+    pub fn keep_cold(&mut self, kernel: usize, table: u8) {
+        self.leader(self.machine_of(kernel)).pages.lock().kept_cold = Some(table);
     }
 
     /// Does the errands that are held, and says how many there were. Later ones are held again, if `keep_holding`.

@@ -181,36 +181,74 @@ fn waking_answering_expiring_and_collecting_never_wait_for_the_disk() {
     [a, b].into_iter().for_each(|vat| assert_never_waited(&mut world, vat));
 }
 
-#[test]
-fn a_failed_send_is_reported_once_though_its_outbox_was_too_cold_to_trim() {
+/// Makes 40 calls, takes their answers while the outbox is too cold to trim, and is killed.
+fn answer_behind_a_cold_outbox(send: fn(&mut World, Vat, Id) -> Id) -> (World, Vat, [Id; 40]) {
     let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
     let setup = Setup { cold_percent: 100, eviction_percent: 100, limits, ..Setup::default() };
     let (mut world, [a, b]) = World::with_setup(1, setup);
     let object = world.share_object(b, a);
     assert_eq!(ping(&mut world, a, object), FULFILLED);
 
-    // The sends leave from memory, and a checkpoint lets go of them before they are acknowledged.
+    // The calls leave from memory, and a checkpoint lets go of them before they are acknowledged.
     let machine = world.machine_of(b.kernel);
     world.run_for_ms(10);
     world.pause_machine(machine);
-    let sends = [(); 40].map(|()| {
+    let calls = [(); 40].map(|()| send(&mut world, a, object));
+    world.run_for_ms(500);
+    assert_eq!(world.outcome(calls[0]), None);
+    world.keep_cold(a.kernel, OUTBOX_TABLE);
+    world.resume_machine(machine);
+    world.run_for_ms(1000);
+    assert!(world.peer(a.kernel, b.kernel).is_some_and(|peer| peer.outbox_bytes > 0), "it has trimmed");
+
+    world.kill(a.kernel);
+    (world, a, calls)
+}
+
+fn pay(world: &mut World, vat: Vat, object: Id) -> Id {
+    world.send(vat, object, "pay", &[], Task::Nothing)
+}
+
+fn begin_anew(world: &mut World, vat: Vat) {
+    world.order_new_incarnation(vat.kernel);
+    world.start(vat.kernel);
+    world.run_until_settled();
+}
+
+#[test]
+fn a_failed_send_is_reported_once_though_its_outbox_was_too_cold_to_trim() {
+    let (mut world, a, sends) = answer_behind_a_cold_outbox(|world, a, object| {
         let throw = world.script(|_| Finish::Fail(Code::Threw));
         world.crank(a, move |vat| {
             let object = vat.get(object);
             vat.notify(object, "pay", &[], throw)
         })
     });
-    world.run_for_ms(500);
-    assert_eq!(world.outcome(sends[0]), None);
-    world.hold_errands(a.kernel);
-    world.resume_machine(machine);
-    world.run_for_ms(1000);
-    assert!(world.peer(a.kernel, b.kernel).is_some_and(|peer| peer.acknowledged < 40), "it has trimmed");
 
-    world.kill(a.kernel);
-    world.order_new_incarnation(a.kernel);
+    begin_anew(&mut world, a);
+
+    assert_eq!(sends.map(|send| world.outcome(send)), [rejected(Code::Threw, Effect::DidNotRun); 40]);
+    assert_eq!(dead_letters(&mut world, a.kernel).len(), 0);
+}
+
+#[test]
+fn an_answered_call_is_no_dead_letter_though_its_outbox_was_too_cold_to_trim() {
+    let (mut world, a, calls) = answer_behind_a_cold_outbox(pay);
+
+    begin_anew(&mut world, a);
+
+    assert_eq!(calls.map(|call| world.outcome(call)), [FULFILLED; 40]);
+    assert_eq!(dead_letters(&mut world, a.kernel).len(), 0);
+}
+
+#[test]
+fn a_trim_that_a_crash_forestalled_is_done_after_it() {
+    let (mut world, a, _) = answer_behind_a_cold_outbox(pay);
+
+    world.isolate(a.kernel);
     world.start(a.kernel);
-    world.run_until_settled();
+    world.run_for_ms(5000);
 
-    assert!(sends.iter().all(|send| matches!(world.outcome(*send), Some(Err(_)))));
+    let status = world.status(a.kernel).expect("it is running");
+    assert_eq!((status.outbox_entries, status.outbox_bytes), (0, 0));
 }
