@@ -12,13 +12,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use vatkeep_api::{Code, Effect};
 use vatkeep_kernel::admin::RowCounts;
 
 use crate::{
-    plan::{Micros, Operation},
+    plan::{Micros, Operation, micros},
     workload::FaultKind,
 };
 
@@ -100,6 +100,7 @@ pub enum Event {
         since: Micros,
         kernels: Vec<usize>,
     },
+    Outage(Outage),
     /// From process start, on an intact disk, until that process has stored a new crank.
     Restart {
         kernel: usize,
@@ -158,6 +159,30 @@ pub struct Start {
     pub machines: usize,
     /// Tells one run's histories from another's.
     pub run: u64,
+}
+
+/// A machine was cut off, paused or gone. Only whoever did that knows, so `check` is told of it.
+#[derive(Clone, Copy, PartialEq, Debug, Serialize, Deserialize)]
+pub struct Outage {
+    pub machine: usize,
+    pub from: Micros,
+    pub until: Micros,
+}
+
+impl std::str::FromStr for Outage {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parts = text.split_once(':').and_then(|(machine, span)| Some((machine, span.split_once('-')?)));
+        let (machine, (from, until)) =
+            parts.context("give a machine and seconds of load, as in 3:120-180")?;
+        let (from, until): (f64, f64) = (from.parse()?, until.parse()?);
+        ensure!(
+            from <= until && until < 1e9,
+            "the earlier time comes first, and both count from the start of load"
+        );
+        Ok(Self { machine: machine.parse()?, from: micros(from), until: micros(until) })
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result, ensure};
 pub use check::{Checker, Report, Timeline};
 pub use drive::{Machines, Options};
-use history::Event;
+use history::{Event, Outage};
 use vatkeep_local::Network;
 use vatkeep_rig::Programs;
 use workload::Workload;
@@ -61,6 +61,9 @@ pub struct CheckArgs {
     /// Directories that `drill --keep` wrote: one, or one for each machine of a run.
     #[arg(required = true)]
     dirs: Vec<PathBuf>,
+    /// A machine was cut off, paused or gone between these seconds of load, as in `3:120-180`.
+    #[arg(long, value_name = "MACHINE:FROM-UNTIL")]
+    outage: Vec<Outage>,
     /// End with the report as one line of JSON.
     #[arg(long)]
     json: bool,
@@ -132,7 +135,8 @@ pub fn check(args: CheckArgs) -> Result<ExitCode> {
         "no history was found; give the directories that `drill --keep` wrote"
     );
     let mut code = ExitCode::SUCCESS;
-    for (_, checker) in runs.checkers {
+    for (_, mut checker) in runs.checkers {
+        checker.extend(args.outage.iter().copied().map(Event::Outage));
         if announce(&checker.judge()?, args.json, args.timeline)? != ExitCode::SUCCESS {
             code = ExitCode::FAILURE;
         }
@@ -165,6 +169,7 @@ impl Extend<Event> for Runs {
 fn announce(report: &Report, json: bool, timeline: bool) -> Result<ExitCode> {
     if timeline {
         println!("{}", report.timeline);
+        report.phases.iter().for_each(|phase| println!("{phase}"));
     }
     println!("{report}");
     if json {

@@ -328,3 +328,19 @@ fn the_report_says_how_long_a_fault_was_felt_after_its_end() {
     assert_eq!(held_until(2_500_000), (1.0, 0.901));
     assert_eq!(held_until(9_000_000), (f64::INFINITY, 7.401));
 }
+
+#[test]
+fn an_outage_that_the_checker_is_told_of_touches_the_operations_in_it() {
+    let judge_with = |outage: Option<&str>| {
+        judge(Kind::Swap, |it, _| {
+            it.0.retain(|event| !matches!(event, Event::Fault { .. } | Event::Heal { .. }));
+            it.0.extend(outage.map(|text| Event::Outage(text.parse().unwrap())));
+            it.delay(100_000_000, |op| op.kind == Kind::Swap && (1_000_000..2_000_000).contains(&op.at));
+        })
+    };
+    assert!(is_missed(&judge_with(None), "bystander_p99_ms"));
+    let told = judge_with(Some("0:1.9-2"));
+    assert!(is_missed(&told, "recovery_s") && !is_missed(&told, "bystander"), "{told}");
+    let is_slow: Vec<_> = told.phases.iter().map(|phase| phase.p99_ms.0 > Some(60_000.0)).collect();
+    assert_eq!(is_slow, [false, true, false, false], "{:?}", told.phases);
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Findings, Run, Track, home_machine};
 use crate::{
-    history::{self, Event},
+    history::{self, Event, Outage},
     plan::{Micros, Operation, micros},
     workload::{FaultKind, Workload},
 };
@@ -24,6 +24,10 @@ pub struct Window {
 }
 
 impl Window {
+    pub fn touches_from(&self) -> Micros {
+        self.from - SECOND
+    }
+
     pub fn is_on_path(&self, op: &Operation) -> bool {
         let Some(peers) = &self.peers else { return op.kernels().any(|kernel| kernel == self.kernel) };
         op.links()
@@ -43,7 +47,7 @@ struct Loss {
 pub struct Faults {
     pub windows: Vec<Window>,
     lost: BTreeMap<usize, Loss>,
-    recovery: Micros,
+    pub recovery: Micros,
     state_loss: bool,
 }
 
@@ -85,23 +89,31 @@ impl Faults {
                         faults.lose(kernel, *t, hit.kind, events);
                     }
                 }
-                Event::Resumed { t, since, kernels } => faults.outage(kernels.iter().copied(), *since, *t),
+                Event::Resumed { t, since, kernels } => {
+                    faults.outage(kernels.iter().copied(), *since, *t, true)
+                }
                 _ => {}
             }
+        }
+        let kernels_on = |machine: usize| {
+            (0..workload.kernels).filter(move |kernel| {
+                (0..workload.copies).any(|copy| (kernel * workload.copies + copy) % machines == machine)
+            })
+        };
+        for Outage { machine, from, until } in outages(events) {
+            // Another copy may take over. If a process did restart, its own machine has recorded that.
+            faults.outage(kernels_on(machine), from, until, workload.copies > 1);
         }
         for machine in vanished {
             let its_own = |track: &&Track| home_machine(track.op.origin, machines) == *machine;
             let last_sign = tracks.iter().filter(its_own).filter_map(|track| track.sent).max();
-            let has_copy = |kernel: &usize| {
-                (0..workload.copies).any(|copy| (kernel * workload.copies + copy) % machines == *machine)
-            };
-            let kernels = (0..workload.kernels).filter(has_copy);
+            let kernels = kernels_on(*machine);
             if workload.copies == 1 {
                 let loss =
                     || Loss { touches_from: last_sign.unwrap_or(0), intact_until: -NEVER, whole_from: NEVER };
                 faults.lost.extend(kernels.map(|kernel| (kernel, loss())));
             } else if let Some(t) = last_sign {
-                faults.outage(kernels, t, t);
+                faults.outage(kernels, t, t, true);
             } else {
                 // With no history, no one knows when it went. Its kernels may have failed over at any time, but
                 // that touches nothing: their operations are still held to the bystanders' limits.
@@ -119,14 +131,14 @@ impl Faults {
         faults
     }
 
-    fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros) {
+    fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros, restarts: bool) {
         self.windows.extend(kernels.map(|kernel| Window {
             fault: None,
             from,
             until,
             kernel,
             peers: None,
-            restarts: true,
+            restarts,
         }));
     }
 
@@ -212,7 +224,7 @@ impl Faults {
     pub fn touches(&self, track: &Track, wait_start: Micros) -> bool {
         let op = &track.op;
         let starts_near =
-            |window: &Window| (window.from - SECOND..=window.until + self.recovery).contains(&wait_start);
+            |window: &Window| (window.touches_from()..=window.until + self.recovery).contains(&wait_start);
         let spans =
             |window: &Window| op.release.is_some_and(|end| op.at <= window.until && window.from <= end);
         self.on_path(op).any(|window| starts_near(window) || spans(window))
@@ -220,6 +232,13 @@ impl Faults {
                 .kernels()
                 .any(|kernel| self.lost.get(&kernel).is_some_and(|loss| wait_start >= loss.touches_from))
     }
+}
+
+pub fn outages(events: &[Event]) -> impl Iterator<Item = Outage> {
+    events.iter().filter_map(|event| match event {
+        Event::Outage(outage) => Some(*outage),
+        _ => None,
+    })
 }
 
 /// A run that left out one of the file's faults shows nothing about it.

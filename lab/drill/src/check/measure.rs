@@ -6,6 +6,7 @@ use vatkeep_rig::Waits;
 use super::{
     Report, Run, Track,
     outcomes::{OVERDUE, is_backpressure},
+    phases,
     report::{Figure, Limit},
     timeline::{self, Sample},
 };
@@ -159,6 +160,7 @@ fn waits(run: &Run, report: &mut Report) -> Vec<Vec<f64>> {
     let worst_calm_ms =
         workload.pass.bystander_p99_ms.map_or(f64::INFINITY, |stated| stated + slow_disk_ms(report));
     timeline::report(run, &samples, worst_calm_ms, report);
+    report.phases = phases::by_stream(run, &samples);
     (report.max_wait_s, report.recovery_s) = (Figure(max_wait_s), Figure(recovery_s));
     streams
 }

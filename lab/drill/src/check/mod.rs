@@ -9,13 +9,14 @@ mod faults;
 mod measure;
 mod messages;
 mod outcomes;
+mod phases;
 mod report;
 mod tables;
 mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 pub use outcomes::is_backpressure;
 pub use report::Report;
@@ -215,17 +216,29 @@ impl Checker {
             Event::Stopped { t } => Some(*t),
             _ => None,
         });
+        let outages: Vec<_> = faults::outages(&self.others).collect();
+        if let Some(outage) = outages.iter().find(|outage| outage.machine >= start.machines) {
+            bail!("machine {} had no part in this run, which had {}", outage.machine, start.machines);
+        }
         for op in Plan::new(&workload) {
             if stopped.is_some_and(|t| op.at >= t) && !self.tracks.contains_key(&op.id) {
                 break;
             }
-            let gone = vanished.contains(&home_machine(op.origin, start.machines));
+            let home = home_machine(op.origin, start.machines);
+            let gone = vanished.contains(&home);
             let track = self.tracks.remove(&op.id).filter(|track| track.op == op);
             findings.require(gone || track.is_some(), 0, "a planned operation was never sent", || {
                 format!("{op:?}")
             });
             let mut track = track.unwrap_or_else(|| Track::new(op, None));
             track.client_down |= gone && track.ended().is_none();
+            // A single copy shares its clients' machine, so they still reach it.
+            track.client_down |= workload.copies > 1
+                && outages.iter().any(|outage| {
+                    outage.machine == home
+                        && track.op.at <= outage.until
+                        && track.ended().is_none_or(|ended| outage.from <= ended)
+                });
             tracks.push(track);
         }
         let faults = faults::Faults::new(&workload, &self.others, &vanished, start.machines, &tracks);

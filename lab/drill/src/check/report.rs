@@ -5,7 +5,10 @@ use std::fmt;
 use serde::{Serialize, Serializer};
 use vatkeep_rig::Waits;
 
-use super::timeline::{Aftermath, Timeline};
+use super::{
+    phases::StreamPhase,
+    timeline::{Aftermath, Timeline},
+};
 
 /// In JSON, one that was not measured is `null`, and an infinite one is the largest double.
 #[derive(Clone, Copy, PartialEq, Debug, Default)]
@@ -102,6 +105,7 @@ pub struct Report {
     pub calm_after_s: Figure,
     pub commits_after_s: Figure,
     pub faults: Vec<Aftermath>,
+    pub phases: Vec<StreamPhase>,
     pub restart_s: Figure,
     pub refused_pct: Figure,
     pub max_rss_mib: Figure,
