@@ -48,12 +48,11 @@ groups:
         # Set the limit to what your payments need, and leave out any other method that is meant to wait.
         expr: >
           histogram_quantile(0.99,
-            sum by (kernel, vat, method, le) (rate(vatkeep_call_wait_seconds_bucket[5m]))) > 0.5
-          unless on (method) label_replace(vector(1), "method", "follow", "", "")
+            sum by (kernel, vat, method, le) (rate(vatkeep_call_wait_seconds_bucket{method!~"follow|next"}[5m]))) > 0.5
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "One call in a hundred to {{ $labels.vat }}.{{ $labels.method }} on {{ $labels.kernel }} takes over 0.5 s."
+          summary: "One call in a hundred{{ with $labels.method }} to {{ $labels.vat }}.{{ . }}{{ end }} on {{ $labels.kernel }} takes over 0.5 s."
 
       - alert: VatkeepCertificateExpiring
         expr: vatkeep_client_certificate_expiring == 1

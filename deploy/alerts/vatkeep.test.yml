@@ -60,12 +60,18 @@ tests:
       - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="status",le="+Inf"}', values: 0+100x20 }
       - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="follow",le="1"}', values: 0x20 }
       - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="escrow",method="follow",le="+Inf"}', values: 0+100x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="questions",method="next",le="1"}', values: 0x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",vat="questions",method="next",le="+Inf"}', values: 0+100x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",le="1"}', values: 0x20 }
+      - { series: 'vatkeep_call_wait_seconds_bucket{kernel="a",le="+Inf"}', values: 0+100x20 }
     alert_rule_test:
       - eval_time: 15m
         alertname: VatkeepSlowCalls
         exp_alerts:
           - exp_labels: { kernel: a, vat: escrow, method: settle, severity: warning }
             exp_annotations: { summary: One call in a hundred to escrow.settle on a takes over 0.5 s. }
+          - exp_labels: { kernel: a, severity: warning }
+            exp_annotations: { summary: One call in a hundred on a takes over 0.5 s. }
 
   - name: a certificate that is due is an alert at its own copy
     input_series:

@@ -1,5 +1,6 @@
 """The dashboard, in Chromium."""
 
+import json
 import shutil
 from collections.abc import Iterator
 from urllib.error import HTTPError
@@ -9,7 +10,7 @@ import pytest
 from cluster import PATIENCE_S, Cluster, eventually
 from playwright.sync_api import Page, Route, expect, sync_playwright
 
-from vatkeep import OutcomeUnknown
+from vatkeep import OutcomeUnknown, Ref
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -60,6 +61,29 @@ def test_it_charts_the_p99_wait_of_calls(cluster: Cluster, page: Page) -> None:
     line = page.locator("#waits path")
     expect(line).to_have_attribute("d", "")
     eventually(lambda: client.call(probe, "add", 1) and line.get_attribute("d"))
+
+
+def test_a_lone_p99_is_a_dot(cluster: Cluster, page: Page) -> None:
+    history = [[2000 * place, value] for place, value in enumerate([5, 5, None, 9000, None])]
+    page.route(
+        "**/state.json*", lambda route: route.fulfill(json=route.fetch().json() | {"p99_history": history})
+    )
+    page.goto(dashboard(cluster))
+    expect(page.locator("#waits circle")).to_have_count(1)
+
+
+def test_the_p99_leaves_out_long_polls(cluster: Cluster) -> None:
+    client = cluster.client()
+    ledger = Ref(cluster.operate(0, "vat", "deploy", "ledger", "example:ledger"))
+    client.call(ledger, "open_accounts", 1, 1, 10)
+    reader = client.call(ledger, "reader")
+    state = dashboard(cluster) + "state.json"
+
+    def p99s() -> list[float | None]:
+        return [p99 for _, p99 in json.load(urlopen(state))["p99_history"]]
+
+    eventually(lambda: client.read(reader, "follow") and len(p99s()) >= 2)
+    assert set(p99s()) == {None}
 
 
 def test_600_kernels_fit_one_screen_and_text_stays_text(cluster: Cluster, page: Page) -> None:

@@ -20,6 +20,9 @@ pub struct Dashboard {
     /// A loopback address
     #[arg(long, default_value = "127.0.0.1:7399", value_name = "ADDRESS")]
     listen: SocketAddr,
+    /// Methods that are meant to wait, which the p99 leaves out
+    #[arg(long, default_value = "follow,next", value_delimiter = ',', value_name = "METHODS")]
+    long_polls: Vec<String>,
 }
 
 impl Dashboard {
@@ -41,7 +44,7 @@ impl Dashboard {
         let mut sources: Vec<Source> = kernels.into_values().collect();
         // So that k2 comes before k10.
         sources.sort_by_cached_key(|source| (source.name.len(), source.name.clone()));
-        let bound = vatkeep_dashboard::Dashboard::bind(self.listen, sources).await;
+        let bound = vatkeep_dashboard::Dashboard::bind(self.listen, sources, self.long_polls).await;
         let dashboard = bound.with_context(|| format!("cannot listen on {}", self.listen))?;
         global.output().either(&json!({ "url": dashboard.url() }), dashboard.url())?;
         dashboard.serve().await;

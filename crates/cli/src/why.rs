@@ -35,8 +35,8 @@ impl Why {
             calls.push(chain.rows);
         }
         if calls.is_empty() {
-            let advice =
-                "It has ended, or never came to this kernel; `vatkeep outcome URL KEY` gives an outcome.";
+            let advice = "If it has ended, `vatkeep outcome URL KEY` gives its outcome. \
+                Otherwise ask at the kernel that took the call: for a settlement, the escrow's.";
             lines.push(format!("No open call has that key or was given that text. {advice}"));
         }
         operator.output.either(&json!({ "calls": calls }), lines.join("\n"))?;

@@ -113,12 +113,15 @@ function drawChart(id, history) {
   const times = [[first, "start"], [(first + last) / 2, "middle"], [last, "end"]].map(([time, anchor]) =>
     svg("text", { x: x(time), y: height - 4, "text-anchor": anchor }, clock(time)),
   );
-  // The line breaks where there is no figure. `h0` makes a lone point visible.
-  const steps = history.map(([time, value], place) => {
-    if (value === null) return "";
-    return `${(history[place - 1]?.[1] ?? null) === null ? "M" : "L"}${x(time)},${y(value)}h0`;
-  });
-  update(chart, [...grid, ...times, svg("path", { d: steps.join("") })]);
+  // The line breaks where there is no figure. A lone figure is often the worst, so it gets a dot.
+  const has = (place) => (history[place]?.[1] ?? null) !== null;
+  const steps = history.map(([time, value], place) =>
+    has(place) ? `${has(place - 1) ? "L" : "M"}${x(time)},${y(value)}` : "",
+  );
+  const dots = history
+    .filter((_, place) => has(place) && !has(place - 1) && !has(place + 1))
+    .map(([time, value]) => svg("circle", { cx: x(time), cy: y(value), r: 3.5 }));
+  update(chart, [...grid, ...times, svg("path", { d: steps.join("") }), ...dots]);
 }
 
 function drawKernels(view, kernels) {

@@ -43,6 +43,7 @@ pub struct Dashboard {
     listener: TcpListener,
     url: String,
     site: Arc<Site>,
+    long_polls: Arc<[String]>,
 }
 
 struct Site {
@@ -51,7 +52,8 @@ struct Site {
 }
 
 impl Dashboard {
-    pub async fn bind(listen: SocketAddr, sources: Vec<Source>) -> io::Result<Self> {
+    /// `long_polls` are the methods that are meant to wait, which the p99 leaves out.
+    pub async fn bind(listen: SocketAddr, sources: Vec<Source>, long_polls: Vec<String>) -> io::Result<Self> {
         if !listen.ip().to_canonical().is_loopback() {
             let why = "the dashboard listens only on loopback; reach it from elsewhere through an SSH tunnel";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
@@ -59,7 +61,8 @@ impl Dashboard {
         let listener = TcpListener::bind(listen).await?;
         let root = format!("/{}/", uuid::Uuid::new_v4().simple());
         let url = format!("http://{}{root}", listener.local_addr()?);
-        Ok(Self { listener, url, site: Arc::new(Site { root, network: Mutex::new(Network::new(sources)) }) })
+        let network = Mutex::new(Network::new(sources));
+        Ok(Self { listener, url, site: Arc::new(Site { root, network }), long_polls: long_polls.into() })
     }
 
     /// The page's address. It is a secret, and changes with each start.
@@ -92,7 +95,7 @@ impl Dashboard {
                 }
             }
         };
-        tokio::join!(accept, sample::keep_sampling(&self.site.network));
+        tokio::join!(accept, sample::keep_sampling(&self.site.network, &self.long_polls));
     }
 }
 

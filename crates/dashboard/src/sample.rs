@@ -55,7 +55,7 @@ pub(crate) struct Sample {
     /// Empty unless it was needed: the listing has a row for every member of the network.
     pub links: Vec<LinkInfo>,
     pub promises: Vec<PromiseInfo>,
-    /// Of all calls since it booted.
+    /// Of all calls since it booted, long polls aside.
     waits: Waits,
 }
 
@@ -111,7 +111,7 @@ fn push<T>(history: &mut VecDeque<T>, point: T) {
     history.push_back(point);
 }
 
-pub(crate) async fn keep_sampling(network: &Mutex<Network>) {
+pub(crate) async fn keep_sampling(network: &Mutex<Network>, long_polls: &Arc<[String]>) {
     let turns = Arc::new(Semaphore::new(ASKED_AT_ONCE));
     let mut ticks = interval(PERIOD);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -123,10 +123,10 @@ pub(crate) async fn keep_sampling(network: &Mutex<Network>) {
             for (index, kernel) in network.kernels.iter().enumerate() {
                 let unnamed = |peer: &PeerInfo| !peer.retired && !network.names.contains_key(&peer.id);
                 let needs_names = kernel.sample.as_ref().is_ok_and(|sample| sample.peers.iter().any(unnamed));
-                let (source, turns) = (kernel.source.clone(), turns.clone());
+                let (source, turns, long_polls) = (kernel.source.clone(), turns.clone(), long_polls.clone());
                 asking.spawn(async move {
                     let _turn = turns.acquire().await;
-                    (index, ask_copies(source, needs_names).await)
+                    (index, ask_copies(source, needs_names, long_polls).await)
                 });
             }
         }
@@ -135,9 +135,9 @@ pub(crate) async fn keep_sampling(network: &Mutex<Network>) {
     }
 }
 
-async fn ask_copies(source: Source, needs_names: bool) -> Result<Sample, String> {
+async fn ask_copies(source: Source, needs_names: bool, long_polls: Arc<[String]>) -> Result<Sample, String> {
     let mut copies: JoinSet<_> = (source.admin_sockets.into_iter())
-        .map(|socket| timeout(PERIOD, ask(Admin::new(socket), needs_names)))
+        .map(|socket| timeout(PERIOD, ask(Admin::new(socket), needs_names, long_polls.clone())))
         .collect();
     let mut why = String::from("it has no admin socket");
     while let Some(Ok(answer)) = copies.join_next().await {
@@ -153,7 +153,7 @@ async fn ask_copies(source: Source, needs_names: bool) -> Result<Sample, String>
     Err(why)
 }
 
-async fn ask(admin: Admin, needs_names: bool) -> Result<Sample, Error> {
+async fn ask(admin: Admin, needs_names: bool, long_polls: Arc<[String]>) -> Result<Sample, Error> {
     let status = admin.status().await?;
     let peers = admin.peers().await?;
     let alarms = admin.info().await?.alarms;
@@ -168,6 +168,7 @@ async fn ask(admin: Admin, needs_names: bool) -> Result<Sample, Error> {
     }
     let mut waits = Waits::default();
     // A kernel that has yet to be upgraded keeps none.
-    admin.waits().await.unwrap_or_default().iter().for_each(|histogram| waits += &histogram.waits);
+    let histograms = admin.waits().await.unwrap_or_default();
+    histograms.iter().filter(|it| !long_polls.contains(&it.method)).for_each(|it| waits += &it.waits);
     Ok(Sample { status, alarms, peers, links, promises, waits })
 }
