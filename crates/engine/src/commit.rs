@@ -92,13 +92,13 @@ impl Committer {
     pub fn take(&mut self, record: Record) {
         self.kept_bytes += record.bytes.len();
         if self.kept_bytes > MAX_KEPT_BYTES || ends_epoch(&record.bytes) {
-            self.flush();
+            self.keep_nothing_back();
         }
         self.kept.push(record);
     }
 
     /// Keeps nothing back at the next `append_due`.
-    pub fn flush(&mut self) {
+    pub fn keep_nothing_back(&mut self) {
         self.append_by_us = Some(0);
     }
 

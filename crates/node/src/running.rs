@@ -111,7 +111,7 @@ impl Running {
             }
             KernelInput::Acted(what) => {
                 engine.kernel_mut().record_action(what);
-                self.committer.flush();
+                self.committer.keep_nothing_back();
             }
         }
     }
@@ -176,7 +176,7 @@ impl Running {
             self.committer.take(record);
         }
         if !may_work {
-            self.committer.flush();
+            self.committer.keep_nothing_back();
         }
         self.committer.append_due(
             now.steady_us,

@@ -170,7 +170,7 @@ impl Row {
             let record = engine.seal().expect("a row has changed");
             (*stored, self.unlogged) = (amendments, Some(record.number));
             committer.take(record);
-            committer.flush();
+            committer.keep_nothing_back();
         }
     }
 

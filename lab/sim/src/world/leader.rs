@@ -163,7 +163,7 @@ impl World {
             busy_until_us: 0,
         }));
         self.seal(machine)?;
-        self.leader(machine).committer.flush();
+        self.leader(machine).committer.keep_nothing_back();
         self.append_due(machine);
         self.wake(machine);
         self.send_waiting_requests(kernel);
@@ -282,9 +282,9 @@ impl World {
     }
 
     /// Has the kernel sync what it has done, though no one waits for that.
-    pub fn flush_log(&mut self, kernel: usize) {
+    pub fn append_kept_records(&mut self, kernel: usize) {
         let machine = self.machine_of(kernel);
-        self.leader(machine).committer.flush();
+        self.leader(machine).committer.keep_nothing_back();
         self.wake(machine);
     }
 

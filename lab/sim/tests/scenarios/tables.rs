@@ -38,7 +38,7 @@ fn a_planted_difference_is_found_and_repaired_at_the_next_reconnect() {
         let (mut world, [a, b], held) = pair(seed);
 
         world.plant_difference(a.kernel, b.kernel, plant);
-        world.flush_log(a.kernel);
+        world.append_kept_records(a.kernel);
         world.run_for_ms(100);
         world.lose_power_and_recover(a.kernel);
         world.run_for_ms(5000);
