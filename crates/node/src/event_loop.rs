@@ -21,7 +21,6 @@ use vatkeep_store::{Disk, Event, Tenure};
 
 use crate::{
     boot::{Standby, boot, unless_unreadable},
-    commit::Committer,
     keeper::Keeper,
     logs::VatLogs,
     mailbox::Input,
@@ -127,7 +126,7 @@ impl EventLoop {
         });
         stepped.unwrap_or_else(|error| {
             if let Some(running) = &mut self.running {
-                running.committer.fail(error.clone());
+                running.log.fail(error.clone());
             }
             self.drop_kernel(Role::Unavailable(error.to_string()));
             Ok(false)
@@ -237,7 +236,7 @@ impl EventLoop {
         figures.boots += 1;
         figures.store = Some(store);
         drop(figures);
-        let running = Running::new(self.shared.clone(), self.port.clone(), booted, Committer::new(log));
+        let running = Running::new(self.shared.clone(), self.port.clone(), booted, log);
         // The boot's own record comes before any input.
         self.running.insert(running).turn(false)?;
         self.running.iter_mut().for_each(Running::reload);

@@ -1,10 +1,10 @@
 //! A kernel as a process: its directory, threads, sockets and TLS around one [`vatkeep_engine::Engine`].
 
+mod appender;
 mod backend;
 mod backup;
 mod boot;
 mod carrier;
-mod commit;
 mod config;
 pub mod connect;
 mod cores;

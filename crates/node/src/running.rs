@@ -5,18 +5,18 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 
-use vatkeep_engine::{Action, Closing, Engine, Side};
+use vatkeep_engine::{Action, Closing, Committer, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
     LinkError, Reply, Request, RequestId,
     admin::{AdminError, Command},
 };
-use vatkeep_store::Reader;
+use vatkeep_store::{Append, Reader};
 use vatkeep_wire::Incarnation;
 
 use crate::{
+    appender::Appender,
     boot::Booted,
-    commit::Committer,
     errands::Errands,
     logs::VatLogs,
     mailbox::KernelInput,
@@ -37,7 +37,8 @@ pub(crate) struct Running {
     port: Port,
     tenure: u64,
     pub engine: Engine,
-    pub committer: Committer,
+    committer: Committer,
+    pub log: Appender,
     reader: Reader,
     errands: Errands,
     sockets: Sockets,
@@ -55,7 +56,7 @@ impl Running {
         shared: Arc<Shared>,
         port: Port,
         Booted { engine, reader, unnoted }: Booted,
-        committer: Committer,
+        log: Box<dyn Append>,
     ) -> Self {
         let tenure = lock(&shared.figures).boots;
         let sockets = Sockets::new(shared.clone());
@@ -65,7 +66,8 @@ impl Running {
             port,
             tenure,
             engine,
-            committer,
+            committer: Committer::default(),
+            log: Appender::new(log),
             reader,
             sockets,
             unnoted,
@@ -144,12 +146,14 @@ impl Running {
     pub fn synced(&mut self, ticket: u64, time: Duration) -> Result<()> {
         lock(&self.shared.figures).synced(time);
         self.is_probing = false;
-        self.committer.synced(ticket, time);
+        self.committer.note_sync_time(time);
+        self.log.synced(ticket);
         self.open_gate()
     }
 
     fn open_gate(&mut self) -> Result<()> {
-        let Some(number) = self.committer.take_durable() else { return Ok(()) };
+        let Some(number) = self.log.take_durable() else { return Ok(()) };
+        self.committer.durable(number);
         if let Some(incarnation) = self.unnoted.take() {
             self.shared.dir.began_incarnation(incarnation).context("cannot note the new incarnation")?;
         }
@@ -182,6 +186,7 @@ impl Running {
             now.steady_us,
             |number| self.engine.waiting_for(number),
             !self.engine.is_ready() && !self.is_probing,
+            |record, handover| self.log.append(record, handover),
         );
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()

@@ -7,12 +7,11 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use vatkeep_engine::Engine;
+use vatkeep_engine::{Committer, Engine};
 
 use super::{History, amendments::Amendments};
 use crate::{
     Config, Dir, Key, Members,
-    commit::Committer,
     mailbox::Input,
     shared::{Condition, Shared, lock},
 };

@@ -1,0 +1,43 @@
+//! The engine's records on their way through the log, which knows them by tickets of its own.
+
+use std::collections::VecDeque;
+
+use vatkeep_engine::{Handover, Record};
+use vatkeep_store::Append;
+
+pub(crate) struct Appender {
+    log: Box<dyn Append>,
+    /// The log's ticket and the engine's number for each record that it has and that is not yet durable.
+    unsynced: VecDeque<(u64, u64)>,
+    durable_ticket: u64,
+}
+
+impl Appender {
+    pub fn new(log: Box<dyn Append>) -> Self {
+        Self { log, unsynced: VecDeque::new(), durable_ticket: 0 }
+    }
+
+    pub fn append(&mut self, Record { number, bytes }: Record, handover: Handover) {
+        let ticket = match handover {
+            Handover::Barrier => self.log.barrier(),
+            Handover::Stage => self.log.stage(bytes),
+            Handover::Sync => self.log.append(bytes),
+            Handover::SyncHere => self.log.append_here(bytes),
+        };
+        self.unsynced.push_back((ticket, number));
+    }
+
+    pub fn synced(&mut self, ticket: u64) {
+        self.durable_ticket = ticket;
+    }
+
+    /// The newest record that has become durable since the last call.
+    pub fn take_durable(&mut self) -> Option<u64> {
+        let durable = || self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.durable_ticket);
+        std::iter::from_fn(durable).last().map(|(_, number)| number)
+    }
+
+    pub fn fail(&mut self, error: vatkeep_store::Error) {
+        self.log.fail(error);
+    }
+}
