@@ -11,39 +11,17 @@ use anyhow::{Result, bail, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
-use serde::{Deserialize, Serialize};
 pub use stranded::Stranded;
 use tokio::sync::mpsc;
 use vatkeep_client::{Bytes, Json, Ref, Request};
+use vatkeep_rig::examples::{
+    Balance, Decision, Leg, Settlement, Status, Summary, for_each_row, open_accounts,
+};
 
 use crate::rig::{NewIds, Object, Rig};
 use crate::waits::{ms_since, pieces, together, until};
 
 const OPENING_BALANCE: i64 = 1_000_000_000_000;
-
-#[derive(Serialize)]
-struct Settlement<'a> {
-    id: &'a str,
-    legs: Vec<Leg<'a>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    timeout_ms: Option<u64>,
-}
-
-#[derive(Serialize)]
-struct Leg<'a> {
-    ledger: Ref,
-    account: u64,
-    amount: i64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    memo: Option<&'a Bytes>,
-}
-
-#[derive(Debug, Deserialize)]
-struct Status {
-    id: String,
-    outcome: String,
-    applied: bool,
-}
 
 /// An escrow, and legs that are each a ledger, an account and an amount.
 pub struct Deal {
@@ -94,12 +72,10 @@ impl Bank {
             let changes = (0..accounts_each).map(|_| AtomicI64::new(0)).collect();
             ledgers.push(Ledger { object, changes, legs: AtomicU64::new(0) });
         }
-        let openings = pieces(accounts_each, 1000).flat_map(|(first, count)| {
-            ledgers.iter().map(|ledger| ledger.object.clone()).map(move |ledger| async move {
-                ledger.call::<u64>("open_accounts", (first, count, OPENING_BALANCE)).await
-            })
+        let openings = ledgers.iter().map(|ledger| ledger.object.clone()).map(|ledger| async move {
+            Ok(open_accounts(&ledger.client, ledger.url, accounts_each, OPENING_BALANCE).await?)
         });
-        together(2 * ledgers.len(), openings).await?;
+        together(ledgers.len(), openings).await?;
 
         let mut escrows = Vec::new();
         for kernel in escrow_kernels {
@@ -139,7 +115,7 @@ impl Bank {
     /// Settles under an idempotency key. Returns false if the kernel refused it, and so changed nothing.
     pub async fn settle(&self, deal: &Deal, busy: Busy) -> Result<bool> {
         let Some(status) = self.submit(deal, busy).await? else { return Ok(false) };
-        ensure!(status.outcome == "committed", "a good settlement ended as {status:?}");
+        ensure!(status.outcome == Decision::Committed, "a good settlement ended as {status:?}");
         self.expect(deal);
         Ok(true)
     }
@@ -180,7 +156,7 @@ impl Bank {
     pub async fn refund(&self) -> Result<()> {
         let legs = vec![(0, 0, 2 * OPENING_BALANCE), (1, 0, -2 * OPENING_BALANCE)];
         match self.submit(&Deal { escrow: 0, legs }, Busy::GiveUp).await? {
-            Some(status) if status.outcome == "refunded" => Ok(()),
+            Some(status) if status.outcome == Decision::Refunded => Ok(()),
             other => bail!("an overdraft ended as {other:?}"),
         }
     }
@@ -191,10 +167,11 @@ impl Bank {
             ledger: ledgers[choice].1,
             account,
             amount,
-            memo: self.memo.as_ref(),
+            memo: self.memo.clone(),
         };
         let timeout_ms = timeout.map(|timeout| timeout.as_millis() as u64);
-        let args = Json::of(&(Settlement { id, legs: deal.legs.iter().map(leg).collect(), timeout_ms },))?;
+        let legs = deal.legs.iter().map(leg).collect();
+        let args = Json::of(&(Settlement { id, legs, timeout_ms, note: None },))?;
         Ok(Request::call(object.url, "settle", args, Some(id.into())))
     }
 
@@ -238,22 +215,6 @@ impl Bank {
     /// Once every settlement has been answered: each account has moved by just what was committed, no hold is
     /// open, and each leg has had one receipt.
     pub async fn check(&self) -> Result<()> {
-        #[derive(Deserialize)]
-        struct Page {
-            rows: Vec<Balance>,
-            next: Option<Json>,
-        }
-        #[derive(Debug, Deserialize)]
-        struct Balance {
-            account: usize,
-            balance: i64,
-            held: i64,
-        }
-        #[derive(Debug, Deserialize)]
-        struct Summary {
-            open_holds: u64,
-            receipts: u64,
-        }
         for Ledger { object, changes, legs } in &self.ledgers {
             let legs = legs.load(Relaxed);
             let summary = async || object.ask::<Summary>("summary", ()).await;
@@ -261,19 +222,12 @@ impl Bank {
             let summary = summary().await?;
             ensure!(summary.open_holds == 0 && summary.receipts == legs, "{legs} legs left {summary:?}");
 
-            let (mut after, mut seen) = (None, 0);
-            loop {
-                let page: Page = object.ask("balances", (after,)).await?;
-                for row in &page.rows {
-                    let expected = OPENING_BALANCE + changes[row.account].load(Relaxed);
-                    ensure!(row.balance == expected && row.held == 0, "{row:?} should have {expected}");
-                }
-                seen += page.rows.len();
-                after = page.next;
-                if after.is_none() {
-                    break;
-                }
-            }
+            let check = |row: Balance| {
+                let expected = OPENING_BALANCE + changes[row.account].load(Relaxed);
+                ensure!(row.balance == expected && row.held == 0, "{row:?} should have {expected}");
+                Ok(())
+            };
+            let seen = for_each_row(&object.client, object.url, "balances", ().into(), check).await? as usize;
             ensure!(seen == changes.len(), "a ledger lists {seen} of its {} accounts", changes.len());
         }
         Ok(())

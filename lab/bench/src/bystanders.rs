@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::time::sleep;
+use vatkeep_rig::probe::Beside;
 
 use crate::bank::{Arrivals, Bank, Busy};
-use crate::probe::Beside;
 use crate::report::Report;
 use crate::rig::Rig;
 use crate::waits::{Waits, seconds};

@@ -11,9 +11,9 @@ use tokio::time::sleep;
 use vatkeep_faulty::Faults;
 use vatkeep_kernel::Limits;
 use vatkeep_local::Network;
+use vatkeep_rig::probe;
 
 use crate::flow::Flow;
-use crate::probe;
 use crate::report::Report;
 use crate::rig::{self, Object, Plan, Rig};
 use crate::waits::{seconds, together, until};

@@ -18,17 +18,16 @@ mod hog;
 mod hub;
 mod pair;
 mod plant;
-mod probe;
 mod report;
 mod rig;
 mod settle;
 mod storm;
 mod waiters;
-mod waits;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
+use vatkeep_rig::waits;
 
 use crate::report::Report;
 

@@ -49,10 +49,8 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(args: &Args, kernels: usize, limits: Limits) -> Result<Self> {
-        let options = Options::new(Programs::own()?, kernels);
-        let network =
-            Network::create(Options { copies: args.copies, dir: args.keep.clone(), limits, ..options })?;
-        args.programs.assign(&network)?;
+        let (copies, dir) = (args.copies, args.keep.clone());
+        let network = args.programs.network(kernels, |options| Options { copies, dir, limits, ..options })?;
         let proxy = Proxy::start(2)?;
         proxy.shape_all(Shape::half_of(Duration::from_millis(args.rtt_ms), Duration::ZERO));
         Ok(Self { network, proxy, proxy_all: args.rtt_ms > 0, args: args.clone() })

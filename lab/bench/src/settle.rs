@@ -9,9 +9,9 @@ use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::time::sleep;
+use vatkeep_rig::probe;
 
 use crate::bank::{Bank, Busy};
-use crate::probe;
 use crate::report::Report;
 use crate::rig::{self, Levels, Rig};
 use crate::waits::{Waits, s_since, seconds, together};

@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use vatkeep_api::{Code, Effect};
 use vatkeep_kernel::admin::RowCounts;
+pub use vatkeep_rig::examples::Decision;
 
 use crate::{
     plan::{Micros, Operation, micros},
@@ -201,14 +202,6 @@ pub struct Hit {
     pub kind: FaultKind,
     pub kernel: usize,
     pub copies: Vec<usize>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Decision {
-    Pending,
-    Committed,
-    Refunded,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -1,9 +1,12 @@
-//! What drills and benchmarks share: IDs, percentiles, and the choice of what is run.
+//! What drills and benchmarks share: a network of the chosen programs, the examples' client side, IDs, pacing,
+//! percentiles, and probes of the machine.
 
+pub mod examples;
 mod ids;
 mod priority;
+pub mod probe;
 mod programs;
-mod waits;
+pub mod waits;
 
 pub use ids::Ids;
 pub use priority::run_ahead;

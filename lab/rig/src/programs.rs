@@ -3,7 +3,7 @@
 use std::{borrow::Cow, ops::RangeInclusive, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use vatkeep_local::{Network, Program};
+use vatkeep_local::{Network, Options, Program};
 
 use crate::priority;
 
@@ -38,8 +38,14 @@ impl Programs {
         self.only.is_empty() || self.only.iter().any(|range| range.contains(&kernel))
     }
 
-    /// Gives the other program to the chosen kernels, from their next start.
-    pub fn assign(&self, network: &Network) -> Result<()> {
+    /// A network that has not been started, in which each kernel has its program. `adjust` changes the defaults.
+    pub fn network(&self, kernels: usize, adjust: impl FnOnce(Options) -> Options) -> Result<Network> {
+        let network = Network::create(adjust(Options::new(Self::own()?, kernels)))?;
+        self.assign(&network)?;
+        Ok(network)
+    }
+
+    fn assign(&self, network: &Network) -> Result<()> {
         let (last, kernels) = (self.only.iter().map(|range| *range.end()).max(), network.kernels());
         ensure!(last < Some(kernels), "--only must name kernels from 0 to {}", kernels - 1);
         let Some(path) = &self.program else {

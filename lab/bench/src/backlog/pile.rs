@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use serde::Deserialize;
+use vatkeep_rig::examples::{Summary, open_accounts};
 
 use crate::bank::{Bank, Stranded};
 use crate::flow::{Flow, Tally};
 use crate::rig::{NewIds, Object, Rig};
-use crate::waits::{pieces, until};
+use crate::waits::until;
 
 const ACCOUNTS: u64 = 10_000;
 
@@ -63,9 +63,7 @@ impl Pile {
             Load::Commits => settlements(to.kernel, None).await,
             Load::Payments => {
                 let ledger = rig.deploy(to.kernel, "ledger", vatkeep_vats::LEDGER).await?;
-                for (first, count) in pieces(ACCOUNTS, 1000) {
-                    ledger.call::<u64>("open_accounts", (first, count, 0)).await?;
-                }
+                open_accounts(&ledger.client, ledger.url, ACCOUNTS, 0).await?;
                 let payer = from.make("payer", (rig.introduce(&ledger, from.kernel).await?, bytes)).await?;
                 Ok(Self::Payments { payer, ledger, ids: rig.ids.clone() })
             }
@@ -101,18 +99,16 @@ impl Pile {
 
     /// Waits until all of it has ended, and checks every answer. Returns how much was not refused.
     pub async fn check(&self) -> Result<u64> {
-        #[derive(Debug, Deserialize)]
-        struct Summary {
-            total: u64,
-            open_holds: u64,
-        }
         until("the backlog has ended", async || Ok(self.tally().await?.waiting() == 0)).await?;
         let tally = self.tally().await?;
         match self {
             Self::Settlements(stranded) => stranded.check().await?,
             Self::Payments { ledger, .. } => {
                 let summary: Summary = ledger.ask("summary", ()).await?;
-                ensure!((summary.total, summary.open_holds) == (tally.sum, 0), "{tally:?} left {summary:?}");
+                ensure!(
+                    (summary.total, summary.open_holds) == (tally.sum.into(), 0),
+                    "{tally:?} left {summary:?}"
+                );
             }
             Self::Echo(flow) => drop(flow.check().await?),
         }

@@ -3,8 +3,9 @@
 use anyhow::{Result, ensure};
 use rand::rngs::SmallRng;
 use serde_json::json;
+use vatkeep_rig::examples::{Decision, Status};
 
-use super::{Bank, Status};
+use super::Bank;
 
 impl Bank {
     /// A swap at one of `kernel`'s escrows. `call` gets the escrow's token and the terms as JSON, in which each ledger is
@@ -23,10 +24,7 @@ impl Bank {
         let terms = json!({ "id": id, "legs": deal.legs.iter().map(leg).collect::<Vec<_>>() });
         let status: Status =
             serde_json::from_str(&call(json!([escrow.object.url.0.to_string(), terms]).to_string()).await?)?;
-        ensure!(
-            status.id == id && status.applied && status.outcome == "committed",
-            "{id} ended as {status:?}"
-        );
+        ensure!(status.id == id && status.ended_as(Decision::Committed), "{id} ended as {status:?}");
         self.expect(&deal);
         Ok(())
     }

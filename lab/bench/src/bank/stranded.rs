@@ -8,12 +8,12 @@ use anyhow::{Result, ensure};
 use futures::FutureExt;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use serde::Deserialize;
 use tokio::task::unconstrained;
 use tokio::time::sleep;
-use vatkeep_client::{Client, Code, Json};
+use vatkeep_client::{Client, Code};
+use vatkeep_rig::examples::{Decision, Status, for_each_row};
 
-use super::{Bank, Deal, Status};
+use super::{Bank, Deal};
 use crate::flow::Tally;
 use crate::rig::Object;
 
@@ -57,7 +57,7 @@ impl Bank {
             tokio::task::yield_now().await;
         }
         .decode()?;
-        ensure!(status.outcome == "committed" && status.applied, "a good settlement ended as {status:?}");
+        ensure!(status.ended_as(Decision::Committed), "a good settlement ended as {status:?}");
         self.expect(deal);
         Ok(())
     }
@@ -125,7 +125,7 @@ impl Stranded {
     /// Whether the newest settlement has been decided.
     pub async fn is_decided(&self) -> Result<bool> {
         let Some((last, _)) = self.book().marks.last().cloned() else { return Ok(true) };
-        Ok(self.status(&last).await?.is_some_and(|status| status.outcome != "pending"))
+        Ok(self.status(&last).await?.is_some_and(|status| status.outcome != Decision::Pending))
     }
 
     /// Settlements end roughly in order, so a few of them show how many have.
@@ -150,24 +150,13 @@ impl Stranded {
 
     /// Once nothing waits: the escrow lists each settlement as ended in the right way, and the ledgers agree.
     pub async fn check(&self) -> Result<()> {
-        #[derive(Deserialize)]
-        struct Page {
-            rows: Vec<Status>,
-            next: Option<Json>,
-        }
-        let right = if self.timeout.is_some() { "refunded" } else { "committed" };
-        let (mut after, mut listed) = (None, 0);
-        loop {
-            let page: Page = self.escrow().ask("settlements", (after,)).await?;
-            for status in &page.rows {
-                ensure!(status.outcome == right && status.applied, "{status:?} should have been {right}");
-            }
-            listed += page.rows.len() as u64;
-            after = page.next;
-            if after.is_none() {
-                break;
-            }
-        }
+        let right = if self.timeout.is_some() { Decision::Refunded } else { Decision::Committed };
+        let check = |status: Status| {
+            ensure!(status.ended_as(right), "{status:?} should have been {right:?}");
+            Ok(())
+        };
+        let Object { client, url, .. } = self.escrow();
+        let listed = for_each_row(client, *url, "settlements", ().into(), check).await?;
         let taken = Some(self.book()).map_or(0, |book| book.waited + book.declined);
         ensure!(listed == taken, "the escrow lists {listed} of its {taken} settlements");
         self.bank.check().await

@@ -5,13 +5,14 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, de::DeserializeOwned};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout_at},
 };
-use vatkeep_client::{Admin, Client, Error, Json, Ref, Request};
+use vatkeep_client::{Admin, Client, Ref};
 use vatkeep_kernel::admin::{Answer, Command, Paging, PeerInfo, Status};
+use vatkeep_rig::examples::{self, Balance, Summary, for_each_row, read};
 
 use super::{load::Load, setup::Program, site::Site};
 use crate::{
@@ -82,7 +83,7 @@ pub async fn drain(site: &Site, mut faults: JoinSet<()>, mut load: Load) {
     site.board.meet("delivered", Instant::now() + site.clock.time_until(due)).await;
     let close = |kernel: usize, ledger: usize| async move {
         let station = site.directory(kernel).ledgers[ledger].helper;
-        while !call::<bool>(&site.kernels[kernel].client, station, "close", &()).await? {}
+        while !read::<bool>(&site.kernels[kernel].client, station, "close", &()).await? {}
         anyhow::Ok(())
     };
     let stations =
@@ -99,7 +100,8 @@ pub async fn drain(site: &Site, mut faults: JoinSet<()>, mut load: Load) {
 pub async fn run(site: &Arc<Site>, patience: Duration) -> bool {
     let (deadline, last_call) = (Instant::now() + patience, Instant::now() + patience.mul_f64(0.7));
     site.board.meet("drained", last_call).await;
-    let read = for_each_led(site, deadline, |site, kernel| async move { records(&site, kernel).await }).await;
+    let recorded =
+        for_each_led(site, deadline, |site, kernel| async move { records(&site, kernel).await }).await;
     site.board.meet("read", last_call).await;
     let mut quiet = timeout_at(last_call, until_still(site, is_idle)).await.is_ok();
     site.board.meet("quiet", deadline).await;
@@ -127,7 +129,7 @@ pub async fn run(site: &Arc<Site>, patience: Duration) -> bool {
     std::mem::take(&mut *listings.lock())
         .into_iter()
         .for_each(|tables| site.record(Event::Tables(Box::new(tables))));
-    read && quiet && audited
+    recorded && quiet && audited
 }
 
 async fn for_each_led<F>(site: &Arc<Site>, deadline: Instant, act: impl Fn(Arc<Site>, usize) -> F) -> bool
@@ -151,53 +153,11 @@ where
     tasks.join_all().await.into_iter().all(|done| done)
 }
 
-/// A call that may be repeated freely. It has no key, so the kernel does not keep its answer.
-async fn call<R: DeserializeOwned>(
-    client: &Client,
-    target: Ref,
-    method: &str,
-    args: &impl Serialize,
-) -> Result<R> {
-    let args = Json::of(args)?;
-    let request =
-        Request::call(target, method, if args.as_str() == "null" { "[]".parse()? } else { args }, None);
-    loop {
-        match client.attempt(&request).await.and_then(|reply| reply.decode()) {
-            Err(Error { retry: true, .. }) => sleep(STILL).await,
-            result => return result.with_context(|| format!("`{method}` failed")),
-        }
-    }
-}
-
-#[derive(Deserialize)]
-struct Page<Row> {
-    rows: Vec<Row>,
-    next: serde_json::Value,
-}
-
-/// Every row of one of the example's listings.
-async fn listing<Row: DeserializeOwned>(
-    client: &Client,
-    target: Ref,
-    method: &str,
-    mut after: serde_json::Value,
-) -> Result<Vec<Row>> {
-    let mut rows = Vec::new();
-    loop {
-        let page: Page<Row> = call(client, target, method, &(&after,)).await?;
-        rows.extend(page.rows);
-        if page.next.is_null() || page.next == after {
-            return Ok(rows);
-        }
-        after = page.next;
-    }
-}
-
 /// Every row of one of the drill vat's lists, which are read by place.
 async fn list<Row: DeserializeOwned>(client: &Client, target: Ref, method: &str) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     loop {
-        let page: Vec<Row> = call(client, target, method, &(rows.len(),)).await?;
+        let page: Vec<Row> = read(client, target, method, &(rows.len(),)).await?;
         if page.is_empty() {
             return Ok(rows);
         }
@@ -219,10 +179,13 @@ async fn entries(
         account: u64,
         amount: i64,
     }
-    let rows: Vec<Row> = listing(client, target, method, after).await?;
-    rows.into_iter()
-        .map(|row| Ok(Entry(site.operation(&row.id)?, row.leg, row.account, row.amount)))
-        .collect()
+    let mut entries = Vec::new();
+    for_each_row(client, target, method, after, |row: Row| {
+        entries.push(Entry(site.operation(&row.id)?, row.leg, row.account, row.amount));
+        Ok(())
+    })
+    .await?;
+    Ok(entries)
 }
 
 async fn records(site: &Site, kernel: usize) -> Result<()> {
@@ -235,11 +198,6 @@ async fn records(site: &Site, kernel: usize) -> Result<()> {
 }
 
 async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Settled {
-        id: String,
-        outcome: Decision,
-    }
     #[derive(Deserialize)]
     struct Batch {
         batch: u64,
@@ -254,20 +212,28 @@ async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> 
         failed_sends: list(client, program.root, "failed_sends").await?,
         ..EscrowRecord::default()
     };
-    for id in call::<Vec<String>>(client, program.helper, "leaks", &()).await? {
+    for id in read::<Vec<String>>(client, program.helper, "leaks", &()).await? {
         record.notices.push(Notice(site.operation(&id)?, kernel, escrow, 0));
     }
-    for Settled { id, outcome } in listing(client, program.example, "settlements", ().into()).await? {
-        let ids = match outcome {
-            Decision::Committed => &mut record.committed,
-            Decision::Refunded => &mut record.refunded,
-            Decision::Pending => &mut record.pending,
-        };
-        ids.push(site.operation(&id)?);
-    }
+    for_each_row(
+        client,
+        program.example,
+        "settlements",
+        ().into(),
+        |examples::Status { id, outcome, .. }| {
+            let ids = match outcome {
+                Decision::Committed => &mut record.committed,
+                Decision::Refunded => &mut record.refunded,
+                Decision::Pending => &mut record.pending,
+            };
+            ids.push(site.operation(&id)?);
+            Ok(())
+        },
+    )
+    .await?;
     let mut after = None;
     loop {
-        let batches: Vec<Batch> = call(client, program.helper, "verify", &(after,)).await?;
+        let batches: Vec<Batch> = read(client, program.helper, "verify", &(after,)).await?;
         let Some(last) = batches.last() else { break };
         after = Some((last.standing.peer, last.batch));
         record.standing.extend(batches.into_iter().map(|batch| batch.standing));
@@ -277,25 +243,21 @@ async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> 
 }
 
 async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Balance {
-        balance: i64,
-        held: i64,
-        incoming: i64,
-    }
-    #[derive(Deserialize)]
-    struct Summary {
-        receipts: u64,
-    }
     let (client, book) = (&site.kernels[kernel].client, program.example);
-    let balances: Vec<Balance> = listing(client, book, "balances", ().into()).await?;
+    let (mut balances, mut held) = (Vec::new(), 0);
+    for_each_row(client, book, "balances", ().into(), |row: Balance| {
+        balances.push(row.balance);
+        held += row.held.unsigned_abs() + row.incoming.unsigned_abs();
+        Ok(())
+    })
+    .await?;
     site.record(Event::Ledger(Box::new(LedgerRecord {
         kernel,
         ledger,
-        balances: balances.iter().map(|row| row.balance).collect(),
-        held: balances.iter().map(|row| row.held.unsigned_abs() + row.incoming.unsigned_abs()).sum(),
+        balances,
+        held,
         entries: entries(site, client, book, "statement", site.workload.accounts_per_ledger.into()).await?,
-        receipts: call::<Summary>(client, book, "summary", &()).await?.receipts,
+        receipts: read::<Summary>(client, book, "summary", &()).await?.receipts,
         holds: entries(site, client, book, "holds", ().into()).await?,
         in_doubt: entries(site, client, book, "in_doubt", ().into()).await?,
         notices: list(client, program.helper, "notices").await?,

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
 use vatkeep_api::{Bytes, Code, Effect, Error, Json, Ref};
 use vatkeep_client::{Client, Reply, Request};
+use vatkeep_rig::examples::{Leg, Settlement, Status};
 
 use super::site::Site;
 use crate::{
@@ -18,22 +19,6 @@ use crate::{
 const ASK_EVERY: Micros = 1_000_000;
 /// One kernel's overdue operations ask in rounds this far apart, so that they share system calls.
 const ASK_ROUND: Micros = 50_000;
-
-#[derive(Serialize)]
-struct Settlement<'a> {
-    id: &'a str,
-    legs: Vec<SettlementLeg>,
-    timeout_ms: u64,
-    note: &'a Bytes,
-}
-
-#[derive(Serialize)]
-struct SettlementLeg {
-    ledger: Ref,
-    account: u64,
-    amount: i64,
-    memo: Bytes,
-}
 
 /// The same operation always gives the same request, as long as its kernels keep their URLs.
 fn request(site: &Site, op: &Operation) -> (Ref, Request) {
@@ -49,14 +34,15 @@ fn request(site: &Site, op: &Operation) -> (Ref, Request) {
     let (first, note) = (target(0).0, random(PLAIN_BYTES));
     let release = op.release.map(|release| site.clock.unix_ms(release));
     let mut settlement = || {
-        let leg = |(place, leg): (usize, &crate::plan::Leg)| SettlementLeg {
+        let leg = |(place, leg): (usize, &crate::plan::Leg)| Leg {
             ledger: target(place).1,
             account: leg.account,
             amount: leg.amount,
-            memo: random(op.payload),
+            memo: Some(random(op.payload)),
         };
         let timeout_ms = (site.workload.streams[op.stream].get_ref().deadline_s() * 1e3).ceil() as u64;
-        Settlement { id: &key, legs: op.legs.iter().enumerate().map(leg).collect(), timeout_ms, note: &note }
+        let legs = op.legs.iter().enumerate().map(leg).collect();
+        Settlement { id: &key, legs, timeout_ms: Some(timeout_ms), note: Some(&note) }
     };
     let (method, args) = match op.kind {
         Kind::Swap | Kind::MultiParty | Kind::Refund => ("settle", Json::of(&(settlement(),))),
@@ -72,15 +58,6 @@ fn request(site: &Site, op: &Operation) -> (Ref, Request) {
     };
     let object = if method == "settle" { program.example } else { program.helper };
     (object, Request::call(object, method, args.expect("arguments are plain data"), Some(key)))
-}
-
-#[derive(Deserialize)]
-struct Status {
-    outcome: Decision,
-    applied: bool,
-    reason: Option<String>,
-    #[serde(default)]
-    in_doubt: Vec<usize>,
 }
 
 /// The rejection that an origin passed on.

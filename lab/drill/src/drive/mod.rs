@@ -10,7 +10,6 @@ mod clock;
 mod faults;
 mod load;
 mod machines;
-mod probe;
 mod restarts;
 mod setup;
 mod site;

@@ -14,12 +14,12 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
 use vatkeep_client::{Admin, Client, Error, Ref};
+use vatkeep_rig::examples;
 use vatkeep_wire::Name;
 
 use super::site::Site;
 use crate::{check::is_backpressure, history::Event, workload::REFS_IN_A_BATCH};
 
-const ACCOUNTS_AT_ONCE: u64 = 1000;
 const CALLS_AT_ONCE: usize = 4;
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -152,12 +152,7 @@ async fn open_accounts(site: &Site, client: &Client, ledger: Ref, place: usize) 
     if place == 0 && site.workload.has_hot_account() {
         client.call::<u64>(ledger, "open_accounts", &(0, 1, balance, true)).await?;
     }
-    for first in (0..accounts).step_by(ACCOUNTS_AT_ONCE as usize) {
-        client
-            .call::<u64>(ledger, "open_accounts", &(first, ACCOUNTS_AT_ONCE.min(accounts - first), balance))
-            .await?;
-    }
-    Ok(())
+    examples::open_accounts(client, ledger, accounts, balance).await
 }
 
 /// Imports the peer's stations and ledgers, and then as many plain objects as make up its half of the pair's share.

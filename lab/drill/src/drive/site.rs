@@ -19,11 +19,9 @@ use vatkeep_kernel::Limits;
 use vatkeep_local::{Network, Slot};
 use vatkeep_node::Dir;
 use vatkeep_proxy::{End, Proxy, Shape, source_ip};
-use vatkeep_rig::{Ids, Programs};
+use vatkeep_rig::{Ids, Programs, probe};
 
-use super::{
-    Options, board::Board, clock::Clock, faults::SlotFaults, machines::Machine, probe, setup::Directory,
-};
+use super::{Options, board::Board, clock::Clock, faults::SlotFaults, machines::Machine, setup::Directory};
 use crate::{
     check::home_machine,
     history::{Event, Recorder},
@@ -81,17 +79,17 @@ impl Site {
         threads: usize,
         overdue: Handle,
     ) -> Result<Arc<Self>> {
-        let mut local = vatkeep_local::Options::new(Programs::own()?, workload.kernels);
         let data = options.machines.data.as_ref().map(|data| data.join(format!("run-{}", machine.run)));
-        local.dir = data.clone().or(options.keep.as_ref().map(|keep| keep.join("kernels")));
-        (local.copies, local.spread) = (workload.copies, machine.spread.clone());
-        if let Some(entries) = workload.outbox_limit {
-            let kernel_outbox_entries = local.limits.kernel_outbox_entries.max(entries);
-            local.limits = Limits { peer_outbox_entries: entries, kernel_outbox_entries, ..local.limits };
-        }
-        let is_new = local.dir.as_ref().is_none_or(|dir| !dir.exists());
-        let network = Network::create(local)?;
-        options.programs.assign(&network)?;
+        let dir = data.clone().or(options.keep.as_ref().map(|keep| keep.join("kernels")));
+        let is_new = dir.as_ref().is_none_or(|dir| !dir.exists());
+        let network = options.programs.network(workload.kernels, |mut local| {
+            (local.dir, local.copies, local.spread) = (dir, workload.copies, machine.spread.clone());
+            if let Some(entries) = workload.outbox_limit {
+                let kernel_outbox_entries = local.limits.kernel_outbox_entries.max(entries);
+                local.limits = Limits { peer_outbox_entries: entries, kernel_outbox_entries, ..local.limits };
+            }
+            local
+        })?;
         let clock = Clock::new(machine.start_unix_s);
         if is_new && clock.has_begun() && workload.copies > 1 {
             // This machine takes a lost one's place, so its copies join kernels that are already running.

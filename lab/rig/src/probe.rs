@@ -1,6 +1,6 @@
-//! The floor under a wait: the same syncs and socket hops, with no kernel. It shares no code with one.
+//! What the machine itself takes: a sync, and the syncs and socket hops of a whole wait. It shares no code with a kernel.
 //!
-//! A client sends to a front thread, which syncs. The front then visits a back thread some number of times, and
+//! For a wait, a client sends to a front thread, which syncs. The front then visits a back thread some number of times, and
 //! each syncs on every message that it receives. Last, the front answers the client.
 
 use std::fs::File;
@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Barrier, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,28 +21,59 @@ const BLOCK_BYTES: usize = 4096;
 const BLOCKS: u64 = 1024;
 /// The probe and the kernel take turns of this many trips, so that both see the same disk and load.
 const TURN: u32 = 25;
+/// How long [`sync_p99_ms`] measures, and with how small a file, since there may be a thousand.
+const SYNC_SPAN: Duration = Duration::from_millis(400);
+const SYNC_BLOCKS: u64 = 64;
+const LEAST_SYNCS: usize = 10;
 
 /// A zero-filled file, which is the cheapest kind to sync.
 struct Log {
     file: File,
+    blocks: u64,
     written: u64,
 }
 
 impl Log {
-    fn new(dir: &Path) -> io::Result<Self> {
+    fn new(dir: &Path, blocks: u64) -> io::Result<Self> {
         let mut file = tempfile::tempfile_in(dir)?;
-        (0..BLOCKS).try_for_each(|_| file.write_all(&[0; BLOCK_BYTES]))?;
+        (0..blocks).try_for_each(|_| file.write_all(&[0; BLOCK_BYTES]))?;
         file.sync_all()?;
-        Ok(Self { file, written: 0 })
+        Ok(Self { file, blocks, written: 0 })
     }
 
     fn save_from(&mut self, socket: &mut TcpStream) -> io::Result<()> {
         let mut message = [0; MESSAGE_BYTES];
         socket.read_exact(&mut message)?;
-        self.file.write_all_at(&message, self.written % (BLOCKS * BLOCK_BYTES as u64))?;
-        self.written += MESSAGE_BYTES as u64;
+        self.save(&message)
+    }
+
+    fn save(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, self.written % (self.blocks * BLOCK_BYTES as u64))?;
+        self.written += bytes.len() as u64;
         self.file.sync_data()
     }
+}
+
+/// Each writer overwrites and syncs one block after another of its own file.
+pub fn sync_p99_ms(dir: &Path, writers: usize) -> io::Result<f64> {
+    let filled = Barrier::new(writers);
+    let write = || {
+        let log = Log::new(dir, SYNC_BLOCKS);
+        filled.wait();
+        let (mut log, began, mut times) = (log?, Instant::now(), Vec::new());
+        while began.elapsed() < SYNC_SPAN || times.len() < LEAST_SYNCS {
+            let before = Instant::now();
+            log.save(&[1; BLOCK_BYTES])?;
+            times.push(ms_since(before));
+        }
+        // Deleting it would be in the way of the others' last syncs.
+        Ok((times, log))
+    };
+    let times: io::Result<Vec<_>> = thread::scope(|scope| {
+        let threads: Vec<_> = (0..writers).map(|_| scope.spawn(write)).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a writer does not panic")).collect()
+    });
+    Ok(times?.into_iter().flat_map(|(times, _)| times).collect::<Waits>().percentile(99.0))
 }
 
 fn send(socket: &mut TcpStream) -> io::Result<()> {
@@ -59,7 +90,7 @@ fn connected() -> io::Result<[TcpStream; 2]> {
 /// Returns the client's socket. The threads end when it is closed.
 fn start(dir: &Path, visits: u32) -> io::Result<TcpStream> {
     let ([client, mut to_client], [mut to_back, mut to_front]) = (connected()?, connected()?);
-    let (mut front, mut back) = (Log::new(dir)?, Log::new(dir)?);
+    let (mut front, mut back) = (Log::new(dir, BLOCKS)?, Log::new(dir, BLOCKS)?);
     thread::spawn(move || -> io::Result<()> {
         loop {
             back.save_from(&mut to_front)?;
