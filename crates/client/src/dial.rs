@@ -53,7 +53,9 @@ pub(crate) async fn dial(
     if address.tls && trust.is_none() {
         return Err(Error::refused(
             Code::BadRequest,
-            format!("{address} needs a certificate authority to trust"),
+            format!(
+                "{address} needs a certificate authority to trust: give `--ca FILE`, or set `Options::trust`"
+            ),
         ));
     }
     upgrade(address, trust.filter(|_| address.tls), after).await.unwrap_or_else(|error| {

@@ -35,6 +35,7 @@ async fn a_running_kernel_names_each_mistake_and_is_unchanged() {
         ("call ledger balance --args-file deep.json", "TooDeep"),
         ("call ledger balance --args-file large.json", "TooLarge"),
         (&format!("call {forged} balance 1"), "UnknownUrl"),
+        (&format!("call https://127.0.0.1:{}/v1/refs/{forged} balance 1", shop.ports(1)), "--ca FILE"),
         ("ref import vatkeep:nonsense", "not a valid reference"),
         ("peer show nobody", "no peer named nobody"),
         ("promise show 999999", "999999"),
