@@ -83,3 +83,14 @@ tests:
         exp_alerts:
           - exp_labels: { kernel: a, instance: a2, severity: warning }
             exp_annotations: { summary: "The clients' certificate of a2 is about to expire, or has." }
+
+  - name: outboxes are half full at half of the default limit
+    input_series:
+      - { series: 'vatkeep_outbox_entries{kernel="a"}', values: 3000001x5 }
+      - { series: 'vatkeep_outbox_entries{kernel="b"}', values: 2999999x5 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: VatkeepOutboxHalfFull
+        exp_alerts:
+          - exp_labels: { kernel: a, severity: warning }
+            exp_annotations: { summary: "The outboxes of a are half full. When they are full, new calls are refused." }
