@@ -92,5 +92,5 @@ tests:
       - eval_time: 1m
         alertname: VatkeepOutboxHalfFull
         exp_alerts:
-          - exp_labels: { kernel: a, severity: warning }
+          - exp_labels: { kernel: a, severity: critical }
             exp_annotations: { summary: "The outboxes of a are half full. When they are full, new calls are refused." }
