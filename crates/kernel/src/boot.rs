@@ -33,13 +33,13 @@ pub struct Recovery {
 }
 
 /// The checkpoint's meta row; the default one if there is no checkpoint.
-pub(crate) fn stored_meta(storage: &mut dyn Storage) -> Result<Meta, BootError> {
+fn stored_meta(storage: &mut dyn Storage) -> Result<Meta, BootError> {
     let mut meta = Ok(Meta { format: FORMAT, ..Meta::default() });
     storage.get(META_KEY, &mut |bytes| meta = decode_meta(bytes));
     meta
 }
 
-fn decode_meta(bytes: &[u8]) -> Result<Meta, BootError> {
+pub(crate) fn decode_meta(bytes: &[u8]) -> Result<Meta, BootError> {
     match postcard::take_from_bytes(bytes) {
         Ok((1..=FORMAT, _)) => postcard::from_bytes(bytes).map_err(|_| BootError::Malformed),
         Ok((other, _)) => Err(BootError::Format(other)),
@@ -157,6 +157,12 @@ impl Recovery {
         kernel.db.peers.keep_resident(&Default::default());
         kernel.db.pairs.keep_resident(&Default::default());
         kernel.db.met.keep_resident(&Default::default());
+        kernel.db.identity.keep_resident(&Default::default());
+        kernel.db.anchor.keep_resident(&Default::default());
+        kernel.db.successor.keep_resident(&Default::default());
+        kernel.db.roster.keep_resident(&Default::default());
+        kernel.db.markers.keep_resident(&Default::default());
+        kernel.db.alarm_kinds.keep_resident(&Default::default());
         kernel.load_vats();
         kernel.load_peers(roster);
         kernel.start(boot.start);

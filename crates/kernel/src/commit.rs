@@ -9,7 +9,8 @@ use vatkeep_wire::record;
 
 use crate::{
     Kernel, Sealed,
-    boot::stored_meta,
+    boot::decode_meta,
+    cold::Waiter,
     state::{AnyTable, Backing, Footprints, META_KEY, Meta},
 };
 
@@ -99,10 +100,11 @@ impl Log {
         self.backing.changed.get() != 0
     }
 
+    /// A probe that misses changes nothing.
     pub fn checkpointed(&mut self) {
-        let backing = &self.backing;
-        let Meta { epoch, last_id, .. } =
-            stored_meta(&mut **backing.storage.borrow_mut()).expect("we wrote this row");
+        let (backing, mut meta) = (&self.backing, None);
+        backing.get(META_KEY, &mut |bytes| meta = Some(decode_meta(bytes).expect("we wrote this row")));
+        let Some(Meta { epoch, last_id, .. }) = meta else { return };
         if epoch > backing.checkpointed.get() {
             backing.checkpointed.set(epoch);
             backing.last_stored_id.set(last_id);
@@ -197,7 +199,7 @@ impl Kernel {
 
     /// The storage has moved to a later checkpoint, so cached rows can be let go.
     pub fn checkpointed(&mut self) {
-        self.log.checkpointed();
+        self.is_at_hand(Waiter::Checkpoint, |kernel| kernel.log.checkpointed());
     }
 
     /// Checkpoints are too far behind. `work` does nothing, and requests wait or are refused, until the next one.

@@ -81,7 +81,7 @@ impl Vat {
     }
 
     /// Whether its queue would outlast the time in which promises must settle.
-    fn is_swamped(&self) -> bool {
+    pub fn is_swamped(&self) -> bool {
         self.slow_streak >= SHED_STREAK && self.queue().entries.saturating_mul(self.average_ns) > SHED_NS
     }
 

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 
+use tokio::sync::oneshot;
 use vatkeep_engine::{Action, Closing, Committer, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
@@ -12,7 +13,7 @@ use vatkeep_kernel::{
     admin::{AdminError, Command},
 };
 use vatkeep_store::{Append, Reader};
-use vatkeep_wire::Incarnation;
+use vatkeep_wire::{Incarnation, Token};
 
 use crate::{
     appender::Appender,
@@ -41,6 +42,8 @@ pub(crate) struct Running {
     pub log: Appender,
     reader: Reader,
     errands: Errands,
+    /// New connections whose URLs are being fetched.
+    shown: Vec<(Vec<Token>, oneshot::Sender<bool>)>,
     sockets: Sockets,
     unnoted: Option<Incarnation>,
     roster: roster::Row,
@@ -62,6 +65,7 @@ impl Running {
         let sockets = Sockets::new(shared.clone());
         Self {
             errands: Errands::new(shared.clone(), tenure),
+            shown: Vec::new(),
             shared,
             port,
             tenure,
@@ -89,9 +93,7 @@ impl Running {
                     }
                 }
             }
-            KernelInput::Shown(tokens, answerer) => {
-                _ = answerer.send(tokens.into_iter().any(|token| engine.kernel_mut().knows_url(token)));
-            }
+            KernelInput::Shown(tokens, answerer) => self.judge_urls(tokens, answerer),
             KernelInput::Hindrance { probe, answerer } => {
                 if probe {
                     self.is_probing |= engine.kernel_mut().probe_store();
@@ -106,7 +108,12 @@ impl Running {
             KernelInput::Dialled(peer, Err(why)) => self.sockets.dial_failed(engine, peer, why),
             KernelInput::Compiled { tenure, .. } | KernelInput::ErrandDone { tenure, .. }
                 if tenure != self.tenure => {}
-            KernelInput::ErrandDone { id, .. } => engine.kernel_mut().errand_done(id),
+            KernelInput::ErrandDone { id, .. } => {
+                engine.kernel_mut().errand_done(id);
+                for (tokens, answerer) in std::mem::take(&mut self.shown) {
+                    self.judge_urls(tokens, answerer);
+                }
+            }
             KernelInput::Compiled { id, request: Ok(request), .. } => engine.request(id, request),
             KernelInput::Compiled { id, request: Err(why), .. } => {
                 self.port.reply([(id, Reply::Admin(Box::new(Err(AdminError(why)))))]);
@@ -115,6 +122,13 @@ impl Running {
                 engine.kernel_mut().record_action(what);
                 self.committer.keep_nothing_back();
             }
+        }
+    }
+
+    fn judge_urls(&mut self, tokens: Vec<Token>, answerer: oneshot::Sender<bool>) {
+        match self.engine.kernel_mut().knows_any_url(&tokens) {
+            Some(is_known) => _ = answerer.send(is_known),
+            None => self.shown.push((tokens, answerer)),
         }
     }
 

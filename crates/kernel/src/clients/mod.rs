@@ -23,6 +23,7 @@ use crate::{
     ClientOutcome, ClientValue, Kernel, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request,
     RequestId,
     admin::Mode,
+    cold::Waiter,
     graph::By,
     route::Way,
     state::{
@@ -101,8 +102,19 @@ impl Kernel {
         self.clients.waiters.close(id);
     }
 
-    /// Whether this token is a live URL. The answer tells its holder nothing, so it need not wait for the gate.
-    pub fn knows_url(&mut self, token: Token) -> bool {
+    /// Whether any of these is a live URL. The answer tells its holder nothing, so it need not wait for the gate. With
+    /// `None`, ask again each time that an errand is done.
+    pub fn knows_any_url(&mut self, tokens: &[Token]) -> Option<bool> {
+        for &token in tokens {
+            self.is_at_hand(Waiter::Url(token), |kernel| _ = kernel.knows_url(token)).then_some(())?;
+            if self.knows_url(token) {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+
+    fn knows_url(&mut self, token: Token) -> bool {
         self.url(token).is_ok()
     }
 

@@ -11,6 +11,7 @@ mod needs;
 
 pub(crate) use needs::Slots;
 use smallvec::SmallVec;
+use vatkeep_wire::Token;
 
 use crate::{
     Errand, ErrandId, Kernel, Lookup, RequestId,
@@ -34,7 +35,11 @@ pub(crate) enum Waiter {
     Trim(PairId),
     /// Clients' requests for one target, or for one that is not known yet.
     Requests(Option<Slot>),
-    Commands,
+    Command(RequestId),
+    /// Finding out which epochs a new checkpoint covers.
+    Checkpoint,
+    /// The kernel's owner, who asks again whether this is a live URL.
+    Url(Token),
 }
 
 impl From<Source> for Waiter {
@@ -68,8 +73,8 @@ pub(crate) struct Waits {
     pub may_block: bool,
     /// For each peer, the last entry whose rows were probed ahead of its turn.
     pub probed: Lookup<PairId, u64>,
-    /// Those that wait for a module.
-    pub commands: Vec<(RequestId, Command)>,
+    /// Those that wait for rows or a module.
+    pub commands: Lookup<RequestId, Command>,
 }
 
 impl Kernel {
@@ -94,10 +99,11 @@ impl Kernel {
             Waiter::Source(Source::Vat(vat)) => self.unpark(vat),
             Waiter::Source(source) => self.scheduler.wake(source),
             // These have times of their own.
-            Waiter::Timers(_) | Waiter::Trim(_) => {}
+            Waiter::Timers(_) | Waiter::Trim(_) | Waiter::Url(_) => {}
             Waiter::Outbox(pair) => self.announce(pair),
             Waiter::Requests(target) => self.resume_lane(target),
-            Waiter::Commands => self.obey_held_commands(),
+            Waiter::Command(id) => self.resume_command(id),
+            Waiter::Checkpoint => self.checkpointed(),
         }
     }
 

@@ -3,7 +3,7 @@
 
 use smallvec::SmallVec;
 use vatkeep_abi::Deadline;
-use vatkeep_wire::{self as wire, Entry, Export, Question, Reference, Target, Token};
+use vatkeep_wire::{self as wire, Entry, Export, Name, Question, Reference, Target, Token};
 
 use crate::{
     Kernel,
@@ -31,6 +31,10 @@ impl Kernel {
         };
         if holds.is_some_and(|holds| holds.suspect) {
             self.graph.suspects(Quarry::Garbage).get(&slot);
+        }
+        // Past a step's allowance, or if what it holds is cold, it will be listed to be collected later.
+        if self.graph.deferred_count() > 0 {
+            self.graph.is_deferred(slot);
         }
     }
 
@@ -77,9 +81,7 @@ impl Kernel {
                     Some((_, 1..)) => _ = self.db.exports.get(&(pair, id)),
                     _ => {}
                 },
-                Slot::Promise(id) if self.graph.pending(id).is_some() => {
-                    self.db.answers.get(&(pair, Question::Passed(id.0)));
-                }
+                Slot::Promise(id) if self.graph.pending(id).is_some() => _ = self.has_passed(pair, id),
                 Slot::Promise(id) if depth > 0 => {
                     let held = self.graph.promises().get(&id).map(|it| Slots::from_slice(it.slots()));
                     self.need_to_pass_within(pair, &held.unwrap_or_default(), depth - 1);
@@ -215,13 +217,25 @@ impl Kernel {
 
     /// For taking a task off its queue, and up to the start of its crank.
     pub(crate) fn need_task(&mut self, vat: VatId, place: u64) {
-        let mut held = Slots::new();
+        let (mut held, mut reply, mut called) = (Slots::new(), None, None);
         match self.queued_task(vat, place) {
-            Some(&Task::Resume(id)) => _ = self.need_suspended(id),
-            Some(task) => task.each_slot(|slot| held.push(slot)),
+            Some(&Task::Resume(id)) => reply = self.need_suspended(id),
+            Some(task) => {
+                task.each_slot(|slot| held.push(slot));
+                if let Task::Call { target, call } = task {
+                    (reply, called) = (Some(call.reply), Some((*target, call.method.is_empty())));
+                }
+            }
             None => {}
         }
         self.need_all(&held);
+        // A crank probes for its own reply, but some tasks are answered without one.
+        let has_no_crank = self.vats[vat].row.terminated || called.is_some_and(|(target, is_flush)| {
+            let is_broken =
+                matches!(self.graph.objects().get(&target), Some(it) if !matches!(it.kind, Kind::Local(_)));
+            is_flush || is_broken || self.vats[vat].is_swamped()
+        });
+        reply.filter(|_| has_no_crank).inspect(|reply| self.need_to_reply(*reply, &[]));
     }
 
     pub(crate) fn need_alarm(&mut self, key: &AlarmKey) {
@@ -265,12 +279,9 @@ impl Kernel {
         let id = match slot {
             Slot::Object(id) => id,
             Slot::Promise(id) => {
-                let Some(promise) = self.graph.promises().get(&id) else { return };
-                if let Some((pair, alias)) = promise.relay.as_ref().and_then(|relay| relay.key) {
-                    self.db.relays.get(&(pair, alias.0));
-                }
-                let held = Slots::from_slice(promise.slots());
-                return self.need_all(&held);
+                self.need_to_disown(id);
+                let held = self.graph.promises().get(&id).map(|promise| Slots::from_slice(promise.slots()));
+                return self.need_all(&held.unwrap_or_default());
             }
         };
         let Some(object) = self.graph.objects().get(&id) else { return };
@@ -291,6 +302,12 @@ impl Kernel {
         }
         if is_watched {
             self.need_watches(id, self.limits.slice_rows);
+        }
+    }
+
+    pub(crate) fn need_to_disown(&mut self, id: PromiseId) {
+        if let Some((pair, alias)) = self.graph.promises().get(&id).and_then(|it| it.relay.as_ref()?.key) {
+            self.db.relays.get(&(pair, alias.0));
         }
     }
 
@@ -364,6 +381,7 @@ impl Kernel {
             Entry::Gone { object, .. } => {
                 self.need_import(pair, object).map(|id| self.need_watches(id, self.limits.slice_rows))?
             }
+            Entry::Reconcile(ref message) => self.need_reconcile(pair, message),
             _ => {}
         }
         None
@@ -379,23 +397,28 @@ impl Kernel {
         self.find_import(pair, export).inspect(|id| self.need(*id))
     }
 
+    /// For [`Self::take_handoff`]. Returns the object, if the kernel has it already.
+    pub(crate) fn need_name(&mut self, name: Name) -> Option<Slot> {
+        let export = Export { number: name.number, tag: name.tag };
+        let known = if (name.home, name.incarnation) == (self.identity.id, self.identity.incarnation) {
+            self.own_object(export).map(|(id, _)| id)
+        } else {
+            let home = self.peers.find(wire::trace::Party { id: name.home, incarnation: name.incarnation });
+            home.and_then(|home| self.find_import(home, export))
+        };
+        let stray = || self.db.strays.get(&name).copied().inspect(|id| _ = self.db.stray_names.get(id));
+        known.or_else(stray).inspect(|id| self.need(*id)).map(Slot::from)
+    }
+
     /// Returns those that the kernel has already.
     fn need_references(&mut self, pair: PairId, refs: &[Reference]) -> Slots {
         let known = |reference: &Reference| match *reference {
             Reference::Mine(export) => self.need_import(pair, export).map(Slot::from),
-            Reference::Yours(name) => Some(ObjectId(name.number).into()).inspect(|slot| self.need(*slot)),
-            Reference::Third { name, .. } if name.home == self.identity.id => {
-                Some(ObjectId(name.number).into()).inspect(|slot| self.need(*slot))
+            Reference::Yours(Export { number, tag }) => {
+                let (home, incarnation) = (self.identity.id, self.identity.incarnation);
+                self.need_name(Name { home, incarnation, number, tag })
             }
-            Reference::Third { name, .. } => {
-                let home =
-                    self.peers.find(wire::trace::Party { id: name.home, incarnation: name.incarnation });
-                let export = Export { number: name.number, tag: name.tag };
-                let import = home.and_then(|home| self.need_import(home, export));
-                import
-                    .or_else(|| self.db.strays.get(&name).copied().inspect(|id| self.need(*id)))
-                    .map(Slot::from)
-            }
+            Reference::Third { name, .. } => self.need_name(name),
             Reference::Promise(passed) => {
                 let own = (passed.origin.home == self.identity.id).then_some(PromiseId(passed.origin.number));
                 let relay = self.db.relays.get(&(pair, passed.alias.0)).copied();

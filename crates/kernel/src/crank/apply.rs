@@ -146,7 +146,7 @@ impl Kernel {
                 self.db.maps.put(key, value)
             }
         } else {
-            self.db.maps.remove(&key)
+            (owner.0 < first_new_id).then(|| self.db.maps.remove(&key)).flatten()
         };
         let (old_key, new_key) = (key_slot.filter(|_| old.is_some()), key_slot.filter(|_| slots.is_some()));
         self.exchange_holds(vat, by, old_key.as_slice(), new_key.as_slice());

@@ -277,9 +277,9 @@ impl Kernel {
         (end, fuel)
     }
 
-    /// An operator's command is about to run, or has. It needs its answer in that step.
-    pub(crate) fn set_commanding(&mut self, is_commanding: bool) {
-        (self.waits.may_block, self.runner.asides.are_barred) = (is_commanding, is_commanding);
+    /// An operator's command needs its answer in the step that runs its crank.
+    pub(crate) fn bar_asides(&mut self, are_barred: bool) {
+        self.runner.asides.are_barred = are_barred;
     }
 
     fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>, how: How) -> Progress {

@@ -46,9 +46,7 @@ impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Host(why) => write!(f, "this machine could not run the code, so nothing changed: {why}"),
-            Self::Cold | Self::Loading | Self::Aside => {
-                unreachable!("a command waits for its module and its rows")
-            }
+            Self::Cold | Self::Loading | Self::Aside => write!(f, "the crank has been put off"),
         }
     }
 }

@@ -11,7 +11,7 @@ use super::{
     relay::Asker,
     tracer::{ANSWER_US, MAX_SEEDS},
 };
-use crate::Kernel;
+use crate::{Kernel, schedule::Source};
 
 /// The most nodes that all traces together may explore in one kernel, whole ones apart.
 const MAX_NODES_IN_ALL: usize = 1 << 19;
@@ -60,15 +60,17 @@ impl Kernel {
             return false;
         };
         let mut session = sessions.remove(place);
-        let mut is_ready = true;
-        if let Some(Question::Explore(mut slice)) =
+        let is_ready = if let Some(Question::Explore(mut slice)) =
             session.question.take_if(|it| matches!(it, Question::Explore(_)))
         {
             self.explore(&mut session, &mut slice);
             let is_full = slice.rows >= FACTS_PER_ROW * self.limits.slice_rows;
-            is_ready = is_full || !session.has_more() || slice.due_us <= self.clock.now.steady_us;
+            let is_due = slice.due_us <= self.clock.now.steady_us;
             session.question = Some(Question::Explore(slice));
-        }
+            is_full || is_due || !session.has_more()
+        } else {
+            self.is_at_hand(Source::Cycles, |kernel| _ = kernel.changes(&session))
+        };
         let session = if is_ready { self.answer_now(session) } else { Some(session) };
         self.cycles.sessions.extend(session);
         true

@@ -58,6 +58,8 @@ pub(super) struct Session {
     pub expires_us: u64,
     pub seen: Watch,
     anchored: Lookup<Slot, ()>,
+    /// The settled promises that it has described, any of which a verdict may condemn.
+    pub promises: Vec<PromiseId>,
     /// Nodes yet to be described. A batch takes the newest first, so that its limit cuts off few whole cycles. A
     /// suspect that is tried alone takes the nearest first, so that nothing large beside its cycle uses up the limit.
     frontier: VecDeque<Slot>,
@@ -176,6 +178,7 @@ impl Kernel {
             expires_us: self.clock.now.steady_us + SESSION_US,
             seen: self.graph.watch(),
             anchored: Lookup::default(),
+            promises: Vec::new(),
             frontier: VecDeque::new(),
             entrances: BTreeSet::new(),
             maps: Vec::new(),
@@ -211,8 +214,8 @@ impl Kernel {
                 self.describe_slice(session, rows, &mut slice.facts);
             }
             let described = slice.facts.len() - before;
-            let least = if self.is_waiting(Source::Cycles) { 0 } else { rows };
-            slice.rows += if is_marking { self.limits.slice_rows } else { described.max(least) };
+            let least = if is_marking { self.limits.slice_rows } else { rows };
+            slice.rows += if self.is_waiting(Source::Cycles) { described } else { described.max(least) };
             session.described += described;
         }
     }
@@ -326,6 +329,7 @@ impl Kernel {
             Slot::Promise(id) => match self.graph.promises().peek(&id) {
                 Some(promise) if promise.is_dead_end() => session.anchor(slot, facts),
                 Some(promise) => {
+                    session.promises.push(id);
                     facts.push(Fact::Held { node: id.0, holds: promise.holds.all.into() });
                     promise.slots().iter().for_each(|held| session.edge(slot, *held, facts));
                 }

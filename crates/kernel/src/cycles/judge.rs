@@ -1,6 +1,6 @@
 //! Judging a trace's graph. Each member is believed only about its own nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use petgraph::{
     Direction,
@@ -111,6 +111,13 @@ impl Graph {
             }
         }
         self.confirmed.insert(member, received.into_iter().collect());
+    }
+
+    /// The numbers of those of our own nodes that could be on a cycle.
+    pub fn own_with_edges_in(&self) -> BTreeSet<u64> {
+        let held = self.graph.node_weights().filter(|node| node.local_holds > 0);
+        let sown = self.seeds.values().map(|node| &self.graph[*node]);
+        held.chain(sown).filter(|node| node.member == US).map(|node| node.number).collect()
     }
 
     /// Whether the node may not be as it was described.

@@ -6,6 +6,7 @@
 use crate::{
     Kernel, Lookup,
     objects::{first_map_key, key_slot},
+    schedule::Source,
     state::{Kind, MapKey, PromiseId, Scope, Slot},
 };
 
@@ -49,15 +50,22 @@ impl Rooted {
 }
 
 impl Kernel {
-    /// Looks at about `rows` more rows.
+    /// Looks at about `rows` more rows, or as many as are at hand. Marking again does no harm.
     pub(super) fn mark_rooted(&mut self, rooted: &mut Rooted, rows: usize) {
         let mut done = 0;
         while done < rows && !rooted.is_done() {
-            done += match rooted.stack.pop() {
-                Some(Visit::Node(slot)) => self.mark_held(rooted, slot),
-                Some(Visit::Maps(from)) => self.mark_maps(rooted, &from, rows - done),
-                None => self.find_rooted(rooted, rows - done),
-            };
+            let (visit, cursor) = (rooted.stack.pop(), rooted.cursor);
+            let is_read = self.is_at_hand(Source::Cycles, |kernel| {
+                done += match &visit {
+                    Some(Visit::Node(slot)) => kernel.mark_held(rooted, *slot),
+                    Some(Visit::Maps(from)) => kernel.mark_maps(rooted, from, rows - done),
+                    None => kernel.find_rooted(rooted, rows - done),
+                }
+            });
+            if !is_read {
+                rooted.cursor = cursor;
+                return rooted.stack.extend(visit);
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     Kernel,
+    schedule::Source,
     state::{Decider, ObjectId, PairId, PromiseId, Slot},
 };
 
@@ -148,8 +149,10 @@ impl Kernel {
             }
             None if is_waiting => {}
             None if trace.confirming => {
-                self.finish_trace(trace);
-                return true;
+                if self.is_at_hand(Source::Cycles, |kernel| kernel.need_to_finish(&trace)) {
+                    self.finish_trace(trace);
+                    return true;
+                }
             }
             None => self.end_first_pass(&mut trace),
         }
@@ -243,6 +246,22 @@ impl Kernel {
             _ => {}
         }
         trace.graph.add(from, fact);
+    }
+
+    /// A probe for any verdict that the trace may come to.
+    fn need_to_finish(&mut self, trace: &Tracer) {
+        let sessions = std::mem::take(&mut self.cycles.sessions);
+        if let Some(ours) = sessions.iter().find(|it| it.tracer.is_none() && it.id == trace.id) {
+            self.changes(ours);
+            ours.promises.iter().for_each(|id| self.need_to_disown(*id));
+        }
+        self.cycles.sessions = sessions;
+        if trace.pile.quarry() == Quarry::Deadlock {
+            let awaited = trace.graph.own_with_edges_in();
+            for slot in trace.suspects.iter().filter(|slot| awaited.contains(&slot.number())) {
+                self.need_to_settle(PromiseId(slot.number()), &[]);
+            }
+        }
     }
 
     fn finish_trace(&mut self, mut trace: Tracer) {

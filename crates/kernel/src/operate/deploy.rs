@@ -23,9 +23,9 @@ fn code_id(module: &[u8]) -> CodeId {
 impl Kernel {
     pub(super) fn deploy(
         &mut self,
-        name: String,
-        module: Vec<u8>,
-        args: ClientValue,
+        name: &str,
+        module: &[u8],
+        args: &ClientValue,
     ) -> Result<Token, AdminError> {
         let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         if name.is_empty() || name.len() > MAX_NAME_BYTES || !name.chars().all(allowed) {
@@ -33,8 +33,8 @@ impl Kernel {
                 "a vat's name has 1 to {MAX_NAME_BYTES} letters, digits, dashes, underscores or dots"
             ));
         }
-        if let Some(&vat) = self.vats.by_name.get(&name) {
-            return match self.code_of(vat) == code_id(&module) {
+        if let Some(&vat) = self.vats.by_name.get(name) {
+            return match self.code_of(vat) == code_id(module) {
                 true => Ok(self.root_url(vat)),
                 false => {
                     refuse(format!("vat {name:?} exists with other code; upgrade it, or choose another name"))
@@ -44,7 +44,7 @@ impl Kernel {
         let vat = VatId(self.vats.all.len() as u32);
         let (code, root, url) = (CodeNo(0), ObjectId(0), Token::default());
         let row = VatRow {
-            name: name.clone(),
+            name: name.to_owned(),
             code,
             root,
             url,
@@ -59,13 +59,13 @@ impl Kernel {
             return Err(error);
         }
         self.record_action(format!("deploy vat {name} with code {}", hex::encode(self.code_of(vat).0)));
-        self.vats.by_name.insert(name, vat);
+        self.vats.by_name.insert(name.to_owned(), vat);
         Ok(self.root_url(vat))
     }
 
-    pub(super) fn upgrade(&mut self, name: &str, module: Vec<u8>, args: ClientValue) -> Answered {
+    pub(super) fn upgrade(&mut self, name: &str, module: &[u8], args: &ClientValue) -> Answered {
         let vat = self.vat_named(name)?;
-        if self.code_of(vat) != code_id(&module) {
+        if self.code_of(vat) != code_id(module) {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
         }
@@ -90,20 +90,20 @@ impl Kernel {
     fn install(
         &mut self,
         vat: VatId,
-        module: Vec<u8>,
-        args: ClientValue,
+        module: &[u8],
+        args: &ClientValue,
         cause: fn(&Message) -> Cause<'_>,
     ) -> Result<(), AdminError> {
         if module.len() > MAX_MODULE_BYTES {
             return refuse(format!("the module has {} bytes; the limit is {MAX_MODULE_BYTES}", module.len()));
         }
-        check_size(&args)?;
-        let (args, id) = (self.client_message(args)?, code_id(&module));
+        check_size(args)?;
+        let (args, id) = (self.client_message(args.clone())?, code_id(module));
         let known = self.runner.codes.iter().position(|(known, _)| *known == id);
         let code = CodeNo(known.unwrap_or(self.runner.codes.len()) as u32);
         if known.is_none_or(|known| !self.runner.codes[known].1) {
             self.runner
-                .load(id, &module)
+                .load(id, module)
                 .map_err(|error| AdminError(format!("the module is not a vat: {error}")))?;
             match known {
                 Some(known) => self.runner.codes[known].1 = true,
@@ -119,7 +119,7 @@ impl Kernel {
         }
         if known.is_none() {
             self.db.codes.create(code, id);
-            self.db.modules.create(code, module.into());
+            self.db.modules.create(code, module.to_vec().into());
         }
         self.vat_mut(vat).row.code = code;
         Ok(())

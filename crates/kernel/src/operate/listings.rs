@@ -139,7 +139,7 @@ impl Kernel {
             if page.rows.len() == filling.limit {
                 return Page { next: Some(id.0), ..page };
             }
-            let pending = self.graph.pending(id).expect("it was pending a moment ago");
+            let Some(pending) = self.graph.pending(id) else { continue };
             let has_key = matches!(pending.report.as_deref(), Some(Report::Client((_, key))) if key[..] == *text.as_bytes());
             let was_given = matches!(pending.decider, Decider::Suspended(call)
                 if self.db.suspended.get(&call).is_some_and(|call| finder.find(&call.state.body).is_some()));

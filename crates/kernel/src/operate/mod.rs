@@ -1,8 +1,11 @@
 //! Operators' commands. Each is a step like any other input, and those that change something are recorded.
+//!
+//! One that meets a cold row or a module that is not loaded has changed nothing, and is tried again from the start.
 
 mod audit;
 mod deploy;
 mod listings;
+mod needs;
 mod status;
 mod walk;
 
@@ -15,7 +18,7 @@ use crate::{
     admin::{Action, AdminError, Answer, Command},
     cold::Waiter,
     crank::{Cause, Obstacle},
-    state::{CallId, CodeNo, Kind, Slot, Stage, VatId},
+    state::{CallId, Kind, Slot, Stage, VatId},
 };
 
 type Answered = Result<Answer, AdminError>;
@@ -32,37 +35,34 @@ impl From<Obstacle> for AdminError {
 
 impl Kernel {
     pub(crate) fn command(&mut self, id: RequestId, command: Command) {
-        self.set_commanding(true);
-        let answered = match self.code_run_by(&command).map(|code| self.loaded_code(code)) {
-            Some(Err(Obstacle::Loading)) => {
-                self.waits.commands.push((id, command));
-                self.wait_for_misses(Waiter::Commands);
-                None
-            }
-            Some(Err(obstacle)) => Some(Err(obstacle.into())),
-            _ => self.obey(id, command).transpose(),
+        if matches!(command, Command::Outbox { .. }) {
+            self.close_chunks();
+        }
+        self.begin_try(Waiter::Command(id));
+        let listing = self.probe(|kernel| {
+            kernel.need_command(&command);
+            kernel.list(&command).transpose()
+        });
+        let answered = if listing.is_some() || self.misses().any() {
+            listing
+        } else {
+            self.bar_asides(true);
+            let obeyed = self.obey(id, &command);
+            self.bar_asides(false);
+            assert!(obeyed.is_err() || !self.misses().any(), "a command that has run is not put off");
+            obeyed.transpose()
         };
-        self.set_commanding(false);
-        self.finish_step();
-        if let Some(answered) = answered {
-            self.answer(id, answered);
+        if self.end_try(Waiter::Command(id)) {
+            self.finish_step();
+            answered.into_iter().for_each(|answered| self.answer(id, answered));
+        } else {
+            self.waits.commands.insert(id, command);
         }
     }
 
-    /// The stored code that the command runs a crank on.
-    fn code_run_by(&mut self, command: &Command) -> Option<CodeNo> {
-        match *command {
-            Command::RetryCall { id } => Some(self.db.suspended.get(&CallId(id))?.code),
-            Command::CancelCall { id } => Some(self.vats[self.db.suspended.get(&CallId(id))?.vat].row.code),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn obey_held_commands(&mut self) {
-        self.end_try(Waiter::Commands);
-        std::mem::take(&mut self.waits.commands)
-            .into_iter()
-            .for_each(|(id, command)| self.command(id, command));
+    pub(crate) fn resume_command(&mut self, id: RequestId) {
+        let command = self.waits.commands.remove(&id).expect("it was put off");
+        self.command(id, command);
     }
 
     fn answer(&mut self, id: RequestId, answered: Answered) {
@@ -75,26 +75,33 @@ impl Kernel {
         self.db.actions.create(id, Action { id, at: self.wall(), what });
     }
 
-    /// `None` means that the answer comes later.
-    fn obey(&mut self, id: RequestId, command: Command) -> Result<Option<Answer>, AdminError> {
-        let answer = match command {
+    /// Answers a command that only reads.
+    fn list(&mut self, command: &Command) -> Result<Option<Answer>, AdminError> {
+        Ok(Some(match *command {
             Command::Status => Answer::Status(Box::new(self.status())),
             Command::Vats => Answer::Vats(self.list_vats()),
             Command::Peers => Answer::Peers(self.peers()),
-            Command::Calls { vat, stuck, paging } => {
-                let vat = vat.map(|name| self.vat_named(&name)).transpose()?;
+            Command::Calls { ref vat, stuck, paging } => {
+                let vat = vat.as_ref().map(|name| self.vat_named(name)).transpose()?;
                 Answer::Calls(self.list_calls(vat, stuck, paging))
             }
             Command::Outbox { peer, paging } => Answer::Outbox(self.list_outbox(peer, paging)?),
             Command::Promises { paging } => Answer::Promises(self.list_promises(paging)),
             Command::Promise { id } => Answer::Promises(self.promise_chain(id)?),
-            Command::Find { text, paging } => Answer::Promises(self.find_calls(&text, paging)),
+            Command::Find { ref text, paging } => Answer::Promises(self.find_calls(text, paging)),
             Command::Waits => Answer::Waits(self.list_waits()),
             Command::DeadLetters { export, paging } => {
                 Answer::DeadLetters(self.list_dead_letters(export, paging))
             }
             Command::Breaks { paging } => Answer::Breaks(self.list_breaks_page(paging)),
             Command::Actions { paging } => Answer::Actions(self.list_actions(paging)),
+            _ => return Ok(None),
+        }))
+    }
+
+    /// `None` means that the answer comes later.
+    fn obey(&mut self, id: RequestId, command: &Command) -> Result<Option<Answer>, AdminError> {
+        let answer = match *command {
             // A copied store may be waiting for a peer that will never return.
             Command::RetirePeer { peer } if peer != self.identity.id => {
                 self.retire(peer);
@@ -105,18 +112,19 @@ impl Kernel {
             _ if !self.is_running() => return Err(self.unavailable().expect("it is not running").into()),
             Command::Audit { peer, recount } => return self.begin_audit(id, peer, recount).map(|()| None),
             Command::Why { object } => return self.begin_why(id, object).map(|()| None),
-            Command::Deploy { vat, module, args } => Answer::Url(self.deploy(vat, module, args)?),
-            Command::Upgrade { vat, module, args } => self.upgrade(&vat, module, args)?,
-            Command::Terminate { vat } => {
-                self.terminate(self.vat_named(&vat)?);
+            Command::Deploy { ref vat, ref module, ref args } => Answer::Url(self.deploy(vat, module, args)?),
+            Command::Upgrade { ref vat, ref module, ref args } => self.upgrade(vat, module, args)?,
+            Command::Terminate { ref vat } => {
+                self.terminate(self.vat_named(vat)?);
                 self.record_action(format!("terminate vat {vat}"));
                 Answer::Done
             }
-            Command::Root { vat } => Answer::Url(self.root_url(self.vat_named(&vat)?)),
+            Command::Root { ref vat } => Answer::Url(self.root_url(self.vat_named(vat)?)),
             Command::RetryCall { id } => self.retry_call(CallId(id))?,
             Command::CancelCall { id } => self.cancel_call(CallId(id))?,
             Command::Share { url } => Answer::Name(self.share(url)?),
             Command::Import { name } => Answer::Url(self.introduce(name)?),
+            _ => unreachable!("the rest only read"),
         };
         Ok(Some(answer))
     }
@@ -132,8 +140,8 @@ impl Kernel {
             return refuse(format!("no trapped call has ID {}", id.0));
         };
         let vat = call.vat;
-        self.record_action(format!("retry call {}", id.0));
         self.try_task(vat, &crate::state::Task::Resume(id))?;
+        self.record_action(format!("retry call {}", id.0));
         match self.db.suspended.get(&id).map(|call| &call.stage) {
             Some(Stage::Trapped { error, .. }) => refuse(format!("the call trapped again: {error}")),
             _ => Ok(Answer::Done),

@@ -51,6 +51,14 @@ impl Kernel {
         self.waits.probed.insert(pair, received + entries);
     }
 
+    /// [`Self::chunk_holding`], if the way to it is at hand.
+    #[cold]
+    pub(super) fn find_chunk(&mut self, pair: PairId, number: u64) -> Option<u64> {
+        let mut key = 0;
+        self.is_at_hand(Waiter::Outbox(pair), |kernel| key = kernel.chunk_holding(pair, number))
+            .then_some(key)
+    }
+
     /// How far the link's outbox can be read now, towards `room_bytes`: the number of the first entry that cannot.
     pub(super) fn outbox_at_hand(
         &mut self,

@@ -70,13 +70,12 @@ impl Kernel {
             rumoured => self.meet_incarnation(peer, theirs.incarnation, rumoured),
         };
         // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
-        let next_chunk = self.chunk_holding(id, their_received + 1);
         let pair = self.pair_mut(id);
         pair.row.open = true;
         pair.link = Some(Link {
             protocol: terms.protocol,
             next: their_received + 1,
-            next_chunk,
+            next_chunk: (their_received == pair.row.sent).then_some(their_received + 1),
             sealed: None,
             inbox: Default::default(),
             inbox_bytes: 0,

@@ -40,9 +40,9 @@ use crate::{
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
     protocol: Protocol,
-    /// The next entry to hand out, and the key of the chunk that holds it.
+    /// The next entry to hand out, and the key of the chunk that holds it, once that has been found.
     next: u64,
-    next_chunk: u64,
+    next_chunk: Option<u64>,
     /// The last entry that a sealed record covers. None until the connection itself has been sealed.
     sealed: Option<u64>,
     inbox: VecDeque<Batch>,

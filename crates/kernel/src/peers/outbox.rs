@@ -108,9 +108,13 @@ impl Kernel {
         }
     }
 
-    /// The key of the chunk that holds entry `number`, or that will.
+    /// Gives the newest entries rows, so that a listing finds them.
+    pub(crate) fn close_chunks(&mut self) {
+        (0..self.peers.pairs.len() as u32).for_each(|id| self.close_chunk(PairId(id)));
+    }
+
+    /// The key of the chunk that holds entry `number`, or that will. The pair's newest chunk must be closed.
     pub(crate) fn chunk_holding(&mut self, id: PairId, number: u64) -> u64 {
-        self.close_chunk(id);
         let row = &self.peers[id].row;
         if number > row.sent {
             return row.sent + 1;
@@ -142,14 +146,14 @@ impl Kernel {
         let id = self.peers.live(peer)?;
         let link = self.peers[id].link.as_ref()?;
         let (first, sealed) = (link.next, link.sealed.filter(|sealed| link.next <= *sealed)?);
-        let sealed = self.outbox_at_hand(id, link.next_chunk, sealed, room_bytes.max(LEAST_LOAN_BYTES)) - 1;
+        let mut key = link.next_chunk.or_else(|| self.find_chunk(id, first))?;
+        let sealed = self.outbox_at_hand(id, key, sealed, room_bytes.max(LEAST_LOAN_BYTES)) - 1;
         let link = self.peers[id].link.as_mut()?;
         let (mut parts, mut room_bytes) =
             (smallvec::SmallVec::<[Bytes; 1]>::new(), room_bytes.min(Batch::MAX_BYTES));
         while link.next <= sealed {
-            let chunk =
-                self.db.outbox.get(&(id, link.next_chunk)).expect("unacknowledged entries are stored");
-            let place = link.next - link.next_chunk;
+            let chunk = self.db.outbox.get(&(id, key)).expect("unacknowledged entries are stored");
+            let place = link.next - key;
             let entries = skip_entries(&chunk.entries, place);
             if entries.len() > room_bytes && !parts.is_empty() {
                 break;
@@ -158,7 +162,7 @@ impl Kernel {
                 // It must wait for credit anyway, and a narrow window would otherwise pass one entry a round trip.
                 room_bytes = room_bytes.max(LEAST_LOAN_BYTES);
             }
-            let (mut rest, end) = (entries, link.next_chunk + u64::from(chunk.count));
+            let (mut rest, end) = (entries, key + u64::from(chunk.count));
             if entries.len() <= room_bytes {
                 (rest, link.next) = (&[], end);
             }
@@ -176,8 +180,9 @@ impl Kernel {
             if link.next < end {
                 break;
             }
-            (link.next_chunk, room_bytes) = (end, room_bytes.saturating_sub(entries.len()));
+            (key, room_bytes) = (end, room_bytes.saturating_sub(entries.len()));
         }
+        link.next_chunk = Some(key);
         let count = (link.next - first) as u32;
         let entries = if parts.len() > 1 { parts.concat().into() } else { parts.pop()? };
         Some(Batch { first, count, mark: self.mark(), entries })

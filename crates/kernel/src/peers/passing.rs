@@ -46,7 +46,7 @@ impl Kernel {
             return *number;
         }
         let is_pending = self.graph.pending(id).is_some();
-        if is_pending && self.db.answers.get(&(pair, Question::Passed(id.0))).is_some() {
+        if is_pending && self.has_passed(pair, id) {
             return id.0;
         }
         let number = if is_pending { id.0 } else { self.next_id() };
@@ -58,6 +58,13 @@ impl Kernel {
             sequel.settled.push((number, id));
         }
         number
+    }
+
+    /// Whether the pair is owed this pending promise already. No checkpoint says so of one that is newer than it.
+    pub(crate) fn has_passed(&mut self, pair: PairId, id: PromiseId) -> bool {
+        let (answers, key) = (self.db.answers.reader(), (pair, Question::Passed(id.0)));
+        let is_new = id.0 > self.log.backing().last_stored_id.get();
+        if is_new { answers.cached(&key).is_some() } else { answers.get(&key).is_some() }
     }
 
     /// Each number gets a promise, to take the peer's resolution, even if one that we have stands in for it.

@@ -223,6 +223,22 @@ impl Kernel {
         }
     }
 
+    /// A probe for [`Self::take_reconcile`]. Repairs are too rare to need one.
+    pub(crate) fn need_reconcile(&mut self, pair: PairId, message: &Reconcile) {
+        match (message, &self.peers[pair].checks.check) {
+            (&Reconcile::Marker { scope: Scope::Range { from, upto, list: true }, .. }, _) => {
+                self.read_imports(pair, from, upto);
+            }
+            (Reconcile::Echo { .. }, Some(Check { scope: Scope::Total, saved: Some(saved), .. })) => {
+                saved.keys().for_each(|id| _ = self.db.exports.get(&(pair, *id)));
+            }
+            (&Reconcile::Echo { upto, .. }, Some(Check { scope: Scope::Range { list: true, .. }, .. })) => {
+                self.read_echoed(pair, upto);
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn take_reconcile(&mut self, pair: PairId, message: Reconcile) {
         match message {
             Reconcile::Marker { id, scope: Scope::Range { from, upto, list: false } } => {

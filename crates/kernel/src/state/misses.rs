@@ -62,7 +62,7 @@ impl Backing {
     }
 
     /// Returns false on a miss.
-    pub(super) fn get(&self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> bool {
+    pub fn get(&self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> bool {
         let mut storage = self.storage.borrow_mut();
         if !self.misses.is_probing.get() {
             storage.get(key, found);

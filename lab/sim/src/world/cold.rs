@@ -6,21 +6,27 @@
 use std::{
     collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},
+    ops::Range,
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use vatkeep_abi::SlowWork;
 use vatkeep_kernel::{Errand, ErrandKind, Storage};
 
-use super::{World, machine::Chore, rows::Rows};
+use super::{Setup, World, machine::Chore, rows::Rows};
 
 /// A scan's fetch brings in this many rows.
 const ROWS_AHEAD: usize = 8;
+const MAPS_TABLE: u8 = 8;
+const META_KEY: [u8; 1] = [0];
 
 #[derive(Default)]
 struct State {
     cold_percent: u64,
     fetched: BTreeSet<Vec<u8>>,
+    /// From a fetched key of a map up to the next that is stored. A script that is run again may draw a later key, and
+    /// would never find its own at hand.
+    gaps: Vec<Range<Vec<u8>>>,
     /// A table whose fetched rows are pushed out again at once.
     kept_cold: Option<u8>,
     /// The table of each read that has waited.
@@ -34,8 +40,10 @@ impl State {
             key.hash(&mut hasher);
             hasher.finish() % 100
         };
-        // The meta row is read only when it has just been written.
-        self.cold_percent > 0 && key != [0] && share() < self.cold_percent && !self.fetched.contains(key)
+        self.cold_percent > 0
+            && share() < self.cold_percent
+            && !self.fetched.contains(key)
+            && !self.gaps.iter().any(|gap| *gap.start <= *key && *key < *gap.end)
     }
 
     fn wait_for(&mut self, key: &[u8]) {
@@ -56,9 +64,11 @@ impl PageCache {
     }
 
     /// Forgets all that has been fetched.
-    pub fn chill(&self, cold_percent: u64) {
+    pub fn chill(&self, setup: &Setup) {
         let mut state = self.lock();
-        (state.cold_percent, state.fetched) = (cold_percent, BTreeSet::new());
+        (state.cold_percent, state.fetched) = (setup.cold_percent, BTreeSet::new());
+        state.gaps.clear();
+        state.fetched.extend((!setup.has_cold_meta).then(|| META_KEY.to_vec()));
     }
 
     pub fn waited(&self) -> Vec<u8> {
@@ -76,6 +86,17 @@ impl PageCache {
 
 pub struct ColdRows(pub Rows, pub PageCache);
 
+impl ColdRows {
+    fn gap_from(&mut self, key: &[u8]) -> Range<Vec<u8>> {
+        let mut end = vec![key[0] + 1];
+        self.0.scan(key, &mut |next, _| {
+            end = next.to_vec();
+            false
+        });
+        key.to_vec()..end
+    }
+}
+
 impl Storage for ColdRows {
     fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) {
         self.1.lock().wait_for(key);
@@ -91,7 +112,12 @@ impl Storage for ColdRows {
 
     fn try_get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Option<SlowWork> {
         if self.1.lock().is_cold(key) {
-            return Some(self.1.fetch(vec![key.to_vec()]));
+            let (fetch, cache) = (self.1.fetch(vec![key.to_vec()]), self.1.clone());
+            let gap = (key[0] == MAPS_TABLE).then(|| self.gap_from(key)).filter(|gap| !gap.is_empty());
+            return Some(Box::new(move || {
+                fetch();
+                cache.lock().gaps.extend(gap);
+            }));
         }
         self.0.get(key, found);
         None

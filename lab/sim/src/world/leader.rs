@@ -140,7 +140,7 @@ impl World {
         if !is_deposed.get() && self.operator.has_ended(kernel, incarnation) {
             self.stage.borrow_mut().oracle.cast_out(kernel);
         }
-        pages.chill(self.setup.cold_percent);
+        pages.chill(&self.setup);
         self.machines[machine].leader = Some(Box::new(Leader {
             pages,
             held_errands: None,
@@ -350,7 +350,7 @@ impl World {
         if let Some(leader) = &self.machines[machine].leader {
             leader.reader.advance();
             if self.setup.cold_percent > 0 && self.rng.u32(..100) < self.setup.eviction_percent {
-                leader.pages.chill(self.setup.cold_percent);
+                leader.pages.chill(&self.setup);
             }
             self.count("checkpoints");
             self.with_engine(machine, Engine::checkpointed);

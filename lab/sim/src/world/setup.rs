@@ -26,6 +26,8 @@ pub struct Setup {
     pub cold_percent: u64,
     /// The chance that a checkpoint leaves all that was fetched cold again.
     pub eviction_percent: u32,
+    /// The meta row of a new checkpoint may be cold too, so the kernel learns late what that covers.
+    pub has_cold_meta: bool,
     /// The longest that a fetch takes.
     pub read_us: u64,
     pub trace: bool,
@@ -49,6 +51,7 @@ impl Default for Setup {
             budget_us: 500,
             cold_percent: 0,
             eviction_percent: 0,
+            has_cold_meta: false,
             read_us: 500,
             trace: true,
         }
@@ -110,6 +113,7 @@ impl Setup {
         setup.cold_percent = one_of(rng, [0, 0, 0, 10, 50, 100]);
         setup.eviction_percent = one_of(rng, [0, 10, 100]);
         setup.read_us = one_of(rng, [20, 500, 3000]);
+        setup.has_cold_meta = true;
         setup
     }
 

@@ -1,0 +1,39 @@
+//! What a command that changes something will read, as [`crate::cold`] says it of other steps.
+
+use crate::{
+    Kernel,
+    admin::Command,
+    state::{CallId, ObjectId, Slot},
+};
+
+impl Kernel {
+    /// The crank that it may run probes for itself.
+    pub(super) fn need_command(&mut self, command: &Command) {
+        match *command {
+            Command::Deploy { ref vat, ref args, .. } | Command::Upgrade { ref vat, ref args, .. } => {
+                self.need_vat(vat);
+                args.refs.iter().for_each(|token| _ = self.need_url(*token));
+            }
+            Command::Terminate { ref vat } | Command::Root { ref vat } => self.need_vat(vat),
+            Command::RetryCall { id } | Command::CancelCall { id } => {
+                self.need_to_wake(CallId(id));
+                self.need_suspended(CallId(id));
+            }
+            Command::Share { url } => self.need_to_end_url(url),
+            Command::Import { name } => {
+                if let Some(Slot::Object(id)) = self.need_name(name) {
+                    self.db.introductions.get(&id);
+                }
+            }
+            Command::Why { object } => self.need(ObjectId(object)),
+            _ => {}
+        }
+    }
+
+    fn need_vat(&mut self, name: &str) {
+        let Some(row) = self.vats.by_name.get(name).map(|vat| &self.vats[*vat].row) else { return };
+        let (root, url) = (row.root, row.url);
+        self.need(root);
+        self.need_url(url);
+    }
+}
