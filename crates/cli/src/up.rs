@@ -59,8 +59,12 @@ impl Up {
         .await?;
         let env = self.root.join("example.env");
         if self.example {
-            let example = Example::install(network).await.context("cannot install the example")?;
-            files::write_secret(&env, &variables(network, &example))?;
+            match Example::install(network).await {
+                Ok(example) => files::write_secret(&env, &variables(network, &example))?,
+                // Its vats may be another release's, and only a network that runs can upgrade them.
+                Err(error) if env.exists() => eprintln!("The example is left as it was: {error:#}"),
+                Err(error) => return Err(error).context("cannot install the example"),
+            }
         }
 
         let dir = |slot: Slot| self.root.join(network.dir(slot).file_name().unwrap_or_default());

@@ -61,6 +61,21 @@ async fn ctrl_c_stops_the_whole_network_and_the_next_up_has_its_state() {
 }
 
 #[tokio::test]
+async fn up_starts_an_example_whose_vats_have_other_code() {
+    let shop = Workshop::new();
+    let bank = At(shop.dir.path().join("net/k1"));
+    let (mut first, _) = up(&shop, "first").await;
+    // An empty custom section makes it another module.
+    bank.put("other.wasm", [vatkeep_vats::LEDGER, b"\0\x02\x01x"].concat());
+    bank.ok("vat upgrade ledger other.wasm").await;
+    first.signal(Signal::SIGINT);
+    eventually("`up` ended", async || !is_alive(&first.id().into())).await;
+
+    let _second = up(&shop, "second").await;
+    assert_eq!(bank.call("ledger balance 1").await["balance"], 1_000_000);
+}
+
+#[tokio::test]
 async fn killing_up_leaves_no_kernel_behind() {
     let shop = Workshop::new();
     let (mut process, pids) = up(&shop, "log").await;
