@@ -34,6 +34,7 @@ use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, trace::Par
 use crate::{
     Kernel, Output, Want,
     admin::Mode,
+    schedule::Backlog,
     state::{Load, PairId, PairRow, PeerRow, Standing},
 };
 
@@ -128,10 +129,11 @@ impl Pair {
         self.outbox().entries + self.inbound_entries()
     }
 
-    pub fn is_catching_up(&mut self) -> bool {
-        let (inbound, all) = (self.inbound_entries(), self.backlog_entries());
+    pub fn judge_catching_up(&mut self, judge: impl FnOnce(Option<bool>, Backlog) -> bool) -> bool {
+        let backlog =
+            Backlog { inbound_entries: self.inbound_entries(), all_entries: self.backlog_entries() };
         let Some(link) = &mut self.link else { return false };
-        *link.is_catching_up.insert(crate::schedule::is_catching_up(link.is_catching_up, inbound, all))
+        *link.is_catching_up.insert(judge(link.is_catching_up, backlog))
     }
 
     fn save_mark(&mut self, mark: Mark) {

@@ -52,19 +52,17 @@ impl Lane {
             Self::Behind => 1,
             Self::Live => 2,
             Self::Flood => 4,
-            Self::CatchingUp | Self::Background => 8,
-            Self::Crowd => 32,
+            Self::CatchingUp | Self::Background | Self::Crowd => 8,
         }
     }
 }
 
-/// Whether a peer connected with a backlog, and still has more to send or much to take. A live link always has some
-/// entries unacknowledged. `was` is the last answer on this connection.
-pub(crate) fn is_catching_up(was: Option<bool>, inbound_entries: u64, all_entries: u64) -> bool {
-    match was {
-        None => all_entries >= SHORT_ENTRIES / 8,
-        Some(was) => was && (inbound_entries > 0 || all_entries >= 4 * SHORT_ENTRIES),
-    }
+/// What a peer's link has waiting.
+#[derive(Clone, Copy)]
+pub(crate) struct Backlog {
+    pub inbound_entries: u64,
+    /// Both ways. A live link always has some entries unacknowledged.
+    pub all_entries: u64,
 }
 
 /// What a source has waiting.
@@ -144,6 +142,19 @@ pub(super) struct Lanes {
 impl Lanes {
     pub fn is_ready(&self, source: Source) -> bool {
         self.accounts.get(&source).is_some_and(|account| account.is_ready)
+    }
+
+    /// Whether a peer connected with a backlog, and either it or another such peer is still behind. `was` is the last
+    /// answer on this connection.
+    ///
+    /// They leave the lane together because a backlog is followed by the retries of everyone who was refused meanwhile.
+    /// Those come as ordinary calls, and would make a queue for the peers and clients that were never away.
+    pub fn is_catching_up(&self, was: Option<bool>, backlog: Backlog) -> bool {
+        let is_behind = backlog.inbound_entries > 0 || backlog.all_entries >= 4 * SHORT_ENTRIES;
+        match was {
+            None => backlog.all_entries >= SHORT_ENTRIES / 8,
+            Some(was) => was && (is_behind || !self.queues[Lane::CatchingUp as usize].ready.is_empty()),
+        }
     }
 
     /// The source must not be ready already.

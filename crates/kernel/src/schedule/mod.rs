@@ -11,7 +11,7 @@ mod pacing;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use lanes::is_catching_up;
+pub(crate) use lanes::Backlog;
 use lanes::{Demand, Lane, Lanes, TURN_NS, Turn};
 pub use meter::Meter;
 
@@ -169,7 +169,9 @@ impl Kernel {
         let (lane, entries) = match source {
             Source::Peer(pair) => {
                 let pair = &mut self.peers[pair];
-                (if pair.is_catching_up() { Lane::CatchingUp } else { Lane::Live }, pair.backlog_entries())
+                let is_catching_up =
+                    pair.judge_catching_up(|was, backlog| self.scheduler.lanes.is_catching_up(was, backlog));
+                (if is_catching_up { Lane::CatchingUp } else { Lane::Live }, pair.backlog_entries())
             }
             Source::Vat(vat) => (Lane::Live, self.vats[vat].queue().entries),
             Source::Clients if self.clients_are_a_crowd() => (Lane::Crowd, 0),

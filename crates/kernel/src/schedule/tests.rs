@@ -70,17 +70,35 @@ fn a_live_peer_that_has_fallen_behind_does_not_join_those_that_are_catching_up()
 
 #[test]
 fn a_peer_has_caught_up_once_it_has_no_more_to_send_though_its_live_traffic_is_unacknowledged() {
+    let is_catching_up = |was, inbound_entries, all_entries| {
+        Lanes::default().is_catching_up(was, Backlog { inbound_entries, all_entries })
+    };
     assert!(is_catching_up(None, 5000, 5000) && is_catching_up(Some(true), 1, 200));
     assert!(!is_catching_up(Some(true), 0, 200) && !is_catching_up(Some(false), 5000, 5000));
 }
 
 #[test]
-fn a_few_clients_get_an_equal_share_and_a_crowd_little_but_not_nothing() {
+fn a_peer_that_has_caught_up_stays_with_those_that_have_not() {
+    let lanes = Rig::default().with_reconnected_peers(1, 100_000).lanes;
+    let nothing = Backlog { inbound_entries: 0, all_entries: 0 };
+    assert!(lanes.is_catching_up(Some(true), nothing));
+    assert!(!lanes.is_catching_up(Some(false), nothing) && !lanes.is_catching_up(None, nothing));
+}
+
+#[test]
+fn a_few_clients_get_an_equal_share_and_a_crowd_a_fifth() {
     let percent = |demand| {
         let rig = Rig::default().with(LIVE_PEER, 10);
         rig.with_cost(Source::Clients, demand, ENTRY_NS).percent_for(Source::Clients)
     };
-    assert_eq!((percent(live(0)), percent(Demand { lane: Lane::Crowd, entries: 0 })), (50, 6));
+    assert_eq!((percent(live(0)), percent(Demand { lane: Lane::Crowd, entries: 0 })), (50, 20));
+}
+
+#[test]
+fn hundreds_of_peers_that_are_behind_do_not_starve_a_crowd_of_clients() {
+    let rig = Rig::default().with_peers(300, 1000).with(LIVE_PEER, 10);
+    let mut rig = rig.with_cost(Source::Clients, Demand { lane: Lane::Crowd, entries: 0 }, ENTRY_NS);
+    assert_eq!(rig.percent_for(Source::Clients), 8);
 }
 
 #[test]
