@@ -74,6 +74,8 @@ async fn upgrade(
 ) -> io::Result<Result<Upgraded, Error>> {
     let tcp = TcpStream::connect((address.bare_host(), address.port)).await?;
     tcp.set_nodelay(true)?;
+    // Otherwise the system goes on sending after a close, and a request that was given up runs when a cut heals.
+    tcp.set_zero_linger()?;
     let mut socket: Box<dyn Socket> = match trust {
         Some(Trust(config)) => {
             let name = ServerName::try_from(address.bare_host().to_owned()).map_err(io::Error::other)?;

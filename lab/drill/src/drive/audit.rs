@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout_at},
@@ -14,7 +17,11 @@ use vatkeep_client::{Admin, Client, Ref};
 use vatkeep_kernel::admin::{Answer, Command, Paging, PeerInfo, Status};
 use vatkeep_rig::examples::{self, Balance, Summary, for_each_row, read};
 
-use super::{load::Load, setup::Program, site::Site};
+use super::{
+    load::Load,
+    setup::{Program, as_operator},
+    site::Site,
+};
 use crate::{
     history::{Decision, Entry, EscrowRecord, Event, LedgerRecord, Notice, PeerTable, Standing, Tables},
     plan::micros,
@@ -22,6 +29,8 @@ use crate::{
 
 /// A kernel is quiet once it has nothing to do and no count has changed for this long.
 const STILL: Duration = Duration::from_millis(150);
+const TABLES: &str = "tables";
+const AUDIT: &str = "audit";
 
 fn hosted(site: &Site) -> impl Iterator<Item = usize> {
     (0..site.workload.kernels).filter(|kernel| site.hosts(*kernel))
@@ -101,50 +110,64 @@ pub async fn run(site: &Arc<Site>, patience: Duration) -> bool {
     let (deadline, last_call) = (Instant::now() + patience, Instant::now() + patience.mul_f64(0.7));
     site.board.meet("drained", last_call).await;
     let recorded =
-        for_each_led(site, deadline, |site, kernel| async move { records(&site, kernel).await }).await;
+        for_each_kernel(
+            site,
+            "records",
+            deadline,
+            |site, kernel, _| async move { records(&site, kernel).await },
+        )
+        .await;
     site.board.meet("read", last_call).await;
     let mut quiet = timeout_at(last_call, until_still(site, is_idle)).await.is_ok();
     site.board.meet("quiet", deadline).await;
     let deadline = deadline.max(Instant::now() + patience.mul_f64(0.3));
     // An audit puts its own entries in outboxes, so every listing comes before any audit.
-    let listings = Arc::new(parking_lot::Mutex::new(Vec::new()));
-    let list = |site: Arc<Site>, kernel| {
-        let listings = listings.clone();
-        async move { list_tables(&site, kernel).await.map(|tables| listings.lock().push(tables)) }
-    };
-    quiet &= for_each_led(site, deadline, list).await;
+    let list = |site: Arc<Site>, kernel, admin| async move { list_tables(&site, kernel, admin).await };
+    quiet &= for_each_kernel(site, TABLES, deadline, list).await;
     site.board.meet("listed", deadline).await;
-    let audit = |site: Arc<Site>, kernel| {
-        let listings = listings.clone();
-        async move {
-            let report = site.network.operator(kernel).await?.audit(None, true).await?;
-            let mut listings = listings.lock();
-            listings.iter_mut().filter(|it| it.kernel == kernel).for_each(|it| {
-                (it.compared, it.differences) = (report.entries_compared, report.differences.clone())
-            });
-            Ok(())
-        }
+    let audit = |_, _, admin: Admin| async move {
+        let report = admin.audit(None, true).await?;
+        Ok((report.entries_compared, report.differences))
     };
-    let audited = for_each_led(site, deadline, audit).await;
-    std::mem::take(&mut *listings.lock())
-        .into_iter()
-        .for_each(|tables| site.record(Event::Tables(Box::new(tables))));
+    let audited = for_each_kernel(site, AUDIT, deadline, audit).await;
+    for kernel in hosted(site) {
+        if let Some(tables) = site.board.get::<Tables>(&key(TABLES, kernel)) {
+            let (compared, differences) = site.board.get(&key(AUDIT, kernel)).unwrap_or_default();
+            site.record(Event::Tables(Box::new(Tables { compared, differences, ..tables })));
+        }
+    }
     recorded && quiet && audited
 }
 
-async fn for_each_led<F>(site: &Arc<Site>, deadline: Instant, act: impl Fn(Arc<Site>, usize) -> F) -> bool
+fn key(step: &str, kernel: usize) -> String {
+    format!("{step} {kernel}")
+}
+
+/// Leaves the result for each kernel that has a copy here on the board. The lead may move at any moment, so each of
+/// its machines waits until it leads there or another has posted the result.
+async fn for_each_kernel<T, F>(
+    site: &Arc<Site>,
+    step: &str,
+    deadline: Instant,
+    act: fn(Arc<Site>, usize, Admin) -> F,
+) -> bool
 where
-    F: Future<Output = Result<()>> + Send + 'static,
+    T: Serialize,
+    F: Future<Output = Result<T>> + Send + 'static,
 {
     let mut tasks = JoinSet::new();
     for kernel in hosted(site) {
-        let (site, act) = (site.clone(), act(site.clone(), kernel));
+        let (site, key) = (site.clone(), key(step, kernel));
         tasks.spawn(async move {
-            let only_here = site.machines_of(kernel).all(|machine| machine == site.machine.place);
-            if !only_here && site.network.leader(kernel).await.is_none() {
-                return true;
-            }
-            let result = timeout_at(deadline, act).await.context("time ran out").and_then(|result| result);
+            let either = async {
+                tokio::select! {
+                    elsewhere = site.board.read::<IgnoredAny>(site.machines_of(kernel), &key) => elsewhere.map(drop),
+                    here = as_operator(&site, kernel, |error| error.retry, |admin| act(site.clone(), kernel, admin)) => {
+                        here.map(|result| site.board.post(&key, &result))
+                    }
+                }
+            };
+            let result = timeout_at(deadline, either).await.context("time ran out").and_then(|result| result);
             result
                 .map_err(|error| site.trouble(error.context(format!("cannot audit kernel {kernel}"))))
                 .is_ok()
@@ -276,8 +299,7 @@ async fn owed(admin: &Admin, info: &PeerInfo) -> Result<u64> {
     Ok(if page.next.is_some() { info.outbox_entries } else { others })
 }
 
-async fn list_tables(site: &Site, kernel: usize) -> Result<Tables> {
-    let admin = site.network.operator(kernel).await?;
+async fn list_tables(site: &Site, kernel: usize, admin: Admin) -> Result<Tables> {
     let mut tables = Tables { kernel, rows: admin.status().await?.rows, ..Tables::default() };
     for info in admin.peers().await? {
         let peer = (0..site.workload.kernels).find(|peer| site.network.id(*peer) == info.id);

@@ -87,8 +87,13 @@ async fn set_up(site: &Site, kernel: usize) -> Result<()> {
     Ok(())
 }
 
-/// Waits until the kernel leads here, and tries again if it stops doing so.
-async fn as_operator<T, F>(site: &Site, kernel: usize, act: impl Fn(Admin) -> F) -> Result<T>
+/// Waits until the kernel leads here, and tries again after an error that `is_passing`.
+pub async fn as_operator<T, F>(
+    site: &Site,
+    kernel: usize,
+    is_passing: fn(&Error) -> bool,
+    act: impl Fn(Admin) -> F,
+) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
@@ -112,7 +117,7 @@ fn is_passing(error: &Error) -> bool {
 }
 
 async fn build(site: &Site, kernel: usize) -> Result<Directory> {
-    as_operator(site, kernel, |admin| async move {
+    as_operator(site, kernel, is_passing, |admin| async move {
         let mut directory = provision(site, kernel, &admin).await?;
         let links =
             site.workload.peers[kernel].keys().map(|peer| link(site, kernel, *peer, &admin, &directory));
@@ -192,7 +197,7 @@ pub async fn again(site: &Site, wiped: usize) -> Result<()> {
         Ok(())
     };
     let relink = |kernel: usize| {
-        as_operator(site, kernel, move |admin| async move {
+        as_operator(site, kernel, is_passing, move |admin| async move {
             let directory = site.directory(kernel);
             if directory.generation != generation(site, kernel) {
                 return Err(Error::refused(
@@ -225,7 +230,8 @@ pub async fn rename(site: &Site, restored: usize) -> Result<()> {
         let directory = Directory { generation, ..(*site.directory(restored)).clone() };
         let station = directory.ledgers[0].helper;
         let name =
-            as_operator(site, restored, |admin| async move { Ok(admin.share(station).await?) }).await?;
+            as_operator(site, restored, is_passing, |admin| async move { Ok(admin.share(station).await?) })
+                .await?;
         site.board.post(&format!("name {restored} {generation}"), &name);
         install(site, restored, directory);
     }
