@@ -1,5 +1,6 @@
 """How the client retries, against scripted answers and a clock that only sleeping moves."""
 
+import socket
 import time
 from collections.abc import Iterable
 from itertools import chain, repeat
@@ -62,3 +63,12 @@ def test_a_key_that_the_caller_chose_is_in_doubt_unless_the_kernel_has_read_it(
     assert isinstance(call_until_it_fails(monkeypatch, repeat(away))[0], Refused)
     busy = chain([away], repeat(failure(429, "OutboxFull")))
     assert isinstance(call_until_it_fails(monkeypatch, busy, "saved")[0], Refused)
+
+
+def test_a_request_that_is_given_up_is_not_left_for_the_system_to_deliver() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        transport = Transport([f"127.0.0.1:{server.getsockname()[1]}"], None)
+        assert transport.exchange("POST", "/", b"[]", 0.05).body["error"]["code"] == "Interrupted"
+        with server.accept()[0] as far, pytest.raises(ConnectionResetError):
+            while far.recv(4096):
+                pass

@@ -6,6 +6,7 @@ answers it the moment that it serves in a later term. The exchanges that are und
 
 import socket
 import ssl
+import struct
 import threading
 import time
 import weakref
@@ -71,6 +72,8 @@ class _Link(HTTPConnection):
         for family, kind, _, _, target in socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM):
             sock = socket.socket(family, kind)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # Otherwise the system goes on sending after a close, and a request that was given up runs later.
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             sock.settimeout(_CONNECT_TIMEOUT_S)
             self.sock = self._tls.wrap_socket(sock, server_hostname=self.host) if self._tls else sock
             if self.is_broken:

@@ -5,7 +5,7 @@ use tokio::{
     task::JoinHandle,
 };
 use vatkeep_abi::Rejection;
-use vatkeep_client::{Client, Code, Effect, Error, Json, Request, new_key};
+use vatkeep_client::{Client, Code, Connection, Effect, Error, Json, Request, new_key};
 use vatkeep_gateway::{Input, Role};
 use vatkeep_kernel::{Refusal, Reply, Request as KernelRequest, Shortage};
 
@@ -203,6 +203,19 @@ async fn a_slow_call_on_a_live_leader_is_not_sent_again() {
     assert!(stage.is_untouched());
     stage.port.reply([(id, Reply::Outcome(Ok(args)))]);
     assert_eq!(call.await.unwrap(), Ok((5,)));
+}
+
+#[tokio::test]
+async fn a_stream_that_is_given_up_is_not_left_for_the_system_to_deliver() {
+    let (stage, listener) = (Stage::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = listener.local_addr().unwrap().into();
+    let relay = tokio::spawn(async move {
+        let (mut near, _) = listener.accept().await.unwrap();
+        let mut far = TcpStream::connect(stage.address).await.unwrap();
+        tokio::io::copy_bidirectional(&mut near, &mut far).await
+    });
+    drop(Connection::open(&address, None).await.unwrap());
+    assert_eq!(relay.await.unwrap().unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
 }
 
 #[test]
