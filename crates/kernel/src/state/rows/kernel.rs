@@ -1,0 +1,47 @@
+//! The kernel as a whole: who it is, its history and its clocks.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_abi::Moment;
+use vatkeep_wire::{Incarnation, KernelId};
+
+use crate::{MachineTime, admin::Mode};
+
+/// In every record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Meta {
+    pub format: u32,
+    /// How many records there have been.
+    pub position: u64,
+    pub epoch: u32,
+    pub last_id: u64,
+    /// How long the kernel has run, over all its boots.
+    pub uptime_ms: u64,
+    pub open_promises: u64,
+    pub trapped_calls: u64,
+    /// Each table's row count.
+    pub rows: Vec<u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub id: KernelId,
+    pub incarnation: Incarnation,
+    /// The key of tags, marks and argument hashes.
+    pub secret: [u8; 16],
+    pub mode: Mode,
+}
+
+/// The steady clock as it stood at the last boot.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    pub machine: Option<MachineTime>,
+    pub moment: Moment,
+    pub downtime_ms: u64,
+}
+
+/// The history written by one boot: the records after position `start`, up to the next branch's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Branch {
+    pub id: u64,
+    pub start: u64,
+}

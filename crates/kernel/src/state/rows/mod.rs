@@ -1,0 +1,19 @@
+//! The stored rows. Field and variant order is the stored format: changing either needs a new [`super::FORMAT`].
+
+mod clients;
+mod jobs;
+mod kernel;
+mod objects;
+mod peers;
+mod promises;
+mod values;
+mod vats;
+
+pub(crate) use clients::*;
+pub(crate) use jobs::*;
+pub(crate) use kernel::*;
+pub(crate) use objects::*;
+pub(crate) use peers::*;
+pub(crate) use promises::*;
+pub(crate) use values::*;
+pub(crate) use vats::*;

@@ -1,0 +1,126 @@
+//! Peers, their streams and tables, and what broke when one ended.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_abi::{Code, Time};
+use vatkeep_wire::{Incarnation, KernelId, Mark, reconcile::Digest};
+
+use crate::state::{ObjectId, PairId, VatId};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PeerRow {
+    /// The latest incarnation that the peer itself has shown us.
+    pub latest: Incarnation,
+    pub retired: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    /// Only a third party has named this incarnation. It never existed if the live one acknowledges entry `ping`.
+    Rumoured {
+        ping: Option<u64>,
+    },
+    Live,
+    Ended(Code),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub entries: u64,
+    pub bytes: u64,
+}
+
+impl Load {
+    pub fn fits(self, entries: u64, bytes: u64) -> bool {
+        self.entries <= entries && self.bytes <= bytes
+    }
+}
+
+impl std::ops::Add for Load {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self { entries: self.entries + other.entries, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl std::ops::Sub for Load {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        Self { entries: self.entries - other.entries, bytes: self.bytes - other.bytes }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PairRow {
+    pub peer: KernelId,
+    pub incarnation: Incarnation,
+    pub standing: Standing,
+    pub sent: u64,
+    pub acknowledged: u64,
+    /// The key of the outbox's first chunk.
+    pub first_chunk: u64,
+    pub outbox_bytes: u64,
+    /// No later entry has left, unless `open`: then a connection is or was up, and any may have.
+    pub left: u64,
+    pub open: bool,
+    pub received: u64,
+    pub mark: Option<Mark>,
+    /// No import has had a greater number, which saves looking up new ones.
+    pub highest_import: u64,
+    pub imports: Digest,
+    pub exports: Digest,
+    /// Pending promises that the peer decides.
+    pub awaited: u64,
+    /// Our claims that the peer has not answered.
+    pub claims: u64,
+    /// Answers, passed promises and pins, all of which only the peer or its end can let go.
+    pub held: u64,
+    /// What each vat has sent past the limit since the outbox last had room.
+    pub overdrafts: Vec<(VatId, Load)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub(crate) struct ExportRow {
+    /// The last entry that mentioned it; zero if only a claim made the row.
+    pub mention: u64,
+    /// As in the object's row, so that comparing tables reads no object.
+    pub born: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub import: ObjectId,
+    /// The giver and pin to release.
+    pub giver: Option<(PairId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Missing {
+    /// The entry that reported it, which was its last mention.
+    pub entry: u64,
+    pub reported: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub at: Time,
+    pub pair: PairId,
+    pub number: u64,
+    #[serde(with = "serde_bytes")]
+    pub entry: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum BreakKind {
+    Import,
+    Export,
+    Promise,
+}
+
+/// One slice's worth of what broke when a pair ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Breaks {
+    pub at: Time,
+    pub pair: PairId,
+    pub kind: BreakKind,
+    pub locals: Vec<u64>,
+}

@@ -1,0 +1,143 @@
+//! Promises: who decides each, and who listens.
+
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use vatkeep_abi::{Deadline, Moment, Time};
+use vatkeep_wire::{Name, Question, Tag};
+
+use super::{Holds, Outcome};
+use crate::state::{CallId, ObjectId, OutcomeKey, PairId, PromiseId, VatId, key_via};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Promise {
+    pub holds: Holds,
+    pub state: PromiseState,
+    pub relay: Option<Box<Relay>>,
+}
+
+/// Where a promise that a peer passed came from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Relay {
+    pub origin: Name,
+    pub hops: u8,
+    /// Its row among the relays.
+    pub key: Option<(PairId, Tag)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PromiseState {
+    /// It stays until it settles, held or not.
+    Pending(Pending),
+    Settled(Rc<Outcome>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Pending {
+    pub decider: Decider,
+    /// The kernel's uptime when it was made.
+    pub since_s: u32,
+    pub listener: Option<Listener>,
+    pub more_listeners: u32,
+    pub queued_calls: u32,
+    pub queued_bytes: u32,
+    /// It has a row among the waiters.
+    pub waiter: bool,
+    pub report: Option<Box<Report>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Decider {
+    /// Its call is with this kernel's scheduler.
+    Queued,
+    /// Its call waits for that promise.
+    Behind(PromiseId),
+    Suspended(CallId),
+    Open {
+        vat: VatId,
+        expiry: Expiry,
+    },
+    /// `entry` is the number of its call in our stream, or zero for a passed promise. `pipelined` means that calls
+    /// have been sent to it.
+    Peer {
+        pair: PairId,
+        question: Question,
+        entry: u64,
+        pipelined: bool,
+    },
+    Follows(PromiseId),
+    /// It has resolved to this object, which it holds, and waits for earlier calls to drain from the old path.
+    Embargo(ObjectId),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Expiry {
+    Stated(Time),
+    /// It also ends with the branch that opened it.
+    Default {
+        uptime_ms: u64,
+        branch: u32,
+    },
+    Span(Moment),
+}
+
+impl Expiry {
+    pub fn deadline(self) -> Option<Deadline> {
+        match self {
+            Self::Stated(time) => Some(Deadline::Wall(time)),
+            Self::Span(moment) => Some(Deadline::Steady(moment)),
+            Self::Default { .. } => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug, Serialize, Deserialize)]
+pub(crate) enum Listener {
+    Call(CallId),
+    Follower(PromiseId),
+    /// The promise whose embargo this flush ends.
+    Embargo(PromiseId),
+    Result(PairId, u64),
+    Passed(PairId, u64),
+}
+
+impl Listener {
+    pub const FIRST: Self = Self::Call(CallId(0));
+
+    pub fn peer(pair: PairId, question: Question) -> Self {
+        match question {
+            Question::Result(number) => Self::Result(pair, number),
+            Question::Passed(number) => Self::Passed(pair, number),
+        }
+    }
+}
+
+key_via!(
+    Listener,
+    |listener| match listener {
+        Listener::Call(id) => (0u8, PairId(0), id.0),
+        Listener::Follower(id) => (1, PairId(0), id.0),
+        Listener::Embargo(id) => (2, PairId(0), id.0),
+        Listener::Result(pair, number) => (3, pair, number),
+        Listener::Passed(pair, number) => (4, pair, number),
+    },
+    |(kind, pair, number): (u8, PairId, u64)| match kind {
+        0 => Listener::Call(CallId(number)),
+        1 => Listener::Follower(PromiseId(number)),
+        2 => Listener::Embargo(PromiseId(number)),
+        3 => Listener::Result(pair, number),
+        _ => Listener::Passed(pair, number),
+    }
+);
+
+/// Where a result goes besides its listeners.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Report {
+    Client(OutcomeKey),
+    /// A one-way send to a promise has a result like any call, so that it can be forwarded like one.
+    Sender {
+        vat: VatId,
+        label: u64,
+        method: String,
+    },
+}

@@ -1,0 +1,53 @@
+//! What programs store and send.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use vatkeep_abi::{NULL_BODY, REF_BODY, Rejection};
+
+use crate::state::{Body, Footprints, Print, Slot};
+
+#[derive(PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Message {
+    pub body: Body,
+    pub slots: SmallVec<[Slot; 1]>,
+}
+
+impl Clone for Message {
+    /// `SmallVec` clones one item at a time.
+    #[inline]
+    fn clone(&self) -> Self {
+        Self { body: self.body.clone(), slots: SmallVec::from_slice(&self.slots) }
+    }
+}
+
+impl Message {
+    pub fn null() -> Self {
+        Self { body: NULL_BODY.into(), slots: SmallVec::new() }
+    }
+
+    /// The reference that this value is, if it is just one.
+    pub fn as_reference(&self) -> Option<Slot> {
+        match self.slots[..] {
+            [slot] if *self.body == *REF_BODY => Some(slot),
+            _ => None,
+        }
+    }
+
+    /// For the parts that are outside its row.
+    #[inline]
+    pub fn leave_footprint(&self, footprints: &Footprints) {
+        if self.body.is_spilled() {
+            footprints.leave(Print::of(&self.body[..]));
+        }
+        if self.slots.spilled() {
+            footprints.leave(Print::of(&self.slots[..]));
+        }
+    }
+
+    /// What it counts for against limits in bytes.
+    pub fn size_bytes(&self) -> u64 {
+        (self.body.len() + 32 * self.slots.len()) as u64
+    }
+}
+
+pub(crate) type Outcome = Result<Message, Rejection>;

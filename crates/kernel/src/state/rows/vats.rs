@@ -1,0 +1,131 @@
+//! Vats, the calls that they have yet to run or finish, and their alarms.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use smol_str::SmolStr;
+use vatkeep_abi::{Code, Deadline, Moment, Rejection, Time, Until};
+use vatkeep_wire::Token;
+
+use super::{Kept, Message};
+use crate::state::{AlarmKey, CallId, CodeNo, ObjectId, OutcomeKey, PairId, PromiseId, TimerKey, VatId};
+
+/// Stores an optional deadline so that the `Option<Time>` of formats 1 and 2 reads as one.
+mod optional_deadline {
+    use super::{Deadline, Deserialize, Moment, Serialize, Time};
+
+    #[derive(Serialize, Deserialize)]
+    enum Stored {
+        None,
+        Wall(Time),
+        Steady(Moment),
+    }
+
+    pub fn serialize<S: serde::Serializer>(deadline: &Option<Deadline>, to: S) -> Result<S::Ok, S::Error> {
+        let stored = match *deadline {
+            None => Stored::None,
+            Some(Deadline::Wall(time)) => Stored::Wall(time),
+            Some(Deadline::Steady(moment)) => Stored::Steady(moment),
+        };
+        stored.serialize(to)
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Deadline>, D::Error> {
+        Ok(match Stored::deserialize(from)? {
+            Stored::None => None,
+            Stored::Wall(time) => Some(Deadline::Wall(time)),
+            Stored::Steady(moment) => Some(Deadline::Steady(moment)),
+        })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub(crate) enum ReplyTo {
+    Promise(PromiseId),
+    /// A vat of this kernel, or with `pair` and its receipt's proof, of that peer.
+    OneWay {
+        pair: Option<(PairId, [u8; 8])>,
+        vat: u32,
+        label: u64,
+    },
+    /// Its result has been rejected already.
+    Nobody,
+    /// A peer, under its number for the result. Only a call that runs as it arrives has this, so it is never stored,
+    /// and most such calls end without a promise having been made for them.
+    Asker(PairId, u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub method: SmolStr,
+    pub args: Message,
+    pub reply: ReplyTo,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Task {
+    Call { target: ObjectId, call: Call },
+    Resume(CallId),
+    SendFailed { label: u64, method: String, error: Rejection },
+    Broken { watcher: ObjectId, target: ObjectId, code: Code },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Suspended {
+    pub vat: VatId,
+    pub code: CodeNo,
+    pub label: SmolStr,
+    pub reply: ReplyTo,
+    pub state: Message,
+    pub promises: SmallVec<[PromiseId; 2]>,
+    pub until: Until,
+    #[serde(with = "optional_deadline")]
+    pub deadline: Option<Deadline>,
+    pub stage: Stage,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    Waiting,
+    Woken { timed_out: bool },
+    Trapped { timed_out: bool, error: Box<str> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Timer {
+    Wake(CallId),
+    Overdue(PromiseId),
+    Lease(Token),
+    Outcome(OutcomeKey),
+    /// Lets go of a promise that was kept in case it came back.
+    Release(PromiseId),
+    Outcomes(Box<[OutcomeKey]>),
+    Alarm(AlarmKey),
+    Kept(Vec<Kept>),
+}
+
+/// The alarms of one vat that share a name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AlarmKind {
+    pub name: String,
+    pub advice: String,
+    pub raised: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum AlarmTimer {
+    Deadline(TimerKey),
+    Span(TimerKey),
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub(crate) struct VatRow {
+    pub name: String,
+    pub code: CodeNo,
+    pub root: ObjectId,
+    pub url: Token,
+    pub terminated: bool,
+    /// Its stored tasks are `first_task..next_task`.
+    pub first_task: u64,
+    pub next_task: u64,
+    pub queued_bytes: u64,
+}
