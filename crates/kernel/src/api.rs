@@ -25,6 +25,12 @@ pub trait Storage {
         self.scan(from, visit);
         None
     }
+
+    /// A key before which there is no row from `from` on. It is `from`, a key that a row has had, or in a later table.
+    /// It never waits for the disk.
+    fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
+        Ok(from.to_vec())
+    }
 }
 
 /// Work that the kernel leaves to another thread. See [`crate::Kernel::next_errand`].

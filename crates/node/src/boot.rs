@@ -92,6 +92,10 @@ impl Storage for Rows {
     fn try_scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Option<SlowWork> {
         self.0.try_scan(from, visit).unwrap_or_else(unwind).map(|miss| Box::new(|| miss.fetch()) as _)
     }
+
+    fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
+        self.0.try_vacant_until(from).unwrap_or_else(unwind).map_err(|miss| Box::new(|| miss.fetch()) as _)
+    }
 }
 
 /// Runs something that uses a kernel. After an error that kernel is half-way through a step, and must be dropped.

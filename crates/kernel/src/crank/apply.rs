@@ -3,12 +3,16 @@
 use vatkeep_abi::Code;
 use vatkeep_wire::Question;
 
-use super::draft::{Act, Change, Draft, Ending};
+use super::{
+    draft::{Act, Change, Draft, Ending},
+    map_writes::MapWrite,
+};
 use crate::{
     Kernel,
+    cold::Slots,
     graph::By,
     objects::key_slot,
-    state::{CodeNo, Decider, Kind, Local, MapKey, Message, ObjectId, ReplyTo, Slot, Stage, Suspended},
+    state::{CodeNo, Decider, Kind, Local, Message, ObjectId, ReplyTo, Slot, Stage, Suspended},
 };
 
 impl Kernel {
@@ -26,9 +30,7 @@ impl Kernel {
         let root = if let Ending::Started(root) = ending { Some(root) } else { None };
         self.create_rows(draft, root);
         let revoked = self.write_records(draft);
-        while let Some((key, value)) = draft.maps.pop_first() {
-            self.write_map_entry(key, value, draft.first_new_id);
-        }
+        draft.maps.all.drain(..).for_each(|write| self.write_map_entry(write));
         if let Some(mut kinds) = draft.alarm_kinds.take() {
             // A timer may have raised an alarm since a crank that ran aside copied these.
             for (kind, stored) in
@@ -128,29 +130,31 @@ impl Kernel {
         revoked
     }
 
-    fn write_map_entry(&mut self, key: MapKey, value: Option<Message>, first_new_id: u64) {
+    fn write_map_entry(&mut self, MapWrite { key, value, stored }: MapWrite) {
         let (owner, key_slot) = (key.0, key_slot(&key));
         let Kind::Local(local) = &self.graph.object(owner).kind else { unreachable!("the host checked it") };
         let (vat, by, flags) = (local.vat, By::object(owner, local.root), (local.has_maps, local.maps_hold));
-        let slots = value.as_ref().map(|value| value.slots.clone());
-        let old = if let Some(value) = value {
+        let (is_put, mut slots) = (value.is_some(), Slots::new());
+        if let Some(value) = &value {
             let needed = (true, flags.1 || key_slot.is_some() || !value.slots.is_empty());
             if flags != needed {
                 let local = self.local_mut(owner);
                 (local.has_maps, local.maps_hold) = needed;
             }
-            if owner.0 >= first_new_id {
-                self.db.maps.create(key, value);
-                None
-            } else {
-                self.db.maps.put(key, value)
+            if !value.slots.is_empty() {
+                slots.extend_from_slice(&value.slots);
             }
-        } else {
-            (owner.0 < first_new_id).then(|| self.db.maps.remove(&key)).flatten()
-        };
-        let (old_key, new_key) = (key_slot.filter(|_| old.is_some()), key_slot.filter(|_| slots.is_some()));
-        self.exchange_holds(vat, by, old_key.as_slice(), new_key.as_slice());
-        self.exchange_holds(vat, by, &old.unwrap_or_default().slots, &slots.unwrap_or_default());
+        }
+        let old = self.db.maps.set(stored, key, value);
+        match (key_slot, old.is_some(), is_put) {
+            (Some(slot), false, true) => self.graph.hold(slot, by),
+            (Some(slot), true, false) => self.graph.release(slot, by),
+            _ => {}
+        }
+        let old = old.as_ref().map_or(&[][..], |old| &old.slots);
+        if !(old.is_empty() && slots.is_empty()) {
+            self.exchange_holds(vat, by, old, &slots);
+        }
     }
 
     fn act(&mut self, act: Act) {

@@ -1,7 +1,5 @@
 //! What a running crank has been given and has done so far.
 
-use std::collections::BTreeMap;
-
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use vatkeep_abi::{
@@ -9,12 +7,11 @@ use vatkeep_abi::{
     MAX_STATE_REFS, Raise, Rejection, Until, Value,
 };
 
-use super::Cause;
+use super::{Cause, map_writes::MapWrites};
 use crate::{
     Kernel, Lookup,
     state::{
-        AlarmKey, AlarmKind, Call, Load, MapKey, Message, ObjectId, Outcome, PairId, PromiseId, Report, Slot,
-        VatId,
+        AlarmKey, AlarmKind, Call, Load, Message, ObjectId, Outcome, PairId, PromiseId, Report, Slot, VatId,
     },
 };
 
@@ -116,7 +113,7 @@ pub(super) struct Draft {
     pub first_new_id: u64,
     pub handles: Vec<(Slot, Change)>,
     index: Lookup<Slot, Handle>,
-    pub maps: BTreeMap<MapKey, Option<Message>>,
+    pub maps: MapWrites,
     pub acts: Vec<Act>,
     /// The kinds of the vat's alarms, if the crank has added one or changed its advice.
     pub alarm_kinds: Option<Vec<AlarmKind>>,
@@ -150,17 +147,14 @@ impl Draft {
 
     pub fn clear(&mut self) {
         // One large crank must not leave every later one with large tables to clear.
-        if self.handles.len() > 1024 || self.acts.len() > 1024 {
+        if self.handles.len().max(self.acts.len()).max(self.maps.len()) > 1024 {
             *self = Self::default();
         }
         self.is_aside = false;
         self.seen_pending.clear();
         self.handles.clear();
         self.index.clear();
-        // Clearing an empty one would free the node that the next crank needs.
-        if !self.maps.is_empty() {
-            self.maps.clear();
-        }
+        self.maps.clear();
         self.acts.clear();
         self.alarm_kinds = None;
         self.resolved.clear();

@@ -77,10 +77,11 @@ impl Crank<'_> {
     }
 
     fn map_value(&mut self, key: &MapKey) -> Result<Option<Value<'_>>, Fault> {
-        if let Some(written) = self.draft.maps.get(key) {
-            let Some(slots) = written.as_ref().map(|value| value.slots.clone()) else { return Ok(None) };
+        if let Some(place) = self.draft.maps.find(key) {
+            let written = self.draft.maps.all[place].value.as_ref();
+            let Some(slots) = written.map(|value| value.slots.clone()) else { return Ok(None) };
             self.draft.lend(&slots);
-            let body = self.draft.maps[key].as_ref().map_or(&[][..], |value| &value.body);
+            let body = self.draft.maps.all[place].value.as_ref().map_or(&[][..], |value| &value.body);
             self.draft.bytes += body.len();
             return Ok(Some(Value { body, refs: &self.draft.lent_refs }));
         }
@@ -102,15 +103,16 @@ impl Crank<'_> {
         let in_map = |key: &MapKey| (key.0, key.1) == (from.0, from.1);
         let start = if inclusive { Bound::Included(from) } else { Bound::Excluded(from) };
         let mut skipped = 0;
-        let drafted = self.draft.maps.range((start, Bound::Unbounded)).take_while(|(key, _)| in_map(key));
-        let drafted =
-            drafted.inspect(|_| skipped += 1).find(|(_, value)| value.is_some()).map(|(key, _)| key);
-        let mut next = drafted.cloned();
+        let writes = self.draft.maps.starting_at(start).take_while(|write| in_map(&write.key));
+        let mut next = writes
+            .inspect(|_| skipped += 1)
+            .find(|write| write.value.is_some())
+            .map(|write| write.key.clone());
         self.kernel.db.maps.scan_within(Scope::Family, from, |key, _| {
-            if drafted.is_some_and(|drafted| drafted <= key) {
+            if next.as_ref().is_some_and(|drafted| drafted <= key) {
                 return false;
             }
-            let hidden = (!inclusive && key == from) || self.draft.maps.contains_key(key);
+            let hidden = (!inclusive && key == from) || self.draft.maps.find(key).is_some();
             if !hidden {
                 next = Some(key.clone());
             }
@@ -397,7 +399,7 @@ impl Host for Crank<'_> {
         self.draft.questions += 1;
         let key = self.map_key(map, key)?;
         let value = value.map(|value| self.take(value)).transpose()?;
-        self.draft.maps.insert(key, value);
+        self.draft.maps.set(key, value);
         Ok(())
     }
 
@@ -412,7 +414,10 @@ impl Host for Crank<'_> {
         let object = key_slot(&key).map(|slot| self.draft.handle(slot));
         self.map_value(&key)?;
         self.draft.lent_key.clone_from(&key.3);
-        let message = self.draft.maps.get(&key).map_or_else(|| self.kernel.db.maps.get(&key), Option::as_ref);
+        let message = match self.draft.maps.find(&key) {
+            Some(place) => self.draft.maps.all[place].value.as_ref(),
+            None => self.kernel.db.maps.get(&key),
+        };
         let value = Value { body: &message.expect("it was just found").body, refs: &self.draft.lent_refs };
         Ok(Some(MapEntry { key: Key { object, bytes: &self.draft.lent_key }, value }))
     }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Kernel,
-    state::{Listener, ReplyTo},
+    state::{Found, Listener, ReplyTo},
 };
 
 impl Kernel {
@@ -35,10 +35,9 @@ impl Kernel {
             || draft.acts.iter().any(|act| matches!(act, Act::Send { .. }));
         let mut removes = changes().any(|change| matches!(change, Change::Revoked))
             || draft.acts.iter().any(|act| matches!(act, Act::Resolve(..)));
-        for (key, value) in &draft.maps {
-            let is_stored = key.0.0 < draft.first_new_id && self.db.maps.get(key).is_some();
-            adds |= value.is_some() && !is_stored;
-            removes |= value.is_none() && is_stored;
+        for write in &draft.maps.all {
+            adds |= write.value.is_some() && write.stored == Found::ABSENT;
+            removes |= write.value.is_none() && write.stored != Found::ABSENT;
         }
         let text = "the disk of the target's kernel is full, so it takes no new work";
         (adds && !removes).then(|| Rejection::new(Code::QueueFull, Effect::DidNotRun, text))

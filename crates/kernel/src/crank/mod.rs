@@ -8,6 +8,7 @@ mod aside;
 mod draft;
 mod host;
 mod low_space;
+mod map_writes;
 mod needs;
 mod parking;
 mod rehearsal;
@@ -194,7 +195,7 @@ impl Kernel {
         };
         let cost_ns = self.scheduler.lap_ns().max(aside_ns);
         let concluded = draft.conclude(self, cause, &end);
-        self.probe(|kernel| kernel.need_to_end(&draft, concluded.as_ref().ok(), reply));
+        self.probe(|kernel| kernel.need_to_end(&mut draft, concluded.as_ref().ok(), reply));
         self.note_fuel(&draft, cause, fuel, concluded.is_ok());
         let obstacle = match &end {
             _ if self.misses().any() => Some(Obstacle::Cold),

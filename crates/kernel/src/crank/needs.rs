@@ -18,7 +18,7 @@ impl Draft {
 
 impl Kernel {
     /// With no `ending`, the crank is rolled back.
-    pub(super) fn need_to_end(&mut self, draft: &Draft, ending: Option<&Ending>, reply: ReplyTo) {
+    pub(super) fn need_to_end(&mut self, draft: &mut Draft, ending: Option<&Ending>, reply: ReplyTo) {
         let Some(ending) = ending else { return self.need_to_reply(reply, &[]) };
         for (slot, change) in &draft.handles {
             match (*slot, change) {
@@ -36,12 +36,7 @@ impl Kernel {
                 _ => {}
             }
         }
-        for (key, value) in &draft.maps {
-            let stored = (key.0.0 < draft.first_new_id).then(|| self.db.maps.get(key)).flatten();
-            let old = stored.map(|stored| Slots::from_slice(&stored.slots)).unwrap_or_default();
-            self.need_to_exchange(draft, &old, value.as_ref().map_or(&[], |value| &value.slots));
-            self.need_all(&draft.old(key_slot(key).as_slice()));
-        }
+        (0..draft.maps.len()).for_each(|place| self.need_to_write(draft, place));
         draft.acts.iter().for_each(|act| self.need_to_act(draft, act));
         match ending {
             Ending::Return(value) => {
@@ -68,6 +63,26 @@ impl Kernel {
         let way = self.way(target);
         self.misses().is_probing.set(was_probing);
         way
+    }
+
+    /// Also notes what the write replaces.
+    fn need_to_write(&mut self, draft: &mut Draft, place: usize) {
+        let (write, mut old) = (&mut draft.maps.all[place], Slots::new());
+        if write.key.0.0 < draft.first_new_id {
+            let (found, stored) = self.db.maps.find(&write.key);
+            write.stored = found;
+            if let Some(stored) = stored.filter(|stored| !stored.slots.is_empty()) {
+                old.extend_from_slice(&stored.slots);
+            }
+        }
+        let write = &draft.maps.all[place];
+        let new = write.value.as_ref().map_or(&[][..], |value| &value.slots);
+        if !(old.is_empty() && new.is_empty()) {
+            self.need_to_exchange(draft, &old, new);
+        }
+        if let Some(slot) = key_slot(&write.key).filter(|slot| slot.number() < draft.first_new_id) {
+            self.need(slot);
+        }
     }
 
     fn need_to_exchange(&mut self, draft: &Draft, old: &[Slot], new: &[Slot]) {

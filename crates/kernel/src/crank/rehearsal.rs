@@ -94,7 +94,7 @@ impl Kernel {
         let mut draft = self.new_draft(vat, cause, call.reply);
         let (end, _) = self.run_here(&mut draft, code, cause, How::Rehearsal);
         let ending = draft.conclude(self, cause, &end);
-        self.probe(|kernel| kernel.need_to_end(&draft, ending.as_ref().ok(), call.reply));
+        self.probe(|kernel| kernel.need_to_end(&mut draft, ending.as_ref().ok(), call.reply));
         self.outputs.truncate(outputs);
         self.keep_draft(draft);
         self.counters.cranks_rehearsed += 1;

@@ -76,8 +76,9 @@ impl Kernel {
                 made: self.clock.moment(),
                 expiries: std::mem::take(&mut pair.tail_expiries),
             };
+            // The next batch will most likely be as long.
             pair.tail.clear();
-            pair.tail.shrink_to(4096);
+            pair.tail.shrink_to((4 * chunk.entries.len()).clamp(4096, 2 * CHUNK_BYTES));
             self.db.outbox.create_new((id, pair.row.sent + 1 - u64::from(count)), chunk);
         }
     }

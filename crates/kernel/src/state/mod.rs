@@ -2,6 +2,7 @@
 //!
 //! A row's key is its table's tag, then the key's parts, big-endian. Its value is postcard. Tag 0 is [`Meta`].
 
+mod absences;
 mod budget;
 mod cache;
 mod chunk;
@@ -30,7 +31,7 @@ pub(crate) use misses::Misses;
 pub(crate) use reader::Reader;
 pub(crate) use rows::*;
 pub(crate) use small::Body;
-pub(crate) use table::{AnyTable, Backing, Table};
+pub(crate) use table::{AnyTable, Backing, Found, Table};
 pub(crate) use tail::Tail;
 pub(crate) use unsorted::Scope;
 use vatkeep_abi::CodeId;
@@ -53,6 +54,9 @@ pub(crate) type OutcomeKey = (Token, Tail);
 pub(crate) type KeyHash = [u8; 16];
 /// A vat, the place of a name among those of its alarms, and a subject.
 pub(crate) type AlarmKey = (VatId, u8, Tail);
+
+/// Rows that are neighbours in their table: an owner, and a number among that owner's families.
+pub(crate) type Family = (u64, u32);
 
 /// A table and its tag.
 pub(crate) type Tagged<'a> = (u8, &'a mut dyn AnyTable);
@@ -132,7 +136,8 @@ tables! {
     20 exports: (PairId, ObjectId) => ExportRow, ordered false;
     21 imports: (PairId, Export) => ObjectId, ordered false;
     /// Promises that we owe a peer, or that it may still send calls to.
-    22 answers: (PairId, Question) => PromiseId, ordered false;
+    22 answers: (PairId, Question) => PromiseId, ordered false,
+        appended(|(pair, question)| (pair.0.into(), matches!(question, Question::Passed(_)).into()));
     /// Promises that a peer passed to us.
     23 passed: (PairId, u64) => PromiseId, ordered false;
     /// Imports that we hold for the taker of a handoff.

@@ -16,19 +16,19 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_wire::record::{self, Change};
 
 use super::{
-    Footprints, Key, Misses, Scope,
+    Family, Footprints, Key, Misses, Scope,
+    absences::Absences,
     budget::Budget,
     cache::{Cache, Place},
     tombstones::{Tombstone, Tombstones},
     unsorted::Unsorted,
 };
-use crate::{Lookup, Storage};
+use crate::Storage;
 
 /// Roughly what a row costs in memory beyond its encoding.
 const ROW_OVERHEAD_BYTES: usize = 128;
 /// The same for a deleted one, here and while a checkpoint takes it.
 const TOMBSTONE_BYTES: usize = 96;
-const MAX_ABSENT_KEYS: usize = 3500;
 const PREFETCHED_ROWS: usize = 8;
 
 pub(crate) trait Row: Clone + Serialize + DeserializeOwned + 'static {}
@@ -117,6 +117,14 @@ impl<V> Cached<V> {
     }
 }
 
+/// Where a look-up found its row, if there is one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Found(Option<Place>);
+
+impl Found {
+    pub const ABSENT: Self = Self(None);
+}
+
 /// The table as it was at one moment, for a reader that goes through it in slices.
 pub(super) struct Frozen<K, V> {
     /// Rows before this have been read.
@@ -135,8 +143,7 @@ pub(crate) struct Table<K, V> {
     pub(super) rows: u64,
     /// When this equals `rows`, a key that is not in memory is absent.
     cached_rows: u64,
-    /// Keys that the storage was lately found to lack. A probe is followed by a read, and that usually by a write.
-    absent: Lookup<K, ()>,
+    absences: Absences<K>,
     /// Every live row that the storage may lack, but for those that are `unsorted`. Unless the table is `ordered`, it is
     /// built on the first scan and dropped when idle.
     pub(super) index: Option<BTreeSet<K>>,
@@ -167,7 +174,7 @@ impl<K: Key, V: Row> Table<K, V> {
             changed: Vec::new(),
             rows: 0,
             cached_rows: 0,
-            absent: Lookup::with_hasher(backing.hasher.clone()),
+            absences: Absences::new(&backing.hasher),
             index: ordered.then(BTreeSet::new),
             unsorted: None,
             ordered,
@@ -180,8 +187,15 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     /// For a table that is mostly scanned one family at a time. See [`Unsorted`].
-    pub fn in_families(self, family: fn(&K) -> (u64, u32)) -> Self {
-        Self { index: Some(BTreeSet::new()), unsorted: Some(Unsorted::new(family)), ordered: true, ..self }
+    pub fn in_families(self, family: fn(&K) -> Family) -> Self {
+        let (index, unsorted) = (Some(BTreeSet::new()), Some(Unsorted::new(family)));
+        Self { index, unsorted, ordered: true, ..self.appended(family) }
+    }
+
+    /// For a table whose families may be added to in key order. See [`Absences`].
+    pub fn appended(mut self, family: fn(&K) -> Family) -> Self {
+        self.absences.family = Some(family);
+        self
     }
 
     /// For a table whose keys end in a local ID. The storage has no row for an ID that was drawn after its checkpoint.
@@ -212,11 +226,15 @@ impl<K: Key, V: Row> Table<K, V> {
     /// The row will be logged whether or not the caller changes it.
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let place = self.locate(key)?;
+        self.locate(key).map(|place| self.change(place))
+    }
+
+    #[inline]
+    fn change(&mut self, place: Place) -> &mut V {
         if !self.cache.row(place).changed || self.frozen.is_some() {
             self.begin_change(place);
         }
-        Some(&mut self.cache.row_mut(place).value)
+        &mut self.cache.row_mut(place).value
     }
 
     /// Adds a row that the caller knows to be absent, without reading the storage.
@@ -243,9 +261,6 @@ impl<K: Key, V: Row> Table<K, V> {
     fn add(&mut self, key: K, value: V, tombstone: Tombstone) {
         self.rows += 1;
         self.cached_rows += 1;
-        if !self.absent.is_empty() {
-            self.absent.remove(&key);
-        }
         if let Some((from, upto)) = &mut self.gap
             && key >= *from
             && key < *upto
@@ -299,9 +314,35 @@ impl<K: Key, V: Row> Table<K, V> {
         None
     }
 
+    /// Like [`Self::get`], for a caller that goes on to [`Self::set`].
+    #[inline]
+    pub fn find(&mut self, key: &K) -> (Found, Option<&V>) {
+        let place = self.locate(key);
+        (Found(place), place.map(|place| &self.cache.row(place).value))
+    }
+
+    /// Puts or removes a row without looking for it again, and returns the old one. `found` must be from this step.
+    #[inline]
+    pub fn set(&mut self, found: Found, key: K, value: Option<V>) -> Option<V> {
+        debug_assert!(self.cache.search(&key) == found.0);
+        match (found.0, value) {
+            (Some(place), Some(value)) => Some(std::mem::replace(self.change(place), value)),
+            (Some(place), None) => Some(self.remove_at(place, &key)),
+            (None, Some(value)) => {
+                self.create_absent(key, value);
+                None
+            }
+            (None, None) => None,
+        }
+    }
+
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let place = self.locate(key)?;
+        self.locate(key).map(|place| self.remove_at(place, key))
+    }
+
+    #[inline]
+    fn remove_at(&mut self, place: Place, key: &K) -> V {
         let (row, epoch) = (self.cache.row(place), self.backing.epoch.get());
         save_frozen(&mut self.frozen, key, Some(&row.value));
         if row.written == epoch {
@@ -318,7 +359,7 @@ impl<K: Key, V: Row> Table<K, V> {
         self.backing.note_change(self.tag);
         self.rows -= 1;
         self.cached_rows -= 1;
-        Some(self.cache.remove(place).value)
+        self.cache.remove(place).value
     }
 
     /// Removes a row that the caller knows to be there, without reading the storage.
@@ -349,7 +390,7 @@ impl<K: Key, V: Row> Table<K, V> {
     #[inline(never)]
     fn load(&mut self, key: &K) -> Option<Place> {
         let is_new = self.is_numbered && key.serial() > Some(self.backing.last_stored_id.get());
-        if is_new || self.absent.contains_key(key) || self.tombstones.hides(key) {
+        if is_new || self.absences.covers(key) || self.tombstones.hides(key) {
             return None;
         }
         let (backing, cache, mut place) = (&*self.backing, &mut self.cache, None);
@@ -367,12 +408,7 @@ impl<K: Key, V: Row> Table<K, V> {
         });
         match place {
             Some(_) => self.cached_rows += 1,
-            None if is_read => {
-                if self.absent.len() == MAX_ABSENT_KEYS {
-                    self.absent.clear();
-                }
-                self.absent.insert(key.clone(), ());
-            }
+            None if is_read => self.absences.note(key, &buffer, backing),
             None => {}
         }
         drop(buffer);
@@ -490,8 +526,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
 
     fn evict(&mut self, from: usize, count: usize, all: bool) -> usize {
         if from == 0 && all {
-            self.absent.clear();
-            self.absent.shrink_to_fit();
+            self.absences.clear();
         }
         if from == 0 && !self.ordered {
             self.index_lease = self.index_lease.saturating_sub(1);
@@ -501,6 +536,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         if let (0, Some(unsorted)) = (from, &mut self.unsorted) {
             unsorted.forget(checkpointed);
         }
+        self.absences.before_eviction(checkpointed);
         // Backwards, so that the freed places are taken again in the order of their addresses.
         for place in self.cache.range(from..from + count).rev() {
             let Some((key, row)) = self.cache.at_mut(place) else { continue };
@@ -514,6 +550,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             }
             let (used, bytes) = (std::mem::take(&mut row.used), ROW_OVERHEAD_BYTES.max(row.weight as usize));
             if !self.is_resident && (all || !self.backing.budget.keeps(used, &mut row.life, bytes)) {
+                self.absences.evicted(key);
                 self.cached_rows -= 1;
                 self.cache.remove(place);
             }

@@ -1,22 +1,33 @@
 //! A table against a plain map, through seals, epochs, late checkpoints, eviction and restarts.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+};
 
+use vatkeep_abi::SlowWork;
 use vatkeep_wire::record::{self, Change};
 
 use super::{AnyTable, Backing, Scope, Table, Tail};
 use crate::Storage;
 
+/// With a count of look-ups.
 #[derive(Clone, Default)]
-struct Rows(Rc<RefCell<BTreeMap<Vec<u8>, Vec<u8>>>>);
+struct Rows(Rc<RefCell<BTreeMap<Vec<u8>, Vec<u8>>>>, Rc<Cell<u32>>);
 
 impl Storage for Rows {
     fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) {
+        self.1.update(|gets| gets + 1);
         self.0.borrow().get(key).into_iter().for_each(|value| found(value));
     }
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.0.borrow().range(from.to_vec()..).all(|(key, value)| visit(key, value));
+    }
+
+    fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
+        Ok(self.0.borrow().range(from.to_vec()..).next().map_or(vec![from[0] + 1], |(key, _)| key.clone()))
     }
 }
 
@@ -97,7 +108,15 @@ fn a_table_always_reads_like_a_plain_map() {
                     model.insert(key, value);
                 }
                 20..50 => assert_eq!(rig.table.remove(&key), model.remove(&key), "seed {seed}"),
-                50..60 => assert_eq!(rig.table.get(&key), model.get(&key), "seed {seed}"),
+                50..53 => (key..key + 12)
+                    .for_each(|key| assert_eq!(rig.table.get(&key), model.get(&key), "seed {seed}")),
+                53..56 => {
+                    let (found, value) = (rig.table.find(&key).0, random.bool().then_some(value));
+                    let old = value.and_then(|value| model.insert(key, value));
+                    let old = if value.is_some() { old } else { model.remove(&key) };
+                    assert_eq!(rig.table.set(found, key, value), old, "seed {seed}");
+                }
+                56..60 => assert_eq!(rig.table.get(&key), model.get(&key), "seed {seed}"),
                 60..69 if index == Index::Families => {
                     let (scope, size) = [(Scope::Family, 4), (Scope::Owner, 16)][random.usize(..2)];
                     let mut seen = Vec::new();
@@ -175,6 +194,28 @@ fn draining_stored_rows_in_order_keeps_one_row_and_a_bit_for_each_in_memory() {
     rig.backing.checkpointed.set(rig.covered);
     rig.table.evict(0, 1000, false);
     assert_eq!((rig.table.tombstones.groups(), rig.table.get(&6398).copied()), (0, None));
+}
+
+#[test]
+fn appending_to_a_family_stops_asking_the_storage_and_evicted_rows_are_still_found() {
+    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, Index::OnDemand);
+    rig.table = rig.table.appended(|key| (key >> 32, 0));
+    let store_and_evict = |rig: &mut Rig| {
+        rig.seal(true);
+        rig.checkpoint();
+        rig.backing.checkpointed.set(rig.covered);
+        (0..2).for_each(|_| _ = rig.table.evict(0, 10_000, false));
+        assert_eq!(rig.table.cache.len(), 0);
+    };
+    rig.table.create(5000, 1);
+    store_and_evict(&mut rig);
+    for round in 0..4 {
+        (1000 * round..1000 * (round + 1)).for_each(|key| assert_eq!(rig.table.put(key, key), None));
+        store_and_evict(&mut rig);
+    }
+    assert!(rig.rows.1.get() < 20, "{} look-ups", rig.rows.1.get());
+    (0..4000).for_each(|key| assert_eq!(rig.table.get(&key), Some(&key)));
+    assert_eq!(rig.table.get(&5000), Some(&1));
 }
 
 #[test]

@@ -96,6 +96,14 @@ impl Reader {
         view.unless_missed(result, from, Some(seen))
     }
 
+    /// A key before which there is no row from `from` on: that of the next row or tombstone, or else the start of the
+    /// next table. Unlike a scan, it takes no longer if many rows have been deleted there. It never waits for the disk.
+    pub fn try_vacant_until(&self, from: &[u8]) -> Result<Result<Vec<u8>, Miss>> {
+        let (view, mut end) = (&mut *self.view.borrow_mut(), Vec::new());
+        let result = view.in_mode(Mode::Try).vacant_until(from).map(|found| end = found);
+        Ok(view.unless_missed(result, from, Some(0))?.map_or(Ok(end), Err))
+    }
+
     /// How long `get` and `scan` have waited for the disk since the store was opened.
     pub fn waited_us(&self) -> u64 {
         self.view.borrow().source.pages.waited_us.load(std::sync::atomic::Ordering::Relaxed)
@@ -193,6 +201,19 @@ impl View {
         let Some(finger) = seek(fingers, source, root, key, Purpose::Get)? else { return Ok(()) };
         let Ok(nth) = finger.find(key) else { return Ok(()) };
         show(finger.leaf.row(nth))
+    }
+
+    fn vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>> {
+        let Self { version, source, fingers, starts } = self;
+        let newer = start(starts, source, version.layout.runs(table(from)), from)?;
+        let mut end = newer.row().map_or_else(|| vec![from[0].saturating_add(1)], |(key, _)| key.to_vec());
+        _ = scan_tree(fingers, source, version.header.root, from, |key, _| {
+            if *key < *end {
+                key.clone_into(&mut end);
+            }
+            Ok(false)
+        })?;
+        Ok(end)
     }
 
     /// It ends with the table of `from`, unless it goes `across` them.

@@ -134,6 +134,11 @@ impl Storage for ColdRows {
         });
         (!missed.is_empty()).then(|| self.1.fetch(missed))
     }
+
+    fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
+        let end = self.0.try_vacant_until(from)?;
+        if self.1.lock().is_cold(&end) { Err(self.1.fetch(vec![end])) } else { Ok(end) }
+    }
 }
 
 impl World {

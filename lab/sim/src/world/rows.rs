@@ -5,6 +5,7 @@
 
 use std::panic::{self, AssertUnwindSafe};
 
+use vatkeep_abi::SlowWork;
 use vatkeep_kernel::Storage;
 use vatkeep_store::{Error, Reader, Store};
 use vatkeep_wire::record::{Change, Writer};
@@ -21,6 +22,11 @@ impl Storage for Rows {
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.0.scan(from, visit).unwrap_or_else(|error| panic::resume_unwind(Box::new(error)));
+    }
+
+    fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
+        let end = self.0.try_vacant_until(from).unwrap_or_else(|error| panic::resume_unwind(Box::new(error)));
+        end.map_err(|miss| Box::new(|| miss.fetch()) as _)
     }
 }
 
