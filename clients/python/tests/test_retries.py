@@ -70,5 +70,4 @@ def test_a_request_that_is_given_up_is_not_left_for_the_system_to_deliver() -> N
         transport = Transport([f"127.0.0.1:{server.getsockname()[1]}"], None)
         assert transport.exchange("POST", "/", b"[]", 0.05).body["error"]["code"] == "Interrupted"
         with server.accept()[0] as far, pytest.raises(ConnectionResetError):
-            while far.recv(4096):
-                pass
+            b"".join(iter(lambda: far.recv(4096), b""))

@@ -21,7 +21,7 @@ use tempfile::TempDir;
 use vatkeep_node::{Config, Copies, CopyMember, Dir, DirLock, Key, Member, Roster, random};
 use vatkeep_wire::KernelId;
 
-use crate::{Options, Ports, Slot, Spread};
+use crate::{Options, Placement, Ports, Slot, Spread};
 
 /// Making a directory is mostly waiting for syncs, which the disk merges.
 const WRITERS: usize = 16;
@@ -76,20 +76,21 @@ impl Layout {
             _lock: lock,
             _temporary: temporary,
         };
-        let slots = 0..options.kernels * options.copies;
-        layout.addresses = slots.map(|index| layout.choose_addresses(index)).collect::<Result<_>>()?;
+        let slots = (0..options.kernels).flat_map(|kernel| layout.copies_of(kernel));
+        layout.addresses = slots.map(|slot| layout.choose_addresses(slot)).collect::<Result<_>>()?;
         if layout.roster_path().exists() { layout.take_over(options) } else { layout.make(options) }?;
         Ok(layout)
     }
 
-    fn choose_addresses(&self, index: usize) -> Result<Addresses> {
+    fn choose_addresses(&self, slot: Slot) -> Result<Addresses> {
         let Some(Spread { hosts, first_port, .. }) = &self.spread else {
             let mut ports = self.ports.lock();
             return Ok(Addresses { peer: ports.take()?, client: ports.take()?, copies: ports.take()? });
         };
-        ensure!(!hosts.is_empty(), "the list of hosts is empty");
-        let port = |offset| u16::try_from(usize::from(*first_port) + 3 * (index / hosts.len()) + offset);
-        let host = hosts[index % hosts.len()];
+        let placement = self.placement();
+        ensure!(hosts.len() > placement.reserved(), "the list of hosts is too short");
+        let port = |offset| u16::try_from(usize::from(*first_port) + 3 * placement.seat(slot) + offset);
+        let host = hosts[placement.machine(slot)];
         Ok(Addresses {
             peer: (host, port(0)?).into(),
             client: (if host.is_loopback() { host } else { Ipv4Addr::LOCALHOST.into() }, port(1)?).into(),
@@ -230,9 +231,14 @@ impl Layout {
         self.addresses[self.index(slot)]
     }
 
-    /// Slots are dealt to the hosts in turn, so a kernel's copies are on different ones.
+    fn placement(&self) -> Placement {
+        let (machines, alone) =
+            self.spread.as_ref().map_or((1, 0), |spread| (spread.hosts.len(), spread.alone));
+        Placement { machines, copies: self.copies, alone }
+    }
+
     pub fn place(&self, slot: Slot) -> usize {
-        self.spread.as_ref().map_or(0, |spread| self.index(slot) % spread.hosts.len())
+        self.placement().machine(slot)
     }
 
     pub fn here(&self) -> Vec<Slot> {

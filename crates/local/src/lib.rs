@@ -9,6 +9,7 @@ mod disks;
 mod layout;
 mod object;
 mod options;
+mod placement;
 mod ports;
 mod process;
 
@@ -24,6 +25,7 @@ pub use nix::sys::signal::Signal;
 pub use object::Object;
 pub use options::{Options, Program, Slot, Spread};
 use parking_lot::{Mutex, MutexGuard};
+pub use placement::Placement;
 pub use ports::Ports;
 pub use process::{Group, Process, Usage};
 use vatkeep_node::{Config, Dir};

@@ -50,6 +50,8 @@ pub struct Spread {
     pub hosts: Vec<IpAddr>,
     /// This machine's index in `hosts`.
     pub place: usize,
+    /// As in [`Placement`](crate::Placement).
+    pub alone: usize,
     /// Each host uses consecutive ports from here, three for each slot.
     pub first_port: u16,
     /// Every kernel's ID and key follow from it, so it is as secret as they are.

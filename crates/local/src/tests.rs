@@ -65,7 +65,8 @@ fn a_kept_directory_is_taken_over_only_whole_and_only_once() {
 fn machines_that_share_a_secret_agree_on_the_roster_and_split_the_copies() {
     let hosts: Vec<_> = ["127.0.0.2", "127.0.0.3", "127.0.0.4"].map(|host| host.parse().unwrap()).into();
     let [a, b] = [0, 1].map(|place| {
-        let spread = Some(Spread { hosts: hosts.clone(), place, first_port: 7000, secret: [7; 32] });
+        let spread =
+            Some(Spread { hosts: hosts.clone(), place, alone: 0, first_port: 7000, secret: [7; 32] });
         Network::create(Options { copies: 3, spread, ..of_shells("true", 2) }).unwrap()
     });
     assert_eq!(b.slots(), [Slot { kernel: 0, copy: 1 }, Slot { kernel: 1, copy: 1 }]);

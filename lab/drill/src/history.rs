@@ -158,6 +158,9 @@ pub struct Start {
     pub copies: usize,
     pub machine: usize,
     pub machines: usize,
+    /// How many kernels have machines of their own.
+    #[serde(default)]
+    pub alone: usize,
     /// Tells one run's histories from another's.
     pub run: u64,
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Findings, Run, Track, home_machine};
+use vatkeep_local::Placement;
+
+use super::{Findings, Run, Track};
 use crate::{
     history::{self, Event, Outage},
     plan::{Micros, Operation, micros},
@@ -56,7 +58,7 @@ impl Faults {
         workload: &Workload,
         events: &[Event],
         vanished: &[usize],
-        machines: usize,
+        placement: Placement,
         tracks: &[Track],
     ) -> Self {
         let recovery = micros(workload.pass.recovery_s.unwrap_or(0.0));
@@ -96,16 +98,14 @@ impl Faults {
             }
         }
         let kernels_on = |machine: usize| {
-            (0..workload.kernels).filter(move |kernel| {
-                (0..workload.copies).any(|copy| (kernel * workload.copies + copy) % machines == machine)
-            })
+            (0..workload.kernels).filter(move |kernel| placement.machines_of(*kernel).any(|it| it == machine))
         };
         for Outage { machine, from, until } in outages(events) {
             // Another copy may take over. If a process did restart, its own machine has recorded that.
             faults.outage(kernels_on(machine), from, until, workload.copies > 1);
         }
         for machine in vanished {
-            let its_own = |track: &&Track| home_machine(track.op.origin, machines) == *machine;
+            let its_own = |track: &&Track| placement.clients_machine(track.op.origin) == *machine;
             let last_sign = tracks.iter().filter(its_own).filter_map(|track| track.sent).max();
             let kernels = kernels_on(*machine);
             if workload.copies == 1 {

@@ -21,6 +21,7 @@ use foldhash::HashMap;
 pub use outcomes::is_backpressure;
 pub use report::Report;
 pub use timeline::Timeline;
+use vatkeep_local::Placement;
 
 use crate::{
     history::{Answer, EscrowRecord, Event, LedgerRecord, Start, Tables},
@@ -158,11 +159,6 @@ impl Run {
     }
 }
 
-/// The machine that runs a kernel's clients. With one copy, it runs the kernel too.
-pub fn home_machine(kernel: usize, machines: usize) -> usize {
-    kernel % machines
-}
-
 impl Checker {
     fn hear(&mut self, t: Micros, id: u64, sent: Micros, answer: Answer) {
         let Some(track) = self.tracks.get_mut(&id) else {
@@ -201,7 +197,8 @@ impl Checker {
         let start = self.starts.first().context("there is no history to check")?;
         let same_run = |other: &Start| Start { machine: start.machine, ..other.clone() } == *start;
         ensure!(self.starts.iter().all(same_run), "the histories are of different runs; check each alone");
-        ensure!(start.machines > 0, "the history names no machine");
+        let placement = Placement { machines: start.machines, copies: start.copies, alone: start.alone };
+        ensure!(start.machines > placement.reserved(), "the history names too few machines");
         let workload = Workload::parse(&start.workload, Some(start.seed), Some(start.copies))?;
         let vanished: Vec<usize> =
             (0..start.machines).filter(|it| !self.finished_machines.contains(it)).collect();
@@ -224,7 +221,7 @@ impl Checker {
             if stopped.is_some_and(|t| op.at >= t) && !self.tracks.contains_key(&op.id) {
                 break;
             }
-            let home = home_machine(op.origin, start.machines);
+            let home = placement.clients_machine(op.origin);
             let gone = vanished.contains(&home);
             let track = self.tracks.remove(&op.id).filter(|track| track.op == op);
             findings.require(gone || track.is_some(), 0, "a planned operation was never sent", || {
@@ -241,7 +238,7 @@ impl Checker {
                 });
             tracks.push(track);
         }
-        let faults = faults::Faults::new(&workload, &self.others, &vanished, start.machines, &tracks);
+        let faults = faults::Faults::new(&workload, &self.others, &vanished, placement, &tracks);
         let (escrows, ledgers, tables, others) = (self.escrows, self.ledgers, self.tables, self.others);
         let run = Run {
             load_s: stopped.map_or(workload.time.load_s, seconds),

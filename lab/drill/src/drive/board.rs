@@ -46,7 +46,9 @@ impl Board {
         let secret = machine.spread.as_ref().map_or([0; 32], |spread| spread.secret);
         let board = Self {
             entries: Arc::new(watch::Sender::new(entries)),
-            addresses: (0..machine.count).filter_map(|other| machine.board_address(other)).collect(),
+            addresses: (0..machine.placement.machines)
+                .filter_map(|other| machine.board_address(other))
+                .collect(),
             place: machine.place,
             password: blake3::keyed_hash(&secret, b"board").to_string(),
             file,

@@ -130,7 +130,7 @@ async fn choose_copies(site: &Site, kernel: usize, which: Which) -> Result<Vec<S
 }
 
 async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f64) -> Result<()> {
-    site.clock.until_s(at_s - if site.machine.count > 1 { CHOOSE_AHEAD_S } else { 0.0 }).await;
+    site.clock.until_s(at_s - if site.machine.placement.machines > 1 { CHOOSE_AHEAD_S } else { 0.0 }).await;
     let chosen = choose_copies(site, kernel, fault.copy).await?;
     site.clock.until_s(at_s).await;
     let here: Vec<Slot> = chosen.iter().copied().filter(|slot| site.slots.contains_key(slot)).collect();

@@ -200,8 +200,9 @@ fn ask_for_old(
     stop: &Stop,
 ) -> Option<()> {
     let site = weak.upgrade()?;
-    let (rate, load_s) =
-        (site.workload.client.old_status_per_s / site.machine.count as f64, site.workload.time.load_s);
+    let kernels = site.workload.kernels;
+    let share = (0..kernels).filter(|kernel| site.is_home(*kernel)).count() as f64 / kernels as f64;
+    let (rate, load_s) = (site.workload.client.old_status_per_s * share, site.workload.time.load_s);
     let mut rng = fastrand::Rng::with_seed(!site.workload.seed ^ site.machine.place as u64);
     let mut at_s = site.clock.now_s();
     drop(site);

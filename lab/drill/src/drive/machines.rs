@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use vatkeep_local::{Slot, Spread};
+use vatkeep_local::{Placement, Slot, Spread};
 
 use crate::workload::{RunsOn, Workload};
 
@@ -27,6 +27,9 @@ pub struct Machines {
     /// When load starts, in seconds since the Unix epoch. Leave `setup_s` before it.
     #[arg(long, requires = "hosts", value_name = "TIME")]
     start: Option<u64>,
+    /// Each copy of the first so many kernels has a machine to itself.
+    #[arg(long, requires = "hosts", value_name = "KERNELS")]
+    alone: Option<usize>,
     /// Where the stores go, in place of the `--keep` directory.
     #[arg(long, value_name = "DIR")]
     pub(super) data: Option<PathBuf>,
@@ -41,11 +44,10 @@ pub struct Machines {
 /// This machine's part.
 pub struct Machine {
     pub place: usize,
-    pub count: usize,
+    pub placement: Placement,
     pub run: u64,
     pub start_unix_s: Option<u64>,
     pub spread: Option<Spread>,
-    copies: usize,
     slots_each: usize,
 }
 
@@ -56,10 +58,12 @@ impl Machines {
 
     pub(super) fn this(&self, workload: &Workload) -> Result<Machine> {
         let (place, count, copies) = (self.index.unwrap_or(0), self.hosts.len().max(1), workload.copies);
-        let slots_each = (workload.kernels * copies).div_ceil(count);
+        let placement = Placement { machines: count, copies, alone: self.alone.unwrap_or(0) };
+        ensure!(placement.reserved() < count, "--alone leaves no machine for the other kernels");
+        let slots_each = placement.seat(Slot { kernel: workload.kernels - 1, copy: copies - 1 }) + 1;
         let run = fastrand::u64(..1 << 53);
         let mut machine =
-            Machine { place, count, run, start_unix_s: self.start, spread: None, copies, slots_each };
+            Machine { place, placement, run, start_unix_s: self.start, spread: None, slots_each };
         if !self.are_several() {
             if workload.runs_on == RunsOn::Cluster {
                 eprintln!(
@@ -88,29 +92,26 @@ impl Machines {
         };
         let hosts = self.hosts.iter().map(resolve).collect::<Result<Vec<_>>>()?;
         let shared =
-            format!("{:?} {:?} {} {copies} {}", self.start, self.hosts, workload.seed, workload.text);
+            format!("{:?} {:?} {} {placement:?} {}", self.start, self.hosts, workload.seed, workload.text);
         let hash = |what: &str| blake3::derive_key("vatkeep drill", format!("{what} {shared}").as_bytes());
         machine.run = u64::from_le_bytes(*hash("run").first_chunk().expect("a hash has eight bytes")) >> 11;
         let secret = hash(&format!("keys {:?}", self.secret));
-        machine.spread = Some(Spread { hosts, place, first_port: first_port + 1, secret });
+        machine.spread =
+            Some(Spread { hosts, place, alone: placement.alone, first_port: first_port + 1, secret });
         Ok(machine)
     }
 }
 
 impl Machine {
-    pub fn of_slot(&self, slot: Slot) -> usize {
-        (slot.kernel * self.copies + slot.copy) % self.count
-    }
-
     pub fn board_address(&self, machine: usize) -> Option<SocketAddr> {
         self.spread.as_ref().map(|spread| (spread.hosts[machine], spread.first_port - 1).into())
     }
 
     /// Where other machines' clients reach a copy, if they need to.
     pub fn client_door(&self, slot: Slot) -> Option<SocketAddr> {
-        let spread = self.spread.as_ref().filter(|_| self.copies > 1)?;
-        let offset = 3 * self.slots_each + (slot.kernel * self.copies + slot.copy) / self.count;
-        Some((spread.hosts[self.of_slot(slot)], spread.first_port + offset as u16).into())
+        let spread = self.spread.as_ref().filter(|_| self.placement.copies > 1)?;
+        let offset = 3 * self.slots_each + self.placement.seat(slot);
+        Some((spread.hosts[self.placement.machine(slot)], spread.first_port + offset as u16).into())
     }
 
     /// What to bind so as to be reached at `address`: all interfaces, unless the machines are loopback addresses.

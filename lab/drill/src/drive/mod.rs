@@ -92,7 +92,8 @@ pub fn run<T: Extend<Event> + Send + 'static>(
         seed: workload.seed,
         copies: workload.copies,
         machine: machine.place,
-        machines: machine.count,
+        machines: machine.placement.machines,
+        alone: machine.placement.alone,
         run: machine.run,
     }));
     for limit in &options.waived {

@@ -23,7 +23,6 @@ use vatkeep_rig::{Ids, Programs, probe};
 
 use super::{Options, board::Board, clock::Clock, faults::SlotFaults, machines::Machine, setup::Directory};
 use crate::{
-    check::home_machine,
     history::{Event, Recorder},
     workload::Workload,
 };
@@ -157,7 +156,7 @@ impl Site {
     }
 
     pub fn machines_of(&self, kernel: usize) -> impl Iterator<Item = usize> {
-        self.copies_of(kernel).map(|slot| self.machine.of_slot(slot))
+        self.machine.placement.machines_of(kernel)
     }
 
     /// Whether a copy of the kernel runs here.
@@ -167,7 +166,7 @@ impl Site {
 
     /// Whether the kernel's clients run here.
     pub fn is_home(&self, kernel: usize) -> bool {
-        home_machine(kernel, self.machine.count) == self.machine.place
+        self.machine.placement.clients_machine(kernel) == self.machine.place
     }
 
     pub fn directory(&self, kernel: usize) -> Arc<Directory> {
@@ -276,10 +275,8 @@ impl Site {
 
 /// The other machines that have a copy, or the clients, of a kernel that this one has or is linked to.
 fn neighbours(workload: &Workload, machine: &Machine) -> Vec<usize> {
-    let places = |kernel| {
-        let copies = (0..workload.copies).map(move |copy| machine.of_slot(Slot { kernel, copy }));
-        copies.chain([home_machine(kernel, machine.count)])
-    };
+    let places =
+        |kernel| machine.placement.machines_of(kernel).chain([machine.placement.clients_machine(kernel)]);
     let ours = (0..workload.kernels).filter(|kernel| places(*kernel).any(|place| place == machine.place));
     let near = ours.flat_map(|kernel| workload.peers[kernel].keys().copied().chain([kernel]));
     near.flat_map(places)
