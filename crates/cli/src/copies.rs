@@ -252,19 +252,8 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
 }
 
 async fn hand_over(operator: &Operator, to: Option<u64>) -> Result<()> {
-    // Under load a sound copy is often behind for a moment.
-    let ask = async {
-        let began = std::time::Instant::now();
-        loop {
-            match operator.admin.node(NodeCommand::HandOver { to }).await {
-                Err(_) if began.elapsed() < ANSWER_PATIENCE / 2 => {
-                    tokio::time::sleep(Duration::from_millis(50)).await
-                }
-                answer => return answer,
-            }
-        }
-    };
-    let asked = tokio::time::timeout(ANSWER_PATIENCE, ask).await;
+    let asked =
+        tokio::time::timeout(ANSWER_PATIENCE, operator.admin.node(NodeCommand::HandOver { to })).await;
     let stuck = "this copy does not answer; run `vatkeep copies status` at another to see which leads";
     let NodeAnswer::HandingOver { to } = asked.ok().context(stuck)?? else {
         bail!("the node gave the wrong kind of answer");

@@ -25,6 +25,8 @@ pub(crate) struct Link {
     pub appended_at_beat: u64,
     /// From its present session.
     pub report: Option<Report>,
+    /// As it last reported, in any session.
+    pub committed_index: u64,
     /// Its log is of another lineage.
     pub foreign: bool,
     pub notice_taken: u64,

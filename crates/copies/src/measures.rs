@@ -8,6 +8,10 @@ const SAMPLES: usize = 16;
 const OUTLIERS: usize = 2;
 /// No time counts for more than this above the median.
 const MOST_EXCESS_US: u64 = 40_000;
+/// One late wake-up raises the jitter to no more than twice what it was, and this much.
+const JITTER_STEP_US: u64 = 4000;
+/// The jitter loses this share in each beat, which halves it in about four seconds.
+const JITTER_FADE: u64 = 512;
 
 /// How many beats to wait before taking a delay for a failure. It outgrows each delay that ended by itself, so a false
 /// alarm is not repeated, and shrinks again over minutes.
@@ -29,6 +33,23 @@ impl Patience {
         if tick.is_multiple_of(FADE_TICKS) {
             self.longest_beats = self.longest_beats * 7 / 8;
         }
+    }
+}
+
+/// How late this copy has lately been woken. A machine that is short of CPU shows it here many times, in small delays,
+/// before it holds up a copy for long. One delay alone, such as a pause or a slow start, counts for little.
+#[derive(Default)]
+pub(crate) struct Jitter {
+    pub us: u64,
+    woken_at_us: Option<u64>,
+}
+
+impl Jitter {
+    pub fn wake(&mut self, now_us: u64, slept_beats: u64, beat_us: u64) {
+        let slept_us = self.woken_at_us.replace(now_us).map_or(0, |then_us| now_us.saturating_sub(then_us));
+        let late_us = slept_us.saturating_sub(slept_beats * beat_us);
+        let faded_us = self.us - self.us * slept_beats / JITTER_FADE;
+        self.us = faded_us.max(late_us.min(2 * self.us + JITTER_STEP_US));
     }
 }
 

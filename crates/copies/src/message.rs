@@ -136,6 +136,8 @@ pub(crate) struct Vitals {
     pub delay_us: Option<u64>,
     /// The longest silence that it has lately had from a leader.
     pub silence_beats: u64,
+    /// See [`crate::measures::Jitter`].
+    pub jitter_us: u64,
     /// The end of what it has synced.
     pub durable: Position,
     /// Those of the members that may vote.

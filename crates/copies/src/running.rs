@@ -6,6 +6,7 @@
 
 mod comparing;
 mod electing;
+mod handing_over;
 mod health;
 mod hearing;
 mod leading;
@@ -30,6 +31,7 @@ use crate::{
     encode,
     internals::Internals,
     link::Link,
+    measures::Jitter,
     members::History,
     message::{Body, Envelope, Lineage, Pledge, RaftMessage, VERSION},
     raft_log::{RaftLog, from_raft},
@@ -63,6 +65,7 @@ pub(crate) struct Running {
     links: BTreeMap<u64, Link>,
     rejoin: Rejoin,
     watch: electing::Watch,
+    jitter: Jitter,
     /// The real store is damaged, and this one is a stand-in.
     damaged: bool,
     may_erase: bool,
@@ -83,6 +86,7 @@ pub(crate) struct Running {
     health: health::Health,
     traffic: pulsing::Traffic,
     comparison: comparing::Comparison,
+    request: Option<handing_over::Request>,
     standing_by: standing_by::StandingBy,
 }
 
@@ -137,6 +141,7 @@ impl Running {
             links: BTreeMap::new(),
             rejoin: Rejoin::new(context.config.trusted && lineage.is_some()),
             watch: Default::default(),
+            jitter: Jitter::default(),
             damaged,
             may_erase: false,
             vouched_for: false,
@@ -154,6 +159,7 @@ impl Running {
             health: Default::default(),
             traffic: Default::default(),
             comparison: Default::default(),
+            request: None,
             standing_by: Default::default(),
         };
         if running.has_joined() {
@@ -208,11 +214,13 @@ impl Running {
     /// This many beats have passed. The last may end a tick, and no other does.
     pub fn beat(&mut self, context: &mut Context, beats: u64) -> Result<()> {
         let is_tick = context.beat.is_multiple_of(BEATS_PER_TICK);
+        self.jitter.wake(context.now_us, beats, context.beat_us());
         self.count_stalls(context, beats);
         self.check_health(context);
         if is_tick {
             self.tick(context)?;
         }
+        self.follow_request(context);
         self.watch_leader(context);
         self.pulse(context, is_tick);
         Ok(())

@@ -43,6 +43,12 @@ impl Sending {
         self.snapshot.is_some() && self.window.len() < WINDOW_PIECES
     }
 
+    /// Of two transfers the one that is further on goes first, since the kernel may be waiting for either to end. The
+    /// other gets enough not to be given up.
+    pub fn priority(&self) -> (bool, u64) {
+        (self.window.is_empty() && self.idle_ticks >= RESEND_TICKS, self.next_number)
+    }
+
     pub fn lend(&mut self, copy: u64, piece_bytes: usize) -> Option<Reading> {
         let snapshot = self.snapshot.take()?;
         Some(Reading { copy, id: self.id, snapshot, piece_bytes, rows: None })

@@ -7,8 +7,6 @@ use vatkeep_wire::Token;
 
 use crate::{Network, Slot};
 
-const LEADER_TRIES: u32 = 20;
-
 impl Network {
     /// A new client, with a connection of its own, that knows every copy on this machine.
     pub fn client(&self, kernel: usize) -> Client {
@@ -28,18 +26,22 @@ impl Network {
         Ok(self.admin(if self.copies() == 1 { kernel.into() } else { self.ready(kernel).await? }))
     }
 
-    /// Asks the leader something that is safe to repeat, and asks again if the lead moves meanwhile.
+    /// Asks the leader something that is safe to repeat, and asks again only if another copy has taken the lead.
     pub async fn ask_leader<T, Asked>(&self, kernel: usize, ask: impl Fn(Admin) -> Asked) -> Result<T>
     where
         Asked: Future<Output = Result<T, vatkeep_client::Error>>,
     {
-        let mut tries_left = if self.copies() == 1 { 0 } else { LEADER_TRIES };
+        let mut asked = self.operator(kernel).await?;
         loop {
-            match ask(self.operator(kernel).await?).await {
-                Err(error) if error.retry && tries_left > 0 => tries_left -= 1,
+            let error = match ask(asked.clone()).await {
+                Err(error) if error.retry => error,
                 answer => return Ok(answer?),
+            };
+            let leader = self.operator(kernel).await?;
+            if leader.socket() == asked.socket() {
+                return Err(error.into());
             }
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            asked = leader;
         }
     }
 
@@ -48,7 +50,7 @@ impl Network {
     }
 
     pub async fn status(&self, kernel: usize) -> Result<Status> {
-        Ok(self.operator(kernel).await?.status().await?)
+        self.ask_leader(kernel, |leader| async move { leader.status().await }).await
     }
 
     /// Returns the token of the vat's root. `args` is a JSON array.

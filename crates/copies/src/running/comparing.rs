@@ -7,7 +7,7 @@
 use super::Running;
 use crate::core::Context;
 
-/// Far worse is this many times another's delay and this much more, in this many more ticks than not.
+/// Far worse is this many times another's delay and this much more, besides twice its jitter, in this many more ticks than not.
 const FACTOR: u64 = 3;
 const MARGIN_US: u64 = 10_000;
 const WORSE_TICKS: u64 = 30;
@@ -47,12 +47,13 @@ impl Running {
         });
         let sound = self.links.iter().filter(|(_, link)| link.is_sound(context.tick));
         let best = sound.filter_map(|(&copy, link)| Some((link.vitals()?.delay_us?, copy))).min();
-        let better = best.filter(|&(us, _)| self.tickets.is_some() && ours_us > FACTOR * us + MARGIN_US);
+        let margin_us = MARGIN_US + 2 * self.successors_jitter_us(context);
+        let better = best.filter(|&(us, _)| self.tickets.is_some() && ours_us > FACTOR * us + margin_us);
         let worse_ticks = &mut self.comparison.worse_ticks;
         *worse_ticks =
             if better.is_some() { WORSE_TICKS.min(*worse_ticks + 1) } else { worse_ticks.saturating_sub(1) };
         if let Some((theirs_us, copy)) = better.filter(|_| *worse_ticks == WORSE_TICKS)
-            && self.hand_over(context, Some(copy)).is_ok()
+            && self.hand_over_now(context, Some(copy)).is_some()
         {
             self.comparison = Comparison { worse_ticks: 0, as_leader: Some((context.tick, ours_us)) };
             let [ours_ms, theirs_ms] = [ours_us, theirs_us].map(|us| us.div_ceil(1000));

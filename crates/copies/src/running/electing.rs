@@ -16,12 +16,16 @@ use crate::{
     internals::Internals,
     link::Link,
     measures::Patience,
-    message::{Body, Pulse},
+    message::{Body, Pulse, Vitals},
     rejoin::recency,
 };
 
 /// The patience for a leader that has promised a pulse, before experience and the round trip add to it.
 const LEAST_BEATS: u64 = 6;
+/// The most that experience makes of that. A leader that keeps stalling for longer is worth replacing each time.
+const MOST_PROMISED_BEATS: u64 = 7 * BEATS_PER_TICK;
+/// A stall is no failure unless it is this many times the jitter of a copy that could take over.
+const STALL_PER_JITTER: u64 = 10;
 /// The patience for any other leader, and the most for any.
 const MOST_BEATS: u64 = LEASE_TICKS as u64 * BEATS_PER_TICK;
 /// A pre-vote changes nothing, so it is repeated: at each beat at first, and then this often.
@@ -37,7 +41,7 @@ pub(super) struct Watch {
     led_term: u64,
     heard_at_beat: u64,
     answered_at_tick: u64,
-    /// The last of its pulses, and the beat since when they have said that it hears no one.
+    /// The last of its pulses, and the beat since when this copy has answered them in vain.
     pulse: Pulse,
     unheard_since_beat: u64,
     /// It is ignored until then, because it cannot hear.
@@ -57,16 +61,31 @@ impl Running {
         !self.leads() && is_fresh && (self.watch.pulse.is_promised || self.node.raft.leader_id == INVALID_ID)
     }
 
+    /// The jitter of the steadiest copy that could take over from the leader.
+    pub(super) fn successors_jitter_us(&self, context: &Context) -> u64 {
+        let own = (!self.leads()).then_some(self.jitter.us);
+        self.followers_vitals(context).map(|vitals| vitals.jitter_us).chain(own).min().unwrap_or(0)
+    }
+
+    /// For how long that copy might have stalled too, had it led.
+    pub(super) fn excused_beats(&self, context: &Context) -> u64 {
+        (STALL_PER_JITTER * self.successors_jitter_us(context) / context.beat_us()).min(MOST_PROMISED_BEATS)
+    }
+
+    /// Of the other followers that are sound.
+    fn followers_vitals(&self, context: &Context) -> impl Iterator<Item = &Vitals> {
+        let (leader, tick) = (self.watch.leader, context.tick);
+        let sound = self.links.iter().filter(move |&(&copy, link)| copy != leader && link.is_sound(tick));
+        sound.filter_map(|(_, link)| link.vitals())
+    }
+
     /// An election takes both followers, so a silence that only one had, as while it caught up, is no reason to wait.
     fn patience_beats(&self, context: &Context) -> u64 {
-        let fellows = self
-            .links
-            .iter()
-            .filter(|&(&copy, link)| copy != self.watch.leader && link.is_sound(context.tick));
-        let theirs = fellows.filter_map(|(_, link)| Some(link.vitals()?.silence_beats));
+        let theirs = self.followers_vitals(context).map(|vitals| vitals.silence_beats);
         let shared = Patience { longest_beats: theirs.fold(self.watch.silences.longest_beats, u64::min) };
         let round_trip_us = self.links.get(&self.watch.leader).and_then(|link| link.round_trips.least_us());
-        let beats = self.watch.false_alarms.beats(shared.beats(LEAST_BEATS))
+        let least_beats = LEAST_BEATS.max(self.excused_beats(context));
+        let beats = self.watch.false_alarms.beats(shared.beats(least_beats)).min(MOST_PROMISED_BEATS)
             + round_trip_us.unwrap_or(0) / context.beat_us();
         if self.watch.pulse.is_promised { beats.min(MOST_BEATS) } else { MOST_BEATS }
     }
@@ -182,8 +201,11 @@ impl Running {
         if pulse.unheard_beats <= before.unheard_beats || !before.is_promised {
             (self.watch.unheard_since_beat, self.watch.deaf_until_beat) = (context.beat, 0);
             self.watch.silences.learn(before.unheard_beats);
+        } else if before.unheard_beats == 0 {
+            // Pulses that have waited for this copy to read them all come in one beat.
+            self.watch.unheard_since_beat = context.beat;
         }
-        let unheard_beats = pulse.unheard_beats.min(context.beat - self.watch.unheard_since_beat);
+        let unheard_beats = pulse.unheard_beats.min(context.beat + 1 - self.watch.unheard_since_beat);
         if unheard_beats + 1 >= self.patience_beats(context) {
             self.watch.deaf_until_beat = context.beat + RETRY_BEATS;
             if self.node.raft.leader_id == from {

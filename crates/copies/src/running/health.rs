@@ -74,6 +74,7 @@ impl Running {
     }
 
     pub(super) fn count_stalls(&mut self, context: &Context, beats: u64) {
+        let least_hung_beats = LEAST_HUNG_BEATS.max(self.excused_beats(context));
         let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
         let is_behind = !leads || raft.raft_log.committed > raft.raft_log.persisted;
         if is_behind && !self.unsynced.is_empty() {
@@ -90,7 +91,7 @@ impl Running {
         }
         let beats = health.stalled_beats.min(health.stuck_beats);
         health.has_hung |= health.stalled_beats >= HUNG_BEATS
-            || (leads && beats >= health.disk_patience.beats(LEAST_HUNG_BEATS));
+            || (leads && beats >= health.disk_patience.beats(least_hung_beats));
         // A kernel that waits for a read writes nothing, so there would be no sync to compare.
         if health.stuck_beats >= PROBE_BEATS && self.tickets.is_some() && !health.has_probed {
             health.has_probed = true;
@@ -109,7 +110,7 @@ impl Running {
         }
         if trouble.is_some() && self.leads() {
             // If no copy can take over yet, the next beat tries again.
-            let _ = self.hand_over(context, None);
+            self.hand_over_now(context, None);
         }
     }
 }

@@ -111,7 +111,8 @@ impl Running {
         if let Some(vitals) = &report.vitals {
             self.hear_vitals(context, from, report.term, vitals);
         }
-        self.links.get_mut(&from).expect("it was just admitted").report = Some(report);
+        let link = self.links.get_mut(&from).expect("it was just admitted");
+        (link.committed_index, link.report) = (report.committed.index, Some(report));
         self.try_to_finish_listening(context)
     }
 

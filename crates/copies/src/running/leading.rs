@@ -20,7 +20,8 @@ use crate::{
     transfer::{Reading, Sending},
 };
 
-/// The log is kept for a copy that has been silent for up to this long, so that a restart needs no checkpoint.
+/// The log is kept for a copy that has been silent for up to this long, so that a restart needs no checkpoint. After
+/// that it is kept only while it would be less to send than the checkpoint.
 const KEEP_LOG_TICKS: u64 = 200;
 const LAGGING_WINDOW_MESSAGES: usize = 2;
 
@@ -150,7 +151,7 @@ impl Running {
         let is_unwanted = !config.wanted.contains(&config.this) && config.wanted.len() >= 3;
         if is_unwanted {
             // If no copy can take over yet, the next tick tries again.
-            let _ = self.hand_over(context, None);
+            self.hand_over_now(context, None);
         }
         self.committed_at_last_tick = self.node.raft.raft_log.committed;
     }
@@ -184,11 +185,16 @@ impl Running {
     }
 
     fn keep_log(&mut self, context: &Context) {
+        let store = self.store();
         let needs = self.node.raft.prs().iter().filter_map(|(copy, progress)| {
-            self.links
-                .get(copy)
-                .filter(|link| link.heard_within(KEEP_LOG_TICKS, context.tick) && !link.foreign)?;
-            Some(self.sending.get(copy).map_or(progress.matched, |sending| sending.index) + 1)
+            let link = self.links.get(copy).filter(|link| !link.foreign)?;
+            if link.heard_within(KEEP_LOG_TICKS, context.tick) {
+                return Some(self.sending.get(copy).map_or(progress.matched, |sending| sending.index) + 1);
+            }
+            // A copy that went away before this one led has acknowledged nothing to it.
+            let has = progress.matched.max(link.committed_index);
+            let is_of_use = has >= store.log_base().index && store.is_log_smaller_than_checkpoint();
+            (is_of_use && !store.is_space_low()).then_some(has + 1)
         });
         self.keep_from = needs.min().unwrap_or(u64::MAX);
         self.store().keep_log_from(self.keep_from);
@@ -217,7 +223,8 @@ impl Running {
     }
 
     pub fn next_reading(&mut self, context: &Context) -> Option<Reading> {
-        let (&copy, sending) = self.sending.iter_mut().find(|(_, sending)| sending.wants_piece())?;
+        let wanting = self.sending.iter_mut().filter(|(_, sending)| sending.wants_piece());
+        let (&copy, sending) = wanting.max_by_key(|(_, sending)| sending.priority())?;
         sending.lend(copy, context.config.message_bytes)
     }
 
@@ -243,12 +250,16 @@ impl Running {
     }
 
     /// It is sound, and no more than a tick behind.
-    fn keeps_up(&self, context: &Context, copy: u64) -> bool {
+    pub(super) fn keeps_up(&self, context: &Context, copy: u64) -> bool {
         let progress =
             self.node.raft.prs().get(copy).filter(|progress| progress.state == ProgressState::Replicate);
-        let link = self.links.get(&copy).filter(|link| link.heard_within(LEASE_TICKS as u64, context.tick));
         progress.is_some_and(|progress| progress.matched >= self.committed_at_last_tick)
-            && link.is_some_and(|link| link.is_sound(context.tick))
+            && self.answers_and_is_sound(context, copy)
+    }
+
+    pub(super) fn answers_and_is_sound(&self, context: &Context, copy: u64) -> bool {
+        let link = self.links.get(&copy).filter(|link| link.heard_within(LEASE_TICKS as u64, context.tick));
+        link.is_some_and(|link| link.is_sound(context.tick))
     }
 
     pub(super) fn change_members(&mut self, context: &Context) {
@@ -275,29 +286,5 @@ impl Running {
             };
             self.node.propose_conf_change(encode(&next).into(), change).expect("this copy leads");
         }
-    }
-
-    pub fn hand_over(&mut self, context: &Context, to: Option<u64>) -> Result<u64, String> {
-        let (this, raft) = (context.config.this, &self.node.raft);
-        if !self.leads() {
-            return Err(self
-                .told_leader
-                .map_or("no copy leads".into(), |leader| format!("copy {leader} leads; ask it")));
-        }
-        if let Some(asked) = raft.lead_transferee.or(to.filter(|&to| to == this)) {
-            return Ok(asked);
-        }
-        let able = |&copy: &u64| {
-            copy != this && context.config.wanted.contains(&copy) && self.keeps_up(context, copy)
-        };
-        let voters =
-            self.history.current.voters.iter().copied().filter(|&copy| to.is_none_or(|to| to == copy));
-        let Some(chosen) = voters.filter(able).max_by_key(|&copy| raft.prs().get(copy).map(|it| it.matched))
-        else {
-            let who = to.map_or("no other copy is".into(), |to| format!("copy {to} is not"));
-            return Err(format!("{who} a voter that answers and has caught up"));
-        };
-        self.node.transfer_leader(chosen);
-        Ok(chosen)
     }
 }

@@ -38,6 +38,7 @@ impl Running {
             echo_us: clocks_us.map(|(theirs, ours)| theirs + (context.now_us - ours)),
             delay_us: self.delay_us(context),
             silence_beats: self.watch.silences.longest_beats,
+            jitter_us: self.jitter.us,
             durable: self.position(raft.raft_log.persisted),
             voters: self.history.possible_voters(),
             own_pledge: context.pledge,

@@ -178,6 +178,60 @@ fn three_slow_copies_keep_their_leader() {
     }
 }
 
+/// Each of these copies is held up every 50 ms or so, for up to 40 ms.
+fn run_short_of_cpu(world: &mut World, copies: &[u64], ms: u64) {
+    let (until_us, mut wakes_at_us) = (world.now_us + ms * 1000, [0; 4]);
+    while world.now_us < until_us {
+        for &copy in copies {
+            if world.now_us >= wakes_at_us[copy as usize] && world.rng.u8(..25) == 0 {
+                wakes_at_us[copy as usize] = world.now_us + world.rng.u64(..40_000);
+            }
+            world.machine(copy).paused = world.now_us < wakes_at_us[copy as usize];
+        }
+        world.run_ms(2);
+    }
+    copies.iter().for_each(|&copy| world.machine(copy).paused = false);
+}
+
+#[test]
+fn a_leader_may_stall_or_wait_for_its_disk_if_the_others_are_short_of_cpu_too() {
+    for (seed, is_disk) in (0..20).zip([false, true].repeat(10)) {
+        let mut world = World::with_seed(seed);
+        let (leader, term) = (world.leader(), world.status(1).term);
+        for _ in 0..3 {
+            run_short_of_cpu(&mut world, &[1, 2, 3], 3000);
+            let machine = world.machine(leader);
+            (machine.paused, machine.disk_hangs, machine.kernel_hangs) = (!is_disk, is_disk, is_disk);
+            world.run_ms(200);
+            world.heal();
+        }
+        assert_eq!(world.status(1).term, term, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_that_alone_is_short_of_cpu_is_excused_nothing() {
+    let mut world = World::with_seed(9);
+    let leader = world.leader();
+    run_short_of_cpu(&mut world, &[leader], 1000);
+    world.stall(leader, 300);
+    assert_ne!(world.leader(), leader);
+}
+
+#[test]
+fn followers_that_read_late_do_not_take_the_leader_for_deaf() {
+    for seed in 0..20 {
+        let mut world = World::with_seed(seed);
+        world.run_ms(1000 + seed * 2);
+        let (followers, term) = (world.followers(), world.status(1).term);
+        followers.into_iter().for_each(|copy| world.machine(copy).reads_nothing = true);
+        world.run_ms(60);
+        followers.into_iter().for_each(|copy| world.machine(copy).reads_nothing = false);
+        world.run_ms(1000);
+        assert_eq!(world.status(1).term, term);
+    }
+}
+
 #[test]
 fn a_delay_that_comes_of_leading_passes_the_lead_round_once_at_most() {
     let mut world = World::with_seed(7);

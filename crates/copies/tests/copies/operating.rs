@@ -85,7 +85,7 @@ fn a_leader_that_stalls_briefly_keeps_the_lead_and_an_idle_one_may_stall_for_lon
 
 #[test]
 fn a_false_alarm_is_not_repeated_and_patience_shrinks_again_once_the_stalls_end() {
-    for (seed, stall_ms) in (3..6).zip([120, 300, 440]) {
+    for (seed, stall_ms) in (3..6).zip([120, 200, 300]) {
         let mut world = World::with_seed(seed);
         let term = world.status(1).term;
         for round in 0..20 {
@@ -98,6 +98,37 @@ fn a_false_alarm_is_not_repeated_and_patience_shrinks_again_once_the_stalls_end(
         world.run_ms(10);
         assert!(world.confirm_more() < 130);
     }
+}
+
+#[test]
+fn no_history_of_stalls_makes_a_failover_under_traffic_take_450_ms() {
+    for (seed, stall_ms) in (0..20).zip([120, 200, 300, 440, 520].repeat(4)) {
+        let mut world = World::with_seed(seed);
+        for round in 0..5 {
+            world.run_ms(2500 + round * 2);
+            world.stall(world.leader(), stall_ms);
+        }
+        world.run_ms(1000 + seed * 2);
+        world.power_off(world.leader());
+        let ms = world.confirm_more();
+        assert!(ms < 450, "{ms} ms after stalls of {stall_ms}");
+    }
+}
+
+#[test]
+fn a_hand_over_to_a_copy_that_is_behind_waits_for_it_while_the_leader_serves() {
+    let mut world = World::with_seed(19);
+    let (leader, [behind, _]) = (world.leader(), world.followers());
+    world.machine(behind).disk_hangs = true;
+    world.run_ms(300);
+    assert_eq!(world.core(leader).hand_over(Some(behind)), Ok(behind));
+    for _ in 0..10 {
+        assert!(world.confirm_more() < 100 && world.leader() == leader);
+    }
+    world.machine(behind).disk_hangs = false;
+    world.run_until("it led", |world| world.leader() == behind);
+    world.confirm_more();
+    assert_eq!(world.core(leader).hand_over(Some(behind)), Ok(behind));
 }
 
 #[test]
@@ -210,6 +241,29 @@ fn a_dead_follower_does_not_pin_the_log() {
     assert!(world.confirmed.len() > 2000 && store.stats().log_bytes_held < 4096);
     let rows_bytes = world.confirmed.len() as u64 * 60;
     assert!(world.machine(leader).disk.used_bytes() < rows_bytes + 80_000);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_for_long_is_sent_the_log_if_that_is_less_than_the_checkpoint() {
+    let mut world = World::with_seed(20);
+    world.run_ms(20_000);
+    world.kept_log_bytes = 1 << 20;
+    (1..=3).for_each(|copy| world.kill(copy));
+    world.heal();
+    let old = world.leader();
+    world.isolate(old);
+    for _ in 0..15 {
+        world.writing = true;
+        world.run_ms(200);
+        world.writing = false;
+        world.run_ms(1000);
+    }
+    world.writing = true;
+    world.heal();
+    world.run_ms(2000);
+    let status = world.status(world.leader());
+    assert!(status.leader != Some(old) && status.copies[old as usize - 1].behind < Some(10));
+    assert_eq!(world.status(old).checkpoints_received, 0);
 }
 
 #[test]

@@ -105,6 +105,23 @@ fn an_empty_copy_is_sent_a_checkpoint_in_small_pieces_while_traffic_runs() {
 }
 
 #[test]
+fn two_copies_that_need_a_long_checkpoint_at_once_are_each_sent_it_once() {
+    let mut world = World::with_seed(6);
+    let (leader, followers) = (world.leader(), world.followers());
+    world.run_ms(10_000);
+    world.isolate(followers[0]);
+    world.run_ms(30_000);
+    world.swap_disk(followers[1], SimDisk::new(1));
+    world.machine(leader).sync_us = 150_000;
+    (world.cuts, world.writing) = (Vec::new(), false);
+    world.start(followers[1]);
+    for copy in followers {
+        world.run_until("it was filled", |world| world.status(copy).checkpoints_received > 0);
+    }
+    assert_eq!(world.notes.iter().filter(|note| note.starts_with("sending copy")).count(), 2);
+}
+
+#[test]
 fn a_copy_that_lags_is_sent_a_little_at_a_time_but_enough_to_catch_up_from_far_away() {
     for (delay_us, most_bytes) in [(2000, 4000), (150_000, usize::MAX)] {
         let mut world = World::with_seed(13);

@@ -44,6 +44,8 @@ pub struct World {
     pub told_space_low: u64,
     /// Each notice that a copy was given.
     pub notices: Vec<(u64, Bytes)>,
+    /// What the copies have logged since the first three were sound.
+    pub notes: Vec<String>,
     in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
     clear_at_us: BTreeMap<(u64, u64), u64>,
     /// By term.
@@ -55,6 +57,8 @@ pub struct Machine {
     pub disk: SimDisk,
     pub core: Option<Core>,
     pub paused: bool,
+    /// Its clock runs, and its messages wait.
+    pub reads_nothing: bool,
     pub sync_us: u64,
     pub disk_hangs: bool,
     pub kernel_hangs: bool,
@@ -127,6 +131,7 @@ impl World {
             told_copied: Vec::new(),
             told_space_low: 0,
             notices: Vec::new(),
+            notes: Vec::new(),
             in_flight: BTreeMap::new(),
             clear_at_us: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -139,6 +144,7 @@ impl World {
         let mut world = Self::empty(seed, &[1, 2, 3]);
         (1..=3).for_each(|copy| world.start_with(copy, |config| config.may_found = copy == 1));
         world.heal();
+        world.notes.clear();
         world
     }
 
@@ -148,6 +154,7 @@ impl World {
             disk,
             core: None,
             paused: false,
+            reads_nothing: false,
             sync_us: 2000,
             disk_hangs: false,
             kernel_hangs: false,
@@ -321,7 +328,7 @@ impl World {
     }
 
     fn run_machine(&mut self, copy: u64, machine: &mut Machine) {
-        let inbox = std::mem::take(&mut machine.inbox);
+        let inbox = if machine.reads_nothing { Vec::new() } else { std::mem::take(&mut machine.inbox) };
         let Some(core) = &mut machine.core else { return };
         core.set_time(self.now_us);
         machine.kernel_steps += u64::from(!machine.kernel_hangs);
@@ -376,8 +383,11 @@ impl World {
                 (Output::Durable { ticket }, Some(kernel)) => self.check(kernel, ticket),
                 (Output::Checkpointed, Some(kernel)) => _ = kernel.reader.advance(),
                 (Output::Stopped { .. }, kernel) => *kernel = None,
-                (Output::Note(text), _) if std::env::var_os("COPIES_NOTES").is_some() => {
-                    println!("{} ms, copy {copy}: {text}", self.now_us / 1000)
+                (Output::Note(text), _) => {
+                    if std::env::var_os("COPIES_NOTES").is_some() {
+                        println!("{} ms, copy {copy}: {text}", self.now_us / 1000);
+                    }
+                    self.notes.push(text);
                 }
                 (Output::Notice(bytes), _) => self.notices.push((copy, bytes)),
                 (Output::SpaceLow(true), _) => self.told_space_low += 1,

@@ -11,6 +11,8 @@ use crate::shared::Shared;
 
 /// At each step. A step replays far fewer rows, so an eviction pass ends well before the next checkpoint.
 const EVICTED_AT_ONCE: usize = 16_384;
+/// At each step too. A long log is caught up with over many, since the loop must also redirect clients.
+const STEP_BYTES: u64 = 4 << 20;
 
 pub(crate) struct Standby {
     recovery: Recovery,
@@ -24,7 +26,7 @@ fn checkpoint_of(store: &Store) -> u64 {
 }
 
 impl Standby {
-    /// Replays the log up to `through`, which must be committed, going on from `last` if that is still of use.
+    /// Replays the log towards `through`, which must be committed, going on from `last` if that is still of use.
     pub fn follow(last: Option<Self>, shared: &Shared, store: &Store, through: u64) -> Option<Self> {
         let begin = || {
             let (through, reader) = (checkpoint_of(store), store.recover().0);
@@ -32,7 +34,7 @@ impl Standby {
             let recovery = begin_recovery(&shared.config, runner, &reader, key);
             (checkpoint_of(store) == through).then_some(Self { recovery, reader, through })
         };
-        let step = || last.or_else(begin)?.replay(store, through)?.follow_checkpoints(store);
+        let step = || last.or_else(begin)?.replay(store, through, STEP_BYTES)?.follow_checkpoints(store);
         unless_unreadable(step).ok()?
     }
 
@@ -47,13 +49,13 @@ impl Standby {
 
     /// Replays the rest of the log, for a copy that has been elected.
     pub(super) fn finish(self, store: &Store) -> Option<(Recovery, Reader)> {
-        self.replay(store, store.last().index)?
+        self.replay(store, store.last().index, u64::MAX)?
             .follow_checkpoints(store)
             .map(|done| (done.recovery, done.reader))
     }
 
-    fn replay(mut self, store: &Store, through: u64) -> Option<Self> {
-        for entry in store.entries(self.through + 1, through, u64::MAX)? {
+    fn replay(mut self, store: &Store, through: u64, most_bytes: u64) -> Option<Self> {
+        for entry in store.entries(self.through + 1, through, most_bytes)? {
             let entry = entry.ok()?;
             if entry.kind == Kind::Record && !entry.data.is_empty() {
                 self.recovery.replay(&entry.data).ok()?;

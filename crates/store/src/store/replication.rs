@@ -54,6 +54,10 @@ impl Store {
         self.0.log.keep_from(index);
     }
 
+    pub fn is_log_smaller_than_checkpoint(&self) -> bool {
+        self.0.log.held_bytes() < self.0.counters.rows_file_bytes.load(Relaxed)
+    }
+
     /// What [`Store::save_ballot`] last saved.
     pub fn ballot(&self) -> Bytes {
         self.0.state.lock().1.ballot.clone()
