@@ -1,6 +1,6 @@
 //! `up`: a whole network on this machine, until Ctrl-C.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -58,13 +58,18 @@ impl Up {
         })
         .await?;
         let env = self.root.join("example.env");
+        let mut example = recorded(&env).filter(|_| BANKS.iter().all(|&bank| bank < network.kernels()));
         if self.example {
             match Example::install(network).await {
-                Ok(example) => files::write_secret(&env, &variables(network, &example))?,
+                Ok(installed) => example = Some(installed),
                 // Its vats may be another release's, and only a network that runs can upgrade them.
-                Err(error) if env.exists() => eprintln!("The example is left as it was: {error:#}"),
+                Err(error) if example.is_some() => eprintln!("The example is left as it was: {error:#}"),
                 Err(error) => return Err(error).context("cannot install the example"),
             }
+        }
+        // The ports may differ at each start.
+        if let Some(example) = example {
+            files::write_secret(&env, &variables(network, &example))?;
         }
 
         let dir = |slot: Slot| self.root.join(network.dir(slot).file_name().unwrap_or_default());
@@ -99,6 +104,20 @@ fn variables(network: &Network, example: &Example) -> String {
         ("LEDGER_B", url(BANKS[1], example.ledgers[1])),
     ];
     variables.map(|(name, url)| format!("export {name}={url}\n")).concat()
+}
+
+/// What an earlier start wrote with [`variables`].
+fn recorded(env: &Path) -> Option<Example> {
+    let text = std::fs::read_to_string(env).ok()?;
+    let get = |name: &str| {
+        let prefix = format!("export {name}=");
+        text.lines().find_map(|line| line.strip_prefix(&prefix))?.parse().ok()
+    };
+    Some(Example {
+        escrow: get("ESCROW")?,
+        tellers: [get("TELLER_A")?, get("TELLER_B")?],
+        ledgers: [get("LEDGER_A")?, get("LEDGER_B")?],
+    })
 }
 
 /// Says when a kernel ends. It is not restarted, so that its user can try out what happens while it is down.

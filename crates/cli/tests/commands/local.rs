@@ -71,8 +71,15 @@ async fn up_starts_an_example_whose_vats_have_other_code() {
     first.signal(Signal::SIGINT);
     eventually("`up` ended", async || !is_alive(&first.id().into())).await;
 
+    // The next start may get the same ports, so the addresses on file are spoilt in another way.
+    let env = shop.dir.path().join("net/example.env");
+    let read = || std::fs::read_to_string(&env).unwrap();
+    std::fs::write(&env, read().replace("http://", "https://")).unwrap();
+
     let _second = up(&shop, "second").await;
-    assert_eq!(bank.call("ledger balance 1").await["balance"], 1_000_000);
+    let variables = read();
+    let ledger = variables.lines().find_map(|line| line.strip_prefix("export LEDGER_A=")).unwrap();
+    assert_eq!(bank.call(format!("{ledger} balance 1")).await["balance"], 1_000_000);
 }
 
 #[tokio::test]
