@@ -68,6 +68,8 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let retention = 5 * args.seconds;
     run.restart((store_mib / 10.0).ceil() as u64, retention).await?;
     let _evicting = run.evict()?;
+    let reads = async |name| if args.no_upkeep { Ok(f64::NAN) } else { run.metric(name).await };
+    let waited_to_boot = reads("store_waits_total").await?;
     report.figure("cold_per_s", run.saturate().await?);
     let (aged_p99_ms, aged_per_s) = (run.p99_ms().await?, run.saturate().await?);
     let expired_at = Instant::now() + retention;
@@ -81,7 +83,14 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     }
     run.bank.check().await?;
     run.rig.check_tables().await?;
+    report.figure("blocks_fetched", reads("store_fetches_total").await?);
+    report.at_most("blocking_reads", reads("store_waits_total").await? - waited_to_boot, 0.0);
     run.rig.stop().await
+}
+
+fn number_after(text: &str, label: &str) -> Result<f64> {
+    let rest = text.lines().find_map(|line| line.strip_prefix(label));
+    Ok(rest.with_context(|| format!("no line starts with {label:?}"))?.trim().parse()?)
 }
 
 impl Run<'_> {
@@ -117,16 +126,17 @@ impl Run<'_> {
         Ok(())
     }
 
+    async fn metric(&self, name: &str) -> Result<f64> {
+        let network = &self.rig.network;
+        let url = format!("http://{}/metrics", network.addresses(network.ready(HUB).await?).client);
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        number_after(&agent.get(url).call()?.body_mut().read_to_string()?, &format!("vatkeep_{name} "))
+    }
+
     /// The log's entries, and all that the checkpoint thread has passed to the operating system, zeros included.
     async fn written_bytes(&self) -> Result<f64> {
-        let number_after = |text: &str, label: &str| -> Result<f64> {
-            Ok(text.lines().find_map(|line| line.strip_prefix(label)).context("no count")?.trim().parse()?)
-        };
         let leader = self.rig.network.ready(HUB).await?;
-        let url = format!("http://{}/metrics", self.rig.network.addresses(leader).client);
-        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-        let metrics = agent.get(url).call()?.body_mut().read_to_string()?;
-        let mut bytes = number_after(&metrics, "vatkeep_log_written_bytes_total")?;
+        let mut bytes = self.metric("log_written_bytes_total").await?;
         let pid = self.rig.network.pid(leader).context("the hub has stopped")?;
         for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
             let thread = thread?.path();
@@ -181,9 +191,13 @@ impl Run<'_> {
         self.rig.admin(HUB).await?.node(NodeCommand::Backup { to: file.clone() }).await?;
         let backed_up = Instant::now();
         report.figure("backup_s", s_since(start));
-        report.count("pruned", self.prune().await?);
+        let (count, cursor) = self.export().await?;
+        let exported = Instant::now();
+        report.figure("export_s", s_since(backed_up));
+        self.prune(count, &cursor).await?;
         let pruned = Instant::now();
-        report.figure("prune_s", s_since(backed_up));
+        report.count("pruned", count);
+        report.figure("prune_s", s_since(exported));
         sleep_until(expired_at.into()).await;
         let has_expired = async || Ok(keys().await? < keys_before + self.bank.swaps() - swaps_before);
         until("keys expire", has_expired).await?;
@@ -192,9 +206,12 @@ impl Run<'_> {
         let swaps = arrivals.stop().await?;
         report.count("expired_keys", keys_before + self.bank.swaps() - swaps_before - keys().await?);
 
-        for (name, span) in
-            [("backup", start..backed_up), ("prune", backed_up..pruned), ("all", start..Instant::now())]
-        {
+        for (name, span) in [
+            ("backup", start..backed_up),
+            ("export", backed_up..exported),
+            ("prune", exported..pruned),
+            ("all", start..Instant::now()),
+        ] {
             let waits: Waits =
                 swaps.iter().filter(|(due, _)| span.contains(due)).map(|swap| swap.1).collect();
             report.figure(&format!("upkeep_{name}_p99_ms"), waits.percentile(99.0));
@@ -209,17 +226,12 @@ impl Run<'_> {
         Ok(fs::remove_file(file)?)
     }
 
-    /// Exports and prunes the oldest twentieth of the escrow's settlements. Returns how many.
-    async fn prune(&self) -> Result<u64> {
+    /// Reads the oldest twentieth of the escrow's settlements, as fast as it can. Returns how many, and the cursor.
+    async fn export(&self) -> Result<(u64, Option<Json>)> {
         #[derive(Deserialize)]
         struct Page {
             rows: Vec<serde::de::IgnoredAny>,
             next: Json,
-        }
-        #[derive(Deserialize)]
-        struct Pruned {
-            through: u64,
-            done: bool,
         }
         let (escrow, mut exported, mut after) = (self.bank.first_escrow(), 0, None);
         while exported < self.args.settlements.div_ceil(20) {
@@ -227,10 +239,19 @@ impl Run<'_> {
             ensure!(!page.rows.is_empty(), "the escrow lists only {exported} outcomes");
             (exported, after) = (exported + page.rows.len() as u64, Some(page.next));
         }
+        Ok((exported, after))
+    }
+
+    async fn prune(&self, exported: u64, cursor: &Option<Json>) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Pruned {
+            through: u64,
+            done: bool,
+        }
         loop {
-            if let Pruned { through, done: true } = escrow.ask("prune", (&after,)).await? {
+            if let Pruned { through, done: true } = self.bank.first_escrow().ask("prune", (cursor,)).await? {
                 ensure!(through == exported, "{exported} were exported, and {through} pruned");
-                return Ok(through);
+                return Ok(());
             }
         }
     }

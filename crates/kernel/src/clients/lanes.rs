@@ -34,7 +34,7 @@ impl Kernel {
                 return self.need_way(target?);
             }
             Request::Pin(token) | Request::Revoke(token) => self.need_to_end_url(*token),
-            Request::Promise { .. } => _ = self.need_way(target?),
+            Request::Promise { .. } if let Slot::Promise(id) = target? => _ = self.need_value_of(id),
             _ => {}
         }
         None

@@ -104,6 +104,21 @@ impl Kernel {
     pub(crate) fn need_to_settle(&mut self, id: PromiseId, value: &[Slot]) {
         self.need_all(value);
         self.need_to_settle_within(id, value, MAX_DEPTH);
+        if let [Slot::Promise(leader)] = *value {
+            // It follows the end of that one's chain, or takes its value.
+            let end = self.last_leader(leader);
+            let held = self.need_value_of(end);
+            let end = [end.into()];
+            self.need_to_settle_within(id, if held.is_empty() { &end } else { &held }, MAX_DEPTH);
+        }
+    }
+
+    /// For the promise, and for holding what it holds.
+    pub(crate) fn need_value_of(&mut self, id: PromiseId) -> Slots {
+        self.need(id);
+        let held = self.graph.promises().get(&id).map(|it| Slots::from_slice(it.slots())).unwrap_or_default();
+        self.need_all(&held);
+        held
     }
 
     fn need_to_settle_within(&mut self, id: PromiseId, value: &[Slot], depth: u32) {
@@ -279,9 +294,8 @@ impl Kernel {
         let id = match slot {
             Slot::Object(id) => id,
             Slot::Promise(id) => {
-                self.need_to_disown(id);
-                let held = self.graph.promises().get(&id).map(|promise| Slots::from_slice(promise.slots()));
-                return self.need_all(&held.unwrap_or_default());
+                self.need_value_of(id);
+                return self.need_to_disown(id);
             }
         };
         let Some(object) = self.graph.objects().get(&id) else { return };
@@ -412,8 +426,16 @@ impl Kernel {
 
     /// Returns those that the kernel has already.
     fn need_references(&mut self, pair: PairId, refs: &[Reference]) -> Slots {
+        let mut highest = 0;
         let known = |reference: &Reference| match *reference {
-            Reference::Mine(export) => self.need_import(pair, export).map(Slot::from),
+            Reference::Mine(export) => {
+                // An earlier one may become the pair's highest import, so that this one has to be looked for.
+                if export.number <= highest {
+                    self.db.imports.get(&(pair, export));
+                }
+                highest = highest.max(export.number);
+                self.need_import(pair, export).map(Slot::from)
+            }
             Reference::Yours(Export { number, tag }) => {
                 let (home, incarnation) = (self.identity.id, self.identity.incarnation);
                 self.need_name(Name { home, incarnation, number, tag })

@@ -45,6 +45,8 @@ pub(crate) struct Graph {
     /// What this step made or let go of. A value in transit within a step holds nothing, so these are only looked at
     /// when the step ends.
     released: Vec<Slot>,
+    /// What was last taken off the stored list, and so is known not to be on it.
+    undeferred: Option<Slot>,
 }
 
 /// Reading.
@@ -56,6 +58,7 @@ impl Graph {
             keepers: Default::default(),
             new_suspects: Default::default(),
             released: Vec::new(),
+            undeferred: None,
         }
     }
 
@@ -234,11 +237,14 @@ impl Graph {
     /// Has it looked at in a later step, even after a restart.
     pub fn defer(&mut self, slot: Slot) {
         self.released.pop_if(|last| *last == slot);
-        self.db.released.put(slot, ());
+        match self.undeferred.take_if(|undeferred| *undeferred == slot) {
+            Some(_) => self.db.released.create(slot, ()),
+            None => _ = self.db.released.put(slot, ()),
+        }
     }
 
     pub fn is_deferred(&mut self, slot: Slot) -> bool {
-        self.db.released.get(&slot).is_some()
+        self.undeferred != Some(slot) && self.db.released.get(&slot).is_some()
     }
 
     pub fn deferred_count(&self) -> u64 {
@@ -252,6 +258,7 @@ impl Graph {
     /// Has something that was deferred looked at when this step ends.
     pub fn take_deferred(&mut self, slot: Slot) {
         self.db.released.remove(&slot);
+        self.undeferred = Some(slot);
         self.released.push(slot);
     }
 }

@@ -127,7 +127,7 @@ impl Kernel {
 
     pub(super) fn root_url(&mut self, vat: VatId) -> Token {
         let VatRow { url, root, .. } = self.vats[vat].row;
-        if self.url(url).is_err() {
+        if url == Token::default() || self.url(url).is_err() {
             self.vat_mut(vat).row.url = self.new_url(root.into(), true);
         }
         self.vats[vat].row.url
