@@ -7,16 +7,20 @@
 use std::{
     io::{self, Read, Write},
     sync::Arc,
+    time::Instant,
 };
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Error, Options, Result, Store, Tail, sum::xxh3_64_with_seed};
+use crate::{
+    Disk, Error, Options, Result, Store, Tail,
+    pace::{PIECE_BYTES, Turns},
+    sum::xxh3_64_with_seed,
+};
 
 const MAGIC: &[u8] = b"vatkeep backup\n";
 const VERSION: u32 = 1;
-const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum Part {
@@ -38,8 +42,10 @@ impl Store {
             size += 12 + body.len() as u64;
             to.write_all(&[&(body.len() as u32).to_le_bytes()[..], &sum.to_le_bytes(), &body].concat())
         };
-        while let Some(chunk) = snapshot.next_chunk(CHUNK_BYTES)? {
+        let mut turns = Turns::new(self.last().index, Instant::now());
+        while let Some(chunk) = snapshot.next_chunk(PIECE_BYTES)? {
             write(Part::Rows(chunk.into()))?;
+            std::thread::sleep(turns.delay(self.last().index, Instant::now()));
         }
         for record in Tail(entries) {
             write(Part::Record(record?))?;

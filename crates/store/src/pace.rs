@@ -28,6 +28,9 @@ const MOST_DELAY_US: u64 = 1_000_000;
 /// A shorter delay would take as long as this anyway.
 const LEAST_DELAY: Duration = Duration::from_micros(100);
 
+/// A piece that took long may have waited for its reader, or for a paused machine.
+const MOST_TURN_DELAY: Duration = Duration::from_millis(100);
+
 /// What a store's jobs share, to know whether they may wait.
 #[derive(Default)]
 pub(crate) struct Leisure {
@@ -114,6 +117,28 @@ impl Pace {
     }
 }
 
+/// Paces a job that has no deadline, such as a backup. While the log is in use, it has the disk a third of the time.
+/// At full speed it would use up a disk's quota of bytes or requests, and every sync would wait for more.
+pub(crate) struct Turns {
+    last_index: u64,
+    began: Instant,
+}
+
+impl Turns {
+    pub fn new(last_index: u64, now: Instant) -> Self {
+        Self { last_index, began: now }
+    }
+
+    /// How long to wait after a piece, given the log's last index.
+    pub fn delay(&mut self, last_index: u64, now: Instant) -> Duration {
+        let piece = now.saturating_duration_since(self.began);
+        let is_in_use = std::mem::replace(&mut self.last_index, last_index) != last_index;
+        let delay = if is_in_use { (2 * piece).min(MOST_TURN_DELAY) } else { Duration::ZERO };
+        self.began = now + delay;
+        delay
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -136,5 +161,15 @@ mod tests {
         assert_eq!(busy.delay_after(PIECE), Some(PIECE * DELAY_FACTOR));
         leisure.logged(100);
         assert_eq!(busy.delay_after(PIECE), None);
+    }
+
+    #[test]
+    fn a_backup_waits_twice_as_long_as_it_worked_unless_the_log_is_idle() {
+        let start = Instant::now();
+        let mut turns = Turns::new(7, start);
+        assert_eq!(turns.delay(7, start + PIECE), Duration::ZERO);
+        assert_eq!(turns.delay(8, start + 2 * PIECE), 2 * PIECE);
+        assert_eq!(turns.delay(9, start + 5 * PIECE), 2 * PIECE);
+        assert_eq!(turns.delay(10, start + 1000 * PIECE), MOST_TURN_DELAY);
     }
 }

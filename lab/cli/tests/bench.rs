@@ -120,7 +120,7 @@ fn every_feature_gives_right_answers_at_each_size() {
 #[test]
 fn every_balance_is_right_on_an_aged_store_through_a_backup_a_pruning_and_an_expiry() {
     let args = "aged --settlements 4000 --accounts 300 --seconds 1 --per-s 200";
-    bench(args, "aged_throughput_ratio written_bytes_per_swap longest_gap_ms");
+    bench(args, "aged_throughput_ratio written_bytes_per_swap longest_gap_ms blocking_reads");
 }
 
 #[test]

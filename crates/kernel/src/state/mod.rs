@@ -133,7 +133,7 @@ tables! {
     18 pairs: PairId => PairRow, ordered false;
     /// Keyed by the number of each chunk's first entry.
     19 outbox: (PairId, u64) => Chunk, ordered false;
-    20 exports: (PairId, ObjectId) => ExportRow, ordered false;
+    20 exports: (PairId, ObjectId) => ExportRow, ordered false, numbered();
     21 imports: (PairId, Export) => ObjectId, ordered false;
     /// Promises that we owe a peer, or that it may still send calls to.
     22 answers: (PairId, Question) => PromiseId, ordered false,
@@ -148,7 +148,7 @@ tables! {
     /// Only what was stored before format 3.
     27 outcomes: OutcomeKey => Recorded, ordered false;
     /// The URLs of objects that operators imported by name.
-    28 introductions: ObjectId => Token, ordered false;
+    28 introductions: ObjectId => Token, ordered false, numbered();
     30 jobs: u64 => Job, ordered true;
     /// Imports that a home says we should have rows for.
     33 missing: (PairId, Export) => Missing, ordered false;
@@ -157,7 +157,7 @@ tables! {
     36 actions: u64 => Action, ordered false;
     /// Broken references that are in no peer table, by name and by ID.
     37 strays: vatkeep_wire::Name => ObjectId, ordered false;
-    38 stray_names: ObjectId => Stray, ordered false;
+    38 stray_names: ObjectId => Stray, ordered false, numbered();
     /// Promises that a peer has passed, by the alias that it gave, for as long as anything holds them.
     39 relays: (PairId, [u8; 16]) => PromiseId, ordered false;
     40 alarm_kinds: VatId => Vec<AlarmKind>, ordered false;

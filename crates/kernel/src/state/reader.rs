@@ -56,7 +56,7 @@ impl<'a, K: Key, V: Row> Reader<'a, K, V> {
             return Some(Cow::Borrowed(&table.cache.row(place).value));
         }
         let mut row = None;
-        if !table.tombstones.hides(key) {
+        if !table.is_known_absent(key) {
             let mut buffer = table.backing.key_buffer.borrow_mut();
             write_key(&mut buffer, table.tag, key);
             table.backing.get(&buffer, &mut |bytes| row = Some(decode(bytes)));

@@ -387,10 +387,16 @@ impl<K: Key, V: Row> Table<K, V> {
         }
     }
 
+    /// For a key that has no row in memory.
+    #[inline]
+    pub(super) fn is_known_absent(&self, key: &K) -> bool {
+        let is_new = self.is_numbered && key.serial() > Some(self.backing.last_stored_id.get());
+        is_new || self.absences.covers(key) || self.tombstones.hides(key)
+    }
+
     #[inline(never)]
     fn load(&mut self, key: &K) -> Option<Place> {
-        let is_new = self.is_numbered && key.serial() > Some(self.backing.last_stored_id.get());
-        if is_new || self.absences.covers(key) || self.tombstones.hides(key) {
+        if self.is_known_absent(key) {
             return None;
         }
         let (backing, cache, mut place) = (&*self.backing, &mut self.cache, None);
