@@ -17,6 +17,9 @@ fn expand(result: syn::Result<proc_macro2::TokenStream>) -> TokenStream {
 ///
 /// `#[record(version = 2, from = Old)]` reads stored records of earlier versions as `Old`, and converts them with
 /// `From<Old>`. A version belongs to what is stored directly: a map's value or an object.
+///
+/// `#[record(compact)]` stores a struct without its fields' names. Messages keep them. Later code may add fields at
+/// its end, with `#[serde(default)]`.
 #[proc_macro_attribute]
 pub fn record(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(state::record(options.into(), parse_macro_input!(item)))
@@ -24,7 +27,7 @@ pub fn record(options: TokenStream, item: TokenStream) -> TokenStream {
 
 /// Makes a struct the state of an object. Its `Map` fields are stored entry by entry, and the rest as one record.
 ///
-/// It takes `version` and `from` like [`macro@record`]. Stored objects know their type by its name, and maps by
+/// It takes `version`, `from` and `compact` like [`macro@record`]. Stored objects know their type by its name, and maps by
 /// their field's, so after a rename give the old one: `#[object(name = "Old")]`, `#[map(name = "old")]`.
 #[proc_macro_attribute]
 pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {

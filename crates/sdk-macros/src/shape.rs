@@ -68,11 +68,17 @@ fn of_field(field: &Field<'_>) -> TokenStream {
 fn of_fields(style: Style, fields: &[Field<'_>], whole: &Container<'_>) -> TokenStream {
     let read: Vec<_> = fields.iter().filter(|field| !field.attrs.skip_deserializing()).collect();
     match (style, &read[..]) {
-        (Style::Newtype, [only]) => return of_field(only),
-        (Style::Struct, _) => {}
-        _ => return of_tuple(read.into_iter().map(of_field)),
+        (Style::Newtype, [only]) => of_field(only),
+        (Style::Struct, _) if whole.attrs.deny_unknown_fields() => {
+            of_struct("a struct with no other fields", fields, whole)
+        }
+        (Style::Struct, _) => of_struct("a struct", fields, whole),
+        _ => of_tuple(read.into_iter().map(of_field)),
     }
-    let parts = read.into_iter().map(|field| {
+}
+
+fn of_struct(kind: &str, fields: &[Field<'_>], whole: &Container<'_>) -> TokenStream {
+    let parts = fields.iter().filter(|field| !field.attrs.skip_deserializing()).map(|field| {
         let attrs = &field.attrs;
         let (names, of, may_be_skipped) =
             (attrs.aliases(), of_field(field), attrs.skip_serializing_if().is_some());
@@ -85,7 +91,6 @@ fn of_fields(style: Style, fields: &[Field<'_>], whole: &Container<'_>) -> Token
         };
         quote!(__Part { names: &[#(#names),*], written_as: #written_as, usage: __Usage::#usage, of: #of })
     });
-    let kind = if whole.attrs.deny_unknown_fields() { "a struct with no other fields" } else { "a struct" };
     quote!(|| __Shape::Of(#kind, ::std::vec![#(#parts),*]))
 }
 
@@ -105,11 +110,43 @@ fn of_variants(variants: &[Variant<'_>], whole: &Container<'_>) -> TokenStream {
     quote!(|| __Shape::Of(#kind, ::std::vec![#(#parts),*]))
 }
 
-pub fn of_item(item: &DeriveInput) -> Result<TokenStream> {
+/// Its fields' order is part of what it stores. Serde gives no field of a list a default that it does not declare.
+fn of_compact(whole: &Container<'_>) -> Result<TokenStream> {
+    let plain = |field: &Field<'_>| {
+        let attrs = &field.attrs;
+        !attrs.flatten() && !attrs.transparent() && attrs.skip_serializing() == attrs.skip_deserializing()
+    };
+    let fields = match &whole.data {
+        Data::Struct(Style::Struct, fields) if fields.iter().all(plain) => fields,
+        _ => {
+            let advice =
+                "`compact` is for a struct with braces, none of whose fields is flattened or skipped one way";
+            return Err(syn::Error::new_spanned(&whole.ident, advice));
+        }
+    };
+    let stored = fields.iter().filter(|field| !field.attrs.skip_deserializing());
+    let mut kind = "a compact struct of".to_owned();
+    for field in stored {
+        let has_default = !field.attrs.default().is_none() || !whole.attrs.default().is_none();
+        if field.attrs.skip_serializing_if().is_some() && !has_default {
+            return Err(syn::Error::new_spanned(
+                field.original,
+                "in a compact struct this needs #[serde(default)]",
+            ));
+        }
+        kind += &format!(" `{}`{}", field.attrs.name().serialize_name(), if has_default { "?" } else { "" });
+    }
+    Ok(of_struct(&kind, fields, whole))
+}
+
+pub fn of_item(item: &DeriveInput, compact: bool) -> Result<TokenStream> {
     let errors = Ctxt::new();
     let whole = Container::from_ast(&errors, item, Derive::Deserialize);
     errors.check()?;
     let whole = whole.expect("serde gives an error for what it cannot take");
+    if compact {
+        return of_compact(&whole);
+    }
     if let Some(stored) = whole.attrs.type_from().or(whole.attrs.type_try_from()) {
         return Ok(of_type(stored));
     }

@@ -11,6 +11,7 @@ struct Options {
     name: Option<LitStr>,
     version: Option<LitInt>,
     from: Option<Type>,
+    compact: bool,
 }
 
 impl Options {
@@ -21,7 +22,8 @@ impl Options {
                 "name" => options.name = Some(meta.value()?.parse()?),
                 "version" => options.version = Some(meta.value()?.parse()?),
                 "from" => options.from = Some(meta.value()?.parse()?),
-                _ => return Err(meta.error("expected `name`, `version` or `from`")),
+                "compact" => options.compact = true,
+                _ => return Err(meta.error("expected `name`, `version`, `from` or `compact`")),
             }
             Ok(())
         })
@@ -36,6 +38,10 @@ fn hash(name: &str) -> u32 {
 }
 
 fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
+    let compact = options.compact.then(|| {
+        let expecting = format!("struct {}", item.ident);
+        quote!(#[serde(rename = "$compact", expecting = #expecting)])
+    });
     crate::methods::refuse_hashing(item.to_token_stream())?;
     let name = &item.ident;
     let version = options.version.as_ref().map_or(Ok(1), LitInt::base10_parse::<u8>)?;
@@ -54,7 +60,7 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
             }
         }
     });
-    let (imports, shape) = (shape::imports(), shape::of_item(item)?);
+    let (imports, shape) = (shape::imports(), shape::of_item(item, options.compact)?);
     let from = options.from.as_ref().map(shape::of_type).map_or(quote!(None), |from| quote!(Some(#from)));
     let mut described = item.generics.clone();
     described
@@ -65,6 +71,7 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
     Ok(quote! {
         #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize)]
         #[serde(crate = "::vatkeep_sdk::serde")]
+        #compact
         #item
 
         impl #generics ::vatkeep_sdk::Stored for #name #arguments where Self: ::vatkeep_sdk::Data {

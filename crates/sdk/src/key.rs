@@ -1,30 +1,43 @@
 //! Map keys, as bytes that sort the way the keys do. No key's bytes are a prefix of another's, so tuples sort by
 //! their parts. This encoding is stored: it must never change.
 
+use std::mem::MaybeUninit;
+
 use vatkeep_abi::{Handle, Key};
 
-use crate::{Bytes, Moment, Ref, Time};
+use crate::{Bytes, Moment, Ref, Time, buffer::Buffer};
 
-#[derive(Clone, PartialEq, Eq)]
-pub struct KeyBuf {
+pub struct KeyBuf<'room> {
     object: Option<Handle>,
-    bytes: Vec<u8>,
+    bytes: Buffer<'room, u8>,
 }
 
-impl KeyBuf {
+impl KeyBuf<'static> {
     pub(crate) fn of(key: &(impl KeyPart + ?Sized)) -> Self {
-        let mut buf = Self { object: None, bytes: Vec::with_capacity(48) };
-        key.write(&mut buf);
-        buf
+        with_key(key, Self::copy)
     }
 
     pub(crate) fn copy(key: Key<'_>) -> Self {
-        Self { object: key.object, bytes: key.bytes.to_vec() }
+        let mut bytes = Buffer::with_capacity(key.bytes.len());
+        bytes.extend(key.bytes);
+        Self { object: key.object, bytes }
     }
+}
 
+impl KeyBuf<'_> {
+    #[inline(always)]
     pub(crate) fn as_key(&self) -> Key<'_> {
         Key { object: self.object, bytes: &self.bytes }
     }
+}
+
+/// Encodes a key that is needed only for a moment, and so seldom allocates.
+#[inline(always)]
+pub(crate) fn with_key<R>(key: &(impl KeyPart + ?Sized), look: impl FnOnce(Key<'_>) -> R) -> R {
+    let mut room = [MaybeUninit::uninit(); 80];
+    let mut buf = KeyBuf { object: None, bytes: Buffer::within(&mut room) };
+    key.write(&mut buf);
+    look(buf.as_key())
 }
 
 pub struct KeyReader<'a>(pub(crate) Key<'a>);
@@ -39,7 +52,7 @@ impl KeyReader<'_> {
 
 /// A key, or the borrowed form of one. Implement it for your own type by writing its fields in order.
 pub trait KeyPart {
-    fn write(&self, key: &mut KeyBuf);
+    fn write(&self, key: &mut KeyBuf<'_>);
 }
 
 /// Integers, text, bytes, times, references, and tuples of them with at most one reference. Keys with a reference
@@ -50,13 +63,16 @@ pub trait MapKey: KeyPart {
 
 /// Its length, then its significant bytes.
 impl KeyPart for u64 {
-    fn write(&self, key: &mut KeyBuf) {
+    fn write(&self, key: &mut KeyBuf<'_>) {
         let len = 8 - self.leading_zeros() / 8;
         // A copy of fixed length is two stores.
-        let (mut bytes, end) = ([len as u8; 9], key.bytes.len() + 1 + len as usize);
-        bytes[1..].copy_from_slice(&self.unbounded_shl(64 - 8 * len).to_be_bytes());
-        key.bytes.extend_from_slice(&bytes);
-        key.bytes.truncate(end);
+        let write = |room: &mut [MaybeUninit<u8>]| {
+            room[0].write(len as u8);
+            room[1..].write_copy_of_slice(&self.unbounded_shl(64 - 8 * len).to_be_bytes());
+            1 + len as usize
+        };
+        // SAFETY: it writes all nine.
+        unsafe { key.bytes.append(9, write) };
     }
 }
 
@@ -69,7 +85,7 @@ impl MapKey for u64 {
 macro_rules! through_u64 {
     ($($key:ty: |$own:ident| $to:expr, |$number:ident| $from:expr;)+) => {$(
         impl KeyPart for $key {
-            fn write(&self, key: &mut KeyBuf) {
+            fn write(&self, key: &mut KeyBuf<'_>) {
                 let $own = *self;
                 KeyPart::write(&$to, key);
             }
@@ -95,19 +111,17 @@ through_u64! {
 
 /// Ends with 0. Within it, 0 and 1 become 1 1 and 1 2.
 impl KeyPart for [u8] {
-    fn write(&self, key: &mut KeyBuf) {
+    fn write(&self, key: &mut KeyBuf<'_>) {
         const ONES: u64 = u64::MAX / 255;
         let all_over_one = |word: u64| word.wrapping_sub(2 * ONES) & !word & (128 * ONES) == 0;
         let (words, rest) = self.as_chunks();
         if words.iter().all(|word| all_over_one(u64::from_le_bytes(*word)))
             && rest.iter().all(|&byte| byte > 1)
         {
-            key.bytes.extend_from_slice(self);
+            key.bytes.extend(self);
         } else {
             for &byte in self {
-                key.bytes.extend(
-                    if byte > 1 { [None, Some(byte)] } else { [Some(1), Some(byte + 1)] }.iter().flatten(),
-                );
+                if byte > 1 { key.bytes.push(byte) } else { key.bytes.extend(&[1, byte + 1]) }
             }
         }
         key.bytes.push(0);
@@ -115,7 +129,7 @@ impl KeyPart for [u8] {
 }
 
 impl KeyPart for Bytes {
-    fn write(&self, key: &mut KeyBuf) {
+    fn write(&self, key: &mut KeyBuf<'_>) {
         self.as_slice().write(key);
     }
 }
@@ -134,13 +148,13 @@ impl MapKey for Bytes {
 }
 
 impl KeyPart for str {
-    fn write(&self, key: &mut KeyBuf) {
+    fn write(&self, key: &mut KeyBuf<'_>) {
         self.as_bytes().write(key);
     }
 }
 
 impl KeyPart for String {
-    fn write(&self, key: &mut KeyBuf) {
+    fn write(&self, key: &mut KeyBuf<'_>) {
         self.as_bytes().write(key);
     }
 }
@@ -152,7 +166,7 @@ impl MapKey for String {
 }
 
 impl<T> KeyPart for Ref<T> {
-    fn write(&self, key: &mut KeyBuf) {
+    fn write(&self, key: &mut KeyBuf<'_>) {
         assert!(key.object.replace(self.handle()).is_none(), "a key can hold only one reference");
     }
 }
@@ -166,7 +180,7 @@ impl<T> MapKey for Ref<T> {
 macro_rules! tuple {
     ($($part:ident $place:tt),+) => {
         impl<$($part: KeyPart),+> KeyPart for ($($part),+) {
-            fn write(&self, key: &mut KeyBuf) {
+            fn write(&self, key: &mut KeyBuf<'_>) {
                 $(self.$place.write(key);)+
             }
         }
@@ -189,7 +203,7 @@ mod tests {
 
     fn assert_sorted_and_readable<K: MapKey + PartialEq + std::fmt::Debug>(keys: &[K]) {
         let encoded: Vec<_> = keys.iter().map(KeyBuf::of).collect();
-        assert!(encoded.windows(2).all(|pair| pair[0].bytes < pair[1].bytes));
+        assert!(encoded.windows(2).all(|pair| *pair[0].bytes < *pair[1].bytes));
         for (key, buf) in keys.iter().zip(&encoded) {
             assert_eq!(&K::read(&mut KeyReader(buf.as_key())), key);
         }

@@ -7,7 +7,7 @@ use std::{borrow::Borrow, marker::PhantomData};
 
 use vatkeep_abi::{Handle, Key, MapId, Value, ValueBuf};
 
-use crate::{KeyBuf, KeyPart, KeyReader, MapKey, Stored, crank, stored};
+use crate::{KeyBuf, KeyPart, KeyReader, MapKey, Stored, crank, key::with_key, stored};
 
 /// How much of each of the root's maps an upgrade reads.
 const SAMPLED_ENTRIES: usize = 16;
@@ -21,11 +21,11 @@ pub struct Map<K, V> {
 
 /// Only old code needs to see an entry before it replaces or removes it.
 #[inline(always)]
-fn seen_by_old_code(map: MapId, key: &KeyBuf) -> Option<ValueBuf> {
+fn seen_by_old_code(map: MapId, key: Key<'_>) -> Option<ValueBuf> {
     if !stored::is_old_code() {
         return None;
     }
-    crank::host(|host| Ok(host.map_get(map, key.as_key())?.map(Value::to_buf)))
+    crank::host(|host| Ok(host.map_get(map, key)?.map(Value::to_buf)))
 }
 
 impl<K, V> Map<K, V> {
@@ -55,16 +55,16 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     where
         K: Borrow<Q>,
     {
-        self.fetch(&KeyBuf::of(key))
+        with_key(key, |key| self.fetch(key))
     }
 
-    fn fetch(&self, key: &KeyBuf) -> Option<V> {
-        crank::host(|host| Ok(host.map_get(self.id(), key.as_key())?.map(stored::load)))
+    fn fetch(&self, key: Key<'_>) -> Option<V> {
+        crank::host(|host| Ok(host.map_get(self.id(), key)?.map(stored::load)))
     }
 
-    fn set(&mut self, key: &KeyBuf, value: &V) {
+    fn set(&mut self, key: Key<'_>, value: &V) {
         stored::store(value, seen_by_old_code(self.id(), key).as_ref().map(ValueBuf::as_value), |record| {
-            crank::host(|host| host.map_set(self.id(), key.as_key(), Some(record)));
+            crank::host(|host| host.map_set(self.id(), key, Some(record)));
         });
     }
 
@@ -72,15 +72,14 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     where
         K: Borrow<Q>,
     {
-        let key = KeyBuf::of(key);
-        crank::host(|host| Ok(host.map_get(self.id(), key.as_key())?.is_some()))
+        with_key(key, |key| crank::host(|host| Ok(host.map_get(self.id(), key)?.is_some())))
     }
 
     pub fn insert<Q: KeyPart + ?Sized>(&mut self, key: &Q, value: &V)
     where
         K: Borrow<Q>,
     {
-        self.set(&KeyBuf::of(key), value);
+        with_key(key, |key| self.set(key, value));
     }
 
     /// Changes an entry, if there is one.
@@ -88,24 +87,26 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     where
         K: Borrow<Q>,
     {
-        let key = KeyBuf::of(key);
-        let mut value = self.fetch(&key)?;
-        let result = change(&mut value);
-        self.set(&key, &value);
-        Some(result)
+        with_key(key, |key| {
+            let mut value = self.fetch(key)?;
+            let result = change(&mut value);
+            self.set(key, &value);
+            Some(result)
+        })
     }
 
     pub fn remove<Q: KeyPart + ?Sized>(&mut self, key: &Q) -> Option<V>
     where
         K: Borrow<Q>,
     {
-        let key = KeyBuf::of(key);
-        let value = self.fetch(&key)?;
-        if let Some(record) = seen_by_old_code(self.id(), &key) {
-            stored::note_removal::<V>(record.as_value());
-        }
-        crank::host(|host| host.map_set(self.id(), key.as_key(), None));
-        Some(value)
+        with_key(key, |key| {
+            let value = self.fetch(key)?;
+            if let Some(record) = seen_by_old_code(self.id(), key) {
+                stored::note_removal::<V>(record.as_value());
+            }
+            crank::host(|host| host.map_set(self.id(), key, None));
+            Some(value)
+        })
     }
 
     /// Reads the first few entries, and traps if it cannot.
@@ -119,7 +120,7 @@ impl<K: MapKey, V: Stored> Map<K, V> {
             });
             let Some((key, value)) = entry else { return };
             let mut rest = KeyReader(key.as_key());
-            let is_same = KeyBuf::of(&K::read(&mut rest)) == key;
+            let is_same = with_key(&K::read(&mut rest), |read| read == key.as_key());
             assert!(is_same, "a stored key of the map `{name}` is not of its key type");
             bytes += value.body.len();
             if bytes > SAMPLED_BYTES {
@@ -149,7 +150,7 @@ impl<K: MapKey, V: Stored> Map<K, V> {
 
 pub struct Entries<'a, K, V> {
     map: &'a Map<K, V>,
-    from: KeyBuf,
+    from: KeyBuf<'static>,
     inclusive: bool,
 }
 

@@ -109,10 +109,15 @@ impl Feed {
         let at = now();
         (self.last, self.latest) = (self.last + 1, self.latest.max(at));
         rows.insert(&self.last, &row(Stamp(at, self.latest.0 - at.0)));
+        self.wake();
+        self.last
+    }
+
+    /// Ends the wait of all who follow.
+    pub fn wake(&mut self) {
         if let Some((_, resolver)) = self.news.take() {
             resolver.fulfil(());
         }
-        self.last
     }
 
     fn cursor<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Cursor {

@@ -354,7 +354,13 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         _: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        if name == REF_STRUCT { visitor.visit_u64(self.reference()?) } else { self.deserialize_map(visitor) }
+        match name {
+            REF_STRUCT => visitor.visit_u64(self.reference()?),
+            COMPACT_STRUCT if self.major() == LIST => {
+                self.items(LIST, "a list", |items| visitor.visit_seq(CompactFields(items)))
+            }
+            _ => self.deserialize_map(visitor),
+        }
     }
 
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Error> {
@@ -415,6 +421,21 @@ impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
 
     fn size_hint(&self) -> Option<usize> {
         self.left
+    }
+}
+
+struct CompactFields<'a, 'b, 'de>(&'a mut Items<'b, 'de>);
+
+impl<'de> de::SeqAccess<'de> for CompactFields<'_, '_, 'de> {
+    type Error = Error;
+
+    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
+        if self.0.left != Some(0) && self.0.decoder.rest.first() == Some(&ABSENT) {
+            self.0.decoder.has_next(&mut self.0.left);
+            self.0.decoder.eat(ABSENT);
+            return Ok(None);
+        }
+        self.0.next_element_seed(seed)
     }
 }
 

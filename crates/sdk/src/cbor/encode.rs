@@ -134,7 +134,7 @@ impl<'room> Encoder<'room> {
             Some(len) => self.head(major, len as u64),
             None => self.raw(&[major | UNSTATED_LENGTH]),
         }
-        Ok(Items { encoder: self, needs_break: len.is_none() })
+        Ok(Items { encoder: self, needs_break: len.is_none(), absent: None })
     }
 
     #[cold]
@@ -322,7 +322,10 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
     }
 
     #[inline(always)]
-    fn serialize_struct(self, _: &str, len: usize) -> Result<Items<'a, 'room>, Error> {
+    fn serialize_struct(self, name: &str, len: usize) -> Result<Items<'a, 'room>, Error> {
+        if name == COMPACT_STRUCT && self.form == Form::Exact {
+            return self.open(LIST, None).map(|items| Items { absent: Some(0), ..items });
+        }
         self.open(MAP, Some(len))
     }
 
@@ -342,6 +345,23 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
 pub(crate) struct Items<'a, 'room> {
     encoder: &'a mut Encoder<'room>,
     needs_break: bool,
+    /// In a compact struct, how many fields have been left out since the last that was written.
+    absent: Option<usize>,
+}
+
+impl Items<'_, '_> {
+    #[inline(always)]
+    fn begin_field(&mut self, name: &str) {
+        #[inline(never)]
+        fn leave_out(encoder: &mut Encoder<'_>, fields: usize) {
+            (0..fields).for_each(|_| encoder.raw(&[ABSENT]));
+        }
+        match self.absent.as_mut().map(std::mem::take) {
+            None => self.encoder.name(name),
+            Some(0) => {}
+            Some(fields) => leave_out(self.encoder, fields),
+        }
+    }
 }
 
 macro_rules! items {
@@ -352,14 +372,21 @@ macro_rules! items {
 
             $(#[inline(always)]
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: &str,)? value: &T) -> Result<(), Error> {
-                $(self.encoder.name($name);)?
+                $(self.begin_field($name);)?
                 value.serialize(&mut *self.encoder)
-            })+
+            }
+
+            $(#[inline(always)]
+            fn skip_field(&mut self, $name: &str) -> Result<(), Error> {
+                _ = $name;
+                self.absent = self.absent.map(|fields| fields.wrapping_add(1));
+                Ok(())
+            })?)+
 
             #[inline(always)]
             fn end(self) -> Result<(), Error> {
                 if self.needs_break {
-                    self.encoder.to.body.push(BREAK);
+                    self.encoder.raw(&[BREAK]);
                 }
                 Ok(())
             }

@@ -60,6 +60,8 @@ const BIG_NEGATIVE: u8 = 0xc3;
 const FALSE: u8 = 0xf4;
 const TRUE: u8 = 0xf5;
 const NULL: u8 = 0xf6;
+/// In a compact struct, a field that was left out.
+const ABSENT: u8 = 0xf7;
 const FLOAT_16: u8 = 0xf9;
 const FLOAT_32: u8 = 0xfa;
 const FLOAT_64: u8 = 0xfb;
@@ -192,6 +194,10 @@ fn reading<R>(refs: &[Handle], read: impl FnOnce() -> R) -> R {
     let _restore = Restore(READING.replace(refs));
     read()
 }
+
+/// What `#[record(compact)]` calls a struct. Within the vat it is a list of its fields, of unstated length, that ends
+/// at the last one which is there. It is also read in the ordinary form.
+const COMPACT_STRUCT: &str = "$compact";
 
 /// The encoder and decoder know this name, and take a short cut.
 const REF_STRUCT: &str = REF_KEY;

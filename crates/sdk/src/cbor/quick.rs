@@ -232,6 +232,14 @@ impl<'de> Deserializer<'de> for Quick<'_, 'de> {
             let is_reference = self.eat_with(REF_PREFIX[0], &REF_PREFIX[1..]);
             return if is_reference { self.deserialize_u64(visitor) } else { Err(miss()) };
         }
+        if name == COMPACT_STRUCT {
+            if self.depth >= MAX_DEPTH || !self.eat(LIST | UNSTATED_LENGTH) {
+                return Err(miss());
+            }
+            self.depth = self.depth.wrapping_add(1);
+            let value = visitor.visit_seq(CompactFields(self.again()))?;
+            return self.close(UNSTATED).map(|()| value);
+        }
         let mut left = self.open(MAP)?;
         let value = visitor.visit_seq(Fields { from: self.again(), left: &mut left, names: &mut names })?;
         // Aliases are among the names, and then a name's place is not its field's.
@@ -305,6 +313,24 @@ impl<'de> de::SeqAccess<'de> for Fields<'_, 'de> {
         }
         *self.left -= 1;
         seed.deserialize(self.from.again()).map(Some)
+    }
+
+    next_element!();
+}
+
+struct CompactFields<'a, 'de>(Quick<'a, 'de>);
+
+impl<'de> de::SeqAccess<'de> for CompactFields<'_, 'de> {
+    type Error = Miss;
+
+    #[inline(always)]
+    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Miss> {
+        if self.0.rest.first().is_some_and(|&first| first >= ABSENT)
+            && (self.0.rest[0] == BREAK || self.0.eat(ABSENT))
+        {
+            return Ok(None);
+        }
+        seed.deserialize(self.0.again()).map(Some)
     }
 
     next_element!();
@@ -487,6 +513,31 @@ mod tests {
         let unstated = b"\x9f\xbf\x61a\x01\xff\xbf\x61b\x02\xff\xff";
         assert!(assert_agrees::<Vec<Inner>>(unstated));
         assert_agrees_after_any_change::<Vec<Inner>>(unstated);
+    }
+
+    #[test]
+    fn a_compact_struct_is_stored_by_position_and_sent_by_name() {
+        #[derive(Serialize, Deserialize, PartialEq, Debug, Default)]
+        #[serde(rename = "$compact", default)]
+        struct Compact {
+            #[serde(skip_serializing_if = "Option::is_none")]
+            a: Option<Option<u8>>,
+            b: u8,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            c: Option<Inner>,
+        }
+        let short = Compact { a: None, b: 7, c: None };
+        assert_eq!(encode_as(Form::Exact, &short).body, b"\x9f\xf7\x07\xff");
+        assert_eq!(encode(&short).body, b"\xa1\x61b\x07");
+        for body in [&b"\xa1\x61b\x07"[..], b"\x82\xf7\x07"] {
+            assert_eq!(decode::<Compact>(Value { body, refs: &[] }).as_ref(), Ok(&short));
+        }
+        for value in [short, Compact { a: Some(None), b: 200, c: Some(Inner::default()) }] {
+            let stored = encode_as(Form::Exact, &value);
+            assert!(assert_agrees::<Compact>(&stored.body));
+            assert_eq!(decode(stored.as_value()), Ok(value));
+            assert_agrees_after_any_change::<Compact>(&stored.body);
+        }
     }
 
     #[test]

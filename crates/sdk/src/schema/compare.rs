@@ -2,6 +2,8 @@
 
 use super::places::{Place, Role};
 
+const COMPACT: &str = "a compact struct of";
+
 /// A path, and what is wrong there.
 pub(super) type Complaint = (String, String);
 
@@ -47,6 +49,17 @@ fn integer(kind: &str) -> Option<(u32, bool)> {
     Some((bits - u32::from(is_signed), is_signed))
 }
 
+/// A compact struct reads the ordinary form, and a compact one whose fields are its own first ones, if the others
+/// have defaults. Its kind lists its fields, with a `?` after each that has one.
+fn compact_can_read(read: &str, written: &str) -> bool {
+    let Some(read) = read.strip_prefix(COMPACT) else { return false };
+    let Some(written) = written.strip_prefix(COMPACT) else { return written.starts_with("a struct") };
+    let mut read = read.split(' ');
+    written.split(' ').all(|written| {
+        read.next().is_some_and(|read| read.trim_end_matches('?') == written.trim_end_matches('?'))
+    }) && read.all(|added| added.ends_with('?'))
+}
+
 fn can_read(reader: &Place, writer: &Place) -> bool {
     let (read, written) = (reader.kind.as_str(), writer.kind.as_str());
     let is_wider = match (integer(read), integer(written)) {
@@ -63,6 +76,7 @@ fn can_read(reader: &Place, writer: &Place) -> bool {
         || options_agree
             && (read == written
                 || is_struct(read) && is_struct(written)
+                || compact_can_read(read, written)
                 || is_wider && reader.role != Role::Map)
 }
 

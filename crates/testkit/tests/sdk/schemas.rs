@@ -102,6 +102,10 @@ vat_with!(
 );
 vat_with!(forgetful, [version = 2] { paid: String }, {}, {});
 vat_with!(sure, [version = 2] { paid: String }, {}, {}; const UNCHECKED: &[&str] = &["Drawer.maps.things.v1"];);
+vat_with!(compact, [compact] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(compact_longer, [compact] { paid: u32, #[serde(default)] tip: u32 }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(compact_shifted, [compact] { #[serde(default)] tip: u32, paid: u32 }, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(compact_no_default, [compact] { paid: u32, tip: Option<u32> }, { size: u32 }, { Shut, Held { by: u64 } });
 vat_of!(by_text, String => first::Thing = first::Thing::default());
 vat_of!(by_signed, i64 => first::Thing = first::Thing::default());
 vat_of!(listed, u64 => Vec<first::Thing> = vec![]);
@@ -164,6 +168,19 @@ fn what_every_record_can_be_read_as_is_accepted() {
         assert_eq!(refusal(&[first::run, code], false), None);
     }
     assert_eq!(refusal(&[first::run, optional::run, first::run], true), None);
+}
+
+#[test]
+fn a_record_may_become_compact_and_then_grow_only_at_its_end() {
+    assert_eq!(refusal(&[first::run, compact::run, compact_longer::run], false), None);
+    assert_eq!(refusal(&[compact::run, compact::run], true), None);
+    for code in [compact_shifted::run, compact_no_default::run, first::run] {
+        assert_refused(&[compact::run, code], false, "things.v1` is a compact struct of");
+    }
+    assert_refused(&[compact_longer::run, compact::run], false, "things.v1` is a compact struct of");
+    for codes in [[first::run, compact::run], [compact::run, compact_longer::run]] {
+        assert_refused(&codes, true, "calls are open");
+    }
 }
 
 #[test]

@@ -6,9 +6,10 @@
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
 use super::{
-    Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Settlement, Status, tellers::Route,
+    Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Settlement, Status,
+    progress::Progress, tellers::Route,
 };
-use crate::{Decision, HoldCalls, MandateCalls, id_key};
+use crate::{Decision, HoldCalls, id_key};
 
 const MAX_REASON_BYTES: usize = 256;
 
@@ -21,12 +22,21 @@ pub(super) const IN_DOUBT: Alarm = Alarm::new(
 /// The number of a settlement whose record is still where version 0.3 put it.
 pub(super) const EARLIER: u64 = 0;
 
-#[record]
+/// It is not rewritten on the usual way, so read it [`Escrow::with_progress`].
+#[record(compact)]
+#[derive(Clone)]
 pub(super) struct Record {
+    #[serde(default)]
+    pub id: String,
+    /// When it was submitted, unless that was to version 0.3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at: Option<Time>,
     /// Mostly just compared or copied, so it stays encoded. It keeps no ledger alive.
     legs: Bytes,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
     outcome: Outcome,
     /// Every leg has been confirmed or listed as in doubt.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
     pub closed: bool,
     #[serde(default, skip_serializing_if = "crate::is_default")]
     funded: bool,
@@ -37,14 +47,36 @@ pub(super) struct Record {
     /// Legs that an operator has closed, but that no ledger has confirmed ended as the escrow decided.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unconfirmed: Vec<u32>,
-    #[serde(default)]
-    pub id: String,
-    /// When it was submitted, unless that was to version 0.3.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub at: Option<Time>,
     /// The fingerprint of its condition.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     when: Option<u64>,
+}
+
+/// A record in the form that calls of version 0.3 read and write.
+#[record]
+pub(super) struct EarlierRecord {
+    legs: Bytes,
+    outcome: Outcome,
+    closed: bool,
+    #[serde(default)]
+    funded: bool,
+    reason: Option<String>,
+    #[serde(default)]
+    in_doubt: Vec<u32>,
+    #[serde(default)]
+    unconfirmed: Vec<u32>,
+}
+
+impl EarlierRecord {
+    pub fn under(self, id: String) -> Record {
+        let Self { legs, outcome, closed, funded, reason, in_doubt, unconfirmed } = self;
+        Record { id, at: None, legs, outcome, closed, funded, reason, in_doubt, unconfirmed, when: None }
+    }
+
+    fn of(record: &Record) -> Self {
+        let Record { legs, outcome, closed, funded, reason, in_doubt, unconfirmed, .. } = record.clone();
+        Self { legs, outcome, closed, funded, reason, in_doubt, unconfirmed }
+    }
 }
 
 impl Record {
@@ -121,7 +153,20 @@ const KEPT: &str = "a settlement is kept until it has finished";
 impl Escrow {
     fn earlier(&self, id: &str) -> Option<Record> {
         let record = self.has_earlier.then(|| self.settlements.get(id))??;
-        Some(Record { id: id.to_owned(), ..record })
+        Some(record.under(id.to_owned()))
+    }
+
+    pub(super) fn with_progress(&self, number: u64, mut record: Record) -> Record {
+        let [committed, closed] = self.progress(number);
+        if committed {
+            record.decide(None);
+        }
+        record.closed |= closed;
+        record
+    }
+
+    pub(super) fn numbered(&self, number: u64) -> Option<Record> {
+        self.records.get(&number).map(|record| self.with_progress(number, record))
     }
 
     pub(super) fn find(&self, id: &str) -> Option<Found> {
@@ -132,7 +177,7 @@ impl Escrow {
         let Some(number) = self.numbers.get(key) else {
             return self.earlier(id).map(|record| Found::Kept(EARLIER, record));
         };
-        if let Some(record) = self.records.get(&number) {
+        if let Some(record) = self.numbered(number) {
             return Some(Found::Kept(number, record));
         }
         let (outcome, applied) = self.unusual.get(&number).map_or(Found::USUAL, |(committed, applied)| {
@@ -152,7 +197,7 @@ impl Escrow {
 
     pub(super) fn save(&mut self, number: u64, record: &Record, newly_decided: bool) {
         if number == EARLIER {
-            return self.settlements.insert(&record.id, record);
+            return self.settlements.insert(&record.id, &EarlierRecord::of(record));
         }
         self.records.insert(&number, record);
         if newly_decided {
@@ -161,7 +206,7 @@ impl Escrow {
     }
 
     fn kept(&self, number: u64, id: &str) -> Record {
-        if number == EARLIER { self.earlier(id) } else { self.records.get(&number) }.expect(KEPT)
+        if number == EARLIER { self.earlier(id) } else { self.numbered(number) }.expect(KEPT)
     }
 
     /// Every change to a record comes through here, so that its outcome is listed once.
@@ -240,6 +285,12 @@ impl Escrow {
         self.change(run.number, &run.id, |record| record.funded = true);
     }
 
+    /// For the call that is the only one which could have decided it.
+    pub(super) fn commit(&mut self, number: u64) {
+        self.advance(number, Progress::Committed);
+        self.feed.append(&mut self.outcomes, |at| (number, at));
+    }
+
     /// Returns the decision, which is the earlier one if there was one. If only an operator can decide, it lists
     /// every leg as in doubt instead.
     pub(super) fn record(&mut self, run: &Run, verdict: &Verdict) -> Option<Decision> {
@@ -284,11 +335,7 @@ impl Escrow {
     pub(super) fn close_with_receipts(&mut self, run: &Run) -> Status {
         let status = self.close(run);
         if status.applied && status.outcome == Outcome::Committed {
-            for (place, leg) in (0..).zip(&run.legs) {
-                if let Err(refusal) = leg.ledger.notify().receipt(&run.id, place, &run.note) {
-                    warn!("no receipt for leg {place} of `{}`: {refusal}", run.id);
-                }
-            }
+            run.send_receipts();
         }
         status
     }

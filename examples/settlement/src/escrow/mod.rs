@@ -7,13 +7,14 @@
 
 mod book;
 mod outcomes;
+mod progress;
 mod repeat;
 mod run;
 mod tellers;
 mod terms;
 mod upkeep;
 
-use book::{EARLIER, Found, Record, Verdict};
+use book::{EARLIER, EarlierRecord, Found, Record, Verdict};
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
 use run::{Attempt, Run};
@@ -42,11 +43,12 @@ pub struct Escrow {
     /// Each ID's number.
     numbers: Map<Bytes, u64>,
     records: Map<u64, Record>,
+    progress: Map<u64, u64>,
     outcomes: Map<u64, Announcement>,
     /// Whether a pruned settlement was committed, and whether applied, unless it was both.
     unusual: Map<u64, (bool, bool)>,
     /// Version 0.3's records, by ID.
-    settlements: Map<String, Record>,
+    settlements: Map<String, EarlierRecord>,
     doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
     resolutions: Map<LegId, LegResolution>,
     ledgers: Map<String, Connected>,
@@ -77,6 +79,7 @@ impl Escrow {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
             records: Map::new(),
+            progress: Map::new(),
             outcomes: Map::new(),
             unusual: Map::new(),
             settlements: Map::new(),
@@ -187,12 +190,12 @@ impl Escrow {
             Some(Cursor::Text(id)) => (Some(self.settlements.iter_after(Some(&id))), EARLIER),
             None => (Some(self.settlements.iter()), EARLIER),
         };
-        let earlier = earlier.into_iter().flatten().map(|(id, mut record)| {
-            record.id.clone_from(&id);
-            (Cursor::Text(id), record)
-        });
-        let numbered =
-            self.records.iter_after(Some(&numbered)).map(|(at, record)| (Cursor::Number(at), record));
+        let earlier =
+            earlier.into_iter().flatten().map(|(id, record)| (Cursor::Text(id.clone()), record.under(id)));
+        let numbered = self
+            .records
+            .iter_after(Some(&numbered))
+            .map(|(at, record)| (Cursor::Number(at), self.with_progress(at, record)));
         Page::of(earlier.chain(numbered), limit, |_, record| Some(record.status()))
     }
 
@@ -248,6 +251,9 @@ impl Escrow {
 }
 
 impl Vat for Escrow {
+    /// An open settlement reads only its own record, which its own code wrote.
+    const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records"];
+
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let name: Option<String> = args.take("name")?;
         name.as_deref().map_or(Ok(()), |name| check_name(name, "an escrow's"))?;

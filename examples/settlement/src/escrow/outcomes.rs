@@ -70,7 +70,7 @@ impl Escrow {
     ) -> Result<Page<Decided, Cursor>> {
         let (start, mut room) = (self.start_of_outcomes(after, filter)?, PAGE_LEGS);
         Ok(self.feed.page(&self.outcomes, start, limit, |number, (settlement, Stamp { 0: at, .. }), rows| {
-            let record = self.records.get(&settlement).expect("a record is pruned with its outcome");
+            let record = self.numbered(settlement).expect("a record is pruned with its outcome");
             let mut legs = record.postings();
             room = room.saturating_sub(legs.len());
             legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
@@ -83,8 +83,9 @@ impl Escrow {
     }
 
     pub(super) fn prune_outcomes(&mut self, through: &Cursor) -> Result<Pruned> {
-        self.feed.prune(&mut self.outcomes, through, |(number, _)| {
-            let record = self.records.get(&number).expect("a record is pruned with its outcome");
+        let (mut feed, mut outcomes) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.outcomes));
+        let pruned = feed.prune(&mut outcomes, through, |(number, _)| {
+            let record = self.numbered(number).expect("a record is pruned with its outcome");
             let finished = record.is_finished();
             let Status { id, outcome, applied, .. } = record.status();
             ensure!(finished, "`{id}` cannot be pruned while it waits for a ledger, or has a leg in doubt");
@@ -93,7 +94,9 @@ impl Escrow {
             }
             self.records.remove(&number);
             Ok(())
-        })
+        });
+        (self.feed, self.outcomes) = (feed, outcomes);
+        pruned
     }
 }
 

@@ -2,14 +2,14 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Settlement, Status, book::Verdict};
-use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, is_default};
+use super::{Escrow, Settlement, Status, book::Verdict, progress::Progress};
+use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default};
 
 const FIRST_PAUSE_MS: u64 = 10;
 const LONGEST_PAUSE_MS: u64 = 500;
 
 /// It is saved at every wait, so it leaves behind the memos and all that the record has.
-#[record]
+#[record(compact)]
 pub(super) struct Run {
     pub id: String,
     pub legs: Vec<Sent>,
@@ -20,7 +20,7 @@ pub(super) struct Run {
 }
 
 /// A leg whose reserve has been sent.
-#[record]
+#[record(compact)]
 #[derive(Clone, Copy)]
 pub(super) struct Sent {
     pub ledger: Ref<Mandate>,
@@ -144,7 +144,7 @@ impl Run {
     pub async fn decide(mut self, this: Ref<Escrow>, timeout_ms: u64) -> Result<Status> {
         let patience = Duration::from_millis(timeout_ms);
         let reason = match timeout(patience, try_join_all(&self.holds())).await {
-            Ok(Ok(_)) => return self.conclude(this, Verdict::Commit).await,
+            Ok(Ok(_)) => return self.commit(this).await,
             Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => format!("leg {leg}: {error}"),
             _ => "timed out".to_owned(),
         };
@@ -178,6 +178,34 @@ impl Run {
             tail!(Escrow::inquire(this, self, reason, timeout_ms));
         }
         self.conclude(this, Verdict::Refund(reason)).await
+    }
+
+    /// The usual way, on which nothing has to be read from the record.
+    async fn commit(self, this: Ref<Escrow>) -> Result<Status> {
+        let sent = this.update(|escrow| {
+            (self.incarnation == incarnation()).then(|| {
+                escrow.commit(self.number);
+                self.legs.iter().map(|leg| leg.end(Decision::Commit, &self.note)).collect::<Vec<_>>()
+            })
+        });
+        let Some(commits) = sent else { return self.conclude(this, Verdict::Commit).await };
+        if try_join_all(&commits).await.is_err() {
+            let attempts: Vec<Attempt> = (0..).zip(commits).collect();
+            tail!(Escrow::insist(this, self, Decision::Commit, attempts, FIRST_PAUSE_MS));
+        }
+        this.update(|escrow| {
+            escrow.advance(self.number, Progress::Closed);
+            self.send_receipts();
+        });
+        Ok(Status::committed(self.id, true))
+    }
+
+    pub fn send_receipts(&self) {
+        for (place, leg) in (0..).zip(&self.legs) {
+            if let Err(refusal) = leg.ledger.notify().receipt(&self.id, place, &self.note) {
+                warn!("no receipt for leg {place} of `{}`: {refusal}", self.id);
+            }
+        }
     }
 
     /// Decides, and sends the decision in the same crank.

@@ -80,9 +80,10 @@ impl Settlement {
 
 /// It never changes once it is not `Pending`.
 #[record]
-#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
+    #[default]
     Pending,
     Committed,
     Refunded,
@@ -107,6 +108,13 @@ pub struct Status {
     /// Only its outcome is left.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub pruned: bool,
+}
+
+impl Status {
+    pub(super) fn committed(id: String, applied: bool) -> Self {
+        let outcome = Outcome::Committed;
+        Self { id, outcome, applied, funded: false, reason: None, in_doubt: Vec::new(), pruned: false }
+    }
 }
 
 /// A leg whose ledger never confirmed the escrow's decision.

@@ -11,6 +11,8 @@ impl Escrow {
     /// What [`Vat::upgrade`] does, for a vat that has an escrow inside it.
     pub fn upgraded(this: Ref<Self>) -> Result<()> {
         this.update(|escrow| {
+            // A follower on the old code must read before the new code writes.
+            escrow.feed.wake();
             if escrow.salt != 0 {
                 return Ok(());
             }
@@ -25,7 +27,8 @@ impl Escrow {
     pub(super) fn adopt_slice(&mut self, after: Option<&String>) -> Option<String> {
         let mut records: Vec<_> = self.settlements.iter_after(after).take(SLICE_ROWS / 5).collect();
         let last = records.last().map(|(id, _)| id.clone());
-        for (id, mut record) in records.drain(..) {
+        for (id, record) in records.drain(..) {
+            let record = record.under(id.clone());
             for leg in &record.in_doubt {
                 IN_DOUBT.raise(format_args!("{id} leg {leg}"));
             }
@@ -33,7 +36,6 @@ impl Escrow {
                 self.settlements.remove(&id);
                 self.admitted += 1;
                 self.numbers.insert(&id_key(self.salt, &id, "", 0), &self.admitted);
-                record.id = id;
                 self.save(self.admitted, &record, record.decision().is_some());
             }
         }

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 
 use crate::{Decision, is_default};
 
-#[record]
+#[record(compact)]
 pub(super) struct Account {
     balance: i64,
     #[serde(default, skip_serializing_if = "is_default")]

@@ -20,8 +20,22 @@ pub(super) struct Request<'a> {
     pub mandate: Option<&'a str>,
 }
 
+/// What the ledger knows of a witness.
+#[record(version = 2, from = u64, compact)]
+pub(super) struct Caller {
+    pub number: u64,
+    /// The name that came with it last, which is among the ledger's `escrow_names`.
+    name: Option<String>,
+}
+
+impl From<u64> for Caller {
+    fn from(number: u64) -> Self {
+        Self { number, name: None }
+    }
+}
+
 /// An undecided hold, as the ledger keeps it.
-#[record]
+#[record(compact)]
 pub(super) struct Reserved {
     pub id: String,
     pub leg: u32,
@@ -37,6 +51,9 @@ pub(super) struct Reserved {
     /// The first of the holds with which it shares an alarm.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<u64>,
+    /// The key of its mark, for as long as no other mark shares that row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sole_mark: Option<Bytes>,
 }
 
 impl Reserved {
@@ -78,31 +95,38 @@ pub struct HoldResolution {
     pub at: Time,
 }
 
-#[object]
+#[object(compact)]
 pub struct Hold {
     ledger: Ref<Ledger>,
     number: u64,
+    /// A commit is not noted: a hold that is no longer open, and that neither this nor an operator ended, was committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     ended: Option<Decision>,
 }
 
 #[methods]
 impl Hold {
     /// Moves the money. It may be repeated.
-    pub fn commit(&mut self, _note: Option<Bytes>) -> Result<()> {
+    pub fn commit(&self, _note: Option<Bytes>) -> Result<()> {
         self.end(Decision::Commit)
     }
 
     /// Frees the money. It may be repeated.
     pub fn release(&mut self, _note: Option<Bytes>) -> Result<()> {
-        self.end(Decision::Release)
+        self.end(Decision::Release).map(|()| self.ended = Some(Decision::Release))
     }
 
-    fn end(&mut self, decision: Decision) -> Result<()> {
-        match self.ended.replace(decision) {
-            None => self.ledger.update(|ledger| ledger.end_hold(self.number, decision).map(drop)),
-            Some(earlier) if earlier == decision => Ok(()),
-            Some(earlier) => bail!("hold {} has been {}", self.number, earlier.past_tense()),
-        }
+    fn end(&self, decision: Decision) -> Result<()> {
+        let ended = match self.ended {
+            Some(earlier) => earlier,
+            None => self.ledger.update(|ledger| -> Result<_> {
+                let is_done = ledger.end_hold(self.number, decision)
+                    || ledger.resolved(self.number, decision)?.is_some();
+                Ok(if is_done { decision } else { Decision::Commit })
+            })?,
+        };
+        ensure!(ended == decision, "hold {} has been {}", self.number, ended.past_tense());
+        Ok(())
     }
 }
 
@@ -116,21 +140,30 @@ impl Ledger {
         }
         self.reserved += 1;
         let number = self.reserved;
-        let known_witness = self.escrows.get(&witness);
-        self.mark_new(LegName { escrow, id, leg }, (account, amount), number, known_witness)?;
+        let caller = self.escrows.get(&witness);
+        let known = caller.as_ref().map(|caller| caller.number);
+        let sole_mark = self.mark_new(LegName { escrow, id, leg }, (account, amount), number, known)?;
         self.set_aside(account, amount, mandate).map_err(|refusal| self.decline_new(refusal))?;
-        let witness = match known_witness {
-            Some(known) => known,
-            None => self.meet_witness(this, witness)?,
+        let Caller { number: witness, name: escrow_name } = match caller {
+            Some(caller) if caller.name.as_deref() == escrow => caller,
+            _ => self.meet_caller(this, witness, known, escrow)?,
         };
-        escrow.map_or(Ok(()), |escrow| self.meet_escrow(escrow))?;
-        let (id, escrow_name, mandate) =
-            (id.to_owned(), escrow.map(str::to_owned), mandate.map(str::to_owned));
+        let (id, mandate) = (id.to_owned(), mandate.map(str::to_owned));
         // An escrow that gives its name and no timeout waits for a condition. One of version 0.3 gives neither.
         let timeout_ms = timeout_ms.or(escrow.is_none().then_some(DEFAULT_TIMEOUT_MS));
         let group = timeout_ms.map(|ms| self.expect_end(number, ms));
-        let hold =
-            Reserved { id, leg, account, amount, since: now(), escrow: witness, escrow_name, mandate, group };
+        let hold = Reserved {
+            id,
+            leg,
+            account,
+            amount,
+            since: now(),
+            escrow: witness,
+            escrow_name,
+            mandate,
+            group,
+            sole_mark,
+        };
         self.holds.insert(&number, &hold);
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
     }
@@ -150,41 +183,54 @@ impl Ledger {
         Ok(())
     }
 
-    /// Numbers it after its first hold.
-    fn meet_witness(&mut self, this: Ref<Self>, witness: Ref) -> Result<u64> {
-        // It may be a restored escrow's, whose repeats can be told only once the old statement has been read.
-        if self.wary && self.unmarked > 0 {
-            self.check_marked()?;
+    /// A witness is numbered after its first hold.
+    fn meet_caller(
+        &mut self,
+        this: Ref<Self>,
+        witness: Ref,
+        known: Option<u64>,
+        name: Option<&str>,
+    ) -> Result<Caller> {
+        if known.is_none() {
+            // It may be a restored escrow's, whose repeats can be told only once the old statement has been read.
+            if self.wary && self.unmarked > 0 {
+                self.check_marked()?;
+            }
+            witness.watch(this);
         }
-        self.escrows.insert(&witness, &self.reserved);
-        witness.watch(this);
-        Ok(self.reserved)
+        name.map_or(Ok(()), |name| self.meet_escrow(name))?;
+        let caller = Caller { number: known.unwrap_or(self.reserved), name: name.map(str::to_owned) };
+        self.escrows.insert(&witness, &caller);
+        Ok(caller)
     }
 
-    /// Returns the hold, or `None` if the operator had already ended it in the same way.
-    pub(super) fn end_hold(&mut self, number: u64, decision: Decision) -> Result<Option<Reserved>> {
-        let Some(hold) = self.holds.remove(&number) else {
-            let Some(earlier) = self.resolutions.get(&number) else { bail!("hold {number} is not open") };
-            ensure!(
-                earlier.decision == decision,
-                "the operator has {} hold {number}",
-                earlier.decision.past_tense()
-            );
-            return Ok(None);
-        };
+    /// How the operator ended a hold, which must be in this way.
+    pub(super) fn resolved(&self, number: u64, decision: Decision) -> Result<Option<HoldResolution>> {
+        match self.resolutions.get(&number) {
+            Some(earlier) if earlier.decision != decision => {
+                bail!("the operator has {} hold {number}", earlier.decision.past_tense())
+            }
+            earlier => Ok(earlier),
+        }
+    }
+
+    /// Returns whether it was open.
+    pub(super) fn end_hold(&mut self, number: u64, decision: Decision) -> bool {
+        let Some(hold) = self.holds.remove(&number) else { return false };
         let Reserved { account, amount, leg, .. } = hold;
         let balance = self.accounts.update(&account, |funds| funds.end(amount, decision));
         let balance = balance.expect("accounts are never closed");
         if let Some(mandate) = &hold.mandate {
             self.mandates.update(mandate, |grant| grant.end(amount, decision));
         }
-        let entry = (decision == Decision::Commit).then(|| {
-            let (id, leg, escrow) = (Some(hold.id.clone()), Some(leg), hold.escrow_name.clone());
-            self.enter(Change { account, amount, balance, id, leg, escrow, ..Change::default() })
-        });
-        self.mark(hold.name(), Some(-number.cast_signed()), entry.map(u64::cast_signed));
+        let entry = (decision == Decision::Commit).then_some(self.feed.last + 1);
+        self.end_mark(number, &hold, entry);
         self.clear_alarm(number, &hold);
+        if entry.is_some() {
+            let (id, leg, escrow) = (Some(hold.id), Some(leg), hold.escrow_name);
+            self.enter(Change { account, amount, balance, id, leg, escrow, ..Change::default() });
+        }
         self.ended += 1;
-        Ok(Some(hold))
+        true
     }
 }

@@ -11,7 +11,7 @@ use crate::{Accounts, Decision, check_name, is_default};
 /// The mandate that every teller of version 0.3 stands for.
 pub(super) const OLD_TELLERS: &str = "0.3";
 
-#[record]
+#[record(compact)]
 #[derive(Clone, PartialEq, Eq, Debug)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
@@ -36,7 +36,7 @@ pub struct Position {
     pub revoked: bool,
 }
 
-#[record]
+#[record(compact)]
 pub(super) struct Grant {
     terms: Terms,
     net: i128,

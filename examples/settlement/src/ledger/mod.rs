@@ -14,8 +14,8 @@ mod upkeep;
 
 use account::Account;
 pub use account::Balance;
+use hold::{Caller, Request, Reserved};
 pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold};
-use hold::{Request, Reserved};
 use mandate::Grant;
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use once::Earlier;
@@ -33,7 +33,7 @@ vat!(Ledger, Mandate, Hold, LedgerReader);
 const MAX_OPENED_AT_ONCE: u64 = 5000;
 
 /// The root, for the ledger's operator. Escrows need only a [`Mandate`], and back offices a [`LedgerReader`].
-#[object(version = 2, from = LedgerV1)]
+#[object(version = 2, from = LedgerV1, compact)]
 #[derive(Default)]
 pub struct Ledger {
     accounts: Map<u64, Account>,
@@ -49,7 +49,7 @@ pub struct Ledger {
     adjustments: Map<(String, u32), u64>,
     escrow_names: Map<String, ()>,
     /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
-    escrows: Map<Ref, u64>,
+    escrows: Map<Ref, Caller>,
     lost_escrows: Map<u64, Time>,
     opened: u64,
     total: i128,
@@ -242,14 +242,17 @@ impl Ledger {
     /// Ends a hold by hand. Find out first what became of the settlement's other legs.
     pub fn resolve(&mut self, hold: u64, decision: Decision, note: String) -> Result<HoldResolution> {
         check_note(&note)?;
-        if let Some(open) = self.holds.get(&hold).filter(|_| decision == Decision::Commit) {
+        let Some(open) = self.holds.get(&hold) else {
+            return self.resolved(hold, decision)?.ok_or_else(|| format!("hold {hold} is not open").into());
+        };
+        if decision == Decision::Commit {
             self.check_not_repeated(open.name(), (open.account, open.amount))?;
         }
-        if let Some(Reserved { id, leg, account, amount, .. }) = self.end_hold(hold, decision)? {
-            let resolution = HoldResolution { hold, id, leg, account, amount, decision, note, at: now() };
-            self.resolutions.insert(&hold, &resolution);
-        }
-        Ok(self.resolutions.get(&hold).expect("the hold has been resolved"))
+        self.end_hold(hold, decision);
+        let Reserved { id, leg, account, amount, .. } = open;
+        let resolution = HoldResolution { hold, id, leg, account, amount, decision, note, at: now() };
+        self.resolutions.insert(&hold, &resolution);
+        Ok(resolution)
     }
 
     pub fn resolutions(&self, after: Option<u64>, limit: Option<usize>) -> Page<HoldResolution, u64> {
@@ -302,7 +305,7 @@ impl Ledger {
 
     #[on_broken]
     fn escrow_lost(&mut self, this: Ref<Self>, witness: Ref, error: Error) {
-        if let Some(number) = self.escrows.remove(&witness) {
+        if let Some(Caller { number, .. }) = self.escrows.remove(&witness) {
             self.lost_escrows.insert(&number, &now());
             self.wary = true;
             warn!("an escrow was lost ({error}); `in_doubt` lists any holds that it left");

@@ -6,11 +6,12 @@
 //!
 //! An escrow of version 0.3 gives no name, and an operator need not. Such a leg could be any escrow's, so it matches
 //! any leg with its ID, place, account and amount. An escrow repeats a leg only after a restore, so reserves are
-//! compared with these only once the ledger is `wary`.
+//! compared with these only once the ledger is `wary`. There may be any number under one key, so only a reserve that
+//! finds none has its mark among the named ones.
 
 use vatkeep_sdk::prelude::*;
 
-use super::Ledger;
+use super::{Ledger, Reserved};
 use crate::{check_name, id_key};
 
 /// A statement entry's number, or an open hold's negated.
@@ -86,7 +87,8 @@ impl Ledger {
     fn unnamed(&self, name: LegName<'_>, terms: (u64, i64)) -> Vec<Match> {
         let from = (self.key(LegName { escrow: None, ..name }), Mark::MIN);
         let marks = self.unnamed_marks.iter_from(&from).take_while(|((key, _), ())| *key == from.0);
-        marks.map(|((_, mark), ())| self.compare(mark, terms)).collect()
+        let first = self.marks.get(&from.0).into_iter().flatten().map(|(_, mark)| mark);
+        first.chain(marks.map(|((_, mark), ())| mark)).map(|mark| self.compare(mark, terms)).collect()
     }
 
     /// Sets, replaces or removes a leg's mark.
@@ -94,6 +96,9 @@ impl Ledger {
         let key = self.key(name);
         if name.escrow.is_some() {
             let mut marks = self.marks.get(&key).unwrap_or_default();
+            if let [(_, sole @ ..0)] = marks[..] {
+                self.holds.update(&sole.unsigned_abs(), |hold| hold.sole_mark = None);
+            }
             marks.retain(|(place, _)| *place != name.leg);
             marks.extend(new.map(|mark| (name.leg, mark)));
             return if marks.is_empty() {
@@ -136,29 +141,41 @@ impl Ledger {
         matches.min_by_key(|(place, found)| (!found.same_terms, *place != leg)).map(|(_, found)| found)
     }
 
-    /// Marks a leg as this hold's, unless it is already on hold or has been applied.
+    /// Marks a leg as this hold's, unless it is already on hold or has been applied. Returns the mark's key if it has
+    /// that row to itself.
     pub(super) fn mark_new(
         &mut self,
         name: LegName<'_>,
         terms: (u64, i64),
         hold: u64,
         witness: Option<u64>,
-    ) -> Result<()> {
-        let (key, mark) = (name.escrow.map(|_| self.key(name)), -hold.cast_signed());
-        let mut marks = key.as_ref().and_then(|key| self.marks.get(key)).unwrap_or_default();
-        let mut found = self.repeated(&marks, name.leg, terms, witness);
+    ) -> Result<Option<Bytes>> {
+        let (key, mark) = (self.key(name), -hold.cast_signed());
+        let marks = self.marks.get(&key);
+        let named = marks.as_ref().filter(|_| name.escrow.is_some());
+        let mut found = named.and_then(|marks| self.repeated(marks, name.leg, terms, witness));
         if found.is_none() && self.wary && self.has_unnamed {
             found = self.unnamed(name, terms).into_iter().find(|other| other.same_terms);
         }
-        match (found, key) {
-            (Some(earlier), _) => return Err(earlier.into_error(name)),
-            (None, Some(key)) => {
-                marks.push((name.leg, mark));
-                self.marks.insert(&key, &marks);
-            }
-            (None, None) => self.mark(name, None, Some(mark)),
+        if let Some(earlier) = found {
+            return Err(earlier.into_error(name));
         }
-        Ok(())
+        if marks.is_some() {
+            self.mark(name, None, Some(mark));
+            return Ok(None);
+        }
+        self.has_unnamed |= name.escrow.is_none();
+        self.marks.insert(&key, &vec![(name.leg, mark)]);
+        Ok(Some(key))
+    }
+
+    /// Makes a hold's mark that of its entry, or removes it.
+    pub(super) fn end_mark(&mut self, number: u64, hold: &Reserved, entry: Option<u64>) {
+        match (&hold.sole_mark, entry.map(u64::cast_signed)) {
+            (Some(key), Some(entry)) => self.marks.insert(key, &vec![(hold.leg, entry)]),
+            (Some(key), None) => _ = self.marks.remove(key),
+            (None, entry) => self.mark(hold.name(), Some(-number.cast_signed()), entry),
+        }
     }
 
     /// Adds to the refusal of a leg that has no mark that the ledger never met it, if it has all its marks.

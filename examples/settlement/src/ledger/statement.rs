@@ -9,7 +9,7 @@ use crate::{
     is_default,
 };
 
-#[record]
+#[record(compact)]
 #[derive(Default)]
 pub(super) struct Change {
     pub account: u64,
@@ -18,12 +18,12 @@ pub(super) struct Change {
     pub id: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leg: Option<u32>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub note: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub escrow: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub at: Stamp,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escrow: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<String>,
 }
 
 impl Row for Change {

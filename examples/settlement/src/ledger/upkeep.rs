@@ -81,7 +81,7 @@ impl Ledger {
         let holds: Vec<_> = self.holds.iter_after(Some(&after)).take(SLICE_ROWS).collect();
         self.unreviewed = holds.last().map(|(number, _)| *number).filter(|_| holds.len() == SLICE_ROWS);
         for (number, hold) in holds {
-            if hold.escrow_name.is_none() {
+            if hold.escrow_name.is_none() && hold.sole_mark.is_none() {
                 self.mark(hold.name(), None, Some(-number.cast_signed()));
             }
             self.review_alarm(number, hold);

@@ -1,0 +1,31 @@
+//! How far each settlement has come on the usual way: committed, and then confirmed by every ledger.
+//!
+//! That is two bits, kept beside its neighbours', so that its record is written once. They only add to what the record
+//! says, and every other turn is written there.
+
+use super::Escrow;
+
+const SETTLEMENTS_PER_ROW: u64 = 32;
+
+#[derive(Clone, Copy)]
+pub(super) enum Progress {
+    Committed = 1,
+    Closed = 2,
+}
+
+fn place(number: u64, progress: Progress) -> (u64, u64) {
+    (number / SETTLEMENTS_PER_ROW, (progress as u64) << (2 * (number % SETTLEMENTS_PER_ROW)))
+}
+
+impl Escrow {
+    pub(super) fn advance(&mut self, number: u64, progress: Progress) {
+        let (row, bit) = place(number, progress);
+        self.progress.insert(&row, &(self.progress.get(&row).unwrap_or(0) | bit));
+    }
+
+    /// Whether it has been committed, and whether closed.
+    pub(super) fn progress(&self, number: u64) -> [bool; 2] {
+        let bits = self.progress.get(&(number / SETTLEMENTS_PER_ROW)).unwrap_or(0);
+        [Progress::Committed, Progress::Closed].map(|progress| bits & place(number, progress).1 != 0)
+    }
+}
