@@ -317,7 +317,7 @@ impl Core {
     pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
         let running = self.running.as_ref().filter(|_| self.has_job(lane))?;
         let (store, mark, mut reading) = (running.store().clone(), running.sync_mark(), None);
-        let has_traffic = running.has_steady_traffic();
+        let has_traffic = lane == Lane::Maintain && running.is_committing(&self.context);
         if lane == Lane::Maintain {
             if self.pieces_since_maintenance < PIECES_PER_MAINTENANCE || !self.wants_maintenance(running) {
                 reading = self.running.as_mut()?.next_reading(&self.context);

@@ -218,6 +218,13 @@ impl Running {
         self.keep_log(context);
     }
 
+    /// Whether records are being committed, which the sending of a checkpoint would slow.
+    pub fn is_committing(&self, context: &Context) -> bool {
+        let is_helping = |&copy: &u64| copy != context.config.this && self.keeps_up(context, copy);
+        let voters = &self.history.current.voters;
+        self.has_steady_traffic() && (voters.len() == 1 || voters.iter().any(is_helping))
+    }
+
     pub fn wants_piece(&self) -> bool {
         self.sending.values().any(Sending::wants_piece)
     }

@@ -122,6 +122,22 @@ fn two_copies_that_need_a_long_checkpoint_at_once_are_each_sent_it_once() {
 }
 
 #[test]
+fn a_checkpoint_goes_at_full_speed_once_commits_wait_for_it() {
+    let mut world = World::with_seed(7);
+    let [behind, lost] = world.followers();
+    world.isolate(behind);
+    world.run_ms(30_000);
+    world.cuts.clear();
+    world.run_until("it was being sent", |world| world.slowed_pieces > 0);
+    world.kill(lost);
+    let leader = world.leader();
+    world.core(leader).lost(lost);
+    world.slowed_pieces = 0;
+    world.run_until("it was filled", |world| world.status(behind).checkpoints_received > 0);
+    assert_eq!(world.slowed_pieces, 0);
+}
+
+#[test]
 fn a_copy_that_lags_is_sent_a_little_at_a_time_but_enough_to_catch_up_from_far_away() {
     for (delay_us, most_bytes) in [(2000, 4000), (150_000, usize::MAX)] {
         let mut world = World::with_seed(13);

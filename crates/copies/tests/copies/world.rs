@@ -30,6 +30,8 @@ pub struct World {
     pub reading: bool,
     /// Times that a copy's clock has been due.
     pub wakings: u64,
+    /// Pieces of a checkpoint that would have been followed by a delay.
+    pub slowed_pieces: u64,
     pub largest_message: usize,
     /// The most bytes that a copy has sent in one step.
     pub largest_burst: usize,
@@ -122,6 +124,7 @@ impl World {
             writing: true,
             reading: true,
             wakings: 0,
+            slowed_pieces: 0,
             largest_message: 0,
             largest_burst: 0,
             delay_us: STEP_US,
@@ -356,6 +359,8 @@ impl World {
             if slot.is_none() {
                 *slot =
                     core.take_job(lane).map(|job| (self.now_us + self.rng.u64(..=2 * machine.sync_us), job));
+                self.slowed_pieces +=
+                    u64::from(slot.as_ref().is_some_and(|(_, job)| job.competes_with_traffic()));
             }
         }
         let mut burst = 0;
