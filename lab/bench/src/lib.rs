@@ -20,6 +20,7 @@ mod pair;
 mod plant;
 mod report;
 mod rig;
+mod rounds;
 mod settle;
 mod storm;
 mod waiters;
@@ -49,6 +50,10 @@ enum Benchmark {
     Pair(pair::Args),
     /// Swaps through the client interface: alone, at saturation and beyond it.
     Settle(settle::Args),
+    /// Swaps at a steady rate with `--rtt-ms` between copies too, beside a bare probe of the same rounds and hops.
+    Rounds(rounds::Args),
+    /// That probe alone, across machines. Start it on each of them within a minute.
+    Probe(rounds::ProbeArgs),
     /// Swaps with random IDs on a store ten times the size of its memory.
     Aged(aged::Args),
     /// Group commit on a fast and a slow disk, and outputs across power losses.
@@ -82,6 +87,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         match &args.benchmark {
             Benchmark::Pair(args) => pair::run(args, rig, out).await,
             Benchmark::Settle(args) => settle::run(args, rig, out).await,
+            Benchmark::Rounds(args) => rounds::run(args, rig, out).await,
+            Benchmark::Probe(args) => tokio::task::block_in_place(|| rounds::probe_across(args, rig, out)),
             Benchmark::Aged(args) => aged::run(args, rig, out).await,
             Benchmark::Commit(args) => commit::run(args, rig, out).await,
             Benchmark::Backlog(args) => backlog::run(args, rig, out).await,

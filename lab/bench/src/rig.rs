@@ -69,6 +69,17 @@ impl Plan {
         Ok(Self { proxy_all: false, ..self })
     }
 
+    /// Sends the links between each kernel's copies through the proxy, if there is a round trip to add.
+    pub fn proxy_copies(self) -> Result<Self> {
+        for to in self.network.slots().into_iter().filter(|_| self.args.copies > 1 && self.args.rtt_ms > 0) {
+            let (listen, address) = ((Ipv4Addr::LOCALHOST, 0).into(), self.network.addresses(to).copies);
+            let via = self.proxy.route(listen, address, Some(End::UNKNOWN), end(to.kernel))?;
+            let others = slots(&self.network, to.kernel).filter(|&from| from != to);
+            others.for_each(|from| self.network.route(from, to, via));
+        }
+        Ok(self)
+    }
+
     /// If no link has been given to the proxy and there is a round trip to add, all of them are.
     pub async fn start(mut self) -> Result<Arc<Rig>> {
         let kernels = self.network.kernels();

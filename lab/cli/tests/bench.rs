@@ -36,6 +36,14 @@ fn every_balance_is_right_after_saturation_and_overload() {
 }
 
 #[test]
+fn a_swap_and_its_probe_each_cross_the_proxy_in_five_rounds_and_four_hops() {
+    let figures = bench("rounds --copies 3 --rtt-ms 10 --per-s 50 --seconds 0.5", "p99_ratio");
+    for key in ["p50_ms", "probe_p50_ms"] {
+        assert!(figures[key].as_f64() >= Some(5.0 * 10.0 + 4.0 * 5.0), "{figures}");
+    }
+}
+
+#[test]
 fn nothing_that_was_seen_is_erased_by_a_power_loss() {
     let figures = bench("commit --seconds 0.5 --window 64 --lone 25 --power-losses 6", "idle_ratio");
     assert_eq!(figures["early_outputs"], 0);

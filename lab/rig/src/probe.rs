@@ -3,11 +3,14 @@
 //! For a wait, a client sends to a front thread, which syncs. The front then visits a back thread some number of times, and
 //! each syncs on every message that it receives. Last, the front answers the client.
 
+pub mod rounds;
+
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Barrier, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -30,7 +33,7 @@ const LEAST_SYNCS: usize = 10;
 struct Log {
     file: File,
     blocks: u64,
-    written: u64,
+    written: AtomicU64,
 }
 
 impl Log {
@@ -38,18 +41,18 @@ impl Log {
         let mut file = tempfile::tempfile_in(dir)?;
         (0..blocks).try_for_each(|_| file.write_all(&[0; BLOCK_BYTES]))?;
         file.sync_all()?;
-        Ok(Self { file, blocks, written: 0 })
+        Ok(Self { file, blocks, written: AtomicU64::new(0) })
     }
 
-    fn save_from(&mut self, socket: &mut TcpStream) -> io::Result<()> {
+    fn save_from(&self, socket: &mut TcpStream) -> io::Result<()> {
         let mut message = [0; MESSAGE_BYTES];
         socket.read_exact(&mut message)?;
         self.save(&message)
     }
 
-    fn save(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, self.written % (self.blocks * BLOCK_BYTES as u64))?;
-        self.written += bytes.len() as u64;
+    fn save(&self, bytes: &[u8]) -> io::Result<()> {
+        let written = self.written.fetch_add(bytes.len() as u64, Relaxed);
+        self.file.write_all_at(bytes, written % (self.blocks * BLOCK_BYTES as u64))?;
         self.file.sync_data()
     }
 }
@@ -60,7 +63,7 @@ pub fn sync_p99_ms(dir: &Path, writers: usize) -> io::Result<f64> {
     let write = || {
         let log = Log::new(dir, SYNC_BLOCKS);
         filled.wait();
-        let (mut log, began, mut times) = (log?, Instant::now(), Vec::new());
+        let (log, began, mut times) = (log?, Instant::now(), Vec::new());
         while began.elapsed() < SYNC_SPAN || times.len() < LEAST_SYNCS {
             let before = Instant::now();
             log.save(&[1; BLOCK_BYTES])?;
@@ -90,7 +93,7 @@ fn connected() -> io::Result<[TcpStream; 2]> {
 /// Returns the client's socket. The threads end when it is closed.
 fn start(dir: &Path, visits: u32) -> io::Result<TcpStream> {
     let ([client, mut to_client], [mut to_back, mut to_front]) = (connected()?, connected()?);
-    let (mut front, mut back) = (Log::new(dir, BLOCKS)?, Log::new(dir, BLOCKS)?);
+    let (front, back) = (Log::new(dir, BLOCKS)?, Log::new(dir, BLOCKS)?);
     thread::spawn(move || -> io::Result<()> {
         loop {
             back.save_from(&mut to_front)?;
