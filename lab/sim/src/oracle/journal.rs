@@ -15,6 +15,8 @@ pub const ALL_SEEING: Option<usize> = Some(usize::MAX);
 pub enum Fact {
     Sent(Id),
     Delivered(Id),
+    Declined(Id),
+    Opened,
     Decided(Id),
     Seen(Id),
     Revoked(Id),
@@ -65,6 +67,10 @@ impl Oracle {
     /// The point to give [`Oracle::abort`] if the crank that is starting does not commit.
     pub fn savepoint(&self, kernel: usize) -> usize {
         self.kernels[kernel].journal.facts.len()
+    }
+
+    pub(super) fn facts_since(&self, kernel: usize, savepoint: usize) -> &[Fact] {
+        &self.kernels[kernel].journal.facts[savepoint..]
     }
 
     pub fn abort(&mut self, kernel: usize, savepoint: usize) {
@@ -120,6 +126,8 @@ impl Oracle {
                 let call = self.call_mut(id);
                 call.ran_in_lost_history |= call.delivery.take().is_some_and(|was| was.committed && lost);
             }
+            Fact::Declined(id) => self.call_mut(id).declined = lost.then_some(Declined::InLostHistory),
+            Fact::Opened => {}
             Fact::Decided(id) => {
                 let promise = self.promise_mut(id);
                 let decision = promise.decision.take().filter(|_| lost);

@@ -7,6 +7,7 @@
 mod journal;
 mod model;
 mod outcome;
+mod refusals;
 mod severance;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,8 @@ struct KernelModel {
     /// How many of its facts there were at its last boot.
     facts_at_boot: usize,
     has_lost_state: bool,
+    /// Its store has said that the disk is full, and not yet that there is room.
+    is_space_low: bool,
     /// The latest that its wall clock has ever read.
     latest_wall: Time,
 }
@@ -46,14 +49,15 @@ pub struct Oracle {
     born_before_split: usize,
     pub now_us: u64,
     pub open_promise_ms: u64,
+    pub outcome_retention_ms: u64,
     /// The limits are low enough for backpressure to refuse calls.
     pub tight_limits: bool,
     /// A disk has been full, so clients may have been refused.
-    pub has_lacked_space: bool,
-    /// Calls that a kernel with a full disk has thrown away after running them.
-    pub declined: BTreeSet<Id>,
+    has_lacked_space: bool,
+    /// Vats that have had a long crank, whose queues may be shed.
+    pub slow_vats: BTreeSet<Vat>,
     /// A call has been refused because its outbox was too far behind for its expiry.
-    pub has_refused_as_late: bool,
+    has_refused_as_late: bool,
 }
 
 impl Oracle {
@@ -178,8 +182,12 @@ impl Oracle {
     }
 
     pub fn calls(&self) -> impl Iterator<Item = (Id, &Call)> {
-        self.things.iter().zip(0..).filter_map(|(thing, id)| match thing {
-            Thing::Promise(Promise { origin: Origin::Call(call), .. }) => Some((Id(id), call)),
+        self.calls_from(Id(0))
+    }
+
+    fn calls_from(&self, first: Id) -> impl Iterator<Item = (Id, &Call)> {
+        self.things[first.0 as usize..].iter().zip(first.0..).filter_map(|(thing, id)| match thing {
+            Thing::Promise(Promise { origin: Origin::Call(call), .. }) => Some((Id(id), &**call)),
             _ => None,
         })
     }
@@ -261,6 +269,7 @@ impl Oracle {
         let boot = self.kernels[vat.kernel].boots;
         let id = self.add_promise(Origin::Open { vat, deadline, opened_us: self.now_us, boot });
         self.severance.reaches(id, vat.kernel);
+        self.note(vat.kernel, Fact::Opened);
         id
     }
 
@@ -274,7 +283,12 @@ impl Oracle {
             target,
             method,
             one_way,
+            made_us: self.now_us,
             expiry: None,
+            failed_at_once: false,
+            declined: None,
+            last_crank_us: None,
+            outlived_key: false,
             delivery,
             ran_in_lost_history,
             waits,
@@ -285,15 +299,20 @@ impl Oracle {
                 .for_each(|kernel| self.severance.reaches(id, kernel)),
             None => self.severance.goes_with(id, target.id),
         }
-        self.add_promise(Origin::Call(call))
+        self.add_promise(Origin::Call(Box::new(call)))
     }
 
     pub fn set_expiry(&mut self, id: Id, expiry: Option<Due>) {
         self.call_mut(id).expiry = expiry;
     }
 
-    fn may_refuse(&self) -> bool {
-        self.tight_limits || self.has_refused_as_late || self.has_lacked_space
+    /// A client's call reaches a kernel under its key. The key lasts while the call is open, and for a time after.
+    pub fn present_key(&mut self, id: Id) {
+        let (call, promise) = (self.call(id), self.promise(id));
+        let is_alive = |delivery: Delivered| !self.doomed.contains(&self.object(delivery.object).vat);
+        let is_open = promise.decision.is_none() && call.delivery.is_some_and(is_alive);
+        let kept_until_us = call.last_crank_us.unwrap_or(call.made_us) + self.outcome_retention_ms * 1000;
+        self.call_mut(id).outlived_key |= !is_open && kept_until_us <= self.now_us + 1000;
     }
 
     /// A client's call was refused, so it must not have run and must never run.
@@ -304,10 +323,11 @@ impl Oracle {
     }
 
     /// A call to a promise may have been waiting on the old disk, and be forwarded again from there. A client's
-    /// may be retried on a disk that has forgotten its key.
+    /// may be retried on a disk that has forgotten its key, or after that has expired.
     fn may_run_twice(&self, id: Id) -> bool {
         let call = self.call(id);
-        self.predates_rollback(id) && (call.target.kind == Kind::Promise || call.sender.is_none())
+        call.outlived_key
+            || self.predates_rollback(id) && (call.target.kind == Kind::Promise || call.sender.is_none())
     }
 
     /// A call has reached `object`, and its first crank has committed or been rolled back.
@@ -317,10 +337,10 @@ impl Oracle {
             self.check_delivery(id, object, vat, committed);
             self.check_order(id, vat);
         }
-        let stamp = self.note(vat.kernel, Fact::Delivered(id));
+        let (stamp, at_us) = (self.note(vat.kernel, Fact::Delivered(id)), self.now_us);
         let call = self.call_mut(id);
         call.ran_in_lost_history |= call.delivery.is_some_and(|earlier| earlier.committed);
-        call.delivery = Some(Delivered { stamp, object, committed });
+        call.delivery = Some(Delivered { stamp, at_us, object, committed });
     }
 
     /// Checks that a call which is about to run was sent, and may be known here.
@@ -346,6 +366,10 @@ impl Oracle {
     fn check_delivery(&self, id: Id, object: Id, vat: Vat, committed: bool) {
         let call = self.call(id);
         assert!(self.may_be_delivered(call), "exactly once: {id:?} was delivered twice");
+        assert!(
+            !matches!(call.declined, Some(Declined::At(_))) || call.sender.is_none(),
+            "marks: {id:?} was delivered after it had been declined"
+        );
         let right = match call.target.kind {
             Kind::Object => call.target.id == object,
             _ => self.may_end(call.target.id, Some(vat.kernel), |end| end == Decision::Object(object)),
@@ -373,6 +397,7 @@ impl Oracle {
 
     /// A call has ended. If it had trapped while suspended, its result was rejected then, and this is only a retry.
     pub fn finish(&mut self, kernel: usize, id: Id, decision: Decision) {
+        self.call_mut(id).last_crank_us = Some(self.now_us);
         let trap = |code| matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory);
         match self.promise(id).decision {
             Some((_, Decision::Rejected(code))) if trap(code) && !self.may_run_twice(id) => {}
@@ -390,7 +415,7 @@ impl Oracle {
         let forked = self.predates_rollback(id);
         let promise = self.promise_mut(id);
         if let Some((_, earlier)) = promise.decision.replace((stamp, decision)) {
-            let retried = matches!(promise.origin, Origin::Call(Call { sender: None, .. }));
+            let retried = matches!(&promise.origin, Origin::Call(call) if call.sender.is_none());
             assert!(forked || retried, "one outcome: {id:?} was decided as {earlier:?}, then {decision:?}");
             promise.lost_decisions.push(earlier);
         }

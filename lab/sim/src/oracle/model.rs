@@ -51,6 +51,13 @@ pub struct Vat {
     pub(crate) number: u32,
 }
 
+impl Vat {
+    /// In a run that has slow vats.
+    pub(crate) fn is_slow(self) -> bool {
+        self.number % 3 == 2
+    }
+}
+
 impl fmt::Debug for Vat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "k{}.v{}", self.kernel, self.number)
@@ -88,7 +95,7 @@ pub struct Promise {
 
 #[derive(Debug)]
 pub enum Origin {
-    Call(Call),
+    Call(Box<Call>),
     Open { vat: Vat, deadline: Option<Due>, opened_us: u64, boot: u32 },
 }
 
@@ -100,7 +107,16 @@ pub struct Call {
     pub target: Label,
     pub method: &'static str,
     pub one_way: bool,
+    pub made_us: u64,
     pub expiry: Option<Due>,
+    /// It has an expiry, and was rejected in the crank that made it.
+    pub failed_at_once: bool,
+    /// When a kernel with a full disk threw it away after running it.
+    pub declined: Option<Declined>,
+    /// When one of its cranks last ran.
+    pub last_crank_us: Option<u64>,
+    /// A client's repeat has reached the kernel after the key may have expired.
+    pub outlived_key: bool,
     pub delivery: Option<Delivered>,
     /// It committed on a disk that has since been lost.
     pub ran_in_lost_history: bool,
@@ -116,8 +132,15 @@ pub enum Sent {
 }
 
 #[derive(Clone, Copy, Debug)]
+pub enum Declined {
+    At(Stamp),
+    InLostHistory,
+}
+
+#[derive(Clone, Copy, Debug)]
 pub struct Delivered {
     pub stamp: Stamp,
+    pub at_us: u64,
     pub object: Id,
     pub committed: bool,
 }

@@ -62,12 +62,17 @@ impl Oracle {
             "outcomes: {id:?} was seen as {seen:?}, which nothing durable explains: {promise:?}"
         );
 
+        let outlived_key = matches!(&promise.origin, Origin::Call(call) if call.outlived_key);
         let (first, count) = promise.seen.unwrap_or((seen, 0));
         assert!(
-            first == seen || self.may_meet_lost_state(id) || self.is_loss(first) || self.is_loss(seen),
+            first == seen
+                || self.may_meet_lost_state(id)
+                || outlived_key
+                || self.is_loss(first)
+                || self.is_loss(seen),
             "one outcome: {id:?} was seen as {first:?}, then as {seen:?}"
         );
-        let one_way = matches!(promise.origin, Origin::Call(Call { one_way: true, .. }));
+        let one_way = matches!(&promise.origin, Origin::Call(call) if call.one_way);
         assert!(
             !one_way || count == 0 || self.predates_rollback(id),
             "exactly once: the failure of {id:?} was reported twice"
@@ -145,17 +150,14 @@ impl Oracle {
                 let suspended_in =
                     |delivery: Delivered| self.doomed.contains(&self.object(delivery.object).vat);
                 let terminated = code == Code::VatTerminated && call.delivery.is_some_and(suspended_in);
-                let undelivered = self.may_be_delivered(call) || self.predates_rollback(id);
+                let undelivered =
+                    self.may_be_delivered(call) || self.predates_rollback(id) || call.outlived_key;
                 let is_retry = promise
                     .decision
                     .zip(call.delivery)
                     .is_some_and(|((decided, _), delivery)| decided.index < delivery.stamp.index);
-                let is_declined = self.declined.contains(&id);
-                let refused = refused && (self.tight_limits || call.expiry.is_some() || is_declined);
-                let has_expired = |(due, sender): (Due, Vat)| self.has_come(sender.kernel, due);
-                let expired = code == Code::Overdue && call.expiry.zip(call.sender).is_some_and(has_expired);
                 (undecided || following || is_retry) && terminated
-                    || undelivered && (refused || expired || self.may_miss(call, code))
+                    || undelivered && (self.may_turn_away(id, observer, code) || self.may_miss(call, code))
             }
         }
     }
@@ -214,9 +216,7 @@ impl Oracle {
         match code {
             Code::Revoked => object.revoked || self.predates_rollback(id),
             Code::VatTerminated => self.doomed.contains(&object.vat),
-            // A forged name may have any home.
-            Code::PeerRetired if object.vat.kernel == usize::MAX => true,
-            Code::PeerRetired => self.severance.may_be_retired(id, object.vat.kernel, holder),
+            Code::PeerRetired => self.severance.may_be_retired(id, self.home(id), holder),
             Code::PeerRestarted { state_lost: true } => {
                 object.revoked || self.doomed.contains(&object.vat) || self.may_meet_lost_state(id)
             }
@@ -281,10 +281,9 @@ impl Oracle {
             }
             // Nobody looked at the result, so any failure that could have happened will do.
             let failures = [Code::BadTarget, Code::NoSuchObject, Code::PeerRetired];
+            let refusals = [Code::OutboxFull, Code::QueueFull, Code::Overdue];
             call.delivery.is_none()
-                && !self.tight_limits
-                && call.expiry.is_none()
-                && !self.declined.contains(&id)
+                && !refusals.iter().any(|&code| self.may_turn_away(id, None, code))
                 && !failures.iter().any(|&code| self.may_miss(call, code))
         };
         let (id, call) = self.calls().find(unaccounted)?;

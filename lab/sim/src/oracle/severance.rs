@@ -124,4 +124,12 @@ mod tests {
     fn a_retirement_may_leave_in_doubt_a_call_to_a_forged_name_of_that_peer() {
         doubt_a_call_to_a_forgery(1);
     }
+
+    #[test]
+    fn a_retirement_breaks_only_the_forged_names_that_give_that_peer() {
+        let mut oracle = Oracle::default();
+        oracle.retire(0, 1);
+        let forgeries = [1, 2].map(|home| oracle.create_phantom(home));
+        assert_eq!(forgeries.map(|id| oracle.may_break(id, Some(0), Code::PeerRetired)), [true, false]);
+    }
 }

@@ -357,8 +357,12 @@ impl<'a> Crank<'a> {
         let due = self.due(Some(end));
         self.stage.oracle.set_expiry(id, due);
         let handle = sure(self.host.call_expiring(target.handle, method, args.as_value(), span_ms));
-        self.stage.oracle.has_refused_as_late |= sure(self.host.outcome(handle)).is_some();
-        self.meet(handle, Label::new(id, Kind::Promise))
+        let result = self.meet(handle, Label::new(id, Kind::Promise));
+        if sure(self.host.outcome(handle)).is_some() {
+            self.stage.oracle.fail_at_once(id);
+            self.outcome(result);
+        }
+        result
     }
 
     pub fn notify(&mut self, target: Ref, method: &'static str, refs: &[Ref], task: Task) -> Id {

@@ -132,8 +132,7 @@ impl Vm for NativeVm {
     fn decline(&mut self) {
         let (mut stage, (savepoint, call)) = (self.stage.borrow_mut(), self.last);
         stage.say(format_args!("  is declined for want of space"));
-        stage.oracle.abort(self.kernel, savepoint);
-        stage.oracle.declined.extend(call);
+        stage.oracle.decline(self.kernel, savepoint, call);
         stage.count("calls declined for want of space");
     }
 }
@@ -179,7 +178,7 @@ impl NativeVm {
             return (End::HostFailed("the machine is sick".into()), 2000);
         }
         // Some vats keep running long, so that their calls queue apart.
-        let slow = crank.vat.number % 3 == 2 && crank.stage.mood.slow_vats;
+        let slow = crank.vat.is_slow() && crank.stage.mood.slow_vats;
         let used = if end == End::OutOfFuel {
             fuel
         } else if slow {
@@ -188,6 +187,9 @@ impl NativeVm {
             2000
         };
         crank.stage.unmetered_fuel += used;
+        if slow || matches!(end, End::OutOfFuel | End::OutOfMemory) {
+            crank.stage.oracle.slow_vats.insert(crank.vat);
+        }
         (end, used)
     }
 }
@@ -339,8 +341,6 @@ impl Crank<'_> {
             Finish::Fail(code) => {
                 self.stage.say(format_args!("  fails as {code:?}, and is rolled back"));
                 self.stage.oracle.finish(self.kernel, call, Decision::Rejected(code));
-                // Calls are shed from the queue of a vat that keeps looping.
-                self.stage.oracle.tight_limits |= matches!(code, Code::OutOfFuel | Code::OutOfMemory);
                 match code {
                     Code::Threw => End::Throw { message: "as planned".into(), data: vec![] },
                     Code::NoSuchMethod => End::NoSuchMethod("as planned".into()),

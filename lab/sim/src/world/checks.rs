@@ -15,10 +15,10 @@ use crate::{
 /// The contract's bound on settling, and the collector's on cycles.
 const PATIENCE_MS: u64 = 60_000;
 
-/// A kernel as it was when it was first seen with these counts of traffic.
+/// A kernel as it was when it was first seen with these counts of requests, work and rows.
 #[derive(Clone, Copy)]
 pub struct Quiet {
-    traffic: [u64; 6],
+    traffic: (u64, Counters, RowCounts),
     position: u64,
     outcomes: u64,
 }
@@ -60,10 +60,8 @@ impl World {
         let machine = self.machine_of(kernel);
         let look = |engine: &mut Engine| (engine.is_synced(), engine.waiting_for(0));
         let Some((is_synced, waiting)) = self.peek(machine, look) else { return false };
-        let Counters { cranks, entries_received, calls_sent, resolutions_sent, drops_sent, .. } =
-            status.counters;
-        let traffic =
-            [self.requests_made(), cranks, entries_received, calls_sent, resolutions_sent, drops_sent];
+        let counters = Counters { records: 0, record_bytes: 0, steps_put_off: 0, ..status.counters };
+        let traffic = (self.requests_made(), counters, RowCounts { outcomes: 0, timers: 0, ..status.rows });
         let (leader, outcomes) = (self.leader(machine), status.rows.outcomes);
         let quiet = leader.quiet.filter(|quiet| quiet.traffic == traffic);
         let quiet = quiet.unwrap_or(Quiet { traffic, position: leader.position, outcomes });

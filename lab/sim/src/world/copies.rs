@@ -176,7 +176,8 @@ impl World {
                     self.note_damage(machine, &text);
                 }
             }
-            Output::SpaceLow(_) | Output::Follow { .. } | Output::Notice(_) | Output::StandBy(_) => {}
+            Output::SpaceLow(is_low) => self.hear_of_space(machine, is_low),
+            Output::Follow { .. } | Output::Notice(_) | Output::StandBy(_) => {}
         }
     }
 }

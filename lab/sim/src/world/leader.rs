@@ -95,6 +95,7 @@ impl World {
             self.depose_leader(kernel, position);
             let oracle = &mut self.stage.borrow_mut().oracle;
             oracle.recovered(kernel, position, std::mem::take(&mut self.machines[machine].may_be_old));
+            oracle.set_space_low(kernel, false);
             // A copy cannot know whether it is the whole history, so it rightly doubts what it has sent.
             if start == Start::Copied {
                 oracle.lose_state(kernel);
@@ -342,7 +343,10 @@ impl World {
     }
 
     pub(super) fn hear_of_space(&mut self, machine: usize, is_low: bool) {
-        self.stage.borrow_mut().oracle.has_lacked_space |= is_low;
+        let kernel = self.machines[machine].kernel;
+        if self.leader_of(kernel) == Some(machine) {
+            self.stage.borrow_mut().oracle.set_space_low(kernel, is_low);
+        }
         self.peek(machine, |engine| engine.kernel_mut().set_space_low(is_low));
     }
 

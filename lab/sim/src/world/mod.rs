@@ -86,6 +86,7 @@ impl World {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut stage = Stage { rng: rng.fork(), trace: setup.trace.then(String::new), ..Stage::default() };
         stage.oracle.open_promise_ms = setup.limits.open_promise_ms;
+        stage.oracle.outcome_retention_ms = setup.limits.outcome_retention_ms;
         stage.oracle.tight_limits = setup.has_tight_limits();
         let mut machines = vec![];
         for kernel in 0..setup.kernels {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vatkeep_abi::REF_BODY;
 use vatkeep_kernel::{
-    ClientOutcome, ClientValue, Refusal, Reply, Request, RequestId,
+    Busy, ClientOutcome, ClientValue, Refusal, Reply, Request, RequestId, Shortage,
     admin::{AdminError, Answer, Command},
 };
 use vatkeep_wire::Token;
@@ -65,6 +65,9 @@ impl World {
         let open = self.requests.open.get_mut(&id).expect("read above");
         (open.machine, open.tries) = (Some(machine), open.tries + 1);
         let request = open.request.clone();
+        if let Request::Call { key: Some(_), args, .. } = &request {
+            self.stage.borrow_mut().oracle.present_key(Id(Payload::decode(&args.body).number));
+        }
         self.with_engine(machine, |engine| engine.request(id, request));
     }
 
@@ -174,7 +177,10 @@ impl World {
                 panic!("clients: the proper request about {id:?} was refused: {refusal}")
             }
             Reply::Refused(Refusal::InDoubt(_) | Refusal::Evicted) => None,
-            Reply::Refused(_) => {
+            Reply::Refused(refusal) => {
+                if matches!(refusal, Refusal::Busy(Busy { cause: Shortage::Overload, .. })) {
+                    self.count("calls refused as overload");
+                }
                 self.count("requests refused");
                 if !was_repeated {
                     self.stage.borrow_mut().oracle.refuse(id);

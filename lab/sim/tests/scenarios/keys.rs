@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use vatkeep_kernel::{ClientOutcome, Refusal, Reply, Request};
 
-use crate::{Limits, Setup, Task, World};
+use crate::{Limits, Setup, Task, World, with_limits};
 
 fn outcome(reply: Reply) -> ClientOutcome {
     let Reply::Outcome(outcome) = reply else { panic!("{reply:?} is no outcome") };
@@ -47,4 +47,21 @@ fn a_repeat_does_not_run_again_if_its_key_expires_while_it_waits() {
     world.run_for_ms(1000);
     assert_eq!(*replies.borrow(), [first.clone(), first]);
     assert!(matches!(world.ask(vat.kernel, look_up), Reply::Refused(Refusal::UnknownKey)));
+}
+
+#[test]
+fn a_key_holds_until_it_expires_and_then_its_call_runs_again() {
+    let (mut world, [vat]) = with_limits(|limits| limits.outcome_retention_ms = 2000);
+    let (id, call) = world.prepare_call(world.root(vat), &[], Task::Nothing, true);
+    let mut ask_after = |ms| {
+        world.run_for_ms(ms);
+        let reply = world.ask(vat.kernel, call.clone());
+        world.read_reply(vat.kernel, id, reply.clone(), true);
+        outcome(reply)
+    };
+
+    let [first, in_time, late] = [0, 1900, 1000].map(&mut ask_after);
+
+    assert_eq!(first, in_time);
+    assert_ne!(first, late);
 }
