@@ -38,18 +38,21 @@ async fn used_connection(stage: &mut Stage) -> Connection {
 #[tokio::test]
 async fn strangers_displace_only_each_other() {
     let mut stage = Stage::with(|config| config.limits.connections = 8);
-    let idle_client = used_connection(&mut stage).await;
-    let mut strangers = Vec::new();
-    for says in [UPGRADE, "", "POST /v1/re"].repeat(20) {
-        strangers.push(stranger(&stage, says).await);
-    }
+    let story = async {
+        let idle_client = used_connection(&mut stage).await;
+        let mut strangers = Vec::new();
+        for says in [UPGRADE, "", "POST /v1/re"].repeat(20) {
+            strangers.push(stranger(&stage, says).await);
+        }
 
-    assert_eq!(stage.http("GET /health/live", "", b"").await.unwrap().status, 200);
-    used_connection(&mut stage).await;
-    assert!(!idle_client.is_closed());
-    for mut socket in strangers.drain(..58) {
-        assert!(matches!(socket.read(&mut [0]).await, Ok(0) | Err(_)));
-    }
+        assert_eq!(stage.http("GET /health/live", "", b"").await.unwrap().status, 200);
+        used_connection(&mut stage).await;
+        assert!(!idle_client.is_closed());
+        for mut socket in strangers.drain(..58) {
+            assert!(matches!(socket.read(&mut [0]).await, Ok(0) | Err(_)));
+        }
+    };
+    timeout(Duration::from_secs(20), story).await.expect("a client was shut out, or a stranger kept");
 }
 
 #[tokio::test]
