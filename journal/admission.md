@@ -61,3 +61,32 @@ answer is memory, and the point is to bear any number. So a client that never ba
 Timeouts alone cannot keep strangers from the places, since they can connect again. So a full port evicts, and strangers
 only displace each other. The kernel is asked once for each connection whether its first URL is live. Waiting for a good
 answer instead would have left a client a stranger for as long as its first call waited on a peer.
+
+## A kernel that is slow for good
+
+Nine simulator seeds left calls waiting for 63 to 147 s. Each had epochs of 2,000 bytes and checkpoints up to 200 ms apart,
+so a kernel ran 40 to 100 cranks a second. Forcing that shape on every seed made a rare failure a common one, which could be
+counted: 2 of 150 with one copy, and 3 of 150 with three.
+
+The first diagnosis was that a stall counted as at most 25 ms of service. That was true, and was the least of four causes.
+
+| Cause | How it showed | Now |
+|---|---|---|
+| A stall counted as 25 ms, so a kernel that was nearly always stalled seemed eight times as fast, and its second of standing delay took eight | Under lasting overload a call waited 20.3 s | A gap counts up to the longest before it, so only the first stall is forgiven. The wait is 2.9 s. |
+| A queue that shrank was never refused | After the last restart, 6,000 repeats came as one burst and left at 100 a second | A queue may hold 20 s of work, and a new call may wait 20 s of service |
+| Calls were admitted into the queues of parked vats, where they cannot be refused. Each restart spent its five epochs on that while the modules compiled. | With the first two fixes, 7 of 1,500 forced seeds still failed, with up to 4,200 tasks queued | While checkpoints are behind, clients queue 16 calls behind a parked vat. A call that will be refused does not wait for it. |
+| A leader that sends a checkpoint to a copy gave its own checkpoints one turn in 65 | One checkpoint in 3 s, for the 26 s of a transfer | See [copies](copies.md) |
+
+A limit on the queue's length alone did not bound the wait. It is taken at the best speed of the last four checks, and
+holds afresh at every moment, so the last call can wait several times as long. A limit on the wait alone would keep every
+refused caller for 20 s, and would refuse what a single hung disk had kept waiting. So there are both.
+
+Shedding from any vat's queue, as from a slow one's, was rejected on paper. Shedding a stored call writes about as much
+as running it, and it would refuse peers' commits at a hub that is catching up.
+
+## A slow vat's pace
+
+A vat sheds the calls that it cannot reach in 30 s, and reckoned that by the time that its cranks were charged. A crank that
+runs aside may wait ten times as long for its thread, and slow vats share one lane. The simulator's delay for that thread had
+been shortened until seeds passed. With the delay put back, 6 of 3,000 failed: 1,500 calls were charged 3 ms each and took 65.
+The queue is now reckoned by the clock. One task counts for at most eight times the average, so a pause sheds nothing.

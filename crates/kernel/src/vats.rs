@@ -27,6 +27,8 @@ const SLOW_NS: u64 = 2_000_000;
 /// Once a vat has been slow for this many cranks in a row, it sheds the calls that it could not reach in `SHED_NS`.
 const SHED_STREAK: u32 = 16;
 const SHED_NS: u64 = 30_000_000_000;
+/// One wait counts for at most this many times a vat's pace, since a pause says nothing of how fast its queue moves.
+const LONGEST_TASK_PACES: u64 = 8;
 /// A vat may owe this much delay before it is throttled.
 const DELAY_GRACE_US: u64 = 10_000;
 
@@ -41,6 +43,11 @@ pub(crate) struct Vat {
     /// What its cranks cost lately, with any delay that they earned.
     pub average_ns: u64,
     slow_streak: u32,
+    /// How long its tasks have taken lately by the clock, while it is slow. That includes their waits for other vats, for
+    /// rows and for another thread.
+    pace_ns: u64,
+    /// When the last task ended, if the next was waiting by then.
+    busy_since_us: Option<u64>,
     /// The `steady_us` at which it has served the delay that it owes.
     throttled_until_us: u64,
     pub cranks: u64,
@@ -57,6 +64,8 @@ impl Vat {
             rehearsals: Rehearsals::default(),
             average_ns: 0,
             slow_streak: 0,
+            pace_ns: 0,
+            busy_since_us: None,
             throttled_until_us: 0,
             cranks: 0,
             rolled_back: 0,
@@ -80,9 +89,20 @@ impl Vat {
         self.slow_streak = if self.is_slow() { self.slow_streak.saturating_add(1) } else { 0 };
     }
 
+    /// A task that ran has left the queue.
+    fn note_pace(&mut self, now_us: u64) {
+        let next = (self.queue().entries > 0).then_some(now_us);
+        let since_us = std::mem::replace(&mut self.busy_since_us, next).filter(|_| self.is_slow());
+        let pace_ns = self.pace_ns.max(self.average_ns);
+        self.pace_ns = since_us.map_or(0, |since_us| {
+            (15 * pace_ns + ((now_us - since_us) * 1000).min(LONGEST_TASK_PACES * pace_ns)) / 16
+        });
+    }
+
     /// Whether its queue would outlast the time in which promises must settle.
     pub fn is_swamped(&self) -> bool {
-        self.slow_streak >= SHED_STREAK && self.queue().entries.saturating_mul(self.average_ns) > SHED_NS
+        self.slow_streak >= SHED_STREAK
+            && self.queue().entries.saturating_mul(self.pace_ns.max(self.average_ns)) > SHED_NS
     }
 
     fn is_throttled(&self, now_us: u64) -> bool {
@@ -231,7 +251,7 @@ impl Kernel {
                 }
                 return true;
             }
-            _ => {}
+            _ => self.vats[id].note_pace(self.clock.now.steady_us),
         }
         self.vat_mut(id);
         stored.and_then(|key| self.db.tasks.remove(&key));

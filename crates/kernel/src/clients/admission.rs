@@ -58,23 +58,29 @@ impl Kernel {
     }
 
     /// Judges a new call at the head of the door's queue, so that those which have waited longest are the ones to go.
-    pub(super) fn admit_new_call(&mut self, way: Way, load: Load) -> Result<(), Busy> {
-        let (length, admission) = (self.clients.door.len(), &mut self.clients.admission);
-        if admission.is_space_low {
+    pub(super) fn admit_new_call(&mut self, way: Way, load: Load, since_us: u64) -> Result<(), Busy> {
+        if self.is_space_low() {
             return Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full"));
         }
-        if admission.door.refuses(self.clock.now.steady_us, length, admission.admitted) {
+        if self.is_door_overloaded(self.clients.door.len(), since_us) {
             return Err(Busy::new(
                 Shortage::Overload,
                 "calls are coming faster than the kernel can run them",
             ));
         }
-        admission.admitted += 1;
+        self.clients.admission.admitted += 1;
         let full = match way {
             Way::Peer(pair, ..) if !self.outbox_has_room(pair, load, load) => Some(Code::OutboxFull),
             _ => self.refuses_outsider(way, load.bytes),
         };
         full.map_or(Ok(()), |code| Err(undeliverable(code).into()))
+    }
+
+    /// Whether a new call that came at `since_us`, and has this many behind it, is refused.
+    pub(super) fn is_door_overloaded(&mut self, length: u64, since_us: u64) -> bool {
+        let (Admission { door, admitted, .. }, now_us) =
+            (&mut self.clients.admission, self.clock.now.steady_us);
+        door.refuses(now_us, length, *admitted) || door.is_late(now_us - since_us)
     }
 
     /// Whether clients' calls that would add to this outbox are refused. Slowing the whole door instead would let one

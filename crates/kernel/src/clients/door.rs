@@ -148,15 +148,21 @@ impl Kernel {
     pub(crate) fn take_request(&mut self) -> bool {
         let (queue, mut vat) = (std::mem::take(&mut self.clients.door.queue), None);
         // Its rows were at hand when it came, but it may have waited long since.
-        let needs = |head: &Waiting| {
+        let needs = |head: &&Waiting| {
             self.is_at_hand(Source::Clients, |kernel| vat = kernel.need_request(&head.request))
         };
-        let is_at_hand = queue.front().is_some_and(needs);
+        let since_us = queue.front().filter(needs).map(|head| head.since_us);
         self.clients.door.queue = queue;
-        if !is_at_hand || vat.is_some_and(|vat| self.holds_back(vat, Source::Clients)) {
+        let Some(since_us) = since_us else { return false };
+        // A call that will be refused need not wait for its vat.
+        if let Some(vat) = vat
+            && self.vats[vat].parked.is_some()
+            && !self.is_door_overloaded(self.clients.door.len() - 1, since_us)
+            && self.holds_back(vat, Source::Clients)
+        {
             return false;
         }
-        let Some(Waiting { ids, request, since_us, pin, .. }) = self.clients.door.pop() else { return false };
+        let Some(Waiting { ids, request, pin, .. }) = self.clients.door.pop() else { return false };
         self.serve(&ids, request, since_us);
         self.clients.pins.unpin(pin);
         true
@@ -164,7 +170,7 @@ impl Kernel {
 
     fn serve(&mut self, ids: &[RequestId], request: Request, since_us: u64) {
         let is_keyless = matches!(request, Request::Call { key: None, .. });
-        match self.judge(request) {
+        match self.judge(request, since_us) {
             Err(refusal) => self.reply_to_all(ids, Reply::Refused(refusal)),
             Ok(Verdict::Reply(reply)) => self.reply_to_all(ids, reply),
             Ok(Verdict::Wait(promise, callee)) => {

@@ -168,12 +168,12 @@ impl Kernel {
         }
     }
 
-    fn judge(&mut self, request: Request) -> Result<Verdict, Refusal> {
+    fn judge(&mut self, request: Request, since_us: u64) -> Result<Verdict, Refusal> {
         let pending =
             |promise, wait| if wait { Verdict::Wait(promise, None) } else { Verdict::Reply(Reply::Pending) };
         match request {
             Request::Call { target, method, args, key } => {
-                self.judge_call(target, method, args, key.as_deref())
+                self.judge_call(target, method, args, key.as_deref(), since_us)
             }
             Request::Outcome { target, key, wait } => {
                 let Some(recorded) = self.recorded(&outcome_key(target, &key)?)? else {
@@ -217,6 +217,7 @@ impl Kernel {
         method: String,
         args: ClientValue,
         key: Option<&str>,
+        since_us: u64,
     ) -> Result<Verdict, Refusal> {
         check_size(&args)?;
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
@@ -240,7 +241,8 @@ impl Kernel {
         }
         let target = self.url(target)?;
         let (way, args) = (self.way(target), self.client_message(args)?);
-        self.admit_new_call(way, Load { entries: 1, bytes: args.size_bytes() }).map_err(Refusal::Busy)?;
+        self.admit_new_call(way, Load { entries: 1, bytes: args.size_bytes() }, since_us)
+            .map_err(Refusal::Busy)?;
         let result = PromiseId(self.next_id());
         if let Some((key, call)) = key {
             self.open_key(&key, call, result);

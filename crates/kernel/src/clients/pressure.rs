@@ -1,13 +1,18 @@
 //! Tells a burst from overload, as CoDel does. Both make a long queue, but only overload leaves a standing delay.
 //!
 //! A delay stands if the queue holds [`TARGET_US`] of work and has not shrunk for a second of service. A queue that
-//! shrinks is left alone however long it is, since refusing a payment costs its sender more than a wait.
+//! shrinks is left up to [`LONGEST_US`] of work, since refusing a payment costs its sender more than a wait.
+//!
+//! One stall says nothing of how fast a queue is served, but stalls that recur are its speed. So a gap in service
+//! counts for no longer than the longest before it.
 
 const TARGET_US: u64 = 500_000;
 const CHECK_US: u64 = 250_000;
 const STANDING_CHECKS: u32 = 4;
-/// A longer gap between two signs of service was a pause or a stall, and counts for only this long.
-const LONGEST_GAP_US: u64 = 25_000;
+/// A call that waited longer for its turn would have too little left of the 60 s in which it must settle.
+const LONGEST_US: u64 = 20_000_000;
+/// A gap this long between two signs of service is no stall.
+const USUAL_GAP_US: u64 = 25_000;
 /// A queue with a standing delay is kept to this much work, until there has been nothing to refuse for `TARGET_US`.
 const KEPT_US: u64 = 100_000;
 /// A queue this short is never overloaded.
@@ -18,12 +23,17 @@ pub(super) struct Pressure {
     /// When the queue was last seen to have been served, and how much it had served by then.
     served_at_us: u64,
     served: u64,
+    /// The longest gap, and the time in service, since the queue was last short.
+    longest_gap_us: u64,
+    long_for_us: u64,
     /// Time in service since the last check.
     busy_us: u64,
     served_at_check: u64,
     length_at_check: u64,
     /// Checks in a row at which the queue had not shrunk.
     standing: u32,
+    /// What it would serve in `LONGEST_US`, at the speed of each of the last checks.
+    most_entries: [Option<u64>; STANDING_CHECKS as usize],
     kept_entries: u64,
     overloaded_until_us: u64,
 }
@@ -32,11 +42,22 @@ impl Pressure {
     /// Whether to refuse one entry of a queue that is `length` long, and has served `served` in all.
     pub fn refuses(&mut self, now_us: u64, length: u64, served: u64) -> bool {
         if length <= SHORT_ENTRIES {
-            (self.busy_us, self.standing, self.served_at_check, self.length_at_check) = (0, 0, served, 0);
+            let Self { kept_entries, overloaded_until_us, .. } = *self;
+            let (served_at_us, served_at_check) = (now_us, served);
+            *self = Self {
+                served_at_us,
+                served,
+                served_at_check,
+                kept_entries,
+                overloaded_until_us,
+                ..Self::default()
+            };
             return false;
         }
         if std::mem::replace(&mut self.served, served) != served {
-            self.busy_us += (now_us - std::mem::replace(&mut self.served_at_us, now_us)).min(LONGEST_GAP_US);
+            let gap_us = now_us - std::mem::replace(&mut self.served_at_us, now_us);
+            self.busy_us += gap_us.min(self.longest_gap_us.max(USUAL_GAP_US));
+            self.longest_gap_us = self.longest_gap_us.max(gap_us);
         }
         if self.busy_us >= CHECK_US {
             self.check(now_us, length);
@@ -45,13 +66,21 @@ impl Pressure {
         if refuses {
             self.overloaded_until_us = now_us + TARGET_US;
         }
-        refuses
+        refuses || self.most_entries.iter().all(|most| most.is_some_and(|most| length > most))
+    }
+
+    /// Whether an entry that has reached the head after this long has waited too long, and not just through one stall.
+    pub fn is_late(&self, waited_us: u64) -> bool {
+        waited_us.min(self.long_for_us) > LONGEST_US
     }
 
     fn check(&mut self, now_us: u64, length: u64) {
         let served = self.served - std::mem::replace(&mut self.served_at_check, self.served);
         let busy_us = std::mem::take(&mut self.busy_us);
+        self.long_for_us += busy_us;
         let served_in = |us: u64| served * us / busy_us;
+        self.most_entries.rotate_left(1);
+        self.most_entries[0] = Some(served_in(LONGEST_US));
         // Clients who add a call for each that ends keep a queue nearly, but not exactly, level.
         let has_shrunk = length + served / 32 < std::mem::replace(&mut self.length_at_check, length);
         self.standing = if has_shrunk { 0 } else { self.standing + 1 };
@@ -105,6 +134,27 @@ mod tests {
     fn what_gathers_during_a_stall_is_not_refused() {
         let mut queue = Queue::default();
         assert_eq!(queue.run(100, 5, 10) + queue.run(5000, 5, 0) + queue.run(6000, 5, 10), 0);
+    }
+
+    #[test]
+    fn stalls_that_recur_are_the_speed_of_the_queue() {
+        let mut queue = Queue::default();
+        let mut lurch = || queue.run(1, 1, 100) + queue.run(499, 1, 0);
+        assert!((0..8).map(|_| lurch()).sum::<u64>() > 0);
+    }
+
+    #[test]
+    fn a_queue_that_shrinks_too_slowly_is_shed_to_what_can_be_served_in_time() {
+        let mut queue = Queue::default();
+        assert_eq!(queue.run(100, 500, 1), 0);
+        // The door judges its head, so what is refused leaves the queue.
+        while queue.length > 0 {
+            queue.run(1, 0, 1);
+            while queue.pressure.refuses(queue.now_ms * 1000, queue.length, queue.served) {
+                queue.length -= 1;
+            }
+        }
+        assert!((20_000..22_000).contains(&queue.now_ms), "{}", queue.now_ms);
     }
 
     #[test]

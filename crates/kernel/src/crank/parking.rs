@@ -22,6 +22,9 @@ const RETRY_US: (u64, u64) = (50_000, 2_000_000);
 const LASTING_US: u64 = 300_000;
 /// How many tasks peers and clients may queue behind a cold row. It is enough to read ahead in.
 const COLD_QUEUE_ENTRIES: u64 = 256;
+/// How many clients may, while checkpoints are behind. What little can be written then is for finishing calls, and one
+/// that waits at the door can still be refused.
+const SCARCE_QUEUE_ENTRIES: u64 = 16;
 
 pub(crate) enum Obstacle {
     /// The machine has failed: it has no memory or addresses, say, or cannot load the module.
@@ -145,6 +148,11 @@ impl Kernel {
     pub(crate) fn holds_back(&mut self, vat: VatId, source: Source) -> bool {
         let half = self.limits.vat_queue_entries / 2;
         let most_entries = match self.vats[vat].parked {
+            Some(Parked::Cold | Parked::Loading)
+                if source == Source::Clients && self.checkpoints_are_behind() =>
+            {
+                half.min(SCARCE_QUEUE_ENTRIES)
+            }
             Some(Parked::Cold) => half.min(COLD_QUEUE_ENTRIES),
             Some(Parked::Loading) => half,
             Some(Parked::Failed | Parked::Aside) | None => return false,

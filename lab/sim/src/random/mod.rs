@@ -157,10 +157,16 @@ impl Run {
         if world.has_heard_rogue() {
             world.all_kernels().for_each(|kernel| world.order_retirement(kernel, world.rogue()));
         }
+        let healed_ms = world.now_ms();
         world.run_until_content(60_000, |world| {
             self.tend(world);
             world.first_unsettled()
         });
+        match world.now_ms() - healed_ms {
+            45_000.. => world.count("seeds that settled in over 45 s"),
+            30_000.. => world.count("seeds that settled in 30 to 45 s"),
+            _ => {}
+        }
         if world.stage.borrow().oracle.has_lost_state() {
             // An old disk shows only on contact, and a quiet pair makes contact slowly.
             for kernel in world.all_kernels() {

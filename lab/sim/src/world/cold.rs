@@ -155,8 +155,7 @@ impl World {
             let (most_us, count) = match errand.kind {
                 ErrandKind::Read | ErrandKind::BackgroundRead => (read_us, "rows fetched"),
                 ErrandKind::Compile => (20 * read_us, "modules compiled aside"),
-                // No longer than its fuel lasts, or the vat would be slower than it is charged for.
-                ErrandKind::Crank => (read_us.min(3000), "waits for a crank aside"),
+                ErrandKind::Crank => (20 * read_us, "waits for a crank aside"),
             };
             self.count(count);
             let delay_us = self.rng.u64(..=most_us);

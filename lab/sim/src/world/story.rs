@@ -29,6 +29,12 @@ impl World {
         vat
     }
 
+    /// Deploys a vat whose every crank burns half of its fuel.
+    pub fn deploy_slow(&mut self, kernel: usize) -> Vat {
+        self.stage.borrow_mut().mood.slow_vats = true;
+        std::iter::repeat_with(|| self.deploy(kernel)).find(|vat| vat.is_slow()).expect("it never ends")
+    }
+
     pub fn root(&self, vat: Vat) -> Url {
         self.roots().iter().find(|(other, _)| *other == vat).expect("the vat is deployed").1
     }

@@ -16,6 +16,7 @@ mod incarnations;
 mod keys;
 mod nonsense;
 mod open_promises;
+mod overload;
 mod prior_art;
 mod sick_hosts;
 mod tables;

@@ -1,0 +1,105 @@
+//! A kernel that is slow for any reason refuses what it cannot do in time, and does the rest.
+
+use std::{cell::RefCell, rc::Rc};
+
+use vatkeep_kernel::{Refusal, Reply};
+
+use crate::*;
+
+#[derive(Default)]
+struct Tally {
+    ran: u64,
+    refused: u64,
+    longest_wait_ms: u64,
+}
+
+#[derive(Clone, Default)]
+struct Clients(Rc<RefCell<Tally>>);
+
+impl Clients {
+    fn call(&self, world: &mut World, vat: Vat, count: u64) {
+        for _ in 0..count {
+            let (id, request) = world.prepare_call(world.root(vat), &[], Task::Nothing, true);
+            let (tally, since_ms) = (self.0.clone(), world.now_ms());
+            world.submit(vat.kernel, request, move |world, reply, _| {
+                let tally = &mut *tally.borrow_mut();
+                match reply {
+                    Reply::Outcome(Ok(_)) => tally.ran += 1,
+                    Reply::Refused(Refusal::Busy(_)) => tally.refused += 1,
+                    _ => panic!("{id:?} was answered with {reply:?}"),
+                }
+                tally.longest_wait_ms = tally.longest_wait_ms.max(world.now_ms() - since_ms);
+                world.read_reply(vat.kernel, id, reply, false);
+            });
+        }
+    }
+
+    /// Every call must be answered within 60 s.
+    fn wait(self, world: &mut World) -> Tally {
+        world.run_until_settled();
+        self.0.take()
+    }
+}
+
+/// It runs a few hundred calls a second, and is stalled nearly all the time.
+fn held_up_by_checkpoints() -> (World, [Vat; 1]) {
+    let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
+    World::with_setup(
+        1,
+        Setup { checkpoint_us: 200_000, budget_us: 20, trace: false, limits, ..Setup::default() },
+    )
+}
+
+#[test]
+fn a_kernel_held_up_by_checkpoints_refuses_only_the_part_of_a_burst_that_would_be_late() {
+    let (mut world, [vat]) = held_up_by_checkpoints();
+    let (small, large) = (Clients::default(), Clients::default());
+
+    small.call(&mut world, vat, 1000);
+    let small = small.wait(&mut world);
+    large.call(&mut world, vat, 20_000);
+    let large = large.wait(&mut world);
+
+    assert_eq!(small.refused, 0);
+    assert!(large.ran > 1000 && large.refused > 0, "{} ran", large.ran);
+}
+
+#[test]
+fn a_kernel_held_up_by_checkpoints_soon_refuses_lasting_overload() {
+    let (mut world, [vat]) = held_up_by_checkpoints();
+    let clients = Clients::default();
+
+    for _ in 0..2000 {
+        clients.call(&mut world, vat, 7);
+        world.run_for_ms(10);
+    }
+    let tally = clients.wait(&mut world);
+
+    assert!(tally.longest_wait_ms < 5000, "a call waited {} ms", tally.longest_wait_ms);
+}
+
+#[test]
+fn a_slow_vat_whose_cranks_wait_for_another_thread_sheds_the_calls_that_would_be_late() {
+    let setup = Setup { cold_percent: 1, read_us: 3000, ..large(Limits::default()) };
+    let (mut world, [_]) = World::with_setup(1, setup);
+    let (vat, clients) = (world.deploy_slow(0), Clients::default());
+
+    clients.call(&mut world, vat, 4000);
+    let tally = clients.wait(&mut world);
+
+    assert!(tally.ran > 500 && tally.refused > 0, "{} ran", tally.ran);
+}
+
+#[test]
+fn a_pause_makes_a_slow_vat_shed_nothing() {
+    let (mut world, [_]) = World::with_setup(1, large(Limits::default()));
+    let (vat, clients) = (world.deploy_slow(0), Clients::default());
+
+    clients.call(&mut world, vat, 4000);
+    world.run_for_ms(1000);
+    world.pause_machine(0);
+    world.run_for_ms(20_000);
+    world.resume_machine(0);
+
+    assert_eq!(clients.wait(&mut world).ran, 4000);
+}
