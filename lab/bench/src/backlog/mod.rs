@@ -190,12 +190,12 @@ impl Backlog<'_> {
         Ok(entries)
     }
 
-    async fn suspended_calls(&self) -> Result<u64> {
+    async fn has_caught_up(&self) -> Result<bool> {
         let mut calls = 0;
         for kernel in self.senders() {
             calls += self.rig.status(kernel).await?.rows.suspended_calls;
         }
-        Ok(calls)
+        Ok(calls <= OTHERS_CALLS)
     }
 
     fn cut(&self) -> Fault {
@@ -279,7 +279,8 @@ impl Backlog<'_> {
             // Asking many piles at every poll would be a load of its own.
             sleep(Duration::from_millis(piles.len() as u64)).await;
             // A tally of settlements is a sample, so the kernels must agree that no crowd of calls still waits.
-            Ok(left == 0 && (self.args.load == Load::Echo || self.suspended_calls().await? <= OTHERS_CALLS))
+            Ok(left == 0
+                && (matches!(self.args.load, Load::Echo | Load::Payments) || self.has_caught_up().await?))
         })
         .await?;
         // Any other shape of backlog is held to the promise, not to the target for the standard one.
@@ -290,6 +291,9 @@ impl Backlog<'_> {
         } else {
             report.at_most("settle_s", s_since(start), if standard { 20.0 } else { 60.0 });
         }
+        // New calls wait behind what the backlog's answers have left in the outbox: a drop for each hold, for one.
+        until_within(DRAIN_PATIENCE, "new calls have caught up", async || self.has_caught_up().await).await?;
+        report.figure("caught_up_s", s_since(start));
         report.figure("settle_s_expected_half_way", estimate_s);
         if self.args.inbound {
             report.figure("small_settle_s", first_s);
