@@ -74,7 +74,7 @@ fn set_alarm(host: &mut dyn Host, name: &str, when: Raise) -> Result<(), Fault> 
 
 fn perform(host: &mut dyn Host, root: Handle, method: &str) -> Result<(), Fault> {
     match method {
-        "long" => Ok(()),
+        "long" | "longer" => Ok(()),
         "fill" => host.write(root, Value { body: &[0; EPOCH_BYTES / 2], refs: &[] }),
         "overwrite" => keep(host, root, FRAGILE, root),
         "arm" => set_alarm(host, "late", Raise::AfterMs(1000)),
@@ -121,11 +121,15 @@ impl Vm for Dawdler {
         Ok(())
     }
 
-    fn run(&mut self, _: CodeId, _: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+    fn run(&mut self, _: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         let Delivery::Call { target, method, .. } = delivery else {
             return (End::Return(ValueBuf::reference(host.create(0, NULL).unwrap())), 1);
         };
-        (end_of(perform(host, target, method)), if method == "long" { LONG_FUEL } else { 1 })
+        let end = end_of(perform(host, target, method));
+        if method == "longer" && fuel < 10 * LONG_FUEL {
+            return (End::OutOfFuel, fuel);
+        }
+        (end, if method == "long" { LONG_FUEL } else { 1 })
     }
 
     fn run_aside(
@@ -250,4 +254,16 @@ fn a_send_arrives_through_a_cold_chain_of_promises_that_is_longer_than_a_probe_f
     scene.assert_raised(&[]);
     scene.call("end the chain");
     scene.assert_raised(&["arrived"]);
+}
+
+#[test]
+fn the_first_long_crank_of_a_method_runs_aside() {
+    let mut scene = Scene::new("arm");
+    scene.is_held.set(true);
+    let call = scene.leader.begin_call(scene.root, "longer");
+    scene.leader.call(scene.filler, "fill");
+    assert_eq!(scene.leader.kernel.status().counters.cranks_run_aside, 1);
+    scene.end_aside(call);
+    scene.wait_ms(2000);
+    scene.assert_raised(&["late"]);
 }

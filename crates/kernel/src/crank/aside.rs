@@ -1,7 +1,8 @@
 //! Long cranks run aside, on another thread, while the kernel takes other steps.
 //!
-//! Nothing interrupts a step, so one crank that held the thread for 50 ms would defeat any scheduler. A method that has
-//! had a long crank therefore has its next ones run aside, with a draft that lasts from turn to turn. Its vat is parked
+//! Nothing interrupts a step, so one crank that held the thread for 50 ms would defeat any scheduler. A crank on the
+//! thread therefore gets only a little of its fuel. If it needs more, it is dropped and run aside, with a draft that lasts
+//! from turn to turn, and so are its method's next cranks. Its vat is parked
 //! meanwhile, and only a vat's own cranks change its objects, so what the crank reads of them stays as it was. A promise
 //! may settle, though. If the crank saw that one pending, it is dropped and run again. So each crank is still as if it
 //! had run in the step that commits it.
@@ -26,8 +27,25 @@ const FUEL_PER_CRANK_ASIDE: u64 = 500_000;
 const MANY_CHANGES: usize = 256;
 /// Aside, each question waits for two threads to be run. On a busy machine this many take far longer than the crank.
 const MANY_QUESTIONS: usize = 1024;
-const MAX_LONG_METHODS: usize = 1024;
+/// For each vat.
+const MAX_LONG_METHODS: usize = 16;
 const IDLE_US: u64 = 2000;
+
+/// Where a crank runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Venue {
+    /// On the kernel's thread, unless it turns out to be long.
+    Trial,
+    /// There to its end.
+    Here,
+    /// So do this many of its method's.
+    Aside { cranks: u64 },
+}
+
+/// The most that a trial may burn.
+pub(super) fn trial_fuel(delivered_bytes: u64) -> u64 {
+    LONG_FUEL + FUEL_PER_DELIVERED_BYTE * delivered_bytes
+}
 
 struct Run {
     draft: Box<Draft>,
@@ -38,23 +56,41 @@ struct Run {
 
 #[derive(Default)]
 pub(super) struct Asides {
-    /// How many more cranks of each run aside.
-    long_methods: Lookup<(VatId, SmolStr), u64>,
+    /// For each vat, the methods that have had long cranks, the latest last.
+    long_methods: Vec<Vec<(SmolStr, Venue)>>,
     runs: Lookup<VatId, Run>,
     pub are_barred: bool,
     /// When the kernel counts as idle, unless another crank runs on its thread first.
     pub idle_from_us: u64,
 }
 
-impl Kernel {
+impl Asides {
     #[inline]
-    pub(super) fn goes_aside(&self, vat: VatId, cause: Cause<'_>) -> bool {
-        let asides = &self.runner.asides;
-        !asides.long_methods.is_empty()
-            && !asides.are_barred
-            && asides.long_methods.contains_key(&(vat, cause.method().into()))
+    pub fn venue(&self, vat: VatId, method: &str) -> Venue {
+        if self.are_barred {
+            return Venue::Here;
+        }
+        let mut methods = self.long_methods.get(vat.0 as usize).into_iter().flatten();
+        methods.find(|(name, _)| name == method).map_or(Venue::Trial, |(_, venue)| *venue)
     }
 
+    fn forget(&mut self, vat: VatId, method: &str) -> Option<Venue> {
+        let methods = self.long_methods.get_mut(vat.0 as usize)?;
+        Some(methods.remove(methods.iter().position(|(name, _)| name == method)?).1)
+    }
+
+    fn remember(&mut self, vat: VatId, method: &str, venue: Venue) {
+        let place = vat.0 as usize;
+        self.long_methods.resize_with(self.long_methods.len().max(place + 1), Vec::new);
+        let methods = &mut self.long_methods[place];
+        if methods.len() == MAX_LONG_METHODS {
+            methods.remove(0);
+        }
+        methods.push((method.into(), venue));
+    }
+}
+
+impl Kernel {
     /// Begins the crank, or gives it a turn. Once it has ended, returns its draft, end and fuel, and how long it ran.
     #[cold]
     pub(super) fn run_aside(
@@ -120,16 +156,23 @@ impl Kernel {
             self.runner.asides.idle_from_us = self.clock.now.steady_us + IDLE_US;
             return;
         }
-        let (methods, key) = (&mut self.runner.asides.long_methods, (draft.vat, cause.method().into()));
         let changes =
             draft.maps.len() + draft.acts.len() + draft.handles.iter().filter(|it| it.1.is_some()).count();
-        let left = match methods.remove(&key).unwrap_or(0) {
-            _ if commits && (changes > MANY_CHANGES || draft.questions > MANY_QUESTIONS) => 0,
-            left if fuel < LONG_FUEL => left.saturating_sub(1),
-            left => left.max(fuel / FUEL_PER_CRANK_ASIDE),
+        let is_chatty = commits && (changes > MANY_CHANGES || draft.questions > MANY_QUESTIONS);
+        let asides = &mut self.runner.asides;
+        let left = match asides.forget(draft.vat, cause.method()) {
+            Some(Venue::Aside { cranks }) => cranks,
+            _ => 0,
         };
-        if left > 0 && methods.len() < MAX_LONG_METHODS {
-            methods.insert(key, left);
-        }
+        let venue = match if fuel < LONG_FUEL {
+            left.saturating_sub(1)
+        } else {
+            left.max(fuel / FUEL_PER_CRANK_ASIDE)
+        } {
+            _ if is_chatty => Venue::Here,
+            0 => return,
+            cranks => Venue::Aside { cranks },
+        };
+        asides.remember(draft.vat, cause.method(), venue);
     }
 }

@@ -125,7 +125,7 @@ pub(super) struct Draft {
     /// The last backpressure that it met.
     pub refusal: Option<Code>,
     pub bytes: usize,
-    /// Roughly, its calls to the host. Each checks its object's class too, so an entry walked is one and a lookup two.
+    /// Roughly, its calls to the host. A look-up counts as two, and the next entry of a walk as none.
     pub questions: usize,
     pub log_lines: u32,
     /// Backs the values that the host lends to the vat.

@@ -410,6 +410,8 @@ impl Host for Crank<'_> {
         inclusive: bool,
     ) -> Result<Option<MapEntry<'_>>, Fault> {
         let from = self.map_key(map, from)?;
+        // A crank aside is given a walk's entries many at a time.
+        self.draft.questions -= usize::from(!inclusive && from.3 == self.draft.lent_key);
         let Some(key) = self.unless_cold(|crank| crank.next_key(&from, inclusive))? else { return Ok(None) };
         let object = key_slot(&key).map(|slot| self.draft.handle(slot));
         self.map_value(&key)?;

@@ -20,7 +20,13 @@ use vatkeep_abi::{
 
 pub(crate) use self::parking::{Obstacle, Parked};
 pub(crate) use self::rehearsal::Rehearsals;
-use self::{draft::Draft, host::Crank, parking::Parking, rehearsal::REHEARSAL_FUEL};
+use self::{
+    aside::{Venue, trial_fuel},
+    draft::Draft,
+    host::Crank,
+    parking::Parking,
+    rehearsal::REHEARSAL_FUEL,
+};
 use crate::{
     ErrandKind, Kernel, Output, clipped,
     objects::broken,
@@ -71,6 +77,7 @@ impl Runner {
 #[derive(Clone, Copy)]
 enum How {
     Now,
+    Trial,
     Rehearsal,
     Aside,
 }
@@ -185,20 +192,27 @@ impl Kernel {
         reply: ReplyTo,
     ) -> Result<Result<(), Rejection>, Obstacle> {
         let (id, outputs) = (self.loaded_code(code)?, self.outputs.len());
-        let (mut draft, end, fuel, aside_ns) = if self.goes_aside(vat, cause) {
+        let venue = self.runner.asides.venue(vat, cause.method());
+        let (mut draft, end, fuel, aside_ns) = if let Venue::Aside { .. } = venue {
             self.run_aside(vat, id, cause, reply)?
         } else {
             self.abandon_aside(vat);
             let mut draft = self.new_draft(vat, cause, reply);
-            let (end, fuel) = self.run_here(&mut draft, id, cause, How::Now);
+            let how = if venue == Venue::Trial { How::Trial } else { How::Now };
+            let (end, fuel) = self.run_here(&mut draft, id, cause, how);
             (draft, end, fuel, 0)
         };
         let cost_ns = self.scheduler.lap_ns().max(aside_ns);
         let concluded = draft.conclude(self, cause, &end);
         self.probe(|kernel| kernel.need_to_end(&mut draft, concluded.as_ref().ok(), reply));
-        self.note_fuel(&draft, cause, fuel, concluded.is_ok());
+        let trial_fuel = trial_fuel(draft.delivered_bytes);
+        let needs_more = venue == Venue::Trial
+            && end == End::OutOfFuel
+            && trial_fuel < self.fuel_for(draft.delivered_bytes);
+        self.note_fuel(&draft, cause, if needs_more { trial_fuel } else { fuel }, concluded.is_ok());
         let obstacle = match &end {
             _ if self.misses().any() => Some(Obstacle::Cold),
+            _ if needs_more => Some(Obstacle::Aside),
             End::HostFailed(why) => Some(Obstacle::Host(why.clone())),
             _ => None,
         };
@@ -283,6 +297,10 @@ impl Kernel {
         self.runner.asides.are_barred = are_barred;
     }
 
+    fn fuel_for(&self, delivered_bytes: u64) -> u64 {
+        self.limits.crank_fuel.saturating_add(delivered_bytes.saturating_mul(self.limits.fuel_per_byte))
+    }
+
     fn deliver(&mut self, draft: &mut Draft, code: CodeId, cause: Cause<'_>, how: How) -> Progress {
         let mut lent = std::mem::take(&mut self.runner.lent);
         let Lent { record, handles } = &mut lent;
@@ -323,12 +341,13 @@ impl Kernel {
             Cause::Cancel { .. } => Delivery::Cancel { root: handle(root), state: value },
         };
         (draft.bytes, draft.delivered_bytes) = (draft.bytes.max(bytes as usize), bytes);
-        let fuel = self.limits.crank_fuel.saturating_add(bytes.saturating_mul(self.limits.fuel_per_byte));
+        let fuel = self.fuel_for(bytes);
         let mut vm = self.runner.vm.take().expect("cranks do not nest");
         let ran = self.probe(|kernel| {
             let (vat, host) = (draft.vat, &mut Crank { kernel, draft });
             let (end, fuel) = match how {
                 How::Now => vm.run(code, fuel, delivery, host),
+                How::Trial => vm.run(code, fuel.min(trial_fuel(bytes)), delivery, host),
                 How::Rehearsal => vm.rehearse(code, fuel.min(REHEARSAL_FUEL), delivery, host),
                 How::Aside => return vm.run_aside(vat.0, code, fuel, delivery, host),
             };
