@@ -178,7 +178,9 @@ impl<'a> Entry<'a> {
     /// Decodes the bytes of exactly one entry.
     #[inline]
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
-        postcard::take_from_bytes(bytes).ok().and_then(|(entry, rest)| rest.is_empty().then_some(entry))
+        let mut reader = postcard::Deserializer::from_bytes(bytes);
+        let entry = Self::deserialize(&mut reader).ok();
+        if reader.finalize() == Ok(&[]) { entry } else { None }
     }
 
     /// The receiver's number for the object or result that an encoded entry is about, read without decoding the rest.

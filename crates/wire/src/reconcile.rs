@@ -17,6 +17,7 @@ pub struct Digest {
 
 impl Digest {
     /// Adds `object` if `present`, and otherwise removes it.
+    #[inline]
     pub fn change(&mut self, object: Export, present: bool) {
         let hash = siphasher::sip::SipHasher13::new_with_keys(object.number, 0).hash(&object.tag.0);
         let sign: u64 = if present { 1 } else { u64::MAX };

@@ -366,7 +366,7 @@ impl Kernel {
                 self.need_references(pair, &args.refs);
                 let target = match target {
                     Target::Object(name) => ObjectId(name.number).into(),
-                    Target::Promise(question) => (*self.db.answers.get(&(pair, question))?).into(),
+                    Target::Promise(question) => self.db.answers.get(&(pair, question))?.0,
                 };
                 return self.need_way(target);
             }
@@ -402,8 +402,10 @@ impl Kernel {
     }
 
     pub(super) fn need_answer(&mut self, pair: PairId, question: Question) {
-        if let Some(&id) = self.db.answers.get(&(pair, question)) {
-            self.need_to_unlisten(id, Listener::peer(pair, question));
+        match self.db.answers.get(&(pair, question)).map(|answer| answer.0) {
+            Some(Slot::Promise(id)) => self.need_to_unlisten(id, Listener::peer(pair, question)),
+            Some(object) => self.need(object),
+            None => {}
         }
     }
 

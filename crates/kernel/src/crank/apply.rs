@@ -46,13 +46,16 @@ impl Kernel {
         for id in revoked {
             self.break_object(id, Code::Revoked);
         }
-        let is_final = matches!(&ending, Ending::Return(value) if value.as_reference().is_none());
+        let is_final = matches!(&ending, Ending::Return(value) if !matches!(value.as_reference(), Some(Slot::Promise(_))));
         let reply = match reply {
             ReplyTo::Asker(pair, number) if !is_final => ReplyTo::Promise(self.owe_result(pair, number)),
             reply => reply,
         };
         match (ending, reply) {
             (Ending::Return(value), ReplyTo::Asker(pair, number)) => {
+                if let Some(object) = value.as_reference() {
+                    self.add_answer(pair, Question::Result(number), object);
+                }
                 self.send_resolution(pair, Question::Result(number), &Ok(value))
             }
             (Ending::Return(value), ReplyTo::Promise(result)) => self.fulfil(result, value),

@@ -302,7 +302,7 @@ impl Kernel {
                 (proof(self.export_name(id, born), session.id) == shown).then_some(id.into())
             }
             (Seed::Promise { asker, question }, Quarry::Deadlock) => {
-                Some((*self.db.answers.get(&(self.peers.find(asker)?, question))?).into())
+                Some(self.db.answers.get(&(self.peers.find(asker)?, question))?.promise()?.into())
             }
             _ => None,
         }

@@ -59,8 +59,8 @@ impl Kernel {
         // The tables that change fastest go first, as each change to an unread row is saved.
         let mut hold =
             |holder: Holder, slots: &[Slot]| slots.iter().for_each(|slot| see(Sight::Hold(holder, *slot)));
-        let more = db.answers.read_frozen(limit, |(pair, _), id| {
-            hold(Holder::Peer(*pair, "an answer owed to"), &[(*id).into()])
+        let more = db.answers.read_frozen(limit, |(pair, _), answer| {
+            hold(Holder::Peer(*pair, "an answer owed to"), &[answer.0])
         }) || db.passed.read_frozen(limit, |(pair, _), id| {
             hold(Holder::Peer(*pair, "a promise passed by"), &[(*id).into()])
         }) || db

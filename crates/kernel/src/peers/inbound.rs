@@ -6,6 +6,7 @@
 use std::rc::Rc;
 
 use bytes::Buf;
+use smallvec::SmallVec;
 use vatkeep_abi::{Code, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_TEXT_BYTES, Rejection};
 use vatkeep_wire::{
     self as wire, Batch, Entry, KernelId, Payload, Protocol, Question, Reference, Target, record,
@@ -17,8 +18,8 @@ use crate::{
     route::Way,
     schedule::Source,
     state::{
-        Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, Print, PromiseId, ReplyTo, Slot,
-        VatId,
+        Answer, Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, Print, PromiseId, ReplyTo,
+        Slot, VatId,
     },
 };
 
@@ -93,8 +94,8 @@ impl Kernel {
             self.look_ahead(rest);
         }
 
-        let entry = Entry::decode(bytes).ok_or("an entry is malformed");
-        let may_take = entry.as_ref().ok().is_none_or(|entry| self.may_take(id, entry, rest));
+        let entry = Entry::decode(bytes);
+        let may_take = entry.as_ref().is_none_or(|entry| self.may_take(id, entry, rest));
         let link = self.peers[id].link.as_mut().expect("a probe closes no link");
         if !may_take {
             drop(entry);
@@ -102,21 +103,22 @@ impl Kernel {
             return false;
         }
         link.inbox_bytes -= length;
-        match entry.and_then(|entry| self.check_entry(id, &entry).map(|()| entry)) {
-            Ok(entry) => {
+        match entry.as_ref().map_or(Err("an entry is malformed"), |entry| self.check_entry(id, entry)) {
+            Ok(()) => {
                 let pair = self.pair_mut(id);
                 pair.row.received += 1;
                 pair.save_mark(batch.mark);
                 self.counters.entries_received += 1;
                 self.peers.drained += 1;
                 self.vats.last_queued = None;
-                self.apply_entry(id, entry);
+                self.apply_entry(id, entry.as_ref().expect("it was checked"));
                 self.pay_for_queued();
             }
             Err(complaint) => {
                 self.close_link(self.peers[id].row.peer, LinkError::Violation(complaint.to_owned()))
             }
         }
+        drop(entry);
         batch.entries.advance(length);
         if let Some(link) = self.peers[id].link.as_mut().filter(|_| !batch.entries.is_empty()) {
             link.inbox.push_front(batch);
@@ -184,7 +186,9 @@ impl Kernel {
             Entry::Finish(question) => {
                 let answer = self.db.answers.get(&(pair, *question)).copied();
                 require(
-                    answer.is_some_and(|id| self.graph.pending(id).is_none()),
+                    answer.is_some_and(|answer| {
+                        answer.promise().is_none_or(|id| self.graph.pending(id).is_none())
+                    }),
                     "it finished with a promise that has not resolved",
                 )
             }
@@ -222,20 +226,22 @@ impl Kernel {
             .then_some(id)
     }
 
-    fn apply_entry(&mut self, pair: PairId, entry: Entry<'_>) {
-        match entry {
-            Entry::Call { target, method, args, reply, hops } => {
-                self.take_call(pair, target, method, &args, reply, hops)
+    fn apply_entry(&mut self, pair: PairId, entry: &Entry<'_>) {
+        match *entry {
+            Entry::Call { target, method, ref args, reply, hops } => {
+                self.take_call(pair, target, method, args, reply, hops)
             }
-            Entry::Expired { result, refs } => {
-                self.message(pair, &Payload { body: &[], refs });
+            Entry::Expired { result, ref refs } => {
+                self.message(pair, &Payload { body: &[], refs: refs.clone() });
                 self.send_resolution(pair, Question::Result(result), &Err(super::expiry::expired()));
             }
-            Entry::Resolve { question, outcome, keep } => self.take_resolution(pair, question, outcome, keep),
+            Entry::Resolve { question, ref outcome, keep } => {
+                self.take_resolution(pair, question, outcome, keep)
+            }
             Entry::Finish(question) => self.forget_answer(pair, question),
             Entry::Forget(number) => self.forget_passed(pair, number),
-            Entry::Failed { receipt: wire::Receipt { vat, label, .. }, method, error } => {
-                self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error)
+            Entry::Failed { receipt: wire::Receipt { vat, label, .. }, method, ref error } => {
+                self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error.clone())
             }
             Entry::Drop { object, seen } => self.take_drop(pair, object, seen),
             Entry::Claim(object) => self.take_claim(pair, object, self.peers[pair].row.received),
@@ -247,9 +253,11 @@ impl Kernel {
                 }
             }
             Entry::Ping => {}
-            Entry::Reconcile(message) => self.take_reconcile(pair, message),
-            Entry::Trace(message) => self.take_trace(pair, &[], Vec::new(), message),
-            Entry::Relay { ahead, behind, trace } => self.take_trace(pair, &ahead, behind, trace),
+            Entry::Reconcile(ref message) => self.take_reconcile(pair, message.clone()),
+            Entry::Trace(ref message) => self.take_trace(pair, &[], Vec::new(), message.clone()),
+            Entry::Relay { ref ahead, ref behind, ref trace } => {
+                self.take_trace(pair, ahead, behind.clone(), trace.clone())
+            }
         }
     }
 
@@ -265,7 +273,7 @@ impl Kernel {
         let target: Result<Slot, Code> = match target {
             Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
             Target::Promise(question) => {
-                self.db.answers.get(&(pair, question)).map(|id| (*id).into()).ok_or(Code::BadTarget)
+                self.db.answers.get(&(pair, question)).map(|answer| answer.0).ok_or(Code::BadTarget)
             }
         };
         let args = self.message(pair, args);
@@ -317,12 +325,14 @@ impl Kernel {
         &mut self,
         pair: PairId,
         question: Question,
-        outcome: Result<Payload<'_>, Rejection>,
+        outcome: &Result<Payload<'_>, Rejection>,
         keep: bool,
     ) {
         let id = self.asked(pair, question).expect("the entry was checked");
-        let outcome = outcome.map(|payload| self.message(pair, &payload));
-        let outcome = outcome.map_err(|error| self.doubt_answer(id, error));
+        let outcome = match outcome {
+            Ok(payload) => Ok(self.message(pair, payload)),
+            Err(error) => Err(self.doubt_answer(id, error.clone())),
+        };
         let object = outcome.as_ref().ok().and_then(Message::as_reference);
         let pipelined = matches!(self.graph.decider(id), Some(Decider::Peer { pipelined: true, .. }));
         match object {
@@ -358,28 +368,35 @@ impl Kernel {
     }
 
     fn message(&mut self, pair: PairId, payload: &Payload<'_>) -> Message {
-        let slots = payload.refs.iter().map(|reference| match *reference {
-            Reference::Mine(export) => {
-                self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into()
-            }
-            Reference::Yours(name) => self.own_or_broken(name).into(),
-            Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
-            Reference::Promise(passed) => self.take_passed(pair, passed).into(),
-        });
-        Message { slots: slots.collect(), body: payload.body.into() }
+        let mut message =
+            Message { slots: SmallVec::with_capacity(payload.refs.len()), body: payload.body.into() };
+        for reference in &payload.refs {
+            message.slots.push(match *reference {
+                Reference::Mine(export) => {
+                    self.find_import(pair, export).unwrap_or_else(|| self.add_import(pair, export)).into()
+                }
+                Reference::Yours(name) => self.own_or_broken(name).into(),
+                Reference::Third { name, pin } => self.take_handoff(name, Some((pair, pin))).into(),
+                Reference::Promise(passed) => self.take_passed(pair, passed).into(),
+            });
+        }
+        message
     }
 
-    pub(super) fn add_answer(&mut self, pair: PairId, question: Question, id: PromiseId) {
-        self.db.answers.create((pair, question), id);
+    pub(crate) fn add_answer(&mut self, pair: PairId, question: Question, answer: impl Into<Slot>) {
+        let answer = answer.into();
+        self.db.answers.create((pair, question), Answer(answer));
         self.pair_mut(pair).row.held += 1;
-        self.graph.hold(id, By::Root);
+        self.graph.hold(answer, By::Root);
     }
 
     pub(super) fn forget_answer(&mut self, pair: PairId, question: Question) {
-        if let Some(id) = self.db.answers.remove(&(pair, question)) {
+        if let Some(answer) = self.db.answers.remove(&(pair, question)) {
             self.pair_mut(pair).row.held -= 1;
-            self.unlisten(id, Listener::peer(pair, question));
-            self.graph.release(id, By::Root);
+            if let Some(id) = answer.promise() {
+                self.unlisten(id, Listener::peer(pair, question));
+            }
+            self.graph.release(answer.0, By::Root);
         }
     }
 

@@ -108,11 +108,14 @@ impl Kernel {
 
     /// The payload must go into the pair's very next entry.
     fn payload<'a>(&mut self, pair: PairId, message: &'a Message, sequel: &mut Sequel) -> Payload<'a> {
-        let refs = message.slots.iter().map(|slot| match *slot {
-            Slot::Object(id) => self.pass_object(pair, id, sequel),
-            Slot::Promise(id) => Reference::Promise(self.pass_promise(pair, id, sequel)),
-        });
-        Payload { body: &message.body, refs: refs.collect::<SmallVec<_>>() }
+        let mut refs = SmallVec::with_capacity(message.slots.len());
+        for slot in &message.slots {
+            refs.push(match *slot {
+                Slot::Object(id) => self.pass_object(pair, id, sequel),
+                Slot::Promise(id) => Reference::Promise(self.pass_promise(pair, id, sequel)),
+            });
+        }
+        Payload { body: &message.body, refs }
     }
 
     fn pass_object(&mut self, pair: PairId, id: ObjectId, sequel: &mut Sequel) -> Reference {

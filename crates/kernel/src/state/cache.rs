@@ -130,7 +130,15 @@ impl<K: Key, R> Cache<K, R> {
         let matches = |entry: &Entry| entry.0 == hash && self.holds(entry.1, key);
         let recent =
             self.ring_slot(key).and_then(|slot| self.ring[slot].as_ref()).filter(|entry| matches(entry));
-        let entry = recent.or_else(|| self.index[shard_of(hash)].find(widen(hash), matches))?;
+        let entry = recent.or_else(|| {
+            // An older row is likely to be cold, and its other lines need not wait for the one with its key.
+            self.index[shard_of(hash)].find(widen(hash), |entry| {
+                entry.0 == hash && {
+                    self.prefetch(entry.1);
+                    self.holds(entry.1, key)
+                }
+            })
+        })?;
         self.last_entry.set(Print::of(entry));
         Some(entry.1)
     }
@@ -210,14 +218,41 @@ impl<K: Key, R> Cache<K, R> {
     /// The place must be taken.
     #[inline]
     pub fn remove(&mut self, place: Place) -> R {
-        let (key, _) = self.at(place).expect("the place is taken");
-        let (slot, hash) = (self.ring_slot(key), self.hash(key));
-        if slot.and_then(|slot| self.ring[slot].take_if(|entry| entry.1 == place)).is_none() {
-            let entry = self.index[shard_of(hash)].find_entry(widen(hash), |entry| entry.1 == place);
-            entry.ok().expect("every row is in the ring or the index").remove();
+        let (row, entry) = self.vacate(place);
+        entry.into_iter().for_each(|entry| self.unindex(entry));
+        row
+    }
+
+    /// Removes the rows in `range` that `goes` picks. It goes backwards, so that the freed places are taken again in the
+    /// order of their addresses.
+    pub fn remove_where(&mut self, range: std::ops::Range<usize>, mut goes: impl FnMut(&K, &mut R) -> bool) {
+        let mut entries = Vec::with_capacity(range.len().min(self.places()));
+        for place in self.range(range).rev() {
+            if self.at_mut(place).is_some_and(|(key, row)| goes(key, row)) {
+                entries.extend(self.vacate(place).1);
+            }
         }
+        // Each is a miss or two in the processor's cache. In so short a loop they overlap.
+        entries.into_iter().for_each(|entry| self.unindex(entry));
+    }
+
+    /// Returns the row, and its entry if the index has that.
+    #[inline]
+    fn vacate(&mut self, place: Place) -> (R, Option<Entry>) {
+        let (key, _) = self.at(place).expect("the place is taken");
+        let slot = self.ring_slot(key);
+        let (key, row) = self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK]
+            .take()
+            .expect("the place is taken");
         self.free.push(place);
-        self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK].take().expect("the place is taken").1
+        let is_recent = slot.and_then(|slot| self.ring[slot].take_if(|entry| entry.1 == place)).is_some();
+        (row, (!is_recent).then(|| (self.hash(&key), place)))
+    }
+
+    #[inline]
+    fn unindex(&mut self, (hash, place): Entry) {
+        let entry = self.index[shard_of(hash)].find_entry(widen(hash), |entry| entry.1 == place);
+        entry.ok().expect("every row is in the ring or the index").remove();
     }
 
     /// The places numbered in `range`, taken or not.

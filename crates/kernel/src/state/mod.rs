@@ -136,7 +136,7 @@ tables! {
     20 exports: (PairId, ObjectId) => ExportRow, ordered false, numbered();
     21 imports: (PairId, Export) => ObjectId, ordered false;
     /// Promises that we owe a peer, or that it may still send calls to.
-    22 answers: (PairId, Question) => PromiseId, ordered false,
+    22 answers: (PairId, Question) => Answer, ordered false,
         appended(|(pair, question)| (pair.0.into(), matches!(question, Question::Passed(_)).into()));
     /// Promises that a peer passed to us.
     23 passed: (PairId, u64) => PromiseId, ordered false;

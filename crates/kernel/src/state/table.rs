@@ -543,11 +543,9 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
             unsorted.forget(checkpointed);
         }
         self.absences.before_eviction(checkpointed);
-        // Backwards, so that the freed places are taken again in the order of their addresses.
-        for place in self.cache.range(from..from + count).rev() {
-            let Some((key, row)) = self.cache.at_mut(place) else { continue };
+        self.cache.remove_where(from..from + count, |key, row| {
             if row.changed || row.written > checkpointed {
-                continue;
+                return false;
             }
             if std::mem::take(&mut row.indexed)
                 && let Some(index) = &mut self.index
@@ -555,12 +553,13 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
                 index.remove(key);
             }
             let (used, bytes) = (std::mem::take(&mut row.used), ROW_OVERHEAD_BYTES.max(row.weight as usize));
-            if !self.is_resident && (all || !self.backing.budget.keeps(used, &mut row.life, bytes)) {
+            let goes = !self.is_resident && (all || !self.backing.budget.keeps(used, &mut row.life, bytes));
+            if goes {
                 self.absences.evicted(key);
                 self.cached_rows -= 1;
-                self.cache.remove(place);
             }
-        }
+            goes
+        });
         if from + count >= places && self.changed.is_empty() && self.cache.is_sparse(all) {
             self.sort_new_rows(Scope::Table, None);
             self.cache.compact();

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Code, Time};
 use vatkeep_wire::{Incarnation, KernelId, Mark, reconcile::Digest};
 
-use crate::state::{ObjectId, PairId, VatId};
+use crate::state::{ObjectId, PairId, PromiseId, Slot, VatId};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PeerRow {
@@ -84,6 +84,32 @@ pub(crate) struct ExportRow {
     pub mention: u64,
     /// As in the object's row, so that comparing tables reads no object.
     pub born: u32,
+}
+
+/// Where a peer's calls to one of its questions go: to a promise, or straight to the object that the call returned as it
+/// arrived. It is stored as the ID, with the top bit set for an object's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+pub(crate) struct Answer(pub Slot);
+
+impl Answer {
+    const OBJECT: u64 = 1 << 63;
+
+    pub fn promise(self) -> Option<PromiseId> {
+        if let Slot::Promise(id) = self.0 { Some(id) } else { None }
+    }
+}
+
+impl From<u64> for Answer {
+    fn from(stored: u64) -> Self {
+        Self(stored.checked_sub(Self::OBJECT).map_or(PromiseId(stored).into(), |id| ObjectId(id).into()))
+    }
+}
+
+impl From<Answer> for u64 {
+    fn from(answer: Answer) -> Self {
+        answer.promise().map_or(answer.0.number() | Answer::OBJECT, |id| id.0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
