@@ -144,11 +144,11 @@ fn generate(
     stop: &Stop,
     stop_when_behind: bool,
 ) -> Option<()> {
-    let (workload, began) = weak.upgrade().map(|site| (site.workload.clone(), site.clock.now()))?;
+    let (workload, began, was_down) =
+        weak.upgrade().map(|site| (site.workload.clone(), site.clock.now(), site.resumed))?;
     let patience = Duration::from_secs_f64(workload.client.retry_after_ms / 1e3).mul_f64(0.9);
     // The times of the arrivals within `BEHIND_S`.
     let mut recent = stop_when_behind.then(VecDeque::new);
-    let was_down = began > micros(1.0);
     let late_slots = Arc::new(Semaphore::new(LATE_AT_ONCE));
     for op in Plan::new(&workload).filter(|op| !earlier.ended.contains(&op.id)) {
         let Some(wait) =

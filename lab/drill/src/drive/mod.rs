@@ -152,7 +152,7 @@ async fn phases(
     stop_when_behind: bool,
 ) -> Result<()> {
     let time = site.workload.time;
-    let resumed = site.clock.has_begun();
+    let resumed = site.resumed;
     tokio::spawn(faults::watch_processes(site.clone()));
     let ready = tokio::time::timeout(patience(time.setup_s), setup::run(site)).await;
     ready.unwrap_or_else(|_| bail!("setup took over {:?}", patience(time.setup_s)))?;

@@ -132,6 +132,9 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
     let (workload, client, generation) =
         (&site.workload, &site.kernels[kernel].client, generation(site, kernel));
     let module = &site.programs.module(kernel, "drill", vatkeep_vats::DRILL)?;
+    // On a busy machine, kernels that wait too long for the first to compile it would all begin to do so.
+    let first = async || admin.deploy("escrow-0", module, &("escrow", kernel, 0)).await.map(drop);
+    site.compiled.get_or_try_init(first).await?;
     let deploy = |role: &'static str, count| {
         let one = move |place: usize| async move {
             let root = admin.deploy(&format!("{role}-{place}"), module, &(role, kernel, place)).await?;

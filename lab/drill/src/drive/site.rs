@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::OnceCell};
 use vatkeep_client::{Address, Client};
 use vatkeep_kernel::Limits;
 use vatkeep_local::{Network, Slot};
@@ -47,6 +47,10 @@ pub struct Site {
     /// Where operations go on once they are overdue. After a long cut there are hundreds of thousands, each asking
     /// for its status, and arrivals must not queue behind them.
     pub overdue: Handle,
+    /// Set once a kernel here has compiled the drill's module into the machine's cache.
+    pub compiled: OnceCell<()>,
+    /// Whether load had begun when this machine started.
+    pub resumed: bool,
     recorder: Recorder,
     /// Where logs go, if not beside the stores.
     log_dir: Option<PathBuf>,
@@ -115,6 +119,8 @@ impl Site {
             programs: options.programs.clone(),
             upgrade: options.upgrade,
             kernels: Vec::new(),
+            compiled: OnceCell::new(),
+            resumed: clock.has_begun(),
             log_dir: options.keep.clone().filter(|_| data.is_some()),
             machine,
             network,
