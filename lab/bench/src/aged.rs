@@ -68,8 +68,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let retention = 5 * args.seconds;
     run.restart((store_mib / 10.0).ceil() as u64, retention).await?;
     let _evicting = run.evict()?;
-    let reads = async |name| if args.no_upkeep { Ok(f64::NAN) } else { run.metric(name).await };
-    let waited_to_boot = reads("store_waits_total").await?;
+    let waited_to_boot = if args.no_upkeep { None } else { Some(run.metric("store_waits_total").await?) };
     report.figure("cold_per_s", run.saturate().await?);
     let (aged_p99_ms, aged_per_s) = (run.p99_ms().await?, run.saturate().await?);
     let expired_at = Instant::now() + retention;
@@ -83,8 +82,10 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     }
     run.bank.check().await?;
     run.rig.check_tables().await?;
-    report.figure("blocks_fetched", reads("store_fetches_total").await?);
-    report.at_most("blocking_reads", reads("store_waits_total").await? - waited_to_boot, 0.0);
+    if let Some(waited_to_boot) = waited_to_boot {
+        report.figure("blocks_fetched", run.metric("store_fetches_total").await?);
+        report.at_most("blocking_reads", run.metric("store_waits_total").await? - waited_to_boot, 0.0);
+    }
     run.rig.stop().await
 }
 

@@ -40,6 +40,12 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     ] {
         assert!(report.counters.get(path) > 0, "no seed reached: {path}");
     }
+    // Repairs, ended incarnations and steps that are out of tries may wait. No common kind of step may.
+    let [waited, fetched] = ["reads that waited", "rows fetched"].map(|name| report.counters.get(name));
+    assert!(
+        waited * 3000 < fetched,
+        "the kernel's thread waited for {waited} reads, beside {fetched} fetched"
+    );
 }
 
 #[test]

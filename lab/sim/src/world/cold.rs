@@ -29,8 +29,10 @@ struct State {
     gaps: Vec<Range<Vec<u8>>>,
     /// A table whose fetched rows are pushed out again at once.
     kept_cold: Option<u8>,
-    /// The table of each read that has waited.
+    /// The table of each read that has waited. Those that follow it before the next probe count as one with it, since
+    /// a step that is out of tries waits for all of its rows.
     waited: Vec<u8>,
+    is_waiting: bool,
 }
 
 impl State {
@@ -49,7 +51,7 @@ impl State {
     fn wait_for(&mut self, key: &[u8]) {
         if self.is_cold(key) {
             self.fetched.insert(key.to_vec());
-            self.waited.push(key[0]);
+            self.waited.extend((!std::mem::replace(&mut self.is_waiting, true)).then_some(key[0]));
         }
     }
 }
@@ -111,6 +113,7 @@ impl Storage for ColdRows {
     }
 
     fn try_get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Option<SlowWork> {
+        self.1.lock().is_waiting = false;
         if self.1.lock().is_cold(key) {
             let (fetch, cache) = (self.1.fetch(vec![key.to_vec()]), self.1.clone());
             let gap = (key[0] == MAPS_TABLE).then(|| self.gap_from(key)).filter(|gap| !gap.is_empty());
@@ -124,6 +127,7 @@ impl Storage for ColdRows {
     }
 
     fn try_scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Option<SlowWork> {
+        self.1.lock().is_waiting = false;
         let mut missed = Vec::new();
         self.0.scan(from, &mut |key, value| {
             if missed.is_empty() && !self.1.lock().is_cold(key) {
@@ -189,6 +193,18 @@ impl World {
         let (count, tenure) = (held.len(), leader.tenure);
         held.into_iter().for_each(|errand| self.do_errand(machine, tenure, errand));
         count
+    }
+
+    /// The simulator's own look at a kernel may wait for reads, which no process does.
+    pub(super) fn without_counting_waits<T>(
+        &mut self,
+        machine: usize,
+        look: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let pages = self.leader(machine).pages.clone();
+        let (before, seen) = (pages.waited().len(), look(self));
+        pages.lock().waited.truncate(before);
+        seen
     }
 
     /// The table of each read that the running kernel's thread has waited for since it booted.

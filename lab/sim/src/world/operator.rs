@@ -115,7 +115,10 @@ impl World {
 
     /// The kernel's state as it is in memory, if it is running.
     pub fn status(&mut self, kernel: usize) -> Option<Status> {
-        self.peek(self.leader_of(kernel)?, |engine| engine.kernel_mut().status())
+        let machine = self.leader_of(kernel)?;
+        self.without_counting_waits(machine, |world| {
+            world.peek(machine, |engine| engine.kernel_mut().status())
+        })
     }
 
     pub fn is_fenced(&mut self, kernel: usize) -> bool {

@@ -4,7 +4,6 @@ use vatkeep_kernel::RequestId;
 
 use crate::*;
 
-/// A link that comes up waits to find its place in the outbox.
 const OUTBOX_TABLE: u8 = 19;
 
 fn cold_world<const N: usize>() -> (World, [Vat; N]) {
@@ -38,11 +37,7 @@ fn submit(world: &mut World, vat: Vat, task: Task, keyed: bool) -> Id {
 
 #[track_caller]
 fn assert_never_waited(world: &mut World, vat: Vat) {
-    let waited = world.reads_waited_for(vat.kernel);
-    assert!(
-        waited.iter().all(|table| *table == OUTBOX_TABLE),
-        "it waited for reads of these tables: {waited:?}"
-    );
+    assert_eq!(world.reads_waited_for(vat.kernel), [0_u8; 0], "it waited for reads of these tables");
 }
 
 #[test]
@@ -179,6 +174,82 @@ fn waking_answering_expiring_and_collecting_never_wait_for_the_disk() {
     assert_eq!(world.outcome(overdue), rejected(Code::Overdue, Effect::Ran));
     assert_eq!(world.rows(b.kernel).exports, 1);
     [a, b].into_iter().for_each(|vat| assert_never_waited(&mut world, vat));
+}
+
+/// Each checkpoint leaves every row cold, its own meta row too.
+fn freezing_world<const N: usize>(limits: Limits) -> (World, [Vat; N]) {
+    let limits = Limits { checkpoint_bytes: 2000, ..limits };
+    let setup = Setup { cold_percent: 100, eviction_percent: 100, has_cold_meta: true, ..Setup::default() };
+    World::with_setup(1, Setup { limits, ..setup })
+}
+
+#[test]
+fn a_backlog_drains_after_a_cut_and_a_restart_with_no_wait_for_the_disk() {
+    let (mut world, [a, b]) = freezing_world(Limits { slice_rows: 2, ..Limits::default() });
+    let (root, revoked) = (world.introduce(b, a), world.share_object(b, a));
+    let objects = [(); 60].map(|()| create(&mut world, a));
+    world.cut(a.kernel, b.kernel);
+    let keep = world.keeping();
+    let calls = objects.map(|object| world.send(a, root, "take", &[object], keep));
+    let revoke = world.script(|vat| {
+        vat.revoke(vat.this);
+        Finish::DONE
+    });
+    let last_calls = [revoke, Task::Nothing].map(|task| world.send(a, revoked, "last", &[], task));
+    assert_never_waited(&mut world, a);
+    [a, b].into_iter().for_each(|vat| chill(&mut world, vat));
+
+    world.join(a.kernel, b.kernel);
+    world.run_until(60_000, |world| world.outcome(calls[20]).is_some());
+    world.reset(a.kernel, b.kernel);
+    // Each is exported again while the tables are being compared.
+    objects.into_iter().for_each(|object| give(&mut world, a, root, object));
+    world.run_until_settled();
+    assert_eq!(calls.map(|call| world.outcome(call)), [FULFILLED; 60]);
+    assert_eq!(
+        last_calls.map(|call| world.outcome(call)),
+        [FULFILLED, rejected(Code::Revoked, Effect::DidNotRun)]
+    );
+
+    objects.into_iter().for_each(|object| world.forget(a, object));
+    world.order_termination(b);
+    world.run_until_settled();
+    assert_eq!(world.audit(a.kernel).difference_count, 0);
+    assert_eq!(world.rows(a.kernel).exports, 0);
+    [a, b].into_iter().for_each(|vat| assert_never_waited(&mut world, vat));
+}
+
+#[test]
+fn an_operators_commands_wait_for_cold_rows_off_the_thread_and_list_all_that_is_there() {
+    let (mut world, [a, b]) = freezing_world(Limits::default());
+    let root = world.introduce(b, a);
+    world.cut(a.kernel, b.kernel);
+    let calls = [(); 30].map(|()| world.send(a, root, "stranded", &[], Task::Nothing));
+    chill(&mut world, a);
+
+    let (paging, peer) = (EVERYTHING, vatkeep_sim::kernel_id(b.kernel));
+    let Reply::Outbox(outbox) = world.admin(a.kernel, Command::Outbox { peer, paging }) else { panic!() };
+    let stranded = outbox.rows.iter().filter(|entry| entry.method.as_deref() == Some("stranded"));
+    assert_eq!(stranded.count(), calls.len());
+    let Reply::Calls(waiting) = world.admin(a.kernel, Command::Calls { vat: None, stuck: false, paging })
+    else {
+        panic!()
+    };
+    assert_eq!(waiting.rows.len(), calls.len());
+    let Reply::Promises(open) = world.admin(a.kernel, Command::Promises { paging }) else { panic!() };
+    assert!(open.rows.len() >= calls.len());
+    let actions = |world: &mut World| match world.admin(a.kernel, Command::Actions { paging }) {
+        Reply::Actions(page) => page.rows.len(),
+        _ => panic!(),
+    };
+    let before = actions(&mut world);
+
+    world.order_upgrade(a);
+    world.run_for_ms(1000);
+    assert_eq!(actions(&mut world), before + 1, "a command that was put off is recorded once");
+    let another = world.deploy(a.kernel);
+    world.introduce(b, another);
+    assert_never_waited(&mut world, a);
 }
 
 /// Makes 40 calls, takes their answers while the outbox is too cold to trim, and is killed.
