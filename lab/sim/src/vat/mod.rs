@@ -20,6 +20,7 @@ use vatkeep_abi::{
     Code, CodeId, Deadline, Delivery, End, Fault, Handle, Host, Key, MapId, NULL_BODY, Progress, SlowWork,
     Until, Value, ValueBuf, Vm,
 };
+use vatkeep_kernel::Limits;
 
 use crate::{
     oracle::{self, Decision, Id, Kind, Label, Place, Seen},
@@ -182,13 +183,17 @@ impl NativeVm {
         let used = if end == End::OutOfFuel {
             fuel
         } else if slow {
-            fuel / 2
+            Limits::default().crank_fuel / 2
         } else {
             2000
         };
-        crank.stage.unmetered_fuel += used;
+        crank.stage.unmetered_fuel += used.min(fuel);
         if slow || matches!(end, End::OutOfFuel | End::OutOfMemory) {
             crank.stage.oracle.slow_vats.insert(crank.vat);
+        }
+        if used > fuel {
+            crank.stage.breaks.truncate(breaks);
+            return (End::OutOfFuel, fuel);
         }
         (end, used)
     }
