@@ -64,6 +64,9 @@ pub enum Output {
         store: Store,
         copied: bool,
     },
+    Written {
+        ticket: u64,
+    },
     Durable {
         ticket: u64,
     },

@@ -268,6 +268,7 @@ impl Shared {
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
                     (self.events)(Event::Lead(Tenure { store, copied, log: Box::new(log) }));
                 }
+                Output::Written { ticket } => (self.events)(Event::Written { ticket }),
                 Output::Durable { ticket } => {
                     // The followers confirm many tickets after one slow sync here, and none of them waited for it.
                     let since = std::mem::replace(&mut *self.last_durable.lock(), Instant::now());

@@ -8,6 +8,8 @@ pub(crate) struct Tickets {
     pub term: u64,
     pub space_low: bool,
     last: u64,
+    /// The last that the kernel has been told is written.
+    written: u64,
     waiting: VecDeque<Waiting>,
 }
 
@@ -19,7 +21,7 @@ struct Waiting {
 
 impl Tickets {
     pub fn new(tenure: u64, term: u64) -> Self {
-        Self { tenure, term, space_low: false, last: 0, waiting: VecDeque::new() }
+        Self { tenure, term, space_low: false, last: 0, written: 0, waiting: VecDeque::new() }
     }
 
     /// A record needs no round: committing it proves the same.
@@ -35,6 +37,12 @@ impl Tickets {
         {
             self.waiting[place].confirmed = true;
         }
+    }
+
+    /// Call it when this copy has synced all that it has. Returns the last ticket, once, if it is not yet durable.
+    pub fn note_written(&mut self) -> Option<u64> {
+        let is_news = std::mem::replace(&mut self.written, self.last) != self.last;
+        (is_news && !self.waiting.is_empty()).then_some(self.last)
     }
 
     /// The newest ticket that has become durable. It speaks for all before it.

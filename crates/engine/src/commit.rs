@@ -4,6 +4,9 @@
 //! batches are as small as one call on an idle kernel and grow by themselves under load. A kernel whose queues are long
 //! runs on for longer first. Records that no one waits for, such as a trimmed outbox, are kept back to share the next
 //! sync.
+//!
+//! With three copies the log is free once the leader's own sync has ended, so rounds overlap, and a record waits for
+//! its own round trip and not also for the one before.
 
 use std::time::Duration;
 
@@ -45,8 +48,8 @@ pub struct Committer {
     kept: Vec<Record>,
     kept_bytes: usize,
     append_by_us: Option<u64>,
-    /// The newest record that the log has, until it is durable.
-    unsynced: Option<u64>,
+    /// The newest record that the log has, until the log is free again.
+    unwritten: Option<u64>,
     batch_began_us: Option<u64>,
     recent_bytes: usize,
     recent_sync_time: Duration,
@@ -59,7 +62,7 @@ impl Default for Committer {
             kept: Vec::new(),
             kept_bytes: 0,
             append_by_us: None,
-            unsynced: None,
+            unwritten: None,
             batch_began_us: Some(0),
             recent_bytes: 0,
             recent_sync_time: Duration::ZERO,
@@ -81,8 +84,8 @@ impl Committer {
     /// `pace` is `None` if the kernel has nothing more to run.
     pub fn ends_batch(&mut self, now_us: u64, pace: Option<Pace>) -> bool {
         let length_us = match pace {
-            None | Some(Pace::Now) if self.unsynced.is_none() => 0,
-            Some(Pace::Soon) if self.unsynced.is_none() => SHORTEST_BUSY_BATCH_US,
+            None | Some(Pace::Now) if self.unwritten.is_none() => 0,
+            Some(Pace::Soon) if self.unwritten.is_none() => SHORTEST_BUSY_BATCH_US,
             Some(Pace::Later) => LONGEST_BULK_BATCH_US,
             _ => LONGEST_BATCH_US,
         };
@@ -128,7 +131,7 @@ impl Committer {
         }
         self.recent_bytes = (self.recent_bytes * 7 + std::mem::take(&mut self.kept_bytes)) / 8;
         let is_cheap = self.recent_bytes <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
-        let is_inline = is_cheap && self.unsynced.is_none() && is_idle;
+        let is_inline = is_cheap && self.unwritten.is_none() && is_idle;
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
         for (index, record) in self.kept.drain(..).enumerate() {
             let handover = match record.bytes.is_empty() {
@@ -137,14 +140,14 @@ impl Committer {
                 false if is_inline => Handover::SyncHere,
                 false => Handover::Sync,
             };
-            self.unsynced = Some(record.number);
+            self.unwritten = Some(record.number);
             append(record, handover);
         }
     }
 
-    /// Every record up to this number is durable.
-    pub fn durable(&mut self, number: u64) {
-        self.unsynced.take_if(|last| *last <= number);
+    /// Every record up to this number is durable, or is on this copy's disk and waits only for the others.
+    pub fn written(&mut self, number: u64) {
+        self.unwritten.take_if(|last| *last <= number);
     }
 
     pub fn note_sync_time(&mut self, time: Duration) {
@@ -183,9 +186,9 @@ mod tests {
         assert!(rig.seal(10).turn(0, Waiting::NoOne, true).is_empty());
         assert!(rig.seal(10).turn(1, Waiting::Bookkeeping, true).is_empty());
         assert_eq!(rig.seal(10).turn(2, Waiting::Someone, true), [Stage, Stage, SyncHere]);
-        rig.0.durable(2);
+        rig.0.written(2);
         assert!(!rig.0.ends_batch(3, None), "the log is still busy");
-        rig.0.durable(3);
+        rig.0.written(3);
         assert_eq!((rig.0.ends_batch(3, None), rig.0.wake_at()), (true, None));
     }
 

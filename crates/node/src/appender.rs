@@ -27,6 +27,11 @@ impl Appender {
         self.unsynced.push_back((ticket, number));
     }
 
+    /// The newest record that this ticket covers, unless that is durable already.
+    pub fn record_of(&self, ticket: u64) -> Option<u64> {
+        self.unsynced.iter().rfind(|(its_ticket, _)| *its_ticket <= ticket).map(|&(_, number)| number)
+    }
+
     pub fn synced(&mut self, ticket: u64) {
         self.durable_ticket = ticket;
     }

@@ -186,6 +186,7 @@ impl EventLoop {
             return Ok(());
         }
         match (event, &mut self.running) {
+            (Event::Written { ticket }, Some(running)) => running.written(ticket),
             (Event::Durable { ticket, sync_time }, Some(running)) => running.synced(ticket, sync_time)?,
             (Event::Checkpointed, Some(running)) => running.checkpointed(),
             (Event::SpaceLow(is_low), Some(running)) => {
@@ -193,7 +194,10 @@ impl EventLoop {
                 let text = "the disk is full; new calls are refused until there is space";
                 self.shared.alarm(Condition::Space, is_low.then(|| text.into()));
             }
-            (Event::Durable { .. } | Event::Checkpointed | Event::SpaceLow(_), None) => {}
+            (
+                Event::Written { .. } | Event::Durable { .. } | Event::Checkpointed | Event::SpaceLow(_),
+                None,
+            ) => {}
             (Event::Damage(error), _) => {
                 let text = |error| {
                     format!(

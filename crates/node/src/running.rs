@@ -157,6 +157,12 @@ impl Running {
         }
     }
 
+    pub fn written(&mut self, ticket: u64) {
+        if let Some(number) = self.log.record_of(ticket) {
+            self.committer.written(number);
+        }
+    }
+
     pub fn synced(&mut self, ticket: u64, time: Duration) -> Result<()> {
         lock(&self.shared.figures).synced(time);
         self.is_probing = false;
@@ -167,7 +173,7 @@ impl Running {
 
     fn open_gate(&mut self) -> Result<()> {
         let Some(number) = self.log.take_durable() else { return Ok(()) };
-        self.committer.durable(number);
+        self.committer.written(number);
         if let Some(incarnation) = self.unnoted.take() {
             self.shared.dir.began_incarnation(incarnation).context("cannot note the new incarnation")?;
         }

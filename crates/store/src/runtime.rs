@@ -19,6 +19,8 @@ const RETRY: Duration = Duration::from_millis(250);
 pub enum Event {
     /// Boot a kernel.
     Lead(Tenure),
+    /// The log is free for another record, though this ticket still waits for the other copies. It lets nothing leave.
+    Written { ticket: u64 },
     /// Outputs that wait for this ticket, or an earlier one, may leave.
     Durable { ticket: u64, sync_time: Duration },
     /// Call [`crate::Reader::advance`], then tell the kernel.

@@ -97,6 +97,11 @@ impl Running {
             self.store().confirm(raft.raft_log.committed);
             context.outputs.push_back(Output::Durable { ticket });
         }
+        if self.unsynced.is_empty()
+            && let Some(ticket) = self.tickets.as_mut().and_then(Tickets::note_written)
+        {
+            context.outputs.push_back(Output::Written { ticket });
+        }
         if !leads {
             self.sending.clear();
         }

@@ -17,6 +17,22 @@ fn nothing_is_confirmed_until_two_copies_have_synced_it() {
 }
 
 #[test]
+fn the_log_is_free_for_another_record_once_the_leaders_own_sync_has_ended() {
+    let mut world = World::with_seed(1);
+    world.followers().into_iter().for_each(|copy| world.machine(copy).disk_hangs = true);
+    world.run_ms(50);
+    world.told_written = 0;
+    world.assert_nothing_is_confirmed_for_ms(100);
+    assert!(world.told_written > 1, "each round waited for the one before");
+
+    world.machine(world.leader()).disk_hangs = true;
+    world.run_ms(50);
+    world.told_written = 0;
+    world.run_ms(100);
+    assert_eq!(world.told_written, 0);
+}
+
+#[test]
 fn a_leader_whose_own_disk_hangs_hands_over_but_a_stall_of_all_three_changes_nothing() {
     let mut world = World::with_seed(11);
     let (leader, term) = (world.leader(), world.status(1).term);

@@ -44,6 +44,8 @@ pub struct World {
     pub told_copied: Vec<bool>,
     /// Times that a kernel was told to refuse work.
     pub told_space_low: u64,
+    /// Times that a kernel was told that its log is free.
+    pub told_written: u64,
     /// Each notice that a copy was given.
     pub notices: Vec<(u64, Bytes)>,
     /// What the copies have logged since the first three were sound.
@@ -133,6 +135,7 @@ impl World {
             upkeep_us: u64::MAX / 4,
             told_copied: Vec::new(),
             told_space_low: 0,
+            told_written: 0,
             notices: Vec::new(),
             notes: Vec::new(),
             in_flight: BTreeMap::new(),
@@ -395,6 +398,7 @@ impl World {
                     self.notes.push(text);
                 }
                 (Output::Notice(bytes), _) => self.notices.push((copy, bytes)),
+                (Output::Written { .. }, _) => self.told_written += 1,
                 (Output::SpaceLow(true), _) => self.told_space_low += 1,
                 _ => {}
             }

@@ -152,6 +152,7 @@ impl World {
                 let ticket = self.append_to_copies(machine, tenure, vec![]);
                 self.machines[machine].elected = Some(Elected { tenure, store, copied, ticket });
             }
+            Output::Written { ticket } => self.free_log(machine, ticket),
             Output::Durable { ticket } => {
                 let elected = self.machines[machine].elected.take_if(|elected| elected.ticket <= ticket);
                 if let Some(Elected { tenure, store, copied, .. }) = elected

@@ -325,6 +325,7 @@ impl World {
 
     /// Tells the engine that the records up to this ticket are durable.
     pub(super) fn release(&mut self, machine: usize, ticket: u64) -> Result<(), Error> {
+        self.free_log(machine, ticket);
         let Some(leader) = &mut self.machines[machine].leader else { return Ok(()) };
         let durable = std::iter::from_fn(|| leader.waiting.pop_front_if(|waiting| waiting.ticket <= ticket));
         let Some(Waiting { number, .. }) = durable.last() else { return Ok(()) };
@@ -333,13 +334,20 @@ impl World {
             self.operator.has_begun(self.machines[machine].kernel, incarnation);
         }
         self.drive(machine, |engine| engine.durable(number))?;
-        let committer = &mut self.leader(machine).committer;
-        committer.durable(number);
+        self.act(machine);
+        Ok(())
+    }
+
+    /// Tells the commit policy that the log has finished writing the records up to this ticket.
+    pub(super) fn free_log(&mut self, machine: usize, ticket: u64) {
+        let Some(Leader { waiting, committer, .. }) = self.machines[machine].leader.as_deref_mut() else {
+            return;
+        };
+        let Some(last) = waiting.iter().rfind(|waiting| waiting.ticket <= ticket) else { return };
+        committer.written(last.number);
         if committer.has_batch() {
             self.wake(machine);
         }
-        self.act(machine);
-        Ok(())
     }
 
     pub(super) fn hear_of_space(&mut self, machine: usize, is_low: bool) {
