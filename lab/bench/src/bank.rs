@@ -1,6 +1,7 @@
 //! The example escrow and ledger vats, swaps on them, and what every balance must then be.
 
 mod elsewhere;
+mod protocols;
 mod stranded;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+pub use protocols::{Protocol, Protocols};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp, Zipf};
@@ -192,6 +194,19 @@ impl Bank {
 
     /// Swaps that arrive at random, `per_s` a second, whatever became of earlier ones.
     pub fn arrivals(self: &Arc<Self>, per_s: f64, busy: Busy) -> Result<Arrivals> {
+        let bank = self.clone();
+        self.arrivals_by(per_s, move |deal| {
+            let bank = bank.clone();
+            async move { bank.settle(&deal, busy).await }
+        })
+    }
+
+    /// The same, for any way to settle. That returns false if it was refused.
+    pub fn arrivals_by<F: Future<Output = Result<bool>> + Send + 'static>(
+        self: &Arc<Self>,
+        per_s: f64,
+        settle: impl Fn(Deal) -> F + Send + 'static,
+    ) -> Result<Arrivals> {
         let (gaps, bank, runtime) = (Exp::new(per_s)?, self.clone(), tokio::runtime::Handle::current());
         let (results, received) = mpsc::unbounded_channel();
         let stopped = Arc::new(AtomicBool::new(false));
@@ -200,12 +215,12 @@ impl Bank {
         std::thread::spawn(move || {
             let (mut rng, mut due) = (SmallRng::seed_from_u64(per_s.to_bits()), Instant::now());
             while !stop.load(Relaxed) && !results.is_closed() {
-                let (deal, bank, results) = (bank.draw(&mut rng, 1), bank.clone(), results.clone());
+                let (settling, results) = (settle(bank.draw(&mut rng, 1)), results.clone());
                 due += Duration::from_secs_f64(rng.sample(gaps));
                 std::thread::sleep(due.saturating_duration_since(Instant::now()));
                 runtime.spawn(async move {
                     let wait = |settled| (due, if settled { ms_since(due) } else { f64::INFINITY });
-                    _ = results.send(bank.settle(&deal, busy).await.map(wait));
+                    _ = results.send(settling.await.map(wait));
                 });
             }
         });

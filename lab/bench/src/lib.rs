@@ -18,6 +18,7 @@ mod hog;
 mod hub;
 mod pair;
 mod plant;
+mod protocols;
 mod report;
 mod rig;
 mod rounds;
@@ -50,6 +51,8 @@ enum Benchmark {
     Pair(pair::Args),
     /// Swaps through the client interface: alone, at saturation and beyond it.
     Settle(settle::Args),
+    /// A swap's wait and cost by each protocol, alone and under load.
+    Protocols(protocols::Args),
     /// Swaps at a steady rate with `--rtt-ms` between copies too, beside a bare probe of the same rounds and hops.
     Rounds(rounds::Args),
     /// That probe alone, across machines. Start it on each of them within a minute.
@@ -89,6 +92,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Settle(args) => settle::run(args, rig, out).await,
             Benchmark::Rounds(args) => rounds::run(args, rig, out).await,
             Benchmark::Probe(args) => tokio::task::block_in_place(|| rounds::probe_across(args, rig, out)),
+            Benchmark::Protocols(args) => protocols::run(args, rig, out).await,
             Benchmark::Aged(args) => aged::run(args, rig, out).await,
             Benchmark::Commit(args) => commit::run(args, rig, out).await,
             Benchmark::Backlog(args) => backlog::run(args, rig, out).await,

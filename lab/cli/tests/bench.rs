@@ -44,6 +44,12 @@ fn a_swap_and_its_probe_each_cross_the_proxy_in_five_rounds_and_four_hops() {
 }
 
 #[test]
+fn every_balance_is_right_after_swaps_by_each_protocol() {
+    let args = "protocols --accounts 300 --rounds 1 --lone 10 --per-s 200 --seconds 0.3";
+    bench(args, "applied_p99_ms decided_p99_ms");
+}
+
+#[test]
 fn nothing_that_was_seen_is_erased_by_a_power_loss() {
     let figures = bench("commit --seconds 0.5 --window 64 --lone 25 --power-losses 6", "idle_ratio");
     assert_eq!(figures["early_outputs"], 0);

@@ -205,7 +205,7 @@ impl Escrow {
         }
     }
 
-    fn kept(&self, number: u64, id: &str) -> Record {
+    pub(super) fn kept(&self, number: u64, id: &str) -> Record {
         if number == EARLIER { self.earlier(id) } else { self.numbered(number) }.expect(KEPT)
     }
 

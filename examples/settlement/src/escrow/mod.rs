@@ -6,6 +6,7 @@
 //! there, since it may have decided otherwise in the history that was lost.
 
 mod book;
+mod closer;
 mod outcomes;
 mod progress;
 mod repeat;
@@ -15,12 +16,13 @@ mod terms;
 mod upkeep;
 
 use book::{EARLIER, EarlierRecord, Found, Record, Verdict};
+pub use closer::Closer;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
 use run::{Attempt, Run};
 use tellers::Connected;
 pub use tellers::{Connection, Teller};
-pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status};
+pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use vatkeep_sdk::prelude::*;
 
 use crate::{
@@ -28,7 +30,7 @@ use crate::{
     feed::Feed, is_default,
 };
 
-vat!(Escrow, Desk, Witness, Teller, EscrowReader);
+vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer);
 
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
 /// How often to look again at records that calls of version 0.3 still use.
@@ -95,7 +97,8 @@ impl Escrow {
         })
     }
 
-    /// Answers once every ledger has applied the outcome or been listed as in doubt. A known ID is answered at once.
+    /// Answers once every ledger has applied the outcome or been listed as in doubt, or at the decision if the
+    /// settlement asks for that. A known ID is answered at once.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Status> {
         run::settle(this, settlement, true).await
     }
@@ -268,7 +271,7 @@ impl Vat for Escrow {
     /// confirm, so each leg is sent the decision and also listed as in doubt.
     fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         ensure!(
-            matches!(call.method, "await_condition" | "decide" | "inquire" | "insist"),
+            matches!(call.method, "await_condition" | "decide" | "inquire" | "insist" | "close"),
             "an operator cancelled `{}`",
             call.method
         );

@@ -2,10 +2,10 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Settlement, Status, book::Verdict, progress::Progress};
+use super::{Escrow, Settlement, Status, WaitUntil, book::Verdict, progress::Progress};
 use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default};
 
-const FIRST_PAUSE_MS: u64 = 10;
+pub(super) const FIRST_PAUSE_MS: u64 = 10;
 const LONGEST_PAUSE_MS: u64 = 500;
 
 /// It is saved at every wait, so it leaves behind the memos and all that the record has.
@@ -17,6 +17,9 @@ pub(super) struct Run {
     pub incarnation: u64,
     #[serde(default)]
     pub number: u64,
+    /// Its client is answered at the decision.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub early: bool,
 }
 
 /// A leg whose reserve has been sent.
@@ -62,8 +65,9 @@ pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bo
         Ok(begun) => begun,
         Err(known) => return Ok(known),
     };
-    let Settlement { id, timeout_ms, when, note, .. } = settlement;
-    let run = Run { id, legs, note, incarnation: incarnation(), number };
+    let Settlement { id, timeout_ms, when, note, wait_until, .. } = settlement;
+    let run =
+        Run { id, legs, note, incarnation: incarnation(), number, early: wait_until == WaitUntil::Decided };
     let timeout_ms = timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
     match when {
         Some(when) => tail!(Escrow::await_condition(this, run, when, timeout_ms)),
@@ -189,6 +193,13 @@ impl Run {
             })
         });
         let Some(commits) = sent else { return self.conclude(this, Verdict::Commit).await };
+        if self.early && self.hand_over(this, Decision::Commit, &(0..).zip(commits.clone()).collect()) {
+            return Ok(Status::committed(self.id, false));
+        }
+        self.confirm_commits(this, commits).await
+    }
+
+    pub async fn confirm_commits(self, this: Ref<Escrow>, commits: Vec<Promise<()>>) -> Result<Status> {
         if try_join_all(&commits).await.is_err() {
             let attempts: Vec<Attempt> = (0..).zip(commits).collect();
             tail!(Escrow::insist(this, self, Decision::Commit, attempts, FIRST_PAUSE_MS));
@@ -220,10 +231,13 @@ impl Run {
         });
         let Some((commits, attempts)) = decided else { return Ok(this.update(|escrow| escrow.close(&self))) };
         let decision = if commits { Decision::Commit } else { Decision::Release };
+        if self.early && !commits && !attempts.is_empty() && self.hand_over(this, decision, &attempts) {
+            return Ok(this.read(|escrow| escrow.kept(self.number, &self.id).status()));
+        }
         self.confirm(this, decision, attempts, FIRST_PAUSE_MS).await
     }
 
-    async fn confirm(
+    pub async fn confirm(
         self,
         this: Ref<Escrow>,
         decision: Decision,

@@ -23,6 +23,20 @@ pub struct Settlement {
     /// Travels with each commit, release and receipt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<Bytes>,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub wait_until: WaitUntil,
+}
+
+/// When `settle` answers.
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitUntil {
+    /// Every ledger has applied the outcome, or been listed as in doubt.
+    #[default]
+    Applied,
+    /// The outcome is final, and on its way to the ledgers.
+    Decided,
 }
 
 #[record]
@@ -61,7 +75,7 @@ impl Leg {
 
 impl Settlement {
     pub fn new(id: impl Into<String>, legs: Vec<Leg>) -> Self {
-        Self { id: id.into(), legs, timeout_ms: None, when: None, note: None }
+        Self { id: id.into(), legs, timeout_ms: None, when: None, note: None, wait_until: WaitUntil::Applied }
     }
 
     pub fn check(&self) -> Result<()> {

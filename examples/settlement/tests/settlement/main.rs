@@ -3,6 +3,7 @@ mod authority;
 mod back_office;
 mod conditions;
 mod cost;
+mod early;
 mod faults;
 mod lost_disks;
 mod once;

@@ -23,7 +23,7 @@ impl Payer {
         Self { ledger, memo_bytes, tally: Tally::default() }
     }
 
-    /// Sends a reserve, and a commit pipelined on it.
+    /// Sends a reserve as an escrow does, under its name, and a commit pipelined on it.
     pub async fn pay(this: Ref<Self>, payment: Payment) -> Result<()> {
         let (id, account, amount) = payment;
         let (ledger, memo_bytes) = this.update(|payer| {
@@ -32,7 +32,7 @@ impl Payer {
         });
         let hold = ledger.call::<Ref>(
             "reserve",
-            (id, 0, account, amount, this, Bytes::from(vec![0; memo_bytes as usize])),
+            (id, 0, account, amount, this, Bytes::from(vec![0; memo_bytes as usize]), "payer"),
         );
         let is_full = |error: &Error| error.code() == Some(Code::OutboxFull);
         if hold.settled().is_some_and(|answer| answer.is_err_and(|error| is_full(&error))) {

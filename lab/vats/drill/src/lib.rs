@@ -11,12 +11,14 @@ pub use origin::{Origin, OriginCalls};
 use parts::{Account, Step, Thrower, Token};
 pub use station::{Station, StationCalls};
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness};
+use vatkeep_settlement::{
+    Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness, escrow::Closer,
+};
 
 #[rustfmt::skip]
 vat!(
     Program, Origin, Station, Account, Step, Thrower, Token,
-    Escrow, Desk, Witness, Teller, EscrowReader, Ledger, Mandate, Hold, LedgerReader
+    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Ledger, Mandate, Hold, LedgerReader
 );
 export!(run);
 
