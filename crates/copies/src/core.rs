@@ -82,6 +82,8 @@ pub struct Core {
     busy: [bool; 2],
     /// So that a store which always has a checkpoint to make still sends one.
     pieces_since_maintenance: u32,
+    /// Nor do pieces go ahead of maintenance for longer than that last took, or slow reads would stall the kernel.
+    pieces_turn_us: u64,
     retry_tick: u64,
     times_unfit: u32,
     wake_at: u64,
@@ -161,6 +163,7 @@ impl Core {
             openings: 0,
             busy: [false; 2],
             pieces_since_maintenance: 0,
+            pieces_turn_us: 0,
             retry_tick: 0,
             times_unfit: 0,
             wake_at: now_us,
@@ -319,7 +322,9 @@ impl Core {
         let (store, mark, mut reading) = (running.store().clone(), running.sync_mark(), None);
         let has_traffic = lane == Lane::Maintain && running.is_committing(&self.context);
         if lane == Lane::Maintain {
-            if self.pieces_since_maintenance < PIECES_PER_MAINTENANCE || !self.wants_maintenance(running) {
+            let is_their_turn =
+                self.pieces_since_maintenance < PIECES_PER_MAINTENANCE && self.pieces_turn_us > 0;
+            if is_their_turn || !self.wants_maintenance(running) {
                 reading = self.running.as_mut()?.next_reading(&self.context);
             }
             self.pieces_since_maintenance =
@@ -341,6 +346,11 @@ impl Core {
         self.busy[job.lane as usize] = false;
         if job.opening != self.openings {
             return;
+        }
+        if job.lane == Lane::Maintain {
+            let took_us = (self.context.now_us - job.began_us).max(1);
+            self.pieces_turn_us =
+                if job.reading.is_some() { self.pieces_turn_us.saturating_sub(took_us) } else { took_us };
         }
         if job.lane == Lane::Maintain
             && job.reading.is_none()
