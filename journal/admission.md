@@ -75,7 +75,7 @@ The first diagnosis was that a stall counted as at most 25 ms of service. That w
 | A stall counted as 25 ms, so a kernel that was nearly always stalled seemed eight times as fast, and its second of standing delay took eight | Under lasting overload a call waited 20.3 s | A gap counts up to the longest before it, so only the first stall is forgiven. The wait is 2.9 s. |
 | A queue that shrank was never refused | After the last restart, 6,000 repeats came as one burst and left at 100 a second | A queue may hold 20 s of work, and a new call may wait 20 s of service |
 | Calls were admitted into the queues of parked vats, where they cannot be refused. Each restart spent its five epochs on that while the modules compiled. | With the first two fixes, 7 of 1,500 forced seeds still failed, with up to 4,200 tasks queued | While checkpoints are behind, clients queue 16 calls behind a parked vat. A call that will be refused does not wait for it. |
-| A leader that sends a checkpoint to a copy gave its own checkpoints one turn in 65 | One checkpoint in 3 s, for the 26 s of a transfer | See [copies](copies.md) |
+| A leader that sends a checkpoint to a copy gave its own checkpoints one turn in 65 | One checkpoint in 3 s, for the 26 s of a transfer | Pieces go first for no longer than the last round of maintenance took |
 
 A limit on the queue's length alone did not bound the wait. It is taken at the best speed of the last four checks, and
 holds afresh at every moment, so the last call can wait several times as long. A limit on the wait alone would keep every
@@ -90,3 +90,6 @@ A vat sheds the calls that it cannot reach in 30 s, and reckoned that by the tim
 runs aside may wait ten times as long for its thread, and slow vats share one lane. The simulator's delay for that thread had
 been shortened until seeds passed. With the delay put back, 6 of 3,000 failed: 1,500 calls were charged 3 ms each and took 65.
 The queue is now reckoned by the clock. One task counts for at most eight times the average, so a pause sheds nothing.
+
+That left 1 seed of 6,000. Its kernel was behind with checkpoints, so it could shed only 90 calls a second. It shed for
+26 s, and what it kept then took its full 30. The 30 s now run from when the queue was noted, and shedding uses them up too.

@@ -30,6 +30,7 @@ mod promises;
 mod route;
 mod schedule;
 mod secrets;
+mod shedding;
 mod state;
 mod suspend;
 mod timers;

@@ -19,16 +19,12 @@ use crate::{
     graph::By,
     route::{Way, undeliverable},
     schedule::Source,
+    shedding::Shedding,
     state::{Call, CallId, Kind, Load, Local, ObjectId, Task, VatId, VatRow, Work},
 };
 
 /// A vat whose cranks cost more than this on average is slow.
 const SLOW_NS: u64 = 2_000_000;
-/// Once a vat has been slow for this many cranks in a row, it sheds the calls that it could not reach in `SHED_NS`.
-const SHED_STREAK: u32 = 16;
-const SHED_NS: u64 = 30_000_000_000;
-/// One wait counts for at most this many times a vat's pace, since a pause says nothing of how fast its queue moves.
-const LONGEST_TASK_PACES: u64 = 8;
 /// A vat may owe this much delay before it is throttled.
 const DELAY_GRACE_US: u64 = 10_000;
 
@@ -42,12 +38,7 @@ pub(crate) struct Vat {
     pub rehearsals: Rehearsals,
     /// What its cranks cost lately, with any delay that they earned.
     pub average_ns: u64,
-    slow_streak: u32,
-    /// How long its tasks have taken lately by the clock, while it is slow. That includes their waits for other vats, for
-    /// rows and for another thread.
-    pace_ns: u64,
-    /// When the last task ended, if the next was waiting by then.
-    busy_since_us: Option<u64>,
+    shedding: Option<Shedding>,
     /// The `steady_us` at which it has served the delay that it owes.
     throttled_until_us: u64,
     pub cranks: u64,
@@ -63,9 +54,7 @@ impl Vat {
             parked: None,
             rehearsals: Rehearsals::default(),
             average_ns: 0,
-            slow_streak: 0,
-            pace_ns: 0,
-            busy_since_us: None,
+            shedding: None,
             throttled_until_us: 0,
             cranks: 0,
             rolled_back: 0,
@@ -86,23 +75,21 @@ impl Vat {
     pub fn note_crank(&mut self, cost_ns: u64) {
         self.cranks += 1;
         self.average_ns = (3 * self.average_ns + cost_ns) / 4;
-        self.slow_streak = if self.is_slow() { self.slow_streak.saturating_add(1) } else { 0 };
     }
 
-    /// A task that ran has left the queue.
-    fn note_pace(&mut self, now_us: u64) {
-        let next = (self.queue().entries > 0).then_some(now_us);
-        let since_us = std::mem::replace(&mut self.busy_since_us, next).filter(|_| self.is_slow());
-        let pace_ns = self.pace_ns.max(self.average_ns);
-        self.pace_ns = since_us.map_or(0, |since_us| {
-            (15 * pace_ns + ((now_us - since_us) * 1000).min(LONGEST_TASK_PACES * pace_ns)) / 16
-        });
+    /// A task has left the queue.
+    fn note_task(&mut self, now_us: u64, has_run: bool) {
+        let (entries, cost_ns) = (self.queue().entries, self.average_ns);
+        match &mut self.shedding {
+            _ if entries == 0 || cost_ns <= SLOW_NS => self.shedding = None,
+            Some(shedding) => shedding.note_task(now_us, has_run.then_some(cost_ns), entries),
+            None => self.shedding = Some(Shedding::new(now_us, cost_ns, entries)),
+        }
     }
 
     /// Whether its queue would outlast the time in which promises must settle.
     pub fn is_swamped(&self) -> bool {
-        self.slow_streak >= SHED_STREAK
-            && self.queue().entries.saturating_mul(self.pace_ns.max(self.average_ns)) > SHED_NS
+        self.shedding.as_ref().is_some_and(|shedding| shedding.is_swamped(self.queue().entries))
     }
 
     fn is_throttled(&self, now_us: u64) -> bool {
@@ -239,6 +226,7 @@ impl Kernel {
         match &task {
             Task::Call { call, .. } if vat.is_swamped() && !vat.row.terminated => {
                 self.fail(call.reply, &call.method, undeliverable(Code::QueueFull));
+                self.vats[id].note_task(self.clock.now.steady_us, false);
             }
             _ if let Err(obstacle) = self.try_task(id, &task) => {
                 self.park_at(id, &task, obstacle);
@@ -251,7 +239,7 @@ impl Kernel {
                 }
                 return true;
             }
-            _ => self.vats[id].note_pace(self.clock.now.steady_us),
+            _ => self.vats[id].note_task(self.clock.now.steady_us, true),
         }
         self.vat_mut(id);
         stored.and_then(|key| self.db.tasks.remove(&key));

@@ -66,8 +66,8 @@ impl World {
         let quiet = leader.quiet.filter(|quiet| quiet.traffic == traffic);
         let quiet = quiet.unwrap_or(Quiet { traffic, position: leader.position, outcomes });
         leader.quiet = Some(quiet);
-        is_synced
-            || waiting == Waiting::NoOne && outcomes < quiet.outcomes && leader.has_synced(quiet.position)
+        let only_expires = waiting == Waiting::NoOne && status.jobs.is_empty() && outcomes < quiet.outcomes;
+        is_synced || only_expires && leader.has_synced(quiet.position)
     }
 
     /// Runs until no message is on its way. Promises may still be open.

@@ -51,7 +51,7 @@ enum Event {
 }
 
 pub struct World {
-    pub(crate) setup: Setup,
+    pub setup: Setup,
     pub(crate) stage: Shared,
     pub(crate) rng: fastrand::Rng,
     now_us: u64,

@@ -79,6 +79,47 @@ fn a_kernel_held_up_by_checkpoints_soon_refuses_lasting_overload() {
 }
 
 #[test]
+fn a_kernel_held_up_by_checkpoints_keeps_calls_at_its_door_while_their_module_compiles() {
+    let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
+    let setup = Setup { checkpoint_us: 200_000, budget_us: 20, cold_percent: 1, ..large(limits) };
+    let (mut world, [vat]) = World::with_setup(1, setup);
+    let clients = Clients::default();
+    world.kill(vat.kernel);
+    world.setup.read_us = 1_000_000;
+    world.start(vat.kernel);
+
+    clients.call(&mut world, vat, 3000);
+    let mut most_queued = 0;
+    for _ in 0..200 {
+        world.run_for_ms(100);
+        most_queued = most_queued.max(world.status(vat.kernel).expect("it is running").queued);
+    }
+
+    assert!(most_queued < 200, "{most_queued} calls had been admitted and not run");
+}
+
+#[test]
+fn a_leader_makes_checkpoints_while_it_sends_one_to_a_copy() {
+    let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
+    let (mut world, [vat]) =
+        World::with_setup(1, Setup { copies: 3, trace: false, limits, ..Setup::default() });
+    let (early, late) = (Clients::default(), Clients::default());
+    early.call(&mut world, vat, 4000);
+    early.wait(&mut world);
+    world.setup.checkpoint_us = 200_000;
+    let follower = (world.machine_of(vat.kernel) + 1) % 3;
+
+    world.swap_disk(follower, None);
+    world.start_machine(follower);
+    world.run_for_ms(1000);
+    late.call(&mut world, vat, 250);
+    let tally = late.wait(&mut world);
+
+    assert!(tally.ran == 250 && tally.longest_wait_ms < 2000, "a call waited {} ms", tally.longest_wait_ms);
+    assert!(!world.has_sound_copies(vat.kernel), "the copy was refilled too soon to be in the way");
+}
+
+#[test]
 fn a_slow_vat_whose_cranks_wait_for_another_thread_sheds_the_calls_that_would_be_late() {
     let setup = Setup { cold_percent: 1, read_us: 3000, ..large(Limits::default()) };
     let (mut world, [_]) = World::with_setup(1, setup);
