@@ -75,8 +75,9 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// How many rows a job in the background, or one `prune`, deals with in a crank.
-const SLICE_ROWS: usize = 500;
+/// How many rows a job in the background, one `prune` or a page of outcomes deals with in a crank. A settlement needs
+/// its escrow three times, and each time it may wait for such a crank, so they are kept to about a millisecond.
+const SLICE_ROWS: usize = 100;
 
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_ID_BYTES: usize = 128;

@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Label, Outcome, Status, book::Found};
 use crate::{
-    Cursor, Page, Pruned,
+    Cursor, Page, Pruned, SLICE_ROWS,
     feed::{self, Row, Stamp},
 };
 
@@ -69,17 +69,22 @@ impl Escrow {
         filter: &Filter,
     ) -> Result<Page<Decided, Cursor>> {
         let (start, mut room) = (self.start_of_outcomes(after, filter)?, PAGE_LEGS);
-        Ok(self.feed.page(&self.outcomes, start, limit, |number, (settlement, Stamp { 0: at, .. }), rows| {
-            let record = self.numbered(settlement).expect("a record is pruned with its outcome");
-            let mut legs = record.postings();
-            room = room.saturating_sub(legs.len());
-            legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
-            if !legs.is_empty() {
-                let (submitted, Status { id, outcome, reason, .. }) = (record.at, record.status());
-                rows.push(Decided { number, at, submitted, id, outcome, reason, legs });
-            }
-            room > 0
-        }))
+        Ok(self.feed.page(
+            &self.outcomes,
+            start,
+            limit.or(Some(SLICE_ROWS)),
+            |number, (settlement, Stamp { 0: at, .. }), rows| {
+                let record = self.numbered(settlement).expect("a record is pruned with its outcome");
+                let mut legs = record.postings();
+                room = room.saturating_sub(legs.len());
+                legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
+                if !legs.is_empty() {
+                    let (submitted, Status { id, outcome, reason, .. }) = (record.at, record.status());
+                    rows.push(Decided { number, at, submitted, id, outcome, reason, legs });
+                }
+                room > 0
+            },
+        ))
     }
 
     pub(super) fn prune_outcomes(&mut self, through: &Cursor) -> Result<Pruned> {

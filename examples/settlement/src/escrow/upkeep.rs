@@ -25,7 +25,7 @@ impl Escrow {
 
     /// Returns where to go on from, or `None` at the end of a pass.
     pub(super) fn adopt_slice(&mut self, after: Option<&String>) -> Option<String> {
-        let mut records: Vec<_> = self.settlements.iter_after(after).take(SLICE_ROWS / 5).collect();
+        let mut records: Vec<_> = self.settlements.iter_after(after).take(SLICE_ROWS / 2).collect();
         let last = records.last().map(|(id, _)| id.clone());
         for (id, record) in records.drain(..) {
             let record = record.under(id.clone());

@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Balance, Ledger, Summary};
 use crate::{
-    Cursor, Page,
+    Cursor, Page, SLICE_ROWS,
     feed::{self, Row, Stamp},
     is_default,
 };
@@ -86,7 +86,7 @@ impl LedgerReader {
             Ok(ledger.feed.news(start))
         };
         feed::wait_for(ledger.update(news)?).await;
-        ledger.read(|ledger| ledger.statement(after.clone(), limit))
+        ledger.read(|ledger| ledger.statement(after.clone(), limit.or(Some(SLICE_ROWS))))
     }
 
     pub fn balance(&self, account: u64) -> Result<Balance> {

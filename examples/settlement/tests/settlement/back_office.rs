@@ -148,3 +148,16 @@ fn a_settlement_that_is_not_finished_is_not_pruned() {
     assert!(settling.wait().unwrap().applied);
     assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 2, done: true }));
 }
+
+#[test]
+fn outcomes_are_exported_and_pruned_a_hundred_at_a_time_unless_more_are_asked_for() {
+    let world = World::new();
+    let market = Market::native(&world);
+    // The market has made one already.
+    (1..130).for_each(|number| _ = market.settle(&number.to_string(), 1).wait().unwrap());
+
+    assert_eq!(market.escrow.outcomes(None, None, None).wait().unwrap().rows.len(), 100);
+    let all = market.escrow.outcomes(None, Some(1000), None).wait().unwrap().next.unwrap();
+    assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 100, done: false }));
+    assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 130, done: true }));
+}
