@@ -1,7 +1,8 @@
-use std::fs;
+use std::{cell::Cell, fs};
 
 use serde_json::json;
 use vatkeep_client::node::{CopiesInfo, CopyRole, NodeCommand};
+use vatkeep_client::{Code, Error};
 use vatkeep_local::{Network, Options, Slot};
 
 use crate::support::{Bank, options, refusal, until};
@@ -61,6 +62,30 @@ async fn the_lead_goes_to_the_copy_that_the_operator_names() {
         until(async || bank.network.leader(1).await, |&leader| leader == Some(next)).await;
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_command_is_repeated_if_the_lead_has_moved_and_for_no_other_reason() {
+    let network = Network::launch(Options { copies: 3, ..options(1) }).await.unwrap();
+    let (network, tries) = (&network, &Cell::new(0));
+    let busy = network.ask_leader(0, |_| async {
+        tries.set(tries.get() + 1);
+        Err::<(), _>(Error::refused(Code::Busy, "no room"))
+    });
+    assert!(busy.await.is_err());
+    assert_eq!(tries.replace(0), 1);
+
+    let deposed = network.ask_leader(0, |leader| async move {
+        if tries.replace(tries.get() + 1) == 0 {
+            until(async || leader.node(NodeCommand::HandOver { to: None }).await, Result::is_ok)
+                .await
+                .unwrap();
+            until(async || leader.status().await, Result::is_err).await.unwrap_err();
+        }
+        leader.status().await
+    });
+    deposed.await.unwrap();
+    assert_eq!(tries.get(), 2);
 }
 
 #[tokio::test]
