@@ -16,10 +16,6 @@ use crate::{
 pub(super) const QUEUE_BYTES: usize = 64 << 20;
 /// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come.
 const SLOW_US: u64 = 20_000;
-/// Clients are a crowd once this many calls are under way.
-const CROWD_CALLS: u64 = 256;
-/// The count of calls under way halves this often, so that it forgets those that only wait, such as long holds.
-const HALF_LIFE_US: u64 = 1_000_000;
 
 struct Waiting {
     /// The request's own, then those of its repeats.
@@ -40,23 +36,11 @@ pub(super) struct Door {
     places: Lookup<OutcomeKey, u64>,
     /// The place after the newest revocation, which no request may pass.
     after_revoke: u64,
-    calls_under_way: u64,
-    halved_at_us: u64,
 }
 
 impl Door {
     pub fn len(&self) -> u64 {
         self.queue.len() as u64
-    }
-
-    pub fn call_ended(&mut self) {
-        self.calls_under_way = self.calls_under_way.saturating_sub(1);
-    }
-
-    fn call_began(&mut self, now_us: u64) {
-        let halvings = (now_us - self.halved_at_us) / HALF_LIFE_US;
-        self.halved_at_us += halvings * HALF_LIFE_US;
-        self.calls_under_way = (self.calls_under_way >> halvings.min(63)) + 1;
     }
 
     fn pop(&mut self) -> Option<Waiting> {
@@ -183,7 +167,7 @@ impl Kernel {
                 }
             }
             Ok(Verdict::Run(promise, way, call)) => {
-                self.clients.door.call_began(self.clock.now.steady_us);
+                self.clients.crowd.call_began(self.clock.now.steady_us, self.counters.resolutions_sent);
                 self.wait_for(ids, promise);
                 let timing = Timing { callee: Some(callee(way, &call.method)), since_us: since_us as i64 };
                 self.clients.waiters.time(promise, timing);
@@ -201,7 +185,7 @@ impl Kernel {
 
     /// Whether so many calls are under way that finishing them matters more than beginning others.
     pub(crate) fn clients_are_a_crowd(&self) -> bool {
-        self.clients.door.calls_under_way >= CROWD_CALLS
+        self.clients.crowd.must_yield()
     }
 
     pub fn clients_are_queueing(&self) -> bool {

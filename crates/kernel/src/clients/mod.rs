@@ -4,6 +4,7 @@
 //! step that admits its call, so a call runs at most once for each key, and a refusal leaves no record.
 
 mod admission;
+mod crowd;
 mod door;
 mod keys;
 mod lanes;
@@ -36,6 +37,7 @@ use crate::{
 pub(crate) struct Clients {
     lanes: lanes::Lanes,
     door: door::Door,
+    crowd: crowd::Crowd,
     admission: admission::Admission,
     waiters: waiters::Waiters,
     timings: waits::Timings,
@@ -263,7 +265,7 @@ impl Kernel {
         if waiting.is_none() && key.is_none() {
             return;
         }
-        self.clients.door.call_ended();
+        self.clients.crowd.call_ended();
         let waiters::Waiting { ids, timing, .. } = waiting.unwrap_or_default();
         let timing = timing
             .or_else(|| key.is_some().then(|| Timing { callee: None, since_us: self.made_at_us(since_s) }));

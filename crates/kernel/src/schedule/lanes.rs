@@ -52,7 +52,8 @@ impl Lane {
             Self::Behind => 1,
             Self::Live => 2,
             Self::Flood => 4,
-            Self::CatchingUp | Self::Background | Self::Crowd => 8,
+            Self::CatchingUp | Self::Background => 8,
+            Self::Crowd => 32,
         }
     }
 }
