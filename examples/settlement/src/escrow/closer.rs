@@ -19,7 +19,9 @@ impl Closer {
         run: Run,
         decision: Decision,
         attempts: Vec<Attempt>,
+        begun: Resolver<()>,
     ) -> Result<Status> {
+        ensure!(begun.fulfil(()), "the client's call has gone on with `{}`", run.id);
         let escrow = this.read(|closer| closer.escrow);
         match decision {
             Decision::Commit => {
@@ -31,8 +33,11 @@ impl Closer {
 }
 
 impl Run {
-    /// Returns false if the vat's queue is full. The client's call must then see the decision through itself.
-    pub fn hand_over(&self, escrow: Ref<Escrow>, decision: Decision, attempts: &Vec<Attempt>) -> bool {
-        Ref::new(Closer { escrow }).notify().close(self, decision, attempts).is_ok()
+    /// Returns false unless the other call has begun: a busy vat may refuse it, or shed it later. The client's call
+    /// must then see the decision through itself. The promise settles once, so just one of the two goes on.
+    pub async fn hand_over(&self, escrow: Ref<Escrow>, decision: Decision, attempts: &Vec<Attempt>) -> bool {
+        let (begun, resolver) = Promise::open();
+        Ref::new(Closer { escrow }).notify().close(self, decision, attempts, resolver).is_ok()
+            && begun.await.is_ok()
     }
 }

@@ -140,6 +140,13 @@ impl Escrow {
         self.name.clone()
     }
 
+    /// The operator's word that this escrow has forgotten nothing. One that came from version 0.3 cannot tell by itself.
+    pub fn never_restored(&mut self) -> Result<()> {
+        ensure!(self.born == 0 || !self.may_have_forgotten(), "this escrow has been restored");
+        self.born = incarnation();
+        Ok(())
+    }
+
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {
         Ref::new(Desk { escrow: this, tellers_only: true })
     }
@@ -265,6 +272,15 @@ impl Vat for Escrow {
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
         args.finish().and_then(|()| Self::upgraded(this))
+    }
+
+    fn send_failed(this: Ref<Self>, failure: SendFailure) -> Result<()> {
+        warn!("one-way `{}` failed: {}", failure.method, failure.error);
+        if failure.method == "upkeep" && failure.error.is_backpressure() {
+            this.notify().upkeep(None)
+        } else {
+            Ok(())
+        }
     }
 
     /// An undecided settlement is refunded, unless it may be a forgotten one. No call is left to hear the ledgers

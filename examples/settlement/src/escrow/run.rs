@@ -193,7 +193,7 @@ impl Run {
             })
         });
         let Some(commits) = sent else { return self.conclude(this, Verdict::Commit).await };
-        if self.early && self.hand_over(this, Decision::Commit, &(0..).zip(commits.clone()).collect()) {
+        if self.early && self.hand_over(this, Decision::Commit, &(0..).zip(commits.clone()).collect()).await {
             return Ok(Status::committed(self.id, false));
         }
         self.confirm_commits(this, commits).await
@@ -231,8 +231,11 @@ impl Run {
         });
         let Some((commits, attempts)) = decided else { return Ok(this.update(|escrow| escrow.close(&self))) };
         let decision = if commits { Decision::Commit } else { Decision::Release };
-        if self.early && !commits && !attempts.is_empty() && self.hand_over(this, decision, &attempts) {
-            return Ok(this.read(|escrow| escrow.kept(self.number, &self.id).status()));
+        if self.early && !commits && !attempts.is_empty() {
+            let status = this.read(|escrow| escrow.kept(self.number, &self.id).status());
+            if self.hand_over(this, decision, &attempts).await {
+                return Ok(status);
+            }
         }
         self.confirm(this, decision, attempts, FIRST_PAUSE_MS).await
     }

@@ -100,6 +100,15 @@ impl Vat for Ledger {
         let currency: Option<String> = args.take("currency")?;
         args.finish().and_then(|()| Self::upgraded(this, currency.as_deref()))
     }
+
+    fn send_failed(this: Ref<Self>, failure: SendFailure) -> Result<()> {
+        warn!("one-way `{}` failed: {}", failure.method, failure.error);
+        if failure.method == "upkeep" && failure.error.is_backpressure() {
+            this.notify().upkeep()
+        } else {
+            Ok(())
+        }
+    }
 }
 
 #[methods]

@@ -122,6 +122,20 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
 }
 
 #[test]
+fn an_upgraded_escrow_needs_no_ledgers_word_for_a_refund_once_it_is_known_never_to_have_been_restored() {
+    let world = sandboxed();
+    let market = Market::old(&world);
+    market.upgrade(0);
+    let nowhere = || Settlement::new("x", market.tellers.map(|teller| Leg::new(teller, 99, 0)).into());
+    assert!(market.escrow.settle(nowhere()).wait().unwrap_err().message().contains("no ledger has said"));
+    market.escrow.never_restored().wait().unwrap();
+    assert_eq!(market.escrow.settle(nowhere()).wait().unwrap().outcome, Outcome::Refunded);
+
+    world.restore(market.hub, &world.backup(market.hub));
+    market.escrow.never_restored().wait().unwrap_err();
+}
+
+#[test]
 fn an_old_call_is_cancelled_into_the_new_code_and_old_holds_and_doubts_raise_alarms() {
     let world = sandboxed();
     let market = Market::old(&world);
