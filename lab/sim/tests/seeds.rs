@@ -27,6 +27,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "QueueFull",
         "calls expired",
         "sends refused as late",
+        "calls declined for want of space",
         "programs taken back",
         "audits under traffic",
         "cycle objects collected",
@@ -67,7 +68,16 @@ fn the_first_seeds_with_three_copies_lose_nothing() {
     let report = run_seeds(0..100, 3, 2, 1);
 
     assert_eq!(report.failures, []);
-    for path in ["leaders deposed unawares", "checkpoints sent to a copy", "old disks", "wiped disks"] {
+    for path in [
+        "leaders deposed unawares",
+        "checkpoints sent to a copy",
+        "old disks",
+        "wiped disks",
+        "leaders that could not run a vat",
+        "leaders whose disk had hung",
+        "leaders whose disk was full",
+        "syncs that freed the log before their round ended",
+    ] {
         assert!(report.counters.get(path) > 0, "no seed reached: {path}");
     }
     assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);

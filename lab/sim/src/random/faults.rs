@@ -24,6 +24,7 @@ impl Run {
     /// With one copy, most seeds lose no state, so that the oracle is at its strictest. With three, none does.
     pub(super) fn plan_faults(&self, world: &mut World, load_us: u64) {
         self.plan_sickness(world, load_us);
+        self.plan_hangs(world, load_us);
         let count = world.rng.u32(4..14);
         self.plan_disturbances(world, load_us, count);
         for _ in 0..if world.rng.u32(..8) == 0 { 60 } else { 0 } {
@@ -54,6 +55,20 @@ impl Run {
             world.later(rng.u64(..load_us), move |world| {
                 world.set_sick(kernel, true);
                 run.undo_later(world, move |world| world.set_sick(kernel, false));
+            });
+        }
+    }
+
+    /// In a quarter of runs, and apart from the other faults too. Some last until the copies give up on the disk.
+    fn plan_hangs(&self, world: &mut World, load_us: u64) {
+        let mut rng = world.rng.clone().fork().fork();
+        for _ in 0..if rng.u32(..4) == 0 { rng.u32(1..3) } else { 0 } {
+            let (kernel, for_us) = (rng.usize(world.all_kernels()), rng.u64(..3_000_000));
+            world.later(rng.u64(..load_us), move |world| {
+                let machine = victim(world, kernel);
+                world.count("hung disks");
+                world.set_disk_hung(machine, true);
+                world.later(for_us, move |world| world.set_disk_hung(machine, false));
             });
         }
     }

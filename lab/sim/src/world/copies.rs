@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vatkeep_copies::{Config, Core, Done, Job, Lane, Output};
+use vatkeep_copies::{Config, Core, Done, Job, Lane, Output, Trouble};
 use vatkeep_store::{Error, Options, Store};
 
 use super::{
@@ -107,10 +107,15 @@ impl World {
             },
         );
         let (passes, sender) = (self.net.passes(from, machine), self.copy_number(from));
+        let leader = self.machines[machine].leader.as_ref();
+        let is_host_failing = leader.is_some_and(|leader| leader.engine.kernel().is_host_failing());
         let Some(core) = self.core(machine).filter(|_| passes) else { return };
         core.set_time(now_us);
         match chore {
             CopyChore::Tick => {
+                if is_host_failing {
+                    core.step_aside();
+                }
                 core.tick(now_us);
                 let delay_us = core.wake_at() - now_us;
                 self.plan(machine, delay_us, Chore::Copy(CopyChore::Tick));
@@ -140,6 +145,19 @@ impl World {
         }
     }
 
+    fn count_trouble(&mut self, machine: usize, note: &str) {
+        let names = [
+            (Trouble::Full, "leaders whose disk was full"),
+            (Trouble::Hung, "leaders whose disk had hung"),
+            (Trouble::Unfit, "leaders that could not run a vat"),
+        ];
+        if self.machines[machine].leader.is_some()
+            && let Some((_, name)) = names.iter().find(|(trouble, _)| note.ends_with(&trouble.to_string()))
+        {
+            self.count(name);
+        }
+    }
+
     fn take_copy_output(&mut self, machine: usize, output: Output) {
         match output {
             Output::Send { to, bytes } => {
@@ -152,7 +170,12 @@ impl World {
                 let ticket = self.append_to_copies(machine, tenure, vec![]);
                 self.machines[machine].elected = Some(Elected { tenure, store, copied, ticket });
             }
-            Output::Written { ticket } => self.free_log(machine, ticket),
+            Output::Written { ticket } => {
+                if self.machines[machine].leader.as_ref().is_some_and(|leader| leader.awaits(ticket)) {
+                    self.count("syncs that freed the log before their round ended");
+                }
+                self.free_log(machine, ticket)
+            }
             Output::Durable { ticket } => {
                 let elected = self.machines[machine].elected.take_if(|elected| elected.ticket <= ticket);
                 if let Some(Elected { tenure, store, copied, .. }) = elected
@@ -173,6 +196,7 @@ impl World {
             }
             Output::Note(text) => {
                 self.say(format_args!("m{machine} notes: {text}"));
+                self.count_trouble(machine, &text);
                 if text.contains("the store is damaged") {
                     self.note_damage(machine, &text);
                 }

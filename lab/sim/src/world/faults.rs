@@ -161,6 +161,7 @@ impl World {
         self.stage.borrow_mut().sick.clear();
         for machine in 0..self.machines.len() {
             let host = &mut self.machines[machine];
+            host.is_disk_hung = false;
             host.disk.set_full(false);
             host.disk.set_capacity(None);
             if !host.disk.has_crashed() {
@@ -188,6 +189,11 @@ impl World {
 
 /// Faults of disks.
 impl World {
+    pub fn set_disk_hung(&mut self, machine: usize, is_hung: bool) {
+        self.say(format_args!("FAULT: the disk of m{machine} has hung: {is_hung}"));
+        self.machines[machine].is_disk_hung = is_hung;
+    }
+
     pub fn disk(&self, kernel: usize) -> SimDisk {
         self.disk_of(self.machine_of(kernel))
     }

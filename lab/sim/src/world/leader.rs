@@ -56,6 +56,11 @@ pub struct Leader {
 }
 
 impl Leader {
+    /// Whether the record with this ticket has yet to become durable.
+    pub(super) fn awaits(&self, ticket: u64) -> bool {
+        self.waiting.iter().any(|waiting| waiting.ticket == ticket)
+    }
+
     /// Whether the engine knows that the records up to this position are durable.
     pub(super) fn has_synced(&self, position: u64) -> bool {
         let first = self.waiting.front().map(|waiting| &waiting.position).or(self.kept.front());

@@ -21,6 +21,7 @@ use crate::stage::Counters;
 const FIRST_WALL_MS: u64 = 1_800_000_000_000;
 /// How long the node waits before it opens a failed store again, or looks for space on a full disk.
 pub const RETRY_US: u64 = 250_000;
+const HUNG_RETRY_US: u64 = 10_000;
 
 pub enum Chore {
     Start,
@@ -44,6 +45,8 @@ pub struct Machine {
     pub is_twin: bool,
     pub has_power: bool,
     pub is_paused: bool,
+    /// Its syncs and checkpoints wait.
+    pub is_disk_hung: bool,
     /// A bit of its disk has been flipped.
     pub is_damaged: bool,
     /// It is the kernel's only disk, and may lack records that were durable.
@@ -70,6 +73,7 @@ impl Machine {
             is_twin: false,
             has_power: true,
             is_paused: false,
+            is_disk_hung: false,
             is_damaged: false,
             may_be_old: false,
             disks_swapped: 0,
@@ -124,6 +128,13 @@ impl World {
         }
         if self.machines[machine].is_paused {
             return self.machines[machine].put_off.push(chore);
+        }
+        let needs_disk = matches!(
+            chore,
+            Chore::Solo(SoloChore::Sync | SoloChore::Maintain) | Chore::Copy(CopyChore::Run(_))
+        );
+        if needs_disk && self.machines[machine].is_disk_hung {
+            return self.plan(machine, HUNG_RETRY_US, chore);
         }
         let done = match chore {
             Chore::Start => return self.start_machine(machine),
