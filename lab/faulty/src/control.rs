@@ -28,6 +28,7 @@ enum Order {
     Detached(bool),
     Image(PathBuf),
     LosePower,
+    Tear(u64),
 }
 
 /// The disk of a kernel that was started with [`crate::Faults::args`]. A paused kernel answers when it wakes.
@@ -79,6 +80,11 @@ impl Control {
         self.order(Order::LosePower).await
     }
 
+    /// The same, but of each 64 sectors, those whose bits are set in `pattern` keep what was written.
+    pub async fn tear(&self, pattern: u64) -> Result<Counts> {
+        self.order(Order::Tear(pattern)).await
+    }
+
     async fn order(&self, order: Order) -> Result<Counts> {
         let exchange = async {
             let mut socket = tokio::net::UnixStream::connect(&SocketName::of(&self.socket)?.path).await?;
@@ -120,10 +126,11 @@ fn obey(mut socket: &UnixStream, disk: &FaultyDisk) -> Result<()> {
         Order::Detached(detached) => disk.set_detached(*detached),
         Order::Image(to) => result = disk.save_image(to),
         Order::LosePower => result = disk.lose_power(),
+        Order::Tear(pattern) => result = disk.lose_power_but_for(|sector| pattern >> (sector % 64) & 1 == 1),
     }
     let answer = result.map(|()| disk.counts()).map_err(|error| error.to_string());
     socket.write_all(format!("{}\n", serde_json::to_string(&answer)?).as_bytes())?;
-    if matches!(order, Order::LosePower) && answer.is_ok() {
+    if matches!(order, Order::LosePower | Order::Tear(_)) && answer.is_ok() {
         raise(Signal::SIGSTOP)?;
     }
     Ok(())

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_store::{Disk, File, Identity};
 
 const COPY_BYTES: usize = 256 << 10;
+const SECTOR_BYTES: u64 = 512;
 
 /// Since the process started.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -134,12 +135,27 @@ impl FaultyDisk {
     }
 
     pub fn lose_power(&self) -> io::Result<()> {
+        self.lose_power_but_for(|_| false)
+    }
+
+    /// The same, but the sectors that `stays` picks by number keep their new bytes, unless their file's size changed too.
+    pub fn lose_power_but_for(&self, stays: impl Fn(u64) -> bool) -> io::Result<()> {
         if !self.shared.may_lose_power {
             return Err(io::Error::other("the kernel was started without --power-loss"));
         }
         std::mem::forget(self.shared.running.write());
         for file in self.files.lock().values() {
-            for undo in file.replaced.lock().since_sync.drain(..).rev() {
+            let (undos, size) = (std::mem::take(&mut file.replaced.lock().since_sync), file.real.size()?);
+            let may_tear = undos.iter().all(|undo| undo.size == size);
+            for mut undo in undos.into_iter().rev() {
+                let end = undo.offset + undo.bytes.len() as u64;
+                let sectors = undo.offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES);
+                for sector in sectors.filter(|sector| may_tear && stays(*sector)) {
+                    let [from, to] =
+                        [sector, sector + 1].map(|it| (it * SECTOR_BYTES).clamp(undo.offset, end));
+                    let new = &mut undo.bytes[(from - undo.offset) as usize..(to - undo.offset) as usize];
+                    file.real.read_at(from, new)?;
+                }
                 file.real.write_at(undo.offset, &undo.bytes)?;
                 if file.real.size()? > undo.size {
                     file.real.truncate(undo.size)?;
@@ -344,6 +360,18 @@ mod tests {
         disk.lose_power().unwrap();
         assert_eq!(fs::read(dir.path().join("log")).unwrap(), b"durable");
         assert_eq!(disk.counts(), Counts { syncs: 1, failed_writes: 0, undone_writes: 3 });
+    }
+
+    #[test]
+    fn a_torn_write_leaves_each_sector_old_or_new() {
+        let (dir, disk) = disk();
+        let file = disk.open("log").unwrap();
+        file.write_at(0, &[1; 2048]).unwrap();
+        file.sync().unwrap();
+        file.write_at(100, &[2; 1500]).unwrap();
+        disk.lose_power_but_for(|sector| sector % 2 == 1).unwrap();
+        let left = [&[1; 512][..], &[2; 512], &[1; 512], &[2; 64], &[1; 448]].concat();
+        assert_eq!(fs::read(dir.path().join("log")).unwrap(), left);
     }
 
     #[test]

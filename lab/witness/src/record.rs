@@ -8,7 +8,7 @@ use vatkeep_abi::Effect;
 use vatkeep_kernel::admin::{PeerInfo, RowCounts};
 pub use vatkeep_witness_vat::{Deed, End, Errand, Failure, Line, Outcome, Plan};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 /// Life `n` has the accounts from `n` times this, so a leg's account says which incarnation it was meant for.
 pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 2000;
@@ -105,6 +105,8 @@ pub enum Ask {
     Settle {
         id: String,
         legs: Vec<Leg>,
+        /// It asks to be answered at the decision.
+        early: bool,
     },
     /// Reads the diary's last line, with no key.
     Peek,
@@ -231,6 +233,8 @@ pub struct Life {
     pub holds_in_doubt: Vec<Hold>,
     /// By the kernel that it was given to.
     pub mandates: Vec<Position>,
+    /// The plans among its dead letters, and what each letter says became of the call.
+    pub dead_letters: Vec<(u64, Effect)>,
     /// What its back office copied while the faults struck.
     pub followed: Option<(Vec<Entry>, Vec<Decided>)>,
 }

@@ -9,15 +9,20 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
+use serde::{
+    Deserialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     time::{sleep, timeout},
 };
+use vatkeep_abi::Effect;
 use vatkeep_client::Ref;
 use vatkeep_faulty::{Control, Faults};
+use vatkeep_kernel::admin::{self, Command, Paging};
 use vatkeep_local::{Network, Options, Program, Slot};
 use vatkeep_node::{Config, Dir};
 use vatkeep_proxy::{End, Ends, Proxy, source_ip};
@@ -44,6 +49,11 @@ pub enum Runner<'a> {
     Faulty(&'a Path),
     /// Any program with a `run` command, on a plain disk, until [`Site::install`] replaces it.
     Installed(&'a Path),
+}
+
+#[derive(Deserialize)]
+struct Numbered {
+    id: u64,
 }
 
 /// A capability URL.
@@ -284,6 +294,24 @@ impl Site {
             diary.extend(page);
         }
         Ok(diary)
+    }
+
+    /// The ID of each plan that the kernel keeps as a dead letter, and that letter's effect.
+    pub async fn dead_letters(&self, kernel: usize) -> Result<Vec<(u64, Effect)>> {
+        let (mut letters, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let command = Command::DeadLetters { export: true, paging: Paging { from, limit: 100 } };
+            let admin::Answer::DeadLetters(page) = self.network.command(kernel, command).await? else {
+                bail!("that is no list of dead letters")
+            };
+            for letter in page.rows.into_iter().filter(|it| it.entry.method.as_deref() == Some("act")) {
+                let body = hex::decode(letter.body.context("a dead letter has no arguments")?)?;
+                let (plan, ..): (Numbered, IgnoredAny, IgnoredAny) = ciborium::from_reader(&body[..])?;
+                letters.push((plan.id, letter.error.effect));
+            }
+            next = page.next;
+        }
+        Ok(letters)
     }
 
     /// Every row of one of the example vats' listings.

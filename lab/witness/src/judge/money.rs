@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::{
     Promise::Money,
     Verdict,
-    record::{ACCOUNTS, Answer, Ask, Leg, Life, OPENING_BALANCE, Record, Request, Status},
+    record::{ACCOUNTS, Answer, Ask, FaultKind, Leg, Life, OPENING_BALANCE, Record, Request, Status},
 };
 
 /// What has become of each leg in the ledgers that still stand, by settlement and leg.
@@ -30,7 +30,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     let statuses = record.lives.iter().flat_map(|life| &life.settlements);
     let statuses: BTreeMap<_, _> = statuses.map(|status| (&status.id, status)).collect();
     for request in &record.requests {
-        if let Ask::Settle { id, legs: asked } = &request.ask {
+        if let Ask::Settle { id, legs: asked, .. } = &request.ask {
             settlement(record, request, (id, asked), statuses.get(id).copied(), &mut legs, verdict);
         }
     }
@@ -52,7 +52,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
 /// Followers' copies, and mandates' positions. No kernel has been lost, so a life's number is its kernel's.
 fn back_offices(record: &Record, verdict: &mut Verdict) {
     let asked = BTreeMap::from_iter(record.requests.iter().filter_map(|request| match &request.ask {
-        Ask::Settle { id, legs } => Some((id, legs)),
+        Ask::Settle { id, legs, .. } => Some((id, legs)),
         _ => None,
     }));
     let mut nets = BTreeMap::<_, i64>::new();
@@ -103,6 +103,10 @@ fn accounts(life: &Life, verdict: &mut Verdict) {
     }
 }
 
+fn answered_ms(request: &Request) -> u64 {
+    request.outcome().map_or(u64::MAX, |it| it.answered_ms)
+}
+
 fn settlement<'a>(
     record: &Record,
     request: &Request,
@@ -120,8 +124,22 @@ fn settlement<'a>(
         Answer::Result(value) => serde_json::from_value(value.clone()).ok(),
         _ => None,
     });
+    // An answer at the decision promises only the outcome. The escrow's books must show the rest in the end.
+    let is_early = matches!(request.ask, Ask::Settle { early: true, .. })
+        && told.as_ref().is_some_and(|told| !told.applied && told.in_doubt.is_empty());
+    let told = match (told, kept) {
+        (Some(told), Some(kept)) if is_early && !escrow_lost => {
+            Some(Status { applied: kept.applied, in_doubt: kept.in_doubt.clone(), ..told })
+        }
+        (told, _) => told,
+    };
     if request.was_refused() {
         verdict.require(Money, "a refused settlement leaves nothing", kept.is_none(), example);
+    } else if matches!(answer, Some(Answer::Error(error)) if error.message.contains("may have forgotten")) {
+        let (kernel, answered_ms) = (record.lives[request.life].kernel, answered_ms(request));
+        let mut upgrades = record.faults.iter().filter(|fault| fault.kind == FaultKind::NewProgram);
+        let may = upgrades.any(|it| it.kernel == kernel && it.from_ms <= answered_ms) && kept.is_none();
+        verdict.require(Money, "only an upgraded escrow gives up an ID, and it keeps nothing", may, example);
     } else if !escrow_lost {
         let agrees = told.as_ref().is_some_and(|told| Some(told) == kept && told.outcome != "pending");
         verdict.require(Money, "a client is told what the escrow keeps", agrees, example);
@@ -132,9 +150,8 @@ fn settlement<'a>(
         let reason = status.reason.as_deref().unwrap_or_default();
         let has_leg_at =
             |kernel| asked.iter().any(|leg| record.lives[(leg.account / ACCOUNTS) as usize].kernel == kernel);
-        let answered_ms = request.outcome().map_or(u64::MAX, |it| it.answered_ms);
         let declined =
-            reason.contains("disk") && record.was_full(has_leg_at, request.began_ms(), answered_ms);
+            reason.contains("disk") && record.was_full(has_leg_at, request.began_ms(), answered_ms(request));
         let called_for =
             reason == "timed out" || declined || reason.contains("insufficient") || asked.iter().any(is_lost);
         verdict.require(Money, "a refund has a cause", called_for, example);
@@ -151,7 +168,7 @@ fn settlement<'a>(
             verdict.require(Money, "an ID that is repeated under a new key has its outcome", same, example);
         }
         let explained = told.in_doubt.iter().all(|leg| asked.get(*leg).is_some_and(is_lost));
-        let complete = explained && told.applied == told.in_doubt.is_empty();
+        let complete = explained && told.applied == told.in_doubt.is_empty() || is_early && escrow_lost;
         verdict.require(
             Money,
             "a leg is applied, or is listed because its ledger was lost",
@@ -164,7 +181,7 @@ fn settlement<'a>(
         let entered = legs.entered.remove(&(id, place)).unwrap_or_default();
         let example = || format!("leg {place} has {entered:?}; {}", example());
         if let Some(listed) = legs.held.remove(&(id, place)) {
-            let excused = escrow_lost && listed && told.is_none() && entered.is_empty();
+            let excused = escrow_lost && listed && (told.is_none() || is_early) && entered.is_empty();
             verdict.require(
                 Money,
                 "money stays held only for a lost escrow, and is listed",

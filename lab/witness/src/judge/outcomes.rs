@@ -8,7 +8,7 @@ use vatkeep_abi::{
 
 use super::{Call, Facts};
 use crate::{
-    Promise::{Rejections, Settling},
+    Promise::{Disks, Rejections, Settling},
     Verdict,
     record::{Answer, Deed, End, Failure, FaultKind, Outcome},
 };
@@ -35,6 +35,35 @@ pub fn judge(facts: &Facts, verdict: &mut Verdict) {
             }
         }
         resolver(facts, call, verdict);
+    }
+    dead_letters(facts, verdict);
+}
+
+fn dead_letters(facts: &Facts, verdict: &mut Verdict) {
+    for (life, lived) in facts.record.lives.iter().enumerate() {
+        for &(id, effect) in &lived.dead_letters {
+            let Some(call) = facts.calls.get(&id) else {
+                verdict.require(Disks, "a dead letter is a call that was sent", false, || id.to_string());
+                continue;
+            };
+            let example = || format!("{effect:?} at life {life}: {}", facts.story(call));
+            let is_true = effect == InDoubt || effect == DidNotRun && facts.ran(id).is_none();
+            verdict.require(Disks, "a dead letter's effect is true", is_true, example);
+            // A call to a promise may be a relay's letter.
+            if !lived.lost && call.sender.is_some_and(|(_, _, errand)| errand.via.is_empty()) {
+                let told = facts.about(id).filter_map(|seen| match seen.line.deed {
+                    Deed::Heard(outcome) | Deed::Failed(outcome) => Some(outcome),
+                    _ => None,
+                });
+                let agrees = told.eq([Outcome::Rejected(STATE_LOST, effect)]);
+                verdict.require(
+                    Disks,
+                    "a dead letter's sender was told the same, and no more",
+                    agrees,
+                    example,
+                );
+            }
+        }
     }
 }
 

@@ -26,8 +26,8 @@ const ELECTED_MS: [(FaultKind, bool, bool, u128); 7] = [
     (Kill, false, false, 200),
     (Pause, true, false, 200),
     (Isolate, true, false, 200),
-    (Pause, true, true, 800),
-    (Isolate, true, true, 800),
+    (Pause, true, true, 450),
+    (Isolate, true, true, 450),
     (Pause, false, true, 800),
     (Isolate, false, true, 800),
 ];

@@ -20,7 +20,7 @@ use crate::{
 const FIRST: u64 = 10_000;
 
 impl Stage {
-    async fn try_patiently(&self, line: &Value) -> Try {
+    pub(super) async fn try_patiently(&self, line: &Value) -> Try {
         self.site.door(A).send_within(LIMIT, 0, Form::Call, line).await
     }
 

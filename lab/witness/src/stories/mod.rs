@@ -16,6 +16,7 @@ mod money;
 mod once;
 mod operators;
 mod promises;
+mod slow;
 mod trust;
 
 use std::{
@@ -60,6 +61,8 @@ const LONG: &[Story] = stories![
     alarms::a_hold_past_its_time,
     clocks::jumps_of_the_clock,
     machines::idle_strangers,
+    slow::a_disk_that_is_slow_for_good,
+    slow::a_vat_that_is_slow_for_good,
 ];
 /// These fill the thread or are timed, so they run one at a time.
 const ALONE: [&[Story]; 4] = [
@@ -100,6 +103,8 @@ const SHORT: &[Story] = stories![
     money::a_restored_escrow,
     money::a_ledger_lost_before_its_commit,
     once::a_leg_by_every_route,
+    once::a_restored_escrow_that_reaches_no_ledger,
+    money::an_answer_at_the_decision,
     once::a_ledger_recovered_by_the_manual,
     once::currencies_and_conditions,
     trust::what_a_client_holds,

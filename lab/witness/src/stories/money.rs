@@ -3,11 +3,15 @@
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use super::{A, B, C, Stage};
+use super::{
+    A, B, C, Stage,
+    market::{Condition, Market},
+};
 use crate::{
     Promise::Money,
     record::{Answer, Form, Hold, Status},
     site::{Url, until},
+    storm::lose_power,
 };
 
 /// An escrow at A, and a settlement that moves 10 from each of the ledgers at A and B to the one at C.
@@ -97,5 +101,32 @@ pub async fn a_ledger_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
     );
     let got = bank.balance(stage, A).await?;
     stage.expect(Money, "the other legs stand", got, (json!(90), json!(0)));
+    Ok(())
+}
+
+/// The payee's ledger is cut off once it has its hold, and the escrow loses power after it has answered.
+pub async fn an_answer_at_the_decision(stage: &mut Stage) -> Result<()> {
+    let site = &stage.site;
+    let (market, when) = (Market::open(site).await?, Condition::new(site, "condition").await?);
+    let mut payment = market.payment("early", 1, 10);
+    payment["wait_until"] = json!("decided");
+    let payment = market.fund(site, payment, &when).await?;
+    let cut = stage.part(A, C).await?;
+    when.fulfil(site).await?;
+    let first = site.ask(A, &market.line(&payment)).await?;
+    drop(lose_power(site, A.into()).await?);
+    site.restart(A).await?;
+    drop(cut);
+    let applied = || async {
+        let status: Status = site.get(&market.desk, "status", json!(["early"])).await.ok()?;
+        status.applied.then_some(status.outcome)
+    };
+    let outcome = until("the decision to be applied", applied).await?;
+    let (again, gains) = (site.ask(A, &market.line(&payment)).await?, market.gains(site, 1).await?);
+
+    let early = Answer::Result(json!({"id": "early", "outcome": "committed", "applied": false}));
+    stage.expect(Money, "an answer at the decision waits for no ledger", &first, &early);
+    stage.expect(Money, "its key keeps that answer", again, early);
+    stage.expect(Money, "it is applied after a crash", (&*outcome, gains), ("committed", [-10, 10]));
     Ok(())
 }

@@ -105,6 +105,49 @@ pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
     stage.expect_paid(&market, "two escrows' equal IDs do not collide", 30).await
 }
 
+/// The payment was made in the history that is lost, and its repeat times out behind two cuts.
+pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Result<()> {
+    const TIMEOUT_MS: u64 = 500;
+    let market = Market::open(&stage.site).await?;
+    let backup = stage.back_up(A).await?;
+    ensure!(market.pay(&stage.site, "paid", 1, 10).await? == "committed", "nothing was lost");
+    stage.go_back(A, &backup).await?;
+    let market = Market::join(&stage.site, market.escrow, market.ledgers).await?;
+    let hurried = |id, account| {
+        let mut payment = market.payment(id, account, 10);
+        payment["timeout_ms"] = json!(TIMEOUT_MS);
+        payment
+    };
+    let cut = |stage: &Stage, kernel| stage.site.proxy.cut(stage.site.ends(A), stage.site.ends(kernel));
+
+    let (cuts, repeat) = ([B, C].map(|kernel| cut(stage, kernel)), hurried("paid", 1));
+    market.submit(&stage.site, &repeat).await?;
+    sleep(Duration::from_millis(3 * TIMEOUT_MS)).await;
+    let status: Value = stage.site.get(&market.desk, "status", json!(["paid"])).await?;
+    let claim = "a restored escrow that reaches no ledger does not say \"refunded\"";
+    stage.verdict.require(Money, claim, status["outcome"] != "refunded", || status.to_string());
+    drop(cuts);
+    let mut got = market.outcome(&stage.site, &repeat).await?;
+    if got == "Threw" {
+        got = market.pay(&stage.site, "paid", 1, 10).await?;
+    }
+    stage.expect(Money, "once it reaches them, it says that the ID was paid", &*got, "committed");
+    stage.expect_paid(&market, "a restored escrow pays nothing twice", 10).await?;
+
+    let (from_payee, new) = (cut(stage, C), hurried("new", 2));
+    market.submit(&stage.site, &new).await?;
+    let refunded = || async {
+        let status: Value = stage.site.get(&market.desk, "status", json!(["new"])).await.ok()?;
+        (status["outcome"] == "refunded").then_some(())
+    };
+    until("one ledger's word to be enough for a refund", refunded).await?;
+    market.wait_for_holds(&stage.site, PAYER, 0).await?;
+    drop(from_payee);
+    let got = (market.outcome(&stage.site, &new).await?, market.gains(&stage.site, 2).await?);
+    stage.expect(Money, "a restored escrow refunds on one ledger's word", got, ("refunded".into(), [0, 0]));
+    Ok(())
+}
+
 /// The payer's ledger is backed up under load and later goes back to that, while a back office follows it.
 pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
     let (site, told) = (&stage.site, RefCell::new(BTreeMap::new()));

@@ -80,8 +80,16 @@ pub async fn strike(storm: &Storm, dice: &mut Rng, kinds: &[FaultKind], count: u
     Ok(faults)
 }
 
+/// Half of the time it strikes during a slow sync, and leaves some of the unsynced sectors written.
 pub async fn lose_power(site: &Site, slot: Slot) -> Result<vatkeep_proxy::Fault> {
-    site.disk(slot).lose_power().await?;
+    let disk = site.disk(slot);
+    if fastrand::bool() {
+        disk.set_sync_delay(Duration::from_millis(20)).await?;
+        sleep(Duration::from_millis(fastrand::u64(10..50))).await;
+        disk.tear(fastrand::u64(..)).await?;
+    } else {
+        disk.lose_power().await?;
+    }
     let off = site.proxy.power_off(site.end(slot));
     site.network.kill(slot);
     Ok(off)

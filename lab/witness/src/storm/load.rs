@@ -57,13 +57,13 @@ pub async fn run(storm: Arc<Storm>, calm: Arc<AtomicBool>) -> Vec<Asked> {
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
         let living = storm.living();
         let home = living[planner.dice.usize(..) % living.len()].clone();
-        let (client, storm, calm) = (client(&mut planner, home), storm.clone(), calm.clone());
+        let (client, storm, calm) = (client(&mut planner, home, &storm), storm.clone(), calm.clone());
         clients.push(tokio::spawn(async move { (client.run(&storm, &calm).await, drop(place)).0 }));
     }
     stream::iter(clients).then(|client| async { client.await.expect("no client panics") }).collect().await
 }
 
-fn client(planner: &mut Planner, home: Arc<Home>) -> Client {
+fn client(planner: &mut Planner, home: Arc<Home>, storm: &Storm) -> Client {
     let key = random_id(&mut planner.dice);
     let (ask, target, call) = match planner.dice.u8(..10) {
         0..4 => {
@@ -72,9 +72,14 @@ fn client(planner: &mut Planner, home: Arc<Home>) -> Client {
             (Ask::Act(plan), home.actor.clone(), call)
         }
         4..8 => {
-            let (legs, terms) = settlement(&mut planner.dice, &home, &key);
+            let (legs, mut terms) = settlement(&mut planner.dice, &home, &key);
+            // By the key, so that a seed's other requests stay as they were.
+            let early = !storm.begins_earlier && key.ends_with(['0', '1', '2', '3', '4']);
+            if early {
+                terms["wait_until"] = json!("decided");
+            }
             let call = home.desk.call("settle", json!([terms]), Some(&key));
-            (Ask::Settle { id: key.clone(), legs }, home.desk.clone(), call)
+            (Ask::Settle { id: key.clone(), legs, early }, home.desk.clone(), call)
         }
         _ => (Ask::Peek, home.actor.clone(), home.actor.call("last_line", json!([]), None)),
     };
@@ -136,7 +141,8 @@ impl Client {
 /// under a new key.
 pub async fn ask_again(storm: &Storm, asked: &mut [Asked]) {
     let again = async |Asked { request, target, key, call, .. }: &mut Asked| {
-        if matches!(request.ask, Ask::Settle { .. }) && request.outcome().is_some() {
+        let has_status = request.outcome().is_some_and(|it| it.answer.result().is_some());
+        if matches!(request.ask, Ask::Settle { .. }) && has_status {
             request.repeat = storm.site.call(target, "settle", call["args"].take()).await.ok();
         }
         let reuse = request.outcome().map(|_| (Form::Reuse, target.call("other", json!([]), Some(key))));

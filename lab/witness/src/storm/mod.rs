@@ -235,6 +235,7 @@ impl Storm {
             holds: site.listing(&home.ledger, "holds").await?,
             holds_in_doubt: site.listing(&home.ledger, "in_doubt").await?,
             mandates: site.listing(&home.ledger, "mandates").await?,
+            dead_letters: site.operate(|| site.dead_letters(home.actor.kernel)).await?,
             followed: None,
         })
     }

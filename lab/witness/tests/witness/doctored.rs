@@ -155,9 +155,20 @@ pub const AFTER_LOSSES: &[Doctoring] = &[
     }),
     ("\"did not run\" is true", |it| line(it, is_fulfilled).deed = heard(STATE_LOST, Effect::DidNotRun)),
     ("a committed leg is entered once", |it| it.lives.iter_mut().for_each(|life| life.statement.clear())),
+    ("a dead letter's effect is true", |it| bury_what_was_answered(it, Effect::DidNotRun)),
+    ("a dead letter's sender was told the same, and no more", |it| {
+        bury_what_was_answered(it, Effect::InDoubt)
+    }),
 ];
 
 const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
+
+fn bury_what_was_answered(record: &mut Record, effect: Effect) {
+    for life in &mut record.lives {
+        let answered = life.diary.iter().filter(|line| is_fulfilled(&line.deed));
+        life.dead_letters.extend(answered.map(|line| (line.id, effect)));
+    }
+}
 
 fn heard(code: Code, effect: Effect) -> Deed {
     Deed::Heard(Outcome::Rejected(code, effect))
