@@ -63,6 +63,7 @@ const LONG: &[Story] = stories![
     machines::idle_strangers,
     slow::a_disk_that_is_slow_for_good,
     slow::a_vat_that_is_slow_for_good,
+    slow::a_few_loops_before_quick_calls,
 ];
 /// These fill the thread or are timed, so they run one at a time.
 const ALONE: [&[Story]; 4] = [

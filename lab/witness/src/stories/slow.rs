@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
 use vatkeep_abi::Effect::DidNotRun;
 
@@ -62,5 +62,16 @@ pub async fn a_vat_that_is_slow_for_good(stage: &mut Stage) -> Result<()> {
     stage.swamp(10_000, End::Fail(Failure::Spin)).await?;
     let serves = matches!(stage.act(A, plan(1, End::Return)).await?, Answer::Result(_));
     stage.expect(Backpressure, "a vat that was swamped serves again", serves, true);
+    Ok(())
+}
+
+/// The vat is throttled for its loops, and the calls that gather meanwhile take no time at all.
+pub async fn a_few_loops_before_quick_calls(stage: &mut Stage) -> Result<()> {
+    let end = |id| if id < FIRST + 3 { End::Fail(Failure::Spin) } else { End::Return };
+    let ask = async |id| stage.try_patiently(&stage.act_line(A, &plan(id, end(id)))).await.answer;
+    let answers = join_all((FIRST..FIRST + 1500).map(ask)).await;
+    let shed = answers.iter().filter(|answer| is_shed(answer)).count();
+    let got = (answers[0].code(), shed);
+    stage.expect(Backpressure, "a few loops do not shed a queue that is quick", got, (Some("OutOfFuel"), 0));
     Ok(())
 }
