@@ -59,6 +59,7 @@ const LONG: &[Story] = stories![
     promises::a_cut_past_the_real_deadlines,
     promises::a_cycle_in_a_crowd,
     alarms::a_hold_past_its_time,
+    money::a_cut_that_outlasts_the_timeout,
     clocks::jumps_of_the_clock,
     machines::idle_strangers,
     slow::a_disk_that_is_slow_for_good,

@@ -1,14 +1,18 @@
-//! The example escrow must not guess when a disk is lost half-way through a settlement.
+//! The example escrow must not guess when a disk or a link is lost half-way through a settlement.
+
+use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use super::{
     A, B, C, Stage,
-    market::{Condition, Market},
+    market::{Condition, Market, PAYER},
 };
 use crate::{
-    Promise::Money,
+    Promise::{Backpressure, Money},
     record::{Answer, Form, Hold, Status},
     site::{Url, until},
     storm::lose_power,
@@ -128,5 +132,41 @@ pub async fn an_answer_at_the_decision(stage: &mut Stage) -> Result<()> {
     stage.expect(Money, "an answer at the decision waits for no ledger", &first, &early);
     stage.expect(Money, "its key keeps that answer", again, early);
     stage.expect(Money, "it is applied after a crash", (&*outcome, gains), ("committed", [-10, 10]));
+    Ok(())
+}
+
+/// Payments with a short timeout go on coming while the payee's ledger is cut off for ten times as long.
+pub async fn a_cut_that_outlasts_the_timeout(stage: &mut Stage) -> Result<()> {
+    const TIMEOUT_MS: u64 = 400;
+    const PAYMENTS: u64 = 200;
+    let site = &stage.site;
+    let market = Market::open(site).await?;
+    let cut = stage.part(A, C).await?;
+    let try_once = async |number: u64| {
+        sleep(Duration::from_millis(number * 10 * TIMEOUT_MS / PAYMENTS)).await;
+        let mut payment = market.payment(&number.to_string(), 1, 1);
+        payment["timeout_ms"] = json!(TIMEOUT_MS);
+        let tried = site.door(A).send(0, Form::Call, &market.line(&payment)).await;
+        (tried.answer.is_refusal(), payment)
+    };
+    let tried = join_all((0..PAYMENTS).map(try_once)).await;
+    market.wait_for_holds(site, PAYER, 0).await?;
+    drop(cut);
+    let mut ends = Vec::new();
+    for (is_refused, payment) in &tried {
+        let status: Option<Status> = site.get(&market.desk, "status", json!([payment["id"]])).await?;
+        ends.push(match status {
+            None => *is_refused,
+            Some(_) => !is_refused && market.outcome(site, payment).await? == "refunded",
+        });
+    }
+    let after = (market.pay(site, "after", 1, 1).await?, market.gains(site, 1).await?);
+
+    let taken_late = tried[PAYMENTS as usize / 2..].iter().filter(|(is_refused, _)| !is_refused).count();
+    stage.expect(Backpressure, "a cut that outlasts an expiry refuses new calls", taken_late, 0);
+    for is_right in ends {
+        stage.expect(Money, "what a long cut strands is refunded, or was never begun", is_right, true);
+    }
+    stage.expect(Money, "settlements commit again after a long cut", after, ("committed".into(), [-1, 1]));
     Ok(())
 }
