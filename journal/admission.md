@@ -89,7 +89,12 @@ as running it, and it would refuse peers' commits at a hub that is catching up.
 A vat sheds the calls that it cannot reach in 30 s, and reckoned that by the time that its cranks were charged. A crank that
 runs aside may wait ten times as long for its thread, and slow vats share one lane. The simulator's delay for that thread had
 been shortened until seeds passed. With the delay put back, 6 of 3,000 failed: 1,500 calls were charged 3 ms each and took 65.
-The queue is now reckoned by the clock. One task counts for at most eight times the average, so a pause sheds nothing.
+The queue is now reckoned by the clock too.
+
+The first pace was a moving average that began at the cranks' cost and faded by a sixteenth. The independent check broke it
+within half an hour: behind three endless loops, 1,279 of 1,500 trivial calls were shed. The simulator had passed it, since
+its oracle lets any vat that has had a long crank shed. The pace is now the quicker of the last two rounds of 16 cranks, so
+neither a pause nor a few loops count.
 
 That left 1 seed of 6,000. Its kernel was behind with checkpoints, so it could shed only 90 calls a second. It shed for
 26 s, and what it kept then took its full 30. The 30 s now run from when the queue was noted, and shedding uses them up too.

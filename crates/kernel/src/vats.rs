@@ -79,17 +79,19 @@ impl Vat {
 
     /// A task has left the queue.
     fn note_task(&mut self, now_us: u64, has_run: bool) {
-        let (entries, cost_ns) = (self.queue().entries, self.average_ns);
+        let (entries, is_slow) = (self.queue().entries, self.is_slow());
         match &mut self.shedding {
-            _ if entries == 0 || cost_ns <= SLOW_NS => self.shedding = None,
-            Some(shedding) => shedding.note_task(now_us, has_run.then_some(cost_ns), entries),
-            None => self.shedding = Some(Shedding::new(now_us, cost_ns, entries)),
+            _ if entries == 0 || !is_slow => self.shedding = None,
+            Some(shedding) => shedding.note_task(now_us, has_run, entries),
+            None => self.shedding = Some(Shedding::new(now_us, entries)),
         }
     }
 
     /// Whether its queue would outlast the time in which promises must settle.
     pub fn is_swamped(&self) -> bool {
-        self.shedding.as_ref().is_some_and(|shedding| shedding.is_swamped(self.queue().entries))
+        self.shedding
+            .as_ref()
+            .is_some_and(|shedding| shedding.is_swamped(self.queue().entries, self.average_ns))
     }
 
     fn is_throttled(&self, now_us: u64) -> bool {

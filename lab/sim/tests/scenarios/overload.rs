@@ -132,6 +132,21 @@ fn a_slow_vat_whose_cranks_wait_for_another_thread_sheds_the_calls_that_would_be
 }
 
 #[test]
+fn a_few_endless_loops_make_a_vat_shed_none_of_the_short_calls_behind_them() {
+    let (mut world, [vat]) =
+        World::with_setup(1, large(Limits { crank_fuel: 400_000_000, ..Limits::default() }));
+    let (endless, clients) = (world.script(|_| Finish::Fail(Code::OutOfFuel)), Clients::default());
+
+    for _ in 0..3 {
+        let (_, request) = world.prepare_call(world.root(vat), &[], endless, false);
+        world.submit(vat.kernel, request, |_, _, _| {});
+    }
+    clients.call(&mut world, vat, 3000);
+
+    assert_eq!(clients.wait(&mut world).ran, 3000);
+}
+
+#[test]
 fn a_pause_makes_a_slow_vat_shed_nothing() {
     let (mut world, [_]) = World::with_setup(1, large(Limits::default()));
     let (vat, clients) = (world.deploy_slow(0), Clients::default());
