@@ -156,7 +156,8 @@ tables! {
     35 breaks: u64 => Breaks, ordered false;
     36 actions: u64 => Action, ordered false;
     /// Broken references that are in no peer table, by name and by ID.
-    37 strays: vatkeep_wire::Name => ObjectId, ordered false;
+    37 strays: vatkeep_wire::Name => ObjectId, ordered false,
+        appended(|name| (u64::from_le_bytes(name.home.0), name.incarnation.0 as u32));
     38 stray_names: ObjectId => Stray, ordered false, numbered();
     /// Promises that a peer has passed, by the alias that it gave, for as long as anything holds them.
     39 relays: (PairId, [u8; 16]) => PromiseId, ordered false;
