@@ -224,9 +224,10 @@ impl Client {
             }
             let pause = backoff.after(&error);
             let (awaits_room, awaits_leader) = (error.is_backpressure(), !self.leader.is_found());
+            let was_evicted = error.effect == Effect::InDoubt;
             tries.last = Some(error);
             if awaits_room {
-                Box::pin(self.refused.wait(pause)).await;
+                Box::pin(self.refused.wait(pause, was_evicted)).await;
             } else if awaits_leader {
                 drop(Box::pin(timeout(pause, self.leader.found())).await);
             } else {

@@ -10,8 +10,8 @@ use std::{
 };
 
 use tokio::{
-    sync::Notify,
-    time::{sleep, timeout},
+    sync::{Mutex, Notify},
+    time::sleep,
 };
 use vatkeep_api::Error;
 
@@ -20,6 +20,8 @@ const LAST_BACKOFF: Duration = Duration::from_millis(200);
 const LAST_BUSY_BACKOFF: Duration = Duration::from_secs(5);
 /// If no call ends, the refused ones are tried at about two in this long.
 const TRICKLE: Duration = Duration::from_millis(10);
+/// Those that were evicted are tried one in this long. They carry on meanwhile, and each try evicts another.
+const EVICTED_TRICKLE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Backoff(Duration);
 
@@ -41,6 +43,8 @@ impl Backoff {
 pub(crate) struct Refused {
     count: AtomicU32,
     room: Notify,
+    /// Held by the evicted call that goes next.
+    evicted: Mutex<()>,
 }
 
 struct Counted<'a>(&'a AtomicU32);
@@ -52,11 +56,21 @@ impl Drop for Counted<'_> {
 }
 
 impl Refused {
-    pub async fn wait(&self, backoff: Duration) {
+    pub async fn wait(&self, backoff: Duration, was_evicted: bool) {
         let (_, _counted) = (self.count.fetch_add(1, Relaxed), Counted(&self.count));
         sleep(backoff).await;
-        let others = self.count.load(Relaxed) - 1;
-        drop(timeout(TRICKLE * fastrand::u32(..=others), self.room.notified()).await);
+        let trickle = async {
+            if was_evicted {
+                let _turn = self.evicted.lock().await;
+                sleep(EVICTED_TRICKLE).await;
+            } else {
+                sleep(TRICKLE * fastrand::u32(..self.count.load(Relaxed))).await;
+            }
+        };
+        tokio::select! {
+            () = self.room.notified() => {}
+            () = trickle => {}
+        }
     }
 
     pub fn call_ended(&self) {
@@ -88,10 +102,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn evicted_calls_come_back_at_one_rate_while_their_number_grows() {
+        let (refused, mut calls) = (Arc::new(Refused::default()), JoinSet::new());
+        for refused in std::iter::repeat_n(refused.clone(), 5000) {
+            calls.spawn(async move { refused.wait(FIRST_BACKOFF, true).await });
+            sleep(Duration::from_millis(2)).await;
+        }
+        let returned = 5000 - refused.count.load(Relaxed);
+        assert!((150..=300).contains(&returned), "{returned}");
+        (0..1000).for_each(|_| refused.call_ended());
+        sleep(Duration::from_millis(1)).await;
+        assert!(5000 - refused.count.load(Relaxed) >= returned + 1000);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn refused_calls_come_back_in_a_trickle_and_as_fast_as_others_end() {
         let (refused, mut calls) = (Arc::new(Refused::default()), JoinSet::new());
         for refused in std::iter::repeat_n(refused.clone(), 10_000) {
-            calls.spawn(async move { refused.wait(TRICKLE).await });
+            calls.spawn(async move { refused.wait(TRICKLE, false).await });
         }
         let returned_after = async |pause| {
             sleep(pause).await;
