@@ -93,8 +93,9 @@ The queue is now reckoned by the clock too.
 
 The first pace was a moving average that began at the cranks' cost and faded by a sixteenth. The independent check broke it
 within half an hour: behind three endless loops, 1,279 of 1,500 trivial calls were shed. The simulator had passed it, since
-its oracle lets any vat that has had a long crank shed. The pace is now the quicker of the last two rounds of 16 cranks, so
-neither a pause nor a few loops count.
+its oracle lets any vat that has had a long crank shed. The pace is now the quicker of the last two rounds of 8 cranks, so
+neither a pause nor a few loops count. The older rule, by the average cost, had the same fault with longer loops (213 of 3,000
+shed), and is gone.
 
 That left 1 seed of 6,000. Its kernel was behind with checkpoints, so it could shed only 90 calls a second. It shed for
 26 s, and what it kept then took its full 30. The 30 s now run from when the queue was noted, and shedding uses them up too.

@@ -1,12 +1,12 @@
 //! When a slow vat sheds calls from the head of its queue, so that the rest are reached in time.
 //!
-//! The queue is reckoned by what its cranks cost, and also by the clock. They wait for other vats, for rows and for another
+//! The queue is reckoned by the clock, and not by what its cranks cost. They also wait for other vats, for rows and for another
 //! thread, and on a kernel that is behind, shedding itself takes time.
 
 /// A vat sheds the calls that it could not reach in this time.
 const SHED_NS: u64 = 30_000_000_000;
-/// Once it has been slow for this many cranks in a row. Its pace is timed over rounds of as many.
-const ROUND_CRANKS: u64 = 16;
+/// Its pace is timed over rounds of this many cranks, and is not known until it has been slow for two.
+const ROUND_CRANKS: u64 = 8;
 /// A task uses up at most this many times the usual of `SHED_NS`, so that a pause sheds nothing.
 const LONGEST_TASK_PACES: u64 = 8;
 
@@ -54,10 +54,8 @@ impl Shedding {
         };
     }
 
-    /// `cost_ns` is what the vat's cranks have cost lately.
-    pub fn is_swamped(&self, entries: u64, cost_ns: u64) -> bool {
-        let pace_ns = self.pace_ns();
-        self.cranks >= ROUND_CRANKS && entries.saturating_mul(pace_ns.max(cost_ns)) > SHED_NS
-            || self.entries_left.saturating_mul(pace_ns) > self.left_ns
+    pub fn is_swamped(&self, entries: u64) -> bool {
+        let takes_ns = |entries: u64| entries.saturating_mul(self.pace_ns());
+        takes_ns(entries) > SHED_NS || takes_ns(self.entries_left) > self.left_ns
     }
 }

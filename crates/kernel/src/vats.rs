@@ -89,9 +89,7 @@ impl Vat {
 
     /// Whether its queue would outlast the time in which promises must settle.
     pub fn is_swamped(&self) -> bool {
-        self.shedding
-            .as_ref()
-            .is_some_and(|shedding| shedding.is_swamped(self.queue().entries, self.average_ns))
+        self.shedding.as_ref().is_some_and(|shedding| shedding.is_swamped(self.queue().entries))
     }
 
     fn is_throttled(&self, now_us: u64) -> bool {
