@@ -32,7 +32,7 @@ groups:
 
       - alert: VatkeepOutboxHalfFull
         # Half of the default limits.
-        expr: vatkeep_outbox_entries > 3e6 or vatkeep_outbox_bytes > 2 * 2^30
+        expr: vatkeep_outbox_entries > 2.5e6 or vatkeep_outbox_bytes > 2 * 2^30
         labels: { severity: critical }
         annotations:
           summary: "The outboxes of {{ $labels.kernel }} are half full. When they are full, new calls are refused."

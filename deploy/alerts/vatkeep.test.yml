@@ -86,8 +86,8 @@ tests:
 
   - name: outboxes are half full at half of the default limit
     input_series:
-      - { series: 'vatkeep_outbox_entries{kernel="a"}', values: 3000001x5 }
-      - { series: 'vatkeep_outbox_entries{kernel="b"}', values: 2999999x5 }
+      - { series: 'vatkeep_outbox_entries{kernel="a"}', values: 2500001x5 }
+      - { series: 'vatkeep_outbox_entries{kernel="b"}', values: 2499999x5 }
     alert_rule_test:
       - eval_time: 1m
         alertname: VatkeepOutboxHalfFull

@@ -139,9 +139,9 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            peer_outbox_entries: 6_000_000,
+            peer_outbox_entries: 5_000_000,
             peer_outbox_bytes: 4 << 30,
-            kernel_outbox_entries: 6_000_000,
+            kernel_outbox_entries: 5_000_000,
             kernel_outbox_bytes: 4 << 30,
             short_outbox_entries: 4096,
             vat_overdraft_entries: 1_000_000,

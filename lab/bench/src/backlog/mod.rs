@@ -58,7 +58,7 @@ pub struct Args {
     /// Resets of the links during the drain.
     #[arg(long, default_value_t = 10)]
     cuts: u64,
-    /// Lowers the outboxes' limits from their defaults, to reach them in a short run.
+    /// The outboxes' limits. Without it they are the defaults, or `--calls` if that is more.
     #[arg(long)]
     outbox_entries: Option<u64>,
     #[command(flatten)]
@@ -75,9 +75,8 @@ struct Backlog<'a> {
 pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
     let peers = 1..1 + usize::from(args.peers);
     let mut limits = Limits::default();
-    if let Some(entries) = args.outbox_entries {
-        (limits.peer_outbox_entries, limits.kernel_outbox_entries) = (entries, entries);
-    }
+    let entries = args.outbox_entries.unwrap_or(limits.kernel_outbox_entries.max(args.calls));
+    (limits.peer_outbox_entries, limits.kernel_outbox_entries) = (entries, entries);
     let plan = Plan::new(rig, peers.end + 1 + bystanders::KERNELS, limits)?;
     let rig = plan.proxy(0, peers.clone())?.start().await?;
     let backlog =
