@@ -51,7 +51,14 @@ was 1.8 s and eager callers made it 7.8 s, and the other did not end in 80 s.
 
 With 100,000 callers, 20,000 places and 1,000 bystanders a second, once each, the p99 went from 88 ms in the calm to 80
 with the shipped client, and from 81 to 68 with eager ones. Every caller was answered within 17 s of the heal. A calm that
-slow could hide a cost of some milliseconds, and the default size of 500,000 callers has not been run.
+slow could hide a cost of some milliseconds.
+
+It did hide one. With the default 500,000 callers and 200,000 places, on an idle 32-core Zen 3, the kernel's process took 1.03
+cores while they waited, and bystanders' p99 went from 6.3 ms to 110. The trickle was not 200 a second: each call drew its
+pause from how many were waiting *then*, so while their number grew they came back several times too fast. Each came alone,
+with system calls and cold rows of its own, and evicted another. Evicted calls now queue in the client, and one leaves every
+50 ms or when another call ends. The rate is each client's, so thousands of clients with a few evicted calls each are held
+back only by their 5 s pause.
 
 Holding an eviction's answer back would slow an eager client without delaying the other calls on its stream. But a held
 answer is memory, and the point is to bear any number. So a client that never backs off slows its own stream.

@@ -147,3 +147,10 @@ submitted them would have been simpler, but would have had no keys, and a suspen
 The refunds ran at about 14,000 a second, and the payments, which have no escrow, at 58,000. So the escrow's side, with its
 records under random keys, costs more than the ledger's and the link's together. During the refunds' fill the kernel's
 thread was full, and bystanders waited for seconds. An earlier run of the refunds on a quieter machine took 88 s.
+
+Settlements with a timeout have since stopped piling up. Of 3 million that were offered behind a cut, with timeouts of 10 s,
+173,000 were taken and the rest refused; their 347,000 entries settled in 10.9 s on a busy machine. With timeouts of a day,
+600,000 reserves were answered in 16 s there, and the last settlement ended after 37. [Entry cost](entry-cost.md) has the rest.
+
+`settle_s` for `payments` used to wait also for the new calls, which queue behind the drops that the backlog's answers leave.
+Its tally is exact, as the echo's is, so it no longer does. The old figure is `caught_up_s`: 70.3 s where `settle_s` is 64.8.

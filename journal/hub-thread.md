@@ -97,3 +97,6 @@ hub's restart on.
 That saves about 6% of the thread, which is less than the runs differ by, so **no gain in `sweep_s` has been shown, and
 it is still slower than at 5359b7c.** The probes in `advance_job` repeat each step's scan and look-ups. They are also
 where its rows are first read, so removing them would save only part of their 18%. That was not tried.
+
+At a load of 80 the same sweep took 17.7 and 17.4 s beside 5359b7c's 7.4. The job and its eviction had only 40% of the
+thread's time, and bystanders and their short batches the rest. So on a busy machine most of the gap is the job's smaller share.

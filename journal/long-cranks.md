@@ -26,10 +26,26 @@ more of that method's cranks aside. A fixed time would have made a busy method w
 - A crank was charged the time from its start to its end, so a pause of the machine made its vat look swamped and shed
   calls. One seed in 500 found it. It is now charged at most a nanosecond for each unit of fuel.
 
+## The first long crank, and long walks
+
+At first a method went aside only after one long crank on the thread, and came back if its cranks committed after many
+calls to the host. So each new method stalled everyone once, and a walk that succeeded did so at every call.
+
+A crank is a draft, so the cure for cold rows serves here too: it gets 2 million fuel on the thread, and is dropped and run
+aside if that is not enough. That wastes about a millisecond for each method that turns long. The entries of a walk no
+longer count as calls, since they come up to 128 to a question.
+
+`vatkeep-lab bench hog --seconds 6` on an idle 32-core Zen 3, once, at `7c10eb9`:
+
+| Beside | Bystanders' p99, ms |
+|---|---|
+| Nothing | 6.8 |
+| A walk of memory until the fuel ends | 7.7 |
+| A walk of a map until the fuel ends | 9.8 |
+| A walk of 20,000 entries that commits | 11.3 |
+
 ## What is left
 
-A method's first long crank holds the thread, and so does one that commits after many reads or changes: the benchmark's
-`survey` is one, and misses the goal of at most twice the calm p99. A crank whose last
-rows turn out to be cold is run again from its start.
-
-`vatkeep-lab bench hog` measures bystanders beside a walk of memory, a walk of a map, and a long call that succeeds.
+A method that commits after many look-ups or changes comes back to the thread after its first long crank. Aside, each of
+those is a question, and with two cores each question costs two wake-ups. A crank whose last rows turn out to be cold is run
+again from its start.
