@@ -237,7 +237,7 @@ impl Running {
         let ours = (recency(self.store().last()), self.trouble(context).is_none(), rival.from);
         let theirs = (recency(Position { index: rival.index, term: rival.log_term }), is_rival_well, raft.id);
         let outranks = raft.state == StateRole::PreCandidate && rival.term == raft.term + 1 && ours > theirs;
-        if outranks && self.is_watchful(context) {
+        if outranks {
             self.watch.stand_at_beat = context.beat;
         }
         // A rival with a shorter log is refused by Raft itself.

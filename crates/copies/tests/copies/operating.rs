@@ -86,6 +86,24 @@ fn a_leader_that_goes_silent_under_traffic_is_replaced_sooner_and_the_vote_is_ne
 }
 
 #[test]
+fn an_idle_leader_that_goes_silent_is_replaced_as_soon_as_both_followers_have_given_it_up() {
+    let mut times = Vec::new();
+    for seed in 0..50 {
+        let mut world = World::with_seed(seed);
+        (world.writing, world.reading) = (false, false);
+        // So that their ticks do not fall together.
+        world.stall(world.followers()[seed as usize % 2], 100 + seed);
+        world.run_ms(2000 + seed * 2);
+        let old = world.leader();
+        world.power_off(old);
+        times.push(world.run_until("another led", |world| ![0, old].contains(&world.leader())));
+    }
+    times.sort();
+    println!("failover in ms: {times:?}");
+    assert!(times[49] <= 620);
+}
+
+#[test]
 fn a_leader_that_stalls_briefly_keeps_the_lead_and_an_idle_one_may_stall_for_longer() {
     for (writing, stall_ms) in [(true, 50), (false, 440)] {
         let mut world = World::with_seed(12);
