@@ -26,7 +26,8 @@ impl Kernel {
             Raise::Never => return,
             Raise::Now => return self.raise_alarm(key),
             Raise::AfterMs(ms) => {
-                let (moment, number) = (Moment(self.clock.moment().0.saturating_add(ms)), self.next_id());
+                let (moment, number) =
+                    (Moment(self.clock.moment_rounded_up().0.saturating_add(ms)), self.next_id());
                 self.set_deadline(Deadline::Steady(moment), number, Timer::Alarm(key.clone()));
                 AlarmTimer::Span((moment.0, number))
             }

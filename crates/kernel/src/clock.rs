@@ -57,6 +57,12 @@ impl Clock {
         Moment(self.uptime_ms() + self.downtime_ms)
     }
 
+    /// What a span counts from. Rounded down, it would end up to a millisecond early.
+    pub fn moment_rounded_up(&self) -> Moment {
+        let since_boot_ms = (self.now.steady_us - self.boot_steady_us).div_ceil(1000);
+        Moment(self.boot_uptime_ms + since_boot_ms + self.downtime_ms)
+    }
+
     pub fn ms_since(&self, moment: Moment) -> u64 {
         self.moment().0.saturating_sub(moment.0)
     }
@@ -73,6 +79,25 @@ impl Clock {
         match deadline {
             Deadline::Wall(time) => time,
             Deadline::Steady(_) => Time(self.now.wall.0.saturating_add(self.ms_until(deadline))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_span_that_begins_within_a_millisecond_lasts_its_whole_length() {
+        let at = |steady_us| Clock {
+            now: Now { wall: Time(0), steady_us },
+            boot_steady_us: 300,
+            boot_uptime_ms: 7,
+            downtime_ms: 9,
+        };
+        for began_us in [1300, 1301, 2299] {
+            let end = Deadline::Steady(Moment(at(began_us).moment_rounded_up().0 + 5));
+            assert!(at(began_us + 4999).ms_until(end) > 0 && at(began_us + 5999).ms_until(end) == 0);
         }
     }
 }

@@ -40,7 +40,7 @@ impl Moment {
         crank::host(|host| Ok(Self(host.moment().0)))
     }
 
-    /// At least this much time has passed since.
+    /// At least this much time has passed since, to the millisecond.
     pub fn elapsed(self) -> Duration {
         Duration::from_millis(Self::now().0.saturating_sub(self.0))
     }
@@ -49,8 +49,9 @@ impl Moment {
 impl Add<Duration> for Moment {
     type Output = Self;
 
+    /// Rounds up, so that a span does not end early.
     fn add(self, span: Duration) -> Self {
-        Self(self.0.saturating_add(whole_ms(span)))
+        Self(self.0.saturating_add(whole_ms(span.saturating_add(Duration::from_nanos(999_999)))))
     }
 }
 

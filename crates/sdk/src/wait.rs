@@ -109,6 +109,8 @@ fn poll_wait(&Asked { promises, until, limit }: &Asked<'_>) -> Poll<usize> {
     let deadline = match limit {
         Limit::Never => None,
         Limit::At(deadline) => Some(deadline),
+        // The kernel rounds its moment up, and a call that only yields need not wait for that.
+        Limit::After(Duration::ZERO) => Some(Moment(Moment::unrecorded_now().0.saturating_sub(1)).into()),
         Limit::After(span) => Some((Moment::unrecorded_now() + span).into()),
     };
     history::with(|history| history.stop(Stop::Wait { promises: promises.to_vec(), until, deadline }));

@@ -259,7 +259,7 @@ impl Host for Crank<'_> {
     }
 
     fn moment(&mut self) -> Moment {
-        self.kernel.clock.moment()
+        self.kernel.clock.moment_rounded_up()
     }
 
     fn incarnation(&mut self) -> u64 {
