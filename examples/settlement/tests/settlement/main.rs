@@ -6,6 +6,7 @@ mod cost;
 mod early;
 mod faults;
 mod lost_disks;
+mod matched;
 mod once;
 mod repeats;
 mod settling;
