@@ -153,3 +153,23 @@ Single-stepped, a resumed `ask` is about 5,500 instructions in the module, down 
 the reset is 1,000. No function has a seventh of the module's. Nearly a third of those redo the first crank, to build, encode and
 digest the payload that was sent. Skipping that would blind the check for divergence. Decoding the object's record,
 encoding it and comparing the two are another third.
+
+## Whether the tuning still pays
+
+`cargo bench -p vatkeep-settlement -- 2`, with the variants sharing one core so that they meet the same noise, on five cores
+of a loaded machine. `alternatives/crank-cost/switches.patch` switches the meter. For one decoder, `take_quickly` gives up at
+once, and the careful one is no longer marked cold.
+
+| A swap's nine cranks | µs | Against today | Escrow's module |
+|---|---|---|---|
+| Today | 30.7, 30.8, 27.8, 29.7, 30.2 | 1 | 659 KB |
+| With only the careful decoder | 38.2, 38.5, 35.8, 37.6, 38.6 | 1.24 to 1.29 | 568 KB |
+| With wasmtime's meter | 31.9, 31.2, 28.3, 30.2, 31.4 | 1.01 to 1.04 | |
+
+**The second decoder stays.** It saves 8 µs a swap, about 5% of the kernels' threads. The libraries were not run again: the
+best of them [was 1.4 times slower](vat-model.md) than the careful one.
+
+**The meter no longer pays in speed:** under 1 µs a swap, or half a percent of the threads. It stays for another reason.
+wasmtime's would run after the rewriter, and so charge for the write barrier too, which was 47% more fuel. A deployed vat
+that is near its limit would begin to fail on a kernel's upgrade, and again whenever the barrier changed. Raising the limit
+by a factor does not cure that, since the surcharge depends on how many stores the code makes.

@@ -109,3 +109,45 @@ machine at a load of 70 to 240, `bench backlog --load refunds` drained 177,000 s
 37 s, and once 143,000 in 23 s, of which the kernel was idle for 16. With `--load payments --calls 2000000` the ledger's
 thread is the limit: 28 µs a payment, against 19 with the ledger of 0.3.0. Giving those reserves an escrow's name, which
 spares a row, made no difference (33.6 s against 34.7).
+
+## Winning the cost back
+
+The checks above made a swap about a quarter dearer than in 0.3.0. Fuel had risen by half, so that was the suspect.
+
+| Change | Why it is safe |
+|---|---|
+| Rows are stored by position (`compact`), and still read by name | No migration. The schema refuses a later change of order. |
+| The escrow writes a record once, and then two bits in a row that 32 settlements share | The bits only add to the record, so older open calls, which rewrite it, stay right |
+| A hold keeps its mark's key, so its end neither hashes nor reads | A second mark in that row clears the key |
+| A commit does not rewrite its `Hold` | A hold that is gone, and that no one released or resolved, was committed |
+| One look-up finds a witness and its escrow's name | |
+| A leg with no escrow's name takes one random row, where it took two and deleted one | |
+| Map keys are built on the stack | |
+
+| `cargo bench -p vatkeep-settlement`, the three sharing one core, five times | 0.3.0 | Before | After |
+|---|---|---|---|
+| A swap's nine cranks, µs | 19.9 to 25.2 | 32.1 to 35.8 | 27.8 to 30.8 |
+| Fuel; through tellers | 100,000 | 159,000 to 166,000; 182,000 | 136,000; 154,000 |
+| Bytes in the three logs | 3,978 | 4,515 | 3,850 |
+
+End to end that was only 5%: the modules' code is a sixth of the kernel's thread. So each check was then switched off in
+turn, to see what it really costs. `bench settle --accounts 30000`, one kernel build, all at once on a loaded machine:
+
+| Modules | Settlements a second for each core | Against 0.3.0's |
+|---|---|---|
+| 0.3.0's | 6,388, 6,232, 6,216 | 1 |
+| After | 5,130, 4,947, 5,424 | 0.82 |
+| Without expiry | 5,308, 5,084, 5,108 | 0.82 |
+| Without marks | 5,607, 5,986, 5,923 | 0.93 |
+| Without marks, expiry, alarms or the list of outcomes | 6,112, 5,942, 6,203 | 0.97 |
+
+What is left is mostly the marks: one more row under a random key at each ledger. No design was found that avoids them.
+
+| Idea | Why not |
+|---|---|
+| Mark lazily, while the escrow vouches that it was never restored | Pruning must then write every mark, so a ledger in steady use saves nothing. A recovery would begin by reading the whole statement: hours, at a month of the peak. |
+| Mark in the background, a bounded way behind | The same work, moved out of a short benchmark |
+| Many marks to a row | An absent key is answered by a filter. A shared row is there, and must be read from the disk. |
+| Never rewrite a mark, and find its entry by a short scan | About 2% on paper, and a pruned leg would lose its entry's number |
+| A tail call before the last wait, so that the last crank replays nothing | Built. It saves 2,500 fuel there and costs 5,000 before; the time was the same. |
+| No `Hold` object: commit by number | Fewer entries, but it is no longer the swap that the workloads define |
