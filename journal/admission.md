@@ -84,6 +84,11 @@ The first diagnosis was that a stall counted as at most 25 ms of service. That w
 | Calls were admitted into the queues of parked vats, where they cannot be refused. Each restart spent its five epochs on that while the modules compiled. | With the first two fixes, 7 of 1,500 forced seeds still failed, with up to 4,200 tasks queued | While checkpoints are behind, clients queue 16 calls behind a parked vat. A call that will be refused does not wait for it. |
 | A leader that sends a checkpoint to a copy gave its own checkpoints one turn in 65 | One checkpoint in 3 s, for the 26 s of a transfer | Pieces go first for no longer than the last round of maintenance took |
 
+With those four, 1 of 1,400 forced seeds failed and 7 more took over 42 s. Up to 3,700 calls were still queued in vats. A
+kernel is not behind just after a checkpoint, and one batch then admits 300 calls; and the door does not wait for a slow vat
+at all. So a stall is remembered for 5 s, and a slow vat with a long queue is then refused new calls. Of the same seeds none
+fails, and one takes over 42 s. Being two epochs behind is not remembered, since an old store often is, and needs its read-ahead.
+
 A limit on the queue's length alone did not bound the wait. It is taken at the best speed of the last four checks, and
 holds afresh at every moment, so the last call can wait several times as long. A limit on the wait alone would keep every
 refused caller for 20 s, and would refuse what a single hung disk had kept waiting. So there are both.

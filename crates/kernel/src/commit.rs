@@ -17,6 +17,8 @@ use crate::{
 /// How many epochs' volume may wait for a checkpoint.
 const STALL_EPOCHS: usize = 5;
 const BEHIND_EPOCHS: usize = 2;
+/// A kernel that stalls again and again is not behind just after each checkpoint, so a stall is remembered this long.
+const STALL_MEMORY_US: u64 = 5_000_000;
 /// What jobs and collection may each do after every checkpoint, however far behind other work keeps the next.
 const SPARE_STEPS: u32 = 64;
 /// A kernel that has been quiet this long ends its epoch early, to give back memory and log space.
@@ -41,6 +43,7 @@ pub(crate) struct Log {
     epoch_ended_idle: bool,
     /// The table and the place in it that an eviction pass has reached.
     eviction: Option<(usize, usize)>,
+    stalled_at_us: Option<u64>,
     pub spare_job_steps: u32,
     pub spare_collection_steps: u32,
 }
@@ -56,6 +59,7 @@ impl Log {
             last_cranks: (0, 0),
             epoch_ended_idle: false,
             eviction: None,
+            stalled_at_us: None,
             spare_job_steps: 0,
             spare_collection_steps: 0,
         }
@@ -199,6 +203,9 @@ impl Kernel {
 
     /// The storage has moved to a later checkpoint, so cached rows can be let go.
     pub fn checkpointed(&mut self) {
+        if self.is_stalled() {
+            self.log.stalled_at_us = Some(self.clock.now.steady_us);
+        }
         self.is_at_hand(Waiter::Checkpoint, |kernel| kernel.log.checkpointed());
     }
 
@@ -209,6 +216,12 @@ impl Kernel {
 
     pub(crate) fn checkpoints_are_behind(&self) -> bool {
         self.log.uncovered_bytes() >= BEHIND_EPOCHS * self.limits.checkpoint_bytes
+    }
+
+    /// Whether checkpoints set the kernel's speed. What they can take is then for finishing calls, and not for queueing more.
+    pub(crate) fn is_held_up_by_checkpoints(&self) -> bool {
+        self.checkpoints_are_behind()
+            || self.log.stalled_at_us.is_some_and(|at_us| self.clock.now.steady_us < at_us + STALL_MEMORY_US)
     }
 
     /// Jobs can change rows faster than checkpoints take them, so they wait well before everything else would.

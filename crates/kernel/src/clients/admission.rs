@@ -6,9 +6,10 @@
 
 use vatkeep_abi::Code;
 
-use super::pressure::Pressure;
+use super::pressure::{Pressure, SHORT_ENTRIES};
 use crate::{
     Busy, Kernel, Lookup, Shortage,
+    crank::Parked,
     route::{Way, undeliverable},
     state::{Load, PairId},
 };
@@ -62,7 +63,7 @@ impl Kernel {
         if self.is_space_low() {
             return Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full"));
         }
-        if self.is_door_overloaded(self.clients.door.len(), since_us) {
+        if self.is_door_overloaded(self.clients.door.len(), since_us) || self.would_pile_up(way) {
             return Err(Busy::new(
                 Shortage::Overload,
                 "calls are coming faster than the kernel can run them",
@@ -74,6 +75,15 @@ impl Kernel {
             _ => self.refuses_outsider(way, load.bytes),
         };
         full.map_or(Ok(()), |code| Err(undeliverable(code).into()))
+    }
+
+    /// The door does not wait for a vat that is slow or failing, so its calls would be stored far faster than they run.
+    fn would_pile_up(&self, way: Way) -> bool {
+        let Way::Vat(vat, _) = way else { return false };
+        let vat = &self.vats[vat];
+        vat.queue().entries > SHORT_ENTRIES
+            && (vat.is_slow() || matches!(vat.parked, Some(Parked::Aside | Parked::Failed)))
+            && self.is_held_up_by_checkpoints()
     }
 
     /// Whether a new call that came at `since_us`, and has this many behind it, is refused.

@@ -22,8 +22,7 @@ const RETRY_US: (u64, u64) = (50_000, 2_000_000);
 const LASTING_US: u64 = 300_000;
 /// How many tasks peers and clients may queue behind a cold row. It is enough to read ahead in.
 const COLD_QUEUE_ENTRIES: u64 = 256;
-/// How many clients may, while checkpoints are behind. What little can be written then is for finishing calls, and one
-/// that waits at the door can still be refused.
+/// How many clients may, while checkpoints hold the kernel up. A call that waits at the door can still be refused.
 const SCARCE_QUEUE_ENTRIES: u64 = 16;
 
 pub(crate) enum Obstacle {
@@ -149,7 +148,7 @@ impl Kernel {
         let half = self.limits.vat_queue_entries / 2;
         let most_entries = match self.vats[vat].parked {
             Some(Parked::Cold | Parked::Loading)
-                if source == Source::Clients && self.checkpoints_are_behind() =>
+                if source == Source::Clients && self.is_held_up_by_checkpoints() =>
             {
                 half.min(SCARCE_QUEUE_ENTRIES)
             }

@@ -50,6 +50,15 @@ fn held_up_by_checkpoints() -> (World, [Vat; 1]) {
     )
 }
 
+/// The longest that the kernel's vats' queues are in the next 20 s.
+fn most_queued(world: &mut World, vat: Vat) -> u64 {
+    let look = |_| {
+        world.run_for_ms(100);
+        world.status(vat.kernel).expect("it is running").queued
+    };
+    (0..200).map(look).fold(0, u64::max)
+}
+
 #[test]
 fn a_kernel_held_up_by_checkpoints_refuses_only_the_part_of_a_burst_that_would_be_late() {
     let (mut world, [vat]) = held_up_by_checkpoints();
@@ -89,13 +98,20 @@ fn a_kernel_held_up_by_checkpoints_keeps_calls_at_its_door_while_their_module_co
     world.start(vat.kernel);
 
     clients.call(&mut world, vat, 3000);
-    let mut most_queued = 0;
-    for _ in 0..200 {
-        world.run_for_ms(100);
-        most_queued = most_queued.max(world.status(vat.kernel).expect("it is running").queued);
-    }
+    let most_queued = most_queued(&mut world, vat);
 
     assert!(most_queued < 200, "{most_queued} calls had been admitted and not run");
+}
+
+#[test]
+fn a_kernel_held_up_by_checkpoints_stores_no_long_queue_for_a_slow_vat() {
+    let (mut world, [_]) = held_up_by_checkpoints();
+    let (vat, clients) = (world.deploy_slow(0), Clients::default());
+
+    clients.call(&mut world, vat, 5000);
+    let most_queued = most_queued(&mut world, vat);
+
+    assert!(most_queued < 400, "{most_queued} calls had been admitted and not run");
 }
 
 #[test]
