@@ -1,8 +1,9 @@
 # Three syncs in place of five
 
 A swap visits a kernel five times, and each visit ends in a sync: the escrow takes it, the ledgers reserve, the escrow
-decides, the ledgers commit, and the escrow answers. Two protocols leave out two of those visits. Neither weakens a
-guarantee: nothing leaves before it is durable, and a ledger that is cut off freezes nobody else's money.
+decides, the ledgers commit, and the escrow answers. Two protocols leave out two of those visits. In both, nothing
+leaves before it is durable, and a ledger that is cut off freezes nobody else's money. The first is shipped. The second is
+[an alternative](alternatives/matched-instructions.patch), which also adds itself to the benchmark.
 
 | | Syncs | Cranks | When the client hears | What it gives up |
 |---|---|---|---|---|
@@ -33,11 +34,11 @@ then records the refund.
 | Other ways | Why not |
 |---|---|
 | The offer carries a `Hold`, and the escrow goes on as in `settle` | It would reuse the in-doubt lists whole, but takes 12 cranks on paper |
-| Ledgers confirm to the escrow | Two more entries and cranks. A restored ledger is put right from the escrow's `outcomes` anyway. |
+| Ledgers confirm to the escrow | Two more entries and cranks, and a restored ledger is put right from the escrow's `outcomes` anyway. That was wrong; see the end. |
 | A ledger that declines tells the escrow | It would free the others sooner. But a decline is a throw, which sends nothing. |
 
 Its tests crash each kernel and cut a link at every step, restore either side, and offer other terms and other ledgers' legs.
-They found no fault. Two cases needed care: a restored escrow must not finish a match whose first ledger has since been
+They all pass. Two cases needed care: a restored escrow must not finish a match whose first ledger has since been
 told that it is in doubt, and a restored ledger must not believe that its offer never left.
 
 ## Figures
@@ -62,9 +63,21 @@ Alone, a swap's CPU is mostly the kernels' waking and waiting: 6.7 to 7.8 ms wit
 same at the decision, and 0.65 to 0.75 of that when matched.
 
 Matched instructions had the lower p99 at 7,000 a second in four runs of six, by 33 to 63%. One run was level, and it lost
-the one in which all three were far behind. They ship beside `settle` for that, and because neither party needs power
-over the other's account. The early answer is about as quick, and needs no change at any ledger.
+the one in which all three were far behind. The early answer is about as quick, and needs no change at any ledger.
 
 The wrong guess was CPU. A first trial had 1.5 times the swaps a core; with one copy this has none, since a swap is now two
 client requests, each with its key, and every offer's terms are checked. It also adds 7% to the escrow's module and 11% to
 the ledger's, and a busy ledger now has calls open, which an upgrade that changes its records must wait out.
+
+## Why matched instructions are not shipped
+
+On those figures they were merged, and an independent reading then found that they can make money with nothing listed. A
+ledger offers a debit, and is restored from a backup. Its operator finds no outcome at the escrow, releases the hold and
+reopens. The other party's offer then comes within the timeout, and commits. The same follows if the operator releases the
+hold by hand, or if the ledger is lost between the decision and its commit. `settle` lists the leg in each case, since it
+waits for every ledger to confirm.
+
+Checking each offerer's reference at the last offer would cure only the first, and only once the escrow has heard of the
+restore. The whole cure is confirmations and a call that waits for them, which is most of the work that this protocol saves.
+That was not built. So the figures above are of a protocol that promises less than `settle`, and a win at p99 with the same
+guarantees has not been shown.

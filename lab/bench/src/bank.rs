@@ -147,17 +147,10 @@ impl Bank {
 
     /// Counts a deal as committed.
     fn expect(&self, deal: &Deal) {
-        self.expect_balances(deal);
-        for &(choice, ..) in &deal.legs {
-            self.ledgers[self.escrows[deal.escrow].ledgers[choice].0].legs.fetch_add(1, Relaxed);
-        }
-    }
-
-    /// The same for one that sends no receipts.
-    fn expect_balances(&self, deal: &Deal) {
         for &(choice, account, amount) in &deal.legs {
             let ledger = &self.ledgers[self.escrows[deal.escrow].ledgers[choice].0];
             ledger.changes[account as usize].fetch_add(amount, Relaxed);
+            ledger.legs.fetch_add(1, Relaxed);
         }
     }
 

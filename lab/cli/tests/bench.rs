@@ -46,7 +46,7 @@ fn a_swap_and_its_probe_each_cross_the_proxy_in_five_rounds_and_four_hops() {
 #[test]
 fn every_balance_is_right_after_swaps_by_each_protocol() {
     let args = "protocols --accounts 300 --rounds 1 --lone 10 --per-s 200 --seconds 0.3";
-    bench(args, "applied_p99_ms decided_p99_ms matched_p99_ms");
+    bench(args, "applied_p99_ms decided_p99_ms");
 }
 
 #[test]

@@ -5,7 +5,10 @@
 
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
-use super::{Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Status, progress::Progress};
+use super::{
+    Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Settlement, Status,
+    progress::Progress, tellers::Route,
+};
 use crate::{Decision, HoldCalls, id_key};
 
 const MAX_REASON_BYTES: usize = 256;
@@ -106,7 +109,7 @@ impl Record {
     }
 
     /// Commits unless there is a reason not to. The first decision stands.
-    pub fn decide(&mut self, objection: Option<&str>) {
+    fn decide(&mut self, objection: Option<&str>) {
         if self.outcome == Outcome::Pending {
             self.outcome = if objection.is_none() { Outcome::Committed } else { Outcome::Refunded };
             self.reason = objection.map(shorten);
@@ -207,12 +210,7 @@ impl Escrow {
     }
 
     /// Every change to a record comes through here, so that its outcome is listed once.
-    pub(super) fn change<R>(
-        &mut self,
-        number: u64,
-        id: &str,
-        change: impl FnOnce(&mut Record) -> R,
-    ) -> (R, Record) {
+    fn change<R>(&mut self, number: u64, id: &str, change: impl FnOnce(&mut Record) -> R) -> (R, Record) {
         let mut record = self.kept(number, id);
         let was = record.outcome;
         let result = change(&mut record);
@@ -226,25 +224,21 @@ impl Escrow {
         }
     }
 
-    /// Returns a new settlement's number, or the number and status of a known one. The escrow does nothing for a
-    /// `matched` one but decide it, and never hears that its legs were applied.
-    pub(super) fn admit(
-        &mut self,
-        id: &str,
-        legs: &[(&Label, u64, i64)],
-        when: Option<u64>,
-        matched: bool,
-    ) -> Result<Result<u64, (u64, Status)>> {
-        let unconfirmed = (0..legs.len() as u32).filter(|_| matched).collect();
+    /// Returns a new settlement's number, or the status of a known one.
+    pub(super) fn admit(&mut self, settlement: &Settlement, routes: &[Route]) -> Result<Result<u64, Status>> {
+        let (id, when) =
+            (&settlement.id, settlement.when.map(|when| when.cast::<Ref>().pipeline().fingerprint()));
+        let legs = routes.iter().zip(&settlement.legs);
+        let legs: Vec<_> = legs.map(|(route, leg)| (&route.label, leg.account, leg.amount)).collect();
         let (legs, key) = (Bytes::from(cbor::encode(&legs).body), id_key(self.salt, id, "", 0));
         match self.find_by(id, &key) {
-            Some(Found::Kept(number, known)) => {
+            Some(Found::Kept(_, known)) => {
                 ensure!(known.legs == legs, "the ID `{id}` was used for other ledgers, accounts or amounts");
                 ensure!(
                     known.when == when || known.at.is_none(),
                     "the ID `{id}` was used with another `when`"
                 );
-                return Ok(Err((number, known.status())));
+                return Ok(Err(known.status()));
             }
             Some(Found::Pruned(status)) => {
                 let outcome = if status.outcome == Outcome::Committed { "committed" } else { "refunded" };
@@ -257,12 +251,12 @@ impl Escrow {
         let record = Record {
             legs,
             outcome: Outcome::Pending,
-            closed: matched,
+            closed: false,
             funded: false,
             reason: None,
             in_doubt: Vec::new(),
-            unconfirmed,
-            id: id.to_owned(),
+            unconfirmed: Vec::new(),
+            id: id.clone(),
             at: Some(now()),
             when,
         };

@@ -7,7 +7,6 @@
 
 mod book;
 mod closer;
-mod matcher;
 mod outcomes;
 mod progress;
 mod repeat;
@@ -18,14 +17,11 @@ mod upkeep;
 
 use book::{EARLIER, EarlierRecord, Found, Record, Verdict};
 pub use closer::Closer;
-use matcher::Match;
-pub use matcher::{Matcher, MatcherCalls};
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
 use run::{Attempt, Run};
 use tellers::Connected;
 pub use tellers::{Connection, Teller};
-pub(crate) use terms::MAX_LEGS;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use vatkeep_sdk::prelude::*;
 
@@ -34,7 +30,7 @@ use crate::{
     feed::Feed, is_default,
 };
 
-vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Matcher);
+vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer);
 
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
 /// How often to look again at records that calls of version 0.3 still use.
@@ -58,7 +54,6 @@ pub struct Escrow {
     doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
     resolutions: Map<LegId, LegResolution>,
     ledgers: Map<String, Connected>,
-    matches: Map<u64, Match>,
     /// What ledgers know it by, through every restore.
     #[serde(default)]
     name: String,
@@ -93,7 +88,6 @@ impl Escrow {
             doubts: Map::new(),
             resolutions: Map::new(),
             ledgers: Map::new(),
-            matches: Map::new(),
             born: if name.is_none() { incarnation() } else { 0 },
             name: name.unwrap_or_else(|| format!("{:016x}", random())),
             salt: random() | 1,
@@ -190,12 +184,6 @@ impl Escrow {
     /// A new teller for one client, which may debit only these accounts.
     pub fn teller(&self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
         self.new_teller(this, ledger, debit)
-    }
-
-    /// What a connected ledger's operator needs, to take matched instructions. It works while that name is connected.
-    pub fn matcher(&self, this: Ref<Self>, ledger: String) -> Result<Ref<Matcher>> {
-        self.connected(&ledger)?;
-        Ok(Ref::new(Matcher { escrow: this, ledger }))
     }
 
     /// Breaks a teller, wherever its reference is. It may be repeated.

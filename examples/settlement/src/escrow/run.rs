@@ -85,12 +85,9 @@ impl Escrow {
     ) -> Result<Result<(u64, Vec<Sent>), Status>> {
         let Settlement { id, legs, timeout_ms, when, .. } = settlement;
         let routes = self.route(this, legs, direct)?;
-        let terms: Vec<_> =
-            routes.iter().zip(legs).map(|(route, leg)| (&route.label, leg.account, leg.amount)).collect();
-        let condition = when.map(|when| when.cast::<Ref>().pipeline().fingerprint());
-        let number = match self.admit(id, &terms, condition, false)? {
+        let number = match self.admit(settlement, &routes)? {
             Ok(number) => number,
-            Err((_, known)) => return Ok(Err(known)),
+            Err(known) => return Ok(Err(known)),
         };
         let due_ms = when.is_none().then(|| timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
         let mut sent = Vec::with_capacity(legs.len());

@@ -65,7 +65,7 @@ impl Escrow {
         Ok(Ref::new(Teller { escrow: this, ledger, debit: Some(debit) }))
     }
 
-    pub(super) fn connected(&self, name: &str) -> Result<Connected> {
+    fn connected(&self, name: &str) -> Result<Connected> {
         self.ledgers.get(name).ok_or_else(|| format!("no ledger `{name}` is connected").into())
     }
 
@@ -83,7 +83,17 @@ impl Escrow {
                 self.follow_teller(this, leg).map_err(|error| format!("leg {place}: {error}"))?
             });
         }
-        check_balance(routes.iter().zip(legs).map(|(route, leg)| (&route.currency, leg.amount)))?;
+        let mut sums: Vec<(&Option<String>, i128)> = Vec::new();
+        for (leg, Route { currency, .. }) in legs.iter().zip(&routes) {
+            match sums.iter_mut().find(|(other, _)| *other == currency) {
+                Some((_, sum)) => *sum += i128::from(leg.amount),
+                None => sums.push((currency, leg.amount.into())),
+            }
+        }
+        ensure!(
+            sums.iter().all(|(_, sum)| *sum == 0),
+            "the legs' amounts must add up to zero in each currency"
+        );
         Ok(routes)
     }
 
@@ -104,17 +114,4 @@ impl Escrow {
         }
         Ok(Route { label: Label::Connected(name), ledger: mandate, currency })
     }
-}
-
-/// Takes each leg's currency and amount.
-pub(super) fn check_balance<'a>(legs: impl Iterator<Item = (&'a Option<String>, i64)>) -> Result<()> {
-    let mut sums: Vec<(&Option<String>, i128)> = Vec::new();
-    for (currency, amount) in legs {
-        match sums.iter_mut().find(|(other, _)| *other == currency) {
-            Some((_, sum)) => *sum += i128::from(amount),
-            None => sums.push((currency, amount.into())),
-        }
-    }
-    ensure!(sums.iter().all(|(_, sum)| *sum == 0), "the legs' amounts must add up to zero in each currency");
-    Ok(())
 }

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use super::Teller;
 use crate::{Decision, check_id, check_name};
 
-pub(crate) const MAX_LEGS: usize = 1000;
+const MAX_LEGS: usize = 1000;
 const MAX_NOTE_BYTES: usize = 4096;
 
 #[record]

@@ -132,11 +132,6 @@ impl Hold {
 
 impl Ledger {
     pub(super) fn hold(&mut self, this: Ref<Self>, request: Request<'_>) -> Result<Ref<Hold>> {
-        self.open_hold(this, request).map(|number| Ref::new(Hold { ledger: this, number, ended: None }))
-    }
-
-    /// Returns its number.
-    pub(super) fn open_hold(&mut self, this: Ref<Self>, request: Request<'_>) -> Result<u64> {
         let Request { id, leg, account, amount, witness, escrow, currency, timeout_ms, mandate } = request;
         check_id(id)?;
         if currency != self.currency.as_deref() {
@@ -170,7 +165,7 @@ impl Ledger {
             sole_mark,
         };
         self.holds.insert(&number, &hold);
-        Ok(number)
+        Ok(Ref::new(Hold { ledger: this, number, ended: None }))
     }
 
     fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<&str>) -> Result<()> {

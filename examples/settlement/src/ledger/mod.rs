@@ -5,7 +5,6 @@
 //! Every change to a balance is one entry in the statement.
 
 mod account;
-mod clerk;
 mod hold;
 mod mandate;
 mod once;
@@ -15,7 +14,6 @@ mod upkeep;
 
 use account::Account;
 pub use account::Balance;
-pub use clerk::{Clerk, ClerkCalls, Instructed, Instruction, NamedLeg};
 use hold::{Caller, Request, Reserved};
 pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold};
 use mandate::Grant;
@@ -28,14 +26,9 @@ pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
 use upkeep::LedgerV1;
 use vatkeep_sdk::prelude::*;
 
-use crate::{
-    Accounts, Cursor, Decision, Page, Pruned, check_id, check_name, check_note,
-    escrow::{Matcher, MatcherCalls},
-    feed::Feed,
-    is_default,
-};
+use crate::{Cursor, Decision, Page, Pruned, check_id, check_name, check_note, feed::Feed, is_default};
 
-vat!(Ledger, Mandate, Hold, LedgerReader, Clerk);
+vat!(Ledger, Mandate, Hold, LedgerReader);
 
 const MAX_OPENED_AT_ONCE: u64 = 5000;
 
@@ -197,26 +190,6 @@ impl Ledger {
 
     pub fn mandates(&self, after: Option<String>, limit: Option<usize>) -> Page<Position, String> {
         Page::of(self.mandates.iter_after(after.as_ref()), limit, |name, grant| Some(grant.show(name)))
-    }
-
-    /// A client's right to give matched instructions that debit only these accounts. They count against `mandate`.
-    pub async fn clerk(
-        this: Ref<Self>,
-        mandate: String,
-        matcher: Ref<Matcher>,
-        debit: Accounts,
-    ) -> Result<Ref<Clerk>> {
-        debit.check()?;
-        ensure!(this.read(|ledger| ledger.mandates.contains(&mandate)), "there is no mandate `{mandate}`");
-        let escrow = matcher.name().await?;
-        Ok(Ref::new(Clerk { ledger: this, mandate, matcher, escrow, debit }))
-    }
-
-    /// Breaks a clerk, wherever its reference is. It may be repeated.
-    pub fn revoke_clerk(&self, clerk: Ref<Clerk>) {
-        if clerk.is_own() {
-            clerk.revoke();
-        }
     }
 
     /// Tells those who follow the manual of version 0.3 what has replaced it.

@@ -6,7 +6,6 @@ mod cost;
 mod early;
 mod faults;
 mod lost_disks;
-mod matched;
 mod once;
 mod repeats;
 mod settling;

@@ -12,16 +12,13 @@ use parts::{Account, Step, Thrower, Token};
 pub use station::{Station, StationCalls};
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{
-    Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness,
-    escrow::{Closer, Matcher},
-    ledger::Clerk,
+    Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness, escrow::Closer,
 };
 
 #[rustfmt::skip]
 vat!(
     Program, Origin, Station, Account, Step, Thrower, Token,
-    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Matcher,
-    Ledger, Mandate, Hold, LedgerReader, Clerk
+    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Ledger, Mandate, Hold, LedgerReader
 );
 export!(run);
 
