@@ -90,7 +90,7 @@ impl Kernel {
     pub(super) fn is_door_overloaded(&mut self, length: u64, since_us: u64) -> bool {
         let (Admission { door, admitted, .. }, now_us) =
             (&mut self.clients.admission, self.clock.now.steady_us);
-        door.refuses(now_us, length, *admitted) || door.is_late(now_us - since_us)
+        door.refuses(now_us, length, *admitted) || door.is_late(now_us, since_us)
     }
 
     /// Whether clients' calls that would add to this outbox are refused. Slowing the whole door instead would let one

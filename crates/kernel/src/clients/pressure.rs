@@ -23,9 +23,9 @@ pub(super) struct Pressure {
     /// When the queue was last seen to have been served, and how much it had served by then.
     served_at_us: u64,
     served: u64,
-    /// The longest gap, and the time in service, since the queue was last short.
+    /// When the queue was first seen to be long, and the longest gap in service since.
+    long_since_us: Option<u64>,
     longest_gap_us: u64,
-    long_for_us: u64,
     /// Time in service since the last check.
     busy_us: u64,
     served_at_check: u64,
@@ -43,16 +43,12 @@ impl Pressure {
     pub fn refuses(&mut self, now_us: u64, length: u64, served: u64) -> bool {
         if length <= SHORT_ENTRIES {
             let Self { kept_entries, overloaded_until_us, .. } = *self;
-            let (served_at_us, served_at_check) = (now_us, served);
-            *self = Self {
-                served_at_us,
-                served,
-                served_at_check,
-                kept_entries,
-                overloaded_until_us,
-                ..Self::default()
-            };
+            *self = Self { kept_entries, overloaded_until_us, ..Self::default() };
             return false;
+        }
+        if self.long_since_us.is_none() {
+            (self.long_since_us, self.served_at_us) = (Some(now_us), now_us);
+            (self.served, self.served_at_check) = (served, served);
         }
         if std::mem::replace(&mut self.served, served) != served {
             let gap_us = now_us - std::mem::replace(&mut self.served_at_us, now_us);
@@ -69,15 +65,16 @@ impl Pressure {
         refuses || self.most_entries.iter().all(|most| most.is_some_and(|most| length > most))
     }
 
-    /// Whether an entry that has reached the head after this long has waited too long, and not just through one stall.
-    pub fn is_late(&self, waited_us: u64) -> bool {
-        waited_us.min(self.long_for_us) > LONGEST_US
+    /// Whether the head, which joined at `since_us`, has waited too long in a long queue, even without its longest stall.
+    pub fn is_late(&self, now_us: u64, since_us: u64) -> bool {
+        let stall_us = self.longest_gap_us.max(now_us - self.served_at_us);
+        self.long_since_us
+            .is_some_and(|long_since_us| now_us - since_us.max(long_since_us) > LONGEST_US + stall_us)
     }
 
     fn check(&mut self, now_us: u64, length: u64) {
         let served = self.served - std::mem::replace(&mut self.served_at_check, self.served);
         let busy_us = std::mem::take(&mut self.busy_us);
-        self.long_for_us += busy_us;
         let served_in = |us: u64| served * us / busy_us;
         self.most_entries.rotate_left(1);
         self.most_entries[0] = Some(served_in(LONGEST_US));
@@ -155,6 +152,17 @@ mod tests {
             }
         }
         assert!((20_000..22_000).contains(&queue.now_ms), "{}", queue.now_ms);
+    }
+
+    #[test]
+    fn a_wait_is_too_long_only_without_its_longest_stall() {
+        let mut queue = Queue::default();
+        let mut is_late_after = |stall_ms| {
+            queue.run(1, 300, 1);
+            queue.now_ms += stall_ms;
+            queue.pressure.is_late(queue.now_ms * 1000, 0)
+        };
+        assert_eq!([30_000, 15_000, 6000].map(&mut is_late_after), [false, false, true]);
     }
 
     #[test]
