@@ -85,8 +85,7 @@ and the disk stays under twice its size.
 
 ## End to end
 
-`vatkeep-lab bench aged --settlements N --seconds S`, one run each, on 32-core EPYC virtual machines with ext4. It has not
-been run at its default of 20 million. The shared machine was building too, at several times its cores.
+`vatkeep-lab bench aged --settlements N --seconds S`, one run each, on 32-core EPYC virtual machines with ext4. The shared machine was building too, at several times its cores.
 
 | | 0.3.0 | Runs | Runs | Runs |
 |---|---|---|---|---|
@@ -103,7 +102,7 @@ been run at its default of 20 million. The shared machine was building too, at s
 | p99 during the backup, and the pruning, ms | | 11; 61 | 131; 303 | 19; 118 |
 
 0.3.0 has no memory budget, so only the page cache was taken from it. In the 9 million's slow quarters all the kernels'
-syncs were slow, with others' work on the disk. A pruning at full speed raises the p99 ninefold; we did not find out why.
+syncs were slow, with others' work on the disk. A pruning at full speed raised the p99 ninefold; see below.
 
 A fresh store is no faster, and with the new examples it is slower. In turn on an idle machine, 0.3.0 held 15,981, 17,550
 and 14,123 swaps a second, and the new program 11,253, 10,287 and 14,695; its first run then grew at only 8,759 and 7,207,
@@ -117,3 +116,53 @@ and was stopped. The later run above did not repeat that. To find whose cost tha
 
 So most of it is the work that the examples have gained. The store's reads are about 8% of a young escrow's thread, and
 14% at 8 million, with 19 runs.
+
+## Exporting, pruning and backing up beside settlements
+
+We looked for the cause of the ninefold p99 in the store: tombstones, merges, cold leaves. Counters said otherwise. A page
+of 1,000 outcomes missed only three blocks, but was one crank of about 10 ms, and so was a `prune` of 500. The benchmark
+sends them back to back, and a settlement needs its escrow three times. A page that had missed a row also counted as a long
+crank that did not commit, so the next ran aside, at two changes of thread for each row.
+
+| Option | |
+|---|---|
+| Delay the caller after a long crank | Makes the stalls rarer and no shorter, so the p99 keeps one. Not built. |
+| Gather a page over several cranks | A suspended call is stored, and a read must store nothing. Not built. |
+| **A hundred rows a call** | Nearly the same rows a second. A ledger's `statement` keeps its released default. |
+
+A backup wrote in small pieces, but one after another, so it took all that the disk had. It now waits twice as long as
+each piece took, while the log is in use. That triples its time for a p99 of 8.5 ms in place of 11.
+
+`vatkeep-lab bench aged --settlements N --seconds S`. The idle runs are of `3cd9801`. The shared ones are of `bc6d1b0` with
+the shorter pages, and ran at the same time as each other, beside compilers and drills that made every sync slow.
+
+| | Idle, three runs | Shared | Shared |
+|---|---|---|---|
+| Millions; seconds | 3; 8 | 20; 15 | 32; 15 |
+| The escrow's store, MiB | 1,001 to 1,012 | 6,686 | 10,616 |
+| Swaps a second: fresh | 13,793, 16,889, 14,924 | 13,016 | 14,194 |
+| While growing, by quarter | 13,540 to 15,440 | 12,467, 12,571, 11,162, 10,898 | 12,322, 12,071, 10,078, 10,743 |
+| Aged | 14,346, 12,591, 12,810 | 10,960 | 8,060 |
+| `aged_throughput_ratio` | 1.04, **0.75**, 0.86 | 0.84 | **0.57** |
+| p99 at 2,000 a second, aged, ms | 6.8, 7.8, 6.5 | 62 | 75 |
+| `aged_p99_ratio` | 0.94, 1.19, 0.98 | 1.17 | 1.47 |
+| `written_bytes_per_swap` | 2,642 to 2,678 | 3,360 | 3,386 |
+| `aged_rss_mib` | 107 to 117 | 200 | 260 |
+| p99 during the backup, ms | 8.4 to 8.5 | 74 | not done |
+| During the export, and the pruning | 13 to 16; 15, 23, 16 | 62; 65 | |
+| `backup_s` | 27 to 30 | 446 | |
+| `longest_gap_ms` | 9 to 10 | 67 | |
+| `blocking_reads` | 0 | 0 | |
+
+Bytes written and stored for each swap are level. The rate is not shown to be: it fell by an eighth while each large
+store grew, and we cannot say how much of the 0.57 was the machine's other work. A store of 100 million did not fit.
+
+In turn with the idle runs, 0.3.0's fresh store held 16,261, 17,082 and 16,012 swaps a second, with a p99 of 5.7 to 6.1 ms
+against 6.6 to 7.3. So a fresh store is still 8% slower at the median.
+
+## Checked on running kernels
+
+- **A store of 0.3.0** with 700,000 settlements took 25,827 more while it was migrated, through 100 kills at random moments.
+  Its leaves took 11 s, and the upgraded vats 229 s to read their old records. Every total, sampled status and audit was right.
+- **A refill** at 10,000 swaps a second took 7 s, and the leader's store went from 266 to 449 MiB, against 465 at the other follower.
+- **Flipped bits** in an idle follower were found after 34 s, and it was sound again 2 s later.

@@ -86,3 +86,17 @@ as the plain build, five times, nothing was left of it:
 | Fat LTO and one codegen unit | 5,927 / 6,641 / 5,451 / 5,246 / 4,752 | 5,603 |
 
 With LTO, building the workspace's tests from nothing takes 56 CPU-minutes, so the release profile leaves it off.
+
+## An idle kernel, in 0.4.0
+
+`VmRSS` of the kernels of `vatkeep up --example`, 6 s after it is ready, three runs on an idle machine, in MiB:
+
+| | 0.3.0 | `3cd9801` |
+|---|---|---|
+| A kernel that found its module in the code cache | 22.1 to 22.3 | 28.4 to 28.9 |
+| One that compiled it | 26.6 to 27.1 | **33.3 to 34.6** |
+| Of either, anonymous | 5.9 to 6.5 | 10.4 to 11.6 |
+
+The second row misses the limit of 32. The 5 MiB between the rows are the compiler's own code, which is mapped from the
+program's file and shared by all kernels on a machine. Unmapping it after a compile would lower the figure and free
+nothing, so it was not done. The anonymous part is what has grown, in part because the example modules have doubled.
