@@ -202,12 +202,49 @@ At 12ecf9f, 19 of 60,000 seeds failed: 8 of 40,000 with one copy, and 11 of 20,0
 | 21632 | An outbox that was too cold to trim reported a failure a second time, after a crash | Fixed, with a scenario |
 | 21700, 24753, 39467 | The oracle gave a forged name no home, so a call to it could not cross a retired pair | The oracle is corrected |
 | 10756, 25891, *568, 2367, 4696* | The check for quiet never saw every record synced, since outcomes kept expiring and such records wait 1 s | The check is corrected |
-| 12522, 26542, *8158, 9090, 10756, 11058, 14910* | Calls waited 63 to 147 s at a kernel that was held up by its checkpoints | **Open** |
+| 12522, 26542, *8158, 9090, 10756, 11058, 14910* | Calls waited 63 to 147 s at a kernel that was held up by its checkpoints | Fixed, with scenarios: see [admission](admission.md#a-kernel-that-is-slow-for-good) |
 
 The last row's seeds all have epochs of 2,000 bytes and slow checkpoints, so a kernel runs about 100 cranks a second while the
 simulator keeps adding clients. Admission counts a stall as at most 25 ms of service, so it is slow to call that overload, and
 over 7,000 requests gathered at one door. Capping the simulator's load made them pass, and was taken back, since it is the kernel that
 should refuse. Once their duplicates were cured, *7360* and *13880* failed in this way too.
 
-Two faults are known and not fixed. The oracle does not model a key's expiry, so a repeat that arrives after it can be a false
-alarm. And, by reading, a trim that is late behind a resolution could list an answered call as a dead letter in doubt.
+## An answered call as a dead letter
+
+By reading, a trim that was late behind a resolution could list an answered call as a dead letter in doubt. A scenario
+did so with 40 calls of 40. The oracle could not have seen it, since it does not read dead letters.
+
+The earlier fix, for a failed one-way send, made that entry wait for the trim. Doing so for every resolution would have put a
+cold read in front of each answer. The fault was that two things were one: saving how far the peer has acknowledged, which needs
+no read, and removing the chunks, which does. They are now apart. Every entry is then saved no earlier than the
+acknowledgement that came before it, and the special case is gone.
+
+## Five excuses taken back
+
+| The oracle | Now |
+|---|---|
+| did not know that keys expire | A repeat may run again only if it reaches the kernel a whole retention after the call's last crank |
+| accepted `PeerRetired` for any forged name | Only if the home that the name gives is retired, by a kernel that can hold it |
+| believed a kernel that declined a call | The store must have said that it is full, the call must be a peer's, and by the oracle's own record its crank must add something and remove nothing. The refusal is a fact in the journal, so a crash undoes it. |
+| excused every unobserved call with an expiry | It must have expired, have gone to another kernel, and not have been overtaken by a call that arrived in time. A call to a promise need only have expired. |
+| took a kernel for quiet while any records were unsynced, if its outcomes were expiring | No other count of work or rows may have changed, and it may have no job |
+
+A sixth was found on the way: one crank that ran out of fuel made the oracle accept every refusal for the rest of that
+seed. It now excuses only that vat's shedding. None of the six had hidden a bug in the seeds run since. The check on
+declining raised three false alarms in 3,000 seeds, for an object that was created and revoked in one crank.
+
+Following every expiring call would have made that check exact. It was rejected because a result that nobody holds is the
+case in question.
+
+## Paths that no seed reached
+
+Counters showed that with three copies a leader was never told that its disk was full, never stepped aside when its machine
+could not run a vat, and never had a disk hang. All three now happen. In 500 seeds a leader had those troubles 46, 75 and 32 times.
+
+A count of the seeds that take over 30 s and over 45 s to settle shows a miss of the 60 s coming. Forcing the shape of
+those seeds on all, for a few hundred, found in minutes what takes 100,000 ordinary ones.
+
+## What a seed costs
+
+About 0.11 s with one copy and twice that with three, on a busy machine, and the profile is flat: `memmove` has 7 to 9%, and no
+function of ours 2%. Link-time and profile-guided optimisation for the machine's own processor saved 12%, with the same fingerprints.
