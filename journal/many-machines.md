@@ -1,0 +1,93 @@
+# The whole network on many machines
+
+Each size in the brief had been run alone. These runs put them together: 600 kernels, the peak, a hub with 12 million
+references, three copies, and machines that really lose power, are cut off and are destroyed.
+
+The machines were VMs (AMD EPYC) 2 to 3 ms apart. Their traffic passes through tunnels that use the VMs' own cores, about
+1.3 cores on a busy one, and one VM can be twice as fast as the next. Every figure is of one run.
+
+## How many machines
+
+The first guess was that 20 machines of 8 cores, which carry the network with one copy, would carry three too.
+
+| Machines | Copies | Before any fault: p50, p99 of swaps that avoid the hub, ms | What limited it |
+|---|---|---|---|
+| 20 × 8 cores | 1 | 11 to 15, 36 to 42 | Nothing |
+| 20 × 8 | 3 | 86 to 123, 252 to 456 | Every machine was full, and the hub was behind from the start |
+| 12 × 8 and 45 × 4 | 3 | 30 to 34, 198 to 513 | 57 is a multiple of 3 |
+| 21 × 8 and 40 × 4 (`cluster-peak.toml`) | 3 | 28, 71 | Busy leaders on 4 cores, over 90% used |
+| 61, with 8 cores under each busy leader (the same) | 3 | 24, 64 | |
+
+Copies are dealt to machines in turn and first copies lead, so with 57 machines 19 ran every vat. The manual now says so.
+Rotating the deal would hide that from the drill, but not from an operator who lays out a network the same way.
+
+A hub would have machines of its own, and in the drill it shared one with 29 kernels and their proxy. `--alone` gives it
+that. The rule for placement had been written three times, in the layout, the driver and the checker, and is now one type.
+
+## Faults that no history shows
+
+A partition leaves no trace in the drill's history, and a destroyed machine takes its history with it, so their victims
+counted as bystanders.
+
+| Option | Why not |
+|---|---|
+| Machines ping each other and record silences | A machine that is merely slow would excuse its own waits |
+| Take the times from the kernels' logs | The checker would believe what it checks |
+| Whoever applies a fault tells the checker (`--outage`) | Chosen |
+
+The times must be those at which the fault struck. Given the planned ones, 32 s early, the checker reported a bystanders'
+p99.9 of 18 s, which was first taken for a fault of the kernels.
+
+A replaced machine's clients submit everything again, 1,024 at a time, since they cannot know what had ended. On six
+machines that was 165,000 operations, and bystanders' p99 for the run was 606 ms where it had been 150. That load is left
+in, and counts against the bystanders.
+
+## What the runs found
+
+| Finding | Whose fault, and the cure |
+|---|---|
+| Ten operations ran after their client had given them up | The client library's. See below. |
+| After a 60 s cut, and whenever the hub was behind at all, its own clients starved: a median of 3.6 to 10 s | The scheduler's; [overload](overload.md) |
+| A copy of the hub that was cut off for 20 s needed the whole 1.7 GB again. A second copy was destroyed meanwhile, and the hub was down for 114 s. | The leader kept its log for a silent copy for only 10 s. It now keeps it while it is smaller than the checkpoint. |
+| That transfer ran at 15 MB/s although nothing could commit without it, and starved a second one, which began four times | It was throttled for traffic that it was itself holding up. Both are cured. |
+| A kernel handed over during its audit, which failed the run | The drill's. Each of a kernel's machines now waits until it leads or another has posted the result. |
+| Setting up 1,000 kernels took 140 s | The drill's. 55 kernels on one machine waited 10 s for the first to compile their module, and then all compiled it. One now goes first. |
+| That run began late, and left 130,000 waits out as if their clients had been down | The drill's. Such a run is now void. |
+
+**A request that outlived its connection.** A client wrote a settlement just as its machine was cut off. After 15 s it gave the
+connection up. After the heal it asked, and was told that the key was unknown; it tried again and was refused; and then the
+first request arrived and paid. Closing a socket does not stop the system from sending what was written to it. The drill's
+proxy could never show this, since clients do not pass through it. The kernel was right throughout, and `UnknownKey` was
+already marked in doubt, so one cure was to loosen the drill's rule. But a user would reason as the drill did. Both
+libraries now reset a connection that they close, which leaves only packets that are already on their way.
+
+## The hub alone on its machine
+
+`hub.toml`'s load with no fault, in steps of a tenth every 5 s; the hub on 8 cores and the other 306 kernels on 19 machines.
+
+| | References a peer | Fastest step with members' p99 under 100 ms | The hub's own clients at about 8,000 a second: p50, p99, ms |
+|---|---|---|---|
+| `5359b7c` | 40,000 | 10,000 | 21, 72 |
+| | 400 | 10,600 | 22, 60 |
+| `7326d31` | 40,000 | 10,700 | 30, 105 |
+| | 400 | 9,700 | 31, 332 |
+
+So a calm hub is no faster than it was. The old one had 35 s of quiet after its setup. In a run where the load followed at
+once, its p99 was 0.4 to 8 s for 35 s at under 2,000 a second. At 4,200 a second the new hub's thread is 72% busy, from
+which 6,000 was predicted as its limit; at about 9,000 it is 84% busy, because batches grow.
+
+## Three copies against a bare probe
+
+`cluster-peak.toml --copies 3` on 61 machines. The probe makes the same five rounds and six hops with no kernel, and was run
+on the first set of machines. Waits are p50, p99 in ms, and then the kernels' CPU seconds for each second of load.
+
+| Machines | Round trip | Probe | `5359b7c` | New | New, with rounds that do not overlap |
+|---|---|---|---|---|---|
+| Busy leaders on 4 cores (`ea18ad5`) | 2 to 3 ms | 16, 22; under load 20, 32 | 30, 60; 44 | 28, 71; 53 | |
+| | 40 ms | 322, 328 | 340, 402; 44 | 348, 527; 60 | |
+| On 8 (`c0c51c3`) | 2 to 3 ms | | 25, 48; 45 | 24, 64; 55 | 26, 80; 52 |
+| | 40 ms | | | 337, 383; 62 | 341, 386; 60 |
+
+The guess was that overlapping rounds, being smaller and more, had filled the machines. They cost 3 to 6% of the CPU and
+shorten the median, so they stay. The rest of the extra CPU was not traced. The p99 of 64 includes one stall of 1.2 s, whose
+cause was not found; most of that run's seconds had a p99 near 50.
