@@ -47,7 +47,7 @@ in, and counts against the bystanders.
 | Finding | Whose fault, and the cure |
 |---|---|
 | Ten operations ran after their client had given them up | The client library's. See below. |
-| After a 60 s cut, and whenever the hub was behind at all, its own clients starved: a median of 3.6 to 10 s | The scheduler's; [overload](overload.md) |
+| After a 60 s cut, and whenever the hub was behind at all, its own clients starved: a median of 3.6 to 10 s | The scheduler's; [the cure](hub-recovery.md) |
 | A copy of the hub that was cut off for 20 s needed the whole 1.7 GB again. A second copy was destroyed meanwhile, and the hub was down for 114 s. | The leader kept its log for a silent copy for only 10 s. It now keeps it while it is smaller than the checkpoint. |
 | That transfer ran at 15 MB/s although nothing could commit without it, and starved a second one, which began four times | It was throttled for traffic that it was itself holding up. Both are cured. |
 | A kernel handed over during its audit, which failed the run | The drill's. Each of a kernel's machines now waits until it leads or another has posted the result. |
@@ -89,5 +89,6 @@ on the first set of machines. Waits are p50, p99 in ms, and then the kernels' CP
 | | 40 ms | | | 337, 383; 62 | 341, 386; 60 |
 
 The guess was that overlapping rounds, being smaller and more, had filled the machines. They cost 3 to 6% of the CPU and
-shorten the median, so they stay. The rest of the extra CPU was not traced. The p99 of 64 includes one stall of 1.2 s, whose
+shorten the median, so they stay. The rest was not traced at this size. On 12 kernels the one clear change is the copies'
+clock, which wakes 2.6 times as often and takes 3 ms more a second in each process; for 1,800 that would be 5 of the 10 cores. The p99 of 64 includes one stall of 1.2 s, whose
 cause was not found; most of that run's seconds had a p99 near 50.
