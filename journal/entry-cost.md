@@ -17,7 +17,11 @@ of two such runs differ by up to 4%.
 | Empty ranges, and one look-up for each map write | 33.8 to 31.0 | Kept |
 | No promise for a call that returns an object; entries by reference; eviction's index updates in one loop | 22.8 to 21.0 | Kept |
 | Huge pages for the whole heap | 23.5 to 22.4, for 36 MiB more | Not kept, [as before](memory.md) |
-| Uses in a row's first epoch do not keep it past its checkpoint | 12.1 to 12.3 | Not kept |
+| Uses in a row's first epoch do not keep it past its checkpoint | 12.1 to 12.3 | Nothing, alone |
+| That, a ring long enough for an epoch's serial numbers, and a draft that remembers its last object | 16.5 to 15.7; 20.3 to 19.4 | The last two kept |
+
+The earlier eviction took the longest wait in `a_kernel_held_up_by_checkpoints_soon_refuses_lasting_overload` to 5,074 ms, past its
+5,000, and had shown no gain alone. Without it, one more run gave 18.3 to 14.9, but the other threads differed as much.
 
 **Empty ranges.** A ledger numbers its holds and its statement, and a peer its questions. Each new key was absent, and
 showing that took a filter in every run and a descent of the tree: 14% of the thread, with the one random key. Now, after
@@ -64,3 +68,7 @@ tidying after a drain, but put that work inside it, and it needs a new protocol.
 
 Cap'n Proto at its best setting and `bench pair`, in turn on the busy Zen 5: 82, 98 and 90 thousand calls a second against 139, 135 and 140.
 That is 1.4 to 1.7 times, where the target is 2.
+
+TigerBeetle 0.17 (commit `52ad553`) with intent and closing records, and `bench settle --seconds 6 --accounts 100000`, in turn there with 3,072
+swaps in flight: 66, 69 and 74 µs of the servers' CPU a swap, against 144, 156 and 155. The target was to match it, and Vatkeep takes 2.1 to 2.3
+times as much. TigerBeetle has no TLS or sandbox, and its coordinator's 4 to 5 µs are not counted.

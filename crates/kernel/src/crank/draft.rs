@@ -128,6 +128,8 @@ pub(super) struct Draft {
     /// Roughly, its calls to the host. A look-up counts as two, and the next entry of a walk as none.
     pub questions: usize,
     pub log_lines: u32,
+    /// The handle last found to be of one of the vat's live objects, with that object's ID and class.
+    pub last_own: Option<(Handle, ObjectId, u32)>,
     /// Backs the values that the host lends to the vat.
     pub lent_refs: Vec<Handle>,
     pub lent_key: crate::state::Tail,
@@ -137,7 +139,7 @@ impl Draft {
     pub fn begin(&mut self, vat: VatId, finishing: bool, first_new_id: u64) {
         (self.vat, self.finishing, self.first_new_id) = (vat, finishing, first_new_id);
         (self.refusal, self.bytes, self.log_lines, self.questions) = (None, 0, 0, 0);
-        self.queued_in_outboxes = Load::default();
+        (self.queued_in_outboxes, self.last_own) = (Load::default(), None);
     }
 
     pub fn has_only_read(&self) -> bool {
@@ -210,10 +212,12 @@ impl Draft {
         }
     }
 
+    #[inline]
     pub fn message(&mut self, value: Value<'_>) -> Result<Message, Fault> {
         self.message_within(value, MAX_BODY_BYTES, MAX_REFS)
     }
 
+    #[inline(always)]
     fn message_within(
         &mut self,
         value: Value<'_>,

@@ -52,6 +52,7 @@ impl Crank<'_> {
         if self.kernel.misses().noted.borrow().len() > misses { Err(Fault::COLD) } else { Ok(found) }
     }
 
+    #[inline(always)]
     fn take(&mut self, value: Value<'_>) -> Result<Message, Fault> {
         let message = self.draft.message(value)?;
         self.charge(message.size_bytes() as usize)?;
@@ -60,13 +61,22 @@ impl Crank<'_> {
     }
 
     /// The ID and class of a live object of this vat.
+    #[inline]
     fn own(&mut self, handle: Handle) -> Result<(ObjectId, u32), Fault> {
-        match self.class_of(handle)? {
-            Some(class) => Ok((self.draft.object(handle)?, class)),
-            None => fault("the object is not this vat's, or was revoked"),
+        if let Some((_, id, class)) = self.draft.last_own.filter(|last| last.0 == handle) {
+            self.draft.questions += 1;
+            return Ok((id, class));
         }
+        let Some(class) = self.class_of(handle)? else {
+            return fault("the object is not this vat's, or was revoked");
+        };
+        let id = self.draft.object(handle)?;
+        // Aside, the object's row may be evicted before the next question.
+        self.draft.last_own = (!self.draft.is_aside).then_some((handle, id, class));
+        Ok((id, class))
     }
 
+    #[inline(always)]
     fn map_key(&mut self, map: MapId, key: Key<'_>) -> Result<MapKey, Fault> {
         if key.bytes.len() > MAX_KEY_BYTES {
             return fault(format!("a map key has {} bytes; the limit is {MAX_KEY_BYTES}", key.bytes.len()));
@@ -375,6 +385,7 @@ impl Host for Crank<'_> {
         if self.own(object)?.0 == self.kernel.vats[self.draft.vat].row.root {
             return fault("a vat cannot revoke its root");
         }
+        self.draft.last_own = None;
         match &mut self.draft.entry(object)?.1 {
             Change::Created { revoked, .. } => *revoked = true,
             change => *change = Change::Revoked,

@@ -18,7 +18,7 @@ const SHARDS: usize = 16;
 const SIBLINGS: u64 = 16;
 /// The ring grows with the table, up to this length. Several tables draw on one counter, so each fills it thinly.
 const RING_PER_PLACE: usize = 4;
-const MAX_RING: usize = if cfg!(test) { 512 } else { 16_384 };
+const MAX_RING: usize = if cfg!(test) { 512 } else { 1 << 18 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
 pub(super) struct Place(u32);
