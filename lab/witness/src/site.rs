@@ -22,7 +22,7 @@ use tokio::{
 use vatkeep_abi::Effect;
 use vatkeep_client::Ref;
 use vatkeep_faulty::{Control, Faults};
-use vatkeep_kernel::admin::{self, Command, Paging};
+use vatkeep_kernel::admin::{self, Command, OutboxEntry, Paging};
 use vatkeep_local::{Network, Options, Program, Slot};
 use vatkeep_node::{Config, Dir};
 use vatkeep_proxy::{End, Ends, Proxy, source_ip};
@@ -304,7 +304,10 @@ impl Site {
             let admin::Answer::DeadLetters(page) = self.network.command(kernel, command).await? else {
                 bail!("that is no list of dead letters")
             };
-            for letter in page.rows.into_iter().filter(|it| it.entry.method.as_deref() == Some("act")) {
+            // The report of a send that failed names its method too.
+            let is_plan =
+                |entry: &OutboxEntry| entry.kind == "call" && entry.method.as_deref() == Some("act");
+            for letter in page.rows.into_iter().filter(|it| is_plan(&it.entry)) {
                 let body = hex::decode(letter.body.context("a dead letter has no arguments")?)?;
                 let (plan, ..): (Numbered, IgnoredAny, IgnoredAny) = ciborium::from_reader(&body[..])?;
                 letters.push((plan.id, letter.error.effect));
