@@ -1,12 +1,12 @@
 //! When to seal, when to sync, and on which thread.
 //!
-//! Nothing that a client or a peer's stream waits for ever waits for a timer. A batch ends once the log is free, so
-//! batches are as small as one call on an idle kernel and grow by themselves under load. A kernel whose queues are long
-//! runs on for longer first. Records that no one waits for, such as a trimmed outbox, are kept back to share the next
-//! sync.
+//! A batch ends once the log is free, so batches are as small as one call on an idle kernel and grow by themselves under
+//! load. A kernel whose queues are long runs on for longer first. Records that no one waits for, such as a trimmed
+//! outbox, are kept back to share the next sync.
 //!
 //! With three copies the log is free once the leader's own sync has ended, so rounds overlap, and a record waits for
-//! its own round trip and not also for the one before.
+//! its own round trip and not also for the one before. Rounds between distant copies are spaced evenly, which is the
+//! only time that a client or a peer's stream waits for a timer.
 
 use std::time::Duration;
 
@@ -20,6 +20,9 @@ const LONGEST_BATCH_US: u64 = 1000;
 const LONGEST_BULK_BATCH_US: u64 = 2000;
 /// Each batch costs a kernel tens of microseconds, which one that has a backlog to clear cannot pay at any rate.
 const SHORTEST_BUSY_BATCH_US: u64 = 400;
+/// About this many rounds overlap at most. More would take little off a wait, and each costs every copy a message and a
+/// sync.
+const ROUNDS_IN_FLIGHT: u64 = 16;
 
 /// A kernel with nothing more to run syncs on its own thread, which saves two wake-ups, unless its recent batches
 /// have been larger or its disk slower than this. Then more input is likely during the sync, and worth running at once.
@@ -51,6 +54,13 @@ pub struct Committer {
     /// The newest record that the log has, until the log is free again.
     unwritten: Option<u64>,
     batch_began_us: Option<u64>,
+    /// The batch would have ended, but for the spacing of rounds.
+    is_held: bool,
+    next_round_us: u64,
+    /// The record whose round is being timed, and when the log was given it.
+    timed: Option<(u64, u64)>,
+    /// From handing a record over until it is durable.
+    round_us: Option<u64>,
     recent_bytes: usize,
     recent_sync_time: Duration,
 }
@@ -64,6 +74,10 @@ impl Default for Committer {
             append_by_us: None,
             unwritten: None,
             batch_began_us: Some(0),
+            is_held: false,
+            next_round_us: 0,
+            timed: None,
+            round_us: None,
             recent_bytes: 0,
             recent_sync_time: Duration::ZERO,
         }
@@ -80,7 +94,7 @@ impl Committer {
         self.batch_began_us.is_some()
     }
 
-    /// Whether to seal now. If not, ask again after more work, or when the sync in progress ends.
+    /// Whether to seal now. If not, ask again after more work, when the sync in progress ends, or at `wake_at`.
     /// `pace` is `None` if the kernel has nothing more to run.
     pub fn ends_batch(&mut self, now_us: u64, pace: Option<Pace>) -> bool {
         let length_us = match pace {
@@ -89,7 +103,9 @@ impl Committer {
             Some(Pace::Later) => LONGEST_BULK_BATCH_US,
             _ => LONGEST_BATCH_US,
         };
-        self.batch_began_us.take_if(|began_us| now_us >= *began_us + length_us).is_some()
+        let is_due = self.batch_began_us.is_some_and(|began_us| now_us >= began_us + length_us);
+        self.is_held = is_due && now_us < self.next_round_us;
+        self.batch_began_us.take_if(|_| is_due && !self.is_held).is_some()
     }
 
     pub fn take(&mut self, record: Record) {
@@ -106,7 +122,8 @@ impl Committer {
     }
 
     pub fn wake_at(&self) -> Option<u64> {
-        self.append_by_us.filter(|_| !self.kept.is_empty())
+        let append_at_us = self.append_by_us.filter(|_| !self.kept.is_empty());
+        append_at_us.into_iter().chain(self.is_held.then_some(self.next_round_us)).min()
     }
 
     /// Gives `append` the records that should go to the log now. `waiting_for` says who waits for a record or a later
@@ -132,6 +149,8 @@ impl Committer {
         self.recent_bytes = (self.recent_bytes * 7 + std::mem::take(&mut self.kept_bytes)) / 8;
         let is_cheap = self.recent_bytes <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
         let is_inline = is_cheap && self.unwritten.is_none() && is_idle;
+        self.next_round_us = now_us + self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
+        self.timed.get_or_insert((first.number, now_us));
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
         for (index, record) in self.kept.drain(..).enumerate() {
             let handover = match record.bytes.is_empty() {
@@ -145,7 +164,17 @@ impl Committer {
         }
     }
 
-    /// Every record up to this number is durable, or is on this copy's disk and waits only for the others.
+    /// Every record up to this number is durable.
+    pub fn durable(&mut self, now_us: u64, number: u64) {
+        self.written(number);
+        if let Some((_, since_us)) = self.timed.take_if(|(timed, _)| *timed <= number) {
+            // It rises slowly, so that a stall does not space out the rounds that follow it.
+            let most_us = self.round_us.map_or(u64::MAX, |last_us| last_us + last_us / 4 + ROUNDS_IN_FLIGHT);
+            self.round_us = Some(now_us.saturating_sub(since_us).min(most_us));
+        }
+    }
+
+    /// Every record up to this number is on this copy's disk, though it may still wait for the others.
     pub fn written(&mut self, number: u64) {
         self.unwritten.take_if(|last| *last <= number);
     }
@@ -226,6 +255,24 @@ mod tests {
         assert!(
             length_us(Pace::Now) < length_us(Pace::Soon) && length_us(Pace::Soon) < length_us(Pace::Later)
         );
+    }
+
+    #[test]
+    fn rounds_overlap_evenly_and_a_stall_does_not_space_them_out() {
+        let (mut rig, round_us) = (Rig::new(), 1000 * ROUNDS_IN_FLIGHT);
+        rig.seal(10).turn(0, Waiting::Someone, true);
+        rig.0.durable(round_us, 1);
+        rig.seal(10).turn(round_us, Waiting::Someone, true);
+        rig.0.written(2);
+        assert_eq!((rig.0.ends_batch(round_us + 300, None), rig.0.wake_at()), (false, Some(round_us + 1000)));
+        assert_eq!((rig.0.ends_batch(round_us + 1000, None), rig.0.wake_at()), (true, None));
+
+        let later_us = 100 * round_us;
+        rig.0.durable(later_us, 2);
+        rig.seal(10).turn(later_us, Waiting::Someone, true);
+        rig.0.written(3);
+        rig.0.note_work(later_us);
+        assert!(rig.0.ends_batch(later_us + 1500, None));
     }
 
     #[test]

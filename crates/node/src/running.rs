@@ -173,7 +173,7 @@ impl Running {
 
     fn open_gate(&mut self) -> Result<()> {
         let Some(number) = self.log.take_durable() else { return Ok(()) };
-        self.committer.written(number);
+        self.committer.durable(self.shared.now().steady_us, number);
         if let Some(incarnation) = self.unnoted.take() {
             self.shared.dir.began_incarnation(incarnation).context("cannot note the new incarnation")?;
         }

@@ -334,6 +334,7 @@ impl World {
         let Some(leader) = &mut self.machines[machine].leader else { return Ok(()) };
         let durable = std::iter::from_fn(|| leader.waiting.pop_front_if(|waiting| waiting.ticket <= ticket));
         let Some(Waiting { number, .. }) = durable.last() else { return Ok(()) };
+        leader.committer.durable(self.now_us - leader.born_us, number);
         if std::mem::take(&mut leader.is_starting) && !leader.is_deposed.get() {
             let incarnation = self.drive(machine, |engine| engine.kernel_mut().status().incarnation)?;
             self.operator.has_begun(self.machines[machine].kernel, incarnation);
