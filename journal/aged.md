@@ -148,11 +148,17 @@ the shorter pages, and ran at the same time as each other, beside compilers and 
 | `aged_p99_ratio` | 0.94, 1.19, 0.98 | 1.17 | 1.47 |
 | `written_bytes_per_swap` | 2,642 to 2,678 | 3,360 | 3,386 |
 | `aged_rss_mib` | 107 to 117 | 200 | 260 |
-| p99 during the backup, ms | 8.4 to 8.5 | 74 | not done |
+| p99 during the backup, ms | 8.4 to 8.5 | 74 | failed |
 | During the export, and the pruning | 13 to 16; 15, 23, 16 | 62; 65 | |
-| `backup_s` | 27 to 30 | 446 | |
+| `backup_s` | 27 to 30 | 446 | 823 |
 | `longest_gap_ms` | 9 to 10 | 67 | |
 | `blocking_reads` | 0 | 0 | |
+
+**The run of 32 million failed:** a good settlement timed out after 60 s and was refunded, during the 19 minutes of backup,
+export, pruning and expiry. Its pruning took 246 s, at under half the rate of the other's, so the stall was probably there.
+The kernels' logs were not kept, and we do not know whether the store or the machine stalled. The first suspect is a merge
+of the expired keys' tombstones, which comes before checkpoints once it is in arrears. Run it again with `--keep`, and read
+`vatkeep_stall_seconds_total`.
 
 Bytes written and stored for each swap are level. The rate is not shown to be: it fell by an eighth while each large
 store grew, and we cannot say how much of the 0.57 was the machine's other work. A store of 100 million did not fit.
