@@ -210,6 +210,7 @@ impl Log {
         let mut state = self.state.lock();
         assert!(index <= state.index.last().index, "entry {index} is committed but not in the log");
         state.committed = state.committed.max(index);
+        self.leisure.set_ready_epochs(state.ready_epoch_ends().count());
     }
 
     pub fn keep_from(&self, index: u64) {
@@ -299,6 +300,7 @@ impl Log {
         let mut later = state.index.slots.iter().skip((index - state.index.base.index) as usize);
         state.is_idle = later.all(|slot| slot.data_bytes == 0);
         state.index.epoch_ends.retain(|&end| end > index);
+        self.leisure.set_ready_epochs(state.ready_epoch_ends().count());
         while state.index.base.index < index
             && (state.index.base.index + 1 < state.keep_from || state.index.held_bytes > most_kept_bytes)
         {

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -36,11 +36,16 @@ const MOST_TURN_DELAY: Duration = Duration::from_millis(100);
 pub(crate) struct Leisure {
     logged_bytes: AtomicU64,
     delayed_us: AtomicU64,
+    ready_epochs: AtomicUsize,
 }
 
 impl Leisure {
     pub fn logged(&self, bytes: usize) {
         self.logged_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn set_ready_epochs(&self, epochs: usize) {
+        self.ready_epochs.store(epochs, Relaxed);
     }
 
     pub fn begin_round(&self) {
@@ -66,11 +71,17 @@ impl Pace {
     /// Unless it is behind, the job also waits between pieces, until the log has grown by `spare_bytes`.
     pub fn at_leisure(self, leisure: &Arc<Leisure>, spare_bytes: u64) -> Self {
         let until_bytes = leisure.logged_bytes.load(Relaxed) + spare_bytes;
-        Self { leisure: (self.behind == 0).then(|| (leisure.clone(), until_bytes)), ..self }
+        Self { leisure: Some((leisure.clone(), until_bytes)), ..self }
+    }
+
+    /// On a crowded disk a job can last so long that the store falls behind during it, and the kernel then waits for it.
+    fn behind_now(&self) -> usize {
+        let ready_epochs = self.leisure.as_ref().map_or(0, |(leisure, _)| leisure.ready_epochs.load(Relaxed));
+        self.behind.max(ready_epochs.saturating_sub(1))
     }
 
     fn delay_after(&self, piece: Duration) -> Option<Duration> {
-        let (leisure, until_bytes) = self.leisure.as_ref()?;
+        let (leisure, until_bytes) = self.leisure.as_ref().filter(|_| self.behind_now() == 0)?;
         let left_us = MOST_DELAY_US.saturating_sub(leisure.delayed_us.load(Relaxed));
         let delay = (piece * DELAY_FACTOR).min(Duration::from_micros(left_us));
         (delay >= LEAST_DELAY && leisure.logged_bytes.load(Relaxed) < *until_bytes).then(|| {
@@ -93,7 +104,7 @@ impl Pace {
     pub fn write(&mut self, file: &(impl File + ?Sized), offset: u64, bytes: &[u8]) -> io::Result<()> {
         file.write_at(offset, bytes)?;
         self.unsent_bytes += bytes.len().max(REQUEST_BYTES);
-        if self.unsent_bytes >= PIECE_BYTES << self.behind.min(4) {
+        if self.unsent_bytes >= PIECE_BYTES << self.behind_now().min(4) {
             self.unsent_bytes = 0;
             let began = Instant::now();
             file.write_back()?;
@@ -142,6 +153,7 @@ impl Turns {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Disk, SimDisk};
 
     const PIECE: Duration = Duration::from_millis(30);
 
@@ -161,6 +173,15 @@ mod tests {
         assert_eq!(busy.delay_after(PIECE), Some(PIECE * DELAY_FACTOR));
         leisure.logged(100);
         assert_eq!(busy.delay_after(PIECE), None);
+    }
+
+    #[test]
+    fn a_job_that_began_with_time_to_spare_gives_way_less_once_checkpoints_wait_for_it() {
+        let leisure = Arc::<Leisure>::default();
+        let (mut job, file) = (Pace::new(0).at_leisure(&leisure, 100), SimDisk::new(1).open("rows").unwrap());
+        leisure.set_ready_epochs(3);
+        job.write(&*file, 0, &vec![1; 3 * PIECE_BYTES]).unwrap();
+        assert_eq!((job.unsent_bytes, job.delay_after(PIECE)), (3 * PIECE_BYTES, None));
     }
 
     #[test]
