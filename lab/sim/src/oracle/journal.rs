@@ -18,7 +18,7 @@ pub enum Fact {
     Declined(Id),
     Opened,
     Decided(Id),
-    Seen(Id),
+    Seen(Id, Seen),
     Revoked(Id),
     Waiting(u32),
     Resumed(u32),
@@ -133,10 +133,10 @@ impl Oracle {
                 let decision = promise.decision.take().filter(|_| lost);
                 promise.lost_decisions.extend(decision.map(|(_, decision)| decision));
             }
-            Fact::Seen(id) => {
-                let seen = &mut self.promise_mut(id).seen;
-                *seen = seen.and_then(|(outcome, count)| (count > 1).then(|| (outcome, count - 1)));
-            }
+            Fact::Seen(id, undone) => self.promise_mut(id).seen.retain_mut(|(seen, count)| {
+                *count -= u32::from(*seen == undone);
+                *count > 0
+            }),
             Fact::Revoked(id) => self.object_mut(id).revoked = false,
             Fact::Waiting(wait) => self.waits[wait as usize].state = WaitState::Undone,
             Fact::Resumed(wait) => self.waits[wait as usize].state = WaitState::Waiting,

@@ -202,7 +202,7 @@ impl Oracle {
             origin,
             decision: None,
             lost_decisions: vec![],
-            seen: None,
+            seen: vec![],
         }));
         id
     }
@@ -375,7 +375,8 @@ impl Oracle {
             _ => self.may_end(call.target.id, Some(vat.kernel), |end| end == Decision::Object(object)),
         };
         assert!(right, "identity: {id:?} was sent to {:?} but reached {object:?}", call.target.id);
-        let denied = matches!(self.promise(id).seen, Some((Seen::Rejected(_, Effect::DidNotRun), _)));
+        let denied =
+            matches!(self.promise(id).sightings().next(), Some(Seen::Rejected(_, Effect::DidNotRun)));
         assert!(
             !(denied && committed) || self.predates_rollback(id),
             "marks: {id:?} ran after its sender was told that it did not"
@@ -425,8 +426,7 @@ impl Oracle {
     pub fn resolve(&mut self, id: Id, decision: Decision, in_time: bool) {
         let promise = self.promise(id);
         let Origin::Open { vat, .. } = promise.origin else { panic!("{id:?} has no resolver") };
-        let seen = promise.seen.map(|(seen, _)| seen);
-        let seen = seen.filter(|seen| !self.may_meet_lost_state(id) && !self.is_loss(*seen));
+        let seen = promise.sightings().find(|seen| !self.may_meet_lost_state(id) && !self.is_loss(*seen));
         let undecided = promise.decision.is_none();
         assert!(
             !(undecided && matches!(seen, Some(Seen::Rejected(Code::Abandoned, _)))),

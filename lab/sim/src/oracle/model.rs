@@ -89,8 +89,14 @@ pub struct Promise {
     pub decision: Option<(Stamp, Decision)>,
     /// Decisions that were durable on a disk that has since been lost.
     pub lost_decisions: Vec<Decision>,
-    /// The outcome, and how many have seen it.
-    pub seen: Option<(Seen, u32)>,
+    /// Each outcome that has been seen, oldest first, and how often. Only a loss makes it more than one.
+    pub seen: Vec<(Seen, u32)>,
+}
+
+impl Promise {
+    pub fn sightings(&self) -> impl Iterator<Item = Seen> {
+        self.seen.iter().map(|(seen, _)| *seen)
+    }
 }
 
 #[derive(Debug)]

@@ -63,23 +63,24 @@ impl Oracle {
         );
 
         let outlived_key = matches!(&promise.origin, Origin::Call(call) if call.outlived_key);
-        let (first, count) = promise.seen.unwrap_or((seen, 0));
-        assert!(
-            first == seen
-                || self.may_meet_lost_state(id)
-                || outlived_key
-                || self.is_loss(first)
-                || self.is_loss(seen),
-            "one outcome: {id:?} was seen as {first:?}, then as {seen:?}"
-        );
+        if let Some(other) = promise.sightings().find(|other| *other != seen && !self.is_loss(*other)) {
+            assert!(
+                self.may_meet_lost_state(id) || outlived_key || self.is_loss(seen),
+                "one outcome: {id:?} was seen as {other:?}, then as {seen:?}"
+            );
+        }
         let one_way = matches!(&promise.origin, Origin::Call(call) if call.one_way);
         assert!(
-            !one_way || count == 0 || self.predates_rollback(id),
+            !one_way || promise.seen.is_empty() || self.predates_rollback(id),
             "exactly once: the failure of {id:?} was reported twice"
         );
-        self.promise_mut(id).seen = Some((first, count + 1));
+        let sightings = &mut self.promise_mut(id).seen;
+        match sightings.iter_mut().find(|(other, _)| *other == seen) {
+            Some((_, count)) => *count += 1,
+            None => sightings.push((seen, 1)),
+        }
         if let Some(kernel) = observer {
-            self.note(kernel, Fact::Seen(id));
+            self.note(kernel, Fact::Seen(id, seen));
         }
     }
 
@@ -272,7 +273,7 @@ impl Oracle {
         }
         let unaccounted = |&(id, call): &(Id, &Call)| {
             let has_run = call.delivery.is_some_and(|delivery| delivery.committed);
-            let owed = matches!(call.sent, Sent::At(_)) && !has_run && self.promise(id).seen.is_none();
+            let owed = matches!(call.sent, Sent::At(_)) && !has_run && self.promise(id).seen.is_empty();
             if !owed || self.may_be_lost(id, call) {
                 return false;
             }

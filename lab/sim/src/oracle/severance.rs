@@ -104,6 +104,32 @@ mod tests {
         see_a_call_lost(1);
     }
 
+    /// Kernel 1 sees its promise rejected, and kernel 0, which has retired it, sees it lost. Then kernel 1 sees it lapse.
+    fn see_two_outcomes(crashes_between: bool) {
+        let mut oracle = Oracle::default();
+        (0..2).for_each(|_| oracle.add_kernel());
+        oracle.retire(0, 1);
+        let promise = oracle.open(Vat { kernel: 1, number: 1 }, None);
+        oracle.import(promise, 0);
+        oracle.observe(Some(1), promise, Seen::Rejected(Code::Abandoned, Effect::Ran));
+        oracle.observe(Some(0), promise, Seen::Rejected(Code::PeerRetired, Effect::InDoubt));
+        if crashes_between {
+            oracle.recovered(1, 0, false);
+        }
+        oracle.observe(Some(1), promise, Seen::Rejected(Code::Overdue, Effect::Ran));
+    }
+
+    #[test]
+    fn a_loss_does_not_keep_alive_an_outcome_that_a_crash_has_undone() {
+        see_two_outcomes(true);
+    }
+
+    #[test]
+    #[should_panic(expected = "one outcome: #0")]
+    fn a_loss_excuses_no_two_other_outcomes() {
+        see_two_outcomes(false);
+    }
+
     /// Kernel 0 has retired kernel 1, and is left in doubt of its call to a forged name that gives `home`.
     fn doubt_a_call_to_a_forgery(home: usize) {
         let mut oracle = Oracle::default();

@@ -165,7 +165,7 @@ impl World {
 
     /// How a vat or client has seen a promise settle, or a one-way send fail.
     pub fn outcome(&self, id: Id) -> Option<Result<(), (Code, Effect)>> {
-        self.stage.borrow().oracle.promise(id).seen.map(|(seen, _)| match seen {
+        self.stage.borrow().oracle.promise(id).sightings().next().map(|seen| match seen {
             Seen::Rejected(code, effect) => Err((code, effect)),
             Seen::Value(_) | Seen::Object => Ok(()),
         })
