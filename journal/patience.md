@@ -48,6 +48,29 @@ The longest wait of a strike, as the median of four, at 4,000 swaps a second on 
 | 95 | 173 | 151 | 182 | 147 |
 | 130 to 160 | 413 | 320 | 240 | 280 |
 
+On an idle 32-core EPYC at 8,334 swaps a second, one run each, as the median and the longest wait in ms. With no fault the p99
+was 20 ms and the longest 38. The accrual run was a fifth as long, on a younger store, with ten strikes a kind and not twenty.
+
+| | Killed | Power lost | Paused | Deaf | Disk full | Disk hung |
+|---|---|---|---|---|---|---|
+| Jitter | 132, 223 | 227, 391 | 253, 362 | 205, 365 | 89, 139 | 208, 288 |
+| Accrual | | | 139, 262 | 119, 168 | | |
+
+**Both miss 200 ms, and a killed leader misses 100.** Accrual is clearly the faster, by more than the shared machine had
+suggested. We kept jitter because not flapping comes first: accrual had more false alarms, would replace a steady leader for
+one stall of 40 ms, and has had no long run. Jitter had no suspicion in 30 minutes at 8,334 swaps a second and 5 with 40 ms between copies,
+as 15 runs on fresh stores at a load of 54 to 158. The next thing to try is accrual with jitter as its floor.
+
+Noticing is only part of the wait. On the shared machine a killed process took 20 ms to close its sockets, the election and boot took 5, and
+the links to peers 20 more. A swap then had its remaining syncs to make, behind all that had arrived meanwhile. The new leader's profile was
+like any other, so cold caches are not the cause.
+
+In one of the 120 strikes no other copy took over within 20 s, though no wait was longer than those above. The benchmark does
+not say which kind it was. A full disk is not noticed until the store next grows, which would explain it.
+
+`lost-machines.toml` misses its 50 ms on that machine too: bystanders' p99 was 75 and 237 ms, and 52 and 41 before the first
+fault. On six machines of 8 cores it was 156, and 125 before. We did not find the cause.
+
 ## The ceiling
 
 No rule can both sit out a 440 ms stall and replace a dead leader within 450 ms of its last word. We chose the bound: a
