@@ -305,8 +305,9 @@ impl Site {
                 bail!("that is no list of dead letters")
             };
             // The report of a send that failed names its method too.
-            let is_plan =
-                |entry: &OutboxEntry| entry.kind == "call" && entry.method.as_deref() == Some("act");
+            let is_plan = |entry: &OutboxEntry| {
+                matches!(&*entry.kind, "call" | "one-way") && entry.method.as_deref() == Some("act")
+            };
             for letter in page.rows.into_iter().filter(|it| is_plan(&it.entry)) {
                 let body = hex::decode(letter.body.context("a dead letter has no arguments")?)?;
                 let (plan, ..): (Numbered, IgnoredAny, IgnoredAny) = ciborium::from_reader(&body[..])?;
