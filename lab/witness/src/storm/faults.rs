@@ -152,6 +152,10 @@ async fn restart_beside_the_dead(storm: &Storm, dead: Slot) -> Result<()> {
 
 impl Strike {
     async fn run(&self, storm: &Storm) -> Result<Fault> {
+        self.apply(storm).await.with_context(|| format!("{:?} at kernel {}", self.kind, self.kernel))
+    }
+
+    async fn apply(&self, storm: &Storm) -> Result<Fault> {
         let Self { kind, kernel, other, .. } = *self;
         let site = &storm.site;
         let (network, proxy) = (&site.network, &site.proxy);
