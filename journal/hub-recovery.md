@@ -43,3 +43,14 @@ source and a rule for newcomers, and was not built.
 
 On one box, everything shares the cores and the disk that the recovery saturates. Swaps that never touch the hub went from 30 ms
 to 400 for those 6 s on a slow machine, and the hub's own clients cannot do better than they do.
+
+## On a disk that is far too busy
+
+One run shared its disk with a store of 32 million, and swaps that avoid the hub took 2 to 4 s. From 6 s after the heal the hub
+answered nothing for 70 s, until the load ended. The logs were not kept. [That store's run](aged.md) timed a settlement out at about
+the same time.
+
+We suspect that both were waiting for a checkpoint. A background job chose the size of its pieces as it began, so one that began with
+time to spare wrote 256 KiB at a time, and waited for each, however long the kernel had been stalled behind it. It now looks again at each
+piece. **That is not shown to be the cause.** With 300 ms added to each of a small hub's syncs and pieces, neither version stalled
+on a checkpoint: both, and 0.3.0, fell to about 1,200 settlements a second and refused the rest.

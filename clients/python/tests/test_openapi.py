@@ -104,4 +104,11 @@ def test_metrics_pass_promtool_hold_no_secret_and_feed_every_alert(cluster: Clus
     subprocess.run(["promtool", "test", "rules", alerts / "vatkeep.test.yml"], check=True)
     used = set(re.findall(r"vatkeep_\w+(?:\{.*?\})?", (alerts / "vatkeep.rules.yml").read_text()))
     assert used
-    assert [name for name in used if not re.search(f"^{re.escape(name)}[ {{]", metrics, re.MULTILINE)] == []
+    assert [name for name in used if not re.search(series(name), metrics, re.MULTILINE)] == []
+
+
+def series(selector):
+    if excluding := re.fullmatch(r'(\w+)\{(\w+)!~"(.*)"\}', selector):
+        name, label, excluded = excluding.groups()
+        return f'^{name}{{(.*,)?{label}="(?!({excluded})")'
+    return f"^{re.escape(selector)}[ {{]"
