@@ -467,3 +467,83 @@ Each change to an earlier test, and to the simulator's oracle, was read. These a
 | The oracle | Believes the kernel that it declined a call for want of space. An expiring call whose result no one reads may vanish. |
 | The simulator's wait for a crank that runs aside | At most 3 ms. With a longer one, seeds 915 and 2258 did not settle in 60 s. |
 | The simulator's fixed seeds | Draw other runs, so they may no longer reach the bugs that they once found |
+
+## The last changes to 0.4.0
+
+The changes from 59d3aa7 to 1b78ace were read, and the check was extended, by a model that wrote none of them.
+
+| New promise | Where it is checked |
+|---|---|
+| A restored escrow refunds only on a ledger's word | `a_restored_escrow_that_reaches_no_ledger`. With the modules of 59d3aa7 it says "refunded" of an ID that was paid. |
+| An answer at the decision is final, and is applied | `an_answer_at_the_decision`, and 5 in 16 of the storms' settlements |
+| A call that was answered is no dead letter | `losses` compares each letter with the diaries. Two doctored records break that. |
+| A torn tail is truncated | Half of all power losses now leave some sectors written. Before, they undid every unsynced write, so **no real process had met a torn tail.** With torn tails taken for damage, `aged` stops in 10 s. |
+| A kernel that is slow for good answers or refuses in 60 s | Two stories. The longest waits were 27 s for a slow disk and 43 s for a slow vat. |
+| A cut that outlasts an expiry refuses new calls | `a_cut_that_outlasts_the_timeout` |
+
+### What it found
+
+| Finding | Found by | Result |
+|---|---|---|
+| **Matched instructions made money.** A ledger was restored after its offer and reopened. The other party's offer then committed, and nothing was listed. | reading, and then staged: 10 units were made | [Taken out](protocols.md) |
+| **A vat shed a queue that was quick.** After three endless loops, 1,279 of 1,500 trivial calls got `QueueFull`. Its pace began at the loops' cost, and faded too slowly. | one send in an upgrade's storm, and then `a_few_loops_before_quick_calls` | Fixed: the pace is timed over two rounds of cranks |
+| **A sleep ended up to 1 ms early**, 17 times in 30,000, since it was counted from a clock that is rounded down | `a_flood_of_timers_and_drops` | Fixed: a span counts from the next millisecond |
+| A swamped escrow could shed its own call that closes a settlement, after the client had its answer | reading; not staged | Fixed: the answer waits until that call has begun |
+
+The first guess at the shedding used one loop and 500 calls, and held. It was just short: 27 s by the wrong estimate.
+
+### Changes to the check itself
+
+The earlier changes to the check, from 5359b7c to 59d3aa7, had been read only by their author.
+
+| Change | Verdict |
+|---|---|
+| Earlier: 800 ms for a failover after false alarms, where 0.3.0 had 450 | Looser. It is 450 again, and holds, with medians of 350 to 390 ms. |
+| Earlier: a call that has begun may be refused a send that has an expiry | Looser, as the promise requires. The judge does not check that the outbox was really late. |
+| Earlier: a send with no label may be declined after any full disk | Looser than it need be. The diary does not say where or when such a send went. |
+| Now: an escrow that was upgraded from 0.3 may end a settlement with an error | Looser, as its manual says. It must then keep nothing, and move nothing. |
+| Now: an early answer need not say `applied` | The escrow's books must show it in the end |
+
+The first version of the dead letters' claim stopped a storm by its own mistake. It took the report of a failed send for a call.
+
+### Results
+
+The whole check was run at 5c68acb, whose product is that of 1b78ace. All its parts ran at once on a shared 32-core machine, with
+seed 1102, and took six minutes. **All 238 claims held.**
+
+| Run | Faults | Requests in storms | Checks |
+|---|---|---|---|
+| All 59 stories | | | 187,066 |
+| The four storms | 160 | 96,597 | 2,416,708 |
+| `aged`, with one copy and three | 90 | | 1,839,994 |
+| `upgrade` from 5359b7c, storms with one copy and three | 88 | 69,730 | 1,972,405 |
+| The same, aged stores | 23 | | 1,839,997 |
+
+**In the run before it, three storms did not finish** (seed 1101, at 1a4e1e1). In each, an operator's command had no answer in 60 s.
+Two were still on 0.3.0's program. The machine was saturated, and the other storms took three times as long as usual. The
+command was not recorded, and is inferred to be an audit: that seed has one early in each of the three. An audit took under a
+second on the usual disk, 4 s with syncs of 0.3 s, 29 s with syncs of 1 or 2 s, and over 280 s with syncs of 5 s. No time is
+promised for one. The limit was left as it is, and a storm now names the fault at which it stops. That seed's storms held at 1b78ace.
+
+| Median of five, until another copy leads | ms |
+|---|---|
+| Killed | 28 |
+| Busy, and paused or cut off | 92, 98 |
+| The same, after false alarms | 377, 390 |
+| Idle, and paused or cut off | 616, 613 |
+
+Not checked: the 60 s at a full backlog, a hub, waits after a cut under overload, patience on machines that are short of CPU, a
+hand-over to a copy that is behind, `never_restored`, the refusal of an upgrade that changes a stored type, the client libraries,
+TLS, and faults on more than one machine.
+
+### Changed tests
+
+These are looser; the rest are as strict or stricter. No fault test's seed was changed.
+
+| Test | Now | Verdict |
+|---|---|---|
+| A leader that keeps stalling keeps the lead | Stalls of up to 300 ms, not 440 | Sound: that is 0.3.0's figure, and 440 contradicts a failover in 450 |
+| The oracle | A repeat may run again once its key has expired, and any slow vat may shed | Both are the contract |
+| The simulator's cold reads | A fetch warms the absent keys beside it, and waits in a row count as one | It was changed so that two scenarios could reach their case. A real page warms its neighbours too. |
+| `bench backlog --load payments` | `settle_s` no longer waits for new calls, which is 5.5 s less at 6 million. Its reserves name an escrow and no timeout, so they set no alarm, which is 5 to 16% less. | **Figures from before and after do not compare.** A real escrow's reserve has a timeout, unless it has a condition. |
+| The alerts' metrics exist | A selector that excludes methods needs a series with some other method | As strict. It was compared as text, which no series could match. |
