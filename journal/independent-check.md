@@ -505,6 +505,8 @@ The earlier changes to the check, from 5359b7c to 59d3aa7, had been read only by
 | Now: an early answer need not say `applied` | The escrow's books must show it in the end |
 
 The first version of the dead letters' claim stopped a storm by its own mistake. It took the report of a failed send for a call.
+The restored escrow's story at first required "committed" after the heal, and failed about once in 50 runs. If the second ledger
+answers over a timeout after the first, every leg is listed as in doubt, as the manual says. It now takes that too, and never "refunded".
 
 ### Results
 

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Promise::Money,
     follower::Follower,
-    record::{Answer, Decided, Entry, now_ms, random_id},
+    record::{Answer, Decided, Entry, Status, now_ms, random_id},
     site::until,
 };
 
@@ -127,11 +127,14 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
     let claim = "a restored escrow that reaches no ledger does not say \"refunded\"";
     stage.verdict.require(Money, claim, status["outcome"] != "refunded", || status.to_string());
     drop(cuts);
-    let mut got = market.outcome(&stage.site, &repeat).await?;
-    if got == "Threw" {
-        got = market.pay(&stage.site, "paid", 1, 10).await?;
+    if market.outcome(&stage.site, &repeat).await? == "Threw" {
+        market.pay(&stage.site, "paid", 1, 10).await?;
     }
-    stage.expect(Money, "once it reaches them, it says that the ID was paid", &*got, "committed");
+    // It is in doubt if only one ledger's answer comes in time.
+    let status: Status = stage.site.get(&market.desk, "status", json!(["paid"])).await?;
+    let is_true = matches!((&*status.outcome, &status.in_doubt[..]), ("committed", []) | ("pending", [0, 1]));
+    let claim = "once it reaches them, it says that the ID was paid, or lists every leg";
+    stage.verdict.require(Money, claim, is_true, || format!("{status:?}"));
     stage.expect_paid(&market, "a restored escrow pays nothing twice", 10).await?;
 
     let (from_payee, new) = (cut(stage, C), hurried("new", 2));
