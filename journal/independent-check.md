@@ -505,8 +505,9 @@ The earlier changes to the check, from 5359b7c to 59d3aa7, had been read only by
 | Now: an early answer need not say `applied` | The escrow's books must show it in the end |
 
 The first version of the dead letters' claim stopped a storm by its own mistake. It took the report of a failed send for a call.
-The restored escrow's story at first required "committed" after the heal, and failed about once in 50 runs. If the second ledger
-answers over a timeout after the first, every leg is listed as in doubt, as the manual says. It now takes that too, and never "refunded".
+The restored escrow's story at first required "committed" after the heal, and failed in some runs. A late answer was the first guess,
+and staging one disproved it. In 5 runs of 97, one reserve was withdrawn and the other arrived. Only one ledger then answers, so every leg is listed
+as in doubt, as the manual says. The story now takes that too, and never "refunded". Sending the withdrawn reserve again would spare the operator.
 
 ### Results
 

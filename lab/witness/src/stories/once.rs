@@ -130,7 +130,7 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
     if market.outcome(&stage.site, &repeat).await? == "Threw" {
         market.pay(&stage.site, "paid", 1, 10).await?;
     }
-    // It is in doubt if only one ledger's answer comes in time.
+    // It is in doubt if one reserve had left, and the other is withdrawn.
     let status: Status = stage.site.get(&market.desk, "status", json!(["paid"])).await?;
     let is_true = matches!((&*status.outcome, &status.in_doubt[..]), ("committed", []) | ("pending", [0, 1]));
     let claim = "once it reaches them, it says that the ID was paid, or lists every leg";
