@@ -107,7 +107,7 @@ def test_metrics_pass_promtool_hold_no_secret_and_feed_every_alert(cluster: Clus
     assert [name for name in used if not re.search(series(name), metrics, re.MULTILINE)] == []
 
 
-def series(selector):
+def series(selector: str) -> str:
     if excluding := re.fullmatch(r'(\w+)\{(\w+)!~"(.*)"\}', selector):
         name, label, excluded = excluding.groups()
         return f'^{name}{{(.*,)?{label}="(?!({excluded})")'
