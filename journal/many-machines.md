@@ -92,3 +92,52 @@ The guess was that overlapping rounds, being smaller and more, had filled the ma
 shorten the median, so they stay. The rest was not traced at this size. On 12 kernels the one clear change is the copies'
 clock, which wakes 2.6 times as often and takes 3 ms more a second in each process; for 1,800 that would be 5 of the 10 cores. The p99 of 64 includes one stall of 1.2 s, whose
 cause was not found; most of that run's seconds had a p99 near 50.
+
+## The last runs
+
+All are of `1b78ace`'s kernels, on VMs of 8 cores, with `--alone 1`. No run broke an invariant, was void, or left anything in
+doubt. The files' limit on bystanders' p99 is 60 ms, and **no run met that as stated**; the checker widens it for the slowest disk.
+
+| | `cluster-failures.toml` | `cluster-thousand.toml` | `cluster-hub.toml` |
+|---|---|---|---|
+| Machines; kernels × copies | 61; 600 × 3 | 61; 1,000 × 3 | 20; 600 × 1 |
+| Operations, and seconds of load | 7,499,565 in 900 | 499,147 in 60 | 1,252,294 in 150 |
+| Bystanders: p50, p99, p99.9, ms | 37, 87, 141 | 39, 88, 242 | 19, 68, 98 |
+| The widened limit on p99 | 107 | 153 | 107 |
+| The p99 of the hub's own clients | **miss:** 122 | 93 | 76 |
+| Share touched; its p50, p99, ms | 10.2%; 42, 988 | None | 23.5%; infinite |
+| `recovery_s` | 2.6 | | 5.3, and calm after 5 s |
+| Refused | 3,886 | 0 | 194,507 (15.5%) |
+| Left out, because their clients' machine was down | 119,859 (1.6%) | 0 | 0 |
+| Cores that the kernels used | 65 | 78 | 26 |
+
+The 15 minutes had these faults. The last column is the worst second's p99 over the whole network.
+
+| At, s | Machine | Fault | ms |
+|---|---|---|---|
+| 100 | The hub's leader | Loses power for 10 s | 2,120 |
+| 190 | The busiest core kernel's leader, 30 other copies, and clients | Cut off for 30 s | 2,007, and 2,087 at the heal |
+| 290 | The hub's leader | Cut off for 30 s | 1,500 |
+| 400 | A follower of the hub | Destroyed. Its replacement started 40 s later, and had been filled after 55 s more. | Under 300 |
+| 579 | The second core kernel's leader, 30 other copies, and clients | Loses power for 10 s | 565 |
+| 649 | The third's, likewise | Destroyed, and replaced after 38 s | 437, and 875 when its clients came back |
+| 801 | The hub's leader | Loses power for 10 s | 2,161 |
+
+The hub had a new leader within about 0.15 s of each power loss, but took about 3 s to be calm. Whether that is its 319 peers
+reconnecting or its cold caches was not measured.
+
+All 3,886 refusals were `Busy`, in one second, to the clients that had been cut off for 30 s: they had spent their retries, and
+then all submitted at once. They are among the waits left out, so `refused_pct` is 0; as a share of all operations they are 0.05%,
+over the file's 0.01.
+
+The hub's cut, as p50 and p99 in ms. In the cut, 89% of what needs the hub fails; nothing else does, and nothing that starts after the heal.
+
+| Stream | Before | During | The 10 s after the heal | Later |
+|---|---|---|---|---|
+| Through the hub | 21, 47 | Infinite | 25, 4,118 | 18, 77 |
+| The hub's own clients | 27, 57 | Infinite | 38, 4,314 | 26, 82 |
+| Wholesale | 21, 50 | 19, 51 | 21, 56 | 26, 91 |
+| Retail | 19, 44 | 17, 42 | 16, 49 | 15, 61 |
+
+At `6a5d158`, on a machine that it shared, the hub was calm after 10 s with a relapse of 3, and its own clients' median in those
+10 s was 3.6 s. At `9c087e2`, on other VMs, it was calm after 4 s and bystanders' p99 was 41 ms.
