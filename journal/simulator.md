@@ -248,3 +248,36 @@ those seeds on all, for a few hundred, found in minutes what takes 100,000 ordin
 
 About 0.11 s with one copy and twice that with three, on a busy machine, and the profile is flat: `memmove` has 7 to 9%, and no
 function of ours 2%. Link-time and profile-guided optimisation for the machine's own processor saved 12%, with the same fingerprints.
+
+## The full runs of 0.4.0
+
+At d0e7d01, seeds 0 to 99,999 pass with one copy and with three, each run once. The program was the simulator alone, built
+with the optimisations above. It took 36 minutes on 32 cores that other checks shared.
+
+| Path | One copy | Three |
+|---|---|---|
+| Cranks | 301,219,186 | 327,409,706 |
+| Faults, and hung disks besides | 1,330,744; 37,348 | 1,437,810; 37,790 |
+| Calls withdrawn as expired | 825,097 | 858,169 |
+| Sends refused as late | 77,876 | 56,334 |
+| Cold rows fetched, and reads that waited | 199,331,876; 25,067 | 187,644,354; 22,980 |
+| Cranks run aside | 17,756,756 | 19,792,447 |
+| Calls refused as overload | 1,678,687 | 1,401,865 |
+| Calls declined for want of space | 146,190 | 472 |
+| Leaders that could not run a vat, whose disk had hung, or was full | | 14,606; 5,649; 8,803 |
+| Syncs that freed the log before their round ended | | 127,295,752 |
+| Checkpoints sent to a copy | | 252,060 |
+| Seeds that settled in 30 to 45 s, and in over 45 | 24; 2 | 33; 0 |
+
+Pruning is the example vats' own work, so no seed reaches it. With three copies four calls were in doubt. No state is lost there,
+so the oracle allows that only for a forged name or the retired liar; the four were not looked at.
+
+A run at d4a1fdc was stopped for later changes, after 13,500 seeds with one copy and 12,500 with three. Seed 2693 had failed, by the
+oracle's fault. It kept one outcome for each promise, with a count of those who had seen it. A peer's excused loss raised that
+count, so the outcome outlived the crash that undid it. Each outcome is now counted apart, and that seed passes on the same kernel.
+
+All eleven planted bugs were caught by the simulator at d0e7d01. At a880ed6 the drill also caught the six that it judges. For four of those its first
+complaint was that a kernel's records could not be read, which names no broken promise. One patch had still applied and no longer compiled.
+
+The margin is thin for a kernel with tiny epochs, slow checkpoints and cold rows. Its queues are each bounded, at 20 s for
+the door and 30 s for a slow vat, but a call can wait in several, and nothing bounds the sum.
