@@ -133,7 +133,7 @@ crank that did not commit, so the next ran aside, at two changes of thread for e
 A backup wrote in small pieces, but one after another, so it took all that the disk had. It now waits twice as long as
 each piece took, while the log is in use. That triples its time for a p99 of 8.5 ms in place of 11.
 
-`vatkeep-lab bench aged --settlements N --seconds S`. The idle runs are of `3cd9801`. The shared ones are of `bc6d1b0` with
+`vatkeep-lab bench aged --settlements N --seconds S`. The idle runs are of `3cd9801`. The shared ones are of `bc74d6d` with
 the shorter pages, and ran at the same time as each other, beside compilers and drills that made every sync slow.
 
 | | Idle, three runs | Shared | Shared |

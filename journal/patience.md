@@ -69,7 +69,10 @@ In one of the 120 strikes no other copy took over within 20 s, though no wait wa
 not say which kind it was. A full disk is not noticed until the store next grows, which would explain it.
 
 `lost-machines.toml` misses its 50 ms on that machine too: bystanders' p99 was 75 and 237 ms, and 52 and 41 before the first
-fault. On six machines of 8 cores it was 156, and 125 before. We did not find the cause.
+fault. On six machines of 8 cores it was 156, and 125 before. So the limit is used up by three copies' ordinary
+waits before a machine is lost, and quicker elections cannot meet it. Of [two ways to shorten those](overlap.md), one lost and the other gains
+little at this rate. The run of 237 was not traced. On a slower day the workload overloaded both this program and 0.3.0, from its third second,
+before any machine was lost. This one then fared worse: it refused 24% where 0.3.0 refused 4%, in one run each.
 
 ## The ceiling
 
