@@ -36,7 +36,7 @@ impl Moment {
         history::value_step(Self::unrecorded_now)
     }
 
-    pub(crate) fn unrecorded_now() -> Self {
+    fn unrecorded_now() -> Self {
         crank::host(|host| Ok(Self(host.moment().0)))
     }
 
@@ -53,6 +53,13 @@ impl Add<Duration> for Moment {
     fn add(self, span: Duration) -> Self {
         Self(self.0.saturating_add(whole_ms(span.saturating_add(Duration::from_nanos(999_999)))))
     }
+}
+
+/// When a wait that begins now ends. A crank's moment is rounded up, so that no span ends early, and so it has usually
+/// yet to come. An empty span cannot end early, and ends at the moment before.
+pub(crate) fn end_of(span: Duration) -> Moment {
+    let now = Moment::unrecorded_now();
+    if span.is_zero() { Moment(now.0.saturating_sub(1)) } else { now + span }
 }
 
 impl From<Moment> for Deadline {

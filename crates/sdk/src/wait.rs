@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use vatkeep_abi::{Deadline, Handle, Settled, Until};
 
 use crate::{
-    Moment, Promise, Result, clock, crank,
+    Promise, Result, clock, crank,
     history::{self, Stop},
 };
 
@@ -109,9 +109,7 @@ fn poll_wait(&Asked { promises, until, limit }: &Asked<'_>) -> Poll<usize> {
     let deadline = match limit {
         Limit::Never => None,
         Limit::At(deadline) => Some(deadline),
-        // The kernel rounds its moment up, and a call that only yields need not wait for that.
-        Limit::After(Duration::ZERO) => Some(Moment(Moment::unrecorded_now().0.saturating_sub(1)).into()),
-        Limit::After(span) => Some((Moment::unrecorded_now() + span).into()),
+        Limit::After(span) => Some(clock::end_of(span).into()),
     };
     history::with(|history| history.stop(Stop::Wait { promises: promises.to_vec(), until, deadline }));
     Poll::Pending
@@ -144,7 +142,7 @@ pub fn timeout<W: Wait>(span: Duration, wait: W) -> impl Future<Output = Result<
     std::future::poll_fn(move |_| poll(&wait, Limit::After(span)))
 }
 
-/// Waits, but not past `deadline`: a [`crate::Time`] by the wall clock, or a [`Moment`].
+/// Waits, but not past `deadline`: a [`crate::Time`] by the wall clock, or a [`crate::Moment`].
 pub fn timeout_at<W: Wait>(
     deadline: impl Into<Deadline>,
     wait: W,
@@ -158,7 +156,7 @@ pub fn sleep(span: Duration) -> impl Future<Output = ()> {
     sleep_for(Limit::After(span))
 }
 
-/// Sleeps until a [`crate::Time`] by the wall clock, or a [`Moment`].
+/// Sleeps until a [`crate::Time`] by the wall clock, or a [`crate::Moment`].
 pub fn sleep_until(deadline: impl Into<Deadline>) -> impl Future<Output = ()> {
     sleep_for(Limit::At(deadline.into()))
 }
