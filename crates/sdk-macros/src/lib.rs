@@ -2,6 +2,7 @@
 
 mod captures;
 mod methods;
+mod packed;
 mod shape;
 mod state;
 
@@ -20,6 +21,9 @@ fn expand(result: syn::Result<proc_macro2::TokenStream>) -> TokenStream {
 ///
 /// `#[record(compact)]` stores a struct without its fields' names. Messages keep them. Later code may add fields at
 /// its end, with `#[serde(default)]`.
+///
+/// `#[record(packed)]` makes a struct of integers, `bool`s, `Time`s and `Moment`s one byte string, in messages too. It is
+/// for counters that nearly every crank reads and writes. Later code can change nothing in it.
 #[proc_macro_attribute]
 pub fn record(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(state::record(options.into(), parse_macro_input!(item)))

@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
 
-use crate::shape;
+use crate::{packed, shape};
 
 #[derive(Default)]
 struct Options {
@@ -12,6 +12,7 @@ struct Options {
     version: Option<LitInt>,
     from: Option<Type>,
     compact: bool,
+    packed: bool,
 }
 
 impl Options {
@@ -22,8 +23,13 @@ impl Options {
                 "name" => options.name = Some(meta.value()?.parse()?),
                 "version" => options.version = Some(meta.value()?.parse()?),
                 "from" => options.from = Some(meta.value()?.parse()?),
-                "compact" => options.compact = true,
-                _ => return Err(meta.error("expected `name`, `version`, `from` or `compact`")),
+                "compact" if !options.packed => options.compact = true,
+                "packed" if !options.compact => options.packed = true,
+                _ => {
+                    return Err(
+                        meta.error("expected `name`, `version`, `from`, or one of `compact` and `packed`")
+                    );
+                }
             }
             Ok(())
         })
@@ -37,11 +43,22 @@ fn hash(name: &str) -> u32 {
     name.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
-fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
+/// The item with serde's codec, and an expression of type `Type`.
+fn derived(options: &Options, item: &DeriveInput) -> Result<(TokenStream, TokenStream)> {
     let compact = options.compact.then(|| {
         let expecting = format!("struct {}", item.ident);
         quote!(#[serde(rename = "$compact", expecting = #expecting)])
     });
+    let codec = quote! {
+        #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize)]
+        #[serde(crate = "::vatkeep_sdk::serde")]
+        #compact
+        #item
+    };
+    Ok((codec, shape::of_item(item, options.compact)?))
+}
+
+fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
     crate::methods::refuse_hashing(item.to_token_stream())?;
     let name = &item.ident;
     let version = options.version.as_ref().map_or(Ok(1), LitInt::base10_parse::<u8>)?;
@@ -60,7 +77,8 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
             }
         }
     });
-    let (imports, shape) = (shape::imports(), shape::of_item(item, options.compact)?);
+    let (codec, shape) = if options.packed { packed::expand(item) } else { derived(options, item) }?;
+    let imports = shape::imports();
     let from = options.from.as_ref().map(shape::of_type).map_or(quote!(None), |from| quote!(Some(#from)));
     let mut described = item.generics.clone();
     described
@@ -69,10 +87,7 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
     let (described, _, bounds) = described.split_for_impl();
     let (generics, arguments, _) = item.generics.split_for_impl();
     Ok(quote! {
-        #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize)]
-        #[serde(crate = "::vatkeep_sdk::serde")]
-        #compact
-        #item
+        #codec
 
         impl #generics ::vatkeep_sdk::Stored for #name #arguments where Self: ::vatkeep_sdk::Data {
             const VERSION: u8 = #version;

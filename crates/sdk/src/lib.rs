@@ -45,6 +45,7 @@ mod history;
 mod key;
 mod lending;
 mod map;
+mod packed;
 mod promise;
 mod reference;
 mod schema;
@@ -89,6 +90,7 @@ pub mod __private {
 
     pub use crate::{
         crank::log,
+        packed::{Packed, read_packed},
         schema::{DescribeHeld, Described, Held, Part, Shape, Type, Usage},
         stored::unknown_version,
         trail::{Capture, TraceCapture},

@@ -98,3 +98,23 @@ fn no_cut_or_changed_byte_makes_the_decoder_panic() {
         }
     }
 }
+
+#[test]
+fn a_packed_record_is_its_fields_bytes_and_nothing_else_is_read_as_one() {
+    #[record(packed)]
+    #[derive(PartialEq, Debug)]
+    struct Counts {
+        small: u16,
+        is_set: bool,
+        at: Time,
+        sum: i128,
+    }
+    let counts = Counts { small: 0x102, is_set: true, at: Time(3), sum: -2 };
+    let fields = [&[2, 1, 1, 3, 0, 0, 0, 0, 0, 0, 0, 0xfe][..], &[0xff; 15]].concat();
+    assert_eq!(encode(&counts).body, encode(&Bytes::from(fields)).body);
+    assert_agrees(counts);
+    for length in [0, 26, 28] {
+        let error = plain::<Counts>(&encode(&Bytes::from(vec![0; length])).body).unwrap_err();
+        assert!(error.contains("a packed record of 27 bytes"), "{error}");
+    }
+}

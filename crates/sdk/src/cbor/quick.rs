@@ -144,8 +144,13 @@ impl<'de> Deserializer<'de> for Quick<'_, 'de> {
 
     alike!();
 
-    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Miss> {
-        Err(miss())
+    #[inline]
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Miss> {
+        match self.rest.first().map(|first| first & SIMPLE) {
+            Some(BYTES) => self.deserialize_bytes(visitor),
+            Some(TEXT) => self.deserialize_str(visitor),
+            _ => Err(miss()),
+        }
     }
 
     #[inline(always)]
@@ -544,6 +549,20 @@ mod tests {
     fn aliases_and_swallowed_errors_do_not_mislead_it() {
         assert_agrees_after_any_change::<Aliased>(&encode(&Aliased { a: 1, b: Some(2), c: None }).body);
         assert_agrees_after_any_change::<Lenient>(&encode(&1).body);
+    }
+
+    #[test]
+    fn a_type_that_takes_any_value_is_given_strings() {
+        #[derive(Deserialize, PartialEq, Debug)]
+        #[serde(untagged)]
+        enum Either {
+            Text(String),
+            Bytes(serde_bytes::ByteBuf),
+            Number(u8),
+        }
+        let body = encode(&["né", ""]).body;
+        assert!(assert_agrees::<Vec<Either>>(&body));
+        assert_agrees_after_any_change::<Vec<Either>>(&body);
     }
 
     #[test]

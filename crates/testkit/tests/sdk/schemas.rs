@@ -106,6 +106,15 @@ vat_with!(compact, [compact] { paid: u32 }, { size: u32 }, { Shut, Held { by: u6
 vat_with!(compact_longer, [compact] { paid: u32, #[serde(default)] tip: u32 }, { size: u32 }, { Shut, Held { by: u64 } });
 vat_with!(compact_shifted, [compact] { #[serde(default)] tip: u32, paid: u32 }, { size: u32 }, { Shut, Held { by: u64 } });
 vat_with!(compact_no_default, [compact] { paid: u32, tip: Option<u32> }, { size: u32 }, { Shut, Held { by: u64 } });
+macro_rules! vat_packed {
+    ($module:ident { $($fields:tt)* }) => {
+        vat_of!($module, u64 => Thing = Thing::default(), #[record(packed)] #[derive(Default)] pub struct Thing { $($fields)* });
+    };
+}
+vat_packed!(packed { paid: u32, tip: u32 });
+vat_packed!(packed_wider { paid: u64, tip: u32 });
+vat_packed!(packed_swapped { tip: u32, paid: u32 });
+vat_packed!(packed_shorter { paid: u32 });
 vat_of!(by_text, String => first::Thing = first::Thing::default());
 vat_of!(by_signed, i64 => first::Thing = first::Thing::default());
 vat_of!(listed, u64 => Vec<first::Thing> = vec![]);
@@ -180,6 +189,15 @@ fn a_record_may_become_compact_and_then_grow_only_at_its_end() {
     assert_refused(&[compact_longer::run, compact::run], false, "things.v1` is a compact struct of");
     for codes in [[first::run, compact::run], [compact::run, compact_longer::run]] {
         assert_refused(&codes, true, "calls are open");
+    }
+}
+
+#[test]
+fn nothing_in_a_packed_record_may_change() {
+    assert_eq!(refusal(&[packed::run, packed::run], true), None);
+    assert_refused(&[packed::run, packed_wider::run], false, "[paid]` is a packed u32");
+    for code in [packed_swapped::run, packed_shorter::run] {
+        assert_refused(&[packed::run, code], false, "things.v1` is a packed struct of `paid` `tip`");
     }
 }
 
