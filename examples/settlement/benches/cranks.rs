@@ -44,6 +44,13 @@ impl Vm for Timed {
     }
 }
 
+/// Looks random, as a client's does.
+fn uuid(number: u64) -> String {
+    let digits =
+        format!("{:032x}", u128::from(number + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835));
+    [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-")
+}
+
 fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledger: impl Program + Clone) {
     let (compiler, shared) = (Compiler::new(None).unwrap(), samples.clone());
     let world = World::new().with_vm(move || Box::new(Timed(Sandbox::new(compiler.clone()), shared.clone())));
@@ -65,10 +72,8 @@ fn measure(title: &str, samples: &Samples, legs: u64, escrow: impl Program, ledg
                 if leg % 2 == 0 { -300 } else { 300 },
             )
         });
-        let settlement = Settlement {
-            note: Some(Bytes::from([2; 64])),
-            ..Settlement::new(format!("swap-{n}"), legs.collect())
-        };
+        let settlement =
+            Settlement { note: Some(Bytes::from([2; 64])), ..Settlement::new(uuid(n), legs.collect()) };
         let settling = escrow.settle(settlement);
         if n % 32 == 31 || n + 1 == count {
             assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);

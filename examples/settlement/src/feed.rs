@@ -8,7 +8,7 @@ use std::fmt::Write;
 
 use vatkeep_sdk::{Stored, prelude::*};
 
-use crate::{Page, SLICE_ROWS, is_default, page_rows};
+use crate::{Page, SLICE_ROWS, page_rows};
 
 /// Below the 30 s for which a promise stays open, and below the patience of most HTTP clients and proxies.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
@@ -56,17 +56,28 @@ pub(crate) trait Row: Stored {
 type Branch = (u64, u64);
 
 /// All but the rows, which are in a map beside it.
-#[record]
+#[record(compact)]
 #[derive(Default)]
 pub(crate) struct Feed {
-    pub last: u64,
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub pruned: u64,
-    latest: Time,
+    tip: Tip,
+    /// Those before the newest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     branches: Vec<Branch>,
     /// All who follow wait on this one promise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     news: Option<(Promise<()>, Resolver<()>)>,
+}
+
+#[record(packed)]
+#[derive(Default)]
+struct Tip {
+    last: u64,
+    pruned: u64,
+    latest: Time,
+    /// The newest branch, once there is one.
+    has_branch: bool,
+    writer: u64,
+    branched_after: u64,
 }
 
 /// A cursor, taken apart: `NUMBER-TIME`, and `-INCARNATION.START` for each branch up to that row.
@@ -91,15 +102,25 @@ impl Place {
 impl Feed {
     /// For rows that were written before there were branches. They count as this incarnation's.
     pub fn of_rows(last: u64) -> Self {
-        Self { last, ..Self::default() }
+        Self { tip: Tip { last, ..Tip::default() }, ..Self::default() }
+    }
+
+    pub fn last(&self) -> u64 {
+        self.tip.last
+    }
+
+    fn branches(&self) -> Vec<Branch> {
+        let Tip { has_branch, writer, branched_after, .. } = self.tip;
+        self.branches.iter().copied().chain(has_branch.then_some((writer, branched_after))).collect()
     }
 
     pub fn note_incarnation(&mut self) {
         let current = incarnation();
-        match self.branches.last() {
-            None => self.branches.push((current, 0)),
-            Some(&(writer, _)) if writer != current => self.branches.push((current, self.last)),
-            Some(_) => {}
+        if !self.tip.has_branch {
+            (self.tip.has_branch, self.tip.writer) = (true, current);
+        } else if self.tip.writer != current {
+            self.branches = self.branches();
+            (self.tip.writer, self.tip.branched_after) = (current, self.tip.last);
         }
     }
 
@@ -107,10 +128,10 @@ impl Feed {
     pub fn append<R: Row>(&mut self, rows: &mut Map<u64, R>, row: impl FnOnce(Stamp) -> R) -> u64 {
         self.note_incarnation();
         let at = now();
-        (self.last, self.latest) = (self.last + 1, self.latest.max(at));
-        rows.insert(&self.last, &row(Stamp(at, self.latest.0 - at.0)));
+        (self.tip.last, self.tip.latest) = (self.tip.last + 1, self.tip.latest.max(at));
+        rows.insert(&self.tip.last, &row(Stamp(at, self.tip.latest.0 - at.0)));
         self.wake();
-        self.last
+        self.tip.last
     }
 
     /// Ends the wait of all who follow.
@@ -123,7 +144,7 @@ impl Feed {
     fn cursor<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Cursor {
         let at = rows.get(&number).map_or(0, |row| row.stamp().0.0);
         let mut text = format!("{number}-{at}");
-        for (incarnation, start) in self.branches.iter().take_while(|(_, start)| *start < number) {
+        for (incarnation, start) in self.branches().into_iter().take_while(|(_, start)| *start < number) {
             _ = write!(text, "-{incarnation}.{start}");
         }
         Cursor::Text(text)
@@ -131,7 +152,7 @@ impl Feed {
 
     /// The last row before any that was written at `time` or later.
     pub fn before<R: Row>(&self, rows: &Map<u64, R>, time: Time) -> u64 {
-        let (mut low, mut high) = (self.pruned, self.last);
+        let (mut low, mut high) = (self.tip.pruned, self.tip.last);
         while low < high {
             let middle = high - (high - low) / 2;
             let Stamp(at, behind) = rows.get(&middle).expect("rows have no gaps").stamp();
@@ -142,18 +163,19 @@ impl Feed {
 
     /// The number of the cursor's row, if that row is in this history.
     fn locate<R: Row>(&self, rows: &Map<u64, R>, cursor: &Cursor) -> Result<u64> {
+        let own = self.branches();
         let Place { number, at, branches } = match cursor {
             Cursor::Text(text) => Place::parse(text).ok_or("this cursor is not the `next` of a page")?,
             &Cursor::Number(number) => {
-                Place { number, at: Time(0), branches: self.branches.iter().take(1).copied().collect() }
+                Place { number, at: Time(0), branches: own.iter().take(1).copied().collect() }
             }
         };
-        let common = branches.iter().zip(&self.branches).take_while(|(theirs, ours)| theirs == ours).count();
+        let common = branches.iter().zip(&own).take_while(|(theirs, ours)| theirs == ours).count();
         let end = |branches: &[Branch], last| branches.get(common).map_or(last, |&(_, start)| start);
-        let mut shared = number.min(end(&branches, number)).min(end(&self.branches, self.last));
+        let mut shared = number.min(end(&branches, number)).min(end(&own, self.tip.last));
         // A backup that lacks only local changes is restored with no new incarnation. Then only time tells.
-        let replaced = rows.get(&number).map_or(number > self.last, |row| row.stamp().0 != at);
-        if at != Time(0) && replaced && shared == number.min(self.last) && common == branches.len() {
+        let replaced = rows.get(&number).map_or(number > self.tip.last, |row| row.stamp().0 != at);
+        if at != Time(0) && replaced && shared == number.min(self.tip.last) && common == branches.len() {
             shared = self.before(rows, Time(at.0.saturating_add(1))).min(number.saturating_sub(1));
         }
         if shared == number {
@@ -168,9 +190,9 @@ impl Feed {
 
     /// The row after which a page begins. With no cursor, the page begins at the oldest row that is kept.
     pub fn start<R: Row>(&self, rows: &Map<u64, R>, after: Option<&Cursor>) -> Result<u64> {
-        let Some(after) = after else { return Ok(self.pruned) };
+        let Some(after) = after else { return Ok(self.tip.pruned) };
         let number = self.locate(rows, after)?;
-        ensure!(number >= self.pruned, "everything up to number {} has been pruned", self.pruned);
+        ensure!(number >= self.tip.pruned, "everything up to number {} has been pruned", self.tip.pruned);
         Ok(number)
     }
 
@@ -184,7 +206,7 @@ impl Feed {
         mut show: impl FnMut(u64, R, &mut Vec<Shown>) -> bool,
     ) -> Page<Shown, Cursor> {
         let (mut shown, mut last) = (Vec::new(), start);
-        for number in (start + 1..=self.last).take(page_rows(limit)) {
+        for number in (start + 1..=self.tip.last).take(page_rows(limit)) {
             last = number;
             if !show(number, rows.get(&number).expect("rows have no gaps"), &mut shown) {
                 break;
@@ -195,7 +217,7 @@ impl Feed {
 
     /// What to wait for, if no row comes after `start` yet.
     pub fn news(&mut self, start: u64) -> Option<Promise<()>> {
-        if start < self.last {
+        if start < self.tip.last {
             return None;
         }
         self.news.take_if(|(promise, _)| promise.settled().is_some());
@@ -209,15 +231,15 @@ impl Feed {
         through: &Cursor,
         mut forget: impl FnMut(R) -> Result<()>,
     ) -> Result<Pruned> {
-        let (wanted, first) = (self.locate(rows, through)?, self.pruned + 1);
+        let (wanted, first) = (self.locate(rows, through)?, self.tip.pruned + 1);
         for number in (first..=wanted).take(SLICE_ROWS) {
             match forget(rows.get(&number).expect("rows have no gaps")) {
                 Err(refusal) if number == first => return Err(refusal),
                 Err(_) => break,
-                Ok(()) => (_, self.pruned) = (rows.remove(&number), number),
+                Ok(()) => (_, self.tip.pruned) = (rows.remove(&number), number),
             }
         }
-        Ok(Pruned { through: self.pruned, done: self.pruned >= wanted })
+        Ok(Pruned { through: self.tip.pruned, done: self.tip.pruned >= wanted })
     }
 }
 

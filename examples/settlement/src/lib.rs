@@ -3,10 +3,9 @@
 
 pub mod escrow;
 mod feed;
+mod id;
 pub mod ledger;
 mod scope;
-
-use std::hash::Hasher;
 
 pub use escrow::{
     Connection, Decided, Desk, DeskCalls, Doubt, Escrow, EscrowCalls, EscrowReader, EscrowReaderCalls,
@@ -18,7 +17,6 @@ pub use ledger::{
     Mandate, MandateCalls, OpenHold, Position, Summary, Terms,
 };
 pub use scope::Accounts;
-use siphasher::sip128::{Hasher128, SipHasher13};
 use vatkeep_sdk::prelude::*;
 
 /// How a hold ends.
@@ -80,30 +78,12 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 const SLICE_ROWS: usize = 100;
 
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
-const MAX_ID_BYTES: usize = 128;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_NOTE_BYTES: usize = 1024;
-
-fn check_id(id: &str) -> Result<()> {
-    ensure!((1..=MAX_ID_BYTES).contains(&id.len()), "a settlement's ID must be 1 to {MAX_ID_BYTES} bytes");
-    Ok(())
-}
 
 fn check_name(name: &str, of: &str) -> Result<()> {
     ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "{of} name must be 1 to {MAX_NAME_BYTES} bytes");
     Ok(())
-}
-
-/// The key under which an ID is remembered for ever: 18 bytes for a UUID. It begins as the ID does, so IDs that come
-/// in order stay together on disk, and ends with 80 bits of a digest that only the vat can compute.
-///
-/// These keys are stored, so this must never change.
-fn id_key(salt: u64, id: &str, escrow: &str, leg: u32) -> Bytes {
-    let mut hasher = SipHasher13::new_with_keys(salt, u64::from(leg) << 32 | id.len() as u64);
-    hasher.write(id.as_bytes());
-    hasher.write(escrow.as_bytes());
-    let head = &id.as_bytes()[..if id.len() <= 16 { id.len() } else { 8 }];
-    [head, &hasher.finish128().as_bytes()[..10]].concat().into()
 }
 
 /// An operator who moves money by hand says why.

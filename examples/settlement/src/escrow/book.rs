@@ -9,7 +9,10 @@ use super::{
     Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Settlement, Status,
     progress::Progress, tellers::Route,
 };
-use crate::{Decision, HoldCalls, id_key};
+use crate::{
+    Decision, HoldCalls,
+    id::{Id, IdKey},
+};
 
 const MAX_REASON_BYTES: usize = 256;
 
@@ -26,8 +29,7 @@ pub(super) const EARLIER: u64 = 0;
 #[record(compact)]
 #[derive(Clone)]
 pub(super) struct Record {
-    #[serde(default)]
-    pub id: String,
+    id: Id,
     /// When it was submitted, unless that was to version 0.3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub at: Option<Time>,
@@ -68,7 +70,8 @@ pub(super) struct EarlierRecord {
 }
 
 impl EarlierRecord {
-    pub fn under(self, id: String) -> Record {
+    pub fn under(self, id: &str) -> Record {
+        let id = Id::of(id);
         let Self { legs, outcome, closed, funded, reason, in_doubt, unconfirmed } = self;
         Record { id, at: None, legs, outcome, closed, funded, reason, in_doubt, unconfirmed, when: None }
     }
@@ -84,7 +87,7 @@ impl Record {
         let applied = self.is_finished() && self.unconfirmed.is_empty();
         let funded = self.funded && !self.closed && self.outcome == Outcome::Pending;
         let Self { id, outcome, reason, in_doubt, .. } = self;
-        Status { id, outcome, applied, funded, reason, in_doubt, pruned: false }
+        Status { id: id.into(), outcome, applied, funded, reason, in_doubt, pruned: false }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -153,7 +156,7 @@ const KEPT: &str = "a settlement is kept until it has finished";
 impl Escrow {
     fn earlier(&self, id: &str) -> Option<Record> {
         let record = self.has_earlier.then(|| self.settlements.get(id))??;
-        Some(record.under(id.to_owned()))
+        Some(record.under(id))
     }
 
     pub(super) fn with_progress(&self, number: u64, mut record: Record) -> Record {
@@ -169,11 +172,15 @@ impl Escrow {
         self.records.get(&number).map(|record| self.with_progress(number, record))
     }
 
-    pub(super) fn find(&self, id: &str) -> Option<Found> {
-        self.find_by(id, &id_key(self.salt, id, "", 0))
+    pub(super) fn key(&self, id: &str) -> IdKey {
+        Id::of(id).key(self.counts.salt)
     }
 
-    fn find_by(&self, id: &str, key: &Bytes) -> Option<Found> {
+    pub(super) fn find(&self, id: &str) -> Option<Found> {
+        self.find_by(id, &self.key(id))
+    }
+
+    fn find_by(&self, id: &str, key: &IdKey) -> Option<Found> {
         let Some(number) = self.numbers.get(key) else {
             return self.earlier(id).map(|record| Found::Kept(EARLIER, record));
         };
@@ -197,7 +204,7 @@ impl Escrow {
 
     pub(super) fn save(&mut self, number: u64, record: &Record, newly_decided: bool) {
         if number == EARLIER {
-            return self.settlements.insert(&record.id, &EarlierRecord::of(record));
+            return self.settlements.insert(&record.id.to_string(), &EarlierRecord::of(record));
         }
         self.records.insert(&number, record);
         if newly_decided {
@@ -230,7 +237,8 @@ impl Escrow {
             (&settlement.id, settlement.when.map(|when| when.cast::<Ref>().pipeline().fingerprint()));
         let legs = routes.iter().zip(&settlement.legs);
         let legs: Vec<_> = legs.map(|(route, leg)| (&route.label, leg.account, leg.amount)).collect();
-        let (legs, key) = (Bytes::from(cbor::encode(&legs).body), id_key(self.salt, id, "", 0));
+        let (legs, stored_id) = (Bytes::from(cbor::encode(&legs).body), Id::of(id));
+        let key = stored_id.key(self.counts.salt);
         match self.find_by(id, &key) {
             Some(Found::Kept(_, known)) => {
                 ensure!(known.legs == legs, "the ID `{id}` was used for other ledgers, accounts or amounts");
@@ -256,14 +264,14 @@ impl Escrow {
             reason: None,
             in_doubt: Vec::new(),
             unconfirmed: Vec::new(),
-            id: id.clone(),
+            id: stored_id,
             at: Some(now()),
             when,
         };
-        self.admitted += 1;
-        self.numbers.insert(&key, &self.admitted);
-        self.records.insert(&self.admitted, &record);
-        Ok(Ok(self.admitted))
+        self.counts.admitted += 1;
+        self.numbers.insert(&key, &self.counts.admitted);
+        self.records.insert(&self.counts.admitted, &record);
+        Ok(Ok(self.counts.admitted))
     }
 
     pub(super) fn postings(&self, run: &Run) -> Vec<Posting> {
@@ -272,12 +280,12 @@ impl Escrow {
 
     /// Whether this escrow may have settled something that it no longer knows.
     pub(super) fn may_have_forgotten(&self) -> bool {
-        self.born != incarnation()
+        self.counts.born != incarnation()
     }
 
     /// Frees the ID of a settlement of which no ledger has anything.
     pub(super) fn forget(&mut self, run: &Run) {
-        self.numbers.remove(&id_key(self.salt, &run.id, "", 0));
+        self.numbers.remove(&self.key(&run.id));
         self.records.remove(&run.number);
     }
 

@@ -27,7 +27,7 @@ use vatkeep_sdk::prelude::*;
 
 use crate::{
     Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, Page, Pruned, check_name, check_note,
-    feed::Feed, is_default,
+    feed::Feed, id::IdKey, is_default,
 };
 
 vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer);
@@ -43,7 +43,7 @@ const UPKEEP_PAUSE: Duration = Duration::from_secs(2);
 pub struct Escrow {
     witness: Ref<Witness>,
     /// Each ID's number.
-    numbers: Map<Bytes, u64>,
+    numbers: Map<IdKey, u64>,
     records: Map<u64, Record>,
     progress: Map<u64, u64>,
     outcomes: Map<u64, Announcement>,
@@ -58,16 +58,21 @@ pub struct Escrow {
     #[serde(default)]
     name: String,
     #[serde(default)]
-    salt: u64,
-    /// The incarnation in which its name was new, or zero.
-    #[serde(default)]
-    born: u64,
-    #[serde(default)]
-    admitted: u64,
+    counts: Counts,
     #[serde(default)]
     feed: Feed,
     #[serde(default, skip_serializing_if = "is_default")]
     has_earlier: bool,
+}
+
+/// Every crank reads and writes the root, so its numbers are packed.
+#[record(packed)]
+#[derive(Default)]
+struct Counts {
+    salt: u64,
+    /// The incarnation in which its name was new, or zero.
+    born: u64,
+    admitted: u64,
 }
 
 /// A settlement's ID, and a leg's place in it.
@@ -88,10 +93,12 @@ impl Escrow {
             doubts: Map::new(),
             resolutions: Map::new(),
             ledgers: Map::new(),
-            born: if name.is_none() { incarnation() } else { 0 },
+            counts: Counts {
+                salt: random() | 1,
+                born: if name.is_none() { incarnation() } else { 0 },
+                admitted: 0,
+            },
             name: name.unwrap_or_else(|| format!("{:016x}", random())),
-            salt: random() | 1,
-            admitted: 0,
             feed: Feed::default(),
             has_earlier: false,
         })
@@ -142,8 +149,8 @@ impl Escrow {
 
     /// The operator's word that this escrow has forgotten nothing. One that came from version 0.3 cannot tell by itself.
     pub fn never_restored(&mut self) -> Result<()> {
-        ensure!(self.born == 0 || !self.may_have_forgotten(), "this escrow has been restored");
-        self.born = incarnation();
+        ensure!(self.counts.born == 0 || !self.may_have_forgotten(), "this escrow has been restored");
+        self.counts.born = incarnation();
         Ok(())
     }
 
@@ -201,7 +208,7 @@ impl Escrow {
             None => (Some(self.settlements.iter()), EARLIER),
         };
         let earlier =
-            earlier.into_iter().flatten().map(|(id, record)| (Cursor::Text(id.clone()), record.under(id)));
+            earlier.into_iter().flatten().map(|(id, record)| (Cursor::Text(id.clone()), record.under(&id)));
         let numbered = self
             .records
             .iter_after(Some(&numbered))

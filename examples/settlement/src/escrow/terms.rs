@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::Teller;
-use crate::{Decision, check_id, check_name};
+use crate::{Decision, check_name, id::check_id};
 
 const MAX_LEGS: usize = 1000;
 const MAX_NOTE_BYTES: usize = 4096;

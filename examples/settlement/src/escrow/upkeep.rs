@@ -5,7 +5,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, EscrowCalls, book::IN_DOUBT};
-use crate::{SLICE_ROWS, id_key};
+use crate::SLICE_ROWS;
 
 impl Escrow {
     /// What [`Vat::upgrade`] does, for a vat that has an escrow inside it.
@@ -13,12 +13,12 @@ impl Escrow {
         this.update(|escrow| {
             // A follower on the old code must read before the new code writes.
             escrow.feed.wake();
-            if escrow.salt != 0 {
+            if escrow.counts.salt != 0 {
                 return Ok(());
             }
             // Not random, so that a backup from before the upgrade comes to the same name.
             escrow.name = format!("{:016x}", escrow.witness.fingerprint());
-            (escrow.salt, escrow.has_earlier) = (random() | 1, true);
+            (escrow.counts.salt, escrow.has_earlier) = (random() | 1, true);
             this.notify().upkeep(None)
         })
     }
@@ -28,15 +28,15 @@ impl Escrow {
         let mut records: Vec<_> = self.settlements.iter_after(after).take(SLICE_ROWS / 2).collect();
         let last = records.last().map(|(id, _)| id.clone());
         for (id, record) in records.drain(..) {
-            let record = record.under(id.clone());
+            let record = record.under(&id);
             for leg in &record.in_doubt {
                 IN_DOUBT.raise(format_args!("{id} leg {leg}"));
             }
             if record.closed {
                 self.settlements.remove(&id);
-                self.admitted += 1;
-                self.numbers.insert(&id_key(self.salt, &id, "", 0), &self.admitted);
-                self.save(self.admitted, &record, record.decision().is_some());
+                self.counts.admitted += 1;
+                self.numbers.insert(&self.key(&id), &self.counts.admitted);
+                self.save(self.counts.admitted, &record, record.decision().is_some());
             }
         }
         self.has_earlier = self.settlements.iter().next().is_some();

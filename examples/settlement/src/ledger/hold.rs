@@ -3,8 +3,11 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Change, Ledger, once::LegName};
-use crate::{DEFAULT_TIMEOUT_MS, Decision, check_id};
+use super::{Change, EscrowNo, Ledger, LegName, UNNAMED};
+use crate::{
+    DEFAULT_TIMEOUT_MS, Decision,
+    id::{Id, check_id},
+};
 
 /// The arguments of a reserve, and the mandate through which it came.
 #[derive(Clone, Copy)]
@@ -24,46 +27,42 @@ pub(super) struct Request<'a> {
 #[record(version = 2, from = u64, compact)]
 pub(super) struct Caller {
     pub number: u64,
-    /// The name that came with it last, which is among the ledger's `escrow_names`.
+    /// The name that came with it last, and that name's number.
     name: Option<String>,
+    escrow: EscrowNo,
 }
 
 impl From<u64> for Caller {
     fn from(number: u64) -> Self {
-        Self { number, name: None }
+        Self { number, name: None, escrow: UNNAMED }
     }
 }
 
 /// An undecided hold, as the ledger keeps it.
 #[record(compact)]
 pub(super) struct Reserved {
-    pub id: String,
+    pub id: Id,
     pub leg: u32,
     pub account: u64,
     pub amount: i64,
     pub since: Time,
-    /// The number of its witness.
-    pub escrow: u64,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub escrow_name: Option<String>,
+    #[serde(rename = "escrow")]
+    pub witness: u64,
+    #[serde(default, rename = "escrow_name")]
+    pub escrow: EscrowNo,
+    /// No other mark shares its mark's row.
+    #[serde(default)]
+    pub has_sole_mark: bool,
+    /// The first of the holds with which it shares an alarm.
+    #[serde(default)]
+    pub group: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mandate: Option<String>,
-    /// The first of the holds with which it shares an alarm.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub group: Option<u64>,
-    /// The key of its mark, for as long as no other mark shares that row.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sole_mark: Option<Bytes>,
 }
 
 impl Reserved {
     pub fn name(&self) -> LegName<'_> {
-        LegName { escrow: self.escrow_name.as_deref(), id: &self.id, leg: self.leg }
-    }
-
-    pub fn show(self, hold: u64, escrow_lost: bool) -> OpenHold {
-        let Self { id, leg, account, amount, since, escrow_name: escrow, .. } = self;
-        OpenHold { hold, id, leg, account, amount, since, escrow, escrow_lost }
+        LegName { escrow: self.escrow, id: &self.id, leg: self.leg }
     }
 }
 
@@ -132,37 +131,44 @@ impl Hold {
 
 impl Ledger {
     pub(super) fn hold(&mut self, this: Ref<Self>, request: Request<'_>) -> Result<Ref<Hold>> {
-        let Request { id, leg, account, amount, witness, escrow, currency, timeout_ms, mandate } = request;
+        let Request { id, leg, account, amount, witness, escrow: name, currency, timeout_ms, mandate } =
+            request;
         check_id(id)?;
         if currency != self.currency.as_deref() {
             let [own, other] = [self.currency.as_deref(), currency].map(|it| it.unwrap_or("no currency"));
             bail!("the ledger is in {own}, and the leg in {other}");
         }
-        self.reserved += 1;
-        let number = self.reserved;
+        self.counts.reserved += 1;
+        let number = self.counts.reserved;
         let caller = self.escrows.get(&witness);
         let known = caller.as_ref().map(|caller| caller.number);
-        let sole_mark = self.mark_new(LegName { escrow, id, leg }, (account, amount), number, known)?;
-        self.set_aside(account, amount, mandate).map_err(|refusal| self.decline_new(refusal))?;
-        let Caller { number: witness, name: escrow_name } = match caller {
-            Some(caller) if caller.name.as_deref() == escrow => caller,
-            _ => self.meet_caller(this, witness, known, escrow)?,
+        let met = caller.filter(|caller| caller.name.as_deref() == name).map(|it| (it.number, it.escrow));
+        let escrow = match met {
+            Some((_, escrow)) => escrow,
+            None => name.map_or(Ok(UNNAMED), |name| self.meet_escrow(name))?,
         };
-        let (id, mandate) = (id.to_owned(), mandate.map(str::to_owned));
+        let id = Id::of(id);
+        let has_sole_mark =
+            self.mark_new(LegName { escrow, id: &id, leg }, (account, amount), number, known)?;
+        self.set_aside(account, amount, mandate).map_err(|refusal| self.decline_new(refusal))?;
+        let witness = match met {
+            Some((witness, _)) => witness,
+            None => self.meet_caller(this, witness, known, name, escrow)?,
+        };
         // An escrow that gives its name and no timeout waits for a condition. One of version 0.3 gives neither.
-        let timeout_ms = timeout_ms.or(escrow.is_none().then_some(DEFAULT_TIMEOUT_MS));
-        let group = timeout_ms.map(|ms| self.expect_end(number, ms));
+        let timeout_ms = timeout_ms.or(name.is_none().then_some(DEFAULT_TIMEOUT_MS));
+        let (group, mandate) = (timeout_ms.map(|ms| self.expect_end(number, ms)), mandate.map(str::to_owned));
         let hold = Reserved {
             id,
             leg,
             account,
             amount,
             since: now(),
-            escrow: witness,
-            escrow_name,
-            mandate,
+            witness,
+            escrow,
+            has_sole_mark,
             group,
-            sole_mark,
+            mandate,
         };
         self.holds.insert(&number, &hold);
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
@@ -171,7 +177,7 @@ impl Ledger {
     fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<&str>) -> Result<()> {
         if let Some(mandate) = mandate {
             ensure!(
-                self.open_in == incarnation(),
+                self.counts.open_in == incarnation(),
                 "the ledger was restored, and its operator has not called `reopen`"
             );
             let allowed = self.mandates.update(mandate, |grant| grant.reserve(mandate, account, amount));
@@ -190,7 +196,8 @@ impl Ledger {
         witness: Ref,
         known: Option<u64>,
         name: Option<&str>,
-    ) -> Result<Caller> {
+        escrow: EscrowNo,
+    ) -> Result<u64> {
         if known.is_none() {
             // It may be a restored escrow's, whose repeats can be told only once the old statement has been read.
             if self.wary && self.unmarked > 0 {
@@ -198,10 +205,15 @@ impl Ledger {
             }
             witness.watch(this);
         }
-        name.map_or(Ok(()), |name| self.meet_escrow(name))?;
-        let caller = Caller { number: known.unwrap_or(self.reserved), name: name.map(str::to_owned) };
-        self.escrows.insert(&witness, &caller);
-        Ok(caller)
+        let number = known.unwrap_or(self.counts.reserved);
+        self.escrows.insert(&witness, &Caller { number, name: name.map(str::to_owned), escrow });
+        Ok(number)
+    }
+
+    pub(super) fn show_hold(&self, hold: u64, open: Reserved) -> OpenHold {
+        let Reserved { id, leg, account, amount, since, witness, escrow, .. } = open;
+        let (escrow, escrow_lost) = (self.escrow_name(escrow), self.lost_escrows.contains(&witness));
+        OpenHold { hold, id: id.into(), leg, account, amount, since, escrow, escrow_lost }
     }
 
     /// How the operator ended a hold, which must be in this way.
@@ -223,14 +235,14 @@ impl Ledger {
         if let Some(mandate) = &hold.mandate {
             self.mandates.update(mandate, |grant| grant.end(amount, decision));
         }
-        let entry = (decision == Decision::Commit).then_some(self.feed.last + 1);
+        let entry = (decision == Decision::Commit).then_some(self.feed.last() + 1);
         self.end_mark(number, &hold, entry);
         self.clear_alarm(number, &hold);
         if entry.is_some() {
-            let (id, leg, escrow) = (Some(hold.id), Some(leg), hold.escrow_name);
+            let (id, leg, escrow) = (Some(hold.id), Some(leg), hold.escrow);
             self.enter(Change { account, amount, balance, id, leg, escrow, ..Change::default() });
         }
-        self.ended += 1;
+        self.counts.ended += 1;
         true
     }
 }

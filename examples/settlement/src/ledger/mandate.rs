@@ -156,7 +156,7 @@ impl Mandate {
 
     /// As [`Ledger::receipt`].
     pub fn receipt(&self, _id: String, _leg: u32, _note: Option<Bytes>) {
-        self.ledger.update(|ledger| ledger.receipts += 1);
+        self.ledger.update(|ledger| ledger.counts.receipts += 1);
     }
 
     /// As [`Ledger::greet`].

@@ -19,14 +19,19 @@ pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold};
 use mandate::Grant;
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use once::Earlier;
-use once::{LegName, Mark};
+use once::{EscrowNo, LegName, Mark, MarkKey, UNNAMED};
 use overdue::Group;
 use statement::Change;
 pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
 use upkeep::LedgerV1;
 use vatkeep_sdk::prelude::*;
 
-use crate::{Cursor, Decision, Page, Pruned, check_id, check_name, check_note, feed::Feed, is_default};
+use crate::{
+    Cursor, Decision, Page, Pruned, check_name, check_note,
+    feed::Feed,
+    id::{Id, check_id},
+    is_default,
+};
 
 vat!(Ledger, Mandate, Hold, LedgerReader);
 
@@ -43,25 +48,18 @@ pub struct Ledger {
     /// How many holds are open in each group but the newest.
     groups: Map<u64, u64>,
     mandates: Map<String, Grant>,
-    marks: Map<Bytes, once::Marks>,
-    unnamed_marks: Map<(Bytes, Mark), ()>,
+    marks: Map<MarkKey, once::Marks>,
+    unnamed_marks: Map<(MarkKey, Mark), ()>,
     /// Version 0.3's marks of adjusted legs, until they have been replaced.
     adjustments: Map<(String, u32), u64>,
-    escrow_names: Map<String, ()>,
+    escrow_numbers: Map<String, EscrowNo>,
+    escrow_names: Map<EscrowNo, String>,
     /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
     escrows: Map<Ref, Caller>,
     lost_escrows: Map<u64, Time>,
-    opened: u64,
-    total: i128,
-    reserved: u64,
-    ended: u64,
-    receipts: u64,
+    counts: Counts,
     feed: Feed,
-    salt: u64,
-    /// The incarnation in which its balances are known to be up to date.
-    open_in: u64,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    group: Option<Group>,
+    group: Group,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     currency: Option<String>,
     /// It has lost an escrow, or adjusted a leg without naming one.
@@ -75,6 +73,21 @@ pub struct Ledger {
     /// The holds after this one may need a mark or an alarm.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unreviewed: Option<u64>,
+}
+
+/// Every crank reads and writes the root, so its numbers are packed.
+#[record(packed)]
+#[derive(Default)]
+struct Counts {
+    opened: u64,
+    total: i128,
+    reserved: u64,
+    ended: u64,
+    receipts: u64,
+    named_escrows: EscrowNo,
+    salt: u64,
+    /// The incarnation in which its balances are known to be up to date.
+    open_in: u64,
 }
 
 #[record]
@@ -114,7 +127,8 @@ impl Vat for Ledger {
 #[methods]
 impl Ledger {
     pub fn create(currency: Option<String>) -> Ref<Self> {
-        Ref::new(Self { currency, salt: random() | 1, open_in: incarnation(), ..Self::default() })
+        let counts = Counts { salt: random() | 1, open_in: incarnation(), ..Counts::default() };
+        Ref::new(Self { counts, currency, ..Self::default() })
     }
 
     /// Returns how many of the accounts were new.
@@ -128,15 +142,15 @@ impl Ledger {
         ensure!(count <= MAX_OPENED_AT_ONCE, "open at most {MAX_OPENED_AT_ONCE} accounts in one call");
         ensure!(balance >= 0, "an opening balance cannot be negative");
         let end = first.checked_add(count).ok_or("account numbers must be below 2^64 - 1")?;
-        let before = self.opened;
+        let before = self.counts.opened;
         for account in first..end {
             if !self.accounts.contains(&account) {
                 self.accounts.insert(&account, &Account::open(balance, unlimited.unwrap_or(false)));
                 self.enter(Change { account, amount: balance, balance, ..Change::default() });
-                self.opened += 1;
+                self.counts.opened += 1;
             }
         }
-        Ok(self.opened - before)
+        Ok(self.counts.opened - before)
     }
 
     pub fn balance(&self, account: u64) -> Result<Balance> {
@@ -150,15 +164,15 @@ impl Ledger {
     }
 
     pub fn summary(&self) -> Summary {
-        let Self { opened: accounts, total, receipts, .. } = *self;
-        let (entries, currency) = (self.feed.last, self.currency.clone());
-        Summary { accounts, total, open_holds: self.reserved - self.ended, entries, receipts, currency }
+        let Counts { opened: accounts, total, reserved, ended, receipts, .. } = self.counts;
+        let (entries, currency) = (self.feed.last(), self.currency.clone());
+        Summary { accounts, total, open_holds: reserved - ended, entries, receipts, currency }
     }
 
     pub fn statement(&self, after: Option<Cursor>, limit: Option<usize>) -> Result<Page<Entry, Cursor>> {
         let start = self.feed.start(&self.statement, after.as_ref())?;
         Ok(self.feed.page(&self.statement, start, limit, |number, change, rows| {
-            rows.push(change.show(number));
+            rows.push(self.show_entry(number, change));
             true
         }))
     }
@@ -199,7 +213,7 @@ impl Ledger {
 
     /// Notes an escrow's name, and returns the ledger's currency.
     pub fn greet(&mut self, escrow: String) -> Result<Option<String>> {
-        self.meet_escrow(&escrow).map(|()| self.currency.clone())
+        self.meet_escrow(&escrow).map(|_| self.currency.clone())
     }
 
     /// Sets aside a payment (a negative amount), or room for a receipt (a positive one). `witness` is any object of
@@ -231,13 +245,12 @@ impl Ledger {
 
     /// The escrow has seen every leg of the settlement committed.
     pub fn receipt(&mut self, _id: String, _leg: u32, _note: Option<Bytes>) {
-        self.receipts += 1;
+        self.counts.receipts += 1;
     }
 
     pub fn holds(&self, after: Option<u64>, limit: Option<usize>) -> Page<OpenHold, u64> {
         Page::of(self.holds.iter_after(after.as_ref()), limit, |&number, hold| {
-            let escrow_lost = self.lost_escrows.contains(&hold.escrow);
-            Some(hold.show(number, escrow_lost))
+            Some(self.show_hold(number, hold))
         })
     }
 
@@ -259,7 +272,8 @@ impl Ledger {
         }
         self.end_hold(hold, decision);
         let Reserved { id, leg, account, amount, .. } = open;
-        let resolution = HoldResolution { hold, id, leg, account, amount, decision, note, at: now() };
+        let resolution =
+            HoldResolution { hold, id: id.into(), leg, account, amount, decision, note, at: now() };
         self.resolutions.insert(&hold, &resolution);
         Ok(resolution)
     }
@@ -280,19 +294,17 @@ impl Ledger {
     ) -> Result<u64> {
         check_id(&id)?;
         check_note(&note)?;
-        let name = LegName { escrow: escrow.as_deref(), id: &id, leg };
-        if let Some(entry) = self.applied(name, (account, amount))? {
+        let id = Id::of(&id);
+        if let Some(entry) = self.applied(escrow.as_deref(), &id, leg, (account, amount))? {
             return Ok(entry);
         }
-        match name.escrow {
-            Some(escrow) => self.meet_escrow(escrow)?,
-            None => self.wary = true,
-        }
+        self.wary |= escrow.is_none();
+        let escrow = escrow.map_or(Ok(UNNAMED), |name| self.meet_escrow(&name))?;
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
         let balance = funds.end(amount, Decision::Commit);
         self.accounts.insert(&account, &funds);
-        self.mark(name, None, Some(self.feed.last.cast_signed() + 1));
+        self.mark(LegName { escrow, id: &id, leg }, None, Some(self.feed.last().cast_signed() + 1));
         let (id, leg, note) = (Some(id), Some(leg), Some(note));
         Ok(self.enter(Change { account, amount, balance, id, leg, note, escrow, ..Change::default() }))
     }
@@ -300,7 +312,7 @@ impl Ledger {
     /// Lets mandates reserve again after a restore. Call it once every lost leg has been put back, since money that
     /// one of them spent could until then be spent again.
     pub fn reopen(&mut self) {
-        self.open_in = incarnation();
+        self.counts.open_in = incarnation();
     }
 
     /// The ledger calls this itself, after an upgrade or the loss of an escrow. Calling it again does no harm.
@@ -331,7 +343,7 @@ impl Ledger {
     }
 
     fn enter(&mut self, change: Change) -> u64 {
-        self.total += i128::from(change.amount);
+        self.counts.total += i128::from(change.amount);
         self.feed.append(&mut self.statement, |at| Change { at, ..change })
     }
 }

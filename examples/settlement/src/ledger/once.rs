@@ -12,7 +12,17 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Ledger, Reserved};
-use crate::{check_name, id_key};
+use crate::{
+    check_name,
+    id::{Id, IdKey},
+};
+
+/// What rows have in place of an escrow's name. Names are numbered from 1 as they come, and never forgotten.
+pub(super) type EscrowNo = u32;
+pub(super) const UNNAMED: EscrowNo = 0;
+
+/// An ID, its escrow, and the leg's place if it is unnamed.
+pub(super) type MarkKey = (IdKey, EscrowNo, u32);
 
 /// A statement entry's number, or an open hold's negated.
 pub(super) type Mark = i64;
@@ -40,8 +50,8 @@ pub enum Earlier {
 /// A leg, as far as it decides whether two are the same.
 #[derive(Clone, Copy)]
 pub(super) struct LegName<'a> {
-    pub escrow: Option<&'a str>,
-    pub id: &'a str,
+    pub escrow: EscrowNo,
+    pub id: &'a Id,
     pub leg: u32,
 }
 
@@ -67,8 +77,8 @@ impl Match {
 }
 
 impl Ledger {
-    fn key(&self, LegName { escrow, id, leg }: LegName<'_>) -> Bytes {
-        escrow.map_or_else(|| id_key(self.salt, id, "", leg), |escrow| id_key(self.salt, id, escrow, 0))
+    fn key(&self, LegName { escrow, id, leg }: LegName<'_>) -> MarkKey {
+        (id.key(self.counts.salt), escrow, if escrow == UNNAMED { leg } else { 0 })
     }
 
     fn compare(&self, mark: Mark, terms: (u64, i64)) -> Match {
@@ -85,7 +95,7 @@ impl Ledger {
     }
 
     fn unnamed(&self, name: LegName<'_>, terms: (u64, i64)) -> Vec<Match> {
-        let from = (self.key(LegName { escrow: None, ..name }), Mark::MIN);
+        let from = (self.key(LegName { escrow: UNNAMED, ..name }), Mark::MIN);
         let marks = self.unnamed_marks.iter_from(&from).take_while(|((key, _), ())| *key == from.0);
         let first = self.marks.get(&from.0).into_iter().flatten().map(|(_, mark)| mark);
         first.chain(marks.map(|((_, mark), ())| mark)).map(|mark| self.compare(mark, terms)).collect()
@@ -94,10 +104,10 @@ impl Ledger {
     /// Sets, replaces or removes a leg's mark.
     pub(super) fn mark(&mut self, name: LegName<'_>, old: Option<Mark>, new: Option<Mark>) {
         let key = self.key(name);
-        if name.escrow.is_some() {
+        if name.escrow != UNNAMED {
             let mut marks = self.marks.get(&key).unwrap_or_default();
             if let [(_, sole @ ..0)] = marks[..] {
-                self.holds.update(&sole.unsigned_abs(), |hold| hold.sole_mark = None);
+                self.holds.update(&sole.unsigned_abs(), |hold| hold.has_sole_mark = false);
             }
             marks.retain(|(place, _)| *place != name.leg);
             marks.extend(new.map(|mark| (name.leg, mark)));
@@ -108,7 +118,7 @@ impl Ledger {
             };
         }
         if let Some(old) = old {
-            self.unnamed_marks.remove(&(key.clone(), old));
+            self.unnamed_marks.remove(&(key, old));
         }
         if let Some(new) = new {
             self.unnamed_marks.insert(&(key, new), &());
@@ -116,12 +126,20 @@ impl Ledger {
         }
     }
 
-    pub(super) fn meet_escrow(&mut self, name: &str) -> Result<()> {
-        if !self.escrow_names.contains(name) {
-            check_name(name, "an escrow's")?;
-            self.escrow_names.insert(name, &());
+    pub(super) fn meet_escrow(&mut self, name: &str) -> Result<EscrowNo> {
+        if let Some(number) = self.escrow_numbers.get(name) {
+            return Ok(number);
         }
-        Ok(())
+        check_name(name, "an escrow's")?;
+        self.counts.named_escrows += 1;
+        let number = self.counts.named_escrows;
+        self.escrow_numbers.insert(name, &number);
+        self.escrow_names.insert(&number, &name.to_owned());
+        Ok(number)
+    }
+
+    pub(super) fn escrow_name(&self, escrow: EscrowNo) -> Option<String> {
+        (escrow != UNNAMED).then(|| self.escrow_names.get(&escrow).expect("a name is never forgotten"))
     }
 
     /// The leg among `marks` that a reserve repeats. A settlement reserves all its legs through one witness before any
@@ -130,7 +148,7 @@ impl Ledger {
         let is_sibling = |&(place, mark): &(u32, Mark)| {
             place != leg
                 && mark < 0
-                && self.holds.get(&mark.unsigned_abs()).map(|hold| hold.escrow) == witness
+                && self.holds.get(&mark.unsigned_abs()).map(|hold| hold.witness) == witness
         };
         // No new mark joins those of an earlier try, so the first tells for all.
         if marks.first().is_none_or(is_sibling) && marks.iter().all(|(place, _)| *place != leg) {
@@ -141,18 +159,18 @@ impl Ledger {
         matches.min_by_key(|(place, found)| (!found.same_terms, *place != leg)).map(|(_, found)| found)
     }
 
-    /// Marks a leg as this hold's, unless it is already on hold or has been applied. Returns the mark's key if it has
-    /// that row to itself.
+    /// Marks a leg as this hold's, unless it is already on hold or has been applied. Returns whether the mark has
+    /// its row to itself.
     pub(super) fn mark_new(
         &mut self,
         name: LegName<'_>,
         terms: (u64, i64),
         hold: u64,
         witness: Option<u64>,
-    ) -> Result<Option<Bytes>> {
+    ) -> Result<bool> {
         let (key, mark) = (self.key(name), -hold.cast_signed());
         let marks = self.marks.get(&key);
-        let named = marks.as_ref().filter(|_| name.escrow.is_some());
+        let named = marks.as_ref().filter(|_| name.escrow != UNNAMED);
         let mut found = named.and_then(|marks| self.repeated(marks, name.leg, terms, witness));
         if found.is_none() && self.wary && self.has_unnamed {
             found = self.unnamed(name, terms).into_iter().find(|other| other.same_terms);
@@ -162,52 +180,60 @@ impl Ledger {
         }
         if marks.is_some() {
             self.mark(name, None, Some(mark));
-            return Ok(None);
+            return Ok(false);
         }
-        self.has_unnamed |= name.escrow.is_none();
+        self.has_unnamed |= name.escrow == UNNAMED;
         self.marks.insert(&key, &vec![(name.leg, mark)]);
-        Ok(Some(key))
+        Ok(true)
     }
 
     /// Makes a hold's mark that of its entry, or removes it.
     pub(super) fn end_mark(&mut self, number: u64, hold: &Reserved, entry: Option<u64>) {
-        match (&hold.sole_mark, entry.map(u64::cast_signed)) {
-            (Some(key), Some(entry)) => self.marks.insert(key, &vec![(hold.leg, entry)]),
-            (Some(key), None) => _ = self.marks.remove(key),
+        match (hold.has_sole_mark.then(|| self.key(hold.name())), entry.map(u64::cast_signed)) {
+            (Some(key), Some(entry)) => self.marks.insert(&key, &vec![(hold.leg, entry)]),
+            (Some(key), None) => _ = self.marks.remove(&key),
             (None, entry) => self.mark(hold.name(), Some(-number.cast_signed()), entry),
         }
     }
 
     /// Adds to the refusal of a leg that has no mark that the ledger never met it, if it has all its marks.
     pub(super) fn decline_new(&self, refusal: Error) -> Error {
-        let is_whole = self.open_in == incarnation() && self.unmarked == 0;
+        let is_whole = self.counts.open_in == incarnation() && self.unmarked == 0;
         if is_whole { refusal.with_data(&Earlier::Never) } else { refusal }
     }
 
     /// The statement entry that has already applied a leg which an operator wants applied, if there is one.
-    pub(super) fn applied(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<Option<u64>> {
+    pub(super) fn applied(
+        &self,
+        escrow: Option<&str>,
+        id: &Id,
+        leg: u32,
+        terms: (u64, i64),
+    ) -> Result<Option<u64>> {
         self.check_marked()?;
+        let name = LegName { escrow: UNNAMED, id, leg };
         let mut found = self.unnamed(name, terms);
-        let of = |escrow: &str| {
-            let marks = self.marks.get(&self.key(LegName { escrow: Some(escrow), ..name }))?;
-            let (_, mark) = marks.into_iter().find(|(place, _)| *place == name.leg)?;
+        let of = |escrow: EscrowNo| {
+            let marks = self.marks.get(&self.key(LegName { escrow, ..name }))?;
+            let (_, mark) = marks.into_iter().find(|(place, _)| *place == leg)?;
             Some(self.compare(mark, terms))
         };
-        let mut known = self.escrow_names.iter().map(|(escrow, ())| escrow);
-        if let Some(escrow) = name.escrow {
+        let mut known = self.escrow_numbers.iter();
+        if let Some(escrow) = escrow {
+            let number = self.escrow_numbers.get(escrow);
             found.retain(|other| other.same_terms);
-            found.extend(of(escrow));
+            found.extend(number.and_then(of));
             if found.is_empty()
-                && !self.escrow_names.contains(escrow)
-                && let Some(other) = known.find(|other| of(other).is_some_and(|it| it.same_terms))
+                && number.is_none()
+                && let Some((other, _)) = known.find(|(_, other)| of(*other).is_some_and(|it| it.same_terms))
             {
                 bail!(
                     "no escrow `{escrow}` has used this ledger, and `{other}` has this very leg; check the name"
                 );
             }
-        } else if let Some(only) = known.next() {
+        } else if let Some((_, only)) = known.next() {
             ensure!(known.next().is_none(), "several escrows use this ledger; give the `name` of this leg's");
-            found.extend(of(&only));
+            found.extend(of(only));
         }
         found.sort_by_key(|other| !other.same_terms);
         match found.into_iter().next() {
@@ -221,7 +247,7 @@ impl Ledger {
 
     /// Refuses to commit a hold by hand if a repeat of its leg has been applied. Only an unnamed hold can have one.
     pub(super) fn check_not_repeated(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<()> {
-        if name.escrow.is_some() || !self.wary {
+        if name.escrow != UNNAMED || !self.wary {
             return Ok(());
         }
         self.check_marked()?;

@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Ledger, Reserved};
+use super::{Ledger, Reserved, UNNAMED};
 use crate::DEFAULT_TIMEOUT_MS;
 
 const OVERDUE: Alarm = Alarm::new(
@@ -18,39 +18,47 @@ const OVERDUE: Alarm = Alarm::new(
 const GRACE: Duration = Duration::from_secs(10);
 const SHARED_SPAN: Duration = Duration::from_secs(1);
 
-/// The group that new holds may join: its first hold, when that is due, and how many of its holds are open.
-pub(super) type Group = (u64, Moment, u64);
+/// The group that new holds may join, for as long as any of its own is open.
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Group {
+    first: u64,
+    /// When the first is due.
+    due: Moment,
+    open: u64,
+}
 
 impl Ledger {
     /// Returns the hold's group.
     pub(super) fn expect_end(&mut self, hold: u64, timeout_ms: u64) -> u64 {
         let timeout = Duration::from_millis(timeout_ms);
         let due = Moment::now() + timeout;
-        if let Some((first, its_due, open)) = &mut self.group {
-            if (*its_due..*its_due + SHARED_SPAN).contains(&due) {
-                *open += 1;
-                return *first;
+        let group = &mut self.group;
+        if group.open > 0 {
+            if (group.due..group.due + SHARED_SPAN).contains(&due) {
+                group.open += 1;
+                return group.first;
             }
-            self.groups.insert(first, open);
+            self.groups.insert(&group.first, &group.open);
         }
-        self.group = Some((hold, due, 1));
+        *group = Group { first: hold, due, open: 1 };
         OVERDUE.raise_after(timeout + GRACE, hold);
         hold
     }
 
     /// Gives a hold of version 0.3 a group, and raises the alarm for one whose escrow has been lost.
     pub(super) fn review_alarm(&mut self, number: u64, mut hold: Reserved) {
-        if hold.escrow_name.is_none() && hold.group.is_none() {
+        if hold.escrow == UNNAMED && hold.group.is_none() {
             hold.group = Some(self.expect_end(number, DEFAULT_TIMEOUT_MS));
             self.holds.insert(&number, &hold);
         }
-        if self.lost_escrows.contains(&hold.escrow) {
+        if self.lost_escrows.contains(&hold.witness) {
             OVERDUE.raise(format_args!("{number}, of a lost escrow"));
         }
     }
 
     pub(super) fn clear_alarm(&mut self, number: u64, hold: &Reserved) {
-        if self.wary && self.lost_escrows.contains(&hold.escrow) {
+        if self.wary && self.lost_escrows.contains(&hold.witness) {
             OVERDUE.clear(format_args!("{number}, of a lost escrow"));
         }
         let Some(first) = hold.group else { return };
@@ -58,9 +66,10 @@ impl Ledger {
             *open -= 1;
             *open == 0
         };
-        let was_last = match &mut self.group {
-            Some((newest, _, open)) if *newest == first => leave(open) && self.group.take().is_some(),
-            _ => self.groups.update(&first, leave) == Some(true) && self.groups.remove(&first).is_some(),
+        let was_last = if self.group.first == first {
+            leave(&mut self.group.open)
+        } else {
+            self.groups.update(&first, leave) == Some(true) && self.groups.remove(&first).is_some()
         };
         if was_last {
             OVERDUE.clear(first);

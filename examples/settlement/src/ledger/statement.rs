@@ -2,26 +2,28 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Balance, Ledger, Summary};
+use super::{Balance, EscrowNo, Ledger, Summary};
 use crate::{
     Cursor, Page, SLICE_ROWS,
     feed::{self, Row, Stamp},
+    id::Id,
     is_default,
 };
 
+/// A leg's usually has under 56 bytes, which the kernel keeps with no allocation of their own.
 #[record(compact)]
 #[derive(Default)]
 pub(super) struct Change {
     pub account: u64,
     pub amount: i64,
     pub balance: i64,
-    pub id: Option<String>,
+    pub id: Option<Id>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leg: Option<u32>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub at: Stamp,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub escrow: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub escrow: EscrowNo,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<String>,
 }
@@ -32,9 +34,10 @@ impl Row for Change {
     }
 }
 
-impl Change {
-    pub fn show(self, number: u64) -> Entry {
-        let Self { account, amount, balance, id, leg, note, escrow, at: Stamp { 0: at, .. } } = self;
+impl Ledger {
+    pub(super) fn show_entry(&self, number: u64, change: Change) -> Entry {
+        let Change { account, amount, balance, id, leg, note, escrow, at: Stamp { 0: at, .. } } = change;
+        let (id, escrow) = (id.map(String::from), self.escrow_name(escrow));
         Entry { number, at: Some(at).filter(|at| at.0 > 0), account, amount, balance, id, leg, escrow, note }
     }
 }

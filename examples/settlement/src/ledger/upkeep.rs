@@ -3,9 +3,9 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Ledger, LedgerCalls, Terms,
+    Counts, Ledger, LedgerCalls, Terms,
     mandate::{Grant, OLD_TELLERS},
-    once::LegName,
+    once::{LegName, UNNAMED},
 };
 use crate::{Accounts, SLICE_ROWS, check_name, feed::Feed};
 
@@ -21,7 +21,8 @@ pub(super) struct LedgerV1 {
 
 impl From<LedgerV1> for Ledger {
     fn from(LedgerV1 { opened, total, entries, reserved, ended, receipts }: LedgerV1) -> Self {
-        Self { opened, total, reserved, ended, receipts, feed: Feed::of_rows(entries), ..Self::default() }
+        let counts = Counts { opened, total, reserved, ended, receipts, ..Counts::default() };
+        Self { counts, feed: Feed::of_rows(entries), ..Self::default() }
     }
 }
 
@@ -34,7 +35,7 @@ impl Ledger {
                 let own = ledger.currency.get_or_insert_with(|| currency.to_owned());
                 ensure!(own == currency, "this ledger's currency is {own}");
             }
-            if ledger.salt == 0 {
+            if ledger.counts.salt == 0 {
                 ledger.take_over();
             }
             ledger.begin_upkeep(this)
@@ -42,9 +43,9 @@ impl Ledger {
     }
 
     fn take_over(&mut self) {
-        (self.salt, self.open_in) = (random() | 1, incarnation());
+        (self.counts.salt, self.counts.open_in) = (random() | 1, incarnation());
         self.feed.note_incarnation();
-        (self.unmarked, self.unreviewed) = (self.feed.last, Some(0));
+        (self.unmarked, self.unreviewed) = (self.feed.last(), Some(0));
         self.wary = self.lost_escrows.iter().next().is_some() || self.adjustments.iter().next().is_some();
         let terms = Terms { debit: Accounts::all(), credit: None, limit: u64::MAX };
         self.mandates.insert(OLD_TELLERS, &Grant::new(terms));
@@ -67,9 +68,9 @@ impl Ledger {
         for number in (1..=self.unmarked).rev().take(SLICE_ROWS) {
             let change = self.statement.get(&number).expect("nothing is pruned before it is marked");
             if let (Some(id), Some(leg)) = (change.id, change.leg) {
-                self.mark(LegName { escrow: None, id: &id, leg }, None, Some(number.cast_signed()));
+                self.mark(LegName { escrow: UNNAMED, id: &id, leg }, None, Some(number.cast_signed()));
                 if change.note.is_some() {
-                    self.adjustments.remove(&(id, leg));
+                    self.adjustments.remove(&(id.into(), leg));
                 }
             }
             self.unmarked = number - 1;
@@ -81,7 +82,7 @@ impl Ledger {
         let holds: Vec<_> = self.holds.iter_after(Some(&after)).take(SLICE_ROWS).collect();
         self.unreviewed = holds.last().map(|(number, _)| *number).filter(|_| holds.len() == SLICE_ROWS);
         for (number, hold) in holds {
-            if hold.escrow_name.is_none() && hold.sole_mark.is_none() {
+            if hold.escrow == UNNAMED && !hold.has_sole_mark {
                 self.mark(hold.name(), None, Some(-number.cast_signed()));
             }
             self.review_alarm(number, hold);

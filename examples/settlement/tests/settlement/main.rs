@@ -17,6 +17,7 @@ use vatkeep_settlement::*;
 use vatkeep_testkit::{Kernel, Pending, Program, Remote, World};
 
 const OPENING: i64 = 1000;
+const UUID: &str = "6f1c0a52-9d3e-4b07-a8c4-00e1f2d3b4a5";
 const NAMES: [&str; 2] = ["east", "west"];
 
 fn any_terms() -> Terms {

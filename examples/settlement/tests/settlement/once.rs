@@ -1,6 +1,19 @@
 //! A ledger applies each leg once, by any route.
 
-use super::{lost_disks::commit_one_leg, *};
+use super::{lost_disks::commit_one_leg, repeats::forgetful, *};
+
+/// The escrow has forgotten `x`, which has been paid at the first ledger and is on hold at the second.
+fn forgetful_half_way(world: &World) -> Market<'_> {
+    let market = Market::native(world);
+    let backup = world.backup(market.hub);
+    let first_try = commit_one_leg(&market);
+    world.restore(market.hub, &backup);
+    world.heal();
+    // Its client tries again before the operator has done anything, and must not hear of a refund.
+    assert!(first_try.wait().unwrap_err().message().ends_with("has not been connected again"));
+    market.connect(market.escrow);
+    market
+}
 
 #[test]
 fn adjust_does_not_apply_a_leg_that_is_in_the_statement_or_on_hold() {
@@ -63,13 +76,7 @@ fn a_repeat_with_its_legs_in_another_order_does_not_pay_again() {
 #[test]
 fn a_repeat_in_another_order_does_not_double_holds_that_the_lost_history_left() {
     let world = World::new();
-    let market = Market::native(&world);
-    let backup = world.backup(market.hub);
-    let first_try = commit_one_leg(&market);
-    world.restore(market.hub, &backup);
-    world.heal();
-    first_try.wait().unwrap_err();
-    market.connect(market.escrow);
+    let market = forgetful_half_way(&world);
 
     let mut repeat = market.swap("x", 250);
     repeat.legs.reverse();
@@ -80,11 +87,7 @@ fn a_repeat_in_another_order_does_not_double_holds_that_the_lost_history_left() 
 #[test]
 fn a_forgotten_id_with_one_old_leg_and_one_new_makes_no_money() {
     let world = World::new();
-    let market = Market::native(&world);
-    let backup = world.backup(market.hub);
-    market.settle("x", 250).wait().unwrap();
-    world.restore(market.hub, &backup);
-    market.connect(market.escrow);
+    let market = forgetful(&world);
 
     let legs = vec![Leg::new(market.tellers[0], 1, -250), Leg::new(market.tellers[0], 3, 250)];
     let status = market.escrow.settle(Settlement::new("x", legs)).wait().unwrap();
@@ -99,14 +102,7 @@ fn a_forgotten_id_with_one_old_leg_and_one_new_makes_no_money() {
 #[test]
 fn a_repeat_does_not_double_a_hold_that_the_lost_history_left() {
     let world = World::new();
-    let market = Market::native(&world);
-    let backup = world.backup(market.hub);
-    let first_try = commit_one_leg(&market);
-    world.restore(market.hub, &backup);
-    world.heal();
-    // Its client tries again before the operator has done anything, and must not hear of a refund.
-    assert!(first_try.wait().unwrap_err().message().ends_with("has not been connected again"));
-    market.connect(market.escrow);
+    let market = forgetful_half_way(&world);
 
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Pending);
     market.ledgers[1].resolve(1, Decision::Commit, "leg 0 was paid").wait().unwrap();
@@ -120,11 +116,7 @@ fn a_repeat_does_not_double_a_hold_that_the_lost_history_left() {
 #[test]
 fn a_refund_that_turns_out_to_have_been_paid_is_listed() {
     let world = World::new();
-    let market = Market::native(&world);
-    let backup = world.backup(market.hub);
-    market.settle("x", 250).wait().unwrap();
-    world.restore(market.hub, &backup);
-    market.connect(market.escrow);
+    let market = forgetful(&world);
     // A ledger that had no part in it declines at once, and the other answers after the refund.
     let third = world.deploy::<Ledger>(market.hub, "third", ledger::run, ());
     let mut repeat = market.swap("x", 250);
@@ -178,4 +170,49 @@ fn an_escrow_that_replaces_a_lost_one_under_its_name_does_not_pay_again() {
     let market = Market { escrow, tellers: market.connect(escrow), ..market };
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [750, 1250]);
+}
+
+#[test]
+fn ids_of_every_form_are_told_apart_shown_as_given_and_paid_once() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (backup, name) = (world.backup(market.hub), market.escrow.name().wait().unwrap());
+    let near = [UUID.to_uppercase(), UUID.replace('-', ""), format!("{UUID}0"), UUID[..16].to_owned()];
+    let ids: Vec<_> = near.into_iter().chain([UUID, "a", "a\0"].map(str::to_owned)).collect();
+    world.cut(market.hub, market.banks[1]);
+    let settling: Vec<_> = ids.iter().map(|id| market.settle(id, 1)).collect();
+    world.run();
+    let holds = market.ledgers[0].holds(None, None).wait().unwrap().rows;
+    assert!(
+        holds.iter().map(|hold| (&hold.id, hold.escrow.as_ref())).eq(ids.iter().map(|id| (id, Some(&name))))
+    );
+    world.heal();
+    settling.into_iter().for_each(|it| assert_eq!(it.wait().unwrap().outcome, Outcome::Committed));
+    let outcomes = market.escrow.outcomes(None, None, None).wait().unwrap().rows;
+    assert!(outcomes[1..].iter().map(|row| &row.id).eq(&ids));
+
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+    for (id, entry) in ids.iter().zip(&statement(market.ledgers[0])[3..]) {
+        assert_eq!((entry.id.as_ref(), entry.escrow.as_ref()), (Some(id), Some(&name)));
+        assert_eq!(market.settle(id, 1).wait().unwrap().outcome, Outcome::Committed);
+        assert_eq!(market.escrow.status(id).wait().unwrap().unwrap().id, *id);
+        assert_eq!(market.ledgers[0].adjust(id, 0, 1, -1, "again", None).wait(), Ok(entry.number));
+    }
+    assert_eq!(market.balances(), [993, 1007]);
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn one_witness_may_give_several_names_and_each_has_its_own_legs() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (ledger, witness) = (market.ledgers[0], market.escrow.reference().cast());
+    let reserve = |name: Option<&str>| {
+        ledger.reserve(UUID, 0, 1, -1, witness, None, name.map(str::to_owned), None, None).wait().is_ok()
+    };
+    let names = [Some("a"), Some("b"), None, Some("a"), Some("b"), Some("")];
+    assert_eq!(names.map(reserve), [true, true, true, false, false, false]);
+    let holds = ledger.holds(None, None).wait().unwrap().rows;
+    assert!(holds.iter().map(|hold| hold.escrow.as_deref()).eq(names.into_iter().take(3)));
 }

@@ -7,7 +7,7 @@ use vatkeep_testkit::admin::Command;
 use super::*;
 
 /// The escrow has forgotten that it paid `x`.
-fn forgetful(world: &World) -> Market<'_> {
+pub fn forgetful(world: &World) -> Market<'_> {
     let market = Market::native(world);
     let backup = world.backup(market.hub);
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);

@@ -122,6 +122,35 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
 }
 
 #[test]
+fn uuids_that_old_modules_kept_as_text_are_the_same_ids() {
+    let world = sandboxed();
+    let market = Market::old(&world);
+    let (open, adjusted) = (UUID.replace('6', "7"), UUID.replace('6', "8"));
+    market.commit(UUID, 250);
+    let adjust =
+        |id: &str, amount: i64| market.ledgers[0].call::<u64>("adjust", (id, 0, 1, amount, "by hand")).wait();
+    assert_eq!(adjust(&adjusted, 0), Ok(5));
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.settle(&open, 5);
+    world.run();
+    _ = [0, 1, 2].map(|part| market.upgrade(part));
+    world.advance(Duration::from_secs(5));
+    assert_eq!(adjust(&open, -5).unwrap_err().message(), format!("leg 0 of `{open}` is on hold, as hold 2"));
+    world.heal();
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    world.advance(Duration::from_secs(5));
+
+    for (id, amount, entry) in [(UUID, 250, 4), (&adjusted, 0, 5), (&open, 5, 6)] {
+        assert_eq!(adjust(id, -amount), Ok(entry));
+        assert_eq!(statement(market.ledgers[0])[entry as usize - 1].id.as_deref(), Some(id));
+    }
+    market.commit(UUID, 250);
+    market.commit(&open, 5);
+    assert_eq!(market.balances(), [745, 1255]);
+    market.assert_nothing_frozen();
+}
+
+#[test]
 fn an_upgraded_escrow_needs_no_ledgers_word_for_a_refund_once_it_is_known_never_to_have_been_restored() {
     let world = sandboxed();
     let market = Market::old(&world);

@@ -25,7 +25,7 @@ macro_rules! old {
 
 old! {
     #[record(compact)]
-    OldReserved { id, leg, account: u64, amount: i64, since, escrow, escrow_name, mandate, group, sole_mark }
+    OldReserved { id, leg, account: u64, amount: i64, since, escrow, escrow_name, has_sole_mark, group, mandate }
 }
 
 #[record(version = 2, from = OldReserved)]
@@ -59,11 +59,23 @@ impl From<OldAccount> for Account {
 #[record]
 struct FirstLedger {}
 
+#[record(packed)]
+#[derive(Default)]
+struct Counts {
+    opened: u64,
+    total: i128,
+    reserved: u64,
+    ended: u64,
+    receipts: u64,
+    named_escrows: u32,
+    salt: u64,
+    open_in: u64,
+}
+
 old! {
     #[record(version = 2, from = FirstLedger, compact)]
     OldLedger {
-        opened, total, reserved, ended, receipts: u64, feed, salt, open_in, group, currency, wary, has_unnamed,
-        unmarked, unreviewed
+        counts: Counts, feed, group, currency, wary, has_unnamed, unmarked, unreviewed
     }
 }
 
@@ -75,7 +87,7 @@ impl From<FirstLedger> for OldLedger {
 
 impl From<OldLedger> for Ledger {
     fn from(old: OldLedger) -> Self {
-        Self { accounts: Map::new(), open: Map::new(), receipts: old.receipts }
+        Self { accounts: Map::new(), open: Map::new(), receipts: old.counts.receipts }
     }
 }
 

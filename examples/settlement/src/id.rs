@@ -1,0 +1,195 @@
+//! A settlement's ID as rows keep it, and the key under which it is remembered for ever.
+//!
+//! IDs are text, and most are UUIDs. One in the usual form, lower case with hyphens, is kept as its 16 bytes, which
+//! takes a third off a row. Both forms, and the keys, are stored, so none of this may ever change.
+
+use std::{fmt, hash::Hasher};
+
+use siphasher::sip128::{Hasher128, SipHasher13};
+use vatkeep_sdk::{
+    prelude::*,
+    serde::{Deserialize, Deserializer, Serialize, Serializer, de},
+};
+
+const MAX_BYTES: usize = 128;
+
+#[derive(Clone)]
+pub(crate) enum Id {
+    Uuid([u8; 16]),
+    Text(String),
+}
+
+/// It begins as the ID does, so IDs that come in order stay together on disk. The last number tells three kinds apart:
+///
+/// | ID | Key |
+/// |---|---|
+/// | A UUID | Its 16 bytes, and 0 |
+/// | Text of up to 16 bytes | Those, padded with zeros, and one more than their count |
+/// | Longer text | Its first 8 bytes, and a set bit among 87 of a digest that only the vat can compute |
+pub(crate) type IdKey = (u64, u64, u32);
+
+pub(crate) fn check_id(id: &str) -> Result<()> {
+    ensure!((1..=MAX_BYTES).contains(&id.len()), "a settlement's ID must be 1 to {MAX_BYTES} bytes");
+    Ok(())
+}
+
+/// The four bytes that eight lower-case digits stand for. Each step works on all eight at once.
+fn from_hex(digits: [u8; 8]) -> Option<[u8; 4]> {
+    const EACH: u64 = u64::MAX / 255;
+    let text = u64::from_le_bytes(digits);
+    let values = (text & (15 * EACH)).wrapping_add((text >> 6 & EACH).wrapping_mul(9));
+    let letters = values.wrapping_add(6 * EACH) >> 4 & EACH;
+    let written = values.wrapping_add(u64::from(b'0') * EACH).wrapping_add(letters.wrapping_mul(39));
+    let pairs = (values << 4 | values >> 8) & 0x00ff_00ff_00ff_00ff;
+    let halves = (pairs | pairs >> 8) & 0x0000_ffff_0000_ffff;
+    (written == text && values & (16 * EACH) == 0).then(|| ((halves | halves >> 16) as u32).to_le_bytes())
+}
+
+fn parse_uuid(text: &[u8; 36]) -> Option<[u8; 16]> {
+    if [8, 13, 18, 23].iter().any(|&place| text[place] != b'-') {
+        return None;
+    }
+    let mut bytes = [[0; 4]; 4];
+    for (to, [first, second]) in bytes.iter_mut().zip([[0, 4], [9, 14], [19, 24], [28, 32]]) {
+        let mut digits = [0; 8];
+        digits[..4].copy_from_slice(&text[first..][..4]);
+        digits[4..].copy_from_slice(&text[second..][..4]);
+        *to = from_hex(digits)?;
+    }
+    bytes.as_flattened().try_into().ok()
+}
+
+impl Id {
+    pub fn of(text: &str) -> Self {
+        let uuid = text.as_bytes().try_into().ok().and_then(parse_uuid);
+        uuid.map_or_else(|| Self::Text(text.to_owned()), Self::Uuid)
+    }
+
+    pub fn key(&self, salt: u64) -> IdKey {
+        let whole = |bytes, kind| {
+            let number = u128::from_be_bytes(bytes);
+            ((number >> 64) as u64, number as u64, kind)
+        };
+        let text = match self {
+            Self::Uuid(bytes) => return whole(*bytes, 0),
+            Self::Text(text) => text.as_bytes(),
+        };
+        if let Some(head) = text.first_chunk().filter(|_| text.len() > 16) {
+            let mut hasher = SipHasher13::new_with_keys(salt, 0);
+            hasher.write(text);
+            let digest = hasher.finish128();
+            return (u64::from_be_bytes(*head), digest.h1, (digest.h2 >> 40) as u32 | 1 << 23);
+        }
+        let mut padded = [0; 16];
+        padded[..text.len()].copy_from_slice(text);
+        whole(padded, text.len() as u32 + 1)
+    }
+}
+
+impl From<Id> for String {
+    fn from(id: Id) -> Self {
+        let bytes = match id {
+            Id::Uuid(bytes) => bytes,
+            Id::Text(text) => return text,
+        };
+        let mut text = Self::with_capacity(36);
+        for (place, byte) in bytes.into_iter().enumerate() {
+            if matches!(place, 4 | 6 | 8 | 10) {
+                text.push('-');
+            }
+            text.extend(
+                [byte >> 4, byte & 15].map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])),
+            );
+        }
+        text
+    }
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&String::from(self.clone()))
+    }
+}
+
+impl Serialize for Id {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Uuid(bytes) => to.serialize_bytes(bytes),
+            Self::Text(text) => to.serialize_str(text),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Id {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Either;
+        impl de::Visitor<'_> for Either {
+            type Value = Id;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("an ID")
+            }
+
+            /// Version 0.3 kept a UUID as text too.
+            fn visit_str<E>(self, text: &str) -> Result<Id, E> {
+                Ok(Id::of(text))
+            }
+
+            fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Id, E> {
+                bytes.try_into().map(Id::Uuid).map_err(|_| E::invalid_length(bytes.len(), &self))
+            }
+        }
+        from.deserialize_any(Either)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use vatkeep_sdk::cbor;
+
+    use super::*;
+
+    const UUID: &str = "01234567-89ab-cdef-0f1e-2d3c4b5a6978";
+
+    /// Every ASCII text that is one byte from a UUID, and some of every length.
+    fn texts() -> BTreeSet<String> {
+        let changed = |place: usize| {
+            (0..128).map(move |to| format!("{}{}{}", &UUID[..place], char::from(to), &UUID[place + 1..]))
+        };
+        let repeated = (0..40).flat_map(|count| ["\0", "a", "é"].map(|letter| letter.repeat(count)));
+        let odd = [
+            UUID.to_uppercase(),
+            UUID.replacen("01", "é", 1),
+            "00000000-0000-0000-0000-000000000000".to_owned(),
+        ];
+        (0..36).flat_map(changed).chain(repeated).chain(odd).collect()
+    }
+
+    #[test]
+    fn an_id_is_stored_and_shown_exactly_and_shares_its_key_with_no_other() {
+        let (mut keys, mut uuids) = (BTreeSet::new(), 0);
+        for text in texts() {
+            let id = Id::of(&text);
+            uuids += usize::from(matches!(id, Id::Uuid(_)));
+            assert!(keys.insert(id.key(7)), "{text}");
+            for stored in [cbor::encode(&id), cbor::encode(&text)] {
+                let read: Id = cbor::decode(stored.as_value()).unwrap();
+                assert_eq!((read.key(7), String::from(read)), (id.key(7), text.clone()));
+            }
+        }
+        assert_eq!(uuids, 32 * 15 + 2);
+    }
+
+    #[test]
+    fn the_stored_forms_stay_as_they_are() {
+        assert_eq!(cbor::encode(&Id::of(UUID)).body[..3], [0x50, 0x01, 0x23]);
+        assert_eq!(Id::of(UUID).key(7), (0x0123_4567_89ab_cdef, 0x0f1e_2d3c_4b5a_6978, 0));
+        assert_eq!(Id::of("invoice-17").key(7), (u64::from_be_bytes(*b"invoice-"), 0x3137 << 48, 11));
+        assert_eq!(
+            Id::of("invoice-17-of-the-year").key(7),
+            (u64::from_be_bytes(*b"invoice-"), 3_524_080_522_344_533_355, 11_442_346)
+        );
+    }
+}
