@@ -328,12 +328,18 @@ impl Log {
 
     /// Recycles finished segments, and adds files only if those leave too few spares. An idle log keeps spares of
     /// about `idle_bytes`. While space `is_short`, no segment grows and new ones are small, which leaves it for checkpoints.
+    ///
+    /// A lagging copy can hold back any number of segments, so a checkpoint waits only for as many as one can free.
     pub fn prepare_segments(&self, idle_bytes: u64, is_short: bool) -> Result<()> {
         let files = &mut *self.files.lock();
         let busy_spares = self.options.net_bytes / self.options.segment_bytes + EXTRA_SPARES;
-        loop {
+        for done in 0.. {
             let mut state = self.state.lock();
             let least = state.least_spares(&self.options);
+            if done >= busy_spares && state.spares.len() >= least && state.ready_epoch_ends().next().is_some()
+            {
+                break;
+            }
             let idle_spares = if state.is_idle { idle_bytes / self.options.segment_bytes } else { u64::MAX };
             let most = least.max(idle_spares.min(busy_spares) as usize);
             let finished = if state.spares.len() > most {
@@ -369,6 +375,7 @@ impl Log {
             files.next_serial += 1;
             self.state.lock().spares.push_back(Arc::new(spare));
         }
+        Ok(())
     }
 
     /// The new space that a checkpoint of the log might take, and the next two segments.

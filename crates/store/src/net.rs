@@ -114,6 +114,22 @@ impl<'a> Edits<'a> {
         edits
     }
 
+    pub fn none() -> Self {
+        Self::new(&[], &[], &[])
+    }
+
+    /// Passes over the first keys that are `is_before`, in a time that grows only with the logarithm of their count.
+    pub fn skip_keys(&mut self, is_before: impl Fn(&[u8]) -> bool) {
+        while self.first.is_some_and(|(key, _)| is_before(key)) {
+            let (is_before, mut reach) = (|row: &Row| is_before(row.key(self.bytes)), 1);
+            while self.rows.get(reach - 1).is_some_and(is_before) {
+                (self.rows, reach) = (&self.rows[reach..], 2 * reach);
+            }
+            self.rows = &self.rows[self.rows[..self.rows.len().min(reach - 1)].partition_point(is_before)..];
+            self.next();
+        }
+    }
+
     #[inline]
     fn second(&mut self) -> Option<Edit<'a>> {
         loop {

@@ -16,6 +16,9 @@ pub(crate) const PIECE_BYTES: usize = 256 << 10;
 /// A disk takes about as long over a separate write, however short, as over this many bytes.
 const REQUEST_BYTES: usize = 16 << 10;
 
+/// A file system takes time for each extent and cached page that a file loses, so it loses this much at a time.
+const SHRUNK_BYTES: u64 = 256 << 20;
+
 /// How much it goes through before it offers its core to others: about a fifth of a millisecond.
 const TURN_BYTES: usize = 128 << 10;
 
@@ -78,6 +81,22 @@ impl Pace {
     fn behind_now(&self) -> usize {
         let ready_epochs = self.leisure.as_ref().map_or(0, |(leisure, _)| leisure.ready_epochs.load(Relaxed));
         self.behind.max(ready_epochs.saturating_sub(1))
+    }
+
+    /// Two epochs wait, so the kernel has begun to hold back. A job that can stop should.
+    pub fn is_awaited(&self) -> bool {
+        self.leisure.as_ref().is_some_and(|(leisure, _)| leisure.ready_epochs.load(Relaxed) > 1)
+    }
+
+    /// Stops short of `size` if it is awaited.
+    pub fn shrink(&self, file: &dyn File, size: u64) -> io::Result<()> {
+        loop {
+            let next = file.size()?.saturating_sub(SHRUNK_BYTES).max(size);
+            file.truncate(next)?;
+            if next == size || self.is_awaited() {
+                return Ok(());
+            }
+        }
     }
 
     fn delay_after(&self, piece: Duration) -> Option<Duration> {

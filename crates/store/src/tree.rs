@@ -5,6 +5,7 @@
 //! header have moved on and nothing reads that version. So opening reads the header and those lists and no more,
 //! and every byte served has been checked against a chain of checksums that starts at the header.
 
+mod ahead;
 mod block;
 mod cache;
 mod change;
@@ -96,7 +97,7 @@ impl Version {
         self.layout.has_work()
     }
 
-    /// So many steps of merging should come before the next checkpoint.
+    /// How far merges have fallen behind, in runs.
     pub fn arrears(&self) -> usize {
         self.layout.arrears()
     }
@@ -158,7 +159,7 @@ impl Tree {
         let file = &version.pages.file;
         // Shrinking by less would give up space that the next checkpoint needs, perhaps on a full disk.
         if file.size()? > 2 * self.file_bytes() + (1 << 26) {
-            file.truncate(self.file_bytes() + (1 << 26))?;
+            pace.shrink(&**file, self.file_bytes() + (1 << 26))?;
         }
         let mut draft = Draft::new(&version, self.space.clone(), pace);
         draft.freed.extend(version.header.free_list_extent());

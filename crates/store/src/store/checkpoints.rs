@@ -16,6 +16,9 @@ use crate::{
 /// A log that has grown by this share of [`Options::net_bytes`] during a checkpoint has another coming: that much is
 /// enough for a kernel to end an epoch even if it goes idle.
 const BUSY_SHARE: u64 = 32;
+/// Merges that are behind hold a checkpoint up for at most this many times what the last one put in runs. That keeps
+/// up with as many generations, and the next gains a run in 6^6 checkpoints.
+const MOST_OWED_FACTOR: u64 = 6;
 const MERGE_RETRY_US: u64 = 5_000_000;
 
 pub(super) struct Rows {
@@ -51,11 +54,12 @@ impl Store {
             (position.expect("an epoch has an entry"), members.unwrap_or(header.members));
         net.sort(&mut pace);
         let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_epochs() - 1))?;
-        draft.checkpoint(&mut net, &self.0.options)?;
+        let run_bytes = draft.checkpoint(&mut net, &self.0.options)?;
         let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
         self.publish(tree, draft, position, log_start, members, trim)?;
-        *arrears = tree.version().arrears();
+        let most_steps = (MOST_OWED_FACTOR * run_bytes).div_ceil(self.0.options.merge_bytes as u64);
+        *arrears = tree.version().arrears().min(most_steps as usize);
         if self.0.log.bytes_after(position.index) > self.0.options.net_bytes / BUSY_SHARE {
             net.clear();
             *spare = net;
@@ -67,11 +71,13 @@ impl Store {
     pub(super) fn merge(&self) -> Result<bool> {
         let Rows { tree, arriving: None, arrears, .. } = &mut *self.0.rows.lock() else { return Ok(false) };
         let (epochs, now_us) = (self.0.log.ready_epochs(), self.0.upkeep.lock().now_us);
+        *arrears = tree.version().arrears().min(*arrears);
         let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
         if !self.0.has_merges.load(Relaxed) || (epochs > 0 && *arrears == 0) || must_wait {
             return Ok(false);
         }
-        *arrears = arrears.saturating_sub(1);
+        let is_owed = *arrears > 0;
+        *arrears -= usize::from(is_owed);
         self.0.merge_at_us.store(now_us + MERGE_RETRY_US, Relaxed);
         let Header { position, log_start, members, .. } = tree.version().header.clone();
         let mut draft = tree.draft(self.0.log.pace(epochs + tree.version().arrears()))?;
@@ -79,7 +85,7 @@ impl Store {
             // What the reserve gave up is for checkpoints and the log.
             draft.most_file_bytes = self.0.pages.file.size()?;
         }
-        draft.merge(&self.0.options)?;
+        draft.merge(&self.0.options, is_owed)?;
         self.publish(tree, draft, position, log_start, members, || {})?;
         self.0.merge_at_us.store(0, Relaxed);
         Ok(true)

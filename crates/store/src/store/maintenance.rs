@@ -36,14 +36,19 @@ impl Round<'_> {
             Err(error) if error.is_disk_full() && was_low => Ok(false),
             merged => merged,
         };
-        self.has_moved = self.unless_full(merged)? || self.unless_full(store.checkpoint())?;
-        self.prepare_segments()?;
+        let has_merged = self.unless_full(merged)?;
+        self.has_moved = has_merged || self.unless_full(store.checkpoint())?;
+        // The kernel may be waiting for this news, so what can be left for the next round is.
+        let has_news = self.has_moved && !has_merged && !was_low;
+        if !has_news {
+            self.prepare_segments()?;
+        }
         if !self.is_short {
             let needed_bytes = self.rows_bytes() + store.0.log.bytes_to_drain();
             self.unless_full(store.0.reserve.fill(needed_bytes, was_low))?;
         }
         store.0.space_low.store(self.is_short, Relaxed);
-        if self.is_short || store.0.log.ready_epochs() == 0 {
+        if self.is_short || (!has_news && store.0.log.ready_epochs() == 0) {
             store.keep_up()?;
         }
         Ok(())
@@ -84,7 +89,7 @@ impl Store {
             || self.upkeep_due_in_us() == 0
     }
 
-    /// One round of background work: a checkpoint or a step of a merge, then segments and the reserve. Returns whether
+    /// One round of background work: segments, a checkpoint or a step of a merge, and the reserve. Returns whether
     /// readers should advance. A full disk is no failure here; see [`Store::is_space_low`].
     pub fn maintain(&self) -> Result<bool> {
         self.0.log.leisure.begin_round();

@@ -115,10 +115,6 @@ pub(super) struct Block {
 }
 
 impl Block {
-    pub fn read(file: &dyn File, pointer: Pointer) -> Result<Self> {
-        pointer.read(file).map(Self::parse)
-    }
-
     pub fn parse(bytes: Vec<u8>) -> Self {
         let ends_at = BLOCK_HEADER_BYTES + usize::from(bytes[1]);
         Self { level: bytes[0], count: word(&bytes, 2), ends_at, bytes }

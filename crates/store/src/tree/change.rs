@@ -4,6 +4,7 @@ use super::{
     Draft,
     cache::Keep,
     cursor::Leaves,
+    draft::Step,
     filter::is_worth_fingerprints,
     merged::Merged,
     runs::{Merge, Piece, Run},
@@ -21,8 +22,8 @@ const TOMBSTONE_SHARE: usize = 8;
 const DRAINED_SHARE: usize = 32;
 
 impl Draft {
-    /// Applies a sorted net.
-    pub fn checkpoint(&mut self, net: &mut Net, options: &Options) -> Result<()> {
+    /// Applies a sorted net. Returns how many bytes went into runs.
+    pub fn checkpoint(&mut self, net: &mut Net, options: &Options) -> Result<u64> {
         for (tag, table) in net.tables_mut() {
             let (source, root, page_bytes) = (&self.source, self.root, self.page_bytes);
             Sorter { source, root, page_bytes, scattered_pages: options.scattered_pages }
@@ -33,16 +34,19 @@ impl Draft {
                 self.layout.tables.entry(tag).or_default().runs.insert(0, run);
             }
         }
+        self.flush()?;
+        let run_bytes = self.written_bytes;
         self.apply(net.sorted())?;
-        self.begin_merges()
+        self.begin_merges().map(|()| run_bytes)
     }
 
-    /// Does about [`Options::merge_bytes`] of whatever is most pressing.
-    pub fn merge(&mut self, options: &Options) -> Result<()> {
-        self.is_bulk = true;
+    /// Does about [`Options::merge_bytes`] of whatever is most pressing. Unless that `is_owed`, it does less if
+    /// checkpoints come to wait for it.
+    pub fn merge(&mut self, options: &Options, is_owed: bool) -> Result<()> {
+        (self.is_bulk, self.step) = (true, Some(Step { bytes: options.merge_bytes, is_owed }));
         match self.layout.next_merge() {
-            Some(merge) => self.merge_runs(merge, options.merge_bytes)?,
-            None => self.migrate(options.merge_bytes)?,
+            Some(merge) => self.merge_runs(merge)?,
+            None => self.migrate()?,
         }
         self.begin_merges()
     }
@@ -74,11 +78,11 @@ impl Draft {
         Ok(())
     }
 
-    fn merge_runs(&mut self, Merge { table, sources, into_tree }: Merge, most_bytes: usize) -> Result<()> {
+    fn merge_runs(&mut self, Merge { table, sources, into_tree }: Merge) -> Result<()> {
         let mut runs = self.layout.tables.remove(&table).expect("it has a merge");
         let mut merged = Merged::seek(&self.source, &runs.runs[sources.clone()], &[], Keep::Never)?;
         let (mut edits, mut bytes) = (Table::default(), 0);
-        while let Some((key, row)) = merged.row().filter(|_| bytes < most_bytes) {
+        while let Some((key, row)) = merged.row().filter(|_| !self.has_done_enough(bytes)) {
             let value = self.source.value(row)?;
             let edit = (key, value.as_deref());
             bytes += match into_tree {
@@ -94,7 +98,8 @@ impl Draft {
             false => self.append(&mut runs.runs[sources.end], edits.sorted())?,
         }
 
-        let next = merged.row().map(|(key, _)| key);
+        let unapplied = self.unapplied.take();
+        let next = unapplied.as_deref().or(merged.row().map(|(key, _)| key));
         for run in &mut runs.runs[sources.clone()] {
             while let Some(piece) =
                 run.live().first().filter(|piece| next.is_none_or(|next| *piece.last < *next))
@@ -117,7 +122,7 @@ impl Draft {
     }
 
     /// Rewrites the next leaves that lack fingerprints, by putting one row of each again.
-    fn migrate(&mut self, most_bytes: usize) -> Result<()> {
+    fn migrate(&mut self) -> Result<()> {
         let (Some(from), Some(root)) = (self.layout.unmigrated_from.take(), self.root) else { return Ok(()) };
         let (mut leaves, mut edits, mut bytes) =
             (Leaves::seek(&self.source, root, &from, Keep::Never)?, Table::default(), 0);
@@ -132,9 +137,11 @@ impl Draft {
             bytes += leaves.leaf.bytes().len();
             self.pace.worked(leaves.leaf.bytes().len());
             self.layout.unmigrated_from =
-                leaves.next_parent().filter(|_| bytes >= most_bytes).map(|row| row.key());
+                leaves.next_parent().filter(|_| self.has_done_enough(bytes)).map(|row| row.key());
             if self.layout.unmigrated_from.is_some() || !leaves.advance(&self.source)? {
-                return self.apply(edits.sorted());
+                self.apply(edits.sorted())?;
+                self.layout.unmigrated_from = self.unapplied.take().or(self.layout.unmigrated_from.take());
+                return Ok(());
             }
         }
     }

@@ -11,6 +11,8 @@ use super::{
 };
 use crate::Result;
 
+const MOST_LEAVES_AHEAD: usize = 64;
+
 /// The way to a leaf.
 #[derive(Clone)]
 pub(super) struct Path {
@@ -59,6 +61,8 @@ pub(super) struct Leaves {
     pub path: Path,
     pub leaf: Arc<Block>,
     keep: Keep,
+    /// The next leaves, last first, and how many were read with them. That doubles, since a reader may soon stop.
+    ahead: (Vec<Arc<Block>>, usize),
 }
 
 impl Leaves {
@@ -66,7 +70,7 @@ impl Leaves {
     pub fn seek(source: &Source, root: Pointer, key: &[u8], keep: Keep) -> Result<Self> {
         let path = Path::find(source, root, key, keep)?;
         path.read_ahead(source);
-        Ok(Self { leaf: source.block(path.leaf, keep)?, path, keep })
+        Ok(Self { leaf: source.block(path.leaf, keep)?, path, keep, ahead: (Vec::new(), 1) })
     }
 
     /// Returns whether there is another leaf. After an error, seek again.
@@ -82,7 +86,13 @@ impl Leaves {
             path.descend(source, &[], self.keep)?;
             path.read_ahead(source);
         }
-        self.leaf = source.block(path.leaf, self.keep)?;
+        let (ahead, count) = &mut self.ahead;
+        if let Some((parent, nth)) = path.above.last().filter(|_| ahead.is_empty() && source.reads_ahead()) {
+            *count = MOST_LEAVES_AHEAD.min(2 * *count);
+            let leaves: Vec<_> = (*nth..parent.count()).take(*count).map(|nth| parent.child(nth)).collect();
+            ahead.extend(source.blocks(&leaves, self.keep)?.into_iter().rev());
+        }
+        self.leaf = ahead.pop().map_or_else(|| source.block(path.leaf, self.keep), Ok)?;
         Ok(true)
     }
 

@@ -6,7 +6,9 @@
 
 use super::{
     Version,
+    ahead::Ahead,
     block::{Block, Packer, Pointer, Row},
+    cache::Keep,
     runs::Layout,
     source::{Mode, Source},
     space::{Extent, Space},
@@ -23,6 +25,9 @@ use crate::{
 const STRETCH_PAGES: u64 = 64;
 /// Values longer than this many pages are kept outside their leaves, so that their neighbours stay cheap.
 const INLINE_PAGES: usize = 2;
+const LEAST_STEP_SHARE: usize = 16;
+/// A step that goes into the tree rewrites up to this many times its own size there.
+const REWRITTEN_FACTOR: usize = 3;
 
 pub(crate) struct Draft {
     pub(super) root: Option<Pointer>,
@@ -34,8 +39,14 @@ pub(crate) struct Draft {
     pub(super) source: Source,
     pub(super) page_bytes: usize,
     pub(super) pace: Pace,
-    /// It rewrites most of the leaves that it passes, so it reads ahead and writes in stretches.
+    /// It rewrites most of the leaves that it passes, so it writes in stretches.
     pub(super) is_bulk: bool,
+    /// It is a step of a longer job, which may end at any leaf.
+    pub(super) step: Option<Step>,
+    /// The key of the first edit that such a step has left.
+    pub(super) unapplied: Option<Vec<u8>>,
+    rewritten_bytes: usize,
+    ahead: Ahead,
     /// It fails as on a full disk rather than write past here.
     pub most_file_bytes: u64,
     /// What is left of the stretch being filled, and of earlier ones.
@@ -51,6 +62,13 @@ pub(crate) struct Draft {
     gathered_offset: u64,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    pub bytes: usize,
+    /// It has a right to its time, though the kernel may be waiting.
+    pub is_owed: bool,
+}
+
 impl Draft {
     pub(super) fn new(version: &Version, space: Space, pace: Pace) -> Self {
         Self {
@@ -63,6 +81,10 @@ impl Draft {
             page_bytes: version.header.page_bytes as usize,
             pace,
             is_bulk: false,
+            step: None,
+            unapplied: None,
+            rewritten_bytes: 0,
+            ahead: Ahead::default(),
             most_file_bytes: u64::MAX,
             stretches: Vec::new(),
             piece: None,
@@ -90,6 +112,15 @@ impl Draft {
         self.space.give(self.stretches.drain(..));
     }
 
+    /// Whether a step that has got through so many bytes should end. An awaited one does a little, or on a slow disk
+    /// no job would ever finish.
+    pub(super) fn has_done_enough(&self, bytes: usize) -> bool {
+        self.step.is_some_and(|step| {
+            bytes >= step.bytes
+                || (bytes > step.bytes / LEAST_STEP_SHARE && !step.is_owed && self.pace.is_awaited())
+        })
+    }
+
     /// After an error the draft is of no use.
     pub fn apply(&mut self, mut edits: Edits<'_>) -> Result<()> {
         if edits.first.is_none() {
@@ -99,22 +130,27 @@ impl Draft {
             Some(root) => self.rewrite(root, &mut edits, None)?,
             None => edits.try_for_each(|edit| self.push_edit(edit))?,
         }
-        self.root = self.finish()?;
+        (self.root, self.ahead) = (self.finish()?, Ahead::default());
         self.flush()
     }
 
     /// Takes the edits before `end`, the first key of the next subtree.
     fn rewrite(&mut self, pointer: Pointer, edits: &mut Edits<'_>, end: Option<Row<'_>>) -> Result<()> {
-        let block = Block::read(&*self.source.pages.file, pointer)?;
+        let block = match self.root.filter(|_| edits.first.is_some_and(|edit| is_before(edit, end))) {
+            Some(root) => self.ahead.block(&self.source, root, pointer, edits)?,
+            None => self.source.block(pointer, Keep::Never)?,
+        };
         self.free(pointer);
         self.pace.worked(pointer.bytes as usize);
+        self.rewritten_bytes += pointer.bytes as usize;
         if block.level() == 0 {
-            return self.merge_leaf(&block, edits, end);
-        }
-        if block.level() == 1
-            && let Some((key, _)) = edits.first.filter(|&edit| self.is_bulk && is_before(edit, end))
-        {
-            self.source.will_read(&block, block.child_for(key));
+            self.merge_leaf(&block, edits, end)?;
+            if let Some((key, _)) =
+                edits.first.filter(|_| self.has_done_enough(self.rewritten_bytes / REWRITTEN_FACTOR))
+            {
+                (self.unapplied, *edits) = (Some(key.into()), Edits::none());
+            }
+            return Ok(());
         }
         for nth in 0..block.count() {
             let end = if nth + 1 < block.count() { Some(block.row(nth + 1)) } else { end };

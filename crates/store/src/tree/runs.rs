@@ -110,8 +110,11 @@ impl Layout {
         merges.min_by_key(|(generation, _)| *generation).map(|(_, merge)| merge)
     }
 
-    /// How far merges have fallen behind, in runs.
+    /// How far merges have fallen behind, in runs. Only a merge into another run is ever late.
     pub fn arrears(&self) -> usize {
+        if self.next_merge().is_none_or(|merge| merge.into_tree) {
+            return 0;
+        }
         let mut counts = BTreeMap::<_, usize>::new();
         for (table, Runs { runs, draining }) in &self.tables {
             runs[..runs.len() - draining]

@@ -38,7 +38,12 @@ impl Sorter<'_> {
     pub fn set_aside(&self, table: &mut Table, runs: &[Run]) -> Result<()> {
         let mut scattered = Scattered::default();
         if let Some(root) = self.root.filter(|_| table.count() >= self.scattered_pages) {
-            self.find_scattered(table, root, 0..table.count(), &mut scattered)?;
+            self.find_scattered(
+                table,
+                &*self.source.block(root, Keep::Always)?,
+                0..table.count(),
+                &mut scattered,
+            )?;
         }
         if scattered.pages < self.scattered_pages {
             scattered.edits.clear();
@@ -46,6 +51,7 @@ impl Sorter<'_> {
         if scattered.edits.is_empty() && runs.is_empty() {
             return Ok(());
         }
+        scattered.edits.sort_by_key(|range| range.start);
         let mut ranges = scattered.edits.into_iter().peekable();
         table.set_aside(|nth, key| {
             ranges.next_if(|range| range.end <= nth);
@@ -57,11 +63,11 @@ impl Sorter<'_> {
     fn find_scattered(
         &self,
         table: &Table,
-        at: Pointer,
+        block: &Block,
         mut edits: Range<usize>,
         found: &mut Scattered,
     ) -> Result<()> {
-        let block = self.source.block(at, Keep::Always)?;
+        let (mut children, mut their_edits) = (Vec::new(), Vec::new());
         while block.level() > 0 && !edits.is_empty() {
             let nth = block.child_for(table.edit(edits.start).0);
             let end = match nth + 1 < block.count() {
@@ -73,10 +79,15 @@ impl Sorter<'_> {
                 found.pages += if block.level() == 1 { 1 } else { under.len() };
                 found.edits.push(under);
             } else if block.level() > 1 {
-                self.find_scattered(table, block.child(nth), under, found)?;
+                children.push(block.child(nth));
+                their_edits.push(under);
             }
         }
-        Ok(())
+        let children = self.source.blocks(&children, Keep::Always)?;
+        children
+            .iter()
+            .zip(their_edits)
+            .try_for_each(|(child, edits)| self.find_scattered(table, child, edits, found))
     }
 
     fn is_dense(&self, table: &Table, edits: Range<usize>) -> bool {

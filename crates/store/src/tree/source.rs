@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,10 +13,11 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
+    ROWS_FILE,
     block::{Block, Pointer, Row},
     cache::{Cache, Keep},
 };
-use crate::{Error, File, Result};
+use crate::{Error, File, Result, disk::read_vec};
 
 /// The `rows` file, and what all of its readers share.
 pub(crate) struct Pages {
@@ -102,6 +104,30 @@ impl Source {
         self.load(pointer, keep, Block::raw)
     }
 
+    /// For a background job, which holds them itself: what the operating system reads ahead may be gone again before
+    /// a slow disk has brought the rest. All are asked for at once, and those that nearly adjoin are one read.
+    pub fn blocks(&self, pointers: &[Pointer], keep: Keep) -> Result<Vec<Arc<Block>>> {
+        let cached = |pointer: &Pointer| {
+            (self.mode != Mode::Check).then(|| self.pages.cache.lock().get(*pointer).cloned()).flatten()
+        };
+        let cached: Vec<_> = pointers.iter().map(cached).collect();
+        let lacking = pointers.iter().zip(&cached).filter(|(_, block)| block.is_none());
+        let lacking: Vec<_> = lacking.map(|(pointer, _)| *pointer).collect();
+        let (file, mut read) = (&*self.pages.file, Vec::with_capacity(lacking.len()));
+        stretches(&lacking).skip(1).for_each(|(_, range)| file.read_ahead(range));
+        for (stretch, Range { start, end }) in stretches(&lacking) {
+            let bytes = read_vec(file, ROWS_FILE, start, (end - start) as usize)?;
+            for pointer in stretch {
+                let its_bytes = &bytes[(pointer.offset - start) as usize..][..pointer.bytes as usize];
+                let block = Arc::new(Block::parse(pointer.check(its_bytes.to_vec())?));
+                self.keep(*pointer, &block, keep);
+                read.push(block);
+            }
+        }
+        let mut read = read.into_iter();
+        Ok(cached.into_iter().filter_map(|block| block.or_else(|| read.next())).collect())
+    }
+
     fn load(&self, pointer: Pointer, keep: Keep, parse: fn(Vec<u8>) -> Block) -> Result<Arc<Block>> {
         if self.mode != Mode::Check
             && let Some(block) = self.pages.cache.lock().get(pointer)
@@ -109,11 +135,15 @@ impl Source {
             return Ok(block.clone());
         }
         let block = Arc::new(parse(self.read(pointer)?));
+        self.keep(pointer, &block, keep);
+        Ok(block)
+    }
+
+    fn keep(&self, pointer: Pointer, block: &Arc<Block>, keep: Keep) {
         let keep = if keep == Keep::Never && self.mode == Mode::Fetch { Keep::OnTrial } else { keep };
         if keep != Keep::Never {
-            self.pages.cache.lock().insert(pointer, &block, keep);
+            self.pages.cache.lock().insert(pointer, block, keep);
         }
-        Ok(block)
     }
 
     fn read(&self, pointer: Pointer) -> Result<Vec<u8>> {
@@ -136,20 +166,27 @@ impl Source {
         }
     }
 
+    pub fn reads_ahead(&self) -> bool {
+        matches!(self.mode, Mode::Bulk | Mode::Check)
+    }
+
     /// A reader is about to go through the leaves of `parent` from the `nth` on.
     pub fn will_read(&self, parent: &Block, nth: usize) {
-        if let Mode::Bulk | Mode::Check = self.mode {
+        if self.reads_ahead() {
             read_ahead(&*self.pages.file, parent, nth, self.mode == Mode::Check);
         }
     }
 }
 
-/// Children that nearly adjoin are asked for together.
-pub(super) fn read_ahead(file: &dyn File, parent: &Block, nth: usize, afresh: bool) {
-    let children: Vec<_> = (nth..parent.count()).map(|nth| parent.child(nth)).collect();
+/// Blocks that nearly adjoin, and the bytes that they span.
+fn stretches(pointers: &[Pointer]) -> impl Iterator<Item = (&[Pointer], Range<u64>)> {
     let adjoin = |left: &Pointer, right: &Pointer| (left.end()..left.end() + 8192).contains(&right.offset);
-    for stretch in children.chunk_by(adjoin) {
-        let range = stretch[0].offset..stretch[stretch.len() - 1].end();
+    pointers.chunk_by(adjoin).map(|stretch| (stretch, stretch[0].offset..stretch[stretch.len() - 1].end()))
+}
+
+fn read_ahead(file: &dyn File, parent: &Block, nth: usize, afresh: bool) {
+    let children: Vec<_> = (nth..parent.count()).map(|nth| parent.child(nth)).collect();
+    for (_, range) in stretches(&children) {
         if afresh {
             file.forget(range.clone());
         }

@@ -7,3 +7,4 @@ mod rows;
 mod runs;
 mod solo;
 mod space;
+mod stalls;

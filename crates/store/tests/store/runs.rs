@@ -9,7 +9,7 @@ use vatkeep_wire::record::Change;
 use crate::model::*;
 
 /// The same on every machine and in every release, since `format-1` holds such keys.
-fn random_key(number: u64) -> Vec<u8> {
+pub fn random_key(number: u64) -> Vec<u8> {
     [&[1 + number as u8 % 2][..], &xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_le_bytes()].concat()
 }
 
@@ -20,7 +20,7 @@ fn get(reader: &Reader, key: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// One checkpoint's record, which puts `value` at each key or deletes it.
-fn change(numbers: impl IntoIterator<Item = u64>, value: Option<&[u8]>) -> Vec<u8> {
+pub fn change(numbers: impl IntoIterator<Item = u64>, value: Option<&[u8]>) -> Vec<u8> {
     let keys: Vec<_> = numbers.into_iter().map(random_key).collect();
     record(
         keys.iter().map(|key| value.map_or(Change::Delete { key }, |value| Change::Put { key, value })),
@@ -116,7 +116,7 @@ fn power_loss_or_a_full_disk_in_any_merge_loses_nothing() {
 }
 
 #[test]
-fn random_keys_are_proved_absent_without_reads_and_written_for_less_than_a_page_each() {
+pub fn random_keys_are_proved_absent_without_reads_and_written_for_less_than_a_page_each() {
     let disk = SimDisk::new(1);
     let options = Options { page_bytes: 4096, cache_bytes: 8 << 20, merge_bytes: 1 << 20, ..Options::tiny() };
     let store = Store::open(Arc::new(disk.clone()), options).unwrap();
