@@ -19,6 +19,8 @@ mod runs;
 mod scatter;
 mod source;
 mod space;
+mod survey;
+mod zones;
 
 use std::sync::{Arc, Weak};
 
@@ -31,6 +33,7 @@ use self::{
     block::Pointer,
     runs::Layout,
     space::{Extent, Space},
+    zones::{REPORTS_PER_SURVEY, Zones},
 };
 pub(crate) use self::{check::Progress, draft::Draft, reader::View, source::Pages};
 use crate::{
@@ -60,6 +63,8 @@ pub(crate) struct Header {
 /// A published checkpoint. Its pages stay as they are while it is held.
 pub(crate) struct Version {
     pub header: Header,
+    /// Counts from when the store was opened.
+    number: u64,
     layout: Layout,
     pub pages: Arc<Pages>,
 }
@@ -139,8 +144,10 @@ impl Tree {
             Some(layout) => Layout::read(&*file, layout)?,
             None => Layout { unmigrated_from: header.root.map(|_| Vec::new()), ..Layout::default() },
         };
-        let pages = Pages::new(file, options.cache_bytes);
-        let latest = Arc::new(Mutex::new(Arc::new(Version { header, layout, pages })));
+        // A search costs about as much as surveying a page does.
+        let zones = Zones::new(options.merge_bytes / header.page_bytes as usize / REPORTS_PER_SURVEY);
+        let pages = Pages::new(file, options.cache_bytes, zones);
+        let latest = Arc::new(Mutex::new(Arc::new(Version { header, number: 0, layout, pages })));
         Ok(Self { latest, twin, space, retired: Vec::new() })
     }
 
@@ -189,6 +196,8 @@ impl Tree {
     pub fn empty_draft(&mut self) -> Result<Draft> {
         let mut draft = self.draft(Pace::new(0))?;
         (draft.root, draft.layout) = (None, Layout::default());
+        draft.source.pages.zones.clear();
+        draft.source.pages.lend_to_zones();
         draft.freed = self.space_once_unread(&self.space, &[]).used(self.version().header.first_page());
         Ok(draft)
     }
@@ -244,10 +253,11 @@ impl Tree {
         self.space.give([]);
         let (pages, page_bytes) = (self.version().pages.clone(), u64::from(header.page_bytes));
         let mut latest = self.latest.lock();
+        let number = latest.number + 1;
         meanwhile();
         let old = std::mem::replace(
             &mut *latest,
-            Arc::new(Version { header, layout: draft.layout, pages: pages.clone() }),
+            Arc::new(Version { header, number, layout: draft.layout, pages: pages.clone() }),
         );
         drop(latest);
         for page in draft.freed.iter().flat_map(|&(first, count)| first..first + count) {

@@ -91,6 +91,14 @@ impl Store {
         Ok(true)
     }
 
+    /// None is made while a checkpoint arrives, whose keys it would lack.
+    pub(super) fn survey(&self) {
+        match &mut *self.0.rows.lock() {
+            Rows { tree, arriving: None, .. } => tree.survey(&self.0.options),
+            _ => self.0.pages.zones.forget_reports(),
+        }
+    }
+
     pub(super) fn publish(
         &self,
         tree: &mut Tree,

@@ -50,6 +50,7 @@ impl Round<'_> {
         store.0.space_low.store(self.is_short, Relaxed);
         if self.is_short || (!has_news && store.0.log.ready_epochs() == 0) {
             store.keep_up()?;
+            store.survey();
         }
         Ok(())
     }
@@ -86,6 +87,7 @@ impl Store {
             || self.0.log.wants_segment()
             || self.0.log.ready_epochs() > 0
             || self.0.has_merges.load(Relaxed)
+            || self.0.pages.zones.wants_survey()
             || self.upkeep_due_in_us() == 0
     }
 

@@ -33,6 +33,8 @@ pub(crate) struct Cache {
     /// Bits of the checksums of blocks that have left.
     ghosts: Vec<u32>,
     next_serial: u64,
+    /// Out of the part that is kept.
+    lent_bytes: usize,
 }
 
 struct Slot {
@@ -61,11 +63,26 @@ impl Cache {
         let trial_bytes = (bytes / 2).min(MOST_TRIAL_BYTES);
         let part = |most_bytes| Part { queue: VecDeque::new(), count: 0, bytes: 0, most_bytes };
         let parts = [trial_bytes, bytes - trial_bytes].map(part);
-        Self { slots: HashMap::default(), parts, ghosts: Vec::new(), next_serial: 0 }
+        Self { slots: HashMap::default(), parts, ghosts: Vec::new(), next_serial: 0, lent_bytes: 0 }
     }
 
     pub fn bytes(&self) -> usize {
-        self.parts.iter().map(|part| part.bytes).sum()
+        self.lent_bytes + self.parts.iter().map(|part| part.bytes).sum::<usize>()
+    }
+
+    /// No more than half of the whole.
+    pub(super) fn set_lent(&mut self, bytes: usize) {
+        self.parts[1].most_bytes = self.parts[1].most_bytes + self.lent_bytes - bytes;
+        self.lent_bytes = bytes;
+    }
+
+    /// One step towards fitting in what is not lent. Returns whether one was needed.
+    pub(super) fn shed(&mut self) -> bool {
+        let is_over = self.parts[1].bytes > self.parts[1].most_bytes;
+        if is_over {
+            self.turn(true);
+        }
+        is_over
     }
 
     #[inline]

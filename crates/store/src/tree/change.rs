@@ -24,6 +24,7 @@ const DRAINED_SHARE: usize = 32;
 impl Draft {
     /// Applies a sorted net. Returns how many bytes went into runs.
     pub fn checkpoint(&mut self, net: &mut Net, options: &Options) -> Result<u64> {
+        self.source.pages.zones.add(net.sorted(), &mut self.pace);
         for (tag, table) in net.tables_mut() {
             let (source, root, page_bytes) = (&self.source, self.root, self.page_bytes);
             Sorter { source, root, page_bytes, scattered_pages: options.scattered_pages }

@@ -3,6 +3,8 @@
 //! A pointer to a leaf may be followed by a fingerprint of each of the leaf's keys. A piece of a run also has a
 //! split-block Bloom filter, which answers from one cache line, and errs for about one key in 800.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use crate::sum::xxh3_64;
 
 const BUCKET_BYTES: usize = 32;
@@ -66,6 +68,46 @@ pub(super) fn build<'a>(count: usize, keys: impl Iterator<Item = &'a [u8]>) -> V
         buckets[place].iter_mut().zip(hash.bits()).for_each(|(has, needs)| *has |= needs);
     }
     buckets.into_flattened()
+}
+
+/// The same kind of filter, in memory. One thread adds to it while others read. It errs more as it fills: for one key
+/// in 30 once its keys have doubled.
+pub(super) struct GrowingFilter(Box<[SharedBucket]>);
+
+#[derive(Default)]
+#[repr(align(32))]
+struct SharedBucket([AtomicU64; BUCKET_BYTES / 8]);
+
+impl GrowingFilter {
+    pub fn of(hashes: &[KeyHash]) -> Self {
+        let filter = Self((0..=hashes.len() / KEYS_PER_BUCKET).map(|_| SharedBucket::default()).collect());
+        filter.add(hashes);
+        filter
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+
+    /// Each word of the key's bucket, and the key's bits there.
+    #[inline]
+    fn words(&self, hash: KeyHash) -> impl Iterator<Item = (&AtomicU64, u64)> {
+        let bits = hash.bits();
+        let bits: [_; BUCKET_BYTES / 8] =
+            std::array::from_fn(|nth| u64::from_le_bytes(bits.as_chunks().0[nth]));
+        self.0[hash.bucket_place(self.0.len())].0.iter().zip(bits)
+    }
+
+    pub fn add(&self, hashes: &[KeyHash]) {
+        for (word, bits) in hashes.iter().flat_map(|hash| self.words(*hash)) {
+            word.store(word.load(Relaxed) | bits, Relaxed);
+        }
+    }
+
+    #[inline]
+    pub fn may_have(&self, hash: KeyHash) -> bool {
+        self.words(hash).fold(0, |lacking, (word, bits)| lacking | (bits & !word.load(Relaxed))) == 0
+    }
 }
 
 /// Keys that differ only in their last few bytes are counters. They come in order, so their leaves are at hand, and

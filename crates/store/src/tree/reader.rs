@@ -11,6 +11,7 @@ use super::{
     merged::Merged,
     runs::{Run, candidates},
     source::{Mode, Pages, Source},
+    zones::Zones,
 };
 use crate::{
     Error, Result,
@@ -158,6 +159,11 @@ impl Finger {
         self.next = found.map_or_else(|place| place, |nth| nth + 1);
         found
     }
+
+    #[inline]
+    fn row(&mut self, key: &[u8]) -> Option<Row<'_>> {
+        self.find(key).ok().map(|nth| self.leaf.row(nth))
+    }
 }
 
 impl View {
@@ -167,7 +173,7 @@ impl View {
 
     /// For one pass over many rows, which leaves the store's cache alone.
     pub fn bulk(version: Arc<Version>) -> Self {
-        let pages = Pages::new(version.pages.file.clone(), BULK_CACHE_BYTES);
+        let pages = Pages::new(version.pages.file.clone(), BULK_CACHE_BYTES, Zones::new(usize::MAX));
         Self::new(version, Source { pages, mode: Mode::Bulk })
     }
 
@@ -192,15 +198,34 @@ impl View {
         let mut show =
             |row: Row<'_>| source.value(row).map(|value| value.into_iter().for_each(|value| found(&value)));
         let runs = version.layout.runs(table(key));
+        let fingers = of_table(fingers, key);
+        if runs.is_empty() && bring_forward(fingers, key) {
+            return fingers[0].row(key).map_or(Ok(()), show);
+        }
+        let (hash, zones) = (KeyHash::of(key), &source.pages.zones);
+        if zones.rule_out(key, hash, version.number) {
+            return Ok(());
+        }
         if !runs.is_empty()
-            && let Some((leaf, nth)) = find_in_runs(source, runs, key)?
+            && let Some((leaf, nth)) = find_in_runs(source, runs, key, hash)?
         {
             return show(leaf.row(nth));
         }
-        let Some(root) = version.header.root else { return Ok(()) };
-        let Some(finger) = seek(fingers, source, root, key, Purpose::Get)? else { return Ok(()) };
-        let Ok(nth) = finger.find(key) else { return Ok(()) };
-        show(finger.leaf.row(nth))
+        let row = match version.header.root {
+            None => return Ok(()),
+            Some(_) if !runs.is_empty() && bring_forward(fingers, key) => fingers[0].row(key),
+            Some(root) => {
+                let path = Path::find(source, root, key, Keep::Always)?;
+                match hash.may_be_among(path.fingerprints()) {
+                    true => add_finger(fingers, source, &path, Keep::IfRepeated)?.row(key),
+                    false => None,
+                }
+            }
+        };
+        if row.is_none() && source.mode != Mode::Fetch {
+            zones.note_search(key);
+        }
+        row.map_or(Ok(()), show)
     }
 
     fn vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>> {
@@ -268,8 +293,12 @@ impl View {
 }
 
 /// The newest row for `key` in any run, which may be a tombstone.
-fn find_in_runs(source: &Source, runs: &[Run], key: &[u8]) -> Result<Option<(Arc<Block>, usize)>> {
-    let hash = KeyHash::of(key);
+fn find_in_runs(
+    source: &Source,
+    runs: &[Run],
+    key: &[u8],
+    hash: KeyHash,
+) -> Result<Option<(Arc<Block>, usize)>> {
     for piece in candidates(source, runs, key, hash)? {
         let path = Path::find(source, piece.root, key, Keep::Always)?;
         if hash.may_be_among(path.fingerprints()) {
@@ -311,8 +340,14 @@ fn scan_tree(
     mut visit: impl FnMut(&[u8], Row<'_>) -> Result<bool>,
 ) -> Result<ControlFlow<(), Option<u8>>> {
     let (Some(root), mut key) = (root, from.to_vec()) else { return Ok(ControlFlow::Continue(None)) };
+    let fingers = of_table(fingers, from);
     while table(&key) == table(from) {
-        let finger = seek(fingers, source, root, &key, Purpose::Scan)?.expect("a scan uses no fingerprints");
+        let finger = match bring_forward(fingers, &key) {
+            true => &mut fingers[0],
+            false => {
+                add_finger(fingers, source, &Path::find(source, root, &key, Keep::OnTrial)?, Keep::OnTrial)?
+            }
+        };
         let (Ok(first) | Err(first)) = finger.find(&key);
         for row in (first..finger.leaf.count()).map(|nth| finger.leaf.row(nth)) {
             row.copy_key(&mut key);
@@ -331,52 +366,27 @@ fn scan_tree(
     Ok(ControlFlow::Continue(Some(key[0])))
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    Get,
-    Scan,
-}
-
-/// A finger at the key's leaf. `None` if a get need not read that leaf.
 #[inline]
-fn seek<'a>(
-    tables: &'a mut Vec<Fingers>,
-    source: &Source,
-    root: Pointer,
-    key: &[u8],
-    purpose: Purpose,
-) -> Result<Option<&'a mut Finger>> {
-    let table = table(key);
-    if table >= tables.len() {
-        tables.resize_with(table + 1, Fingers::new);
+fn of_table<'a>(tables: &'a mut Vec<Fingers>, key: &[u8]) -> &'a mut Fingers {
+    if table(key) >= tables.len() {
+        tables.resize_with(table(key) + 1, Fingers::new);
     }
-    let fingers = &mut tables[table];
-    let place = match fingers.iter().position(|finger| finger.covers(key)) {
-        Some(place) => {
-            (0..place).rev().for_each(|earlier| fingers.swap(earlier, earlier + 1));
-            Some(0)
-        }
-        None => descend(source, root, key, purpose, fingers)?,
-    };
-    Ok(place.map(|place| &mut *fingers[place]))
+    &mut tables[table(key)]
 }
 
-/// Adds a finger at the key's leaf, and returns its place.
-fn descend(
+/// Puts the finger at the key's leaf first, and returns whether there is one.
+#[inline]
+fn bring_forward(fingers: &mut Fingers, key: &[u8]) -> bool {
+    let place = fingers.iter().position(|finger| finger.covers(key));
+    place.inspect(|&place| (0..place).rev().for_each(|earlier| fingers.swap(earlier, earlier + 1))).is_some()
+}
+
+fn add_finger<'a>(
+    fingers: &'a mut Fingers,
     source: &Source,
-    root: Pointer,
-    key: &[u8],
-    purpose: Purpose,
-    fingers: &mut Fingers,
-) -> Result<Option<usize>> {
-    let (keep_above, keep) = match purpose {
-        Purpose::Get => (Keep::Always, Keep::IfRepeated),
-        Purpose::Scan => (Keep::OnTrial, Keep::OnTrial),
-    };
-    let path = Path::find(source, root, key, keep_above)?;
-    if purpose == Purpose::Get && !KeyHash::of(key).may_be_among(path.fingerprints()) {
-        return Ok(None);
-    }
+    path: &Path,
+    keep: Keep,
+) -> Result<&'a mut Finger> {
     let low = path.above.iter().rfind(|(_, nth)| *nth > 0).map(|(block, nth)| block.row(*nth));
     let high = path
         .above
@@ -403,7 +413,7 @@ fn descend(
     let is_full = fingers.len() == FINGERS;
     let mut finger = fingers.pop_if(|_| is_full).unwrap_or_else(|| {
         let (low, high) = Default::default();
-        Box::new(Finger { leaf: leaf.clone(), pointer: root, low, high, is_last: true, next: 0 })
+        Box::new(Finger { leaf: leaf.clone(), pointer: path.leaf, low, high, is_last: true, next: 0 })
     });
     (finger.leaf, finger.pointer, finger.is_last, finger.next) = (leaf, path.leaf, high.is_none(), 0);
     finger.low.clear();
@@ -411,5 +421,5 @@ fn descend(
     high.inspect(|high| high.copy_key(&mut finger.high));
     let place = behind.unwrap_or(FINGERS / 2).min(fingers.len());
     fingers.insert(place, finger);
-    Ok(Some(place))
+    Ok(&mut fingers[place])
 }

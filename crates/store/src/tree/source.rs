@@ -16,6 +16,7 @@ use super::{
     ROWS_FILE,
     block::{Block, Pointer, Row},
     cache::{Cache, Keep},
+    zones::Zones,
 };
 use crate::{Error, File, Result, disk::read_vec};
 
@@ -24,6 +25,7 @@ pub(crate) struct Pages {
     pub file: Arc<dyn File>,
     pub cache: Mutex<Cache>,
     pub cache_bytes: usize,
+    pub zones: Zones,
     /// Reads in [`Mode::Wait`] that went to the disk.
     pub waits: AtomicU64,
     pub waited_us: AtomicU64,
@@ -32,13 +34,30 @@ pub(crate) struct Pages {
 }
 
 impl Pages {
-    pub fn new(file: Arc<dyn File>, cache_bytes: usize) -> Arc<Self> {
+    pub fn new(file: Arc<dyn File>, cache_bytes: usize, zones: Zones) -> Arc<Self> {
         let cache = Mutex::new(Cache::new(cache_bytes));
-        Arc::new(Self { file, cache, cache_bytes, waits: 0.into(), waited_us: 0.into(), fetches: 0.into() })
+        Arc::new(Self {
+            file,
+            cache,
+            cache_bytes,
+            zones,
+            waits: 0.into(),
+            waited_us: 0.into(),
+            fetches: 0.into(),
+        })
     }
 
-    /// Drops the blocks that have not been used since the last call.
+    /// The cache makes room for them.
+    pub(super) fn lend_to_zones(&self) {
+        let bytes = self.zones.bytes();
+        self.cache.lock().set_lent(bytes);
+        while self.cache.lock().shed() {}
+    }
+
+    /// Drops the blocks and zones that have not been used since the last call.
     pub fn age(&self) {
+        self.zones.age();
+        self.lend_to_zones();
         for is_kept in [false, true] {
             let turns = self.cache.lock().round(is_kept);
             (0..turns).for_each(|_| self.cache.lock().turn(is_kept));

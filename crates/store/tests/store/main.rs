@@ -8,3 +8,4 @@ mod runs;
 mod solo;
 mod space;
 mod stalls;
+mod zones;

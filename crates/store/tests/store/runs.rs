@@ -13,7 +13,7 @@ pub fn random_key(number: u64) -> Vec<u8> {
     [&[1 + number as u8 % 2][..], &xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_le_bytes()].concat()
 }
 
-fn get(reader: &Reader, key: &[u8]) -> Option<Vec<u8>> {
+pub fn get(reader: &Reader, key: &[u8]) -> Option<Vec<u8>> {
     let mut found = None;
     reader.get(key, &mut |value| found = Some(value.to_vec())).unwrap();
     found
@@ -28,19 +28,19 @@ pub fn change(numbers: impl IntoIterator<Item = u64>, value: Option<&[u8]>) -> V
     )
 }
 
-fn write(store: &Store, numbers: std::ops::Range<u64>, value: Option<&[u8]>) {
+pub fn write(store: &Store, numbers: std::ops::Range<u64>, value: Option<&[u8]>) {
     for first in numbers.step_by(50) {
         store.append_record(change(first..first + 50, value));
         settle(store).unwrap();
     }
 }
 
-fn roomy(disk: &SimDisk) -> Store {
+pub fn roomy(disk: &SimDisk) -> Store {
     Store::open(Arc::new(disk.clone()), Options { cache_bytes: 1 << 20, ..Options::tiny() }).unwrap()
 }
 
 /// Adds, replaces and deletes scattered rows, some of them long, and appends to a queue among them.
-fn mixed_record(rng: &mut Rng, round: u64) -> Vec<u8> {
+pub fn mixed_record(rng: &mut Rng, round: u64) -> Vec<u8> {
     let mut edits = std::collections::BTreeMap::new();
     for _ in 0..rng.usize(..40) {
         let length = if rng.u8(..50) == 0 { 600 } else { rng.usize(..20) };
