@@ -1,40 +1,50 @@
 //! The kernel thread's running time.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use quanta::Clock;
 use rustix::time::{ClockId, clock_gettime};
 use vatkeep_kernel::Meter;
 
 /// Reading the thread's own clock is a system call, so it is done only this often.
-const CHECK: Duration = Duration::from_micros(500);
+const CHECK_NS: u64 = 500_000;
 
-/// Times laps by the steady clock, but charges no one for a long spell in which the thread was paused or preempted.
+/// Times laps by the processor's counter, but charges no one for a long spell in which the thread was paused or preempted.
 pub(crate) struct ThreadMeter {
-    lap_began: Instant,
-    /// When the thread's clock was last read, and what it said.
-    checked: (Instant, Duration),
+    counter: Clock,
+    lap_began: u64,
+    /// What the thread's clock last said, and the sum of the laps since.
+    checked: Duration,
+    unchecked_ns: u64,
 }
 
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
 }
 
+/// The first use of the counter times it, which on a busy machine can take 200 ms. A new leader must not wait for that.
+pub(crate) fn calibrate() {
+    Clock::new();
+}
+
 impl ThreadMeter {
     pub fn new() -> Self {
-        let now = Instant::now();
-        Self { lap_began: now, checked: (now, thread_time()) }
+        let counter = Clock::new();
+        Self { lap_began: counter.raw(), counter, checked: thread_time(), unchecked_ns: 0 }
     }
 }
 
 impl Meter for ThreadMeter {
     fn lap_ns(&mut self) -> u64 {
-        let now = Instant::now();
-        let mut lap = now - std::mem::replace(&mut self.lap_began, now);
-        if now - self.checked.0 >= CHECK {
-            let (_, before) = std::mem::replace(&mut self.checked, (now, thread_time()));
-            lap = lap.min(self.checked.1 - before);
+        let now = self.counter.raw();
+        let lap_ns = self.counter.delta_as_nanos(std::mem::replace(&mut self.lap_began, now), now);
+        self.unchecked_ns = self.unchecked_ns.saturating_add(lap_ns);
+        if self.unchecked_ns < CHECK_NS {
+            return lap_ns;
         }
-        lap.as_nanos() as u64
+        self.unchecked_ns = 0;
+        let before = std::mem::replace(&mut self.checked, thread_time());
+        lap_ns.min((self.checked - before).as_nanos() as u64)
     }
 }
 

@@ -136,6 +136,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
 
 fn start_side_tasks(shared: &Arc<Shared>) -> Result<()> {
     let _side = shared.side.enter();
+    shared.side.spawn_blocking(crate::meter::calibrate);
     for kind in [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()] {
         let (mut signals, shared) = (signal(kind)?, shared.clone());
         tokio::spawn(async move {

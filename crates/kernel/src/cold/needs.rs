@@ -25,6 +25,12 @@ impl Kernel {
     #[inline]
     pub(crate) fn need(&mut self, slot: impl Into<Slot>) {
         let slot = slot.into();
+        if !self.log.backing().is_young(slot.number()) {
+            self.need_old(slot);
+        }
+    }
+
+    fn need_old(&mut self, slot: Slot) {
         let holds = match slot {
             Slot::Object(id) => self.graph.objects().get(&id).map(|object| object.holds),
             Slot::Promise(id) => self.graph.promises().get(&id).map(|promise| promise.holds),

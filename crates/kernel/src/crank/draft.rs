@@ -175,13 +175,19 @@ impl Draft {
         self.find(slot).unwrap_or_else(|| self.add(slot, Change::None))
     }
 
+    #[inline(always)]
     pub fn add(&mut self, slot: Slot, change: Change) -> Handle {
         self.handles.push((slot, change));
         if self.handles.len() > SEARCHED_HANDLES {
-            let unindexed = self.handles.iter().enumerate().skip(self.index.len());
-            self.index.extend(unindexed.map(|(place, (slot, _))| (*slot, Handle(place as u32))));
+            self.update_index();
         }
         Handle(self.handles.len() as u32 - 1)
+    }
+
+    #[cold]
+    fn update_index(&mut self) {
+        let unindexed = self.handles.iter().enumerate().skip(self.index.len());
+        self.index.extend(unindexed.map(|(place, (slot, _))| (*slot, Handle(place as u32))));
     }
 
     #[inline]

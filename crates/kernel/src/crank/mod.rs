@@ -30,7 +30,7 @@ use self::{
 use crate::{
     ErrandKind, Kernel, Output, clipped,
     objects::broken,
-    state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Tables, Task, VatId},
+    state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Suspended, Tables, Task, VatId},
 };
 
 /// A vat that runs out of fuel is throttled for this many times what that cost, so a loop takes a small share of the time.
@@ -161,23 +161,20 @@ impl Kernel {
     }
 
     fn resume(&mut self, id: CallId) -> Result<(), Obstacle> {
-        let Some(call) = self.db.suspended.get(&id).cloned() else { return Ok(()) };
+        let Some(call) = self.db.suspended.get(&id) else { return Ok(()) };
         let (Stage::Woken { timed_out } | Stage::Trapped { timed_out, .. }) = call.stage else {
             unreachable!("only a call that has woken is resumed")
         };
-        let ran = self.crank(
-            call.vat,
-            call.code,
-            Cause::Resume { state: &call.state, timed_out, label: &call.label },
-            call.reply,
-        )?;
-        self.take_suspended(id);
+        let Suspended { vat, code, reply, .. } = *call;
+        let (state, label) = (call.state.clone(), call.label.clone());
+        let ran = self.crank(vat, code, Cause::Resume { state: &state, timed_out, label: &label }, reply)?;
+        let call = self.take_suspended(id);
         let Err(error) = ran else { return Ok(()) };
         let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
             .then(|| error.message.clone());
-        self.fail(call.reply, &call.label, Rejection { effect: Effect::Ran, ..error });
+        self.fail(reply, &label, Rejection { effect: Effect::Ran, ..error });
         if let Some(trap) = trap {
-            self.keep_trapped(id, call, timed_out, trap);
+            self.keep_trapped(id, call.expect("a crank that trapped changed nothing"), timed_out, trap);
         }
         Ok(())
     }

@@ -29,6 +29,9 @@ const FORWARDED: VatId = VatId(u32::MAX);
 /// A call that has been passed from promise to promise this often waits for its target to settle.
 const MAX_HOPS: u8 = 8;
 
+/// How far past the entry in hand a batch is fetched.
+const INBOX_LEAD_BYTES: usize = 512;
+
 fn require(holds: bool, complaint: &'static str) -> Result<(), &'static str> {
     if holds { Ok(()) } else { Err(complaint) }
 }
@@ -90,6 +93,8 @@ impl Kernel {
         let mut rest = &batch.entries[..];
         let bytes = record::take_sized(&mut rest).expect("the batch's framing was checked");
         let length = batch.entries.len() - rest.len();
+        // The batch was decrypted on another core, or long ago.
+        rest.get(INBOX_LEAD_BYTES..).inspect(|ahead| Print::of(*ahead).fetch());
         if self.log.footprints().step().is_some() {
             self.look_ahead(rest);
         }

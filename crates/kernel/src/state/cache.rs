@@ -10,12 +10,19 @@ use std::{cell::Cell, hash::BuildHasher, num::NonZeroU32};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
-use super::{Footprints, Key, Print};
+use super::{Family, Footprints, Key, Print};
 
 /// Places are allocated in blocks, and the index is split, so that growing is never a long pause.
 const BLOCK: usize = 64;
 const SHARDS: usize = 16;
+/// A table of families has this many indexes. A small family that is read at random then has one that stays in the
+/// processor's cache, however many rows its neighbours add.
+const FAMILY_INDEXES: usize = 16;
 const SIBLINGS: u64 = 16;
+/// How many of the ring's entries ahead of the newest are fetched.
+const RING_LEAD: usize = 48;
+/// How many places ahead eviction fetches.
+const EVICTION_LEAD: u32 = 12;
 /// The ring grows with the table, up to this length. Several tables draw on one counter, so each fills it thinly.
 const RING_PER_PLACE: usize = 4;
 const MAX_RING: usize = if cfg!(test) { 512 } else { 1 << 18 };
@@ -30,7 +37,9 @@ type Block<K, R> = Box<[Option<(K, R)>; BLOCK]>;
 pub(super) struct Cache<K, R> {
     blocks: Vec<Block<K, R>>,
     free: Vec<Place>,
-    index: Box<[HashTable<Entry>; SHARDS]>,
+    index: Box<[HashTable<Entry>]>,
+    /// Not used for a key with a serial number, whose entry leaves the ring without its key being read.
+    family: Option<fn(&K) -> Family>,
     /// Recent rows, at their serial number modulo the length, which is a power of two.
     ring: Vec<Option<Entry>>,
     /// How many of a serial number's low bits are always zero.
@@ -57,13 +66,27 @@ impl<K: Key, R> Cache<K, R> {
         Self {
             blocks: Vec::new(),
             free: Vec::new(),
-            index: Default::default(),
+            index: vec![HashTable::new(); SHARDS].into(),
+            family: None,
             ring: vec![None],
             serial_shift,
             hasher,
             last: Place(0),
             last_entry: Cell::default(),
         }
+    }
+
+    /// It must be empty.
+    pub fn in_families(self, family: Option<fn(&K) -> Family>) -> Self {
+        let indexes = if family.is_some() { FAMILY_INDEXES } else { 1 };
+        Self { index: vec![HashTable::new(); indexes * SHARDS].into(), family, ..self }
+    }
+
+    #[inline]
+    fn shard(&self, key: &K, hash: NonZeroU32) -> usize {
+        let family = self.family.filter(|_| key.serial().is_none());
+        let index = family.map_or(0, |family| family(key).1 as usize % FAMILY_INDEXES);
+        index * SHARDS + shard_of(hash)
     }
 
     pub fn len(&self) -> usize {
@@ -132,7 +155,7 @@ impl<K: Key, R> Cache<K, R> {
             self.ring_slot(key).and_then(|slot| self.ring[slot].as_ref()).filter(|entry| matches(entry));
         let entry = recent.or_else(|| {
             // An older row is likely to be cold, and its other lines need not wait for the one with its key.
-            self.index[shard_of(hash)].find(widen(hash), |entry| {
+            self.index[self.shard(key, hash)].find(widen(hash), |entry| {
                 entry.0 == hash && {
                     self.prefetch(entry.1);
                     self.holds(entry.1, key)
@@ -163,8 +186,8 @@ impl<K: Key, R> Cache<K, R> {
         Some((key.serial()? >> self.serial_shift) as usize & (self.ring.len() - 1))
     }
 
-    fn add_to_index(&mut self, entry: Entry) -> &Entry {
-        self.index[shard_of(entry.0)].insert_unique(widen(entry.0), entry, |entry| widen(entry.0)).into_mut()
+    fn add_to_index(&mut self, shard: usize, entry: Entry) -> &Entry {
+        self.index[shard].insert_unique(widen(entry.0), entry, |entry| widen(entry.0)).into_mut()
     }
 
     /// Like [`Self::search`], and quicker when asked again.
@@ -187,11 +210,12 @@ impl<K: Key, R> Cache<K, R> {
         let print = match self.ring_slot(&key) {
             Some(slot) => {
                 if let Some(older) = self.ring[slot].replace(entry) {
-                    self.add_to_index(older);
+                    self.add_to_index(shard_of(older.0), older);
                 }
+                Print::of(&self.ring[(slot + RING_LEAD) & (self.ring.len() - 1)]).fetch();
                 Print::of(&self.ring[slot])
             }
-            None => Print::of(self.add_to_index(entry)),
+            None => Print::of(self.add_to_index(self.shard(&key, hash), entry)),
         };
         self.last_entry.set(print);
         if let Some(next) = self.free.last() {
@@ -210,7 +234,7 @@ impl<K: Key, R> Cache<K, R> {
         let length = (self.places() * RING_PER_PLACE).next_power_of_two().min(MAX_RING);
         if length > self.ring.len() {
             for entry in std::mem::replace(&mut self.ring, vec![None; length]).into_iter().flatten() {
-                self.add_to_index(entry);
+                self.add_to_index(shard_of(entry.0), entry);
             }
         }
     }
@@ -228,6 +252,7 @@ impl<K: Key, R> Cache<K, R> {
     pub fn remove_where(&mut self, range: std::ops::Range<usize>, mut goes: impl FnMut(&K, &mut R) -> bool) {
         let mut entries = Vec::with_capacity(range.len().min(self.places()));
         for place in self.range(range).rev() {
+            self.prefetch(Place(place.0.saturating_sub(EVICTION_LEAD)));
             if self.at_mut(place).is_some_and(|(key, row)| goes(key, row)) {
                 entries.extend(self.vacate(place).1);
             }
@@ -236,9 +261,9 @@ impl<K: Key, R> Cache<K, R> {
         entries.into_iter().for_each(|entry| self.unindex(entry));
     }
 
-    /// Returns the row, and its entry if the index has that.
+    /// Returns the row, and its shard and entry if the index has that.
     #[inline]
-    fn vacate(&mut self, place: Place) -> (R, Option<Entry>) {
+    fn vacate(&mut self, place: Place) -> (R, Option<(usize, Entry)>) {
         let (key, _) = self.at(place).expect("the place is taken");
         let slot = self.ring_slot(key);
         let (key, row) = self.blocks[place.0 as usize / BLOCK][place.0 as usize % BLOCK]
@@ -246,12 +271,13 @@ impl<K: Key, R> Cache<K, R> {
             .expect("the place is taken");
         self.free.push(place);
         let is_recent = slot.and_then(|slot| self.ring[slot].take_if(|entry| entry.1 == place)).is_some();
-        (row, (!is_recent).then(|| (self.hash(&key), place)))
+        let hash = (!is_recent).then(|| self.hash(&key));
+        (row, hash.map(|hash| (self.shard(&key, hash), (hash, place))))
     }
 
     #[inline]
-    fn unindex(&mut self, (hash, place): Entry) {
-        let entry = self.index[shard_of(hash)].find_entry(widen(hash), |entry| entry.1 == place);
+    fn unindex(&mut self, (shard, (hash, place)): (usize, Entry)) {
+        let entry = self.index[shard].find_entry(widen(hash), |entry| entry.1 == place);
         entry.ok().expect("every row is in the ring or the index").remove();
     }
 
@@ -267,7 +293,8 @@ impl<K: Key, R> Cache<K, R> {
 
     /// Gives back the memory of free places. Every row moves.
     pub fn compact(&mut self) {
-        let old = std::mem::replace(self, Self::new(self.hasher.clone(), self.serial_shift));
+        let empty = Self::new(self.hasher.clone(), self.serial_shift).in_families(self.family);
+        let old = std::mem::replace(self, empty);
         for (key, row) in old.blocks.into_iter().flat_map(|block| *block).flatten() {
             self.insert(key, row);
         }

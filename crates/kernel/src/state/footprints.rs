@@ -118,6 +118,8 @@ impl Footprints {
 
     /// Makes a later [`Self::of`] this ID quick.
     pub fn expect(&self, id: u64) {
+        // Answers mostly come in the order of their calls.
+        Print::of(&self.starts[id.wrapping_add(16) as usize % IDS]).fetch();
         if let Some(start) = self.start(id) {
             Print::of(&self.prints[start as usize % PRINTS..]).fetch();
         }

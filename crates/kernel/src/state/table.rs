@@ -74,6 +74,12 @@ impl Backing {
         })
     }
 
+    /// Whether this local ID was drawn after the last checkpoint, so that every row under it is in memory.
+    #[inline]
+    pub fn is_young(&self, id: u64) -> bool {
+        id > self.last_stored_id.get()
+    }
+
     #[inline]
     pub fn note_change(&self, tag: u8) {
         assert!(!self.misses.is_probing.get(), "a probe changes nothing");
@@ -189,7 +195,8 @@ impl<K: Key, V: Row> Table<K, V> {
     /// For a table that is mostly scanned one family at a time. See [`Unsorted`].
     pub fn in_families(self, family: fn(&K) -> Family) -> Self {
         let (index, unsorted) = (Some(BTreeSet::new()), Some(Unsorted::new(family)));
-        Self { index, unsorted, ordered: true, ..self.appended(family) }
+        let table = self.appended(family);
+        Self { index, unsorted, ordered: true, cache: table.cache.in_families(Some(family)), ..table }
     }
 
     /// For a table whose families may be added to in key order. See [`Absences`].
@@ -390,7 +397,7 @@ impl<K: Key, V: Row> Table<K, V> {
     /// For a key that has no row in memory.
     #[inline]
     pub(super) fn is_known_absent(&self, key: &K) -> bool {
-        let is_new = self.is_numbered && key.serial() > Some(self.backing.last_stored_id.get());
+        let is_new = self.is_numbered && key.serial().is_some_and(|id| self.backing.is_young(id));
         is_new || self.absences.covers(key) || self.tombstones.hides(key)
     }
 

@@ -3,51 +3,12 @@
 use std::{
     cmp::Ordering,
     hash::{Hash, Hasher},
-    ops::Deref,
 };
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use super::{Key, small::Small};
 
-use super::Key;
-
-/// Room for a UUID as text, and the SDK's mark at its end.
-const SHORT_BYTES: usize = 38;
-
-/// Stored exactly as a byte string is.
-#[derive(Clone, PartialEq, Eq, Debug)]
-pub(crate) enum Tail {
-    /// Padded with zeros.
-    Short(u8, [u8; SHORT_BYTES]),
-    Long(Box<[u8]>),
-}
-
-impl Tail {
-    #[inline]
-    pub fn from_slice(bytes: &[u8]) -> Self {
-        let mut short = [0; SHORT_BYTES];
-        let Some(room) = short.get_mut(..bytes.len()) else { return Self::Long(bytes.into()) };
-        room.copy_from_slice(bytes);
-        Self::Short(bytes.len() as u8, short)
-    }
-}
-
-impl Default for Tail {
-    fn default() -> Self {
-        Self::from_slice(&[])
-    }
-}
-
-impl Deref for Tail {
-    type Target = [u8];
-
-    #[inline]
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::Short(len, bytes) => &bytes[..usize::from(*len)],
-            Self::Long(bytes) => bytes,
-        }
-    }
-}
+/// It has room for a UUID as text, and the SDK's mark at its end.
+pub(crate) type Tail = Small<38>;
 
 impl Ord for Tail {
     #[inline]
@@ -86,17 +47,5 @@ impl Key for Tail {
     #[inline]
     fn sibling(&self) -> u8 {
         self.last().map_or(0, |last| last % 8)
-    }
-}
-
-impl Serialize for Tail {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(self)
-    }
-}
-
-impl<'de> Deserialize<'de> for Tail {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        <&[u8]>::deserialize(from).map(Self::from_slice)
     }
 }
