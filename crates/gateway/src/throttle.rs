@@ -13,9 +13,10 @@ use tokio::time::Instant;
 const EACH: Duration = Duration::from_micros(20);
 /// An eviction refuses no new work, so there is less to lose by slowing those who cause many.
 pub(crate) const EVICTION_WEIGHT: u32 = 5;
-/// How far the clock may fall behind, which allows a burst.
+/// How far the clock may fall behind. A full door sheds its queue at once, and would run dry if its streams then paused.
+const BURST: Duration = Duration::from_secs(1);
+/// A stream gets many if it has more than `FEW` in this long.
 const PERIOD: Duration = Duration::from_millis(20);
-/// A stream gets many if it has more than this in a period.
 const FEW: u32 = 100;
 /// Well within the time after which a client takes silence for a lost kernel.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -36,15 +37,15 @@ pub(crate) struct Account {
 impl Throttle {
     pub fn charge(&self, account: &mut Account, weight: u32) {
         let (now, mut clock) = (Instant::now(), self.0.lock());
-        // It is kept a period ahead, so that no time before the process began is needed.
+        // It is kept a burst ahead, so that no time before the process began is needed.
         let ahead = (clock.map_or(now, |clock| clock.max(now)) + EACH * weight).min(now + LONGEST_PAUSE);
         *clock = Some(ahead);
         if account.period_end.is_none_or(|end| end <= now) {
             (account.period_end, account.refusals) = (Some(now + PERIOD), 0);
         }
         account.refusals = account.refusals.saturating_add(weight);
-        if ahead > now + PERIOD && account.refusals > FEW {
-            account.paused_until = Some(ahead - PERIOD);
+        if ahead > now + BURST && account.refusals > FEW {
+            account.paused_until = Some(ahead - BURST);
         }
     }
 }
@@ -54,9 +55,17 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn a_full_door_that_is_shed_at_once_pauses_no_stream() {
+        let (throttle, mut account) = (Throttle::default(), Account::default());
+        (0..vatkeep_kernel::Limits::default().client_queue_entries)
+            .for_each(|_| throttle.charge(&mut account, 1));
+        assert_eq!(account.paused_until, None);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn streams_with_many_refusals_share_one_allowance_and_one_with_few_is_not_paused() {
         let (throttle, [mut first, mut second, mut calm]) = (Throttle::default(), <[Account; 3]>::default());
-        throttle.charge(&mut first, 1000);
+        throttle.charge(&mut first, 50_000);
         assert_eq!(first.paused_until, None);
         throttle.charge(&mut first, 1000);
         throttle.charge(&mut second, 1000);
