@@ -55,14 +55,14 @@ time to spare wrote 256 KiB at a time, and waited for each, however long the ker
 piece. **That is not shown to be the cause.** With 300 ms added to each of a small hub's syncs and pieces, neither version stalled
 on a checkpoint: both, and 0.3.0, fell to about 1,200 settlements a second and refused the rest.
 
-## The same surge at an escrow: not cured
+## The same surge at an escrow
 
 `hub.toml` now passes, and `stranded-callers.toml` no longer does. It had a p99 of 16 ms at `10e4495`. At `1b78ace` it had 81 on a machine
 whose host was busy, 1,234 beside other work, and 183 and 152 on a quiet one. In the last run only the 4 s after the heal were slow, with a
 median of up to 169 ms; all through the cut, each second's p99 was under 35.
 
-There the bystanders and the retries come through one door. Our guess is that the retries make the clients a crowd, which then yields to the one
-peer that is catching up. The commit that changed this has not been found.
+There the bystanders and the retries come through one door. Our guess was that the retries make the clients a crowd, which then yields to the one
+peer that is catching up. [That was half of it](door.md).
 
 `scripts/overload` was run three times at `1b78ace`. The first two sets were void, beside 200,000 simulator seeds, and in the first of them
 three of four cases missed 60 s. The third set passed.

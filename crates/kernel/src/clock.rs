@@ -53,6 +53,10 @@ impl Clock {
         self.boot_uptime_ms + self.since_boot_ms()
     }
 
+    pub fn uptime_s(&self) -> u32 {
+        (self.uptime_ms() / 1000) as u32
+    }
+
     pub fn moment(&self) -> Moment {
         Moment(self.uptime_ms() + self.downtime_ms)
     }

@@ -46,7 +46,7 @@ impl Kernel {
     pub(crate) fn create_promise(&mut self, id: PromiseId, decider: Decider, report: Option<Report>) {
         let pending = Pending {
             decider,
-            since_s: (self.clock.uptime_ms() / 1000) as u32,
+            since_s: self.clock.uptime_s(),
             listener: None,
             more_listeners: 0,
             queued_calls: 0,

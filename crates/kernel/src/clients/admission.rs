@@ -21,7 +21,7 @@ const PROBE_GAP_US: u64 = 1_000_000;
 
 #[derive(Default)]
 pub(super) struct Admission {
-    door: Pressure,
+    pub door: Pressure,
     admitted: u64,
     peers: Lookup<PairId, Pressure>,
     is_space_low: bool,
@@ -58,12 +58,12 @@ impl Kernel {
         is_due
     }
 
-    /// Judges a new call at the head of the door's queue, so that those which have waited longest are the ones to go.
-    pub(super) fn admit_new_call(&mut self, way: Way, load: Load, since_us: u64) -> Result<(), Busy> {
+    /// Judges a new call at the head of its line, so that those which have waited longest are the ones to go.
+    pub(super) fn admit_new_call(&mut self, way: Way, load: Load, is_late: bool) -> Result<(), Busy> {
         if self.is_space_low() {
             return Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full"));
         }
-        if self.is_door_overloaded(self.clients.door.len(), since_us) || self.would_pile_up(way) {
+        if is_late || self.would_pile_up(way) {
             return Err(Busy::new(
                 Shortage::Overload,
                 "calls are coming faster than the kernel can run them",
@@ -86,8 +86,9 @@ impl Kernel {
             && self.is_held_up_by_checkpoints()
     }
 
-    /// Whether a new call that came at `since_us`, and has this many behind it, is refused.
-    pub(super) fn is_door_overloaded(&mut self, length: u64, since_us: u64) -> bool {
+    /// Judged by the request at its head, which came at `since_us`.
+    pub(super) fn is_door_overloaded(&mut self, since_us: u64) -> bool {
+        let length = self.clients.door.len() - 1;
         let (Admission { door, admitted, .. }, now_us) =
             (&mut self.clients.admission, self.clock.now.steady_us);
         door.refuses(now_us, length, *admitted) || door.is_late(now_us, since_us)

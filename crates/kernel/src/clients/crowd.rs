@@ -1,41 +1,52 @@
-//! Tells when clients must yield, so that the calls which they have begun can finish.
+//! Tells when clients have begun more calls than the kernel is finishing.
 
 /// Clients are a crowd once this many of their calls are under way.
 const CROWD_CALLS: u64 = 256;
 /// They are none while the kernel answers this many of its peers' calls for each that they begin. Their calls are then
 /// slow because of others' work, and yielding would starve them and shorten no queue.
 const ANSWERS_PER_CALL: u64 = 8;
-/// The counts halve this often, so that calls which only wait, such as long holds, are forgotten.
-const HALF_LIFE_US: u64 = 1_000_000;
 
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    begun: u64,
+    /// Of those.
+    under_way: u64,
+    answered: u64,
+}
+
+/// It counts this second and the last, so calls that only wait, such as long holds, are forgotten.
 #[derive(Default)]
 pub(super) struct Crowd {
-    under_way: u64,
-    begun: u64,
-    answered: u64,
+    second: u32,
+    /// The newest first.
+    counts: [Counts; 2],
     answered_ever: u64,
-    halved_at_us: u64,
 }
 
 impl Crowd {
     /// `answered_ever` counts the answers that peers have been sent since boot.
-    pub fn call_began(&mut self, now_us: u64, answered_ever: u64) {
-        self.answered += answered_ever - std::mem::replace(&mut self.answered_ever, answered_ever);
-        let halvings = (now_us - self.halved_at_us) / HALF_LIFE_US;
-        self.halved_at_us += halvings * HALF_LIFE_US;
-        for count in [&mut self.under_way, &mut self.begun, &mut self.answered] {
-            *count >>= halvings.min(63);
+    pub fn call_began(&mut self, now_s: u32, answered_ever: u64) {
+        for _ in 0..(now_s - std::mem::replace(&mut self.second, now_s)).min(2) {
+            self.counts = [Counts::default(), self.counts[0]];
         }
-        self.under_way += 1;
-        self.begun += 1;
+        let counts = &mut self.counts[0];
+        counts.answered += answered_ever - std::mem::replace(&mut self.answered_ever, answered_ever);
+        counts.begun += 1;
+        counts.under_way += 1;
     }
 
-    pub fn call_ended(&mut self) {
-        self.under_way = self.under_way.saturating_sub(1);
+    pub fn call_ended(&mut self, began_s: u32) {
+        if let Some(counts) =
+            self.second.checked_sub(began_s).and_then(|age| self.counts.get_mut(age as usize))
+        {
+            counts.under_way = counts.under_way.saturating_sub(1);
+        }
     }
 
-    pub fn must_yield(&self) -> bool {
-        self.under_way >= CROWD_CALLS && self.begun * ANSWERS_PER_CALL >= self.answered
+    pub fn is_large(&self) -> bool {
+        let sum = |count: fn(&Counts) -> u64| self.counts.iter().map(count).sum::<u64>();
+        sum(|it| it.under_way) >= CROWD_CALLS
+            && sum(|it| it.begun) * ANSWERS_PER_CALL >= sum(|it| it.answered)
     }
 }
 
@@ -43,20 +54,36 @@ impl Crowd {
 mod tests {
     use super::*;
 
-    fn after(calls: u64, answers_per_call: u64) -> Crowd {
+    /// A thousand calls a second, of which the last `under_way` have not ended.
+    fn after(calls: u32, under_way: u32, answers_per_call: u64) -> Crowd {
         let mut crowd = Crowd::default();
-        (0..calls).for_each(|call| crowd.call_began(call * 1000, call * answers_per_call));
+        for call in 0..calls {
+            crowd.call_began(call / 1000, u64::from(call) * answers_per_call);
+            call.checked_sub(under_way).inspect(|ended| crowd.call_ended(ended / 1000));
+        }
         crowd
     }
 
     #[test]
     fn many_calls_under_way_make_a_crowd_where_clients_bring_much_of_the_work() {
-        assert!(after(5000, 0).must_yield() && after(5000, 4).must_yield());
-        assert!(!after(200, 0).must_yield());
+        assert!(after(5000, 5000, 0).is_large() && after(5000, 5000, 4).is_large());
+        assert!(!after(5000, 200, 0).is_large());
+    }
+
+    #[test]
+    fn a_crowd_is_one_for_as_long_as_it_keeps_its_size() {
+        assert!(after(9500, 400, 0).is_large());
+    }
+
+    #[test]
+    fn calls_that_only_wait_are_forgotten() {
+        let mut crowd = after(1000, 1000, 0);
+        crowd.call_began(2, 0);
+        assert!(!crowd.is_large());
     }
 
     #[test]
     fn a_hubs_own_clients_do_not_yield_to_its_peers_work() {
-        assert!(!after(5000, 18).must_yield());
+        assert!(!after(5000, 5000, 18).is_large());
     }
 }

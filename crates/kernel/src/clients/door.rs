@@ -1,20 +1,26 @@
-//! Where requests wait for their turn, in order.
+//! Where requests wait for their turn.
 //!
 //! A call that waits here has cost next to nothing, and one that has been admitted holds rows and perhaps money. So a
 //! kernel that is behind finishes what it has begun, and lets this queue take the strain.
+//!
+//! Each vat's requests are a line, and the queue is served in rounds that take one from each line. So a flood of calls to
+//! one vat delays only that vat's callers.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
 use super::{Verdict, callee, keys::Pin, outcome_key, pressure::SHORT_ENTRIES, waits::Timing};
 use crate::{
-    Busy, Kernel, Lookup, Refusal, Reply, Request, RequestId, Shortage, schedule::Source, state::OutcomeKey,
+    Busy, Kernel, Lookup, Refusal, Reply, Request, RequestId, Shortage,
+    schedule::Source,
+    state::{OutcomeKey, Slot, VatId},
 };
 
 /// The most bytes of arguments that may wait for their turn.
 pub(super) const QUEUE_BYTES: usize = 64 << 20;
-/// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come.
+/// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come. A call that has
+/// waited less is never refused for the queue's delay.
 const SLOW_US: u64 = 20_000;
 
 struct Waiting {
@@ -26,16 +32,35 @@ struct Waiting {
     pin: Pin,
 }
 
+/// Which requests one keeps its order with.
+#[derive(Clone, Copy)]
+enum Line {
+    /// Those for the same vat. With none, those for objects that no vat here has.
+    Of(Option<VatId>),
+    /// All, as a revocation must, and a request for a promise, which may stand for any object.
+    All,
+}
+
+/// The round in which a request is served, and how many came before it.
+type Place = (u64, u64);
+
 #[derive(Default)]
 pub(super) struct Door {
-    queue: VecDeque<Waiting>,
+    queue: BTreeMap<Place, Waiting>,
     queued_bytes: usize,
-    /// How many have left the queue.
-    taken: u64,
-    /// Where the first waiting call with each key is, counted as `taken` is.
-    places: Lookup<OutcomeKey, u64>,
-    /// The place after the newest revocation, which no request may pass.
-    after_revoke: u64,
+    arrivals: u64,
+    /// The round that is being served, or that of the newest request that none may pass.
+    floor_round: u64,
+    /// The round of each line's newest request.
+    last_rounds: Lookup<Option<VatId>, u64>,
+    /// Where the first waiting call with each key is.
+    places: Lookup<OutcomeKey, Place>,
+    /// The newest revocation, while it waits.
+    revocation: Option<Place>,
+    /// When a request last went ahead of a long line.
+    passed_at_us: Option<u64>,
+    /// The request that is being served has waited `SLOW_US`.
+    is_serving_slowly: bool,
 }
 
 impl Door {
@@ -43,15 +68,39 @@ impl Door {
         self.queue.len() as u64
     }
 
+    fn head(&self) -> Option<&Waiting> {
+        self.queue.values().next()
+    }
+
+    fn next_place(&mut self, line: Line, now_us: u64) -> Place {
+        let end_round = self.queue.keys().next_back().map_or(self.floor_round, |place| place.0);
+        let round = match line {
+            Line::Of(vat) => {
+                let last = self.last_rounds.entry(vat).or_default();
+                *last = self.floor_round.max(*last) + 1;
+                *last
+            }
+            Line::All => {
+                self.floor_round = end_round + 1;
+                self.floor_round
+            }
+        };
+        if round + SHORT_ENTRIES / 2 < end_round {
+            self.passed_at_us = Some(now_us);
+        }
+        self.arrivals += 1;
+        (round, self.arrivals)
+    }
+
     fn pop(&mut self) -> Option<Waiting> {
-        let waiting = self.queue.pop_front()?;
-        self.taken += 1;
+        let (place, waiting) = self.queue.pop_first()?;
+        self.floor_round = self.floor_round.max(place.0);
+        self.revocation.take_if(|newest| *newest == place);
         self.queued_bytes -= size_bytes(&waiting.request);
         if waiting.is_indexed {
             self.places.remove(&key_of(&waiting.request).expect("only keyed calls are indexed"));
         }
         if self.queue.is_empty() {
-            self.queue.shrink_to(4096);
             self.places.shrink_to(4096);
         }
         Some(waiting)
@@ -83,11 +132,11 @@ impl Kernel {
         let is_crowded = self.clients.waiters.queued().max(door.queue.len()) > most_requests;
         let is_full =
             is_crowded || door.len() >= self.limits.client_queue_entries || door.queued_bytes > QUEUE_BYTES;
-        let is_slow = is_full || door.queue.front().is_some_and(|head| head.since_us + SLOW_US <= now_us);
+        let is_slow = is_full || door.head().is_some_and(|head| head.since_us + SLOW_US <= now_us);
         let (key, is_call) = (key_of(&request), matches!(request, Request::Call { .. }));
         let place = key.as_ref().and_then(|key| door.places.get(key).copied());
-        if let Some(place) = place.filter(|&place| place >= door.after_revoke && !is_crowded)
-            && let original = &mut door.queue[(place - door.taken) as usize]
+        if let Some(place) = place.filter(|&place| Some(place) > door.revocation && !is_crowded)
+            && let Some(original) = door.queue.get_mut(&place)
             && is_same_call(&original.request, &request)
         {
             if original.ids.len() == original.ids.capacity() {
@@ -96,12 +145,12 @@ impl Kernel {
             }
             return original.ids.push(id);
         }
-        let may_pass = door.after_revoke <= door.taken;
+        let may_pass = door.revocation.is_none();
         let is_live = self.knows_url(request.target());
         if place.is_none() && (is_slow || !is_live) {
             let is_known = key.as_ref().is_some_and(|key| self.knows_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
-                return self.serve(&[id], request, now_us);
+                return self.serve(&[id], request, now_us, false);
             }
             if is_full && is_call && !is_known {
                 return self.reply(
@@ -113,20 +162,28 @@ impl Kernel {
                 );
             }
         }
+        let line = self.line_for(&request);
         let door = &mut self.clients.door;
         if is_crowded || door.queued_bytes > 2 * QUEUE_BYTES {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
         }
-        let end = door.taken + door.len();
+        let own_place = door.next_place(line, now_us);
         if matches!(request, Request::Revoke(_)) {
-            door.after_revoke = end + 1;
+            door.revocation = Some(own_place);
         }
         door.queued_bytes += size_bytes(&request);
         let is_indexed = is_call && key.is_some() && place.is_none();
-        door.places.extend(key.filter(|_| is_indexed).map(|key| (key, end)));
+        door.places.extend(key.filter(|_| is_indexed).map(|key| (key, own_place)));
         let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
-        door.queue.push_back(Waiting { ids, request, since_us: now_us, is_indexed, pin });
+        door.queue.insert(own_place, Waiting { ids, request, since_us: now_us, is_indexed, pin });
         self.scheduler.wake(Source::Clients);
+    }
+
+    fn line_for(&mut self, request: &Request) -> Line {
+        match (request, self.url(request.target())) {
+            (Request::Revoke(_), _) | (_, Ok(Slot::Promise(_)) | Err(_)) => Line::All,
+            (_, Ok(object)) => Line::Of(self.need_way(object)),
+        }
     }
 
     pub(crate) fn take_request(&mut self) -> bool {
@@ -135,26 +192,31 @@ impl Kernel {
         let needs = |head: &&Waiting| {
             self.is_at_hand(Source::Clients, |kernel| vat = kernel.need_request(&head.request))
         };
-        let since_us = queue.front().filter(needs).map(|head| head.since_us);
+        let since_us = queue.values().next().filter(needs).map(|head| head.since_us);
         self.clients.door.queue = queue;
         let Some(since_us) = since_us else { return false };
+        let is_slow = since_us + SLOW_US <= self.clock.now.steady_us;
+        let is_late = self.is_door_overloaded(since_us) && is_slow;
         // A call that will be refused need not wait for its vat.
         if let Some(vat) = vat
             && self.vats[vat].parked.is_some()
-            && !self.is_door_overloaded(self.clients.door.len() - 1, since_us)
+            && !is_late
             && self.holds_back(vat, Source::Clients)
         {
             return false;
         }
         let Some(Waiting { ids, request, pin, .. }) = self.clients.door.pop() else { return false };
-        self.serve(&ids, request, since_us);
+        self.clients.door.is_serving_slowly = is_slow;
+        self.serve(&ids, request, since_us, is_late);
+        self.clients.door.is_serving_slowly = false;
         self.clients.pins.unpin(pin);
         true
     }
 
-    fn serve(&mut self, ids: &[RequestId], request: Request, since_us: u64) {
+    /// A new call that `is_late` is refused.
+    fn serve(&mut self, ids: &[RequestId], request: Request, since_us: u64, is_late: bool) {
         let is_keyless = matches!(request, Request::Call { key: None, .. });
-        match self.judge(request, since_us) {
+        match self.judge(request, is_late) {
             Err(refusal) => self.reply_to_all(ids, Reply::Refused(refusal)),
             Ok(Verdict::Reply(reply)) => self.reply_to_all(ids, reply),
             Ok(Verdict::Wait(promise, callee)) => {
@@ -167,7 +229,7 @@ impl Kernel {
                 }
             }
             Ok(Verdict::Run(promise, way, call)) => {
-                self.clients.crowd.call_began(self.clock.now.steady_us, self.counters.resolutions_sent);
+                self.clients.crowd.call_began(self.clock.uptime_s(), self.counters.resolutions_sent);
                 self.wait_for(ids, promise);
                 let timing = Timing { callee: Some(callee(way, &call.method)), since_us: since_us as i64 };
                 self.clients.waiters.time(promise, timing);
@@ -185,10 +247,18 @@ impl Kernel {
 
     /// Whether so many calls are under way that finishing them matters more than beginning others.
     pub(crate) fn clients_are_a_crowd(&self) -> bool {
-        self.clients.crowd.must_yield()
+        self.clients.crowd.is_large()
     }
 
+    /// Whether the call that is being taken in was kept waiting by a crowd.
+    pub(crate) fn crowd_is_waiting(&self) -> bool {
+        self.clients.door.is_serving_slowly && self.clients_are_a_crowd()
+    }
+
+    /// Whether to give up promptness for speed, as is right unless others are passing a long line that is not overloaded.
     pub fn clients_are_queueing(&self) -> bool {
-        self.clients.door.len() > SHORT_ENTRIES
+        let (door, now_us) = (&self.clients.door, self.clock.now.steady_us);
+        let is_being_passed = door.passed_at_us.is_some_and(|at_us| now_us < at_us + SLOW_US);
+        door.len() > SHORT_ENTRIES && (!is_being_passed || self.clients.admission.door.is_shedding(now_us))
     }
 }

@@ -143,6 +143,7 @@ impl Kernel {
     }
 
     /// The kernel has been fenced. Calls that it had admitted may have run, which the refusal says.
+    /// It runs nothing more until it is booted again, so the rest of what is known of clients need not be cleared.
     pub(crate) fn refuse_open_requests(&mut self) {
         self.clients.door = Default::default();
         let open = std::mem::take(&mut self.clients.waiters).into_open();
@@ -170,12 +171,12 @@ impl Kernel {
         }
     }
 
-    fn judge(&mut self, request: Request, since_us: u64) -> Result<Verdict, Refusal> {
+    fn judge(&mut self, request: Request, is_late: bool) -> Result<Verdict, Refusal> {
         let pending =
             |promise, wait| if wait { Verdict::Wait(promise, None) } else { Verdict::Reply(Reply::Pending) };
         match request {
             Request::Call { target, method, args, key } => {
-                self.judge_call(target, method, args, key.as_deref(), since_us)
+                self.judge_call(target, method, args, key.as_deref(), is_late)
             }
             Request::Outcome { target, key, wait } => {
                 let Some(recorded) = self.recorded(&outcome_key(target, &key)?)? else {
@@ -219,7 +220,7 @@ impl Kernel {
         method: String,
         args: ClientValue,
         key: Option<&str>,
-        since_us: u64,
+        is_late: bool,
     ) -> Result<Verdict, Refusal> {
         check_size(&args)?;
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
@@ -243,7 +244,7 @@ impl Kernel {
         }
         let target = self.url(target)?;
         let (way, args) = (self.way(target), self.client_message(args)?);
-        self.admit_new_call(way, Load { entries: 1, bytes: args.size_bytes() }, since_us)
+        self.admit_new_call(way, Load { entries: 1, bytes: args.size_bytes() }, is_late)
             .map_err(Refusal::Busy)?;
         let result = PromiseId(self.next_id());
         if let Some((key, call)) = key {
@@ -265,7 +266,7 @@ impl Kernel {
         if waiting.is_none() && key.is_none() {
             return;
         }
-        self.clients.crowd.call_ended();
+        self.clients.crowd.call_ended(since_s);
         let waiters::Waiting { ids, timing, .. } = waiting.unwrap_or_default();
         let timing = timing
             .or_else(|| key.is_some().then(|| Timing { callee: None, since_us: self.made_at_us(since_s) }));

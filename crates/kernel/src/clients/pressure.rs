@@ -58,11 +58,15 @@ impl Pressure {
         if self.busy_us >= CHECK_US {
             self.check(now_us, length);
         }
-        let refuses = now_us < self.overloaded_until_us && length > self.kept_entries;
+        let refuses = self.is_shedding(now_us) && length > self.kept_entries;
         if refuses {
             self.overloaded_until_us = now_us + TARGET_US;
         }
         refuses || self.most_entries.iter().all(|most| most.is_some_and(|most| length > most))
+    }
+
+    pub fn is_shedding(&self, now_us: u64) -> bool {
+        now_us < self.overloaded_until_us
     }
 
     /// Whether the head, which joined at `since_us`, has waited too long in a long queue, even without its longest stall.
@@ -81,7 +85,7 @@ impl Pressure {
         // Clients who add a call for each that ends keep a queue nearly, but not exactly, level.
         let has_shrunk = length + served / 32 < std::mem::replace(&mut self.length_at_check, length);
         self.standing = if has_shrunk { 0 } else { self.standing + 1 };
-        if now_us < self.overloaded_until_us {
+        if self.is_shedding(now_us) {
             // Never lower: the limit itself may be what slowed the service, as it would over a long round trip.
             self.kept_entries = self.kept_entries.max(served_in(KEPT_US));
         } else if self.standing >= STANDING_CHECKS && length > served_in(TARGET_US) {

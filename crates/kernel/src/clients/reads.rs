@@ -24,7 +24,7 @@ impl Kernel {
             && let Some(Consequence::Settle(_, outcome)) = self.consequences.pop_back_if(has_failed)
         {
             self.clients.unstored_result = None;
-            self.answer_clients(result, None, 0, &outcome);
+            self.answer_clients(result, None, self.clock.uptime_s(), &outcome);
         }
         self.store_result();
     }
@@ -34,7 +34,7 @@ impl Kernel {
         let Some(result) = self.clients.unstored_result.take_if(|_| value.slots.is_empty()) else {
             return false;
         };
-        self.answer_clients(result, None, 0, &Ok(std::mem::take(value)));
+        self.answer_clients(result, None, self.clock.uptime_s(), &Ok(std::mem::take(value)));
         true
     }
 

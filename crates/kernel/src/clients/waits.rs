@@ -61,8 +61,8 @@ impl Kernel {
 
     /// When a promise was made, to the second. It may have been before this process started.
     pub(super) fn made_at_us(&self, since_s: u32) -> i64 {
-        let age_s = (self.clock.uptime_ms() / 1000).saturating_sub(since_s.into());
-        self.clock.now.steady_us as i64 - age_s as i64 * 1_000_000
+        let age_s = self.clock.uptime_s().saturating_sub(since_s);
+        self.clock.now.steady_us as i64 - i64::from(age_s) * 1_000_000
     }
 
     pub(crate) fn list_waits(&self) -> Vec<WaitHistogram> {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use vatkeep_abi::{Code, Effect, Moment, Rejection};
 use vatkeep_wire::{Entry, ReplyTo, record};
 
+use super::Pair;
 use crate::{
     Kernel,
     route::Way,
@@ -32,13 +33,36 @@ impl LongestWait {
     fn ms(&self, now: Moment) -> u64 {
         if now.0 - self.last_seen.0 <= WARY_MS { self.ms } else { 0 }
     }
+}
 
-    /// An entry that was `made` then has been acknowledged.
-    pub fn note(&mut self, made: Moment, now: Moment) {
-        let waited_ms = now.0.saturating_sub(made.0);
-        if waited_ms > LEAST_PATIENCE_MS {
-            *self = Self { ms: waited_ms.max(self.ms(now)), last_seen: now };
+/// An entry that has been acknowledged still waits while its answer is in the peer's backlog. One at a time is followed.
+#[derive(Default)]
+pub(super) struct Unread {
+    made: Moment,
+    /// The last entry that the peer had for us when it acknowledged that one.
+    through: u64,
+}
+
+impl Pair {
+    /// The outbox's oldest entry has been acknowledged.
+    pub(super) fn note_wait(&mut self, now: Moment) {
+        let waited_ms = now.0.saturating_sub(self.oldest.0);
+        let was_long = waited_ms > LEAST_PATIENCE_MS;
+        if was_long {
+            self.longest_wait = LongestWait { ms: waited_ms.max(self.longest_wait.ms(now)), last_seen: now };
         }
+        let unread = Unread { made: self.oldest, through: self.row.received + self.inbound_entries() };
+        if let Some(link) = &mut self.link
+            && (was_long || link.unread.through <= self.row.received)
+        {
+            link.unread = unread;
+        }
+    }
+
+    /// When the oldest entry was made that is unacknowledged, or whose answer is unread.
+    fn waiting_since(&self) -> Option<Moment> {
+        let unread = self.link.as_ref().map(|link| &link.unread).filter(|it| it.through > self.row.received);
+        unread.map(|it| it.made).or((self.outbox().entries > 0).then_some(self.oldest))
     }
 }
 
@@ -54,18 +78,23 @@ impl Kernel {
 
     /// Admission for a call that expires after `span_ms`. A cut that is shorter than the span only delays it.
     pub(crate) fn refuse_if_late(&mut self, id: PairId, span_ms: u64) -> Option<Rejection> {
-        // Our own downtime is no sign of the peer's.
-        let waited_ms = self.oldest_entry_ms(id)?.min(self.clock.since_boot_ms());
         let pair = &self.peers[id];
+        // Our own downtime is no sign of the peer's.
+        let waited_ms = self.clock.ms_since(pair.waiting_since()?).min(self.clock.since_boot_ms());
         let is_wary = pair.longest_wait.ms(self.clock.moment()) > span_ms;
         let patience_ms = if is_wary { span_ms / WARY_SHARE } else { span_ms };
-        if waited_ms <= patience_ms.max(LEAST_PATIENCE_MS) {
+        let is_late = waited_ms > patience_ms.max(LEAST_PATIENCE_MS);
+        // The retries that follow a cut may be more than this kernel can run, and the door's queue is every caller's.
+        if !(is_late || is_wary && self.crowd_is_waiting()) {
             return None;
         }
         self.counters.sends_refused += 1;
         self.counters.sends_refused_as_late += 1;
         let state = if pair.link.is_some() { "is behind" } else { "cannot be reached" };
-        let text = format!("the target's kernel {state}, and an entry has waited {waited_ms} ms for it");
+        let text = match is_late {
+            true => format!("the target's kernel {state}, and an entry has waited {waited_ms} ms for it"),
+            false => "the target's kernel has been away, and too many calls have come since".to_owned(),
+        };
         Some(Rejection::new(Code::OutboxFull, Effect::DidNotRun, text))
     }
 

@@ -84,6 +84,7 @@ impl Kernel {
             backlog: 0,
             is_catching_up: None,
             shortest_outbox: pair.outbox().entries,
+            unread: Default::default(),
         });
         self.reconcile_on_connect(id);
         self.retrace_waiters();

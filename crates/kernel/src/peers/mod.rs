@@ -58,6 +58,7 @@ pub(crate) struct Link {
     is_catching_up: Option<bool>,
     /// The fewest entries that the outbox has had during this connection.
     shortest_outbox: u64,
+    unread: expiry::Unread,
 }
 
 pub(crate) struct Pair {

@@ -244,7 +244,7 @@ impl Kernel {
         let pair = self.pair_mut(id);
         pair.save_mark(ack.mark);
         let entries = ack.received - std::mem::replace(&mut pair.row.acknowledged, ack.received);
-        pair.longest_wait.note(pair.oldest, now);
+        pair.note_wait(now);
         let left = pair.outbox().entries;
         if let Some(link) = &mut pair.link {
             link.shortest_outbox = link.shortest_outbox.min(left);

@@ -36,8 +36,8 @@ pub(super) enum Lane {
     CatchingUp,
     /// Jobs, collection and audits, and any peer or vat whose steps are costly.
     Background,
-    /// Clients, while many of their calls are under way. Beginning a call is the cheap part of it, so with a full share
-    /// they would begin more than the kernel can finish.
+    /// Clients, while many of their calls are under way and the kernel [is behind](Lanes::is_behind). Beginning a call
+    /// is the cheap part of it, so with a full share they would begin more than the kernel can finish.
     Crowd,
 }
 
@@ -48,7 +48,8 @@ impl Lane {
     /// The inverse of its share.
     fn price(self, is_late: bool) -> u64 {
         match self {
-            Self::Flood | Self::CatchingUp if is_late => 1,
+            // Live work comes at its own rate, so a smaller share would only make it queue until it was `Behind`.
+            Self::Live | Self::Flood | Self::CatchingUp if is_late => 1,
             Self::Behind => 1,
             Self::Live => 2,
             Self::Flood => 4,
@@ -154,7 +155,7 @@ impl Lanes {
         let is_behind = backlog.inbound_entries > 0 || backlog.all_entries >= 4 * SHORT_ENTRIES;
         match was {
             None => backlog.all_entries >= SHORT_ENTRIES / 8,
-            Some(was) => was && (is_behind || !self.queues[Lane::CatchingUp as usize].ready.is_empty()),
+            Some(was) => was && (is_behind || self.has_work(Lane::CatchingUp)),
         }
     }
 
@@ -192,6 +193,16 @@ impl Lanes {
         self.ready -= 1;
         self.ready_and_short -= usize::from(account.demand.is_short());
         Some((source, account.demand))
+    }
+
+    fn has_work(&self, lane: Lane) -> bool {
+        !self.queues[lane as usize].ready.is_empty()
+    }
+
+    /// Whether a live queue is long, or a backlog can spare no time. A peer that is catching up does not count, since
+    /// most callers do not need it.
+    pub fn is_behind(&self) -> bool {
+        self.is_late || self.has_work(Lane::Behind) || self.has_work(Lane::Flood)
     }
 
     pub fn end_turn(&mut self, source: Source, turn: Turn) {

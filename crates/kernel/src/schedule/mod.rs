@@ -174,7 +174,9 @@ impl Kernel {
                 (if is_catching_up { Lane::CatchingUp } else { Lane::Live }, pair.backlog_entries())
             }
             Source::Vat(vat) => (Lane::Live, self.vats[vat].queue().entries),
-            Source::Clients if self.clients_are_a_crowd() => (Lane::Crowd, 0),
+            Source::Clients if self.scheduler.lanes.is_behind() && self.clients_are_a_crowd() => {
+                (Lane::Crowd, 0)
+            }
             Source::Clients | Source::Timers => (Lane::Live, 0),
             Source::Released | Source::Jobs | Source::Cycles | Source::Recount => (Lane::Background, 0),
         };

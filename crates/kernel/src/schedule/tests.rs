@@ -140,10 +140,10 @@ fn peers_with_backlogs_each_get_a_run_of_turns_and_all_get_one() {
 }
 
 #[test]
-fn a_late_backlog_gets_most_of_the_time_and_leaves_short_queues_a_third() {
+fn a_late_backlog_shares_the_time_equally_with_short_queues() {
     let mut rig = Rig::default().with_reconnected_peers(300, 100_000).with(LIVE_PEER, 10);
     rig.lanes.is_late = true;
-    assert_eq!(rig.percent_for(LIVE_PEER), 33);
+    assert_eq!(rig.percent_for(LIVE_PEER), 50);
 }
 
 #[test]

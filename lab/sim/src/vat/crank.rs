@@ -156,6 +156,11 @@ impl<'a> Crank<'a> {
         }
     }
 
+    /// Makes this crank take as much longer as burning that fuel would.
+    pub fn burn(&mut self, fuel: u64) {
+        self.stage.unmetered_fuel += fuel;
+    }
+
     pub fn now(&mut self) -> Time {
         self.host.now()
     }

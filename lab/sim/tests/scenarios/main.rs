@@ -3,6 +3,7 @@
 
 mod backpressure;
 mod barrier;
+mod bystanders;
 mod clocks;
 mod cold;
 mod copies;
