@@ -13,7 +13,6 @@ use crate::{
     Config, Output, Status, Trouble, measures::Times, message::Pledge, running::Running, transfer::Reading,
 };
 
-/// A copy wakes at each beat while its kernel has steady traffic or has just lost its leader, and otherwise at each tick.
 pub(crate) const BEATS_PER_TICK: u64 = 4;
 const RETRY_TICKS: u64 = 5;
 /// For how long a copy that has stepped aside is passed over the first time. It doubles each time, up to a limit.
@@ -24,6 +23,17 @@ const PIECES_PER_MAINTENANCE: u32 = 64;
 /// The step that the kernel's thread is in, and the oldest read that a call waits for. Each is any number that changes
 /// when that ends, or `None` if there is none.
 pub type InHand = [Option<u64>; 2];
+
+/// When a copy next needs its clock.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rest {
+    /// At the next beat: it leads under steady traffic, or may soon have to act on a leader's silence.
+    Alert,
+    /// At the next tick, but it counts the beats meanwhile, so that it knows in which one its leader fell silent.
+    Dozing,
+    /// At the next tick. Whatever it hears meanwhile counts as heard in the last beat, so no silence is overstated.
+    Asleep,
+}
 
 /// What outlasts one opening of the store.
 pub(crate) struct Context {
@@ -53,6 +63,10 @@ pub(crate) struct Context {
 impl Context {
     pub fn beat_us(&self) -> u64 {
         self.config.tick_us / BEATS_PER_TICK
+    }
+
+    pub fn beats_to_tick(&self) -> u64 {
+        BEATS_PER_TICK - self.beat % BEATS_PER_TICK
     }
 
     pub fn note(&mut self, text: String) {
@@ -87,6 +101,7 @@ pub struct Core {
     retry_tick: u64,
     times_unfit: u32,
     wake_at: u64,
+    rest: Rest,
     sleep_beats: u64,
 }
 
@@ -167,6 +182,7 @@ impl Core {
             retry_tick: 0,
             times_unfit: 0,
             wake_at: now_us,
+            rest: Rest::Asleep,
             sleep_beats: BEATS_PER_TICK,
         };
         core.tick(now_us);
@@ -177,6 +193,7 @@ impl Core {
         self.running.as_ref().is_some_and(Running::leads)
     }
 
+    /// When to call `tick`. Any step may bring it forward.
     pub fn wake_at(&self) -> u64 {
         self.wake_at
     }
@@ -184,6 +201,11 @@ impl Core {
     /// Call it before each step. It times syncs and round trips.
     pub fn set_time(&mut self, now_us: u64) {
         self.context.now_us = now_us;
+        if self.rest == Rest::Dozing {
+            let beats_left = self.wake_at.saturating_sub(now_us).div_ceil(self.context.beat_us()).max(1);
+            let context = &mut self.context;
+            context.beat = context.beat.max(((context.tick + 1) * BEATS_PER_TICK).saturating_sub(beats_left));
+        }
     }
 
     /// Call it before each tick.
@@ -195,6 +217,13 @@ impl Core {
     pub fn tick(&mut self, now_us: u64) {
         if now_us < self.wake_at {
             return;
+        }
+        self.set_time(now_us);
+        if std::mem::replace(&mut self.rest, Rest::Alert) == Rest::Dozing
+            && now_us >= self.wake_at + self.context.beat_us()
+            && let Some(running) = &mut self.running
+        {
+            running.excuse_silence(self.sleep_beats - 1, &self.context);
         }
         self.context.beat += 1;
         self.context.tick = self.context.beat / BEATS_PER_TICK;
@@ -208,10 +237,11 @@ impl Core {
         self.running.iter().for_each(|running| running.store().set_time(now_us));
         let beats = self.sleep_beats;
         self.step(|running, context| running.beat(context, beats));
-        let is_alert = self.running.as_ref().is_some_and(|running| running.is_alert(&self.context));
-        self.sleep_beats = if is_alert { 1 } else { BEATS_PER_TICK - self.context.beat % BEATS_PER_TICK };
-        // Whatever is heard during a sleep counts as heard in its last beat, so no silence is overstated.
-        self.context.beat += self.sleep_beats - 1;
+        self.rest = self.running.as_ref().map_or(Rest::Asleep, |running| running.rest(&self.context));
+        self.sleep_beats = if self.rest == Rest::Alert { 1 } else { self.context.beats_to_tick() };
+        if self.rest == Rest::Asleep {
+            self.context.beat += self.sleep_beats - 1;
+        }
         let sleep_us = self.sleep_beats * self.context.beat_us();
         self.wake_at = (self.wake_at + sleep_us).max(now_us + sleep_us * 3 / 4);
         if self.running.as_ref().is_some_and(Running::may_erase) && self.busy == [false; 2] {
@@ -258,6 +288,11 @@ impl Core {
     fn step<T>(&mut self, step: impl FnOnce(&mut Running, &mut Context) -> Result<T>) -> Option<T> {
         let (running, context) = (self.running.as_mut()?, &mut self.context);
         let result = step(running, context).and_then(|value| running.flush(context).map(|()| value));
+        if self.rest == Rest::Dozing && running.rest(context) == Rest::Alert {
+            let early_beats = context.beats_to_tick() - 1;
+            self.wake_at -= early_beats * context.beat_us();
+            (self.rest, self.sleep_beats) = (Rest::Alert, self.sleep_beats - early_beats);
+        }
         result.map_err(|error| self.close(error)).ok()
     }
 

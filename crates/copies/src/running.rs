@@ -13,6 +13,7 @@ mod leading;
 mod notices;
 mod pulsing;
 mod reporting;
+mod sparing;
 mod standing_by;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,7 +28,7 @@ use vatkeep_store::{Error, Position, Result, Store};
 
 use crate::{
     Output,
-    core::{BEATS_PER_TICK, Context},
+    core::{BEATS_PER_TICK, Context, Rest},
     encode,
     internals::Internals,
     link::Link,
@@ -87,6 +88,7 @@ pub(crate) struct Running {
     traffic: pulsing::Traffic,
     comparison: comparing::Comparison,
     request: Option<handing_over::Request>,
+    sparing: sparing::Sparing,
     standing_by: standing_by::StandingBy,
 }
 
@@ -160,6 +162,7 @@ impl Running {
             traffic: Default::default(),
             comparison: Default::default(),
             request: None,
+            sparing: Default::default(),
             standing_by: Default::default(),
         };
         if running.has_joined() {
@@ -206,9 +209,12 @@ impl Running {
         Position { index, term: self.store().term_at(index).unwrap_or(0) }
     }
 
-    /// Whether it needs every beat.
-    pub fn is_alert(&self, context: &Context) -> bool {
-        self.is_pulsing() || (self.has_joined() && self.is_watchful(context))
+    pub fn rest(&self, context: &Context) -> Rest {
+        match self.has_joined() && self.is_watchful(context) {
+            true if self.may_doze(context) => Rest::Dozing,
+            false if !self.is_pulsing() => Rest::Asleep,
+            _ => Rest::Alert,
+        }
     }
 
     /// This many beats have passed. The last may end a tick, and no other does.
@@ -222,6 +228,7 @@ impl Running {
         }
         self.follow_request(context);
         self.watch_leader(context);
+        self.send_saved_at_beat(context, beats);
         self.pulse(context, is_tick);
         Ok(())
     }
@@ -262,6 +269,7 @@ impl Running {
         while self.node.has_ready() {
             self.handle_ready(context)?;
         }
+        self.send_saved_if_due(context);
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
         }
@@ -318,6 +326,9 @@ impl Running {
                 // A learner cannot stand, so after a power cut it must not be the one with the most recent log.
                 MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
                 _ => late,
+            };
+            let Some(message) = (if waits { Some(message) } else { self.save_up(context, message) }) else {
+                continue;
             };
             let (to, bytes) = self.seal_raft(context, message);
             if waits {

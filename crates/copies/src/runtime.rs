@@ -80,6 +80,8 @@ struct State {
     last_sync_time: Duration,
     /// Since when the next sync has been the reader's to make.
     reader_syncs_since: Option<Instant>,
+    /// The core's, after its last step. The clock's thread must hear if that comes forward.
+    wake_at_us: u64,
 }
 
 /// What the kernel has asked for and the core has yet to see. It is emptied only under the core's lock.
@@ -106,8 +108,12 @@ impl Copies {
         let began = Instant::now();
         let core = Core::new(disk, options, config, RandomState::new().hash_one(0), 0);
         let last_status = Mutex::new((Instant::now(), core.status()));
-        let state =
-            Mutex::new(State { core: Some(core), last_sync_time: Duration::ZERO, reader_syncs_since: None });
+        let state = Mutex::new(State {
+            core: Some(core),
+            last_sync_time: Duration::ZERO,
+            reader_syncs_since: None,
+            wake_at_us: 0,
+        });
         let shared = Arc::new(Shared {
             began,
             state,
@@ -227,6 +233,7 @@ impl Shared {
     fn within<T>(self: &Arc<Self>, patience: Duration, step: impl FnOnce(&mut Core) -> T) -> Option<T> {
         let mut state = self.state.try_lock_for(patience)?;
         let core = state.core.as_mut()?;
+        core.set_time(self.now_us());
         self.empty_inbox(core);
         let value = step(core);
         self.release(state);
@@ -239,14 +246,19 @@ impl Shared {
 
     /// Follows every step of the core.
     fn release(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        let State { core: Some(core), last_sync_time, reader_syncs_since } = &mut *state else { return };
+        let State { core: Some(core), last_sync_time, reader_syncs_since, wake_at_us } = &mut *state else {
+            return;
+        };
         let addressed = self.pass_on(core, *last_sync_time);
-        let has_job =
-            [core.has_job(Lane::Sync) && reader_syncs_since.is_none(), core.has_job(Lane::Maintain)];
+        let has_job = [
+            core.has_job(Lane::Sync) && reader_syncs_since.is_none(),
+            core.has_job(Lane::Maintain),
+            core.wake_at() < std::mem::replace(wake_at_us, core.wake_at()),
+        ];
         drop(state);
         addressed.into_iter().for_each(|copy| self.post.flush(copy));
-        let Threads { sync, maintain, .. } = self.threads.wait();
-        [sync, maintain].into_iter().zip(has_job).filter(|it| it.1).for_each(|it| it.0.unpark());
+        let Threads { sync, maintain, clock } = self.threads.wait();
+        [sync, maintain, clock].into_iter().zip(has_job).filter(|it| it.1).for_each(|it| it.0.unpark());
     }
 
     /// Returns the copies for which messages were queued.

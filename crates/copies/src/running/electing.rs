@@ -61,6 +61,20 @@ impl Running {
         !self.leads() && is_fresh && (self.watch.pulse.is_promised || self.node.raft.leader_id == INVALID_ID)
     }
 
+    /// Whether a watchful copy can have no reason to act before the next tick. One that is woken late stays alert, so
+    /// that it measures its jitter often.
+    pub(super) fn may_doze(&self, context: &Context) -> bool {
+        self.node.raft.leader_id != INVALID_ID
+            && self.watch.pulse.unheard_beats == 0
+            && context.beat + context.beats_to_tick() <= self.watch.heard_at_beat + LEAST_BEATS
+            && self.jitter.us < context.beat_us()
+    }
+
+    /// This copy may have been paused for these beats.
+    pub fn excuse_silence(&mut self, beats: u64, context: &Context) {
+        self.watch.heard_at_beat = context.beat.min(self.watch.heard_at_beat + beats);
+    }
+
     /// The jitter of the steadiest copy that could take over from the leader.
     pub(super) fn successors_jitter_us(&self, context: &Context) -> u64 {
         let own = (!self.leads()).then_some(self.jitter.us);

@@ -78,7 +78,8 @@ impl Running {
         let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
         let is_behind = !leads || raft.raft_log.committed > raft.raft_log.persisted;
         if is_behind && !self.unsynced.is_empty() {
-            health.stalled_beats += beats;
+            // The sync may have only just begun.
+            health.stalled_beats += if health.stalled_beats == 0 { 1 } else { beats };
         }
         for (watched, work) in health.in_hand.iter_mut().zip(context.in_hand) {
             *watched = (work, if work.is_some() && work == watched.0 { watched.1 + beats } else { 0 });

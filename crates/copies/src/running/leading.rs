@@ -208,6 +208,7 @@ impl Running {
     /// A copy has restarted, and may no longer have what it acknowledged.
     pub(super) fn forget_progress(&mut self, copy: u64) {
         self.sending.remove(&copy);
+        self.sparing.forget(copy);
         self.node.forget_progress(copy);
     }
 

@@ -5,4 +5,5 @@ mod random;
 mod rejoining;
 mod repairing;
 mod threads;
+mod thrift;
 mod world;

@@ -77,8 +77,9 @@ fn replace_a_copy(world: &mut World) {
     world.heal();
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, is_busy: bool) {
     let mut world = World::with_seed(seed);
+    world.is_busy = is_busy;
     world.mishaps_per_mille = [0, 5, 50][world.rng.usize(..3)];
     let mut images = BTreeMap::new();
     for _ in 0..5 {
@@ -163,5 +164,10 @@ fn a_leader_that_commits_its_own_removal_steps_down() {
 
 #[test]
 fn no_mix_of_faults_loses_a_confirmed_record_or_lets_a_stale_leader_answer() {
-    each_seed(400, run);
+    each_seed(400, |seed| run(seed, false));
+}
+
+#[test]
+fn no_mix_of_faults_loses_a_confirmed_record_while_a_follower_is_spared() {
+    each_seed(60, |seed| run(seed, true));
 }

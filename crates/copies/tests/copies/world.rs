@@ -28,6 +28,8 @@ pub struct World {
     pub mishaps_per_mille: u32,
     pub writing: bool,
     pub reading: bool,
+    /// A kernel writes at every step, and not only now and then.
+    pub is_busy: bool,
     /// Times that a copy's clock has been due.
     pub wakings: u64,
     /// Pieces of a checkpoint that would have been followed by a delay.
@@ -125,6 +127,7 @@ impl World {
             mishaps_per_mille: 0,
             writing: true,
             reading: true,
+            is_busy: false,
             wakings: 0,
             slowed_pieces: 0,
             largest_message: 0,
@@ -278,9 +281,19 @@ impl World {
 
     /// Waits for a record that no kernel has written yet. Returns how many milliseconds it took.
     pub fn confirm_more(&mut self) -> u64 {
-        let kernels = self.machines.values().filter_map(|machine| machine.kernel.as_ref());
-        let known = kernels.map(|kernel| kernel.history.len()).fold(self.confirmed.len(), usize::max);
+        let known = self.records_written();
         self.run_until("more was confirmed", |world| world.confirmed.len() > known)
+    }
+
+    /// The same for the last record that a kernel has written.
+    pub fn confirm_all(&mut self) -> u64 {
+        let known = self.records_written();
+        self.run_until("all was confirmed", |world| world.confirmed.len() >= known)
+    }
+
+    fn records_written(&self) -> usize {
+        let kernels = self.machines.values().filter_map(|machine| machine.kernel.as_ref());
+        kernels.map(|kernel| kernel.history.len()).fold(self.confirmed.len(), usize::max)
     }
 
     pub fn assert_nothing_is_confirmed_for_ms(&mut self, ms: u64) {
@@ -340,10 +353,9 @@ impl World {
         machine.kernel_steps += u64::from(!machine.kernel_hangs);
         core.watch_kernel([Some(machine.kernel_steps), None]);
         // The kernel goes first, as one that wakes from a pause may, before its copy has heard any news.
-        if let Some(kernel) =
-            machine.kernel.as_mut().filter(|_| self.rng.u8(..4) == 0 && self.reading && !machine.kernel_hangs)
-        {
-            let ticket = if self.writing && self.rng.u8(..3) > 0 {
+        let acts = |_: &_| (self.is_busy || self.rng.u8(..4) == 0) && self.reading && !machine.kernel_hangs;
+        if let Some(kernel) = machine.kernel.as_mut().filter(acts) {
+            let ticket = if self.writing && (self.is_busy || self.rng.u8(..3) > 0) {
                 let id = self.rng.u64(..);
                 kernel.history.push(id);
                 core.append(kernel.tenure, numbered(kernel.history.len() - 1, id))

@@ -1,0 +1,92 @@
+//! What copies leave undone under steady traffic, and that a fault is met no later for it.
+
+use crate::world::World;
+
+/// Returns the follower that answers first, and the other.
+fn busy_world(seed: u64) -> (World, [u64; 2]) {
+    let mut world = World::with_seed(seed);
+    let followers = world.followers();
+    (1..=3).for_each(|copy| world.machine(copy).sync_us = 0);
+    world.machine(followers[1]).delay_us = 2000;
+    world.is_busy = true;
+    world.run_ms(1000 + 2 * seed);
+    (world, followers)
+}
+
+#[test]
+fn a_busy_leader_sends_its_later_follower_several_rounds_in_one_message() {
+    let (mut world, _) = busy_world(0);
+    let (messages, confirmed) = (world.messages_sent, world.confirmed.len());
+    world.run_ms(2000);
+    let (messages, rounds) = (world.messages_sent - messages, (world.confirmed.len() - confirmed) as u64);
+    assert!(messages < 3 * rounds, "{messages} messages for {rounds} rounds");
+}
+
+#[test]
+fn a_follower_that_was_spared_is_sent_everything_when_a_commit_is_overdue() {
+    let mut times = Vec::from_iter((0..25).map(|seed| {
+        let (mut world, [first, _]) = busy_world(seed);
+        world.machine(first).paused = true;
+        world.run_ms(10);
+        world.confirm_all()
+    }));
+    times.sort_unstable();
+    assert!(times[24] <= 12, "{times:?}");
+}
+
+#[test]
+fn a_follower_that_was_spared_is_sent_the_last_round_though_no_other_follows() {
+    for seed in 0..25 {
+        let (mut world, [first, _]) = busy_world(seed);
+        world.machine(first).paused = true;
+        world.run_ms(2);
+        world.reading = false;
+        let ms = world.confirm_all();
+        assert!(ms <= 26, "{ms} ms");
+    }
+}
+
+#[test]
+fn followers_that_hear_their_leader_wake_only_at_each_tick() {
+    let (mut world, _) = busy_world(0);
+    let wakings = world.wakings;
+    world.run_ms(10_000);
+    assert!(world.wakings - wakings <= 10 * (80 + 2 * 20) + 3, "{}", world.wakings - wakings);
+}
+
+#[test]
+fn dozing_followers_give_up_a_silent_leader_as_soon_whenever_it_falls_silent() {
+    for seed in 0..25 {
+        let (mut world, _) = busy_world(seed);
+        let old = world.leader();
+        world.machine(old).paused = true;
+        let has_noted = |world: &World| world.notes.iter().any(|note| note.contains("has been silent"));
+        let ms = world.run_until("one gave up", has_noted);
+        assert!((50..=84).contains(&ms), "{ms} ms");
+    }
+}
+
+#[test]
+fn dozing_followers_do_not_count_their_own_pause_as_the_leaders_silence() {
+    for seed in 0..25 {
+        let (mut world, followers) = busy_world(seed);
+        let leader = world.leader();
+        world.machine(leader).paused = true;
+        world.run_ms(6);
+        followers.into_iter().for_each(|copy| world.machine(copy).paused = true);
+        world.run_ms(200);
+        followers.into_iter().for_each(|copy| world.machine(copy).paused = false);
+        world.run_ms(26);
+        assert_eq!(world.notes, [""; 0]);
+    }
+}
+
+#[test]
+fn a_dozing_follower_wants_the_next_beat_once_its_leader_hangs_up() {
+    for seed in 0..25 {
+        let (mut world, [follower, _]) = busy_world(seed);
+        let (leader, now_us) = (world.leader(), world.now_us);
+        world.core(follower).lost(leader);
+        assert!(world.core(follower).wake_at() <= now_us + 12_500);
+    }
+}
