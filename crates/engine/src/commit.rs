@@ -22,12 +22,13 @@ const LONGEST_BULK_BATCH_US: u64 = 2000;
 const SHORTEST_BUSY_BATCH_US: u64 = 400;
 /// About this many rounds overlap at most. More would take little off a wait, and each costs every copy a message and a
 /// sync.
-const ROUNDS_IN_FLIGHT: u64 = 16;
+const ROUNDS_IN_FLIGHT: u64 = 8;
 
-/// A kernel with nothing more to run syncs on its own thread, which saves two wake-ups, unless its recent batches
-/// have been larger or its disk slower than this. Then more input is likely during the sync, and worth running at once.
-const INLINE_BYTES: usize = 2 << 10;
-const INLINE_SYNC_TIME: Duration = Duration::from_millis(1);
+/// A kernel with nothing more to run syncs on its own thread. That saves two wake-ups, and one for each input that comes
+/// meanwhile. It does not if its recent batches have been larger than this, since they are then worth running during
+/// the sync, or if its disk has been slower, since the thread answers no one until the sync ends.
+const INLINE_BYTES: usize = 8 << 10;
+const INLINE_SYNC_TIME: Duration = Duration::from_millis(3);
 
 /// How long records are kept back while only acknowledgements wait for them, and while nothing does.
 const BOOKKEEPING_DELAY_US: u64 = 20_000;
@@ -94,12 +95,17 @@ impl Committer {
         self.batch_began_us.is_some()
     }
 
+    /// Whether the log has written all that it was given.
+    pub fn log_is_free(&self) -> bool {
+        self.unwritten.is_none()
+    }
+
     /// Whether to seal now. If not, ask again after more work, when the sync in progress ends, or at `wake_at`.
     /// `pace` is `None` if the kernel has nothing more to run.
     pub fn ends_batch(&mut self, now_us: u64, pace: Option<Pace>) -> bool {
         let length_us = match pace {
-            None | Some(Pace::Now) if self.unwritten.is_none() => 0,
-            Some(Pace::Soon) if self.unwritten.is_none() => SHORTEST_BUSY_BATCH_US,
+            None | Some(Pace::Now) if self.log_is_free() => 0,
+            Some(Pace::Soon) if self.log_is_free() => SHORTEST_BUSY_BATCH_US,
             Some(Pace::Later) => LONGEST_BULK_BATCH_US,
             _ => LONGEST_BATCH_US,
         };
@@ -148,7 +154,7 @@ impl Committer {
         }
         self.recent_bytes = (self.recent_bytes * 7 + std::mem::take(&mut self.kept_bytes)) / 8;
         let is_cheap = self.recent_bytes <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
-        let is_inline = is_cheap && self.unwritten.is_none() && is_idle;
+        let is_inline = is_cheap && self.log_is_free() && is_idle;
         self.next_round_us = now_us + self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
         self.timed.get_or_insert((first.number, now_us));
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
@@ -234,7 +240,7 @@ mod tests {
     #[test]
     fn the_kernel_thread_syncs_only_when_it_would_otherwise_sleep_and_the_disk_is_quick() {
         assert_eq!(Rig::new().seal(10).turn(0, Waiting::Someone, false), [Sync]);
-        assert_eq!(Rig::new().seal(MAX_KEPT_BYTES + 1).turn(0, Waiting::NoOne, true), [Sync]);
+        assert_eq!(Rig::new().seal(10 * INLINE_BYTES).turn(0, Waiting::NoOne, true), [Sync]);
         let mut rig = Rig::new();
         rig.0.note_sync_time(20 * INLINE_SYNC_TIME);
         assert_eq!(rig.seal(10).turn(0, Waiting::Someone, true), [Sync]);

@@ -1,7 +1,7 @@
 //! One kernel's life in this process, from a boot until its store fails, it is deposed or the process stops.
 //! Dropping it closes its connections and discards every output that was not yet durable.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem::take, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 
@@ -32,6 +32,9 @@ const WORK_SLICE_US: u64 = 200;
 /// send without pause, and are refused, cannot take the thread from the cranks.
 const SLICE_PER_LOOK: u64 = 3;
 const QUEUEING_SLICE_US: (u64, u64) = (200, 4000);
+/// Input that just misses a batch waits for a whole sync more. So a kernel that has run out of work looks at its
+/// sockets again before it seals, until a look finds nothing or it has looked this many times.
+const LAST_LOOKS: u32 = 4;
 
 pub(crate) struct Running {
     shared: Arc<Shared>,
@@ -52,6 +55,10 @@ pub(crate) struct Running {
     is_probing: bool,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
+    /// How many turns in a row have put off the end of the batch, for a look at the sockets.
+    looks: u32,
+    /// Cranks have run, or the gate has opened, since the last turn ended.
+    is_look_due: bool,
 }
 
 impl Running {
@@ -79,6 +86,8 @@ impl Running {
             is_superseded: false,
             is_probing: false,
             busy_since_us: None,
+            looks: 0,
+            is_look_due: false,
         }
     }
 
@@ -110,7 +119,7 @@ impl Running {
                 if tenure != self.tenure => {}
             KernelInput::ErrandDone { id, .. } => {
                 engine.kernel_mut().errand_done(id);
-                for (tokens, answerer) in std::mem::take(&mut self.shown) {
+                for (tokens, answerer) in take(&mut self.shown) {
                     self.judge_urls(tokens, answerer);
                 }
             }
@@ -179,6 +188,7 @@ impl Running {
         }
         self.roster.durable(&self.shared, number);
         self.engine.durable(number);
+        self.is_look_due = true;
         Ok(())
     }
 
@@ -192,9 +202,14 @@ impl Running {
             // Before any sync on this thread.
             self.start_errands();
             self.committer.note_work(now.steady_us);
+            self.is_look_due = true;
         }
         let pace = (may_work && self.engine.is_ready()).then(|| self.engine.kernel().pace());
-        if self.committer.ends_batch(now.steady_us, pace)
+        let could_seal = pace.is_none() && self.committer.has_batch() && self.committer.log_is_free();
+        let looks_first = take(&mut self.is_look_due) && may_work && could_seal && self.looks < LAST_LOOKS;
+        self.looks = if looks_first { self.looks + 1 } else { 0 };
+        if !looks_first
+            && self.committer.ends_batch(now.steady_us, pace)
             && let Some(record) = self.engine.seal()
         {
             self.committer.take(record);
@@ -224,7 +239,7 @@ impl Running {
     /// Whether a turn would get something done now. Work that is only waiting to be sealed waits for the log.
     pub fn is_ready(&self) -> bool {
         let is_due = || self.engine.wake_at().is_some_and(|at_us| at_us <= self.shared.now().steady_us);
-        self.engine.is_ready() || (!self.committer.has_batch() && is_due())
+        self.looks > 0 || self.engine.is_ready() || (!self.committer.has_batch() && is_due())
     }
 
     pub fn wake_at(&self) -> Option<u64> {
