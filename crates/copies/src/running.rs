@@ -84,6 +84,8 @@ pub(crate) struct Running {
     receiving: Receiving,
     keep_from: u64,
     committed_at_last_tick: u64,
+    /// A round then ends so soon after this copy's own sync that overlapping the next would only make more rounds.
+    has_near_follower: bool,
     health: health::Health,
     traffic: pulsing::Traffic,
     comparison: comparing::Comparison,
@@ -158,6 +160,7 @@ impl Running {
             receiving: Receiving::default(),
             keep_from: u64::MAX,
             committed_at_last_tick: 0,
+            has_near_follower: false,
             health: Default::default(),
             traffic: Default::default(),
             comparison: Default::default(),

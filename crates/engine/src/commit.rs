@@ -4,9 +4,9 @@
 //! load. A kernel whose queues are long runs on for longer first. Records that no one waits for, such as a trimmed
 //! outbox, are kept back to share the next sync.
 //!
-//! With three copies the log is free once the leader's own sync has ended, so rounds overlap, and a record waits for
-//! its own round trip and not also for the one before. Rounds between distant copies are spaced evenly, which is the
-//! only time that a client or a peer's stream waits for a timer.
+//! With three copies that are some way apart, the log is free once the leader's own sync has ended. So rounds overlap,
+//! and a record waits for its own round trip and not also for the one before. Such rounds are spaced evenly, which is
+//! the only time that a client or a peer's stream waits for a timer.
 
 use std::time::Duration;
 

@@ -5,7 +5,7 @@
 //! on reporting the delay that it had, unless it turns out to have that delay as a follower too.
 
 use super::Running;
-use crate::core::Context;
+use crate::{core::Context, measures::Times};
 
 /// Far worse is this many times another's delay and this much more, besides twice its jitter, in this many more ticks than not.
 const FACTOR: u64 = 3;
@@ -23,12 +23,16 @@ pub(super) struct Comparison {
 }
 
 impl Running {
-    fn measured_delay_us(&self, context: &Context) -> Option<u64> {
+    /// To the nearer of the other voters.
+    pub(super) fn round_trip_us(&self, context: &Context, measure: fn(&Times) -> Option<u64>) -> Option<u64> {
         let near = self.links.iter().filter(|(copy, link)| {
             self.history.current.voters.contains(copy) && link.is_reachable(context.tick)
         });
-        let round_trip_us = near.filter_map(|(_, link)| link.round_trips.usual_us()).min()?;
-        Some(round_trip_us + context.syncs.usual_us().unwrap_or(0))
+        near.filter_map(|(_, link)| measure(&link.round_trips)).min()
+    }
+
+    fn measured_delay_us(&self, context: &Context) -> Option<u64> {
+        Some(self.round_trip_us(context, Times::usual_us)? + context.syncs.usual_us().unwrap_or(0))
     }
 
     pub(super) fn delay_us(&self, context: &Context) -> Option<u64> {

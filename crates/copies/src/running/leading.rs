@@ -15,6 +15,7 @@ use crate::{
     core::Context,
     encode,
     internals::Internals,
+    measures::Times,
     message::{Body, TransferId},
     tickets::Tickets,
     transfer::{Reading, Sending},
@@ -24,6 +25,8 @@ use crate::{
 /// that it is kept only while it would be less to send than the checkpoint.
 const KEEP_LOG_TICKS: u64 = 200;
 const LAGGING_WINDOW_MESSAGES: usize = 2;
+/// A follower is near if one sync takes longer than this many round trips to it.
+const NEAR_TRIPS: u64 = 2;
 
 /// A copy that is more than a tick behind, as of the last tick.
 pub(super) struct Laggard {
@@ -98,6 +101,7 @@ impl Running {
             context.outputs.push_back(Output::Durable { ticket });
         }
         if self.unsynced.is_empty()
+            && !self.has_near_follower
             && let Some(ticket) = self.tickets.as_mut().and_then(Tickets::note_written)
         {
             context.outputs.push_back(Output::Written { ticket });
@@ -149,6 +153,8 @@ impl Running {
                 None => self.end_transfer(copy, SnapshotStatus::Failure),
             }
         }
+        let times_us = self.round_trip_us(context, Times::least_us).zip(context.syncs.usual_us());
+        self.has_near_follower = times_us.is_some_and(|(trip_us, sync_us)| NEAR_TRIPS * trip_us < sync_us);
         self.keep_log(context);
         self.pace_laggards(context);
         self.change_members(context);

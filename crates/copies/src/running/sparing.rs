@@ -1,9 +1,8 @@
 //! A busy leader's thrift. A commit needs only one follower, so the one that answers later gets several rounds in one
 //! message, and makes one sync for them.
 //!
-//! To Raft this is a delay on the network, so nothing here can be unsafe. The last round of each such message goes to
-//! both followers at once, and whichever answers first is then served at once. Everything goes at each beat, and as
-//! soon as a commit is overdue.
+//! To Raft this is a delay on the network, so nothing here can be unsafe. Whichever follower is the first to confirm
+//! an entry is served at once from then on. All that has been saved up goes at each beat, and once a commit is overdue.
 
 use raft::{
     ProgressState,
@@ -13,7 +12,7 @@ use raft::{
 use super::Running;
 use crate::{Output, core::Context};
 
-/// The most that one message carries.
+/// What has been saved up goes once it has reached either of these.
 const MOST_ROUNDS: u32 = 16;
 const MOST_BYTES: usize = 64 << 10;
 /// Rounds are saved up only while there are this many to a beat. The next then comes soon, to find a commit overdue.

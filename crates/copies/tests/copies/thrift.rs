@@ -90,3 +90,15 @@ fn a_dozing_follower_wants_the_next_beat_once_its_leader_hangs_up() {
         assert!(world.core(follower).wake_at() <= now_us + 12_500);
     }
 }
+
+#[test]
+fn rounds_overlap_only_if_a_round_trip_is_long_beside_a_sync() {
+    for (sync_us, overlaps) in [(2000, true), (20_000, false)] {
+        let mut world = World::with_seed(0);
+        (1..=3).for_each(|copy| world.machine(copy).sync_us = sync_us);
+        world.run_ms(2000);
+        let before = world.told_written;
+        world.run_ms(2000);
+        assert_eq!(world.told_written > before, overlaps);
+    }
+}
