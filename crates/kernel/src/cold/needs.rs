@@ -44,6 +44,13 @@ impl Kernel {
         }
     }
 
+    /// Whether the node or suspended call with this ID needs no probe, and nor does anything that it holds. To hold
+    /// something is to write its row, and what has been written since the last checkpoint is in memory.
+    #[inline]
+    fn holds_only_warm(&self, id: u64) -> bool {
+        self.log.backing().is_young(id) && self.graph.deferred_count() == 0
+    }
+
     #[inline]
     pub(crate) fn need_all(&mut self, slots: &[Slot]) {
         slots.iter().for_each(|slot| self.need(*slot));
@@ -130,7 +137,9 @@ impl Kernel {
     fn need_to_settle_within(&mut self, id: PromiseId, value: &[Slot], depth: u32) {
         self.need(id);
         let Some(pending) = self.graph.pending(id).filter(|_| depth > 0) else { return };
-        if let Some(Report::Client(key)) = pending.report.as_deref() {
+        if let Some(Report::Client(key)) = pending.report.as_deref()
+            && !self.log.backing().is_young(id.0)
+        {
             self.db.has_key(key);
         }
         let (listener, has_more, queued) =
@@ -214,6 +223,9 @@ impl Kernel {
     }
 
     pub(crate) fn need_to_wake(&mut self, id: CallId) {
+        if self.holds_only_warm(id.0) {
+            return;
+        }
         let Some(call) = self.db.suspended.get(&id).filter(|call| call.stage == Stage::Waiting) else {
             return;
         };
@@ -240,7 +252,12 @@ impl Kernel {
     pub(crate) fn need_task(&mut self, vat: VatId, place: u64) {
         let (mut held, mut reply, mut called) = (Slots::new(), None, None);
         match self.queued_task(vat, place) {
-            Some(&Task::Resume(id)) => reply = self.need_suspended(id),
+            Some(&Task::Resume(id)) => {
+                if self.holds_only_warm(id.0) && !self.vats[vat].row.terminated {
+                    return;
+                }
+                reply = self.need_suspended(id);
+            }
             Some(task) => {
                 task.each_slot(|slot| held.push(slot));
                 if let Task::Call { target, call } = task {
@@ -299,6 +316,7 @@ impl Kernel {
         self.need(slot);
         let id = match slot {
             Slot::Object(id) => id,
+            Slot::Promise(id) if self.holds_only_warm(id.0) => return,
             Slot::Promise(id) => {
                 self.need_value_of(id);
                 return self.need_to_disown(id);

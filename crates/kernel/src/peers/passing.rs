@@ -63,7 +63,7 @@ impl Kernel {
     /// Whether the pair is owed this pending promise already. No checkpoint says so of one that is newer than it.
     pub(crate) fn has_passed(&mut self, pair: PairId, id: PromiseId) -> bool {
         let (answers, key) = (self.db.answers.reader(), (pair, Question::Passed(id.0)));
-        let is_new = id.0 > self.log.backing().last_stored_id.get();
+        let is_new = self.log.backing().is_young(id.0);
         if is_new { answers.cached(&key).is_some() } else { answers.get(&key).is_some() }
     }
 

@@ -246,7 +246,7 @@ impl Kernel {
     fn take_turn(&mut self, source: Source, demand: Demand, until_ns: u64) {
         let began_ns = self.scheduler.clock_ns;
         let until_ns = until_ns.min(began_ns + TURN_NS);
-        self.log.footprints().pause(demand.lane == Lane::CatchingUp);
+        self.log.footprints().begin_turn(demand.entries);
         let (mut has_more, mut steps) = (true, 0);
         self.scheduler.pacers.running = Some(source);
         while has_more && self.scheduler.clock_ns < until_ns {

@@ -85,8 +85,8 @@ impl Footprints {
     }
 
     /// A backlog's entries are about steps that are long forgotten, so prints would only cost time.
-    pub fn pause(&self, is_paused: bool) {
-        self.is_paused.set(is_paused);
+    pub fn begin_turn(&self, waiting_entries: u64) {
+        self.is_paused.set(waiting_entries > IDS as u64 / 2);
     }
 
     #[inline]
