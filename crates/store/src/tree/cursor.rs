@@ -50,6 +50,12 @@ impl Path {
         self.above.last().map_or(&[], |(parent, nth)| parent.fingerprints(*nth))
     }
 
+    /// Up to `most`, from its own on, as far as its parent has them.
+    pub fn leaves(&self, most: usize) -> Vec<Pointer> {
+        let Some((parent, nth)) = self.above.last() else { return vec![self.leaf] };
+        (*nth..parent.count()).take(most).map(|nth| parent.child(nth)).collect()
+    }
+
     /// The leaf is the first of several that will be read.
     pub fn read_ahead(&self, source: &Source) {
         self.above.last().inspect(|(parent, nth)| source.will_read(parent, *nth));
@@ -87,10 +93,9 @@ impl Leaves {
             path.read_ahead(source);
         }
         let (ahead, count) = &mut self.ahead;
-        if let Some((parent, nth)) = path.above.last().filter(|_| ahead.is_empty() && source.reads_ahead()) {
+        if ahead.is_empty() && source.reads_ahead() {
             *count = MOST_LEAVES_AHEAD.min(2 * *count);
-            let leaves: Vec<_> = (*nth..parent.count()).take(*count).map(|nth| parent.child(nth)).collect();
-            ahead.extend(source.blocks(&leaves, self.keep)?.into_iter().rev());
+            ahead.extend(source.blocks(&path.leaves(*count), self.keep)?.into_iter().rev());
         }
         self.leaf = ahead.pop().map_or_else(|| source.block(path.leaf, self.keep), Ok)?;
         Ok(true)

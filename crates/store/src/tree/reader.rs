@@ -20,6 +20,8 @@ use crate::{
 
 /// A scan that missed is fetched this far past where it stopped.
 const FETCHED_BYTES: usize = 32 << 10;
+/// Its leaves are asked for so many at once, since the calls ordered behind it wait for each trip to the disk.
+const FETCHED_LEAVES: usize = 16;
 /// The cache of a reader that goes through everything, which is for the blocks above its leaf.
 const BULK_CACHE_BYTES: usize = 512 << 10;
 
@@ -345,7 +347,11 @@ fn scan_tree(
         let finger = match bring_forward(fingers, &key) {
             true => &mut fingers[0],
             false => {
-                add_finger(fingers, source, &Path::find(source, root, &key, Keep::OnTrial)?, Keep::OnTrial)?
+                let path = Path::find(source, root, &key, Keep::OnTrial)?;
+                if source.mode == Mode::Fetch && source.pages.cache.lock().get(path.leaf).is_none() {
+                    source.blocks(&path.leaves(FETCHED_LEAVES), Keep::OnTrial)?;
+                }
+                add_finger(fingers, source, &path, Keep::OnTrial)?
             }
         };
         let (Ok(first) | Err(first)) = finger.find(&key);

@@ -123,7 +123,7 @@ impl Source {
         self.load(pointer, keep, Block::raw)
     }
 
-    /// For a background job, which holds them itself: what the operating system reads ahead may be gone again before
+    /// For a thread that may wait. It holds them itself: what the operating system reads ahead may be gone again before
     /// a slow disk has brought the rest. All are asked for at once, and those that nearly adjoin are one read.
     pub fn blocks(&self, pointers: &[Pointer], keep: Keep) -> Result<Vec<Arc<Block>>> {
         let cached = |pointer: &Pointer| {
@@ -133,6 +133,9 @@ impl Source {
         let lacking = pointers.iter().zip(&cached).filter(|(_, block)| block.is_none());
         let lacking: Vec<_> = lacking.map(|(pointer, _)| *pointer).collect();
         let (file, mut read) = (&*self.pages.file, Vec::with_capacity(lacking.len()));
+        self.pages
+            .fetches
+            .fetch_add(if self.mode == Mode::Fetch { lacking.len() as u64 } else { 0 }, Relaxed);
         stretches(&lacking).skip(1).for_each(|(_, range)| file.read_ahead(range));
         for (stretch, Range { start, end }) in stretches(&lacking) {
             let bytes = read_vec(file, ROWS_FILE, start, (end - start) as usize)?;

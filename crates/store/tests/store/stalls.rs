@@ -58,6 +58,10 @@ impl File for SlowFile {
         self.0.read_at(offset, buffer)
     }
 
+    fn read_cached(&self, offset: u64, bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        self.0.read_cached(offset, bytes)
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.0.write_at(offset, bytes)
     }
@@ -82,13 +86,18 @@ impl File for SlowFile {
 
 struct Slow {
     store: Store,
+    disk: SimDisk,
     trips: Arc<Mutex<Trips>>,
 }
 
 impl Slow {
     fn new(options: Options) -> Self {
         let disk = SlowDisk(SimDisk::new(1), Arc::default());
-        Self { trips: disk.1.clone(), store: Store::open(Arc::new(disk), options).unwrap() }
+        Self {
+            disk: disk.0.clone(),
+            trips: disk.1.clone(),
+            store: Store::open(Arc::new(disk), options).unwrap(),
+        }
     }
 
     fn write(&self, record: Vec<u8>) {
@@ -203,4 +212,14 @@ fn no_checkpoint_waits_for_all_the_segments_that_a_lagging_copy_held_back() {
     }
     settle(&slow.store).unwrap();
     assert!(slow.store.stats().disk_bytes < 100 << 10);
+}
+
+#[test]
+fn a_scan_that_missed_is_fetched_in_a_few_trips() {
+    let slow = large(Options { cache_bytes: 1 << 20, ..real_sizes() });
+    let (reader, _) = slow.store.recover();
+    slow.disk.set_cold(true);
+    let miss = reader.try_scan(&random_key(0), &mut |_, _| true).unwrap().unwrap();
+    let trips = slow.trips_in(|| miss.fetch());
+    assert!(trips <= 6, "{trips} trips");
 }
