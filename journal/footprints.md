@@ -38,7 +38,7 @@ and hold, as well as the kernel's own rows. An address that is out of date costs
 
 The first ring was too small: a swap leaves about a hundred addresses, and a thousand swaps were in flight. It now holds 131,072,
 and with its index takes 1.25 MiB once it has been used. In a backlog's drain, where rows come from the store and nothing is recent, the switches showed
-a cost of under 2%, and a profile later suggested 6% of the native code. So a peer that is catching up leaves no prints. Side by side with
+a cost of under 2%, and a profile later suggested 6% of the native code. So a source with a long queue leaves no prints ([at first, any peer that was catching up](thread-cost.md)). Side by side with
 `495d660`, a drain of 1.5 million calls took 0.92 of the time before that, and 0.89 and 0.90 after.
 
 The second row had been tried [before](kernel-tables.md#graves-and-a-ring-by-serial-number), and dropped because no gain showed
