@@ -32,9 +32,12 @@ pub type Crank = fn(Delivery<'_>, &mut dyn Host) -> End;
 /// [`str::from_utf8`], but much quicker for ASCII.
 #[inline(never)]
 pub fn text(bytes: &[u8]) -> Option<&str> {
-    let (words, rest) = bytes.as_chunks();
-    let bits = words.iter().fold(0, |bits, word| bits | u32::from_le_bytes(*word));
-    if rest.iter().fold(bits, |bits, &byte| bits | u32::from(byte)) & 0x8080_8080 == 0 {
+    let words = bytes.as_chunks().0.iter();
+    let bits = match bytes.last_chunk() {
+        Some(last) => words.fold(u64::from_le_bytes(*last), |bits, word| bits | u64::from_le_bytes(*word)),
+        None => bytes.iter().fold(0, |bits, &byte| bits | u64::from(byte)),
+    };
+    if bits & 0x8080_8080_8080_8080 == 0 {
         // SAFETY: ASCII is UTF-8.
         return Some(unsafe { str::from_utf8_unchecked(bytes) });
     }
@@ -111,6 +114,16 @@ macro_rules! entry {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn text_is_checked_at_every_place() {
+        for (len, place) in (0..26).flat_map(|len| (0..26).map(move |place| (len, place))) {
+            for other in [&b"\x80"[..], "é".as_bytes()] {
+                let bytes = [&[b'a'; 26][..place], other, &[b'a'; 26]].concat();
+                assert_eq!(super::text(&bytes[..len]), str::from_utf8(&bytes[..len]).ok());
+            }
+        }
+    }
+
     #[test]
     fn bytes_compare_by_their_first_difference() {
         for (len, place) in (0..20).flat_map(|len| (0..20).map(move |place| (len, place))) {

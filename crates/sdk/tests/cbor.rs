@@ -118,3 +118,13 @@ fn a_packed_record_is_its_fields_bytes_and_nothing_else_is_read_as_one() {
         assert!(error.contains("a packed record of 27 bytes"), "{error}");
     }
 }
+
+#[test]
+fn numbers_and_lengths_are_written_in_their_shortest_form() {
+    for number in (0..64).flat_map(|bits| [1u64 << bits, (1 << bits) - 1]).chain([23, 24, u64::MAX]) {
+        let (value, mut theirs) =
+            ((number, !(number as i64), Bytes::from(vec![7; number.min(1 << 16) as usize])), Vec::new());
+        ciborium::into_writer(&value, &mut theirs).unwrap();
+        assert_eq!(encode(&value).body, theirs, "{number}");
+    }
+}

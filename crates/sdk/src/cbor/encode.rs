@@ -23,17 +23,11 @@ pub(crate) enum Form {
 /// Writes a head that is followed by a number of 24 or more, and returns its length.
 #[inline(never)]
 fn long_head(room: &mut [MaybeUninit<u8>; 9], major: u8, number: u64) -> usize {
-    let mut write = |code, digits: &[u8]| {
-        room[0].write(major | code);
-        room[1..][..digits.len()].write_copy_of_slice(digits);
-        1 + digits.len()
-    };
-    match number {
-        ..=0xff => write(24, &[number as u8]),
-        0x100..=0xffff => write(25, &(number as u16).to_be_bytes()),
-        0x1_0000..=0xffff_ffff => write(26, &(number as u32).to_be_bytes()),
-        _ => write(27, &number.to_be_bytes()),
-    }
+    // It takes 1, 2, 4 or 8 bytes. All eight are written, which needs no branch.
+    let size = u32::from(number > 0xff) + u32::from(number > 0xffff) + u32::from(number > 0xffff_ffff);
+    room[0].write(major | 24 | size as u8);
+    room[1..].write_copy_of_slice(&number.wrapping_shl(64_u32.wrapping_sub(8 << size)).to_be_bytes());
+    (1_usize << size).wrapping_add(1)
 }
 
 impl<'room> Encoder<'room> {
@@ -230,7 +224,13 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
 
     #[inline(always)]
     fn serialize_bytes(self, value: &[u8]) -> Result<(), Error> {
-        self.string(BYTES, value);
+        // A packed record's length is a constant, and then this is a few stores.
+        if let Ok(len @ 24..) = u8::try_from(value.len()) {
+            self.raw(&[BYTES | 24, len])
+        } else {
+            self.head(BYTES, value.len() as u64)
+        }
+        self.raw(value);
         Ok(())
     }
 
