@@ -33,16 +33,31 @@ pub(crate) fn check_id(id: &str) -> Result<()> {
     Ok(())
 }
 
-/// The four bytes that eight lower-case digits stand for. Each step works on all eight at once.
-fn from_hex(digits: [u8; 8]) -> Option<[u8; 4]> {
-    const EACH: u64 = u64::MAX / 255;
-    let text = u64::from_le_bytes(digits);
-    let values = (text & (15 * EACH)).wrapping_add((text >> 6 & EACH).wrapping_mul(9));
+/// Where each half of each eight digits of a UUID begins. The rest is hyphens.
+const GROUPS: [[usize; 2]; 4] = [[0, 4], [9, 14], [19, 24], [28, 32]];
+/// Multiplies a byte into all eight of a word, so that eight digits are converted at once.
+const EACH: u64 = u64::MAX / 255;
+
+/// The lower-case digit for each byte's value.
+fn to_digits(values: u64) -> u64 {
     let letters = values.wrapping_add(6 * EACH) >> 4 & EACH;
-    let written = values.wrapping_add(u64::from(b'0') * EACH).wrapping_add(letters.wrapping_mul(39));
+    values.wrapping_add(u64::from(b'0') * EACH).wrapping_add(letters.wrapping_mul(u64::from(b'a' - b'9' - 1)))
+}
+
+fn from_hex(digits: [u8; 8]) -> Option<[u8; 4]> {
+    let digits = u64::from_le_bytes(digits);
+    let values = (digits & (15 * EACH)).wrapping_add((digits >> 6 & EACH).wrapping_mul(9));
     let pairs = (values << 4 | values >> 8) & 0x00ff_00ff_00ff_00ff;
     let halves = (pairs | pairs >> 8) & 0x0000_ffff_0000_ffff;
-    (written == text && values & (16 * EACH) == 0).then(|| ((halves | halves >> 16) as u32).to_le_bytes())
+    let is_hex = values & (16 * EACH) == 0 && to_digits(values) == digits;
+    is_hex.then(|| ((halves | halves >> 16) as u32).to_le_bytes())
+}
+
+fn to_hex(bytes: [u8; 4]) -> [u8; 8] {
+    let whole = u64::from(u32::from_le_bytes(bytes));
+    let halves = (whole | whole << 16) & 0x0000_ffff_0000_ffff;
+    let pairs = (halves | halves << 8) & 0x00ff_00ff_00ff_00ff;
+    to_digits((pairs >> 4 | pairs << 8) & (15 * EACH)).to_le_bytes()
 }
 
 fn parse_uuid(text: &[u8; 36]) -> Option<[u8; 16]> {
@@ -50,13 +65,23 @@ fn parse_uuid(text: &[u8; 36]) -> Option<[u8; 16]> {
         return None;
     }
     let mut bytes = [[0; 4]; 4];
-    for (to, [first, second]) in bytes.iter_mut().zip([[0, 4], [9, 14], [19, 24], [28, 32]]) {
+    for (to, [first, second]) in bytes.iter_mut().zip(GROUPS) {
         let mut digits = [0; 8];
         digits[..4].copy_from_slice(&text[first..][..4]);
         digits[4..].copy_from_slice(&text[second..][..4]);
         *to = from_hex(digits)?;
     }
     bytes.as_flattened().try_into().ok()
+}
+
+fn show_uuid(bytes: [u8; 16]) -> String {
+    let mut text = vec![b'-'; 36];
+    for (from, [first, second]) in bytes.as_chunks().0.iter().zip(GROUPS) {
+        let digits = to_hex(*from);
+        text[first..][..4].copy_from_slice(&digits[..4]);
+        text[second..][..4].copy_from_slice(&digits[4..]);
+    }
+    String::from_utf8(text).expect("digits and hyphens are text")
 }
 
 impl Id {
@@ -88,20 +113,10 @@ impl Id {
 
 impl From<Id> for String {
     fn from(id: Id) -> Self {
-        let bytes = match id {
-            Id::Uuid(bytes) => bytes,
-            Id::Text(text) => return text,
-        };
-        let mut text = Self::with_capacity(36);
-        for (place, byte) in bytes.into_iter().enumerate() {
-            if matches!(place, 4 | 6 | 8 | 10) {
-                text.push('-');
-            }
-            text.extend(
-                [byte >> 4, byte & 15].map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])),
-            );
+        match id {
+            Id::Uuid(bytes) => show_uuid(bytes),
+            Id::Text(text) => text,
         }
-        text
     }
 }
 

@@ -9,7 +9,7 @@ use super::{Escrow, Label, Leg};
 use crate::{Accounts, Mandate};
 
 /// The right to name one ledger in one escrow's settlements.
-#[object(name = "EscrowTeller")]
+#[object(name = "EscrowTeller", compact)]
 pub struct Teller {
     escrow: Ref<Escrow>,
     ledger: String,
@@ -21,7 +21,7 @@ pub struct Teller {
 #[methods]
 impl Teller {}
 
-#[record]
+#[record(compact)]
 pub(super) struct Connected {
     mandate: Ref<Mandate>,
     pub currency: Option<String>,

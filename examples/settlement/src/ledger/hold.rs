@@ -180,8 +180,7 @@ impl Ledger {
                 self.counts.open_in == incarnation(),
                 "the ledger was restored, and its operator has not called `reopen`"
             );
-            let allowed = self.mandates.update(mandate, |grant| grant.reserve(mandate, account, amount));
-            allowed.unwrap_or_else(|| bail!("there is no mandate `{mandate}`"))?;
+            self.reserve_within(mandate, account, amount)?;
         }
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
@@ -233,7 +232,7 @@ impl Ledger {
         let balance = self.accounts.update(&account, |funds| funds.end(amount, decision));
         let balance = balance.expect("accounts are never closed");
         if let Some(mandate) = &hold.mandate {
-            self.mandates.update(mandate, |grant| grant.end(amount, decision));
+            self.positions.update(mandate, |sums| sums.end(amount, decision));
         }
         let entry = (decision == Decision::Commit).then_some(self.feed.last() + 1);
         self.end_mark(number, &hold, entry);

@@ -39,42 +39,28 @@ pub struct Position {
 #[record(compact)]
 pub(super) struct Grant {
     terms: Terms,
-    net: i128,
-    held: i128,
-    incoming: i128,
     #[serde(default, skip_serializing_if = "is_default")]
     revoked: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     mandate: Option<Ref<Mandate>>,
 }
 
+/// Every leg changes these twice, so they are apart from the terms. A mandate has none until they first change.
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Sums {
+    net: i128,
+    held: i128,
+    incoming: i128,
+}
+
 impl Grant {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, net: 0, held: 0, incoming: 0, revoked: false, mandate: None }
+        Self { terms, revoked: false, mandate: None }
     }
+}
 
-    pub fn show(self, name: &str) -> Position {
-        let Self { terms, net, held, incoming, revoked, .. } = self;
-        Position { name: name.to_owned(), terms, net, held, incoming, revoked }
-    }
-
-    pub fn reserve(&mut self, name: &str, account: u64, amount: i64) -> Result<()> {
-        ensure!(!self.revoked, "the mandate `{name}` has been revoked");
-        let Terms { debit, credit, limit } = &self.terms;
-        let within_limit = if amount < 0 {
-            ensure!(debit.contains(account), "the mandate `{name}` may not debit account {account}");
-            self.held -= i128::from(amount);
-            self.held - self.net <= i128::from(*limit)
-        } else {
-            let in_scope = credit.as_ref().is_none_or(|credit| credit.contains(account));
-            ensure!(in_scope, "the mandate `{name}` may not credit account {account}");
-            self.incoming += i128::from(amount);
-            self.net + self.incoming <= i128::from(*limit)
-        };
-        ensure!(within_limit, "the mandate `{name}` would pass its limit of {limit}");
-        Ok(())
-    }
-
+impl Sums {
     pub fn end(&mut self, amount: i64, decision: Decision) {
         let amount = i128::from(amount);
         *(if amount < 0 { &mut self.held } else { &mut self.incoming }) -= amount.abs();
@@ -87,6 +73,34 @@ impl Grant {
 impl Ledger {
     fn grant(&self, name: &str) -> Result<Grant> {
         self.mandates.get(name).ok_or_else(|| format!("there is no mandate `{name}`").into())
+    }
+
+    fn sums(&self, name: &str) -> Sums {
+        self.positions.get(name).unwrap_or_default()
+    }
+
+    pub(super) fn show_mandate(&self, name: &str, Grant { terms, revoked, .. }: Grant) -> Position {
+        let Sums { net, held, incoming } = self.sums(name);
+        Position { name: name.to_owned(), terms, net, held, incoming, revoked }
+    }
+
+    pub(super) fn reserve_within(&mut self, name: &str, account: u64, amount: i64) -> Result<()> {
+        let Grant { terms: Terms { debit, credit, limit }, revoked, .. } = self.grant(name)?;
+        ensure!(!revoked, "the mandate `{name}` has been revoked");
+        let mut sums = self.sums(name);
+        let within_limit = if amount < 0 {
+            ensure!(debit.contains(account), "the mandate `{name}` may not debit account {account}");
+            sums.held -= i128::from(amount);
+            sums.held - sums.net <= i128::from(limit)
+        } else {
+            let in_scope = credit.is_none_or(|credit| credit.contains(account));
+            ensure!(in_scope, "the mandate `{name}` may not credit account {account}");
+            sums.incoming += i128::from(amount);
+            sums.net + sums.incoming <= i128::from(limit)
+        };
+        ensure!(within_limit, "the mandate `{name}` would pass its limit of {limit}");
+        self.positions.insert(name, &sums);
+        Ok(())
     }
 
     pub(super) fn give_mandate(
@@ -113,14 +127,14 @@ impl Ledger {
             mandate.revoke();
         }
         self.mandates.insert(name, &grant);
-        Ok(grant.show(name))
+        Ok(self.show_mandate(name, grant))
     }
 
     pub(super) fn shift_net(&mut self, name: &str, amount: i64) -> Result<Position> {
-        let mut grant = self.grant(name)?;
-        grant.net += i128::from(amount);
-        self.mandates.insert(name, &grant);
-        Ok(grant.show(name))
+        let (grant, mut sums) = (self.grant(name)?, self.sums(name));
+        sums.net += i128::from(amount);
+        self.positions.insert(name, &sums);
+        Ok(self.show_mandate(name, grant))
     }
 }
 

@@ -16,7 +16,7 @@ use account::Account;
 pub use account::Balance;
 use hold::{Caller, Request, Reserved};
 pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold};
-use mandate::Grant;
+use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use once::Earlier;
 use once::{EscrowNo, LegName, Mark, MarkKey, UNNAMED};
@@ -48,6 +48,7 @@ pub struct Ledger {
     /// How many holds are open in each group but the newest.
     groups: Map<u64, u64>,
     mandates: Map<String, Grant>,
+    positions: Map<String, Sums>,
     marks: Map<MarkKey, once::Marks>,
     unnamed_marks: Map<(MarkKey, Mark), ()>,
     /// Version 0.3's marks of adjusted legs, until they have been replaced.
@@ -170,11 +171,7 @@ impl Ledger {
     }
 
     pub fn statement(&self, after: Option<Cursor>, limit: Option<usize>) -> Result<Page<Entry, Cursor>> {
-        let start = self.feed.start(&self.statement, after.as_ref())?;
-        Ok(self.feed.page(&self.statement, start, limit, |number, change, rows| {
-            rows.push(self.show_entry(number, change));
-            true
-        }))
+        self.list_entries(after.as_ref(), limit)
     }
 
     /// Deletes the oldest entries, up to the one that a page's `next` names. Their legs still cannot be applied again.
@@ -203,7 +200,9 @@ impl Ledger {
     }
 
     pub fn mandates(&self, after: Option<String>, limit: Option<usize>) -> Page<Position, String> {
-        Page::of(self.mandates.iter_after(after.as_ref()), limit, |name, grant| Some(grant.show(name)))
+        Page::of(self.mandates.iter_after(after.as_ref()), limit, |name, grant| {
+            Some(self.show_mandate(name, grant))
+        })
     }
 
     /// Tells those who follow the manual of version 0.3 what has replaced it.

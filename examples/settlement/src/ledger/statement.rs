@@ -1,5 +1,7 @@
 //! The statement, and the reference that can only read it.
 
+use std::collections::BTreeMap;
+
 use vatkeep_sdk::prelude::*;
 
 use super::{Balance, EscrowNo, Ledger, Summary};
@@ -10,7 +12,7 @@ use crate::{
     is_default,
 };
 
-/// A leg's usually has under 56 bytes, which the kernel keeps with no allocation of their own.
+/// A leg's is usually under 50 bytes, few enough for the kernel to keep without an allocation.
 #[record(compact)]
 #[derive(Default)]
 pub(super) struct Change {
@@ -35,10 +37,19 @@ impl Row for Change {
 }
 
 impl Ledger {
-    pub(super) fn show_entry(&self, number: u64, change: Change) -> Entry {
-        let Change { account, amount, balance, id, leg, note, escrow, at: Stamp { 0: at, .. } } = change;
-        let (id, escrow) = (id.map(String::from), self.escrow_name(escrow));
-        Entry { number, at: Some(at).filter(|at| at.0 > 0), account, amount, balance, id, leg, escrow, note }
+    pub(super) fn list_entries(
+        &self,
+        after: Option<&Cursor>,
+        limit: Option<usize>,
+    ) -> Result<Page<Entry, Cursor>> {
+        let (start, mut names) = (self.feed.start(&self.statement, after)?, BTreeMap::new());
+        Ok(self.feed.page(&self.statement, start, limit, |number, change, rows| {
+            let Change { account, amount, balance, id, leg, note, escrow, at: Stamp { 0: at, .. } } = change;
+            let (at, id) = (Some(at).filter(|at| at.0 > 0), id.map(String::from));
+            let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
+            rows.push(Entry { number, at, account, amount, balance, id, leg, escrow, note });
+            true
+        }))
     }
 }
 
