@@ -151,3 +151,5 @@ What is left is mostly the marks: one more row under a random key at each ledger
 | Never rewrite a mark, and find its entry by a short scan | About 2% on paper, and a pruned leg would lose its entry's number |
 | A tail call before the last wait, so that the last crank replays nothing | Built. It saves 2,500 fuel there and costs 5,000 before; the time was the same. |
 | No `Hold` object: commit by number | Fewer entries, but it is no longer the swap that the workloads define |
+
+[What a payment costs the ledger](ledger-cost.md) goes on from here, with other keys and smaller rows.
