@@ -118,19 +118,15 @@ impl<'a> Edits<'a> {
         Self::new(&[], &[], &[])
     }
 
-    /// Passes over the first keys that are `is_before`, in a time that grows only with the logarithm of their count.
+    /// Passes over the first keys that are `is_before`.
     pub fn skip_keys(&mut self, is_before: impl Fn(&[u8]) -> bool) {
         while self.first.is_some_and(|(key, _)| is_before(key)) {
-            let (is_before, mut reach) = (|row: &Row| is_before(row.key(self.bytes)), 1);
-            while self.rows.get(reach - 1).is_some_and(is_before) {
-                (self.rows, reach) = (&self.rows[reach..], 2 * reach);
-            }
-            self.rows = &self.rows[self.rows[..self.rows.len().min(reach - 1)].partition_point(is_before)..];
+            self.rows = &self.rows[count_before(self.rows, self.bytes, &is_before)..];
             self.next();
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn second(&mut self) -> Option<Edit<'a>> {
         loop {
             let Some(row) = self.rows.split_off_first() else {
@@ -139,13 +135,27 @@ impl<'a> Edits<'a> {
                 continue;
             };
             if self.rows.len().is_multiple_of(FETCHED_ROWS) {
-                let places =
-                    self.rows.iter().take(FETCHED_ROWS).flat_map(|row| [row.start, row.start + LINE_BYTES]);
-                fetch(places.filter_map(|place| self.bytes.get(place)));
+                fetch_first(self.rows, self.bytes);
             }
             return Some((row.key(self.bytes), row.value(self.bytes)));
         }
     }
+}
+
+#[inline(never)]
+fn fetch_first(rows: &[Row], bytes: &[u8]) {
+    let places = rows.iter().take(FETCHED_ROWS).flat_map(|row| [row.start, row.start + LINE_BYTES]);
+    fetch(places.filter_map(|place| bytes.get(place)));
+}
+
+/// How many of the first keys are `is_before`. Few usually are, and each look is a miss in the processor's cache, so it
+/// searches outward from the first.
+fn count_before(rows: &[Row], bytes: &[u8], is_before: impl Fn(&[u8]) -> bool) -> usize {
+    let (is_before, mut reach) = (|row: &Row| is_before(row.key(bytes)), 1);
+    while rows.get(reach - 1).is_some_and(is_before) {
+        reach *= 2;
+    }
+    reach / 2 + rows[reach / 2..rows.len().min(reach - 1)].partition_point(is_before)
 }
 
 impl<'a> Iterator for Edits<'a> {
@@ -213,7 +223,7 @@ impl Table {
     }
 
     pub fn partition_point(&self, within: Range<usize>, is_before: impl Fn(&[u8]) -> bool) -> usize {
-        within.start + self.rows[within].partition_point(|row| is_before(row.key(&self.bytes)))
+        within.start + count_before(&self.rows[within], &self.bytes, is_before)
     }
 
     pub fn sorted(&self) -> Edits<'_> {
@@ -225,6 +235,9 @@ impl Table {
         let mut kept = 0;
         for nth in 0..self.rows.len() {
             let row = self.rows[nth];
+            if nth.is_multiple_of(FETCHED_ROWS) {
+                fetch_first(&self.rows[nth..], &self.bytes);
+            }
             match choose(nth, row.key(&self.bytes))? {
                 true => self.aside.push(row),
                 false => (self.rows[kept], kept) = (row, kept + 1),

@@ -5,7 +5,7 @@ use super::{
     cache::Keep,
     cursor::Leaves,
     draft::Step,
-    filter::is_worth_fingerprints,
+    filter::{self, KeyHash, is_worth_fingerprints},
     merged::Merged,
     runs::{Merge, Piece, Run},
     scatter::{Sorter, table_bytes},
@@ -65,13 +65,13 @@ impl Draft {
 
     /// Adds a piece after the run's last.
     fn append(&mut self, run: &mut Run, edits: Edits<'_>) -> Result<()> {
-        let (mut count, mut weight, mut last) = (0, 0, &[][..]);
+        let (mut hashes, mut weight, mut last) = (Vec::new(), 0, &[][..]);
         for edit in edits.clone() {
-            (count, weight, last) = (count + 1, weight + self.weight(edit) as u64, edit.0);
+            hashes.push(KeyHash::of(edit.0));
+            (weight, last) = (weight + self.weight(edit) as u64, edit.0);
         }
         let first = edits.first.expect("a piece has rows").0.into();
-        let filter = super::filter::build(count, edits.clone().map(|(key, _)| key));
-        let [root, filter, extents] = self.write_piece(edits, &filter)?;
+        let [root, filter, extents] = self.write_piece(edits, &filter::build(&hashes))?;
         let piece = Piece { first, last: last.into(), root, filter, extents, weight };
         run.pieces = run.pieces.iter().cloned().chain([piece]).collect();
         run.filter_bytes += u64::from(filter.bytes);

@@ -11,6 +11,10 @@ const BUCKET_BYTES: usize = 32;
 const KEYS_PER_BUCKET: usize = 16;
 
 type Bucket = [u8; BUCKET_BYTES];
+/// A bucket as little-endian words.
+type Bits = [u64; BUCKET_BYTES / 8];
+
+pub(super) const PASSES_ALL: Bucket = [u8::MAX; _];
 
 #[derive(Clone, Copy)]
 pub(super) struct KeyHash(u64);
@@ -46,28 +50,22 @@ impl KeyHash {
 
     /// The key's bits in its bucket: one in each four bytes.
     #[inline]
-    pub fn bits(self) -> Bucket {
+    pub fn bits(self) -> Bits {
         let choices = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
-        let mut bits = [0; BUCKET_BYTES];
-        for (nth, word) in bits.as_chunks_mut().0.iter_mut().enumerate() {
-            *word = (1u32 << ((choices >> (5 * nth)) & 31)).to_le_bytes();
-        }
-        bits
+        let bit = |nth: usize| 1u64 << ((choices >> (5 * nth)) & 31);
+        std::array::from_fn(|word| bit(2 * word) | bit(2 * word + 1) << 32)
     }
 }
 
 #[inline]
-pub(super) fn has_all(bucket: &Bucket, bits: &Bucket) -> bool {
-    bucket.iter().zip(bits).fold(0, |lacking, (has, needs)| lacking | (needs & !has)) == 0
+pub(super) fn has_all(bucket: &Bucket, bits: &Bits) -> bool {
+    let words = bucket.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+    words.zip(bits).fold(0, |lacking, (has, needs)| lacking | (needs & !has)) == 0
 }
 
-pub(super) fn build<'a>(count: usize, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
-    let mut buckets = vec![[0; BUCKET_BYTES]; count.div_ceil(KEYS_PER_BUCKET)];
-    for hash in keys.map(KeyHash::of) {
-        let place = hash.bucket_place(buckets.len());
-        buckets[place].iter_mut().zip(hash.bits()).for_each(|(has, needs)| *has |= needs);
-    }
-    buckets.into_flattened()
+pub(super) fn build(hashes: &[KeyHash]) -> Vec<u8> {
+    let filter = GrowingFilter::of(hashes);
+    filter.0.iter().flat_map(|bucket| &bucket.0).flat_map(|word| word.load(Relaxed).to_le_bytes()).collect()
 }
 
 /// The same kind of filter, in memory. One thread adds to it while others read. It errs more as it fills: for one key
@@ -80,7 +78,8 @@ struct SharedBucket([AtomicU64; BUCKET_BYTES / 8]);
 
 impl GrowingFilter {
     pub fn of(hashes: &[KeyHash]) -> Self {
-        let filter = Self((0..=hashes.len() / KEYS_PER_BUCKET).map(|_| SharedBucket::default()).collect());
+        let buckets = hashes.len().div_ceil(KEYS_PER_BUCKET).max(1);
+        let filter = Self((0..buckets).map(|_| SharedBucket::default()).collect());
         filter.add(hashes);
         filter
     }
@@ -92,15 +91,12 @@ impl GrowingFilter {
     /// Each word of the key's bucket, and the key's bits there.
     #[inline]
     fn words(&self, hash: KeyHash) -> impl Iterator<Item = (&AtomicU64, u64)> {
-        let bits = hash.bits();
-        let bits: [_; BUCKET_BYTES / 8] =
-            std::array::from_fn(|nth| u64::from_le_bytes(bits.as_chunks().0[nth]));
-        self.0[hash.bucket_place(self.0.len())].0.iter().zip(bits)
+        self.0[hash.bucket_place(self.0.len())].0.iter().zip(hash.bits())
     }
 
     pub fn add(&self, hashes: &[KeyHash]) {
-        for (word, bits) in hashes.iter().flat_map(|hash| self.words(*hash)) {
-            word.store(word.load(Relaxed) | bits, Relaxed);
+        for hash in hashes {
+            self.words(*hash).for_each(|(word, bits)| word.store(word.load(Relaxed) | bits, Relaxed));
         }
     }
 
@@ -121,10 +117,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_stored_filter_has_one_bit_of_a_key_in_each_four_bytes_of_its_bucket() {
+        let hash = KeyHash::of(b"key");
+        let choices = hash.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
+        let bucket = (0..8).flat_map(|nth| (1u32 << ((choices >> (5 * nth)) & 31)).to_le_bytes());
+        assert_eq!(build(&[hash]), Vec::from_iter(bucket));
+    }
+
+    #[test]
     fn a_filter_holds_its_keys_and_few_others() {
         let keys: Vec<_> = (0..200_000u32).map(u32::to_be_bytes).collect();
         let (held, others) = keys.split_at(100_000);
-        let filter = build(held.len(), held.iter().map(|key| &key[..]));
+        let filter = build(&Vec::from_iter(held.iter().map(|key| KeyHash::of(key))));
         let passes = |hash: &KeyHash| has_all(hash.bucket(&filter), &hash.bits());
         let passed = |keys: &[[u8; 4]]| keys.iter().map(|key| KeyHash::of(key)).filter(passes).count();
         assert_eq!(passed(held), held.len());

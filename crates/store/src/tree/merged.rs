@@ -1,6 +1,6 @@
 //! Reads some of a table's runs as one, in key order. Of rows with one key, only the newest is seen.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use super::{
     block::Row,
@@ -13,9 +13,10 @@ use crate::{Result, keys::compare};
 
 #[derive(Clone)]
 pub(super) struct Merged {
-    /// Newest first. Each is at a row.
+    /// Newest first.
     cursors: Vec<Cursor>,
-    least: usize,
+    /// The places of those that are at a row, by key and then by place, backwards.
+    order: Vec<usize>,
 }
 
 #[derive(Clone)]
@@ -58,31 +59,34 @@ impl Merged {
                 cursors.push(cursor);
             }
         }
-        Ok(Self { least: least(&cursors), cursors })
+        let mut order: Vec<_> = (0..cursors.len()).collect();
+        order.sort_by_key(|&place| Reverse((&cursors[place].key, place)));
+        Ok(Self { cursors, order })
     }
 
     /// The key and its row, which may be a tombstone. `None` after the last.
     pub fn row(&self) -> Option<(&[u8], Row<'_>)> {
-        self.cursors.get(self.least).map(|cursor| (&cursor.key[..], cursor.leaves.leaf.row(cursor.nth)))
+        let cursor = &self.cursors[*self.order.last()?];
+        Some((&cursor.key, cursor.leaves.leaf.row(cursor.nth)))
     }
 
     /// After an error, seek again.
     pub fn advance(&mut self, source: &Source) -> Result<()> {
-        for place in (self.least..self.cursors.len()).rev() {
-            if place == self.least || compare(&self.cursors[place].key, &self.cursors[self.least].key).is_eq()
-            {
-                self.cursors[place].nth += 1;
-                if !self.cursors[place].settle(source)? {
-                    self.cursors.remove(place);
-                }
+        let Self { cursors, order } = self;
+        while let Some(place) = order.pop() {
+            let is_tied =
+                order.last().is_some_and(|&next| compare(&cursors[next].key, &cursors[place].key).is_eq());
+            cursors[place].nth += 1;
+            if cursors[place].settle(source)? {
+                let is_later = |&other: &usize| {
+                    compare(&cursors[other].key, &cursors[place].key).then(other.cmp(&place)).is_gt()
+                };
+                order.insert(order.partition_point(is_later), place);
+            }
+            if !is_tied {
+                break;
             }
         }
-        self.least = least(&self.cursors);
         Ok(())
     }
-}
-
-/// The first of those with the least key.
-fn least(cursors: &[Cursor]) -> usize {
-    (0..cursors.len()).min_by(|&left, &right| compare(&cursors[left].key, &cursors[right].key)).unwrap_or(0)
 }

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::{
     block::Pointer,
     cache::Keep,
-    filter::{KeyHash, has_all},
+    filter::{KeyHash, PASSES_ALL, has_all},
     source::Source,
 };
 use crate::{File, Result, keys::compare};
@@ -181,7 +181,7 @@ pub(super) fn candidates<'a>(
         room = room.saturating_sub(run.filter_bytes);
         let Some(piece) = run.piece_for(key) else { continue };
         let filter = || cache.get(piece.filter).map(|filter| hash.bucket(filter.bytes()));
-        buckets.push((piece, if room == 0 { Some(&bits) } else { filter() }));
+        buckets.push((piece, if room == 0 { Some(&PASSES_ALL) } else { filter() }));
     }
     // Each bucket is a miss in the processor's cache. In so short a loop they overlap.
     let mut passed = SmallVec::<[_; 4]>::new();
