@@ -54,6 +54,8 @@ pub struct Committer {
     append_by_us: Option<u64>,
     /// The newest record that the log has, until the log is free again.
     unwritten: Option<u64>,
+    /// When the log was last given a record.
+    handed_us: u64,
     batch_began_us: Option<u64>,
     /// The batch would have ended, but for the spacing of rounds.
     is_held: bool,
@@ -74,6 +76,7 @@ impl Default for Committer {
             kept_bytes: 0,
             append_by_us: None,
             unwritten: None,
+            handed_us: 0,
             batch_began_us: Some(0),
             is_held: false,
             next_round_us: 0,
@@ -95,17 +98,18 @@ impl Committer {
         self.batch_began_us.is_some()
     }
 
-    /// Whether the log has written all that it was given.
-    pub fn log_is_free(&self) -> bool {
-        self.unwritten.is_none()
+    /// Whether a batch could end now, and began so soon after the log was given the last that more input is likely.
+    pub fn expects_more(&self) -> bool {
+        let soon_us = self.handed_us + 3 * self.recent_sync_time.as_micros() as u64 / 2;
+        self.unwritten.is_none() && self.batch_began_us.is_some_and(|began_us| began_us <= soon_us)
     }
 
     /// Whether to seal now. If not, ask again after more work, when the sync in progress ends, or at `wake_at`.
     /// `pace` is `None` if the kernel has nothing more to run.
     pub fn ends_batch(&mut self, now_us: u64, pace: Option<Pace>) -> bool {
         let length_us = match pace {
-            None | Some(Pace::Now) if self.log_is_free() => 0,
-            Some(Pace::Soon) if self.log_is_free() => SHORTEST_BUSY_BATCH_US,
+            None | Some(Pace::Now) if self.unwritten.is_none() => 0,
+            Some(Pace::Soon) if self.unwritten.is_none() => SHORTEST_BUSY_BATCH_US,
             Some(Pace::Later) => LONGEST_BULK_BATCH_US,
             _ => LONGEST_BATCH_US,
         };
@@ -154,7 +158,8 @@ impl Committer {
         }
         self.recent_bytes = (self.recent_bytes * 7 + std::mem::take(&mut self.kept_bytes)) / 8;
         let is_cheap = self.recent_bytes <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
-        let is_inline = is_cheap && self.log_is_free() && is_idle;
+        let is_inline = is_cheap && self.unwritten.is_none() && is_idle;
+        self.handed_us = now_us;
         self.next_round_us = now_us + self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
         self.timed.get_or_insert((first.number, now_us));
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
@@ -253,6 +258,20 @@ mod tests {
         rig.seal(10).turn(2, Waiting::Someone, false);
         rig.0.note_work(5);
         assert!(!rig.0.ends_batch(6, None) && rig.0.ends_batch(5 + LONGEST_BATCH_US, Some(Pace::Soon)));
+    }
+
+    #[test]
+    fn more_input_is_expected_only_when_a_batch_follows_hard_on_the_last() {
+        for (began_us, is_expected) in [(500, true), (1100, true), (2000, false)] {
+            let mut rig = Rig::new();
+            rig.0.recent_sync_time = Duration::from_millis(1);
+            rig.0.ends_batch(0, None);
+            rig.seal(10).turn(0, Waiting::Someone, true);
+            rig.0.note_work(began_us);
+            assert!(!rig.0.expects_more(), "the log is still busy");
+            rig.0.written(1);
+            assert_eq!(rig.0.expects_more(), is_expected);
+        }
     }
 
     #[test]

@@ -32,7 +32,7 @@ const WORK_SLICE_US: u64 = 200;
 /// send without pause, and are refused, cannot take the thread from the cranks.
 const SLICE_PER_LOOK: u64 = 3;
 const QUEUEING_SLICE_US: (u64, u64) = (200, 4000);
-/// Input that just misses a batch waits for a whole sync more. So a kernel that has run out of work looks at its
+/// Input that just misses a batch waits for a whole sync more. So a busy kernel that has run out of work looks at its
 /// sockets again before it seals, until a look finds nothing or it has looked this many times.
 const LAST_LOOKS: u32 = 4;
 
@@ -205,8 +205,8 @@ impl Running {
             self.is_look_due = true;
         }
         let pace = (may_work && self.engine.is_ready()).then(|| self.engine.kernel().pace());
-        let could_seal = pace.is_none() && self.committer.has_batch() && self.committer.log_is_free();
-        let looks_first = take(&mut self.is_look_due) && may_work && could_seal && self.looks < LAST_LOOKS;
+        let expects_more = may_work && pace.is_none() && self.committer.expects_more();
+        let looks_first = take(&mut self.is_look_due) && expects_more && self.looks < LAST_LOOKS;
         self.looks = if looks_first { self.looks + 1 } else { 0 };
         if !looks_first
             && self.committer.ends_batch(now.steady_us, pace)
