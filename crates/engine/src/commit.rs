@@ -22,7 +22,9 @@ const LONGEST_BULK_BATCH_US: u64 = 2000;
 const SHORTEST_BUSY_BATCH_US: u64 = 400;
 /// About this many rounds overlap at most. More would take little off a wait, and each costs every copy a message and a
 /// sync.
-const ROUNDS_IN_FLIGHT: u64 = 8;
+const ROUNDS_IN_FLIGHT: u64 = 16;
+/// The gap between short rounds is doubled, by this much at most, since little of a wait is at stake.
+const MOST_EXTRA_GAP_US: u64 = 250;
 
 /// A kernel with nothing more to run syncs on its own thread. That saves two wake-ups, and one for each input that comes
 /// meanwhile. It does not if its recent batches have been larger than this, since they are then worth running during
@@ -100,7 +102,7 @@ impl Committer {
 
     /// Whether a batch could end now, and began so soon after the log was given the last that more input is likely.
     pub fn expects_more(&self) -> bool {
-        let soon_us = self.handed_us + 3 * self.recent_sync_time.as_micros() as u64 / 2;
+        let soon_us = self.handed_us + 2 * self.recent_sync_time.as_micros() as u64;
         self.unwritten.is_none() && self.batch_began_us.is_some_and(|began_us| began_us <= soon_us)
     }
 
@@ -160,7 +162,8 @@ impl Committer {
         let is_cheap = self.recent_bytes <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
         let is_inline = is_cheap && self.unwritten.is_none() && is_idle;
         self.handed_us = now_us;
-        self.next_round_us = now_us + self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
+        let gap_us = self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
+        self.next_round_us = now_us + gap_us + gap_us.min(MOST_EXTRA_GAP_US);
         self.timed.get_or_insert((first.number, now_us));
         let last = self.kept.iter().rposition(|record| !record.bytes.is_empty());
         for (index, record) in self.kept.drain(..).enumerate() {
@@ -262,7 +265,7 @@ mod tests {
 
     #[test]
     fn more_input_is_expected_only_when_a_batch_follows_hard_on_the_last() {
-        for (began_us, is_expected) in [(500, true), (1100, true), (2000, false)] {
+        for (began_us, is_expected) in [(500, true), (1100, true), (2100, false)] {
             let mut rig = Rig::new();
             rig.0.recent_sync_time = Duration::from_millis(1);
             rig.0.ends_batch(0, None);
@@ -289,15 +292,16 @@ mod tests {
         rig.0.durable(round_us, 1);
         rig.seal(10).turn(round_us, Waiting::Someone, true);
         rig.0.written(2);
-        assert_eq!((rig.0.ends_batch(round_us + 300, None), rig.0.wake_at()), (false, Some(round_us + 1000)));
-        assert_eq!((rig.0.ends_batch(round_us + 1000, None), rig.0.wake_at()), (true, None));
+        let next_us = round_us + 1000 + MOST_EXTRA_GAP_US;
+        assert_eq!((rig.0.ends_batch(round_us + 300, None), rig.0.wake_at()), (false, Some(next_us)));
+        assert_eq!((rig.0.ends_batch(next_us, None), rig.0.wake_at()), (true, None));
 
         let later_us = 100 * round_us;
         rig.0.durable(later_us, 2);
         rig.seal(10).turn(later_us, Waiting::Someone, true);
         rig.0.written(3);
         rig.0.note_work(later_us);
-        assert!(rig.0.ends_batch(later_us + 1500, None));
+        assert!(rig.0.ends_batch(later_us + 1500 + MOST_EXTRA_GAP_US, None));
     }
 
     #[test]
