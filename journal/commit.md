@@ -41,7 +41,7 @@ size of recent batches: the kernel syncs for itself only while they average unde
 | always the sync thread | 194,000 | 1.77 | 2.40 |
 
 The price is that a disk which hangs without warning takes a lightly loaded kernel's thread with it, admin socket and
-all, until the sync returns.
+all, until the sync returns. The limits were [raised later](turns.md#one-copy).
 
 ## When a batch ends
 
