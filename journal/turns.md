@@ -1,9 +1,18 @@
 # What a turn costs below saturation
 
 The aim was to halve `main.toml`'s p99 and CPU against 0.3.0. **Both are missed.** The changes here take about an eighth off
-each, which wins back roughly what 0.4.0 had lost.
+each, which wins back roughly what 0.4.0 had lost. With three copies CPU is still a tenth above 0.3.0's, probably because on a saturated disk each
+sync that is saved makes room for another round. The whole file on 32 cores, two runs each in turn, with other changes to the
+kernel and the vats too, and before the look was made conditional:
 
-Figures are from 8-core Zen 5 virtual machines with real disks, on `main.toml` cut down to fit:
+| | p50, ms | p99, ms | p99.9, ms | `kernel_cpu_s` |
+|---|---|---|---|---|
+| 0.3.0, one copy | 7.6, 7.4 | 12.8, 11.8 | 16.9, 15.0 | 163, 158 |
+| Now | 6.8, 7.0 | 11.1, 12.1 | 13.6, 14.8 | 145, 147 |
+| 0.3.0, three copies | 15.4, 17.1 | 32.2, 33.9 | 37.9, 38.8 | 242, 242 |
+| Now | 15.0, 13.8 | 32.3, 33.4 | 38.4, 41.4 | 266, 268 |
+
+Other figures are from 8-core Zen 5 virtual machines with real disks, on `main.toml` cut down to fit:
 
 | Load | Kernels × copies | Swaps a second | Its busiest kernel, beside the real file's |
 |---|---|---|---|
@@ -105,6 +114,7 @@ With one copy it made little difference.
 | Starting the next sync before writing what the last released | Nothing, or a longer wait |
 | Letting the gateway's tasks run before each turn | Nothing, once the look was there |
 | Not waking the loop to say that the log is free, unless it has a batch | Under the noise |
+| A batch waits for a busy log for two syncs' time, not 1 ms | With three copies and syncs slowed by 1.2 ms, CPU 14% less. With real syncs, no less. The p99 over all slots was 14 to 25% higher in all four runs. |
 | Huge pages for the heap | Nothing |
 | **Each kernel's thread pinned to a core** | CPU 16% less and p99 12% lower, twice. These guests pack woken threads onto few cores, which we take to be why threads move so much. It would be tuning for them alone, and every thread that a kernel starts would inherit the pin. |
 
