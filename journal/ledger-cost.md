@@ -56,6 +56,13 @@ The first two were built together. Their shares are from the profiles of the pay
 A page of 1,000 entries must now spell its UUIDs out. That first took its fuel from 3.7 million to 5.8. With eight digits
 at a time, and each escrow's name looked up once, it is 4.2, and the page is a fifth quicker than it was.
 
+The escrow's `settlements` looked up a row of progress for each record. A long listing runs aside, and on a machine short of
+cores each look-up there waits for two time slices: 503 records took over 6 s. It now reads each such row once, for 32 records.
+
+End to end, the machine's load of 50 to 125 hid all this. With the kernel's and the store's changes of the same time, ten
+runs of `bench settle` in turn gave a median of 0.96 of 0.3.0's swaps a second, and single pairs ran from 0.77 to 1.28. Four
+of 1.5 million payments' entries drained in a median of 11.1 s, against 13.5 before.
+
 ## What did not help
 
 | Change | |

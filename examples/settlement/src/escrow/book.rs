@@ -25,7 +25,7 @@ pub(super) const IN_DOUBT: Alarm = Alarm::new(
 /// The number of a settlement whose record is still where version 0.3 put it.
 pub(super) const EARLIER: u64 = 0;
 
-/// It is not rewritten on the usual way, so read it [`Escrow::with_progress`].
+/// It is not rewritten on the usual way, so read it [`Record::with_progress`].
 #[record(compact)]
 #[derive(Clone)]
 pub(super) struct Record {
@@ -83,6 +83,14 @@ impl EarlierRecord {
 }
 
 impl Record {
+    pub fn with_progress(mut self, [committed, closed]: [bool; 2]) -> Self {
+        if committed {
+            self.decide(None);
+        }
+        self.closed |= closed;
+        self
+    }
+
     pub fn status(self) -> Status {
         let applied = self.is_finished() && self.unconfirmed.is_empty();
         let funded = self.funded && !self.closed && self.outcome == Outcome::Pending;
@@ -159,17 +167,8 @@ impl Escrow {
         Some(record.under(id))
     }
 
-    pub(super) fn with_progress(&self, number: u64, mut record: Record) -> Record {
-        let [committed, closed] = self.progress(number);
-        if committed {
-            record.decide(None);
-        }
-        record.closed |= closed;
-        record
-    }
-
     pub(super) fn numbered(&self, number: u64) -> Option<Record> {
-        self.records.get(&number).map(|record| self.with_progress(number, record))
+        self.records.get(&number).map(|record| record.with_progress(self.progress()(number)))
     }
 
     pub(super) fn key(&self, id: &str) -> IdKey {

@@ -209,10 +209,11 @@ impl Escrow {
         };
         let earlier =
             earlier.into_iter().flatten().map(|(id, record)| (Cursor::Text(id.clone()), record.under(&id)));
+        let mut progress = self.progress();
         let numbered = self
             .records
             .iter_after(Some(&numbered))
-            .map(|(at, record)| (Cursor::Number(at), self.with_progress(at, record)));
+            .map(|(at, record)| (Cursor::Number(at), record.with_progress(progress(at))));
         Page::of(earlier.chain(numbered), limit, |_, record| Some(record.status()))
     }
 

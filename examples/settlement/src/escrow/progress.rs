@@ -23,9 +23,15 @@ impl Escrow {
         self.progress.insert(&row, &(self.progress.get(&row).unwrap_or(0) | bit));
     }
 
-    /// Whether it has been committed, and whether closed.
-    pub(super) fn progress(&self, number: u64) -> [bool; 2] {
-        let bits = self.progress.get(&(number / SETTLEMENTS_PER_ROW)).unwrap_or(0);
-        [Progress::Committed, Progress::Closed].map(|progress| bits & place(number, progress).1 != 0)
+    /// Tells whether a settlement has been committed, and whether closed. It reads a row once for each run of
+    /// neighbours, since a long listing runs on another thread, and waits for the kernel's at each look-up.
+    pub(super) fn progress(&self) -> impl FnMut(u64) -> [bool; 2] {
+        let mut last = None;
+        move |number| {
+            let row = number / SETTLEMENTS_PER_ROW;
+            last.take_if(|(read, _)| *read != row);
+            let (_, bits) = *last.get_or_insert_with(|| (row, self.progress.get(&row).unwrap_or(0)));
+            [Progress::Committed, Progress::Closed].map(|progress| bits & place(number, progress).1 != 0)
+        }
     }
 }

@@ -35,3 +35,20 @@ fn a_swap_is_nine_cranks_and_under_140_000_fuel() {
     assert_eq!(cranks, 9);
     assert!(fuel < 140_000, "{fuel}");
 }
+
+#[test]
+fn a_page_of_settlements_is_a_walk_with_few_look_ups() {
+    let (world, charged) = (World::new(), Rc::new(Cell::new(0)));
+    let shared = charged.clone();
+    let counted = move |delivery: Delivery<'_>, host: &mut dyn Host| {
+        let end = escrow::run(delivery, host);
+        shared.set(*host.charged_bytes().unwrap());
+        end
+    };
+    let market = Market::new(&world, counted, ledger::run);
+    let settle = |n: i64| market.settle(&n.to_string(), if n % 3 == 0 { 5000 } else { 1 }).wait().unwrap();
+    let statuses: Vec<_> = (0..100).map(settle).collect();
+    assert_eq!(market.escrow.settlements(None, None).wait().unwrap().rows[1..], statuses);
+    // A call to the host counts for 96 bytes, and these records have about 60.
+    assert!(charged.get() < 100 * 200, "{}", charged.get());
+}
