@@ -49,3 +49,13 @@ longer count as calls, since they come up to 128 to a question.
 A method that commits after many look-ups or changes comes back to the thread after its first long crank. Aside, each of
 those is a question, and with two cores each question costs two wake-ups. A crank whose last rows turn out to be cold is run
 again from its start.
+
+## On a machine that is short of cores
+
+Aside, each question waits for two threads to be given a core. The limit of 1,024 questions assumed that this takes microseconds. The independent check,
+run at eight times the machine's cores, found a listing of 503 settlements that took 8 ms alone and 6 to 7 s there, every time, with its vat parked. Quick calls
+that followed a long one of their method were shed for the same reason.
+
+A run aside now notes how much longer it took than ten times its own work. Past half a second, a method that commits after 16 look-ups stays on the kernel's thread
+for a minute. Past 20 ms, a short crank ends its method's spell aside; the next trial costs at most 2 million fuel. A run that waited for rows
+is not judged, since on the thread it would start again at each miss. The first starved run is still slow.

@@ -74,8 +74,9 @@ fn set_alarm(host: &mut dyn Host, name: &str, when: Raise) -> Result<(), Fault> 
 
 fn perform(host: &mut dyn Host, root: Handle, method: &str) -> Result<(), Fault> {
     match method {
-        "long" | "longer" => Ok(()),
+        "long" | "longer" | "short" => Ok(()),
         "fill" => host.write(root, Value { body: &[0; EPOCH_BYTES / 2], refs: &[] }),
+        "look" => (0..100).try_for_each(|_| host.class_of(root).map(drop)),
         "overwrite" => keep(host, root, FRAGILE, root),
         "arm" => set_alarm(host, "late", Raise::AfterMs(1000)),
         "disarm" => set_alarm(host, "late", Raise::Never),
@@ -142,7 +143,7 @@ impl Vm for Dawdler {
     ) -> Progress {
         let Delivery::Call { target, .. } = delivery else { panic!("only calls are long") };
         if let Some(end) = self.end.take_if(|_| !self.is_held.get()) {
-            return Progress::Ended(end, LONG_FUEL);
+            return Progress::Ended(end, if self.method == "short" { 1 } else { LONG_FUEL });
         }
         if self.end.is_none() {
             match perform(host, target, self.method) {
@@ -266,4 +267,35 @@ fn the_first_long_crank_of_a_method_runs_aside() {
     scene.end_aside(call);
     scene.wait_ms(2000);
     scene.assert_raised(&["late"]);
+}
+
+/// How many cranks have run aside after one that was kept waiting for `held_ms`, and two more of its method's.
+fn asides_after_a_wait(scene: &mut Scene, held_ms: u64) -> u64 {
+    let call = scene.begin_aside();
+    scene.wait_ms(held_ms);
+    scene.end_aside(call);
+    scene.call("long");
+    scene.call("long");
+    scene.leader.kernel.status().counters.cranks_run_aside
+}
+
+#[test]
+fn a_method_whose_look_ups_wait_long_for_a_core_comes_back_for_a_while() {
+    assert_eq!(asides_after_a_wait(&mut Scene::new("look"), 0), 3);
+    assert_eq!(asides_after_a_wait(&mut Scene::new("long"), 2000), 3);
+    let mut scene = Scene::new("look");
+    assert_eq!(asides_after_a_wait(&mut scene, 2000), 1);
+    scene.wait_ms(61_000);
+    scene.call("long");
+    scene.call("long");
+    assert_eq!(scene.leader.kernel.status().counters.cranks_run_aside, 2);
+}
+
+#[test]
+fn a_short_crank_that_waits_long_for_a_core_brings_its_method_back() {
+    let mut scene = Scene::new("short");
+    let call = scene.begin_aside();
+    scene.end_aside(call);
+    scene.call("long");
+    assert_eq!(scene.leader.kernel.status().counters.cranks_run_aside, 1);
 }

@@ -27,6 +27,14 @@ const FUEL_PER_CRANK_ASIDE: u64 = 500_000;
 const MANY_CHANGES: usize = 256;
 /// Aside, each question waits for two threads to be run. On a busy machine this many take far longer than the crank.
 const MANY_QUESTIONS: usize = 1024;
+/// On a machine that is short of cores, so do this many. The method then comes back for a while, once a run has taken this
+/// many times its own work, and this much more.
+const SOME_QUESTIONS: usize = 32;
+const STARVED_FACTOR: u64 = 10;
+const STARVED_US: u64 = 500_000;
+const STARVED_STAY_US: u64 = 60_000_000;
+/// A short crank that has taken this long aside has cost more than a trial would.
+const SLOW_SHORT_US: u64 = 20_000;
 /// For each vat.
 const MAX_LONG_METHODS: usize = 16;
 const IDLE_US: u64 = 2000;
@@ -36,8 +44,8 @@ const IDLE_US: u64 = 2000;
 pub(super) enum Venue {
     /// On the kernel's thread, unless it turns out to be long.
     Trial,
-    /// There to its end.
-    Here,
+    /// There to its end. So do its method's next, until this `steady_us` at least.
+    Here { until_us: u64 },
     /// So do this many of its method's.
     Aside { cranks: u64 },
 }
@@ -50,6 +58,7 @@ pub(super) fn trial_fuel(delivered_bytes: u64) -> u64 {
 struct Run {
     draft: Box<Draft>,
     began_us: u64,
+    has_waited_for_rows: bool,
     /// How often the task had been put off when this run began. A run that is dropped has made no headway.
     earlier_tries: u32,
 }
@@ -68,7 +77,7 @@ impl Asides {
     #[inline]
     pub fn venue(&self, vat: VatId, method: &str) -> Venue {
         if self.are_barred {
-            return Venue::Here;
+            return Venue::Here { until_us: 0 };
         }
         let mut methods = self.long_methods.get(vat.0 as usize).into_iter().flatten();
         methods.find(|(name, _)| name == method).map_or(Venue::Trial, |(_, venue)| *venue)
@@ -106,17 +115,23 @@ impl Kernel {
             let mut draft = self.new_draft(vat, cause, reply);
             draft.is_aside = true;
             self.runner.draft = Some(Box::default());
-            Run { draft, began_us: now_us, earlier_tries: self.tries(waiter) }
+            Run { draft, began_us: now_us, has_waited_for_rows: false, earlier_tries: self.tries(waiter) }
         });
         let progress = self.deliver(&mut run.draft, code, cause, How::Aside);
         // A row that never comes must use up its tries, so that a read waits for it and reports why.
-        if !self.misses().any() {
+        if self.misses().any() {
+            run.has_waited_for_rows = true;
+        } else {
             self.rewind_tries(waiter, run.earlier_tries);
         }
         match progress {
             Progress::Ended(end, fuel) if self.is_up_to_date(&run.draft) => {
                 // Its vat is not to blame for a pause of the machine, or for waiting its turn.
-                let ran_ns = self.scheduler.meter.fuel_ns(fuel).min((now_us - run.began_us) * 1000);
+                let took_us = now_us - run.began_us;
+                let ran_ns = self.scheduler.meter.fuel_ns(fuel).min(took_us * 1000);
+                if !run.has_waited_for_rows {
+                    run.draft.starved_us = took_us.saturating_sub(STARVED_FACTOR * ran_ns / 1000);
+                }
                 return Ok((run.draft, end, fuel, ran_ns));
             }
             Progress::Ended(..) => {
@@ -159,17 +174,20 @@ impl Kernel {
         let changes =
             draft.maps.len() + draft.acts.len() + draft.handles.iter().filter(|it| it.1.is_some()).count();
         let is_chatty = commits && (changes > MANY_CHANGES || draft.questions > MANY_QUESTIONS);
-        let asides = &mut self.runner.asides;
-        let left = match asides.forget(draft.vat, cause.method()) {
-            Some(Venue::Aside { cranks }) => cranks,
-            _ => 0,
+        let is_starved = commits && draft.questions > SOME_QUESTIONS && draft.starved_us > STARVED_US;
+        let (asides, now_us) = (&mut self.runner.asides, self.clock.now.steady_us);
+        let (left, until_us) = match asides.forget(draft.vat, cause.method()) {
+            _ if is_starved => (0, now_us + STARVED_STAY_US),
+            Some(Venue::Aside { cranks }) if draft.starved_us < SLOW_SHORT_US => (cranks, 0),
+            Some(Venue::Here { until_us }) if commits => (0, until_us),
+            _ => (0, 0),
         };
         let venue = match if fuel < LONG_FUEL {
             left.saturating_sub(1)
         } else {
             left.max(fuel / FUEL_PER_CRANK_ASIDE)
         } {
-            _ if is_chatty => Venue::Here,
+            _ if is_chatty || until_us > now_us => Venue::Here { until_us },
             0 => return,
             cranks => Venue::Aside { cranks },
         };

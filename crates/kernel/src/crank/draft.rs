@@ -107,6 +107,8 @@ pub(super) struct Draft {
     pub is_aside: bool,
     /// If so, the promises that it was told had not settled.
     pub seen_pending: Vec<PromiseId>,
+    /// And how much longer it took than its own work explains, unless it waited for rows.
+    pub starved_us: u64,
     pub delivered_bytes: u64,
     /// The result of the call that this crank begins, if it begins one.
     pub new_result: Option<PromiseId>,
@@ -152,7 +154,7 @@ impl Draft {
         if self.handles.len().max(self.acts.len()).max(self.maps.len()) > 1024 {
             *self = Self::default();
         }
-        self.is_aside = false;
+        (self.is_aside, self.starved_us) = (false, 0);
         self.seen_pending.clear();
         self.handles.clear();
         self.index.clear();
