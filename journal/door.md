@@ -46,6 +46,10 @@ A late backlog had twice the share of short queues. On a slow machine the bystan
 
 Short batches while late did not help (64 ms against 42). Live work that fills the thread now leaves a late backlog a third, where it left two fifths.
 
+**The drain was late too soon.** Each answer leaves a `Finish` and a `Drop`, so the outbox never shrinks, and all of it was reckoned at an answer's cost. Nor did
+hurrying help, since the ledger is the slower side: 3 million entries took 22.8, 22.4 and 21.6 s if never late, and 22.4 and 23.3 if always, with a p99 of 8 ms
+against 12. Entries that will have no answer now count for an eighth.
+
 ## A flood of clients
 
 The fill of `--load refunds` keeps 800 calls at the door. Bystanders waited behind them, and then made seven trips round a loop that

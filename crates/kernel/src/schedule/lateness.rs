@@ -3,6 +3,8 @@
 //! Short batches and the live lane's share keep other calls prompt during a drain, and slow it. The 60 s are a promise and
 //! promptness is not, so a kernel that is late gives that up.
 
+use crate::peers::Pair;
+
 const SAMPLE_US: u64 = 1_000_000;
 /// A drain is late once its entries alone would take it this far. Batches and other calls have the rest of the 60 s.
 const AIM_US: u64 = 40_000_000;
@@ -10,6 +12,14 @@ const AIM_US: u64 = 40_000_000;
 const BACKLOG_US: u64 = 200_000;
 /// A backlog that is back within this long was only hidden by a reset or a stall, and its drain goes on.
 const RESET_US: u64 = 12_000_000;
+/// An entry that will have no answer, such as a drop, need only be sent. This many of them cost as much as one that is taken.
+const SENT_PER_TAKEN: u64 = 8;
+
+/// The work that a pair's backlog holds for this kernel.
+pub(super) fn entries_to_take(pair: &Pair) -> u64 {
+    let calls = pair.outbox().entries.min(pair.row.awaited);
+    pair.inbound_entries() + calls + (pair.outbox().entries - calls) / SENT_PER_TAKEN
+}
 
 #[derive(Default)]
 pub(super) struct Lateness {
