@@ -82,3 +82,11 @@ The burst is now 50,000.
 
 The ratio did not move, and single runs go from 0.71 to 1.3. The runs that still wait a second have one outbox with 0.4 s of work in it, just under
 what admission allows, and a swap crosses it twice.
+
+## A long round trip: partly cured
+
+With syncs of 220 ms, a round trip took over a second, and every outbox looked like a standing delay. Admission then held it to 100 ms of work, so it
+passed 256 entries in each round trip: 130 swaps a second of 2,000. While an outbox is shed, an entry is now timed, and others may wait about twice as long.
+
+In the simulator, with a round trip of 1 s and a rising rate, 48,000 of 64,050 calls are fulfilled, against 37,794. We have not found why the rest are refused,
+nor run the slow disk again.

@@ -6,7 +6,7 @@
 
 use vatkeep_abi::Code;
 
-use super::pressure::{Pressure, SHORT_ENTRIES};
+use super::pressure::{OutboxPressure, Pressure, SHORT_ENTRIES};
 use crate::{
     Busy, Kernel, Lookup, Shortage,
     crank::Parked,
@@ -23,7 +23,7 @@ const PROBE_GAP_US: u64 = 1_000_000;
 pub(super) struct Admission {
     pub door: Pressure,
     admitted: u64,
-    peers: Lookup<PairId, Pressure>,
+    peers: Lookup<PairId, OutboxPressure>,
     is_space_low: bool,
     next_probe_us: u64,
 }
@@ -98,8 +98,8 @@ impl Kernel {
     /// slow peer hold up every client.
     pub(crate) fn is_peer_swamped(&mut self, id: PairId) -> bool {
         let (pair, now_us) = (&self.peers[id], self.clock.now.steady_us);
-        let growth = pair.outbox_growth();
-        self.clients.admission.peers.entry(id).or_default().refuses(now_us, growth, pair.row.acknowledged)
-            || growth > PEER_GROWTH_ENTRIES
+        let waited_us = self.oldest_entry_ms(id).unwrap_or(0) * 1000;
+        self.clients.admission.peers.entry(id).or_default().refuses(now_us, pair, waited_us)
+            || pair.outbox_growth() > PEER_GROWTH_ENTRIES
     }
 }

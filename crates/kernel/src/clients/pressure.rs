@@ -6,6 +6,8 @@
 //! One stall says nothing of how fast a queue is served, but stalls that recur are its speed. So a gap in service
 //! counts for no longer than the longest before it.
 
+use crate::peers::Pair;
+
 const TARGET_US: u64 = 500_000;
 const CHECK_US: u64 = 250_000;
 const STANDING_CHECKS: u32 = 4;
@@ -91,6 +93,36 @@ impl Pressure {
         } else if self.standing >= STANDING_CHECKS && length > served_in(TARGET_US) {
             (self.kept_entries, self.overloaded_until_us) = (served_in(KEPT_US), now_us + TARGET_US);
         }
+    }
+}
+
+/// The pressure on an outbox, whose entries also wait for a round trip that no refusal can shorten.
+///
+/// Held to [`KEPT_US`] of work, it would pass only that much in each round trip. So while it is shed, an entry that joins
+/// within the limit is timed, and others may wait for twice what that took beyond `KEPT_US`.
+#[derive(Default)]
+pub(super) struct OutboxPressure {
+    queue: Pressure,
+    /// The entry that is being timed, and when it joined.
+    timed: Option<(u64, u64)>,
+    round_trip_us: u64,
+}
+
+impl OutboxPressure {
+    /// Whether to refuse a call, given how long the pair's oldest entry has waited.
+    pub fn refuses(&mut self, now_us: u64, pair: &Pair, waited_us: u64) -> bool {
+        let is_long = self.queue.refuses(now_us, pair.outbox_growth(), pair.row.acknowledged);
+        if !self.queue.is_shedding(now_us) {
+            (self.timed, self.round_trip_us) = (None, 0);
+            return is_long;
+        }
+        if let Some((_, joined_us)) = self.timed.take_if(|(entry, _)| *entry <= pair.row.acknowledged) {
+            self.round_trip_us = (now_us - joined_us).saturating_sub(KEPT_US);
+        }
+        if !is_long {
+            self.timed.get_or_insert((pair.row.sent + 1, now_us));
+        }
+        is_long && waited_us >= 2 * self.round_trip_us
     }
 }
 

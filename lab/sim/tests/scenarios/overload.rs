@@ -175,3 +175,29 @@ fn a_pause_makes_a_slow_vat_shed_nothing() {
 
     assert_eq!(clients.wait(&mut world).ran, 4000);
 }
+
+#[test]
+fn a_peer_that_keeps_up_over_a_long_round_trip_is_not_held_to_a_short_outbox() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 500_000, ..large(Limits::default()) });
+    let (ledger, fulfilled) = (world.share_object(b, a), Rc::new(RefCell::new(0)));
+    let pay = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        let reserve = vat.call_expiring(ledger, "reserve", &[], Task::Nothing, 60_000);
+        if vat.outcome(reserve).is_some() { Finish::Fail(Code::Threw) } else { Finish::with(reserve) }
+    });
+
+    // The rate rises, so that the outbox never shrinks.
+    for is_last in (500..2600).flat_map(|tick| (1..=tick / 50).rev().map(|left| left == 1)) {
+        let ((_, request), fulfilled) =
+            (world.prepare_call(world.root(a), &[], pay, false), fulfilled.clone());
+        world.submit(a.kernel, request, move |_, reply, _| {
+            *fulfilled.borrow_mut() += u64::from(matches!(reply, Reply::Outcome(Ok(_))));
+        });
+        if is_last {
+            world.run_for_ms(10);
+        }
+    }
+    world.run_until_settled();
+
+    assert!(*fulfilled.borrow() > 40_000, "{fulfilled:?}");
+}
