@@ -86,6 +86,8 @@ A dozing follower works out the beat from the clock whenever it hears something,
 | `4ad28eb` | 39 | 106 | 112 | 105 | 47 | 148 |
 | With the changes | 46 | 112 | 106 | 110 | 37 | 90 |
 
+Four more runs of each in turn, on much busier hosts, gave 58, 78, 108 and 93 ms for a killed leader before, and 91, 68, 89 and 80 after.
+
 ## The tail
 
 Nine swaps in ten wait under 1.3 times the median around them, and 99 in 100 under 1.7 times. Most of that is five visits, each waiting for a part of
