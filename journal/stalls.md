@@ -48,3 +48,24 @@ On the swamped disk, in two runs at 4 million:
   We guess that its stalls kept the delay from looking steady.
 - A checkpoint that finds the runs' filters cold reads them one by one. They are at most a quarter of the cache, and gets keep them warm.
 - Each version writes the whole list of free pages, and a run's whole list of pieces. Both grow with the store, though far more slowly.
+
+## At 32 million
+
+`vatkeep-lab bench aged --settlements 32000000 --seconds 15`, one run each, with a disk and five to seven cores of its own. The machine's other
+cores were busy with compilers, and more so as each run went on, which slows ours too. The second has [zones](absent-keys.md), and cheaper example vats.
+
+| | `4ad28eb` | After |
+|---|---|---|
+| Swaps a second: fresh | 35,363 | 25,025 |
+| While growing, by quarter | 27,207, 24,256, 21,162, 19,607 | 21,115, 17,331, 17,484, 16,506 |
+| Just restarted; aged | 14,875; 15,235 | 13,038; 15,074 |
+| `aged_throughput_ratio` | **0.43** | **0.60** |
+| `aged_p99_ratio` | **3.4** | 1.18 |
+| `written_bytes_per_swap` | 2,804 | 2,875 |
+| `longest_gap_ms` | 35 | 29 |
+| p99 during the backup, the export and the pruning, ms | 8; 14; 52 | 9; 61; 63 |
+| `aged_rss_mib` | 264 | 349 |
+
+Both ratios divide by a figure taken half an hour earlier on a quieter machine. A fresh store that ran beside the second at 24 million held
+only 16,600 to 18,300. So the 0.60 is mostly the machine, we think, but **0.8 is not shown** at this size. At 4 million it was 0.92 and 1.02, against 0.60 before.
+For its first seconds after a restart the store has no zones, and took 17% of the kernel's thread. We do not know why the export's p99 rose.
