@@ -59,9 +59,10 @@ at a time, and each escrow's name looked up once, it is 4.2, and the page is a f
 The escrow's `settlements` looked up a row of progress for each record. A long listing runs aside, and on a machine short of
 cores each look-up there waits for two time slices: 503 records took over 6 s. It now reads each such row once, for 32 records.
 
-End to end, the machine's load of 50 to 125 hid all this. With the kernel's and the store's changes of the same time, ten
-runs of `bench settle` in turn gave a median of 0.96 of 0.3.0's swaps a second, and single pairs ran from 0.77 to 1.28. Four
-of 1.5 million payments' entries drained in a median of 11.1 s, against 13.5 before.
+End to end both targets were missed, on five cores of a machine at a load of 28 to 125. With the kernel's and the store's
+changes of the same time, fourteen runs of `bench settle` in turn gave a median of 0.92 of 0.3.0's swaps a second, where the aim
+was 1. Single pairs ran from 0.77 to 1.28. Six backlogs of payments, of 1.5 million entries, drained in a median of 10.8 s
+against 13.3 before: 19% less, where the aim was 25.
 
 ## What did not help
 
