@@ -21,6 +21,7 @@ use vatkeep_local::{Program, Slot};
 use crate::{
     Promise::{Keys, Money, NothingEarly},
     Verdict,
+    ids::shaped,
     record::{Answer, Balance, Entry, random_id},
     site::{Runner, Site, Url, until},
     storm::{Upgrade, lose_power, until_whole, upgrade_examples},
@@ -90,7 +91,7 @@ impl Books {
     /// Its ID, and each leg's ledger, account and amount.
     fn settlement(&self, number: u64) -> (String, Vec<(usize, u64, i64)>) {
         let mut dice = Rng::with_seed(self.seed << 32 | number);
-        let id = random_id(&mut dice);
+        let id = shaped(&random_id(&mut dice));
         let pair = |_| {
             let amount = dice.i64(-100..100);
             [(0, dice.u64(..ACCOUNTS), amount), (1, dice.u64(..ACCOUNTS), -amount)]

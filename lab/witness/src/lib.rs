@@ -6,6 +6,7 @@
 
 pub mod aged;
 mod follower;
+mod ids;
 pub mod judge;
 pub mod record;
 mod site;

@@ -93,6 +93,10 @@ fn main() -> Result<ExitCode> {
             held &= args.report(story, verdict);
         }
     }
+    if let Some(upgrade) = upgrade.as_ref().filter(|_| args.copies != Some(3)) {
+        held &=
+            args.report("ids_through_an_upgrade", runtime.block_on(stories::run_upgrade(&program, upgrade)));
+    }
     let during = if upgrade.is_some() { " during an upgrade," } else { "" };
     let is_chosen = |copies| args.copies.is_none_or(|chosen| chosen == copies);
     for weather in weathers.into_iter().filter(|weather| is_chosen(weather.copies())) {

@@ -36,7 +36,7 @@ const NOTICED_MS: u128 = 50;
 /// The median is judged, since a split vote is allowed to take longer.
 const TRIES: usize = 5;
 
-async fn term(stage: &Stage, slot: Slot) -> Result<u64> {
+pub(super) async fn term(stage: &Stage, slot: Slot) -> Result<u64> {
     Ok(stage.site.network.admin(slot).info().await?.copies.context("there are three copies")?.term)
 }
 

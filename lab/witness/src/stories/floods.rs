@@ -12,7 +12,7 @@ use vatkeep_witness_vat::CoinUse;
 use super::{A, B, HOUR_MS, Stage, plan, sending};
 use crate::{
     Promise::{Backpressure, Delivery, Identity, Keys, Settling},
-    record::{Answer, Deed, End, Form, Line, Try, now_ms},
+    record::{Answer, Deed, End, Form, Line, Plan, Try, now_ms},
     site::{LIMIT, until},
 };
 
@@ -34,6 +34,13 @@ impl Stage {
         }
         Ok(runs)
     }
+}
+
+/// It sends A's actor a long message, which takes far longer than asking for that does.
+pub(super) fn slow_plan(id: u64, inner_id: u64) -> Plan {
+    let mut call = Plan { id, ..sending(A, true, plan(inner_id, End::Return)) };
+    call.errands[0].ballast_bytes = 400_000;
+    call
 }
 
 /// What gathers while a kernel is paused, up to nearly the stated 32,768 calls.
@@ -69,10 +76,7 @@ pub async fn an_overload(stage: &mut Stage) -> Result<()> {
     const ENOUGH_REFUSALS: u64 = 8000;
     let refusals = Cell::new(0);
     let ask = async |id: u64| {
-        let mut call = plan(id, End::Return);
-        call.errands = sending(A, true, plan(id + WAVE * WAVES, End::Return)).errands;
-        call.errands[0].ballast_bytes = 400_000;
-        let line = stage.act_line(A, &call);
+        let line = stage.act_line(A, &slow_plan(id, id + WAVE * WAVES));
         let first = async {
             let tried = stage.try_patiently(&line).await;
             refusals.set(refusals.get() + u64::from(tried.answer.is_refusal()));

@@ -7,7 +7,9 @@ mod copies;
 mod disks;
 mod floods;
 mod fuel;
+mod ids;
 mod keys;
+mod lines;
 mod long;
 mod machines;
 mod market;
@@ -17,6 +19,7 @@ mod once;
 mod operators;
 mod promises;
 mod slow;
+mod spared;
 mod trust;
 
 use std::{
@@ -36,6 +39,7 @@ use crate::{
     Promise, Verdict,
     record::{Answer, Deed, End, Errand, Form, Outcome, Plan},
     site::{Runner, Site, Url, until},
+    storm::Upgrade,
 };
 
 const A: usize = 0;
@@ -67,11 +71,12 @@ const LONG: &[Story] = stories![
     slow::a_few_loops_before_quick_calls,
 ];
 /// These fill the thread or are timed, so they run one at a time.
-const ALONE: [&[Story]; 4] = [
+const ALONE: [&[Story]; 5] = [
     stories![1; long::a_backlog_of_long_messages, long::a_backlog_through_a_narrow_window],
     stories![1; long::a_call_behind_a_throttled_vat, long::a_call_beside_a_slow_link, long::a_call_behind_many_short_sends],
     stories![1; floods::a_burst, floods::an_overload, floods::repeats_at_a_full_door, floods::a_flood_of_timers_and_drops],
-    stories![3; copies::failovers, copies::a_follower_that_loses_the_leader],
+    stories![1; lines::line_order_in_an_overload, lines::turns_and_a_revocation],
+    stories![3; copies::failovers, copies::a_follower_that_loses_the_leader, spared::a_spared_follower_takes_over],
 ];
 const WITH_COPIES: &[Story] = stories![
     3;
@@ -109,6 +114,7 @@ const SHORT: &[Story] = stories![
     money::an_answer_at_the_decision,
     once::a_ledger_recovered_by_the_manual,
     once::currencies_and_conditions,
+    ids::ids_of_every_shape,
     trust::what_a_client_holds,
     trust::a_mandates_bounds,
     machines::a_ledger_with_too_few_addresses,
@@ -141,6 +147,15 @@ pub async fn run(
     }
     ensure!(!verdicts.is_empty(), "no story's name contains `{part_of_name}`");
     Ok(verdicts)
+}
+
+/// The story that begins on an earlier release. Its kernels have no actors.
+pub async fn run_upgrade(program: &Path, upgrade: &Upgrade) -> Result<Verdict> {
+    let site = Site::start(Runner::Installed(&upgrade.from), 3, 1, |_| {}).await?;
+    let mut stage = Stage { site, actors: Vec::new(), verdict: Verdict::default(), program: program.into() };
+    let told = ids::ids_through_an_upgrade(&mut stage, upgrade).await;
+    told.map_err(|error| anyhow!("{error:#}{}", stage.site.deaths()))?;
+    Ok(stage.verdict)
 }
 
 /// Three kernels whose actors have all met, and talked.

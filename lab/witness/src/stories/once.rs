@@ -19,13 +19,18 @@ use crate::{
 };
 
 impl Stage {
-    async fn go_back(&self, kernel: usize, backup: &Path) -> Result<()> {
+    pub(super) async fn go_back(&self, kernel: usize, backup: &Path) -> Result<()> {
         self.site.restore(kernel, backup)?;
         self.site.network.new_incarnation(kernel)?;
         self.site.restart(kernel).await
     }
 
-    async fn expect_paid(&mut self, market: &Market, claim: &'static str, amount: i64) -> Result<()> {
+    pub(super) async fn expect_paid(
+        &mut self,
+        market: &Market,
+        claim: &'static str,
+        amount: i64,
+    ) -> Result<()> {
         let got = market.gains(&self.site, 1).await?;
         self.expect(Money, claim, got, [-amount, amount]);
         Ok(())

@@ -19,11 +19,11 @@ use crate::{
 };
 
 /// The nonce that each call was answered with.
-type Confirmed = BTreeMap<u64, u64>;
+pub(super) type Confirmed = BTreeMap<u64, u64>;
 
 impl Stage {
     /// Keeps eight calls open at A, while `work` lasts.
-    async fn under_load<T>(
+    pub(super) async fn under_load<T>(
         &self,
         confirmed: &RefCell<Confirmed>,
         work: impl Future<Output = Result<T>>,
@@ -42,7 +42,7 @@ impl Stage {
         }
     }
 
-    async fn expect_kept(&mut self, claim: &'static str, confirmed: Confirmed) -> Result<()> {
+    pub(super) async fn expect_kept(&mut self, claim: &'static str, confirmed: Confirmed) -> Result<()> {
         anyhow::ensure!(!confirmed.is_empty(), "no call was confirmed");
         let runs = self.runs(A).await?;
         for (id, nonce) in confirmed {

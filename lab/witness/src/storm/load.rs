@@ -18,6 +18,7 @@ use tokio::{
 
 use super::{Home, KERNELS, Storm, plans::Planner};
 use crate::{
+    ids::shaped,
     record::{ACCOUNTS, Ask, Form, Leg, Request, Try, now_ms, random_id},
     site::{LIMIT, Url},
 };
@@ -72,14 +73,15 @@ fn client(planner: &mut Planner, home: Arc<Home>, storm: &Storm) -> Client {
             (Ask::Act(plan), home.actor.clone(), call)
         }
         4..8 => {
-            let (legs, mut terms) = settlement(&mut planner.dice, &home, &key);
+            let id = shaped(&key);
+            let (legs, mut terms) = settlement(&mut planner.dice, &home, &id);
             // By the key, so that a seed's other requests stay as they were.
             let early = !storm.begins_earlier && key.ends_with(['0', '1', '2', '3', '4']);
             if early {
                 terms["wait_until"] = json!("decided");
             }
             let call = home.desk.call("settle", json!([terms]), Some(&key));
-            (Ask::Settle { id: key.clone(), legs, early }, home.desk.clone(), call)
+            (Ask::Settle { id, legs, early }, home.desk.clone(), call)
         }
         _ => (Ask::Peek, home.actor.clone(), home.actor.call("last_line", json!([]), None)),
     };
