@@ -95,13 +95,15 @@ pub async fn a_flipped_bit_among_zeros(stage: &mut Stage) -> Result<()> {
         let mut bytes = sound.clone();
         bytes[place] ^= 4;
         std::fs::write(&path, bytes)?;
+        let earlier = std::fs::read_to_string(network.log(A))?.len();
         let answer = match stage.site.restart(A).await {
             Ok(()) => Some(site.ask(A, &market.desk.look_up("zeros")).await?),
             Err(_) => None,
         };
-        let is_reported = answer.is_none() && network.log_tail(A).contains("damage");
+        let logged = std::fs::read_to_string(network.log(A))?.split_off(earlier);
+        let is_reported = answer.is_none() && logged.contains("damage");
         let claim = "a flipped bit in the last confirmed record is reported as damage";
-        stage.verdict.require(Disks, claim, is_reported, || format!("{answer:?} {}", network.log_tail(A)));
+        stage.verdict.require(Disks, claim, is_reported, || format!("{answer:?} {logged}"));
         network.kill(A);
     }
     Ok(())
