@@ -116,7 +116,7 @@ fn power_loss_or_a_full_disk_in_any_merge_loses_nothing() {
 }
 
 #[test]
-pub fn random_keys_are_proved_absent_without_reads_and_written_for_less_than_a_page_each() {
+fn random_keys_are_proved_absent_without_reads_and_written_for_less_than_a_page_each() {
     let disk = SimDisk::new(1);
     let options = Options { page_bytes: 4096, cache_bytes: 8 << 20, merge_bytes: 1 << 20, ..Options::tiny() };
     let store = Store::open(Arc::new(disk.clone()), options).unwrap();
