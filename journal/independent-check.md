@@ -550,3 +550,74 @@ These are looser; the rest are as strict or stricter. No fault test's seed was c
 | The simulator's cold reads | A fetch warms the absent keys beside it, and waits in a row count as one | It was changed so that two scenarios could reach their case. A real page warms its neighbours too. |
 | `bench backlog --load payments` | `settle_s` no longer waits for new calls, which is 5.5 s less at 6 million. Its reserves name an escrow and no timeout, so they set no alarm, which is 5 to 16% less. | **Figures from before and after do not compare.** A real escrow's reserve has a timeout, unless it has a condition. |
 | The alerts' metrics exist | A selector that excludes methods needs a series with some other method | As strict. It was compared as text, which no series could match. |
+
+## After winning back speed
+
+The changes from 4ad28eb to c3520c9 altered how IDs are stored, the order of the clients' queue, and what a busy leader sends. The
+check was extended by a model that wrote none of them. It gained 18 claims, and none was loosened.
+
+| What is new | Where it is checked |
+|---|---|
+| A UUID is stored as 16 bytes, and other IDs have two kinds of key | **The check had never sent a UUID.** Half of the IDs in storms and `aged` are now UUIDs, and the rest have seven other shapes. |
+| The same, for IDs that look alike | `ids_of_every_shape`: 503 IDs on equal terms, through restarts, `adjust`, pruning, and restores of a ledger and the escrow. `upgrade` tells it again, from 0.3.0's program, modules and backups. |
+| Calls keep their order for each vat, and one that has waited under 20 ms is not shed | `line_order_in_an_overload`: one stream, three objects, two URLs for one of them, and reads between the calls |
+| Vats take turns, and nothing passes a revocation | `turns_and_a_revocation` |
+| A busy leader spares its later follower | `a_spared_follower_takes_over`: it first sees that follower make under a third of the other's syncs. Then come a pause, a hand-over, or a lost disk with or without a power cut. |
+
+To see these fail, three bugs were planted in one build. Folding a UUID's case stopped the story of IDs. A line of their own for calls with
+no key broke the order 170 times in 1,485, and held up the other vat. A revocation that keeps no order passed 570 of 600 calls.
+None was planted for the spared follower, the 20 ms, or a call that passes a revocation.
+
+### What it found
+
+The first run was at b16a4a8, with seed 1201, on 14 cores that compilers had brought to a load of 110. Nothing was seen to be lost or paid twice.
+
+| Part | What broke |
+|---|---|
+| The upgrade's story of IDs | The escrow's `settlements` had no answer in 60 s of tries, each of 1.5 s |
+| `losses` | The same, for a short call to an actor |
+| `a_few_loops_before_quick_calls` | 1,065 of 1,500 quick calls were shed |
+| Both storms of `upgrade` | Vats shed calls as `QueueFull`, which broke four claims that allow no shedding |
+
+**A crank that runs aside was very slow on a machine that is short of CPU.** Each look-up waits for two threads to be run, and its vat is
+parked meanwhile. 0.3.0 ran no cranks aside. This was measured for `settlements`, which made one look-up for each of its 503 rows:
+
+| Busy loops for each of four cores | At b16a4a8 | After 795ff50 and dc27e4b |
+|---|---|---|
+| None added | 4 to 12 ms | |
+| 4 | 18 ms to 1.2 s | |
+| 8 | 6.1 to 6.9 s | 6 to 27 ms |
+
+The first of those fixes spares the look-ups, and the second brings a starved method back to the kernel's thread. The table does not tell their gains apart.
+For the other parts the cause is inferred, since an actor's calls run aside after an endless loop. With both fixes, `losses` on that seed and
+the story of the loops held beside six busy loops for each core. They were not run that way before the fixes, and the upgrade's storms were not starved again.
+
+One failure was the check's own. It looked for the report of a flipped bit in a log's last 15 lines, which `RUST_BACKTRACE` had filled. It now
+reads all that the kernel logged since that start.
+
+In that run, a flood of one vat also got over half of another vat's calls refused. With cores to spare it got none of 2,115 refused. A call that has
+waited 20 ms may be shed whichever vat it is for, so the turns protect others only while a round is shorter than that.
+
+### Results
+
+The whole check was run once on the product of c3520c9, with seed 1202. All its parts ran at once on a shared 32-core machine and a real disk, and
+took five minutes. **All 256 claims held.**
+
+| Run | Faults | Requests in storms | Checks |
+|---|---|---|---|
+| All 63 stories | | | 238,272 |
+| The four storms | 160 | 87,355 | 2,273,317 |
+| `aged`, with one copy and three | 49 | | 1,840,002 |
+| `upgrade` from 5359b7c, storms with one copy and three | 88 | 51,641 | 1,496,257 |
+| The same, aged stores | 12 | | 1,840,000 |
+| The same, IDs that look alike | | | 2,193 |
+
+| Median of five, until another copy leads | ms |
+|---|---|
+| Killed | 31 |
+| Busy, and paused or cut off | 90, 92 |
+| The same, after false alarms | 358, 358 |
+| Idle, and paused or cut off | 603, 606 |
+
+Not checked: that nothing passes a request for a promise, the new refusals of calls with an expiry, the throttle on refusals, and the bounds on a
+checkpoint's wait. `aged` makes the load that should build zones, but does not confirm that it did. The last section's list also still stands.
