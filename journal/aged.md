@@ -156,7 +156,7 @@ the shorter pages, and ran at the same time as each other, beside compilers and 
 
 **The run of 32 million failed:** a good settlement timed out after 60 s and was refunded, during the 19 minutes of backup,
 export, pruning and expiry. Its pruning took 246 s, at under half the rate of the other's, so the stall was probably there.
-The kernels' logs were not kept, and we do not know whether the store or the machine stalled. The first suspect is a merge
+It was later [reproduced and cured](stalls.md); this is what we thought at the time. The kernels' logs were not kept. The first suspect is a merge
 of the expired keys' tombstones, which comes before checkpoints once it is in arrears. [It was cold reads, one by one](stalls.md).
 
 Bytes written and stored for each swap are level. The rate is not shown to be: it fell by an eighth while each large
