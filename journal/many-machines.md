@@ -93,9 +93,9 @@ shorten the median, so they stay. The rest was not traced at this size. On 12 ke
 clock, which wakes 2.6 times as often and takes 3 ms more a second in each process; for 1,800 that would be 5 of the 10 cores. The p99 of 64 includes one stall of 1.2 s, whose
 cause was not found; most of that run's seconds had a p99 near 50.
 
-## The last runs
+## The runs of `1b78ace`
 
-All are of `1b78ace`'s kernels, on VMs of 8 cores, with `--alone 1`. No run broke an invariant, was void, or left anything in
+All are on VMs of 8 cores, with `--alone 1`. No run broke an invariant, was void, or left anything in
 doubt. The files' limit on bystanders' p99 is 60 ms, and **no run met that as stated**; the checker widens it for the slowest disk.
 
 | | `cluster-failures.toml` | `cluster-thousand.toml` | `cluster-hub.toml` |
@@ -141,3 +141,41 @@ The hub's cut, as p50 and p99 in ms. In the cut, 89% of what needs the hub fails
 
 At `6a5d158`, on a machine that it shared, the hub was calm after 10 s with a relapse of 3, and its own clients' median in those
 10 s was 3.6 s. At `9c087e2`, on other VMs, it was calm after 4 s and bystanders' p99 was 41 ms.
+
+## The runs of `c3520c9`
+
+The same three files, numbers of machines, options and faults, on new VMs of 8 cores. **All three pass.** No run broke an invariant,
+was void, or left anything in doubt. One stream is over the stated 60 ms and passes only by the widened limit: wholesale in
+`cluster-failures.toml`, at 64. `1b78ace` was not run on these VMs, so the gain cannot be divided between the kernel and the machines.
+
+| | `cluster-failures.toml` | `cluster-thousand.toml` | `cluster-hub.toml` |
+|---|---|---|---|
+| Machines; kernels × copies | 61; 600 × 3 | 61; 1,000 × 3 | 20; 600 × 1 |
+| Operations, and seconds of load | 7,499,565 in 900 | 499,147 in 60 | 1,252,294 in 150 |
+| Bystanders: p50, p99, p99.9, ms | 24, 55, 88 | 25, 52, 70 | 11, 30, 45 |
+| The widened limit on p99 | 93 | 129 | 88 |
+| The p99 of the hub's own clients | 53 | 49 | 29 |
+| Share touched; its p50, p99, ms | 10.5%; 25, 538 | None | 23.5%; infinite |
+| `recovery_s` | 2.1 | | 3.5, and calm after 2 s |
+| Refused | 0 | 0 | 191,168 (15.3%) |
+| Left out, because their clients' machine was down | 120,521 (1.6%) | 0 | 0 |
+| Cores that the kernels used | 57 | 66 | 24 |
+
+The first launch of `cluster-failures.toml` left 24 s for setup where the file asks for 120. It was stopped before its load, and started afresh.
+
+| At, s | Machine | Fault | The worst second's p99, ms |
+|---|---|---|---|
+| 100 | The hub's leader | Loses power for 10 s | 1,505 |
+| 190 | The busiest core kernel's leader, 30 other copies, and clients | Cut off for 30 s | 2,053 |
+| 290 | The hub's leader | Cut off for 30 s | 980 |
+| 400 | A follower of the hub | Destroyed. Its replacement started 45 s later, and had been filled after 27 s more. | 75 |
+| 579 | The second core kernel's leader, 30 other copies, and clients | Loses power for 10 s | 354 |
+| 649 | The third's, likewise | Destroyed, and replaced after 42 s | 369 |
+| 801 | The hub's leader | Loses power for 10 s | 1,313 |
+
+The hub had a new leader about 0.1 s after each power loss, and the network's p99 was over 150 ms for two seconds.
+
+**A copy that was cut off is slow to come back.** After each cut of 30 s, the old leader still answered 503 at 11 and 14 s after the heal.
+Its log first names the new leader 27 and 23 s after the heal, so those kernels ran on two copies for nearly twice the cut.
+The network's p99 rose to 178 and 397 ms for one second at about those times. The times fit TCP's doubling wait to send again on a
+connection that outlived the cut, but that was not confirmed. Whether `1b78ace` did the same is not known.

@@ -281,3 +281,25 @@ complaint was that a kernel's records could not be read, which names no broken p
 
 The margin is thin for a kernel with tiny epochs, slow checkpoints and cold rows. Its queues are each bounded, at 20 s for
 the door and 30 s for a slow vat, but a call can wait in several, and nothing bounds the sum.
+
+## The full runs at `c3520c9`
+
+Seeds 0 to 99,999 pass with one copy and with three, each run once. The program was the `vatkeep-lab` that ran [the drills](many-machines.md#the-runs-of-c3520c9). It took 129 s on 61
+machines of 8 cores, or 99 machine-minutes.
+
+| Path | One copy | Three |
+|---|---|---|
+| Cranks | 301,179,250 | 327,276,341 |
+| Faults, and hung disks besides | 1,323,009; 37,431 | 1,431,820; 37,638 |
+| Calls withdrawn as expired | 817,784 | 861,597 |
+| Sends refused as late | 86,914 | 66,468 |
+| Cold rows fetched, and reads that waited | 198,677,910; 25,633 | 186,896,401; 22,980 |
+| Cranks run aside | 17,407,785 | 19,649,026 |
+| Calls refused as overload | 1,580,375 | 1,363,655 |
+| Calls declined for want of space | 146,750 | 618 |
+| Leaders that could not run a vat, whose disk had hung, or was full | | 14,642; 5,779; 8,541 |
+| Syncs that freed the log before their round ended | | 74,962,790 |
+| Checkpoints sent to a copy | | 248,131 |
+| Seeds that settled in 30 to 45 s, and in over 45 | 30; 1 | 36; 0 |
+
+With three copies one call was in doubt, which the oracle allowed; it was not looked at.
