@@ -64,5 +64,9 @@ median of up to 169 ms; all through the cut, each second's p99 was under 35.
 There the bystanders and the retries come through one door. Our guess was that the retries make the clients a crowd, which then yields to the one
 peer that is catching up. [That was half of it](door.md).
 
+At `c3520c9` one of four runs of `scripts/overload` missed, beside each other and a large store's backup: `--restart` was calm in one second, 51 s after the heal, and then fell behind again. In
+its last 15 s the hub committed 3,400 to 5,100 a second with a full queue, where its saturation had been measured as 5,584 and 4,467 were offered. So we take it that the load was no longer 80%. The run beside it was
+overloaded before its cut, at about the same rate. Alone, at a higher rate, that case was calm after 26 s. No limit was changed.
+
 `scripts/overload` was run three times at `1b78ace`. The first two sets were void, beside 200,000 simulator seeds, and in the first of them
 three of four cases missed 60 s. The third set passed.

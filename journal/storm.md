@@ -89,3 +89,11 @@ but 300 of them add up at the hub. That lasts 9 to 14 s, so the benchmark now wa
 
 No running kernel can be told to damage itself. The benchmark stops 30 peers, boots each store in its own process,
 removes or adds one export, and starts them again. The running digest is kept true, so the reconnect finds it.
+
+## At `c3520c9`
+
+One full run on a Zen 5 missed four limits: the sweep took 58 s, bystanders' p99 was 59 ms during it and 19 to 29 in the other phases against 6.9, the idle hub
+took 7.3% of a core, and its peak was 640 MiB. 0.3.0 was not run beside it at this size.
+
+At 30 peers, with both on one machine, the sweep took 2.3 s against 0.3.0's 1.7. A step of a job now scans its rows twice, once as a probe and once to change them, and in a profile
+the two scans were nearly all of the job. Keeping the probe's result was not built. The idle CPU and the memory were not traced. The caches' budget and the background check of new pages are the suspects.
