@@ -178,5 +178,4 @@ tables! {
     /// A peer's marker that we have taken and not yet echoed: its ID, and the first and last number of its range.
     48 markers: PairId => (u64, u64, u64), ordered true;
     49 keys: KeyHash => KeyRow, ordered false;
-    50 open_calls: Token => OpenCalls, ordered false;
 }
