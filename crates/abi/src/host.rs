@@ -97,7 +97,7 @@ pub trait Host {
     fn moment(&mut self) -> Moment;
     /// Unpredictable to other vats and kernels.
     fn random(&mut self) -> u64;
-    /// The kernel's incarnation. If it has changed, the vat's state came from a backup and later history was lost.
+    /// The mark of the vat's history. If it has changed, the vat's state came from a backup or a copied store.
     fn incarnation(&mut self) -> u64;
     /// Whether any call of this vat is suspended, and has not trapped. Only the crank of an upgrade may ask.
     fn has_open_calls(&mut self) -> Result<bool, Fault>;

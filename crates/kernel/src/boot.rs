@@ -159,6 +159,7 @@ impl Recovery {
         kernel.db.met.keep_resident(&Default::default());
         kernel.db.identity.keep_resident(&Default::default());
         kernel.db.anchor.keep_resident(&Default::default());
+        kernel.db.history.keep_resident(&Default::default());
         kernel.db.successor.keep_resident(&Default::default());
         kernel.db.roster.keep_resident(&Default::default());
         kernel.db.markers.keep_resident(&Default::default());
@@ -176,6 +177,10 @@ impl Kernel {
         let branch = Branch { id: self.secrets.new_branch(&self.identity), start: self.meta.position };
         self.secrets.branches.push(branch);
         self.db.branches.create(self.secrets.branch(), branch);
+        if start != Start::Resume {
+            // Never zero, and far above any incarnation's number.
+            self.db.history.put(0, self.secrets.random() >> 2 | 1 << 62);
+        }
         match start {
             Start::Resume => {}
             Start::Copied if matches!(self.identity.mode, Mode::Fenced { .. }) => {}
@@ -194,6 +199,11 @@ impl Kernel {
             let first_of_this_boot = PromiseId(self.next_id());
             self.add_job(Work::Restarted(first_of_this_boot));
         }
+    }
+
+    /// What vats tell one history from another by. Only a start that may have lost something changes it.
+    pub(crate) fn history_mark(&mut self) -> u64 {
+        self.db.history.get(&0).copied().unwrap_or(self.identity.incarnation.0)
     }
 
     pub(crate) fn set_mode(&mut self, mode: Mode) {

@@ -93,8 +93,12 @@ pub fn now() -> Time {
     history::value_step(|| crank::host(|host| Ok(Time(host.now().0))))
 }
 
-/// A number that changes when this kernel starts again from a backup. A call that sees it change may already have
-/// carried on, in the history that was lost, and told other kernels things that it no longer knows.
+/// The mark of the history that this vat runs in. It lasts over restarts and failovers. It takes a value that was
+/// never used before whenever the kernel starts on a backup or a copied store, or begins a new incarnation. Compare
+/// it only for equality.
+///
+/// A call that sees it change may already have carried on, in a history that was lost, and told clients or other
+/// kernels things that it no longer knows.
 pub fn incarnation() -> u64 {
     history::value_step(|| crank::host(|host| Ok(host.incarnation())))
 }

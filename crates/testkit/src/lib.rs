@@ -204,6 +204,13 @@ impl World {
         self.network().reincarnate(kernel, backup.clone());
     }
 
+    /// Loses the kernel's disk, and starts on `backup` with no new incarnation. The kernel serves once every other has
+    /// confirmed the backup, and is fenced if one has seen later history.
+    pub fn resume_from(&self, kernel: Kernel, backup: &Backup) {
+        self.network().start_on(kernel, backup.clone(), vatkeep_kernel::Start::Copied);
+        self.run();
+    }
+
     /// Loses the kernel's disk, and starts a new incarnation with no vats.
     pub fn wipe(&self, kernel: Kernel) {
         self.restore(kernel, &Backup::default());

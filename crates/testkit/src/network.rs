@@ -182,10 +182,14 @@ impl Network {
         self.members[kernel.0].disk.borrow().clone()
     }
 
-    pub fn reincarnate(&mut self, kernel: Kernel, disk: Disk) {
+    pub fn start_on(&mut self, kernel: Kernel, disk: Disk, start: Start) {
         self.crash(kernel);
         self.members[kernel.0].disk = Rc::new(RefCell::new(disk));
-        self.boot(kernel, Start::NewIncarnation { after: self.members[kernel.0].incarnation });
+        self.boot(kernel, start);
+    }
+
+    pub fn reincarnate(&mut self, kernel: Kernel, disk: Disk) {
+        self.start_on(kernel, disk, Start::NewIncarnation { after: self.members[kernel.0].incarnation });
     }
 
     pub fn cut(&mut self, a: Kernel, b: Kernel) {

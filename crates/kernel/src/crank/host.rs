@@ -273,7 +273,7 @@ impl Host for Crank<'_> {
     }
 
     fn incarnation(&mut self) -> u64 {
-        self.kernel.identity.incarnation.0
+        self.kernel.history_mark()
     }
 
     fn random(&mut self) -> u64 {

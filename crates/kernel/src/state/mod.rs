@@ -41,7 +41,7 @@ use crate::{admin::Action, graph::Graph};
 
 /// The version of this layout and of the types in [`rows`].
 /// It only adds to the one before, which therefore reads as it is.
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 pub(crate) const META_KEY: &[u8] = &[0];
 
 /// An owner, the number of one of its maps, the key's object or zero, and the key's bytes.
@@ -178,4 +178,6 @@ tables! {
     /// A peer's marker that we have taken and not yet echoed: its ID, and the first and last number of its range.
     48 markers: PairId => (u64, u64, u64), ordered true;
     49 keys: KeyHash => KeyRow, ordered false;
+    /// At 0, the mark of this history. A history that began before format 4 has none, and goes by its incarnation.
+    50 history: u8 => u64, ordered false;
 }

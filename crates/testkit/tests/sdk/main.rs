@@ -4,6 +4,7 @@ mod alarms;
 mod clocks;
 mod expiry;
 mod fingerprints;
+mod histories;
 mod new_fields;
 mod objects;
 mod renames;
