@@ -134,6 +134,9 @@ pub struct Limits {
     pub slice_rows: usize,
     /// How long an object must have been suspected before the cycle collector traces from it.
     pub suspect_ms: u64,
+    /// How many nodes a batch of suspects may lead a trace to. It is no setting: only simulators lower it.
+    #[serde(skip)]
+    pub trace_nodes: usize,
 }
 
 impl Default for Limits {
@@ -160,6 +163,7 @@ impl Default for Limits {
             checkpoint_bytes: 16 << 20,
             slice_rows: 256,
             suspect_ms: 5000,
+            trace_nodes: crate::cycles::BATCH_NODES,
         }
     }
 }

@@ -39,7 +39,7 @@ impl Kernel {
         let Some(mut session) = session.and_then(|session| self.answer_now(session)) else {
             return self.send_answer(tracer, Trace::Lost { id });
         };
-        session.add_seeds(seeds);
+        session.add_seeds(seeds, self.limits.trace_nodes);
         let due_us = self.clock.now.steady_us + ANSWER_US / 4;
         session.question = Some(Question::Explore(Slice { due_us, facts: Vec::new(), rows: 0 }));
         self.cycles.sessions.push(session);

@@ -1,7 +1,8 @@
 //! Describing our part of a trace's graph, in slices, and later saying what has changed since.
 //!
 //! A node is watched from when an edge to it is first described, not from when it is itself. Otherwise that edge
-//! could vanish unseen, and be counted in place of a live hold.
+//! could vanish unseen, and be counted in place of a live hold. So an edge to a node that there is no room to watch
+//! leads to [`BEYOND`] instead.
 
 use std::{
     borrow::Cow,
@@ -32,9 +33,12 @@ use crate::{
 
 /// How many other kernels' whole traces we take part in at once.
 const MAX_WHOLE_SESSIONS: usize = 2;
-/// Room for more nodes each time that a path comes back from another kernel, however much was explored meanwhile.
-const SPARE_NODES: usize = 1024;
+/// Each time that a path comes back from another kernel, there is room for this share of a batch's nodes, however much was
+/// explored meanwhile.
+const SPARE_SHARE: usize = 64;
 pub(super) const SESSION_US: u64 = 30_000_000;
+/// Stands for all that lies past the limit. It is never described, so whatever leads to it stays undecided.
+const BEYOND: u64 = 0;
 /// As many as fit in one entry.
 const MAX_CHANGED: usize = 1 << 18;
 
@@ -100,10 +104,10 @@ impl Session {
         Self { question: Some(question), ..self }
     }
 
-    pub fn add_seeds(&mut self, seeds: Vec<Seed>) {
+    pub fn add_seeds(&mut self, seeds: Vec<Seed>, batch_nodes: usize) {
         if !seeds.is_empty() {
-            let most = Reach::Alone.nodes() + Reach::Alone.nodes() / 4;
-            self.limit = self.limit.max((self.seen.len() + SPARE_NODES).min(most));
+            let most = Reach::Alone.nodes(batch_nodes) + batch_nodes;
+            self.limit = self.limit.max((self.seen.len() + batch_nodes.div_ceil(SPARE_SHARE)).min(most));
             self.seeds.extend(seeds.into_iter().rev());
         }
     }
@@ -121,8 +125,9 @@ impl Session {
     }
 
     fn edge(&mut self, from: Slot, to: Slot, facts: &mut Vec<Fact>) {
-        facts.push(Fact::Edge { from: from.number(), to: to.number() });
         self.reach(to, facts);
+        let to = if self.seen.has(to) { to.number() } else { BEYOND };
+        facts.push(Fact::Edge { from: from.number(), to });
     }
 
     fn anchor(&mut self, slot: Slot, facts: &mut Vec<Fact>) {
@@ -171,7 +176,7 @@ impl Kernel {
             seeds: Vec::new(),
             quarry,
             reach,
-            limit: reach.nodes(),
+            limit: reach.nodes(self.limits.trace_nodes),
             rooted: is_whole.then(Rooted::new),
             said: 0,
             described: 0,
@@ -375,9 +380,9 @@ impl Kernel {
         let (owner, mut left, first_fact) = (from.0, self.limits.slice_rows, facts.len());
         self.db.maps.scan_within(Scope::Owner, &from, |key, value| {
             if left == 0 || facts.len() - first_fact > vatkeep_abi::MAX_REFS {
-                // Past the limit, the rest of the map is one edge to a node that is never described.
+                // Past the limit, the rest of the map is one edge.
                 match session.limit {
-                    0 => facts.push(Fact::Edge { from: owner.0, to: 0 }),
+                    0 => facts.push(Fact::Edge { from: owner.0, to: BEYOND }),
                     _ => session.maps.push(key.clone()),
                 }
                 return false;

@@ -19,6 +19,16 @@ pub(super) enum Fate {
     Doubtful,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub(super) enum Wait {
+    /// It is on a cycle, and could not settle even if all outside the cycle did.
+    Stuck,
+    OnCycle,
+    OnNoCycle,
+    /// It leads to something that was not described.
+    Unknown,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
 enum Shape {
     #[default]
@@ -198,14 +208,19 @@ impl Graph {
         fates
     }
 
-    /// Each of our own promises that is on a cycle, and whether it could not settle even if all outside the cycle did.
-    pub fn deadlocked(mut self, members: &Members) -> BTreeMap<u64, bool> {
+    /// What each of our own promises waits for.
+    pub fn judge_waits(mut self, members: &Members) -> BTreeMap<u64, Wait> {
+        let is_undescribed = |node: &NodeIndex| self.graph[*node].shape == Shape::Undescribed;
+        let mut loose_ends: Vec<_> = self.graph.node_indices().filter(is_undescribed).collect();
         for remote in &self.remotes {
             let home = members.spokesman(self.graph[remote.node].member, remote.home);
-            if let Some(end) = home.and_then(|home| self.end(remote, home)) {
-                self.graph.add_edge(remote.node, end, ());
+            match home.and_then(|home| self.end(remote, home)) {
+                Some(end) => _ = self.graph.add_edge(remote.node, end, ()),
+                None if home.is_some_and(|home| self.confirmed.contains_key(&home)) => {}
+                None => loose_ends.push(remote.node),
             }
         }
+        let is_unknown = self.spread(&loose_ends, Direction::Incoming);
         let mut component = vec![0; self.graph.node_count()];
         for (number, nodes) in kosaraju_scc(&self.graph).into_iter().enumerate() {
             nodes.into_iter().for_each(|node| component[node.index()] = number);
@@ -237,8 +252,13 @@ impl Graph {
             }
         }
         let is_on_cycle = |node| self.graph.neighbors(node).any(|other| together(node, other));
-        let ours =
-            self.graph.node_indices().filter(|node| self.graph[*node].member == US && is_on_cycle(*node));
-        ours.map(|node| (self.graph[node].number, needed[node.index()] > 0)).collect()
+        let wait = |node: NodeIndex| match is_on_cycle(node) {
+            true if needed[node.index()] > 0 => Wait::Stuck,
+            true => Wait::OnCycle,
+            false if is_unknown[node.index()] => Wait::Unknown,
+            false => Wait::OnNoCycle,
+        };
+        let ours = self.graph.node_indices().filter(|node| self.graph[*node].member == US);
+        ours.map(|node| (self.graph[node].number, wait(node))).collect()
     }
 }

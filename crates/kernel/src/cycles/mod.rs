@@ -22,6 +22,8 @@ use crate::{
     state::Slot,
 };
 
+pub(crate) const BATCH_NODES: usize = 1 << 16;
+
 /// How far a trace goes in each kernel. A suspect that one leaves undecided for lack of room is tried with the next.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 enum Reach {
@@ -35,17 +37,17 @@ enum Reach {
 }
 
 impl Reach {
-    fn nodes(self) -> usize {
+    fn nodes(self, batch_nodes: usize) -> usize {
         match self {
-            Self::Batch => 1 << 16,
-            Self::Alone => 1 << 18,
+            Self::Batch => batch_nodes,
+            Self::Alone => 4 * batch_nodes,
             Self::Whole { .. } => usize::MAX,
         }
     }
 
     /// As a question states it.
     fn limit(self) -> u32 {
-        let limit = if let Self::Whole { facts } = self { facts } else { self.nodes() };
+        let limit = if let Self::Whole { facts } = self { facts } else { self.nodes(BATCH_NODES) };
         limit.try_into().unwrap_or(u32::MAX)
     }
 }

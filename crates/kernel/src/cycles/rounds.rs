@@ -5,10 +5,12 @@
 //! needs no backoff, since that work is done once and the scheduler limits its share. One that does not would be repeated
 //! for ever, so its pile backs off after it. Millions of calls may rightly wait for days, so their rounds are slow, and
 //! run fast only when the list of new waits may have missed something.
+//!
+//! A batch shares one limit, so waits that a trace had no room to decide are traced again in halves, down to one alone.
 
 use std::collections::VecDeque;
 
-use super::Quarry;
+use super::{Quarry, Reach};
 use crate::{
     Kernel,
     state::{PromiseId, Slot},
@@ -17,6 +19,8 @@ use crate::{
 /// The backoff for each fact of a trace that decided nothing: a few hundred times what the fact cost.
 const BACKOFF_PER_FACT_US: u64 = 120;
 const MAX_NEW_WAITS: usize = 1 << 19;
+/// Past this many batches of waits that were cut short, the next are left to the rounds.
+const MAX_CUT_BATCHES: usize = 1024;
 /// The round that is under way, and one whole one.
 const FAST_ROUNDS: u8 = 2;
 
@@ -28,6 +32,7 @@ pub(super) fn backoff_us(facts: usize) -> u64 {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Pile {
     NewWaits,
+    CutWaits,
     Waiters,
     NewSuspects,
     Garbage,
@@ -36,7 +41,7 @@ pub(super) enum Pile {
 impl Pile {
     pub fn quarry(self) -> Quarry {
         match self {
-            Self::NewWaits | Self::Waiters => Quarry::Deadlock,
+            Self::NewWaits | Self::CutWaits | Self::Waiters => Quarry::Deadlock,
             Self::NewSuspects | Self::Garbage => Quarry::Garbage,
         }
     }
@@ -44,10 +49,11 @@ impl Pile {
 
 pub(super) struct Rounds {
     /// For each pile, when to take its next batch, and where its round has got to.
-    due_us: [u64; 4],
-    cursors: [Slot; 4],
+    due_us: [u64; 5],
+    cursors: [Slot; 5],
     /// Each with the time from which it is old enough to trace.
     new_waits: VecDeque<(u64, PromiseId)>,
+    pub cut_waits: VecDeque<(Vec<Slot>, Reach)>,
     fast_rounds: u8,
     /// The last batch of new suspects was the latest of those that were new by this uptime.
     taken_by_ms: u64,
@@ -60,9 +66,10 @@ pub(super) struct Rounds {
 impl Default for Rounds {
     fn default() -> Self {
         Self {
-            due_us: [0; 4],
-            cursors: [Slot::FIRST; 4],
+            due_us: [0; 5],
+            cursors: [Slot::FIRST; 5],
             new_waits: VecDeque::new(),
+            cut_waits: VecDeque::new(),
             fast_rounds: FAST_ROUNDS,
             taken_by_ms: 0,
             whole_due_us: 0,
@@ -83,6 +90,18 @@ impl Kernel {
         }
     }
 
+    /// A trace with this reach had no room to decide these.
+    pub(super) fn note_cut_waits(&mut self, undecided: &[Slot], reach: Reach) {
+        let Rounds { cut_waits, due_us, .. } = &mut self.cycles.rounds;
+        if reach == Reach::Batch && cut_waits.len() < MAX_CUT_BATCHES {
+            let reach_for = |half: &[Slot]| if half.len() == 1 { Reach::Alone } else { Reach::Batch };
+            let halves = undecided.chunks(undecided.len().div_ceil(2).max(1));
+            cut_waits.extend(halves.map(|half| (half.to_vec(), reach_for(half))));
+        }
+        // It takes turns with the other piles.
+        due_us[Pile::CutWaits as usize] = self.clock.now.steady_us;
+    }
+
     /// A peer has connected.
     pub(crate) fn retrace_waiters(&mut self) {
         if std::mem::take(&mut self.cycles.rounds.has_missed_a_peer) {
@@ -92,7 +111,7 @@ impl Kernel {
 
     /// The pile that is due first, and when, of those whose last trace is over.
     pub(super) fn next_pile(&self) -> Option<(u64, Pile)> {
-        let Rounds { due_us, new_waits, .. } = &self.cycles.rounds;
+        let Rounds { due_us, new_waits, cut_waits, .. } = &self.cycles.rounds;
         let (now_us, uptime_ms) = (self.clock.now.steady_us, self.clock.uptime_ms());
         let ripe_us = |since_ms: u64| {
             let left_ms = since_ms.saturating_add(self.limits.suspect_ms).saturating_sub(uptime_ms);
@@ -100,6 +119,7 @@ impl Kernel {
         };
         let piles = [
             (new_waits.front().map(|(ripe_us, _)| *ripe_us), Pile::NewWaits),
+            (cut_waits.front().map(|_| 0), Pile::CutWaits),
             ((self.graph.suspect_count(Quarry::Deadlock) > 0).then_some(0), Pile::Waiters),
             (self.graph.new_suspects_since_ms().map(ripe_us), Pile::NewSuspects),
             ((self.graph.suspect_count(Quarry::Garbage) > 0).then_some(0), Pile::Garbage),
@@ -112,15 +132,20 @@ impl Kernel {
         due.min_by_key(|(at_us, _)| *at_us)
     }
 
+    /// A batch leaves its trace room to go on from them.
+    fn batch_suspects(&self) -> usize {
+        (4 * self.limits.slice_rows).min(self.limits.trace_nodes.div_ceil(4))
+    }
+
     pub(super) fn need_suspects(&mut self, pile: Pile) {
-        let (limit, rounds) = (4 * self.limits.slice_rows, &self.cycles.rounds);
+        let (limit, rounds) = (self.batch_suspects(), &self.cycles.rounds);
         match pile {
             Pile::NewWaits => {
                 for (_, id) in rounds.new_waits.iter().take(limit) {
                     self.graph.suspects(Quarry::Deadlock).get(&(*id).into());
                 }
             }
-            Pile::NewSuspects => {}
+            Pile::CutWaits | Pile::NewSuspects => {}
             _ => {
                 _ = self.graph.suspects(pile.quarry()).slice(&rounds.cursors[pile as usize], limit, |_, _| {})
             }
@@ -130,7 +155,7 @@ impl Kernel {
     /// The pile's next batch of suspects that are old enough.
     pub(super) fn next_suspects(&mut self, pile: Pile) -> Vec<Slot> {
         let (limit, wait_ms, now_us) =
-            (4 * self.limits.slice_rows, self.limits.suspect_ms, self.clock.now.steady_us);
+            (self.batch_suspects(), self.limits.suspect_ms, self.clock.now.steady_us);
         let (rounds, mut suspects) = (&mut self.cycles.rounds, Vec::new());
         let has_more = if pile == Pile::NewWaits {
             let ripe =
@@ -172,7 +197,7 @@ impl Kernel {
     pub(super) fn back_off(&mut self, pile: Pile, facts: usize) {
         let rounds = &mut self.cycles.rounds;
         let most_us = match pile {
-            Pile::NewWaits => 0,
+            Pile::NewWaits | Pile::CutWaits => 0,
             Pile::Waiters if rounds.fast_rounds > 0 => 0,
             Pile::NewSuspects => self.limits.suspect_ms.saturating_mul(1000),
             Pile::Waiters | Pile::Garbage => u64::MAX,

@@ -11,7 +11,7 @@ use vatkeep_wire::trace::{Fact, Party, Seed, Trace};
 use super::{
     Quarry, Reach,
     explore::{SESSION_US, Session, weight},
-    judge::{Fate, Graph},
+    judge::{Fate, Graph, Wait},
     members::{Member, Members, Part, Place, US},
     rounds::{Pile, backoff_us},
 };
@@ -99,6 +99,7 @@ impl Kernel {
         let quarry = pile.quarry();
         let (suspects, reach) = match self.cycles.retry.take_if(|_| pile == Pile::Garbage) {
             Some((slot, reach)) => (vec![slot], reach),
+            None if pile == Pile::CutWaits => self.cycles.rounds.cut_waits.pop_front().expect("it is due"),
             None => (self.next_suspects(pile), Reach::Batch),
         };
         if suspects.is_empty() {
@@ -261,6 +262,7 @@ impl Kernel {
             for slot in trace.suspects.iter().filter(|slot| awaited.contains(&slot.number())) {
                 self.need_to_settle(PromiseId(slot.number()), &[]);
             }
+            self.need_all(if trace.truncated { &trace.suspects } else { &[] });
         }
     }
 
@@ -278,7 +280,7 @@ impl Kernel {
                 let undecided = if self.checkpoints_are_behind() { trace.suspects.len() } else { undecided };
                 trace.facts * undecided / trace.suspects.len()
             }
-            (Quarry::Deadlock, _) if self.break_deadlocks(&trace, &graph.deadlocked(&trace.members)) => 0,
+            (Quarry::Deadlock, _) if self.break_deadlocks(&trace, &graph.judge_waits(&trace.members)) => 0,
             _ => trace.facts,
         };
         let wasted_facts = if self.cycles.condemned.is_empty() { wasted_facts } else { 0 };
@@ -333,19 +335,22 @@ impl Kernel {
     }
 
     /// Only a promise's decider settles it, and every cycle has a suspect that some kernel decides.
-    fn break_deadlocks(&mut self, trace: &Tracer, on_cycles: &BTreeMap<u64, bool>) -> bool {
+    fn break_deadlocks(&mut self, trace: &Tracer, waits: &BTreeMap<u64, Wait>) -> bool {
         let (before, mut is_incomplete) = (self.counters.promise_cycles, false);
         for member in trace.members.all.iter().filter(|member| member.part == Part::Silent) {
             // One that was asked may answer next time, or be reached another way.
             is_incomplete |= member.pair.is_some() && member.route.len() == 1;
             self.cycles.rounds.has_missed_a_peer = true;
         }
+        let mut undecided = Vec::new();
         for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
-            let is_stuck = on_cycles.get(&id.0).copied();
-            if is_stuck != Some(true) {
+            let wait = waits.get(&id.0).copied().unwrap_or(Wait::Unknown);
+            if wait != Wait::Stuck {
                 // A cycle that has a way out, or that changed as we looked, can become stuck with no new wait.
-                if is_stuck.is_some() || is_incomplete && trace.pile == Pile::NewWaits {
+                if wait == Wait::OnCycle || is_incomplete && trace.pile != Pile::Waiters {
                     self.note_new_wait(id);
+                } else if wait == Wait::Unknown && trace.truncated && self.graph.pending(id).is_some() {
+                    undecided.push(id.into());
                 }
                 continue;
             }
@@ -357,6 +362,7 @@ impl Kernel {
             self.counters.promise_cycles += 1;
             self.reject(id, Rejection::new(Code::Cycle, effect, "the promise was waiting on itself"));
         }
+        self.note_cut_waits(&undecided, trace.reach);
         self.counters.promise_cycles > before
     }
 }

@@ -114,6 +114,7 @@ impl Setup {
         setup.eviction_percent = one_of(rng, [0, 10, 100]);
         setup.read_us = one_of(rng, [20, 500, 3000]);
         setup.has_cold_meta = true;
+        setup.limits.trace_nodes = one_of(rng, [4, 8, 24, setup.limits.trace_nodes, setup.limits.trace_nodes]);
         setup
     }
 
@@ -126,9 +127,10 @@ impl Setup {
             checkpoint_bytes,
             slice_rows,
             suspect_ms,
+            trace_nodes,
             ..
         } = self.limits;
         let roomy = Limits { open_promise_ms, outcome_retention_ms, lease_ms, ..Limits::default() };
-        self.limits != Limits { checkpoint_bytes, slice_rows, suspect_ms, ..roomy }
+        self.limits != Limits { checkpoint_bytes, slice_rows, suspect_ms, trace_nodes, ..roomy }
     }
 }

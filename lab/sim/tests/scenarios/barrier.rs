@@ -120,3 +120,57 @@ fn a_suspect_that_counting_frees_during_a_trace_is_not_condemned_as_well() {
         world.assert_all_is_collected();
     }
 }
+
+/// A session is on a garbage cycle with its twin at B. While the trace waits for B, a call moves an item from the
+/// session's basket to a shelf that lives on. The twin knows the item too, so B's answer leads the trace back to it.
+#[test]
+fn an_object_survives_if_it_moves_while_a_trace_is_at_its_limit() {
+    for nodes in 1..12 {
+        let (mut world, [a, b]) = with_limits(|limits| (limits.suspect_ms, limits.trace_nodes) = (500, nodes));
+        let [session, item, shelf, twin] = [a, a, a, b].map(|vat| create(&mut world, vat));
+        for (what, giver, taker) in [(session, a, b), (item, a, b), (twin, b, a)] {
+            let root = world.introduce(taker, giver);
+            give(&mut world, giver, root, what);
+        }
+        world.run_until_settled();
+        world.crank(a, move |vat| {
+            let [session, item, twin] = [session, item, twin].map(|id| vat.get(id));
+            let [basket, label] = [(); 2].map(|()| vat.create(&[]));
+            vat.hold(item, &[label]);
+            vat.set_numbered(basket, 0, Some(&[item]));
+            vat.hold(session, &[basket, twin]);
+            [item, twin].into_iter().for_each(|it| vat.forget(it.id()));
+        });
+        world.crank(b, move |vat| {
+            let [session, item, twin] = [session, item, twin].map(|id| vat.get(id));
+            vat.hold(twin, &[session, item]);
+            [item, twin].into_iter().for_each(|it| vat.forget(it.id()));
+        });
+        world.run_until_settled();
+        let close = world.script(move |vat| {
+            let (basket, shelf) = (vat.held[0], vat.get(shelf));
+            let items = vat.numbered(basket, 0);
+            vat.set_numbered(basket, 0, None);
+            vat.set_numbered(shelf, 0, items.as_deref());
+            Finish::DONE
+        });
+
+        world.cut_one_way(b.kernel, a.kernel);
+        world.crank(b, move |vat| {
+            let target = vat.get(session);
+            vat.notify(target, "close", &[], close);
+            vat.forget(session);
+        });
+        world.forget(a, session);
+        world.run_for_ms(1500);
+        world.heal();
+        world.run_until_settled();
+
+        world.crank(a, move |vat| {
+            let shelf = vat.get(shelf);
+            let item = vat.numbered(shelf, 0).unwrap()[0];
+            assert_eq!(vat.held_by(item).len(), 1);
+        });
+        world.assert_all_is_collected();
+    }
+}
