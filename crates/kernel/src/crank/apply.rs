@@ -12,11 +12,11 @@ use crate::{
     cold::Slots,
     graph::By,
     objects::key_slot,
-    state::{CodeNo, Decider, Kind, Local, Message, ObjectId, ReplyTo, Slot, Stage, Suspended},
+    state::{CodeNo, Decider, Kind, Local, Message, ObjectId, ReplyTo, Report, Slot, Stage, Suspended},
 };
 
 impl Kernel {
-    pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, mut ending: Ending, reply: ReplyTo) {
+    pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, mut ending: Ending, reply: ReplyTo, method: &str) {
         if let Ending::Return(value) = &mut ending
             && draft.has_only_read()
             && self.answer_read(value)
@@ -49,6 +49,10 @@ impl Kernel {
         let is_final = matches!(&ending, Ending::Return(value) if !matches!(value.as_reference(), Some(Slot::Promise(_))));
         let reply = match reply {
             ReplyTo::Asker(pair, number) if !is_final => ReplyTo::Promise(self.owe_result(pair, number)),
+            ReplyTo::OneWay { .. } if !is_final && matches!(ending, Ending::Return(_)) => {
+                let report = Report::Returned { reply, method: method.to_owned() };
+                ReplyTo::Promise(self.new_promise(Decider::Queued, Some(report)))
+            }
             reply => reply,
         };
         match (ending, reply) {

@@ -234,7 +234,7 @@ impl Kernel {
             }
             Ok(ending) => {
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
-                self.apply(&mut draft, code, ending, reply);
+                self.apply(&mut draft, code, ending, reply, cause.method());
                 Ok(())
             }
             Err(end) => Err(self.roll_back(vat, end, draft.refusal)),

@@ -44,6 +44,10 @@ impl Kernel {
                 self.need_to_reply(reply, &old);
                 if let Some(leader @ Slot::Promise(_)) = value.as_reference().filter(|_| !old.is_empty()) {
                     self.need_way(leader);
+                    if let (ReplyTo::OneWay { .. }, Slot::Promise(leader)) = (reply, leader) {
+                        let end = self.last_leader(leader);
+                        self.need_value_of(end);
+                    }
                 }
             }
             Ending::Wait { state, promises, .. } => {

@@ -273,7 +273,10 @@ impl Oracle {
         }
         let unaccounted = |&(id, call): &(Id, &Call)| {
             let has_run = call.delivery.is_some_and(|delivery| delivery.committed);
-            let owed = matches!(call.sent, Sent::At(_)) && !has_run && self.promise(id).seen.is_empty();
+            let is_rejected = |end| matches!(end, Decision::Rejected(_));
+            let failed_later = || call.one_way && !self.has_lost_state() && self.may_end(id, ALL_SEEING, is_rejected);
+            let is_unheard = matches!(call.sent, Sent::At(_)) && self.promise(id).seen.is_empty();
+            let owed = is_unheard && (!has_run || failed_later());
             if !owed || self.may_be_lost(id, call) {
                 return false;
             }
@@ -288,6 +291,6 @@ impl Oracle {
                 && !failures.iter().any(|&code| self.may_miss(call, code))
         };
         let (id, call) = self.calls().find(unaccounted)?;
-        Some(format!("delivery: {id:?} neither ran nor was reported as failed: {call:?}"))
+        Some(format!("delivery: {id:?} neither succeeded nor was reported as failed: {call:?}"))
     }
 }

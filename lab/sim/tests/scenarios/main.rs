@@ -16,6 +16,7 @@ mod handoff;
 mod incarnations;
 mod keys;
 mod nonsense;
+mod one_way;
 mod open_promises;
 mod overload;
 mod prior_art;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Deadline, Moment, Time};
 use vatkeep_wire::{Name, Question, Tag};
 
-use super::{Holds, Outcome};
+use super::{Holds, Outcome, ReplyTo};
 use crate::state::{CallId, ObjectId, OutcomeKey, PairId, PromiseId, VatId, key_via};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,6 +138,11 @@ pub(crate) enum Report {
     Sender {
         vat: VatId,
         label: u64,
+        method: String,
+    },
+    /// A one-way call has returned this promise, so the call fails if the promise does.
+    Returned {
+        reply: ReplyTo,
         method: String,
     },
 }
