@@ -232,7 +232,9 @@ impl Kernel {
             (Some(Report::Sender { vat, label, method }), Err(error)) => {
                 self.enqueue(vat, Task::SendFailed { label, method, error: error.clone() });
             }
-            (Some(Report::Returned { reply, method }), Err(error)) => self.fail(reply, &method, error.clone()),
+            (Some(Report::Returned { reply, method }), Err(error)) => {
+                self.fail(reply, &method, error.clone())
+            }
             _ => {}
         }
         self.answer_clients(id, None, pending.since_s, &outcome);

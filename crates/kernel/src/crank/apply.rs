@@ -16,7 +16,14 @@ use crate::{
 };
 
 impl Kernel {
-    pub(super) fn apply(&mut self, draft: &mut Draft, code: CodeNo, mut ending: Ending, reply: ReplyTo, method: &str) {
+    pub(super) fn apply(
+        &mut self,
+        draft: &mut Draft,
+        code: CodeNo,
+        mut ending: Ending,
+        reply: ReplyTo,
+        method: &str,
+    ) {
         if let Ending::Return(value) = &mut ending
             && draft.has_only_read()
             && self.answer_read(value)

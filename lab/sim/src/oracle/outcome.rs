@@ -274,7 +274,8 @@ impl Oracle {
         let unaccounted = |&(id, call): &(Id, &Call)| {
             let has_run = call.delivery.is_some_and(|delivery| delivery.committed);
             let is_rejected = |end| matches!(end, Decision::Rejected(_));
-            let failed_later = || call.one_way && !self.has_lost_state() && self.may_end(id, ALL_SEEING, is_rejected);
+            let failed_later =
+                || call.one_way && !self.has_lost_state() && self.may_end(id, ALL_SEEING, is_rejected);
             let is_unheard = matches!(call.sent, Sent::At(_)) && self.promise(id).seen.is_empty();
             let owed = is_unheard && (!has_run || failed_later());
             if !owed || self.may_be_lost(id, call) {

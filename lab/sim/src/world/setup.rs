@@ -114,7 +114,8 @@ impl Setup {
         setup.eviction_percent = one_of(rng, [0, 10, 100]);
         setup.read_us = one_of(rng, [20, 500, 3000]);
         setup.has_cold_meta = true;
-        setup.limits.trace_nodes = one_of(rng, [4, 8, 24, setup.limits.trace_nodes, setup.limits.trace_nodes]);
+        setup.limits.trace_nodes =
+            one_of(rng, [4, 8, 24, setup.limits.trace_nodes, setup.limits.trace_nodes]);
         setup
     }
 

@@ -126,7 +126,8 @@ fn a_suspect_that_counting_frees_during_a_trace_is_not_condemned_as_well() {
 #[test]
 fn an_object_survives_if_it_moves_while_a_trace_is_at_its_limit() {
     for nodes in 1..12 {
-        let (mut world, [a, b]) = with_limits(|limits| (limits.suspect_ms, limits.trace_nodes) = (500, nodes));
+        let (mut world, [a, b]) =
+            with_limits(|limits| (limits.suspect_ms, limits.trace_nodes) = (500, nodes));
         let [session, item, shelf, twin] = [a, a, a, b].map(|vat| create(&mut world, vat));
         for (what, giver, taker) in [(session, a, b), (item, a, b), (twin, b, a)] {
             let root = world.introduce(taker, giver);
