@@ -5,6 +5,7 @@ mod methods;
 mod packed;
 mod shape;
 mod state;
+mod tails;
 
 use proc_macro::TokenStream;
 use syn::parse_macro_input;
@@ -54,8 +55,19 @@ pub fn methods(options: TokenStream, item: TokenStream) -> TokenStream {
 /// `tail!(Self::method(this, arguments))` ends an `async` method by becoming a call of another, or of itself, in the same
 /// crank and with the same caller. The history starts again, and only the new arguments are kept.
 ///
-/// The target is an object of this vat, and the method is `async`, returns the same type, and is visible here.
+/// The target is an object of this vat, and the method is `async`, returns the same type, and is visible here. Outside
+/// a method it needs [`macro@tails`].
 #[proc_macro]
 pub fn tail(call: TokenStream) -> TokenStream {
-    expand(methods::tail(parse_macro_input!(call)))
+    expand(tails::tail(parse_macro_input!(call)))
+}
+
+/// Lets an `async` helper, or each one in an `impl` block, end its method with [`tail!`], itself or through another helper.
+///
+/// Every function from the method down must await the next one last: as its final expression, or in `return x.await`.
+/// If one has more to do, `tail!` traps.
+#[proc_macro_attribute]
+pub fn tails(options: TokenStream, item: TokenStream) -> TokenStream {
+    parse_macro_input!(options as syn::parse::Nothing);
+    expand(tails::tails(parse_macro_input!(item)))
 }

@@ -1,11 +1,13 @@
-//! `#[methods]` and `tail!`: a dispatcher for the receiving side, and a trait of stubs for the sending side.
+//! `#[methods]`: a dispatcher for the receiving side, and a trait of stubs for the sending side.
 
 use proc_macro2::{Ident, Span, TokenStream, TokenTree};
 use quote::{ToTokens, format_ident, quote};
 use syn::{
-    Error, Expr, ExprCall, FnArg, GenericArgument, ImplItem, ImplItemFn, ItemImpl, Pat, PathArguments,
-    PathSegment, Result, ReturnType, Type, Visibility, ext::IdentExt, parse_quote,
+    Error, FnArg, ImplItem, ImplItemFn, ItemImpl, Pat, PathSegment, Result, ReturnType, Type, Visibility,
+    ext::IdentExt, parse_quote,
 };
+
+use crate::tails::tail_name;
 
 /// Methods of references and promises, which would hide a stub of the same name.
 const TAKEN: &[&str] = &[
@@ -25,13 +27,6 @@ const TAKEN: &[&str] = &[
 
 pub fn last_segment(of: &Type) -> Option<&PathSegment> {
     if let Type::Path(path) = of { path.path.segments.last() } else { None }
-}
-
-/// `T`, if the type is `wrapper<T>`.
-fn unwrap<'a>(of: &'a Type, wrapper: &str) -> Option<&'a Type> {
-    let last = last_segment(of).filter(|last| last.ident == wrapper)?;
-    let PathArguments::AngleBracketed(arguments) = &last.arguments else { return None };
-    if let GenericArgument::Type(inner) = arguments.args.first()? { Some(inner) } else { None }
 }
 
 /// In the trait of stubs, `Self` is the reference and not the object.
@@ -60,6 +55,19 @@ pub fn refuse_hashing(tokens: TokenStream) -> Result<()> {
     })
 }
 
+/// The path of the `Returns` that is right for a type.
+fn returns(output: TokenStream) -> TokenStream {
+    let ask = |question: TokenStream| {
+        quote!({
+            #[allow(unused_imports)]
+            use ::vatkeep_sdk::__private::OtherKind as _;
+            ::vatkeep_sdk::__private::Kind::<#output>::#question
+        })
+    };
+    let (fails, follows) = (ask(quote!(FAILS)), ask(quote!(FOLLOWS)));
+    quote!(<#output as ::vatkeep_sdk::__private::Returns<#fails, #follows>>)
+}
+
 enum Kind {
     Read,
     Update,
@@ -72,9 +80,7 @@ struct Method<'a> {
     takes_this: bool,
     names: Vec<Ident>,
     types: Vec<&'a Type>,
-    /// The result without its `Result`, and whether it had one.
-    value: Type,
-    fallible: bool,
+    output: Type,
 }
 
 impl<'a> Method<'a> {
@@ -134,9 +140,7 @@ impl<'a> Method<'a> {
             ReturnType::Default => parse_quote!(()),
             ReturnType::Type(_, output) => (**output).clone(),
         };
-        let inner = unwrap(&output, "Result").cloned();
-        let fallible = inner.is_some();
-        Ok(Some(Self { item, kind, takes_this, names, types, value: inner.unwrap_or(output), fallible }))
+        Ok(Some(Self { item, kind, takes_this, names, types, output }))
     }
 
     fn text(&self) -> String {
@@ -152,14 +156,13 @@ impl<'a> Method<'a> {
         let name = &self.item.sig.ident;
         let this = self.takes_this.then(|| quote!(#this,));
         let call = match self.kind {
-            Kind::Async => quote!(Self::#name(#this #arguments).await),
+            Kind::Async => {
+                quote!(::vatkeep_sdk::__private::Last::METHOD.pass(Self::#name(#this #arguments)).await)
+            }
             _ => quote!(Self::#name(#object, #this #arguments)),
         };
-        if self.fallible {
-            quote!(#call.map_err(::core::convert::Into::<::vatkeep_sdk::Error>::into))
-        } else {
-            quote!(::vatkeep_sdk::Result::<_>::Ok(#call))
-        }
+        let returns = returns(self.output.to_token_stream());
+        quote!(#returns::into_result(#call))
     }
 
     /// A function of its own keeps one method's stack frame and code out of the way of the others.
@@ -215,9 +218,8 @@ impl<'a> Method<'a> {
         let (name, text) = (&self.item.sig.ident, self.text());
         let docs = self.item.attrs.iter().filter(|attribute| attribute.path().is_ident("doc"));
         let (parameters, values) = self.sending(object);
-        // The kernel makes a call's result follow a promise that its method returns.
-        let value =
-            replace_self(unwrap(&self.value, "Promise").unwrap_or(&self.value).to_token_stream(), object);
+        let returns = returns(replace_self(self.output.to_token_stream(), object));
+        let value = quote!(#returns::Value);
         quote! {
             #(#docs)*
             fn #name(self, #parameters) -> Self::Sent<#value> {
@@ -229,14 +231,12 @@ impl<'a> Method<'a> {
     fn tail(&self, object: &Type) -> TokenStream {
         let (text, name, visibility) = (self.text(), tail_name(&self.item.sig.ident), &self.item.vis);
         let (parameters, values) = self.sending(object);
-        let output = match &self.item.sig.output {
-            ReturnType::Default => quote!(()),
-            ReturnType::Type(_, output) => quote!(#output),
-        };
+        let (types, output) = (&self.types, &self.output);
+        let read_as = if types.is_empty() { quote!([(); 0]) } else { quote!((#(#types,)*)) };
         quote! {
             #[doc(hidden)]
             #visibility fn #name(this: ::vatkeep_sdk::Ref<Self>, #parameters) -> ::core::future::Pending<#output> {
-                ::vatkeep_sdk::__private::tail(this, #text, #values)
+                ::vatkeep_sdk::__private::tail::<Self, #read_as, _>(this, #text, #values)
             }
         }
     }
@@ -255,10 +255,6 @@ impl<'a> Method<'a> {
     }
 }
 
-fn tail_name(method: &Ident) -> Ident {
-    format_ident!("__tail_{}", method.unraw(), span = method.span())
-}
-
 pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
     let object = (*block.self_ty).clone();
     let Some(last) = last_segment(&object).filter(|_| block.trait_.is_none()) else {
@@ -272,6 +268,7 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
         functions.push((function.clone(), hook));
         if function.sig.asyncness.is_some() {
             crate::captures::trace(function);
+            crate::tails::mark(&mut function.block);
         }
     }
     let (mut methods, mut broken) = (Vec::new(), Vec::new());
@@ -322,15 +319,4 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
 
         impl<T: ::vatkeep_sdk::Target<#object>> #calls for T {}
     })
-}
-
-pub fn tail(mut call: ExprCall) -> Result<TokenStream> {
-    match &mut *call.func {
-        Expr::Path(function) if function.path.segments.len() > 1 => {
-            let method = &mut function.path.segments.last_mut().expect("checked above").ident;
-            *method = tail_name(method);
-            Ok(quote!(return #call.await))
-        }
-        other => Err(Error::new_spanned(other, "expected `Self::method(this, arguments)`")),
-    }
 }

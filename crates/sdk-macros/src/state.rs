@@ -174,6 +174,10 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
                 #(self.#maps.bind(_owner, #numbers);)*
             }
 
+            fn assert_bound(&self, _owner: ::core::option::Option<::vatkeep_sdk::abi::Handle>) {
+                #(self.#maps.assert_bound(_owner, #numbers, #names);)*
+            }
+
             fn sample_maps(&self, _is_wanted: fn(&str) -> bool) {
                 #(if _is_wanted(#names) { self.#maps.sample(#names) })*
             }

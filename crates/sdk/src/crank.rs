@@ -8,11 +8,13 @@ use std::{
     ptr::NonNull,
 };
 
-use vatkeep_abi::{Fault, Handle, Host, Level};
+use serde::Serialize;
+use vatkeep_abi::{Fault, Handle, Host, Level, Value};
 use vatkeep_guest::AnyHost;
 
 use crate::{
-    cbor::merge::Moves,
+    Data,
+    cbor::{self, merge::Moves},
     history::{self, History},
     vat::Class,
 };
@@ -115,6 +117,17 @@ pub(crate) fn host<R>(act: impl FnOnce(&mut dyn Host) -> Result<R, Fault>) -> R 
         // SAFETY: `enter` is further up this thread's stack with the exclusive borrow, and the cell lends it once.
         act(unsafe { host.as_mut() }).unwrap_or_else(|fault| trap(fault))
     })
+}
+
+/// Traps unless `written`, the exact form of `value`, is read as a `T` that is the same.
+#[inline(always)]
+pub(crate) fn check_written<T: Data>(value: &impl Serialize, written: Value<'_>) {
+    let copy = cbor::read_back::<T>(value, written);
+    // The vat does not know of the copy, so its destructor must not reach the host.
+    host(|_| {
+        drop(copy);
+        Ok(())
+    });
 }
 
 #[cold]

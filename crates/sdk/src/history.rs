@@ -65,7 +65,8 @@ pub(crate) struct History {
     pub trail: Trail,
     /// The trail's digest at that wait.
     expected: u32,
-    stop: Option<Stop>,
+    /// With the length that `steps` had then.
+    stop: Option<(Stop, usize)>,
 }
 
 impl History {
@@ -154,12 +155,19 @@ impl History {
 
     pub fn stop(&mut self, stop: Stop) {
         assert!(self.stop.is_none(), "a method can wait for one thing at a time; use the SDK's joins");
-        self.stop = Some(stop);
+        self.stop = Some((stop, self.steps.body.len()));
     }
 
     pub fn take_stop(&mut self) -> Stop {
         assert!(self.timed_out.is_none(), "{}", DIVERGED);
-        self.stop.take().expect("a method can await only the SDK's promises, joins and sleeps")
+        let (stop, steps) =
+            self.stop.take().expect("a method can await only the SDK's promises, joins and sleeps");
+        assert!(
+            steps == self.steps.body.len(),
+            "a destructor, or another future, used the SDK as the method stopped; every variable is dropped at each \
+             `await` and `tail!`"
+        );
+        stop
     }
 
     pub fn count_await(&mut self) {
@@ -398,7 +406,10 @@ pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
     }
     let result = act();
     if matches!(begun, Begin::Record) {
-        cbor::with_encoded(Form::Exact, &result, |value| end_with_value(value.body, value.refs));
+        cbor::with_encoded(Form::Exact, &result, |value| {
+            crank::check_written::<R>(&result, value);
+            end_with_value(value.body, value.refs);
+        });
     }
     result
 }

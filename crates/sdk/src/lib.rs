@@ -48,8 +48,10 @@ mod map;
 mod packed;
 mod promise;
 mod reference;
+mod returns;
 mod schema;
 mod stored;
+mod tail;
 mod trail;
 mod vat;
 mod wait;
@@ -68,7 +70,7 @@ pub use serde_bytes::ByteBuf as Bytes;
 pub use stored::{Data, Object, Stored};
 pub use vat::{Cancelled, Reply, SendFailure, Vat};
 pub use vatkeep_abi::{self as abi, Code, Effect};
-pub use vatkeep_sdk_macros::{methods, object, record, tail};
+pub use vatkeep_sdk_macros::{methods, object, record, tail, tails};
 pub use wait::{Elapsed, Wait, first, join, join_all, sleep, sleep_until, timeout, timeout_at, try_join_all};
 
 /// What nearly every vat uses.
@@ -78,8 +80,8 @@ pub mod prelude {
     pub use crate::{
         Alarm, Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Moment, Promise, Ref, Reply, Resolver,
         Result, SendFailure, Target, Time, Vat, bail, debug, ensure, error, export, first, incarnation, info,
-        join, join_all, methods, now, object, random, record, sleep, sleep_until, tail, timeout, timeout_at,
-        try_join_all, vat, warn,
+        join, join_all, methods, now, object, random, record, sleep, sleep_until, tail, tails, timeout,
+        timeout_at, try_join_all, vat, warn,
     };
 }
 
@@ -91,10 +93,12 @@ pub mod __private {
     pub use crate::{
         crank::log,
         packed::{Packed, read_packed},
+        returns::{Kind, OtherKind, Returns},
         schema::{DescribeHeld, Described, Held, Part, Shape, Type, Usage},
         stored::unknown_version,
+        tail::{Last, tail},
         trail::{Capture, TraceCapture},
-        vat::{Call, Class, Flow, Methods, distinct, drive, reply, run, tail},
+        vat::{Call, Class, Flow, Methods, distinct, drive, reply, run},
     };
 }
 

@@ -13,7 +13,8 @@ use crate::{KeyBuf, KeyPart, KeyReader, MapKey, Stored, crank, key::with_key, st
 const SAMPLED_ENTRIES: usize = 16;
 const SAMPLED_BYTES: usize = 16 << 10;
 
-/// A field of an `#[object]` whose entries are stored one by one. It is known by its field's name.
+/// A field of an `#[object]` whose entries are stored one by one. It is known by its field's name, so a
+/// crank that assigns, takes or swaps it traps.
 pub struct Map<K, V> {
     id: Option<MapId>,
     types: PhantomData<fn() -> (K, V)>,
@@ -37,6 +38,15 @@ impl<K, V> Map<K, V> {
     #[doc(hidden)]
     pub fn bind(&mut self, owner: Handle, number: u32) {
         self.id = Some(MapId { owner, number });
+    }
+
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn assert_bound(&self, owner: Option<Handle>, number: u32, name: &str) {
+        assert!(
+            self.id == owner.map(|owner| MapId { owner, number }),
+            "the map `{name}` was moved or replaced; move or remove its entries instead"
+        );
     }
 
     fn id(&self) -> MapId {

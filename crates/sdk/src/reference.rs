@@ -1,6 +1,7 @@
 //! References to objects, and the three ways to send to one: directly, through a promise, and one-way.
 //!
-//! A reference's type is a claim that only its object's own vat can check. It is checked before any state is lent.
+//! A reference's type is a claim that only its object's own vat can check. It is checked before any state is lent
+//! or deleted.
 
 use std::{marker::PhantomData, panic::Location, time::Duration};
 
@@ -128,6 +129,7 @@ impl<T: Object> Ref<T> {
     pub fn new(state: T) -> Self {
         let listed = crank::host(|_| Ok(crate::vat::find(T::CLASS).is_some()));
         assert!(listed, "`{}` is not listed in `vat!`", T::NAME);
+        state.assert_bound(None);
         history::trace(|trail| {
             cbor::with_encoded(Form::Plain, &state, |state| _ = trail.number(T::CLASS.into()).value(state));
         });
@@ -168,10 +170,16 @@ impl<T: Object> Ref<T> {
         })
     }
 
-    /// Deletes an object of this vat, with its maps. Calls to it are rejected as `Revoked` from now on.
+    /// Deletes an object of this vat, with its maps. Calls to it are rejected as `Revoked` from now on. Traps unless
+    /// it [is a `T` of this vat](Self::is_own).
+    #[track_caller]
     pub fn revoke(self) {
+        let at = Location::caller();
         trace_use(self.0, T::CLASS);
         history::unit_step(|| {
+            if !stored::is_own(self.0, T::CLASS) {
+                stored::not_own(T::NAME, at);
+            }
             if stored::is_old_code() {
                 stored::note_removal::<T>(
                     crank::host(|host| host.read(self.0).map(Value::to_buf)).as_value(),

@@ -2,7 +2,7 @@
 //!
 //! A record of version 1 is plain CBOR; a later one starts with a tag that gives its version. Older records are
 //! migrated as they are read. A newer one is never read, so old code cannot misunderstand it. An object is written
-//! back only if it changed.
+//! back only if it changed, and nothing is written that would not be read back the same.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -74,6 +74,9 @@ pub trait Object: Stored + Described {
     /// Tells the object's maps whose they are.
     #[doc(hidden)]
     fn bind(&mut self, owner: Handle);
+    /// Traps unless each map is the one that `bind` gave to `owner`, or with `None`, a new one.
+    #[doc(hidden)]
+    fn assert_bound(&self, owner: Option<Handle>);
     /// Reads a little of each map whose stored name is wanted.
     #[doc(hidden)]
     fn sample_maps(&self, is_wanted: fn(&str) -> bool);
@@ -152,6 +155,9 @@ pub(crate) fn store<T: Stored, R>(
         write_as_old_code(&mut encoder, state, replaces);
     } else {
         encoder.write(state);
+        if replaces != Some(encoder.as_value()) {
+            crank::check_written::<T>(state, split_version(encoder.as_value()).1);
+        }
     }
     keep(encoder.as_value())
 }
@@ -159,7 +165,9 @@ pub(crate) fn store<T: Stored, R>(
 #[cold]
 #[inline(never)]
 fn write_as_old_code<T: Stored>(encoder: &mut Encoder<'_>, state: &T, replaces: Option<Value<'_>>) {
-    let record = keep_new_fields(cbor::encode_as(Form::Exact, state), replaces.and_then(original::<T>));
+    let record = cbor::encode_as(Form::Exact, state);
+    crank::check_written::<T>(state, record.as_value());
+    let record = keep_new_fields(record, replaces.and_then(original::<T>));
     // A field that was kept may be one that this code knows by an alias, and has now written twice.
     decode::<T>(record.as_value());
     encoder.end_with(record.as_value());
@@ -190,6 +198,12 @@ pub(crate) fn is_own(object: Handle, class: u32) -> bool {
     crank::host(|host| host.class_of(object)) == Some(class)
 }
 
+#[cold]
+#[inline(never)]
+pub(crate) fn not_own(name: &str, at: &Location<'_>) -> ! {
+    panic!("the reference at {at} is not an unrevoked `{name}` of this vat")
+}
+
 /// Gives `look` a copy of the object's record, so that it can use the host.
 #[inline(always)]
 pub(crate) fn fetch<T: Object, R>(object: Handle, at: &Location<'_>, look: impl FnOnce(Value<'_>) -> R) -> R {
@@ -200,11 +214,6 @@ pub(crate) fn fetch<T: Object, R>(object: Handle, at: &Location<'_>, look: impl 
             crank::host(|host| host.read(object).map(|value| record.extend(value)));
         }
         is_own
-    }
-    #[cold]
-    #[inline(never)]
-    fn not_own(name: &str, at: &Location<'_>) -> ! {
-        panic!("the reference at {at} is not an unrevoked `{name}` of this vat")
     }
     let mut room = Room::new();
     let mut record = Draft::within(&mut room);
@@ -223,6 +232,7 @@ fn open<T: Object>(object: Handle, record: Value<'_>) -> T {
 
 #[inline(never)]
 fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
+    state.assert_bound(Some(object));
     store(state, Some(record), |changed| {
         if changed != record {
             crank::host(|host| host.write(object, changed));

@@ -13,7 +13,7 @@ use vatkeep_abi::{Delivery, End, Handle, Value, ValueBuf};
 use vatkeep_guest::AnyHost;
 
 use crate::{
-    Args, Arguments, Error, Object, Ref, Result, cbor, crank,
+    Args, Error, Object, Ref, Result, cbor, crank,
     history::{self, Head, History, Stop},
     schema::{self, Type},
     stored,
@@ -24,6 +24,8 @@ pub trait Vat: Object {
     /// Places that the check of an upgrade passes over, such as `"Shop.maps.orders.v1"` once no record has that version.
     /// A refusal gives the place's path, and a path covers all that is under it.
     const UNCHECKED: &'static [&'static str] = &[];
+    /// Object types, maps and fields that earlier code had, and whose data is to be lost, such as `"Shop.v1.motto"`.
+    const DROPPED: &'static [&'static str] = &[];
     /// Places that may change beyond what older code can read although calls are open on it, since they never read
     /// them. A call that does read one traps, and is kept for [`Vat::cancel`].
     const DESPITE_OPEN_CALLS: &'static [&'static str] = &[];
@@ -191,21 +193,6 @@ pub fn drive<T: Serialize>(call: &Call<'_>, method: impl Future<Output = Result<
         }
         Poll::Pending => Ok(Flow::Stopped),
     }
-}
-
-/// Never finishes: the caller's future is dropped, and the method takes its place.
-pub fn tail<T: Object, R>(
-    this: Ref<T>,
-    method: &'static str,
-    args: impl Arguments,
-) -> std::future::Pending<R> {
-    stop_for_tail(this.handle(), T::CLASS, method, cbor::encode_as(cbor::Form::Exact, args.as_list()));
-    std::future::pending()
-}
-
-fn stop_for_tail(target: Handle, class: u32, method: &'static str, args: ValueBuf) {
-    assert!(stored::is_own(target, class), "a tail call to `{method}` needs an object of this vat");
-    history::with(|history| history.stop(Stop::Tail { class, target, method, args }));
 }
 
 #[inline]

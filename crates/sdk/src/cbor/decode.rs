@@ -198,12 +198,14 @@ impl<'de> Decoder<'de> {
         }
     }
 
+    fn descend(&mut self) -> Result<(), Error> {
+        self.depth += 1;
+        if self.depth > MAX_DEPTH { Err(too_deep()) } else { Ok(()) }
+    }
+
     #[inline(never)]
     pub(super) fn open(&mut self, major: u8, what: &str) -> Result<Option<usize>, Error> {
-        self.depth += 1;
-        if self.depth > MAX_DEPTH {
-            return Err(Error::new(format_args!("nested more than {MAX_DEPTH} deep")));
-        }
+        self.descend()?;
         if self.eat(major | UNSTATED_LENGTH) { Ok(None) } else { self.length(major, what).map(Some) }
     }
 
@@ -270,8 +272,11 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.skipped.push(self.rest.len());
-        while self.eat(SOME) {}
         match (self.rest.first(), self.major()) {
+            (Some(&SOME), _) => {
+                self.descend()?;
+                self.deserialize_option(visitor).inspect(|_| self.depth -= 1)
+            }
             (_, UNSIGNED) => self.deserialize_u64(visitor),
             (_, NEGATIVE) => self.deserialize_i64(visitor),
             (_, BYTES) => self.deserialize_bytes(visitor),

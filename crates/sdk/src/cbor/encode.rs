@@ -1,4 +1,5 @@
-//! Writes CBOR in its shortest form, so equal values have equal bytes.
+//! Writes CBOR in its shortest form, so equal values have equal bytes. It refuses what is too deep to be read,
+//! and data that would be read as a reference.
 
 use std::mem::MaybeUninit;
 
@@ -11,6 +12,9 @@ use crate::buffer::{Buffer, Draft, Room};
 pub(crate) struct Encoder<'room> {
     to: Draft<'room>,
     form: Form,
+    depth: u32,
+    /// Where the body ended after the latest reference.
+    after_reference: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -18,6 +22,8 @@ pub(crate) enum Form {
     Plain,
     /// For what never leaves the vat. It keeps `Some(())` and `Some(None)` apart from `None`, as JSON cannot.
     Exact,
+    /// As exact, but even compact structs have their fields' names. It is for comparing values.
+    Named,
 }
 
 /// Writes a head that is followed by a number of 24 or more, and returns its length.
@@ -34,21 +40,22 @@ impl<'room> Encoder<'room> {
     /// For a value that is to be kept.
     #[inline(always)]
     pub(crate) fn new(form: Form) -> Self {
-        Self { to: Draft { body: Buffer::with_capacity(Room::BYTES), refs: Buffer::EMPTY }, form }
+        Self::onto(Draft { body: Buffer::with_capacity(Room::BYTES), refs: Buffer::EMPTY }, form)
     }
 
     #[inline(always)]
     pub(crate) fn within(room: &'room mut Room, form: Form) -> Self {
-        Self { to: Draft::within(room), form }
+        Self::onto(Draft::within(room), form)
     }
 
-    /// Panics if the value's own `Serialize` fails.
+    #[inline(always)]
+    fn onto(to: Draft<'room>, form: Form) -> Self {
+        Self { to, form, depth: 0, after_reference: 0 }
+    }
+
+    /// Panics if the value cannot be written.
     #[inline]
     pub(crate) fn write<T: Serialize + ?Sized>(&mut self, value: &T) {
-        #[cold]
-        fn unwritable(error: Error) -> ! {
-            panic!("a value cannot be written: {error}")
-        }
         value.serialize(self).unwrap_or_else(|error| unwritable(error));
     }
 
@@ -110,6 +117,27 @@ impl<'room> Encoder<'room> {
     pub(super) fn place(&mut self, handle: Handle) {
         self.head(UNSIGNED, self.to.refs.len() as u64);
         self.to.refs.push(handle);
+        self.after_reference = self.to.body.len();
+    }
+
+    /// Refuses the entry that has just been written if it looks like a reference and is none. Serde takes a key of
+    /// bytes for text, and spreads a flattened reference among other entries.
+    #[inline(always)]
+    fn check_entry(&self, key_at: usize) -> Result<(), Error> {
+        match self.to.body.get(key_at..) {
+            Some([0x44 | 0x64, b'$', b'r', b'e', b'f', UNSIGNED..NEGATIVE, ..])
+                if self.after_reference != self.to.body.len() =>
+            {
+                Err(Error::new(format_args!("a number under the key `$ref` would be read as a reference")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    #[inline(always)]
+    fn descend(&mut self) -> Result<(), Error> {
+        self.depth += 1;
+        if self.depth > MAX_DEPTH { Err(too_deep()) } else { Ok(()) }
     }
 
     fn big(&mut self, negative: bool, magnitude: u128) {
@@ -124,11 +152,13 @@ impl<'room> Encoder<'room> {
 
     #[inline(always)]
     fn open(&mut self, major: u8, len: Option<usize>) -> Result<Items<'_, 'room>, Error> {
+        let outer_depth = self.depth;
+        self.descend()?;
         match len {
             Some(len) => self.head(major, len as u64),
             None => self.raw(&[major | UNSTATED_LENGTH]),
         }
-        Ok(Items { encoder: self, needs_break: len.is_none(), absent: None })
+        Ok(Items { encoder: self, needs_break: len.is_none(), absent: None, outer_depth, key_at: 0 })
     }
 
     #[cold]
@@ -140,10 +170,10 @@ impl<'room> Encoder<'room> {
     }
 
     #[inline(always)]
-    fn variant(&mut self, name: &str) -> &mut Self {
-        self.raw(&[MAP | 1]);
-        self.name(name);
-        self
+    fn open_variant(&mut self, name: &str, major: u8, len: usize) -> Result<Items<'_, 'room>, Error> {
+        let outer_depth = self.depth;
+        self.open(MAP, Some(1))?.encoder.name(name);
+        self.open(major, Some(len)).map(|items| Items { outer_depth, ..items })
     }
 }
 
@@ -243,7 +273,7 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<(), Error> {
         let start = self.to.body.len();
         value.serialize(&mut *self)?;
-        if self.form == Form::Exact && matches!(self.to.body.get(start), Some(&(NULL | SOME))) {
+        if self.form != Form::Plain && matches!(self.to.body.get(start), Some(&(NULL | SOME))) {
             self.mark_some(start);
         }
         Ok(())
@@ -278,17 +308,14 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
     #[inline(always)]
     fn serialize_newtype_variant<T: Serialize + ?Sized>(
         self,
-        name: &str,
+        _: &str,
         _: u32,
         variant: &str,
         value: &T,
     ) -> Result<(), Error> {
-        if name == REF_STRUCT {
-            self.raw(REF_PREFIX);
-        } else {
-            self.variant(variant);
-        }
-        value.serialize(self)
+        let mut entry = self.open(MAP, Some(1))?;
+        entry.field(variant, value)?;
+        entry.close()
     }
 
     #[inline(always)]
@@ -314,7 +341,7 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
         variant: &str,
         len: usize,
     ) -> Result<Items<'a, 'room>, Error> {
-        self.variant(variant).open(LIST, Some(len))
+        self.open_variant(variant, LIST, len)
     }
 
     fn serialize_map(self, len: Option<usize>) -> Result<Items<'a, 'room>, Error> {
@@ -337,7 +364,7 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
         variant: &str,
         len: usize,
     ) -> Result<Items<'a, 'room>, Error> {
-        self.variant(variant).open(MAP, Some(len))
+        self.open_variant(variant, MAP, len)
     }
 }
 
@@ -347,33 +374,64 @@ pub(crate) struct Items<'a, 'room> {
     needs_break: bool,
     /// In a compact struct, how many fields have been left out since the last that was written.
     absent: Option<usize>,
+    outer_depth: u32,
+    /// Where a map's latest key begins.
+    key_at: usize,
 }
 
 impl Items<'_, '_> {
     #[inline(always)]
-    fn begin_field(&mut self, name: &str) {
+    fn field<T: Serialize + ?Sized>(&mut self, name: &str, value: &T) -> Result<(), Error> {
         #[inline(never)]
         fn leave_out(encoder: &mut Encoder<'_>, fields: usize) {
             (0..fields).for_each(|_| encoder.raw(&[ABSENT]));
         }
+        let key_at = self.encoder.to.body.len();
         match self.absent.as_mut().map(std::mem::take) {
             None => self.encoder.name(name),
             Some(0) => {}
             Some(fields) => leave_out(self.encoder, fields),
         }
+        self.item(value)?;
+        if name == REF_KEY { self.encoder.check_entry(key_at) } else { Ok(()) }
+    }
+
+    #[inline(always)]
+    fn item<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+        value.serialize(&mut *self.encoder)
+    }
+
+    #[inline(always)]
+    fn key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Error> {
+        self.key_at = self.encoder.to.body.len();
+        self.item(key)
+    }
+
+    #[inline(always)]
+    fn value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+        self.item(value)?;
+        self.encoder.check_entry(self.key_at)
+    }
+
+    #[inline(always)]
+    fn close(self) -> Result<(), Error> {
+        if self.needs_break {
+            self.encoder.raw(&[BREAK]);
+        }
+        self.encoder.depth = self.outer_depth;
+        Ok(())
     }
 }
 
 macro_rules! items {
-    ($($kind:ident: $($method:ident($($name:ident)?)),+;)+) => {$(
+    ($($kind:ident: $($method:ident($($name:ident)?) => $write:ident),+;)+) => {$(
         impl ser::$kind for Items<'_, '_> {
             type Ok = ();
             type Error = Error;
 
             $(#[inline(always)]
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: &str,)? value: &T) -> Result<(), Error> {
-                $(self.begin_field($name);)?
-                value.serialize(&mut *self.encoder)
+                self.$write($($name,)? value)
             }
 
             $(#[inline(always)]
@@ -385,21 +443,18 @@ macro_rules! items {
 
             #[inline(always)]
             fn end(self) -> Result<(), Error> {
-                if self.needs_break {
-                    self.encoder.raw(&[BREAK]);
-                }
-                Ok(())
+                self.close()
             }
         }
     )+};
 }
 
 items! {
-    SerializeSeq: serialize_element();
-    SerializeTuple: serialize_element();
-    SerializeTupleStruct: serialize_field();
-    SerializeTupleVariant: serialize_field();
-    SerializeMap: serialize_key(), serialize_value();
-    SerializeStruct: serialize_field(name);
-    SerializeStructVariant: serialize_field(name);
+    SerializeSeq: serialize_element() => item;
+    SerializeTuple: serialize_element() => item;
+    SerializeTupleStruct: serialize_field() => item;
+    SerializeTupleVariant: serialize_field() => item;
+    SerializeMap: serialize_key() => key, serialize_value() => value;
+    SerializeStruct: serialize_field(name) => field;
+    SerializeStructVariant: serialize_field(name) => field;
 }

@@ -38,9 +38,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
 use vatkeep_guest::text;
 
-use crate::buffer::Room;
+use crate::{Data, buffer::Room};
 
-/// The deepest nesting of lists and maps that is read.
+/// The deepest nesting of lists and maps that is read or written.
 pub const MAX_DEPTH: u32 = 64;
 
 // Major types, and the other first bytes that are used.
@@ -69,7 +69,7 @@ const BREAK: u8 = 0xff;
 /// A reference, up to its number.
 const REF_PREFIX: &[u8; 6] = REF_BODY.first_chunk().unwrap();
 
-/// Panics if the value's own `Serialize` fails.
+/// Panics if the value's own `Serialize` fails, if it is nested too deep, or if data in it would be read as a reference.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
     encode_as(Form::Plain, value)
 }
@@ -92,6 +92,38 @@ pub(crate) fn with_encoded<T: Serialize + ?Sized, R>(
     let mut encoder = Encoder::within(&mut room, form);
     encoder.write(value);
     look(encoder.as_value())
+}
+
+#[cold]
+fn unwritable(why: impl fmt::Display) -> ! {
+    panic!("a value cannot be written: {why}")
+}
+
+#[cold]
+fn too_deep() -> Error {
+    Error::new(format_args!("nested more than {MAX_DEPTH} deep"))
+}
+
+/// Panics unless `written`, the exact form of `value`, is read as a `T` that is the same. Serde's attributes allow
+/// types that lose or confuse what they write, and only reading can tell. Returns the copy.
+#[inline(never)]
+pub(crate) fn read_back<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
+    #[cold]
+    #[inline(never)]
+    fn compare<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
+        let name = std::any::type_name::<T>();
+        let copy = take_carefully::<T>(&mut &*written.body, written.refs, 0).unwrap_or_else(|error| {
+            unwritable(format_args!("this `{name}` could not be read back: {error}"))
+        });
+        if encode_as(Form::Named, &copy) != encode_as(Form::Named, value) {
+            unwritable(format_args!(
+                "this `{name}` would be read back as another value, as when an untagged enum has an earlier variant \
+                 that fits"
+            ));
+        }
+        copy
+    }
+    reading(written.refs, || quick::read_literally(written.body)).unwrap_or_else(|| compare(value, written))
 }
 
 pub fn decode<T: de::DeserializeOwned>(value: Value<'_>) -> Result<T, Error> {

@@ -122,20 +122,17 @@ pub(super) fn unreadable(
     complaints
 }
 
-/// Each name that is lost beside one that is gained. Under a new name, a map or an optional field would read as empty.
-pub(super) fn renamed(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
-    let only_in = |these: &Index<'_>, those: &Index<'_>| -> Vec<Place> {
-        let is_named = |place: &Place| matches!(place.role, Role::Class | Role::Map | Role::Field);
-        let is_alone =
-            |place: &&Place| is_named(place) && those.reaches(place) && those.get(&place.path).is_none();
-        these.places().filter(is_alone).cloned().collect()
+/// Each object type, map and field whose data the new code would leave behind, whether it is renamed, moved or removed.
+pub(super) fn dropped(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
+    let complain = |place: &Place| {
+        let what = match (new.get(&place.path), place.role) {
+            (Some(read), _) if read.kind == "Any" && !matches!(&*place.kind, "Any" | "") => "makes `Any` of",
+            (None, Role::Class) => "lacks the object type",
+            (None, Role::Map) => "lacks the map",
+            (None, Role::Field) => "lacks the field",
+            _ => return None,
+        };
+        Some((place.path.clone(), what.to_owned()))
     };
-    let gained = only_in(new, old);
-    let complain = |lost: Place| {
-        let gained = gained.iter().find(|gained| gained.parent() == lost.parent())?;
-        let whole =
-            if lost.role == Role::Class { "the vat".to_owned() } else { format!("`{}`", lost.parent()) };
-        Some((lost.path.clone(), format!("{whole} loses `{}` and gains `{}`", lost.name(), gained.name())))
-    };
-    only_in(old, new).into_iter().filter_map(complain).collect()
+    old.places().filter(|place| new.reaches(place)).filter_map(complain).collect()
 }

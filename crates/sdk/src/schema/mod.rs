@@ -26,10 +26,11 @@ fn is_within(path: &str, outer: &str) -> bool {
     path.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', '[']))
 }
 
-/// The places that a vat's author has excused from each half of the check.
+/// The places that a vat's author has excused from each part of the check.
 #[derive(Clone, Copy)]
 struct Excused {
     stored: &'static [&'static str],
+    dropped: &'static [&'static str],
     open_calls: &'static [&'static str],
 }
 
@@ -43,12 +44,6 @@ fn check(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
     };
     let (stored, old_code) = (Index::of(old, |_| true), Index::of(old, |place| !place.is_retired));
     let (new_code, written) = (Index::of(new, |_| true), Index::of(new, |place| place.is_written));
-    if let Some((_, what)) = first(compare::renamed(&old_code, &new_code), &[]) {
-        bail!(
-            "{what}. If that is a rename, keep the old name with #[serde(rename)], #[map(name)] or #[object(name)]; \
-             if not, remove the one in an upgrade of its own"
-        );
-    }
     let was_required = |required: &Place, stored: &Place| {
         stored.is_required && stored.names.iter().all(|name| required.names.contains(name))
     };
@@ -57,6 +52,12 @@ fn check(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
             "the new code cannot read what may be stored: `{path}` {what}. Make a new field an Option or give it \
              #[serde(default)]; for any other change, give the object or map value a `version` and a `from`. If no \
              record can be affected, list the place in `Vat::UNCHECKED`"
+        );
+    }
+    if let Some((path, what)) = first(compare::dropped(&old_code, &new_code), excused.dropped) {
+        bail!(
+            "the new code {what} `{path}`. If that is a rename, keep the old name with #[serde(rename)], #[map(name)] \
+             or #[object(name)]; if its data is to be lost, list the place in `Vat::DROPPED`"
         );
     }
     let stranded = compare::unreadable(&old_code, &written, |_, written| !written.may_be_skipped);
@@ -107,7 +108,10 @@ fn check_and_save(root: Handle, excused: Excused) -> Result<()> {
 /// Saves this code's schema, unless it would strand something. A schema cannot tell everything, so this also reads the
 /// root and a sample of each of its maps, and traps if it cannot.
 pub(crate) fn adopt<V: Vat>(root: Ref<V>) -> Result<()> {
-    check_and_save(root.handle(), Excused { stored: V::UNCHECKED, open_calls: V::DESPITE_OPEN_CALLS })?;
+    check_and_save(
+        root.handle(),
+        Excused { stored: V::UNCHECKED, dropped: V::DROPPED, open_calls: V::DESPITE_OPEN_CALLS },
+    )?;
     root.read(|root| {
         root.sample_maps(|map| {
             let path = [V::NAME, ".maps.", map].concat();

@@ -89,7 +89,8 @@ vat_with!(no_from, [version = 2] { paid: u32 }, { size: u32 }, { Shut, Held { by
 vat_with!(optional, [] { paid: u32, #[serde(default)] tip: u64 }, { size: u32, colour: Option<String> }, { Shut, Held { by: u64 } });
 vat_with!(wider, [] { paid: Option<i64> }, { size: u128 }, { Shut, Held { by: u64 } });
 vat_with!(more_states, [] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 }, Lost });
-vat_with!(unpaid, [] {}, { size: u32 }, { Shut, Held { by: u64 } });
+vat_with!(unpaid, [] {}, { size: u32 }, { Shut, Held { by: u64 } }; const DROPPED: &[&str] = &["Drawer.maps.things.v1.paid"];);
+vat_with!(first_again, [] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 } }; const DROPPED: &[&str] = &["Drawer.maps.things.v1.tip", "Drawer.maps.things.v1.inner[][1].colour"];);
 vat_with!(paid_again, [] { paid: Option<String> }, { size: u32 }, { Shut, Held { by: u64 } });
 vat_with!(
     versioned, [version = 2, from = first::Thing] { paid: String }, {}, {},
@@ -176,7 +177,7 @@ fn what_every_record_can_be_read_as_is_accepted() {
     for code in [optional::run, wider::run, more_states::run, unpaid::run, versioned::run] {
         assert_eq!(refusal(&[first::run, code], false), None);
     }
-    assert_eq!(refusal(&[first::run, optional::run, first::run], true), None);
+    assert_eq!(refusal(&[first::run, optional::run, first_again::run], true), None);
 }
 
 #[test]

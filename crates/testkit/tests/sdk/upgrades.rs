@@ -113,6 +113,7 @@ mod other_units {
 
     impl Vat for Shop {
         const DESPITE_OPEN_CALLS: &[&str] = &["Shop.v2"];
+        const DROPPED: &[&str] = &["Shop.maps.orders"];
 
         fn start(_: Args) -> Result<Ref<Self>> {
             bail!("only an upgrade leads here")

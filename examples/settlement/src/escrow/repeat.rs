@@ -24,6 +24,7 @@ impl Sent {
     }
 }
 
+#[tails]
 impl Run {
     pub fn is_repeat(&self) -> bool {
         self.legs.iter().any(|leg| leg.met_before().is_some())

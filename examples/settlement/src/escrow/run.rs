@@ -59,6 +59,7 @@ fn made_no_hold(refusal: &Error) -> bool {
     refusal.effect() == Some(Effect::DidNotRun) || refusal.code() == Some(Code::Threw)
 }
 
+#[tails]
 pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bool) -> Result<Status> {
     settlement.check()?;
     let (number, legs) = match this.update(|escrow| escrow.begin(this, &settlement, direct))? {
@@ -111,6 +112,7 @@ impl Escrow {
     }
 }
 
+#[tails]
 impl Run {
     pub fn holds(&self) -> Vec<Promise<Ref<Hold>>> {
         self.legs.iter().map(|leg| leg.hold).collect()

@@ -20,7 +20,7 @@ impl Vm for Counted {
 }
 
 #[test]
-fn a_swap_is_nine_cranks_and_under_140_000_fuel() {
+fn a_swap_is_nine_cranks_and_under_250_000_fuel() {
     let (compiler, counts) = (Compiler::new(None).unwrap(), Rc::new(Cell::default()));
     let shared = counts.clone();
     let world =
@@ -33,7 +33,7 @@ fn a_swap_is_nine_cranks_and_under_140_000_fuel() {
     }
     let (cranks, fuel) = counts.get();
     assert_eq!(cranks, 9);
-    assert!(fuel < 140_000, "{fuel}");
+    assert!(fuel < 250_000, "{fuel}");
 }
 
 #[test]

@@ -100,6 +100,8 @@ pub struct Ledger {
 }
 
 impl Vat for Ledger {
+    const DROPPED: &[&str] = &["Ledger", "Mandate", "Hold", "LedgerReader"];
+
     fn start(_: Args) -> Result<Ref<Self>> {
         bail!("only an upgrade leads here")
     }

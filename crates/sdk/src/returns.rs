@@ -1,0 +1,68 @@
+//! What a method's return type means, however it is spelt.
+//!
+//! Rust has no specialisation, but it prefers an inherent constant to a trait's. `#[methods]` asks [`Kind`] about each
+//! type, and picks its [`Returns`] by the answers.
+
+use std::marker::PhantomData;
+
+use crate::{Error, Promise, Result};
+
+pub struct Kind<T>(PhantomData<T>);
+
+/// The answers for every other type.
+pub trait OtherKind {
+    const FAILS: bool = false;
+    const FOLLOWS: bool = false;
+}
+
+impl<T> OtherKind for Kind<T> {}
+
+impl<T, E> Kind<Result<T, E>> {
+    pub const FAILS: bool = true;
+}
+
+impl<T> Kind<Promise<T>> {
+    pub const FOLLOWS: bool = true;
+}
+
+impl<T, E> Kind<Result<Promise<T>, E>> {
+    pub const FOLLOWS: bool = true;
+}
+
+pub trait Returns<const FAILS: bool, const FOLLOWS: bool> {
+    /// What the method gives to the kernel.
+    type Reply;
+    /// What its caller gets. The kernel makes a call's result follow a promise that its method returns.
+    type Value;
+
+    fn into_result(self) -> Result<Self::Reply>;
+}
+
+macro_rules! returns {
+    ($($follows:literal: $reply:ty;)+) => {$(
+        impl<T> Returns<false, $follows> for $reply {
+            type Reply = Self;
+            type Value = T;
+
+            #[inline(always)]
+            fn into_result(self) -> Result<Self> {
+                Ok(self)
+            }
+        }
+
+        impl<T, E: Into<Error>> Returns<true, $follows> for Result<$reply, E> {
+            type Reply = $reply;
+            type Value = T;
+
+            #[inline(always)]
+            fn into_result(self) -> Result<$reply> {
+                self.map_err(Into::into)
+            }
+        }
+    )+};
+}
+
+returns! {
+    false: T;
+    true: Promise<T>;
+}

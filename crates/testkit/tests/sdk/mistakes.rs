@@ -1,0 +1,192 @@
+//! What the SDK cannot honour is never committed.
+
+use vatkeep_sdk::prelude::*;
+use vatkeep_testkit::{Remote, World};
+
+vat!(Wallet, Ticket);
+
+type Fallible<T> = Result<T>;
+type Later = Promise<u64>;
+
+#[object]
+#[derive(Default)]
+pub struct Wallet {
+    cash: u64,
+    today: Map<u64, u64>,
+    yesterday: Map<u64, u64>,
+}
+
+#[object]
+pub struct Ticket {}
+
+#[methods]
+impl Ticket {}
+
+impl Vat for Wallet {
+    fn start(_: Args) -> Result<Ref<Self>> {
+        let wallet = Ref::new(Self::default());
+        wallet.update(|wallet| wallet.today.insert(&1, &2));
+        Ok(wallet)
+    }
+}
+
+struct Refund(Ref<Wallet>);
+
+impl Drop for Refund {
+    fn drop(&mut self) {
+        self.0.update(|wallet| wallet.cash += 60);
+    }
+}
+
+async fn count_and_go_on(this: Ref<Wallet>) -> u64 {
+    Wallet::count(this, 1).await + 1
+}
+
+#[tails]
+async fn pass_on(this: Ref<Wallet>, left: u64) -> u64 {
+    match left {
+        0 => tail!(Wallet::count(this, 0)),
+        _ => Wallet::count(this, left).await,
+    }
+}
+
+#[methods]
+impl Wallet {
+    pub fn show(&self) -> (u64, Option<u64>) {
+        (self.cash, self.today.get(&1))
+    }
+
+    pub fn add(&mut self, amount: u64) -> Fallible<u64> {
+        self.cash += amount;
+        ensure!(amount != 13, "unlucky");
+        Ok(self.cash)
+    }
+
+    pub async fn add_async(this: Ref<Self>, amount: u64) -> Fallible<Later> {
+        this.update(|wallet| wallet.add(amount))?;
+        Ok(this.add(0))
+    }
+
+    pub fn spawn(&self) -> Ref<Self> {
+        Ref::new(Self::default())
+    }
+
+    pub fn hand_in(&self, ticket: Ref<Ticket>) {
+        ticket.revoke();
+    }
+
+    pub fn move_map(&mut self, this: Ref<Self>, how: String) {
+        self.cash += 1;
+        match how.as_str() {
+            "take" => self.yesterday = std::mem::take(&mut self.today),
+            "swap" => std::mem::swap(&mut self.today, &mut self.yesterday),
+            "reset" => *self = Self::default(),
+            _ => {
+                Ref::new(std::mem::take(self));
+                this.revoke();
+            }
+        }
+    }
+
+    pub async fn guarded(this: Ref<Self>, by_tail: bool) -> u64 {
+        let refund = Refund(this);
+        if by_tail {
+            tail!(Self::count(this, 0));
+        }
+        sleep(Duration::ZERO).await;
+        std::mem::forget(refund);
+        0
+    }
+
+    pub async fn count(this: Ref<Self>, left: u64) -> u64 {
+        if left == 0 {
+            return 7;
+        }
+        tail!(Self::count(this, left - 1))
+    }
+
+    pub async fn nest(this: Ref<Self>, how: String) -> u64 {
+        match how.as_str() {
+            "method" => Self::count(this, 1).await + 1,
+            "marked helper" => pass_on(this, 0).await + 1,
+            "unmarked helper" => count_and_go_on(this).await,
+            "itself" => Box::pin(Self::nest(this, "tail".to_owned())).await + 1,
+            "tail" => tail!(Self::count(this, 0)),
+            "last" => pass_on(this, 2).await,
+            _ => {
+                sleep(Duration::ZERO).await;
+                if how == "returned" {
+                    return pass_on(this, 0).await;
+                }
+                Self::count(this, 0).await + 1
+            }
+        }
+    }
+}
+
+fn wallet(world: &World) -> Remote<'_, Wallet> {
+    let [kernel] = world.kernels();
+    world.deploy(kernel, "wallet", run, ())
+}
+
+#[track_caller]
+fn assert_trapped<T>(result: Result<T>, why: &str) {
+    let error = result.err().expect("it should have trapped");
+    assert!(error.code() == Some(Code::Trapped) && error.message().contains(why), "{error}");
+}
+
+#[test]
+fn an_error_rolls_back_however_its_type_is_spelt() {
+    let world = World::new();
+    let wallet = wallet(&world);
+    for method in ["add", "add_async"] {
+        let failed = wallet.call::<Any>(method, (13,)).wait();
+        assert_eq!(failed.map_err(|error| error.code()), Err(Some(Code::Threw)));
+    }
+    assert_eq!(wallet.show().wait(), Ok((0, Some(2))));
+    assert_eq!((wallet.add(1).wait(), wallet.add_async(2).wait()), (Ok(1), Ok(3)));
+}
+
+#[test]
+fn an_object_of_another_type_is_not_revoked() {
+    let world = World::new();
+    let wallet = wallet(&world);
+    let other = wallet.spawn().wait().unwrap();
+    assert_trapped(wallet.hand_in(other.cast()).wait(), "is not an unrevoked `Ticket`");
+    assert_eq!(world.remote(other).show().wait(), Ok((0, None)));
+}
+
+#[test]
+fn a_map_cannot_be_moved_or_replaced() {
+    let world = World::new();
+    let wallet = wallet(&world);
+    for how in ["take", "swap", "reset"] {
+        assert_trapped(wallet.move_map(how).wait(), "the map `today` was moved or replaced");
+    }
+    assert_eq!(wallet.show().wait(), Ok((0, Some(2))));
+    let other = world.remote(wallet.spawn().wait().unwrap());
+    assert_trapped(other.move_map("to a new object").wait(), "the map `today` was moved or replaced");
+}
+
+#[test]
+fn a_destructor_does_nothing_at_an_await_or_a_tail_call() {
+    let world = World::new();
+    let wallet = wallet(&world);
+    for by_tail in [false, true] {
+        let result = wallet.guarded(by_tail).wait();
+        assert_eq!(wallet.show().wait(), Ok((0, Some(2))));
+        assert_trapped(result, "a destructor");
+    }
+}
+
+#[test]
+fn a_tail_call_never_skips_the_rest_of_a_caller() {
+    let world = World::new();
+    let wallet = wallet(&world);
+    for how in ["method", "marked helper", "unmarked helper", "itself"] {
+        assert_trapped(wallet.nest(how).wait(), "would skip the rest of a caller");
+    }
+    for (how, result) in [("tail", 7), ("last", 7), ("returned", 7), ("no tail", 8)] {
+        assert_eq!(wallet.nest(how).wait(), Ok(result), "{how}");
+    }
+}

@@ -1,0 +1,237 @@
+//! Whatever a vat stores, saves or sends comes back equal, or is refused when it is written.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use vatkeep_sdk::prelude::*;
+use vatkeep_testkit::{Remote, World};
+
+vat!(Safe);
+
+/// Defines `#[record]`s that can be compared.
+macro_rules! records {
+    ($($(#[$attribute:meta])* ($($option:ident)?) $kind:ident $name:ident $body:tt)+) => {
+        $(#[record($($option)?)] #[derive(Clone, PartialEq, Debug)] $(#[$attribute])* pub $kind $name $body)+
+    };
+}
+
+records! {
+    (compact) struct Credit { credit: u64 }
+    (compact) struct Debit { debit: u64 }
+    (compact) struct Party { #[serde(default, skip_serializing_if = "Option::is_none")] name: Option<String>, account: u64 }
+    () struct Flat { first: u8, #[serde(flatten)] rest: BTreeMap<String, Node> }
+
+    #[serde(untagged)]
+    () enum Loose {
+        Credit(Credit),
+        Debit(Debit),
+        Number(u64),
+        Text(String),
+        Bytes(Bytes),
+        Link(Ref),
+        Names(BTreeMap<String, Loose>),
+        Keys(BTreeMap<Bytes, Loose>),
+    }
+
+    #[serde(tag = "type")]
+    () enum Tagged { Paid { to: Party }, Limit { limit: Option<Option<u64>> }, Wide { sum: i128 }, Link { to: Ref } }
+
+    () enum Node {
+        Nothing,
+        Link(Ref),
+        Numbers(u64, i64, u128, i128),
+        Maybe(Option<Option<()>>),
+        Party(Party),
+        List(Vec<Node>),
+        Names(BTreeMap<String, u64>),
+        Wide(BTreeMap<u128, Node>),
+        Inner(Box<Node>),
+        Loose(Loose),
+        Tagged(Tagged),
+        Flat(Flat),
+    }
+}
+
+/// Makes the value of a seed.
+struct Maker {
+    rng: Rng,
+    link: Ref,
+    /// It used a form that cannot hold every value.
+    may_be_refused: bool,
+}
+
+impl Maker {
+    fn number(&mut self) -> u64 {
+        self.rng.u64(..).unbounded_shr(self.rng.u32(..80))
+    }
+
+    fn word(&mut self) -> String {
+        let word = self.rng.choice(["$ref", "$rex", "", "é", "a", "b", "first", "type"]).unwrap();
+        self.may_be_refused |= word == "$ref";
+        word.to_owned()
+    }
+
+    fn some<T, C: FromIterator<T>>(&mut self, item: impl Fn(&mut Self) -> T) -> C {
+        (0..self.rng.u8(..3)).map(|_| item(self)).collect()
+    }
+
+    fn party(&mut self) -> Party {
+        Party { name: self.rng.bool().then(|| self.word()), account: self.number() }
+    }
+
+    fn loose(&mut self) -> Loose {
+        match self.rng.u8(..10) {
+            0 => Loose::Credit(Credit { credit: self.number() }),
+            1 => Loose::Debit(Debit { debit: self.number() }),
+            2 => Loose::Text(self.word()),
+            3 => Loose::Bytes(self.word().into_bytes().into()),
+            4 => Loose::Link(self.link),
+            5 => Loose::Names(self.some(|maker| (maker.word(), maker.loose()))),
+            6 => Loose::Keys([(self.word().into_bytes().into(), Loose::Number(0))].into()),
+            7 => Loose::Names([(self.word(), Loose::Number(0))].into()),
+            _ => Loose::Number(self.number()),
+        }
+    }
+
+    fn node(&mut self) -> Node {
+        let choice = self.rng.u8(..16);
+        self.may_be_refused |= choice >= 10;
+        let wide = self.rng.u128(..) >> self.rng.u32(..128);
+        match choice {
+            0 => Node::Nothing,
+            1 => Node::Link(self.link),
+            2 => Node::Numbers(self.number(), self.rng.i64(..), wide, !wide as i128),
+            3 => Node::Maybe(self.rng.choice([None, Some(None), Some(Some(()))]).unwrap()),
+            4 => Node::Party(self.party()),
+            5 => Node::List(self.some(Self::node)),
+            6 => Node::Names(self.some(|maker| (maker.word(), maker.number()))),
+            7 => Node::Wide([(wide, self.node())].into()),
+            8 => Node::Tagged(Tagged::Limit {
+                limit: self.rng.choice([None, Some(None), Some(Some(1))]).unwrap(),
+            }),
+            9 => Node::Tagged(Tagged::Link { to: self.link }),
+            10 => nested(self.rng.u32(55..70), Node::Link(self.link)),
+            11 => Node::Tagged(Tagged::Paid { to: self.party() }),
+            12 => Node::Tagged(Tagged::Wide { sum: wide as i128 }),
+            13 => Node::Flat(Flat { first: 1, rest: self.some(|maker| (maker.word(), maker.node())) }),
+            _ => Node::Loose(self.loose()),
+        }
+    }
+}
+
+fn nested(depth: u32, inner: Node) -> Node {
+    (0..depth).fold(inner, |inner, _| Node::Inner(Box::new(inner)))
+}
+
+fn make(seed: u64, link: Ref<Safe>) -> (Node, bool) {
+    let mut maker = Maker { rng: Rng::with_seed(seed), link: link.cast(), may_be_refused: false };
+    (maker.node(), maker.may_be_refused)
+}
+
+#[object]
+pub struct Safe {
+    /// Never given out, and first in the record's table.
+    secret: Option<Ref<Safe>>,
+    field: Option<Node>,
+    entries: Map<u64, Node>,
+}
+
+impl Vat for Safe {
+    fn start(_: Args) -> Result<Ref<Self>> {
+        let safe = |secret| Ref::new(Self { secret, field: None, entries: Map::new() });
+        Ok(safe(Some(safe(None))))
+    }
+}
+
+#[methods]
+impl Safe {
+    pub fn may_be_refused(&self, this: Ref<Self>, seed: u64) -> bool {
+        make(seed, this).1
+    }
+
+    pub fn put(&mut self, this: Ref<Self>, seed: u64, in_map: bool) {
+        let (node, _) = make(seed, this);
+        if in_map { self.entries.insert(&seed, &node) } else { self.field = Some(node) }
+    }
+
+    pub fn has(&self, this: Ref<Self>, seed: u64, in_map: bool) -> bool {
+        (if in_map { self.entries.get(&seed) } else { self.field.clone() }) == Some(make(seed, this).0)
+    }
+
+    pub async fn in_a_step(this: Ref<Self>, seed: u64) -> bool {
+        let node = this.read(|_| make(seed, this).0);
+        sleep(Duration::ZERO).await;
+        node == make(seed, this).0
+    }
+
+    pub async fn in_a_tail_call(this: Ref<Self>, seed: u64) -> bool {
+        tail!(Self::compare(this, seed, make(seed, this).0))
+    }
+
+    async fn compare(this: Ref<Self>, seed: u64, node: Node) -> bool {
+        sleep(Duration::ZERO).await;
+        node == make(seed, this).0
+    }
+
+    pub fn put_nested(&mut self, depth: u32) {
+        self.entries.insert(&0, &nested(depth, Node::Nothing));
+    }
+
+    pub fn get_nested(&self, depth: u32) -> Node {
+        nested(depth, Node::Nothing)
+    }
+
+    pub fn tally(&self, this: Ref<Self>, word: String) -> (Ref<Self>, BTreeMap<String, u64>) {
+        (this, [(word, 0)].into())
+    }
+}
+
+fn safe(world: &World) -> Remote<'_, Safe> {
+    let [kernel] = world.kernels();
+    world.deploy(kernel, "safe", run, ())
+}
+
+fn is_refusal(error: &Error) -> bool {
+    error.effect() == Some(Effect::DidNotRun) && error.message().contains("a value cannot be written")
+}
+
+#[test]
+fn a_value_that_is_kept_comes_back_equal() {
+    let world = World::new();
+    let safe = safe(&world);
+    let (mut kept, mut refused) = (0, 0);
+    for seed in 0..1500 {
+        let stored = |in_map| safe.put(seed, in_map).wait().and_then(|()| safe.has(seed, in_map).wait());
+        for outcome in
+            [stored(false), stored(true), safe.in_a_step(seed).wait(), safe.in_a_tail_call(seed).wait()]
+        {
+            match outcome {
+                Ok(true) => kept += 1,
+                Err(error) if is_refusal(&error) && safe.may_be_refused(seed).wait() == Ok(true) => {
+                    refused += 1
+                }
+                other => panic!("seed {seed}: {other:?}"),
+            }
+        }
+    }
+    assert!(kept > 4000 && refused > 400, "{kept} kept and {refused} refused");
+}
+
+#[test]
+fn the_limit_on_depth_holds_for_the_writer() {
+    let world = World::new();
+    let safe = safe(&world);
+    safe.put_nested(64).wait().unwrap();
+    assert_eq!(safe.get_nested(64).wait(), Ok(nested(64, Node::Nothing)));
+    for error in [safe.put_nested(65).wait().unwrap_err(), safe.get_nested(65).wait().unwrap_err()] {
+        assert!(is_refusal(&error) && error.message().contains("nested more than 64 deep"), "{error}");
+    }
+}
+
+#[test]
+fn data_is_never_sent_as_a_reference() {
+    let world = World::new();
+    let safe = safe(&world);
+    safe.tally("$rex").wait().unwrap();
+    assert!(is_refusal(&safe.tally("$ref").wait().unwrap_err()));
+}
