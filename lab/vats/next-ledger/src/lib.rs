@@ -100,7 +100,7 @@ pub struct Ledger {
 }
 
 impl Vat for Ledger {
-    const DROPPED: &[&str] = &["Ledger", "Mandate", "Hold", "LedgerReader"];
+    const DROPPED: &[&str] = &["Ledger", "Teller", "Hold", "LedgerReader"];
 
     fn start(_: Args) -> Result<Ref<Self>> {
         bail!("only an upgrade leads here")
