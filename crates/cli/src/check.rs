@@ -97,6 +97,10 @@ impl Survey {
         if let Some(trouble) = this.and_then(|copy| copy.trouble.as_ref()) {
             self.add(Severity::Critical, format!("this copy is not sound: {trouble}"));
         }
+        if copies.leader.is_some() && copies.copies.iter().filter(|copy| copy.voter).count() == 1 {
+            let text = "calls are confirmed on one disk until the new copies are filled; see `vatkeep copies status`";
+            self.add(Severity::Critical, text.into());
+        }
         if copies.leader.is_none() && copies.role != CopyRole::Down {
             self.add(Severity::Critical, "no copy is known to lead; see `vatkeep copies status`".into());
         }

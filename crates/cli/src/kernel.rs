@@ -206,7 +206,7 @@ impl IncarnationVerb {
     pub fn run(self, operator: &Operator) -> Result<()> {
         let lock = stopped(operator)?;
         let Self::New(consent) = self else {
-            ensure!(operator.dir.pending_incarnation().is_some(), "no new incarnation is pending");
+            ensure!(operator.dir.has_pending_incarnation()?, "no new incarnation is pending");
             operator.dir.cancel_new_incarnation()?;
             return operator.output.done("The next start carries on from the store.");
         };

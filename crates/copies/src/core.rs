@@ -10,7 +10,12 @@ use fastrand::Rng;
 use vatkeep_store::{Disk, Error, Options, Result, SimDisk, Store};
 
 use crate::{
-    Config, Output, Status, Trouble, measures::Times, message::Pledge, running::Running, transfer::Reading,
+    Config, Output, Status, Trouble,
+    leaving::Leaving,
+    measures::Times,
+    message::Pledge,
+    running::{Held, Running},
+    transfer::Reading,
 };
 
 pub(crate) const BEATS_PER_TICK: u64 = 4;
@@ -58,6 +63,8 @@ pub(crate) struct Context {
     pub unfit_until_tick: u64,
     /// What this copy had promised when its store failed, until it promises more.
     pub pledge: Option<Pledge>,
+    /// What its store held then.
+    pub held: Option<Held>,
 }
 
 impl Context {
@@ -90,6 +97,7 @@ pub struct Core {
     options: Options,
     context: Context,
     running: Option<Running>,
+    leaving: Option<Leaving>,
     /// Why the store is closed. While it is damaged, `running` only listens, on an empty stand-in.
     trouble: Option<Error>,
     openings: u64,
@@ -168,12 +176,14 @@ impl Core {
             in_hand: InHand::default(),
             unfit_until_tick: 0,
             pledge: None,
+            held: None,
         };
         let mut core = Self {
             disk,
             options,
             context,
             running: None,
+            leaving: None,
             trouble: None,
             openings: 0,
             busy: [false; 2],
@@ -227,6 +237,7 @@ impl Core {
         }
         self.context.beat += 1;
         self.context.tick = self.context.beat / BEATS_PER_TICK;
+        self.leaving.iter_mut().for_each(|leaving| leaving.tick(&mut self.context));
         if self.running.is_none()
             && self.busy == [false; 2]
             && self.context.tick >= self.retry_tick
@@ -271,6 +282,8 @@ impl Core {
         self.context.failure = Some((self.context.tick, Trouble::from(&error)));
         if let Some(mut running) = self.running.take() {
             self.context.config.trusted = running.has_joined();
+            self.context.config.may_found &= running.store().durable().index == 0;
+            self.context.held = Some(running.held());
             self.context.pledge = running.pledge().or(self.context.pledge);
             running.stop(&mut self.context, &error);
         }
@@ -301,6 +314,7 @@ impl Core {
     }
 
     pub fn receive(&mut self, bytes: &[u8]) {
+        self.leaving.iter_mut().for_each(|leaving| leaving.receive(&mut self.context, bytes));
         self.step(|running, context| running.receive(context, bytes));
     }
 
@@ -314,6 +328,7 @@ impl Core {
 
     /// The connection to a copy has closed. If that copy led, an election need not wait out the whole timeout.
     pub fn lost(&mut self, copy: u64) {
+        self.leaving.iter_mut().for_each(|leaving| leaving.lose(&mut self.context, copy));
         self.step(|running, context| {
             running.suspect(context, copy);
             Ok(())
@@ -422,6 +437,14 @@ impl Core {
         });
     }
 
+    /// The tenure's kernel runs as this incarnation, and its boot's record is durable. Every copy is told.
+    pub fn set_incarnation(&mut self, tenure: u64, incarnation: u64) {
+        self.step(|running, context| {
+            running.set_incarnation(context, tenure, incarnation);
+            Ok(())
+        });
+    }
+
     /// Asks the given copy, or the one that is least behind, to lead. Returns which was asked.
     pub fn hand_over(&mut self, to: Option<u64>) -> Result<u64, String> {
         let asked = self.step(|running, context| Ok(running.hand_over(context, to)));
@@ -440,14 +463,18 @@ impl Core {
         });
     }
 
-    /// The process is about to end. It does nothing more, and tells another copy what it has promised, so that its
-    /// successor need hear from only that one.
+    /// The process is about to end. It does nothing more but tell another copy what it has promised, so that its
+    /// successor need hear from only that one. Carry its messages until [`Core::has_left`].
     pub fn leave(&mut self) {
         self.retry_tick = u64::MAX;
         self.openings += 1;
-        if let Some(mut running) = self.running.take() {
-            running.leave(&mut self.context);
+        if let Some(running) = self.running.take() {
+            self.leaving = running.leave(&mut self.context);
         }
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.running.is_none() && self.leaving.as_ref().is_none_or(Leaving::is_over)
     }
 
     /// The operator's override: rejoin on the word of the copies that answer. If this copy's disk is empty or old,

@@ -22,6 +22,8 @@ pub(crate) trait Internals {
     /// Sends the copy no entries until the checkpoint at `index` has been reported on. Returns whether it is a member.
     fn await_checkpoint(&mut self, copy: u64, index: u64) -> bool;
     fn set_window(&mut self, copy: u64, messages: usize);
+    /// One that the copy takes only if it has all that it was sent, and that Raft does not count as sent.
+    fn empty_append(&self, copy: u64) -> Option<Message>;
     /// Proposes them all in one message to each follower. This copy must lead, and not be handing over.
     fn propose_all(&mut self, records: impl IntoIterator<Item = Vec<u8>>);
 }
@@ -57,6 +59,24 @@ impl Internals for RawNode<RaftLog> {
 
     fn set_window(&mut self, copy: u64, messages: usize) {
         self.raft.adjust_max_inflight_msgs(copy, messages);
+    }
+
+    fn empty_append(&self, copy: u64) -> Option<Message> {
+        let (raft, log) = (&self.raft, &self.raft.raft_log);
+        let index = raft.prs().get(copy)?.next_idx - 1;
+        // The crate gives zero for an entry that has left the log.
+        let log_term = log.term(index).ok().filter(|&term| term > 0)?;
+        let (msg_type, term, commit) = (MessageType::MsgAppend, raft.term, log.committed);
+        Some(Message {
+            msg_type,
+            from: raft.id,
+            to: copy,
+            term,
+            index,
+            log_term,
+            commit,
+            ..Default::default()
+        })
     }
 
     fn propose_all(&mut self, records: impl IntoIterator<Item = Vec<u8>>) {

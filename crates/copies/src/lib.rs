@@ -9,6 +9,7 @@
 
 mod core;
 mod internals;
+mod leaving;
 mod link;
 mod measures;
 mod members;
@@ -38,7 +39,7 @@ pub struct Config {
     pub wanted: Vec<u64>,
     /// This copy may begin from an empty store, if all the others are empty too. Set it on one copy at most.
     pub may_found: bool,
-    /// This process has had the store open until now, so the store cannot have gone back in time.
+    /// This process has served from the store until now, as the kernel's only copy.
     pub trusted: bool,
     /// The leader sends a heartbeat every two ticks, and a follower stands after 11 without one. Under traffic they count
     /// in beats, which are a quarter as long.
@@ -85,6 +86,8 @@ pub enum Output {
     Note(String),
     /// See [`Core::set_notice`].
     Notice(bytes::Bytes),
+    /// What the leader gave to [`Core::set_incarnation`].
+    Incarnation(u64),
 }
 
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {

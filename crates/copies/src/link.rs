@@ -11,7 +11,7 @@ use crate::{
     Trouble,
     core::BEATS_PER_TICK,
     measures::Times,
-    message::{Envelope, Pledge, Report, Stamp, Vitals},
+    message::{Body, Envelope, Lineage, Pledge, Report, Stamp, VERSION, Vitals},
 };
 
 /// A copy that has been silent for this long is reported as unreachable.
@@ -27,6 +27,11 @@ pub(crate) struct Link {
     pub report: Option<Report>,
     /// As it last reported, in any session.
     pub committed_index: u64,
+    /// The lineage of its entries if it has any, and [`Report::original`]. Both are as it last reported, in any session.
+    pub holds: Option<Lineage>,
+    pub is_original: bool,
+    /// What had been committed when it was last out of reach.
+    pub missed_index: u64,
     /// Its log is of another lineage.
     pub foreign: bool,
     pub notice_taken: u64,
@@ -68,6 +73,10 @@ impl Link {
         Verdict::NewSession
     }
 
+    pub fn envelope(&self, from: u64, to: u64, lineage: Option<Lineage>, body: Body) -> Envelope {
+        Envelope { version: VERSION, from, to, stamp: self.ours, echo: self.theirs, lineage, body }
+    }
+
     pub fn heard_within(&self, ticks: u64, now_tick: u64) -> bool {
         self.heard_at_beat.is_some_and(|beat| now_tick - beat / BEATS_PER_TICK <= ticks)
     }
@@ -93,7 +102,6 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::{Body, VERSION};
 
     fn from(session: u64, echo: Stamp) -> Envelope {
         let stamp = Stamp { session, met: 0 };

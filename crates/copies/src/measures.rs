@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+/// A copy has caught up once it lacks nothing older than this, which allows for any supported round trip.
+pub(crate) const LAG_TICKS: u64 = 40;
 /// The longest delay is remembered less an eighth after each this many ticks.
 const FADE_TICKS: u64 = 200;
 const SAMPLES: usize = 16;
@@ -50,6 +52,22 @@ impl Jitter {
         let late_us = slept_us.saturating_sub(slept_beats * beat_us);
         let faded_us = self.us - self.us * slept_beats / JITTER_FADE;
         self.us = faded_us.max(late_us.min(2 * self.us + JITTER_STEP_US));
+    }
+}
+
+/// The commit index at each of the last ticks, the latest first.
+#[derive(Default)]
+pub(crate) struct Commits(VecDeque<u64>);
+
+impl Commits {
+    pub fn add(&mut self, index: u64) {
+        self.0.push_front(index);
+        self.0.truncate(LAG_TICKS as usize + 1);
+    }
+
+    /// Or the earliest that is known.
+    pub fn ago(&self, ticks: u64) -> u64 {
+        self.0.get(ticks as usize).or(self.0.back()).copied().unwrap_or(0)
     }
 }
 

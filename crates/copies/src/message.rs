@@ -33,7 +33,7 @@ pub(crate) struct Envelope {
 impl Envelope {
     pub fn encode(&self) -> Bytes {
         match &self.body {
-            Body::Report(report) => encode(&(self, &report.vitals)),
+            Body::Report(report) => encode(&(self, &report.vitals, report.standing)),
             _ => encode(self),
         }
     }
@@ -41,7 +41,8 @@ impl Envelope {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut envelope, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         if let Body::Report(report) = &mut envelope.body {
-            report.vitals = postcard::from_bytes(rest).unwrap_or_default();
+            let (vitals, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            (report.vitals, report.standing) = (vitals, postcard::from_bytes(rest).unwrap_or_default());
         }
         Some(envelope)
     }
@@ -60,7 +61,7 @@ pub(crate) struct Stamp {
 pub(crate) struct Lineage {
     /// The only voter until the log says otherwise.
     pub founder: u64,
-    pub disk: u64,
+    pub number: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +87,22 @@ pub(crate) enum Body {
     Echo,
     /// The last word of a process that stops cleanly.
     Parting(Pledge),
+    /// It is looking for a copy to give that to.
+    Leaving,
+    /// Asks which pieces have been taken. It arrives after all that were sent before it, unless they were lost.
+    Asking(Question),
+    /// Whether the checkpoint is still wanted.
+    Answer {
+        question: Question,
+        is_open: bool,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Question {
+    pub transfer: TransferId,
+    /// How many pieces had been sent, repeats included.
+    pub sent: u64,
 }
 
 /// From a busy leader to its followers.
@@ -114,13 +131,26 @@ pub(crate) struct Report {
     pub members: (Position, BTreeSet<u64>),
     /// It has finished rejoining, and has no trouble.
     pub joined: bool,
-    /// Its store holds something, and is no backup or copy of the files.
+    /// Its store holds something, and is not marked as a backup or a copy of the files.
     pub original: bool,
     /// A leader keeps its log from here on for a slow copy. Followers do too, in case they lead next.
     pub keep_from: u64,
     /// It follows the envelope. A copy of 0.3.0 sends none.
     #[serde(skip)]
     pub vitals: Option<Vitals>,
+    /// It follows the vitals. A copy of 0.4.0 sends none.
+    #[serde(skip)]
+    pub standing: Option<Standing>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// See [`crate::Core::set_incarnation`].
+    pub incarnation: Option<u64>,
+    /// The sender has the pledge of the receiver's present process.
+    pub keeps_pledge: bool,
+    /// A copy that lacks this entry has not caught up.
+    pub owed_index: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

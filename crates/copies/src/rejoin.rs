@@ -56,6 +56,7 @@ pub(crate) struct Own<'a> {
 
 struct Heard {
     latest: Report,
+    /// That of the last entries that it reported. The positions below mean nothing in any other.
     lineage: Option<Lineage>,
     /// Any one report would do as a floor. The lowest stays put while a leader runs on, and falls if entries that
     /// were never synced are lost with their only holder.
@@ -73,6 +74,7 @@ impl Heard {
 /// What the others said, once enough have spoken.
 pub(crate) struct Findings {
     pub term: u64,
+    /// Of the copies that have entries.
     pub lineages: Vec<Lineage>,
     pub floor: (u64, u64),
 }
@@ -87,12 +89,15 @@ impl Rejoin {
         }
     }
 
+    /// `lineage` is that of its entries, if it has any.
     pub fn hear(&mut self, from: u64, report: &Report, lineage: Option<Lineage>) {
         if self.phase == Phase::Listening || self.heard.contains_key(&from) {
             let before = self.heard.get(&from);
+            let is_another = |before: &Heard| before.lineage.zip(lineage).is_some_and(|(was, is)| was != is);
+            let before = before.filter(|before| self.phase != Phase::Listening || !is_another(before));
             let heard = Heard {
                 latest: report.clone(),
-                lineage,
+                lineage: lineage.or(before.and_then(|heard| heard.lineage)),
                 lowest_last: recency(report.last)
                     .min(before.map_or((u64::MAX, 0), |heard| heard.lowest_last)),
                 first_committed: before.map_or(recency(report.committed), |heard| heard.first_committed),
@@ -180,12 +185,15 @@ impl Rejoin {
         let terms = self.heard.values().map(|heard| heard.latest.term);
         Some(Findings {
             term: terms.chain(pledges.iter().map(|pledge| pledge.term)).max().unwrap_or(0),
-            lineages: self.heard.values().filter_map(|heard| heard.lineage).collect(),
+            lineages: (self.heard.values().filter(|heard| heard.latest.last.index > 0))
+                .filter_map(|heard| heard.lineage)
+                .collect(),
             floor: pledges.iter().map(|pledge| recency(pledge.last)).max().unwrap_or_default(),
         })
     }
 
-    pub fn catch_up(&mut self, pledged: (u64, u64)) {
+    pub fn catch_up(&mut self, pledged: (u64, u64), lineage: Option<Lineage>) {
+        self.heard.retain(|_, heard| heard.lineage.is_none() || heard.lineage == lineage);
         (self.phase, self.pledged) = (Phase::CatchingUp, pledged);
     }
 

@@ -6,10 +6,12 @@
 
 mod comparing;
 mod electing;
+mod flow;
 mod handing_over;
 mod health;
 mod hearing;
 mod leading;
+mod lineage;
 mod notices;
 mod pulsing;
 mod reporting;
@@ -24,17 +26,19 @@ use raft::{
     eraftpb::{HardState, Message, MessageType},
 };
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Error, Position, Result, Store};
+use vatkeep_store::{Error, Kind, Position, Result, Store};
 
+pub(crate) use self::lineage::Held;
 use crate::{
     Output,
     core::{BEATS_PER_TICK, Context, Rest},
     encode,
     internals::Internals,
+    leaving::Leaving,
     link::Link,
-    measures::Jitter,
+    measures::{Commits, Jitter},
     members::History,
-    message::{Body, Envelope, Lineage, Pledge, RaftMessage, VERSION},
+    message::{Body, Envelope, Lineage, Pledge, RaftMessage},
     raft_log::{RaftLog, from_raft},
     rejoin::{Phase, Rejoin},
     tickets::Tickets,
@@ -72,18 +76,24 @@ pub(crate) struct Running {
     may_erase: bool,
     /// Another copy vouches that this store's history is the live one.
     vouched_for: bool,
+    /// It has begun a lineage on an empty store.
+    has_founded: bool,
     /// Counts the times that entries were handed to the store.
     mark: u64,
     unsynced: VecDeque<Unsynced>,
     tickets: Option<Tickets>,
     last_term_led: u64,
     told_leader: Option<u64>,
+    /// The last that a leader was passed on as running, and its term.
+    told_incarnation: Option<(u64, u64)>,
     sending: BTreeMap<u64, Sending>,
     laggards: BTreeMap<u64, leading::Laggard>,
+    flows: BTreeMap<u64, flow::Flow>,
     transfers_begun: u64,
     receiving: Receiving,
     keep_from: u64,
     committed_at_last_tick: u64,
+    commits: Commits,
     /// A round then ends so soon after this copy's own sync that overlapping the next would only make more rounds.
     has_near_follower: bool,
     health: health::Health,
@@ -133,7 +143,9 @@ impl Running {
                 postcard::from_bytes(bytes).map_err(|_| Error::Damaged("its ballot is malformed".into()))?
             }
         };
-        let lineage = saved.lineage.or((!store.is_empty()).then(|| own_lineage(&store, context)));
+        context.config.trusted &=
+            !store.is_empty() && context.held.is_none_or(|held| held.is_in(&store, saved));
+        let lineage = (!store.is_empty()).then(|| saved.lineage.unwrap_or_else(|| lineage::draw(context)));
         let history = History::read(&store, lineage.map(|lineage| lineage.founder))?;
         let ballot = Ballot { term: saved.term.max(store.last().term), ..saved };
         let mut running = Self {
@@ -143,23 +155,27 @@ impl Running {
             history,
             session: context.rng.u64(1..),
             links: BTreeMap::new(),
-            rejoin: Rejoin::new(context.config.trusted && lineage.is_some()),
+            rejoin: Rejoin::new(context.config.trusted),
             watch: Default::default(),
             jitter: Jitter::default(),
             damaged,
             may_erase: false,
             vouched_for: false,
+            has_founded: false,
             mark: 0,
             unsynced: VecDeque::new(),
             tickets: None,
             last_term_led: 0,
             told_leader: None,
+            told_incarnation: None,
             sending: BTreeMap::new(),
             laggards: BTreeMap::new(),
+            flows: BTreeMap::new(),
             transfers_begun: 0,
             receiving: Receiving::default(),
             keep_from: u64::MAX,
             committed_at_last_tick: 0,
+            commits: Commits::default(),
             has_near_follower: false,
             health: Default::default(),
             traffic: Default::default(),
@@ -190,14 +206,10 @@ impl Running {
         self.has_joined().then_some(Pledge { term: raft.term, last })
     }
 
-    /// It must take no step after this. Only one copy is given the pledge: the next process need not meet a second,
-    /// which would then keep a stale one.
-    pub fn leave(&mut self, context: &mut Context) {
-        let sound = self.links.iter().filter(|(_, link)| link.is_sound(context.tick));
-        let keeper = sound.max_by_key(|(_, link)| link.heard_at_beat).map(|(&copy, _)| copy);
-        if let Some((keeper, pledge)) = keeper.zip(self.pledge()) {
-            self.send(context, keeper, Body::Parting(pledge));
-        }
+    pub fn leave(mut self, context: &mut Context) -> Option<Leaving> {
+        let pledge = self.pledge()?;
+        self.links.retain(|_, link| link.is_sound(context.tick));
+        Some(Leaving::new(pledge, self.lineage, self.links, context))
     }
 
     pub fn may_erase(&self) -> bool {
@@ -244,6 +256,7 @@ impl Running {
         if self.rejoin.phase == Phase::Listening {
             return self.try_to_finish_listening(context);
         }
+        self.note_commits(context);
         self.measure_traffic();
         self.fade_suspicion(context);
         self.health.fade(context.tick);
@@ -276,13 +289,15 @@ impl Running {
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
         }
-        if !self.has_joined() && self.rejoin.note_durable(self.position(self.node.raft.raft_log.persisted)) {
+        let may_join = !self.has_joined() && !self.awaits_filling();
+        if may_join && self.rejoin.note_durable(self.position(self.node.raft.raft_log.persisted)) {
             context.note(format!("rejoined at entry {}", self.store().last().index));
             if self.node.raft.leader_id == raft::INVALID_ID {
                 self.stand_soon(context);
             }
             self.report_to_all(context);
         }
+        self.clear_mark_if_due(context)?;
         self.follow_role(context);
         Ok(())
     }
@@ -300,6 +315,9 @@ impl Running {
         let mut ready = self.node.ready();
         for entry in ready.entries() {
             let entry = from_raft(entry);
+            if entry.kind == Kind::Members && self.leads() {
+                self.carry_pledges_to(entry.position);
+            }
             self.history.note(&entry)?;
             self.standing_by.bytes += entry.data.len() as u64;
             self.store().append(entry);
@@ -326,6 +344,7 @@ impl Running {
                     continue;
                 }
                 MessageType::MsgHeartbeatResponse => false,
+                MessageType::MsgAppend if !self.note_append(context, &message) => continue,
                 // A learner cannot stand, so after a power cut it must not be the one with the most recent log.
                 MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
                 _ => late,
@@ -349,6 +368,14 @@ impl Running {
             self.apply(context, committed);
         }
         Ok(())
+    }
+
+    /// A leader's own change of members leaves it one, so no later process of another copy can have joined without it.
+    fn carry_pledges_to(&mut self, change: Position) {
+        let last_change = self.history.possible().0;
+        let kept =
+            self.links.values_mut().flat_map(|link| link.parting.iter_mut().chain(&mut link.kept_pledge));
+        kept.filter(|(_, at)| *at == last_change).for_each(|(_, at)| *at = change);
     }
 
     /// Entries up to `committed` are durable here and on a majority.
@@ -413,18 +440,11 @@ impl Running {
 
     fn envelope(&mut self, context: &Context, to: u64, body: Body) -> Envelope {
         let link = self.links.entry(to).or_insert_with(|| Link::new(self.session));
-        let (stamp, echo) = (link.ours, link.theirs);
-        Envelope { version: VERSION, from: context.config.this, to, stamp, echo, lineage: self.lineage, body }
+        link.envelope(context.config.this, to, self.lineage, body)
     }
 
     fn send(&mut self, context: &mut Context, to: u64, body: Body) {
         let bytes = self.envelope(context, to, body).encode();
         context.outputs.push_back(Output::Send { to, bytes });
     }
-}
-
-/// The same for an old image of the same disk, and different for any other store.
-fn own_lineage(store: &Store, context: &Context) -> Lineage {
-    let identity = store.identity();
-    Lineage { founder: context.config.this, disk: (identity >> 64) as u64 ^ identity as u64 }
 }

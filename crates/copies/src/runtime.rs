@@ -181,9 +181,15 @@ impl Copies {
         self.shared.soon(Core::step_aside);
     }
 
-    /// See [`Core::leave`].
+    /// See [`Core::leave`]. It waits for the other copies, 10 s at most.
     pub fn leave(&self) {
-        self.shared.within(HAND_OVER_PATIENCE, Core::leave);
+        let has_left = |core: &mut Core| {
+            core.leave();
+            core.has_left()
+        };
+        while self.shared.within(HAND_OVER_PATIENCE, has_left) == Some(false) {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// See [`Core::join_without_the_others`].
@@ -275,6 +281,7 @@ impl Shared {
                 Output::Note(text) => self.post.note(text),
                 Output::StandBy(log) => self.post.stand_by(log),
                 Output::Notice(bytes) => self.post.notice(bytes),
+                Output::Incarnation(number) => (self.events)(Event::Incarnation(number)),
                 Output::Lead { tenure, store, copied } => {
                     *self.last_status.lock() = (Instant::now(), core.status());
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
@@ -435,6 +442,11 @@ impl Append for LeaderLog {
         let staged = self.take_staged();
         self.shared.change_inbox(|inbox| inbox.appends.push(staged));
         self.last_ticket
+    }
+
+    fn set_incarnation(&mut self, incarnation: u64) {
+        let tenure = self.tenure;
+        self.shared.soon(move |core| core.set_incarnation(tenure, incarnation));
     }
 
     fn fail(&mut self, error: Error) {

@@ -104,7 +104,7 @@ pub struct CopyStatus {
     pub number: u64,
     pub voter: bool,
     pub reachable: bool,
-    /// It is reachable, has finished rejoining, and has no trouble.
+    /// It is reachable, has finished rejoining, has caught up, and has no trouble.
     pub sound: bool,
     pub trouble: Option<Trouble>,
     /// Committed entries that it has not acknowledged. Only the leader knows.

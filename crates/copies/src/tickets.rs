@@ -7,6 +7,10 @@ pub(crate) struct Tickets {
     pub tenure: u64,
     pub term: u64,
     pub space_low: bool,
+    /// The index of the tenure's first record with content, which is its kernel's boot.
+    pub first_record: Option<u64>,
+    /// See [`crate::Core::set_incarnation`].
+    pub incarnation: Option<u64>,
     last: u64,
     /// The last that the kernel has been told is written.
     written: u64,
@@ -21,7 +25,16 @@ struct Waiting {
 
 impl Tickets {
     pub fn new(tenure: u64, term: u64) -> Self {
-        Self { tenure, term, space_low: false, last: 0, written: 0, waiting: VecDeque::new() }
+        Self {
+            tenure,
+            term,
+            space_low: false,
+            first_record: None,
+            incarnation: None,
+            last: 0,
+            written: 0,
+            waiting: VecDeque::new(),
+        }
     }
 
     /// A record needs no round: committing it proves the same.

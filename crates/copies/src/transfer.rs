@@ -1,18 +1,20 @@
 //! Streams a checkpoint to a copy that the log can no longer serve, with a few pieces in memory at either end.
 //!
 //! The receiver takes only the next piece, and its store is unchanged until the last. A sender that hears no
-//! progress sends its window again.
+//! progress asks, and sends its window again only if the answer shows a loss: the link may only be slow.
 
 use std::collections::VecDeque;
 
 use vatkeep_store::{Result, Snapshot, Store};
 
-use crate::message::{Content, Piece, TransferId};
+use crate::message::{Body, Content, Piece, Question, TransferId};
 
 const WINDOW_PIECES: usize = 8;
-const RESEND_TICKS: u64 = 10;
-/// Either end gives up after this long with no progress. The last piece waits for a sync of the whole checkpoint.
+const ASK_TICKS: u64 = 10;
+/// A receiver gives up after this long with no sign of the sender.
 const PATIENCE_TICKS: u64 = 200;
+/// A sender gives up on one piece after this long. The last waits for a sync of the whole checkpoint.
+const PIECE_TICKS: u64 = 2400;
 
 pub(crate) struct Sending {
     pub id: TransferId,
@@ -20,8 +22,12 @@ pub(crate) struct Sending {
     /// `None` while a piece is being read, and after the last.
     snapshot: Option<Snapshot>,
     ended: bool,
-    window: VecDeque<Piece>,
+    /// Each with how many had been sent before it last was.
+    window: VecDeque<(Piece, u64)>,
     next_number: u64,
+    sent: u64,
+    /// It has asked since the last progress.
+    has_asked: bool,
     idle_ticks: u64,
 }
 
@@ -35,6 +41,8 @@ impl Sending {
             ended: false,
             window: VecDeque::new(),
             next_number: 0,
+            sent: 0,
+            has_asked: false,
             idle_ticks: 0,
         }
     }
@@ -46,7 +54,7 @@ impl Sending {
     /// Of two transfers the one that is further on goes first, since the kernel may be waiting for either to end. The
     /// other gets enough not to be given up.
     pub fn priority(&self) -> (bool, u64) {
-        (self.window.is_empty() && self.idle_ticks >= RESEND_TICKS, self.next_number)
+        (self.window.is_empty() && self.idle_ticks >= ASK_TICKS, self.next_number)
     }
 
     pub fn lend(&mut self, copy: u64, piece_bytes: usize) -> Option<Reading> {
@@ -62,23 +70,52 @@ impl Sending {
         self.snapshot = (!self.ended).then_some(snapshot);
         let piece = Piece { transfer: self.id, number: self.next_number, content };
         self.next_number += 1;
-        self.window.push_back(piece.clone());
+        self.window.push_back((piece.clone(), self.sent));
+        self.sent += 1;
         piece
     }
 
-    /// Returns whether every piece has now been taken.
-    pub fn note_taken(&mut self, before: u64) -> bool {
-        while self.window.pop_front_if(|piece| piece.number < before).is_some() {
-            self.idle_ticks = 0;
+    /// Returns a question if that is no progress, since a later piece must have arrived in place of the next.
+    pub fn note_taken(&mut self, before: u64) -> Option<Body> {
+        let length = self.window.len();
+        self.window.retain(|(piece, _)| piece.number >= before);
+        if self.window.len() < length {
+            (self.idle_ticks, self.has_asked) = (0, false);
+            return None;
         }
+        (length > 0 && !self.has_asked).then(|| self.question())
+    }
+
+    pub fn is_done(&self) -> bool {
         self.ended && self.window.is_empty()
     }
 
-    /// The pieces to send again, or `None` to give up.
-    pub fn tick(&mut self) -> Option<Vec<Piece>> {
+    fn question(&mut self) -> Body {
+        self.has_asked = true;
+        Body::Asking(Question { transfer: self.id, sent: self.sent })
+    }
+
+    pub fn question_if_idle(&mut self) -> Option<Body> {
+        let is_due = self.idle_ticks.is_multiple_of(ASK_TICKS) || (self.has_asked && self.idle_ticks > 1);
+        is_due.then(|| self.question())
+    }
+
+    /// The pieces to send again, now that this question has been answered.
+    pub fn lost(&mut self, question: Question) -> Vec<Piece> {
+        if self.window.front().is_none_or(|&(_, sent_before)| sent_before >= question.sent) {
+            return Vec::new();
+        }
+        let again = self.window.iter_mut().map(|(piece, sent_before)| {
+            (*sent_before, self.sent) = (self.sent, self.sent + 1);
+            piece.clone()
+        });
+        again.collect()
+    }
+
+    /// Returns whether to go on. A receiver says nothing while it syncs the whole checkpoint.
+    pub fn tick(&mut self, is_heard: bool) -> bool {
         self.idle_ticks += 1;
-        let again = if self.idle_ticks.is_multiple_of(RESEND_TICKS) { self.window.len() } else { 0 };
-        (self.idle_ticks < PATIENCE_TICKS).then(|| self.window.range(..again).cloned().collect())
+        self.idle_ticks < PIECE_TICKS && (is_heard || self.ended)
     }
 }
 
@@ -126,6 +163,16 @@ impl Receiving {
 
     pub fn progress(&self) -> (TransferId, u64) {
         (self.id, self.next)
+    }
+
+    /// For the sender's question. A transfer whose first piece has yet to come is wanted too.
+    pub fn wants(&mut self, transfer: TransferId) -> bool {
+        self.note_life();
+        transfer > self.id || (transfer == self.id && self.open)
+    }
+
+    pub fn note_life(&mut self) {
+        self.idle_ticks = 0;
     }
 
     pub fn is_open(&self) -> bool {

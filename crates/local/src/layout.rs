@@ -78,7 +78,7 @@ impl Layout {
         };
         let slots = (0..options.kernels).flat_map(|kernel| layout.copies_of(kernel));
         layout.addresses = slots.map(|slot| layout.choose_addresses(slot)).collect::<Result<_>>()?;
-        if layout.roster_path().exists() { layout.take_over(options) } else { layout.make(options) }?;
+        if layout.roster_path().try_exists()? { layout.take_over(options) } else { layout.make(options) }?;
         Ok(layout)
     }
 

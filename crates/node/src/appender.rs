@@ -42,6 +42,10 @@ impl Appender {
         std::iter::from_fn(durable).last().map(|(_, number)| number)
     }
 
+    pub fn set_incarnation(&mut self, incarnation: u64) {
+        self.log.set_incarnation(incarnation);
+    }
+
     pub fn fail(&mut self, error: vatkeep_store::Error) {
         self.log.fail(error);
     }

@@ -109,8 +109,14 @@ pub(crate) fn unless_unreadable<T>(step: impl FnOnce() -> T) -> Result<T, vatkee
 pub(crate) struct Booted {
     pub engine: Engine,
     pub reader: Reader,
-    /// To be noted in the directory once the boot's record is durable.
-    pub unnoted: Option<Incarnation>,
+    pub unnoted: Unnoted,
+}
+
+/// To be noted once the boot's record is durable.
+pub(crate) struct Unnoted {
+    pub incarnation: Incarnation,
+    /// The directory has a request, which would otherwise be carried out again.
+    pub was_pending: bool,
 }
 
 /// Call it under [`unless_unreadable`]. An error here is one that only an operator can put right.
@@ -124,9 +130,13 @@ pub(crate) fn boot(
     let began = Instant::now();
     let (config, dir) = (&shared.config, &shared.dir);
     let roster = shared.members().others(config.id);
-    let is_pending = dir.pending_incarnation().is_some();
-    let afresh = Start::NewIncarnation { after: dir.last_incarnation() };
-    let start = match (dir.is_marked(), is_copied) {
+    let (is_pending, last) = (dir.has_pending_incarnation()?, dir.last_incarnation()?);
+    let afresh = Start::NewIncarnation { after: last };
+    let is_asked = match dir.incarnation_to_end()? {
+        Some(ended) if has_copies => stored_incarnation(config, store)?.is_none_or(|stored| stored <= ended),
+        asked => asked.is_some(),
+    };
+    let start = match (is_asked, is_copied) {
         (true, _) => afresh,
         (false, true) => Start::Copied,
         (false, false) => Start::Resume,
@@ -142,7 +152,7 @@ pub(crate) fn boot(
         Ok((recovery.at(shared.now(), start).on_machine(machine_time()).boot(&roster)?, reader))
     };
     let recovered = match start_as(start) {
-        // Copies lose nothing that was committed, so a leader with no rows belongs to a kernel that has never run.
+        // Only a copy with a request founds an empty log, and another may be the first to boot from it.
         Err(BootError::Empty) if is_pending || has_copies => start_as(afresh),
         recovered => recovered,
     };
@@ -160,7 +170,6 @@ pub(crate) fn boot(
     kernel.set_meter(Box::new(crate::meter::ThreadMeter::new()));
     kernel.set_row_cache_bytes(config.memory().row_cache_bytes());
     let incarnation = kernel.status().incarnation;
-    let last = dir.last_incarnation();
     ensure!(
         incarnation >= last,
         "the store in {} is of incarnation {incarnation}, which ended when {last} began. Bring that one's store, or \
@@ -173,17 +182,23 @@ pub(crate) fn boot(
     );
     let options = Options { links: config.links, read_barrier: has_copies, ..Options::default() };
     let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));
-    Ok(Booted { engine, reader, unnoted: is_pending.then_some(incarnation) })
+    Ok(Booted { engine, reader, unnoted: Unnoted { incarnation, was_pending: is_pending } })
 }
 
 /// Whether a kernel with this config could boot from the store. Nothing is written.
 pub(crate) fn check(config: &Config, store: &Store) -> Result<()> {
+    unless_unreadable(|| stored_incarnation(config, store))??.ok_or(BootError::Empty)?;
+    Ok(())
+}
+
+/// `None` if no kernel has run on the store. Call it under [`unless_unreadable`]. Nothing is written.
+pub(crate) fn stored_incarnation(config: &Config, store: &Store) -> Result<Option<Incarnation>> {
     let compiler = Compiler::new(None).map_err(|error| anyhow!(error))?;
     let runner = Runner { sandbox: Sandbox::new(compiler), copies: None };
-    unless_unreadable(|| {
-        replay(config, runner, store, random())?.0.at(Now::default(), Start::Copied).boot(&[])
-    })??;
-    Ok(())
+    match replay(config, runner, store, random())?.0.at(Now::default(), Start::Copied).boot(&[]) {
+        Err(BootError::Empty) => Ok(None),
+        booted => Ok(Some(booted?.status().incarnation)),
+    }
 }
 
 /// The monotonic clock, which every process shares from one start of the operating system to the next, unless a time

@@ -8,22 +8,25 @@
 //! key.next.pem      the key that will replace it, during a rotation
 //! store/            the log and checkpoints
 //! cache/            compiled modules; safe to delete
-//! new-incarnation   if present, the next start begins an incarnation and then removes it
+//! new-incarnation   if present, the next start begins an incarnation and then removes it; with copies, it names the one to end
 //! first-run         if present, an empty store is expected; the first start removes it
-//! incarnation       the last incarnation run here, so that the next is later even if the clock has gone back
+//! incarnation       the last incarnation that any copy has run, so that the next is later even if the clock has gone back
 //! admin.sock        the operator's socket
 //! ```
 
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
+    io::ErrorKind,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail};
+use vatkeep_store::{Options, RealDisk, Store};
 use vatkeep_wire::Incarnation;
 
-use crate::{Config, History, Key, PublicKey, Roster, files};
+use crate::{Config, History, Key, PublicKey, Roster, boot, files};
 
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Dir(PathBuf);
@@ -50,8 +53,14 @@ impl Dir {
     pub fn init(path: impl Into<PathBuf>, config: &Config, key: &Key) -> Result<Self> {
         let dir = Self::new(path);
         config.check()?;
-        if dir.config_path().exists() {
+        if files::exists(&dir.config_path())? {
             bail!("{} already holds a kernel", dir.0.display());
+        }
+        if let Some(part) = dir.part_of_a_kernel()? {
+            bail!(
+                "{} already holds a kernel's {part}; put its kernel.toml back, or use another directory",
+                dir.0.display()
+            );
         }
         let made = DirBuilder::new().recursive(true).mode(0o700).create(dir.store_path());
         made.with_context(|| format!("cannot make {}", dir.0.display()))?;
@@ -59,6 +68,17 @@ impl Dir {
         files::write_file(&dir.first_run_path(), b"", 0o600)?;
         config.save(&dir.config_path())?;
         Ok(dir)
+    }
+
+    /// Something that cannot be made again, if the directory has any.
+    fn part_of_a_kernel(&self) -> Result<Option<&'static str>> {
+        for part in ["key.pem", "key.next.pem", "roster.toml", "roster.history", "store/state", "store/rows"]
+        {
+            if files::exists(&self.0.join(part))? {
+                return Ok(Some(part));
+            }
+        }
+        Ok(None)
     }
 
     pub fn path(&self) -> &Path {
@@ -106,8 +126,11 @@ impl Dir {
     }
 
     pub fn config(&self) -> Result<Config> {
-        if !self.config_path().exists() {
-            bail!("{} holds no kernel; make one with `vatkeep init`", self.0.display());
+        if !files::exists(&self.config_path())? {
+            match self.part_of_a_kernel()? {
+                Some(part) => bail!("{} holds a kernel's {part}, but not its kernel.toml", self.0.display()),
+                None => bail!("{} holds no kernel; make one with `vatkeep init`", self.0.display()),
+            }
         }
         Config::load(&self.config_path())
     }
@@ -139,7 +162,7 @@ impl Dir {
 
     /// The first step of a rotation: makes the next key, unless there is one, for every roster to list.
     pub fn prepare_key(&self) -> Result<PublicKey> {
-        if !self.next_key_path().exists() {
+        if !files::exists(&self.next_key_path())? {
             Key::generate().save(&self.next_key_path())?;
         }
         Ok(Key::load(&self.next_key_path())?.public())
@@ -158,39 +181,58 @@ impl Dir {
 
     /// The operator's explicit step: the next start begins an incarnation, on whatever the store holds.
     pub fn new_incarnation(&self) -> Result<()> {
-        let _stopped = self.lock()?;
-        files::write_file(&self.marker_path(), b"", 0o600)
+        let (config, _stopped) = (self.config()?, self.lock()?);
+        let mut text = String::new();
+        // Another copy may begin it, and die before it has told this one.
+        if config.copies.is_some() {
+            let store = Store::open(Arc::new(RealDisk::open(self.store_path())?), Options::default())?;
+            let stored =
+                boot::unless_unreadable(|| boot::stored_incarnation(&config, &store))??.unwrap_or_default();
+            text = format!("{}\n", stored.max(self.last_incarnation()?));
+        }
+        files::write_file(&self.marker_path(), text.as_bytes(), 0o600)
     }
 
-    /// If the next start may begin an incarnation, the one that it must come after.
-    pub fn pending_incarnation(&self) -> Option<Incarnation> {
-        (self.is_marked() || self.first_run_path().exists()).then(|| self.last_incarnation())
+    /// Whether the next start may begin an incarnation.
+    pub fn has_pending_incarnation(&self) -> Result<bool> {
+        Ok(files::exists(&self.marker_path())? || files::exists(&self.first_run_path())?)
     }
 
-    /// An operator has asked for a new incarnation.
-    pub(crate) fn is_marked(&self) -> bool {
-        self.marker_path().exists()
+    /// If an operator has asked for a new incarnation, the latest that is to be ended.
+    pub(crate) fn incarnation_to_end(&self) -> Result<Option<Incarnation>> {
+        read_incarnation(&self.marker_path(), Incarnation(u64::MAX))
     }
 
-    pub(crate) fn last_incarnation(&self) -> Incarnation {
-        let last = fs::read_to_string(self.incarnation_path()).ok().and_then(|text| text.trim().parse().ok());
-        Incarnation(last.unwrap_or(0))
+    pub(crate) fn last_incarnation(&self) -> Result<Incarnation> {
+        Ok(read_incarnation(&self.incarnation_path(), Incarnation(0))?.unwrap_or_default())
     }
 
-    /// Call this once the incarnation is durable and before anyone hears of it: with the marker left behind, the next
-    /// start would end it.
-    pub(crate) fn began_incarnation(&self, incarnation: Incarnation) -> Result<()> {
-        files::write_file(&self.incarnation_path(), format!("{incarnation}\n").as_bytes(), 0o600)?;
+    /// Call this once a boot as this incarnation is durable, and before anyone hears of it: with the marker left
+    /// behind, the next start would end it.
+    pub(crate) fn note_incarnation(&self, incarnation: Incarnation) -> Result<()> {
+        if incarnation > self.last_incarnation()? {
+            files::write_file(&self.incarnation_path(), format!("{incarnation}\n").as_bytes(), 0o600)?;
+        }
         self.cancel_new_incarnation()
     }
 
     /// From now on an empty store is refused. A directory made for a copy that joins a running kernel needs this.
     pub fn cancel_new_incarnation(&self) -> Result<()> {
-        for marker in [self.marker_path(), self.first_run_path()].into_iter().filter(|marker| marker.exists())
-        {
-            fs::remove_file(&marker)?;
+        for marker in [self.marker_path(), self.first_run_path()] {
+            match fs::remove_file(&marker) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                removed => removed.with_context(|| format!("cannot remove {}", marker.display()))?,
+            }
             files::sync_parent(&marker)?;
         }
         Ok(())
     }
+}
+
+fn read_incarnation(path: &Path, if_blank: Incarnation) -> Result<Option<Incarnation>> {
+    let read = || match files::read_text(path)?.trim() {
+        "" => Ok(if_blank),
+        text => text.parse().map(Incarnation).with_context(|| format!("{} is damaged", path.display())),
+    };
+    files::exists(path)?.then(read).transpose()
 }

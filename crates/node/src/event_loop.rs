@@ -17,7 +17,8 @@ use tokio::{
 use vatkeep_copies::Copies;
 use vatkeep_gateway::{Port, Role};
 use vatkeep_kernel::admin::AdminError;
-use vatkeep_store::{Disk, Event, Tenure};
+use vatkeep_store::{Disk, Error, Event, Tenure};
+use vatkeep_wire::Incarnation;
 
 use crate::{
     boot::{Standby, boot, unless_unreadable},
@@ -200,9 +201,11 @@ impl EventLoop {
             ) => {}
             (Event::Damage(error), _) => {
                 let text = |error| {
-                    format!(
-                        "a check in the background found that {error}. The kernel will stop when it needs that page"
-                    )
+                    let next = match error {
+                        Error::Removed(_) => "Take a backup now: the next start will not find it",
+                        _ => "The kernel will stop when it needs that page",
+                    };
+                    format!("a check in the background found that {error}. {next}")
                 };
                 self.shared.alarm(Condition::Damage, error.map(text));
             }
@@ -210,7 +213,8 @@ impl EventLoop {
             (Event::Stopped { why, fatal: true }, _) => {
                 bail!("{}: {why}", self.shared.dir.store_path().display())
             }
-            (Event::Follow { leader }, _) => self.follow(leader)?,
+            (Event::Follow { leader }, _) => self.follow(leader),
+            (Event::Incarnation(number), _) => self.note_incarnation(Incarnation(number))?,
             (Event::Stopped { why, .. }, _) if has_copies => {
                 tracing::info!("this copy no longer leads: {why}");
                 self.drop_kernel(Role::Unavailable(why));
@@ -251,12 +255,20 @@ impl EventLoop {
         Ok(())
     }
 
-    fn follow(&mut self, leader: Option<u64>) -> Result<()> {
+    fn follow(&mut self, leader: Option<u64>) {
         let members = lock(&self.shared.copies).clone().map(|copies| copies.members).unwrap_or_default();
         let leading = members.into_iter().find(|member| Some(member.number) == leader);
         self.drop_kernel(Role::Follower { leader: leading.map(|member| member.client_url) });
-        // The leader has settled which incarnation this is. A marker kept until this copy led would end that one.
-        if leader.is_some() { self.shared.dir.cancel_new_incarnation() } else { Ok(()) }
+    }
+
+    /// The leader has settled which incarnation this is. A request kept until this copy led would end that one.
+    fn note_incarnation(&self, incarnation: Incarnation) -> Result<()> {
+        let dir = &self.shared.dir;
+        // A full disk must not stop the process.
+        dir.note_incarnation(incarnation).or_else(|error| {
+            tracing::warn!("cannot note the incarnation: {error:#}");
+            dir.cancel_new_incarnation()
+        })
     }
 
     fn reload(&mut self) -> Result<()> {
@@ -269,9 +281,10 @@ impl EventLoop {
         match &self.keeper {
             Some(keeper) if keeper.copies().is_some() => keeper.set_members(&config),
             _ => {
+                let was_serving = self.running.is_some();
                 self.drop_kernel(Role::Unavailable("the kernel is adding copies".into()));
                 self.keeper = None;
-                self.keeper = Some(Keeper::start(&self.shared, self.disk.clone(), true)?);
+                self.keeper = Some(Keeper::start(&self.shared, self.disk.clone(), was_serving)?);
             }
         }
         Ok(())

@@ -59,7 +59,7 @@ impl vatkeep_copies::Post for Post {
 }
 
 impl Keeper {
-    /// `was_alone` says that this process has had the store open until now, so it cannot have gone back in time.
+    /// `was_alone` says that this process has served from the store until now, so it cannot have gone back in time.
     pub fn start(shared: &Arc<Shared>, disk: Arc<dyn Disk>, was_alone: bool) -> Result<Self> {
         let config = lock(&shared.copies).clone();
         let (mailbox, has_copies) = (shared.mailbox.clone(), config.is_some());
@@ -73,8 +73,7 @@ impl Keeper {
             });
         };
         let numbers = config.numbers();
-        let may_found =
-            numbers.iter().min() == Some(&config.this) && shared.dir.pending_incarnation().is_some();
+        let may_found = numbers.iter().min() == Some(&config.this) && shared.dir.has_pending_incarnation()?;
         let settings = vatkeep_copies::Config {
             may_found,
             trusted: was_alone,

@@ -13,11 +13,11 @@ use vatkeep_kernel::{
     admin::{AdminError, Command},
 };
 use vatkeep_store::{Append, Reader};
-use vatkeep_wire::{Incarnation, Token};
+use vatkeep_wire::Token;
 
 use crate::{
     appender::Appender,
-    boot::Booted,
+    boot::{Booted, Unnoted},
     errands::Errands,
     logs::VatLogs,
     mailbox::KernelInput,
@@ -48,7 +48,7 @@ pub(crate) struct Running {
     /// New connections whose URLs are being fetched.
     shown: Vec<(Vec<Token>, oneshot::Sender<bool>)>,
     sockets: Sockets,
-    unnoted: Option<Incarnation>,
+    unnoted: Option<Unnoted>,
     roster: roster::Row,
     is_superseded: bool,
     /// A health check waits for the next sync, which must not hold this thread if the disk has hung.
@@ -81,7 +81,7 @@ impl Running {
             log: Appender::new(log),
             reader,
             sockets,
-            unnoted,
+            unnoted: Some(unnoted),
             roster: Default::default(),
             is_superseded: false,
             is_probing: false,
@@ -183,8 +183,11 @@ impl Running {
     fn open_gate(&mut self) -> Result<()> {
         let Some(number) = self.log.take_durable() else { return Ok(()) };
         self.committer.durable(self.shared.now().steady_us, number);
-        if let Some(incarnation) = self.unnoted.take() {
-            self.shared.dir.began_incarnation(incarnation).context("cannot note the new incarnation")?;
+        if let Some(Unnoted { incarnation, was_pending }) = self.unnoted.take() {
+            self.log.set_incarnation(incarnation.0);
+            if was_pending {
+                self.shared.dir.note_incarnation(incarnation).context("cannot note the new incarnation")?;
+            }
         }
         self.roster.durable(&self.shared, number);
         self.engine.durable(number);

@@ -24,6 +24,11 @@ pub trait Disk: Send + Sync {
     fn names(&self) -> io::Result<Vec<String>>;
     fn identity(&self) -> io::Result<Identity>;
 
+    /// Comes before each opening of the store, since another directory may have been put in this one's place.
+    fn claim(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Gives this directory files of its own in place of any that it shares with another. Returns whether there were
     /// any, in which case they must be opened again.
     fn unshare(&self) -> io::Result<bool> {
@@ -49,6 +54,11 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// After a failure, reads show what the disk really holds, which may lack any of the unsynced writes.
     fn sync(&self) -> io::Result<()>;
+
+    /// Whether its name still leads to it, as the next opening will need.
+    fn is_in_place(&self) -> io::Result<bool> {
+        Ok(true)
+    }
 
     /// Like `read_at`, into a new buffer.
     fn read_new(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `log.N` | one segment of the log (`log`) |
 //! | `rows` | the checkpoint: a copy-on-write tree and sorted runs, in which each pointer carries its target's checksum (`tree`) |
-//! | `state` | which disk the store was last used on, and a copy's term and vote |
+//! | `state` | which disk the store was last used on, a copy's term and vote, and how far the log has been synced (`reach`) |
 //! | `reserve` | space that is given up when the disk fills |
 
 mod backup;
@@ -17,6 +17,7 @@ mod keys;
 mod log;
 mod net;
 mod pace;
+mod reach;
 mod reserve;
 mod runtime;
 mod store;
@@ -46,6 +47,8 @@ pub enum Error {
     Io { kind: io::ErrorKind, message: String },
     #[error("the store is damaged: {0}; restore a backup, or let the other copies refill it")]
     Damaged(String),
+    #[error("the store's file `{0}` has been removed or replaced")]
+    Removed(String),
     #[error("the store has format {0}, and this version reads only formats up to {FORMAT_VERSION}")]
     Format(u32),
     #[error("not a whole backup: {0}")]
@@ -63,7 +66,7 @@ impl Error {
 
     /// Opening the store again will not help.
     pub fn is_lasting(&self) -> bool {
-        !matches!(self, Self::Io { .. })
+        !matches!(self, Self::Io { .. } | Self::Removed(_))
     }
 }
 

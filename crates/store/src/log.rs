@@ -23,8 +23,9 @@ use self::{
     segment::{LABEL_BYTES, LogFile, Segment},
 };
 use crate::{
-    Disk, Error, Options, Result,
+    Disk, Error, File, Options, Result,
     pace::{Leisure, Pace},
+    reach::Reach,
 };
 
 /// Used files give their space back once there are spares for the largest checkpoint, and this many more.
@@ -90,6 +91,7 @@ struct State {
 struct Writer {
     end: Cursor,
     buffer: Vec<u8>,
+    reach: Reach,
 }
 
 struct Files {
@@ -110,11 +112,17 @@ impl Log {
         Ok(Cursor { serial: 0, offset: LABEL_BYTES, number: 0 })
     }
 
-    pub fn open(disk: Arc<dyn Disk>, options: Options, checkpoint: Position, start: Cursor) -> Result<Self> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        options: Options,
+        checkpoint: Position,
+        start: Cursor,
+        reach: Reach,
+    ) -> Result<Self> {
         let files = LogFile::all(&*disk)?;
         let count = files.len();
         let scan::Found { index, segments: mut written, end, unused, torn } =
-            scan::scan(files, checkpoint, start)?;
+            scan::scan(files, checkpoint, start, reach.read()?)?;
         let files = Files { count, unused, next_serial: start.serial + written.len() as u64 };
         let state = State {
             index,
@@ -127,7 +135,7 @@ impl Log {
             start_serial: start.serial,
             is_idle: false,
         };
-        let writer = Mutex::new(Writer { end, buffer: Vec::new() });
+        let writer = Mutex::new(Writer { end, buffer: Vec::new(), reach });
         Ok(Self {
             disk,
             options,
@@ -163,7 +171,7 @@ impl Log {
     /// Writes and syncs all that has been appended, as one group. Returns the group's size, and whether a
     /// record in it has content.
     pub fn sync(&self) -> Result<(u64, bool)> {
-        let Writer { end, buffer } = &mut *self.writer.lock();
+        let Writer { end, buffer, reach } = &mut *self.writer.lock();
         let mut state = self.state.lock();
         let group = std::mem::take(&mut state.unwritten);
         if group.is_empty() {
@@ -187,6 +195,7 @@ impl Log {
         }
         segment.write(end.offset, buffer)?;
         segment.home.file.sync()?;
+        reach.write(end.number + group.len() as u64)?;
         self.leisure.logged(group_bytes as usize);
         buffer.clear();
         buffer.shrink_to(KEPT_BUFFER_BYTES);
@@ -383,6 +392,13 @@ impl Log {
         let state = self.state.lock();
         let segment_bytes = state.current().room_bytes.min(self.options.segment_bytes);
         state.index.held_bytes / 2 + 2 * segment_bytes + DRAINING_SEGMENTS * self.options.first_segment_bytes
+    }
+
+    /// Those that hold entries, or will.
+    pub fn files(&self) -> Vec<(String, Arc<dyn File>)> {
+        let state = self.state.lock();
+        let homes = state.written.iter().chain(&state.spares).map(|segment| segment.home.clone());
+        homes.map(|home| (home.name, home.file)).collect()
     }
 
     pub fn file_bytes(&self) -> u64 {

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::{Disk, Error, Options, Result, Store};
+use crate::{Disk, Error, Options, Position, Result, Store};
 
 /// The pause before a failed store is opened again, and between looks for space on a full disk.
 const RETRY: Duration = Duration::from_millis(250);
@@ -33,6 +33,8 @@ pub enum Event {
     Stopped { why: String, fatal: bool },
     /// The number of the other copy that leads, if one is known to. It never comes during a tenure.
     Follow { leader: Option<u64> },
+    /// What the copy that leads gave to [`Append::set_incarnation`].
+    Incarnation(u64),
 }
 
 /// Called on the store's threads, so it should only queue the event.
@@ -59,6 +61,8 @@ pub trait Append: Send {
     /// The ticket for outputs that have no record of their own. With one copy it is the last ticket, which may be
     /// durable already or zero. With three it also proves that this copy still leads.
     fn barrier(&mut self) -> u64;
+    /// Tells any other copies which incarnation the kernel runs as. Its boot's record must be durable.
+    fn set_incarnation(&mut self, _incarnation: u64) {}
     /// Ends the tenure because a read failed.
     fn fail(&mut self, error: Error);
 }
@@ -161,11 +165,14 @@ impl Solo {
         let bell = Arc::new(Bell::default());
         let its_bell = bell.clone();
         let thread = spawn("sync", move || {
-            let mut reported = None;
+            let (mut reported, mut reached) = (None, Position::default());
             loop {
                 let result = opened.and_then(|store| {
+                    refuse_if_behind(&store, reached)?;
                     reported = None;
-                    serve(store, &its_bell, &events)
+                    let served = serve(store.clone(), &its_bell, &events);
+                    reached = store.durable();
+                    served
                 });
                 let Err(error) = result else { return };
                 if reported.replace(error.clone()).as_ref() != Some(&error) {
@@ -185,6 +192,17 @@ impl Drop for Solo {
     fn drop(&mut self) {
         stop(&self.bell, &mut self.thread);
     }
+}
+
+/// A volume that has failed may come back as an old image, or empty. No later process could tell, so it is marked.
+fn refuse_if_behind(store: &Store, reached: Position) -> Result<()> {
+    if store.holds(reached) {
+        return Ok(());
+    }
+    store.set_copied(true)?;
+    let why = "it has come back without records that were confirmed. Bring those back, or restart the kernel to \
+               treat what is there as a backup";
+    Err(std::io::Error::other(why).into())
 }
 
 /// Runs one tenure.

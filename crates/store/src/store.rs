@@ -23,9 +23,10 @@ pub use stats::Stats;
 
 use self::{checkpoints::Rows, stats::Counters};
 use crate::{
-    Disk, Entry, Error, FORMAT_VERSION, Identity, Kind, Options, Position, Reader, Result, Tail,
+    Disk, Entry, Error, FORMAT_VERSION, File, Identity, Kind, Options, Position, Reader, Result, Tail,
     log::{Entries, Log},
     net::Net,
+    reach::Reach,
     reserve::Reserve,
     tree::{Latest, Pages, ROWS_FILE, Tree, Version},
     twin::{Saved, Twin},
@@ -51,7 +52,9 @@ struct Shared {
     merge_at_us: AtomicU64,
     /// What a check of the only copy has found.
     damage: Mutex<Option<Error>>,
+    lost_file: Mutex<Option<Error>>,
     state: Mutex<(Twin, State)>,
+    state_file: Arc<dyn File>,
     identity: u128,
     copied: AtomicBool,
     /// `state` has a former identity, or a format's number that would let an earlier program try to read the log.
@@ -75,7 +78,9 @@ struct State {
 impl Store {
     /// An empty disk becomes an empty store.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let (twin, saved) = Twin::open(disk.open(STATE_FILE)?, STATE_FILE)?;
+        disk.claim()?;
+        let state_file = disk.open(STATE_FILE)?;
+        let (twin, saved) = Twin::open(state_file.clone(), STATE_FILE)?;
         let state = saved.as_ref().map(Saved::decode::<State>).transpose()?;
         disk.open(ROWS_FILE)?;
         let Identity { present: identity, former } = disk.identity()?;
@@ -90,7 +95,8 @@ impl Store {
         }
         let tree = Tree::open(&*disk, &options)?;
         let version = tree.version();
-        let log = Log::open(disk.clone(), options, version.header.position, version.header.log_start)?;
+        let (header, reach) = (&version.header, Reach(state_file.clone()));
+        let log = Log::open(disk.clone(), options, header.position, header.log_start, reach)?;
         let is_outdated = saved.is_some_and(|saved| saved.version < FORMAT_VERSION)
             || state.as_ref().is_some_and(|state| !copied && state.identity != identity);
         let state = match state {
@@ -110,6 +116,7 @@ impl Store {
             pages: version.pages.clone(),
             upkeep: Mutex::new(Upkeep::new(&options)),
             damage: Mutex::default(),
+            lost_file: Mutex::default(),
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
             rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None, arrears: 0 }),
             has_merges: version.has_merges().into(),
@@ -118,6 +125,7 @@ impl Store {
             is_outdated: is_outdated.into(),
             confirmed: 0.into(),
             state: Mutex::new((twin, state)),
+            state_file,
             identity,
             reserve: Reserve::open(&*disk, options.reserve_bytes)?,
             space_low: false.into(),
@@ -143,10 +151,30 @@ impl Store {
         self.last().index == 0
     }
 
-    /// The store is a restored backup, or its files were copied. That holds until a record with content, appended
-    /// since it was opened, is durable. So the first such record should save the fact.
+    /// The store is a restored backup, or its files were copied. For a kernel's only copy that holds until a record
+    /// with content, appended since it was opened, is durable. So the first such record should save the fact. One of
+    /// several also takes in old records, so it waits for [`Store::set_copied`].
     pub fn is_copied(&self) -> bool {
         self.0.copied.load(Relaxed)
+    }
+
+    /// Durably changes [`Store::is_copied`].
+    pub fn set_copied(&self, is_copied: bool) -> Result<()> {
+        if self.is_copied() == is_copied {
+            return Ok(());
+        }
+        self.change_state(|state| state.identity = if is_copied { 0 } else { self.0.identity })
+    }
+
+    /// The last entry that has been synced.
+    pub fn durable(&self) -> Position {
+        let index = self.0.log.durable();
+        Position { index, term: self.term_at(index).unwrap_or(0) }
+    }
+
+    /// Whether the log has this entry, or a checkpoint has covered its place.
+    pub fn holds(&self, entry: Position) -> bool {
+        entry.index < self.log_base().index || self.term_at(entry.index) == Some(entry.term)
     }
 
     /// The checkpoint, and every record after it.
@@ -185,8 +213,8 @@ impl Store {
             if bytes > 0 {
                 self.0.counters.syncs.fetch_add(1, Relaxed);
                 self.0.counters.log_bytes.fetch_add(bytes, Relaxed);
-                if has_content && self.is_copied() {
-                    self.change_state(|state| state.identity = self.0.identity)?;
+                if has_content && self.is_copied() && self.ballot().is_empty() {
+                    self.set_copied(false)?;
                 }
             }
             Ok(self.0.log.durable())

@@ -1,4 +1,4 @@
-//! When the work that no record causes is due: checking stored pages, and letting an unused cache go.
+//! When the work that no record causes is due: checking stored pages and the files' names, and letting an unused cache go.
 
 use crate::{Options, tree::Progress};
 
@@ -7,6 +7,8 @@ pub(crate) const SLICE_BYTES: u64 = 512 << 10;
 const BYTES_PER_US: u64 = 5;
 /// The interval between passes is [`Options::upkeep_us`] and this many times the pass, up to a day.
 const INTERVAL_FACTOR: u64 = 200;
+/// One of several copies looks for its files this many times in [`Options::upkeep_us`].
+const LOOKS_PER_PERIOD: u64 = 60;
 const DAY_US: u64 = 24 * 3600 * 1_000_000;
 
 /// Times are from the first that the store was told.
@@ -18,6 +20,7 @@ pub(crate) struct Upkeep {
     pass_bytes: u64,
     check_at_us: u64,
     age_at_us: u64,
+    look_at_us: u64,
 }
 
 impl Upkeep {
@@ -32,6 +35,7 @@ impl Upkeep {
             // Kernels that start together do not check together.
             check_at_us: period_us / 4 + options.salt % (period_us / 4 + 1),
             age_at_us: period_us,
+            look_at_us: period_us / LOOKS_PER_PERIOD,
         }
     }
 
@@ -41,6 +45,15 @@ impl Upkeep {
 
     pub fn due_in_us(&self) -> u64 {
         self.check_at_us.min(self.age_at_us).saturating_sub(self.now_us)
+    }
+
+    /// It wakes no thread, so a kernel's only copy looks whenever it has other upkeep.
+    pub fn is_look_due(&self) -> bool {
+        self.look_at_us <= self.now_us
+    }
+
+    pub fn looked(&mut self) {
+        self.look_at_us = self.now_us.saturating_add(self.period_us / LOOKS_PER_PERIOD);
     }
 
     pub fn take_ageing(&mut self) -> bool {

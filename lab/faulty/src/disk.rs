@@ -227,6 +227,10 @@ impl Disk for FaultyDisk {
         self.real.identity()
     }
 
+    fn claim(&self) -> io::Result<()> {
+        self.real.claim()
+    }
+
     fn unshare(&self) -> io::Result<bool> {
         let any = self.real.unshare()?;
         self.files.lock().retain(|_, _| !any);

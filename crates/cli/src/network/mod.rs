@@ -228,7 +228,7 @@ impl<'a> Part<'a> {
     fn read(&self, reference: &Reference) -> Result<Option<Name>> {
         let path = self.path(reference);
         let read = || files::read_text(&path)?.parse().with_context(|| path.display().to_string());
-        path.exists().then(read).transpose()
+        path.try_exists()?.then(read).transpose()
     }
 
     async fn take(&mut self, file: &NetworkFile, reference: &'a Reference) -> Result<()> {

@@ -10,6 +10,7 @@ mod copies;
 mod disks;
 mod docs;
 mod fixtures;
+mod lives;
 mod local;
 mod money;
 mod network_file;

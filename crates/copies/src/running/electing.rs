@@ -233,6 +233,7 @@ impl Running {
     /// Takes the part of a long message for the heartbeats that are stuck behind it. The answer confirms no read.
     pub fn arriving(&mut self, context: &Context, from: u64) {
         let (to, term) = (self.node.raft.id, self.node.raft.term);
+        self.receiving.note_life();
         let is_due = context.tick >= self.watch.answered_at_tick + HEARTBEAT_TICKS as u64;
         if self.is_leader(from, term) && self.hear_from_leader(context, from, term) && is_due {
             self.watch.answered_at_tick = context.tick;

@@ -52,10 +52,18 @@ impl Running {
     /// This copy must lead. Returns the copy that is taking over, if any can.
     pub(super) fn hand_over_now(&mut self, context: &Context, to: Option<u64>) -> Option<u64> {
         if self.node.raft.lead_transferee.is_none() {
-            let chosen = self.successor(context, to, |copy| self.keeps_up(context, copy))?;
+            let chosen = self.successor(context, to, |copy| {
+                self.is_within(self.lag_ticks(context, copy), context, copy)
+            })?;
             self.node.transfer_leader(chosen);
         }
         self.node.raft.lead_transferee
+    }
+
+    /// How far a copy's distance alone keeps it behind: an entry may wait a round trip for room, and then takes one.
+    fn lag_ticks(&self, context: &Context, copy: u64) -> u64 {
+        let round_trip_us = self.links.get(&copy).and_then(|link| link.round_trips.least_us());
+        2 * round_trip_us.unwrap_or(0) / context.config.tick_us
     }
 
     /// The able voter that is least behind, which must be `to` if that is given.

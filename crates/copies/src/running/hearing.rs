@@ -3,7 +3,7 @@
 use raft::{StateRole, eraftpb::MessageType};
 use vatkeep_store::{Position, Result};
 
-use super::{LEASE_TICKS, Running, own_lineage};
+use super::{LEASE_TICKS, Running};
 use crate::{
     Output,
     core::Context,
@@ -49,9 +49,13 @@ impl Running {
                 self.hear_pulse(context, from, pulse);
                 Ok(())
             }
+            Body::Leaving => {
+                self.suspect(context, from);
+                Ok(())
+            }
             Body::Parting(pledge) => {
-                let parting = Some((pledge, self.history.possible().0));
-                self.links.entry(from).and_modify(|link| link.parting = parting);
+                let parting = (pledge, self.history.possible().0);
+                self.links.entry(from).and_modify(|link| _ = link.parting.get_or_insert(parting));
                 self.suspect(context, from);
                 Ok(())
             }
@@ -61,13 +65,26 @@ impl Running {
             }
             Body::Piece(piece) => self.hear_piece(context, from, &piece),
             Body::PieceTaken { transfer, next } => {
-                self.hear_piece_taken(from, transfer, next);
+                self.hear_piece_taken(context, from, transfer, next);
+                Ok(())
+            }
+            Body::Asking(question) => {
+                let ((transfer, next), is_open) = (
+                    self.receiving.progress(),
+                    self.is_following_in(question.transfer.0) && self.receiving.wants(question.transfer),
+                );
+                self.send(context, from, Body::PieceTaken { transfer, next });
+                self.send(context, from, Body::Answer { question, is_open });
+                Ok(())
+            }
+            Body::Answer { question, is_open } => {
+                self.hear_answer(context, from, question, is_open);
                 Ok(())
             }
         }
     }
 
-    fn hear_raft(&mut self, context: &Context, from: u64, message: RaftMessage) {
+    fn hear_raft(&mut self, context: &mut Context, from: u64, message: RaftMessage) {
         let Some(message) = message.open(from, context.config.this) else { return };
         let allowed = match message.msg_type {
             // Saving a new term would hang the whole copy, which could then not even say what is wrong.
@@ -87,6 +104,10 @@ impl Running {
                 self.hear_from_leader(context, from, message.term) && !self.disk_has_hung()
             }
             MessageType::MsgHeartbeat => self.hear_from_leader(context, from, message.term),
+            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
+                self.note_answer(context, &message);
+                true
+            }
             _ => true,
         };
         if allowed {
@@ -102,17 +123,35 @@ impl Running {
         report: Report,
         lineage: Option<Lineage>,
     ) -> Result<()> {
-        self.rejoin.hear(from, &report, lineage);
-        self.vouched_for |=
-            self.rejoin.phase == Phase::Listening && report.original && lineage == self.lineage;
-        if from == self.node.raft.leader_id {
+        let holds = lineage.filter(|_| report.last.index > 0);
+        // A store of another history says nothing of this one's, so that copy might as well be dead.
+        if holds.zip(self.lineage).is_none_or(|(theirs, ours)| theirs == ours) {
+            self.rejoin.hear(from, &report, holds);
+            if self.rejoin.phase == Phase::Listening {
+                // The keeper gives it to one session, and the store may have to be opened again.
+                context.pledge = context.pledge.or(report.vitals.as_ref().and_then(|it| it.kept_pledge));
+            }
+        }
+        if from == self.node.raft.leader_id && lineage == self.lineage {
             self.store().keep_log_from(report.keep_from);
+        }
+        if let Some(incarnation) = report.standing.and_then(|standing| standing.incarnation)
+            && lineage == self.lineage
+            && self.told_incarnation.replace((incarnation, report.term)) != self.told_incarnation
+        {
+            context.outputs.push_back(Output::Incarnation(incarnation));
+        }
+        // It waits to hear of a store that it can be filled from.
+        if lineage.is_none() && self.has_joined() {
+            self.report_to(context, from);
         }
         if let Some(vitals) = &report.vitals {
             self.hear_vitals(context, from, report.term, vitals);
         }
         let link = self.links.get_mut(&from).expect("it was just admitted");
+        (link.holds, link.is_original) = (holds, report.original);
         (link.committed_index, link.report) = (report.committed.index, Some(report));
+        self.review_lineage(context)?;
         self.try_to_finish_listening(context)
     }
 
@@ -139,7 +178,6 @@ impl Running {
     }
 
     pub(super) fn try_to_finish_listening(&mut self, context: &mut Context) -> Result<()> {
-        let config = &context.config;
         if self.rejoin.phase != Phase::Listening {
             return Ok(());
         }
@@ -149,18 +187,16 @@ impl Running {
             return Ok(());
         }
         let Some(findings) = self.rejoin.findings(&own) else { return Ok(()) };
-        let founded = config.may_found.then(|| own_lineage(self.store(), context));
-        let Some(lineage) = self.lineage.or(findings.lineages.first().copied()).or(founded) else {
-            return Ok(());
-        };
-        if findings.lineages.iter().any(|&other| other != lineage) {
+        let lineage = self.lineage.or(findings.lineages.first().copied());
+        let is_agreed = findings.lineages.iter().all(|&other| Some(other) == lineage);
+        if !is_agreed || (lineage.is_none() && !context.config.may_found) {
             return Ok(());
         }
-        if self.lineage.replace(lineage).is_none() {
-            self.reload(context)?;
+        if self.lineage.is_none() {
+            self.take_lineage(context, lineage)?;
         }
         self.node.abstain_in(self.node.raft.term.max(findings.term));
-        self.rejoin.catch_up(findings.floor);
+        self.rejoin.catch_up(findings.floor, self.lineage);
         Ok(())
     }
 
@@ -174,10 +210,14 @@ impl Running {
         self.try_to_finish_listening(context)
     }
 
+    fn is_following_in(&self, term: u64) -> bool {
+        term == self.node.raft.term && self.node.raft.state == StateRole::Follower
+    }
+
     fn hear_piece(&mut self, context: &mut Context, from: u64, piece: &Piece) -> Result<()> {
         self.hear_from_leader(context, from, piece.transfer.0);
         let (store, raft) = (self.store().clone(), &self.node.raft);
-        if piece.transfer.0 != raft.term || raft.state != StateRole::Follower {
+        if !self.is_following_in(piece.transfer.0) {
             return Ok(());
         }
         if self.receiving.take(&store, piece)?

@@ -15,8 +15,8 @@ use crate::{
     core::Context,
     encode,
     internals::Internals,
-    measures::Times,
-    message::{Body, TransferId},
+    measures::{LAG_TICKS, Times},
+    message::{Body, Question, TransferId},
     tickets::Tickets,
     transfer::{Reading, Sending},
 };
@@ -31,7 +31,7 @@ const NEAR_TRIPS: u64 = 2;
 /// A copy that is more than a tick behind, as of the last tick.
 pub(super) struct Laggard {
     matched: u64,
-    window: usize,
+    pub window: usize,
 }
 
 impl Running {
@@ -42,7 +42,10 @@ impl Running {
     pub fn append(&mut self, tenure: u64, records: impl IntoIterator<Item = Vec<u8>>) -> Option<u64> {
         let tickets = self.tickets.as_mut().filter(|tickets| tickets.tenure == tenure)?;
         let first = self.node.raft.raft_log.last_index() + 1;
-        self.node.propose_all(records);
+        let mut indexes = first..;
+        self.node.propose_all(records.into_iter().inspect(|record| {
+            tickets.first_record = tickets.first_record.or(indexes.next().filter(|_| !record.is_empty()));
+        }));
         (first..=self.node.raft.raft_log.last_index())
             .map(|index| tickets.issue(index, false))
             .reduce(u64::max)
@@ -58,9 +61,12 @@ impl Running {
         Some(ticket)
     }
 
-    /// The store's files were restored or copied, and no other copy had files of its own.
-    fn is_backup(&self) -> bool {
-        self.store().is_copied() && !self.vouched_for
+    pub fn set_incarnation(&mut self, context: &mut Context, tenure: u64, incarnation: u64) {
+        if let Some(tickets) = self.tickets.as_mut().filter(|tickets| tickets.tenure == tenure) {
+            tickets.incarnation = Some(incarnation);
+            context.outputs.push_back(Output::Incarnation(incarnation));
+            self.report_to_all(context);
+        }
     }
 
     /// Begins and ends tenures, and releases tickets.
@@ -108,6 +114,7 @@ impl Running {
         }
         if !leads {
             self.sending.clear();
+            self.flows.clear();
         }
         // Both followers learn from this how long a leader that they gave up had really stalled.
         if was_serving && !leads {
@@ -146,11 +153,13 @@ impl Running {
         for copy in self.sending.keys().copied().collect::<Vec<_>>() {
             let is_needed =
                 self.node.raft.prs().get(copy).is_some_and(|it| it.state == ProgressState::Snapshot);
-            match self.sending.get_mut(&copy).filter(|_| is_needed).and_then(Sending::tick) {
-                Some(again) => {
-                    again.into_iter().for_each(|piece| self.send(context, copy, Body::Piece(piece)))
-                }
-                None => self.end_transfer(copy, SnapshotStatus::Failure),
+            let is_heard =
+                self.links.get(&copy).is_some_and(|link| link.heard_within(KEEP_LOG_TICKS, context.tick));
+            let sending = self.sending.get_mut(&copy).expect("its key was just read");
+            if !is_needed || !sending.tick(is_heard) {
+                self.end_transfer(copy, SnapshotStatus::Failure);
+            } else if let Some(question) = sending.question_if_idle() {
+                self.send(context, copy, question);
             }
         }
         let times_us = self.round_trip_us(context, Times::least_us).zip(context.syncs.usual_us());
@@ -177,7 +186,6 @@ impl Running {
         let before = std::mem::take(&mut self.laggards);
         let copies: Vec<_> = raft.prs().iter().map(|(&copy, it)| (copy, it.matched, it.state)).collect();
         for (copy, matched, state) in copies {
-            let mut window = WINDOW_MESSAGES;
             if matched < self.committed_at_last_tick {
                 let answers = self
                     .links
@@ -188,10 +196,10 @@ impl Running {
                     true => 2 * last.window,
                     false => last.window + usize::from(matched < last.matched + 2 * added),
                 };
-                window = last.map_or(LAGGING_WINDOW_MESSAGES, grown).min(window);
+                let window = last.map_or(LAGGING_WINDOW_MESSAGES, grown).min(WINDOW_MESSAGES);
                 self.laggards.insert(copy, Laggard { matched, window });
             }
-            self.node.set_window(copy, window);
+            self.set_window(context, copy, 0);
         }
     }
 
@@ -199,7 +207,7 @@ impl Running {
         let store = self.store();
         let needs = self.node.raft.prs().iter().filter_map(|(copy, progress)| {
             let link = self.links.get(copy).filter(|link| !link.foreign)?;
-            if link.heard_within(KEEP_LOG_TICKS, context.tick) {
+            if link.heard_within(KEEP_LOG_TICKS, context.tick) || self.sending.contains_key(copy) {
                 return Some(self.sending.get(copy).map_or(progress.matched, |sending| sending.index) + 1);
             }
             // A copy that went away before this one led has acknowledged nothing to it.
@@ -214,6 +222,7 @@ impl Running {
     /// A copy has restarted, and may no longer have what it acknowledged.
     pub(super) fn forget_progress(&mut self, copy: u64) {
         self.sending.remove(&copy);
+        self.flows.remove(&copy);
         self.sparing.forget(copy);
         self.node.forget_progress(copy);
     }
@@ -255,12 +264,32 @@ impl Running {
         }
     }
 
-    pub(super) fn hear_piece_taken(&mut self, copy: u64, id: TransferId, next: u64) {
-        if self.sending.get_mut(&copy).is_some_and(|sending| sending.id == id && sending.note_taken(next)) {
+    pub(super) fn hear_piece_taken(&mut self, context: &mut Context, copy: u64, id: TransferId, next: u64) {
+        let Some(sending) = self.sending.get_mut(&copy).filter(|sending| sending.id == id) else { return };
+        if let Some(question) = sending.note_taken(next) {
+            self.send(context, copy, question);
+        } else if sending.is_done() {
             self.end_transfer(copy, SnapshotStatus::Finish);
             // Raft goes on with a copy when it next answers a heartbeat.
             self.node.ping();
         }
+    }
+
+    /// It follows word of the pieces that were taken, unless that was lost.
+    pub(super) fn hear_answer(
+        &mut self,
+        context: &mut Context,
+        copy: u64,
+        question: Question,
+        is_open: bool,
+    ) {
+        let Some(sending) = self.sending.get_mut(&copy).filter(|it| it.id == question.transfer) else {
+            return;
+        };
+        if !is_open {
+            return self.end_transfer(copy, SnapshotStatus::Failure);
+        }
+        sending.lost(question).into_iter().for_each(|piece| self.send(context, copy, Body::Piece(piece)));
     }
 
     fn end_transfer(&mut self, copy: u64, status: SnapshotStatus) {
@@ -270,10 +299,15 @@ impl Running {
 
     /// It is sound, and no more than a tick behind.
     pub(super) fn keeps_up(&self, context: &Context, copy: u64) -> bool {
+        self.is_within(0, context, copy)
+    }
+
+    /// It is sound, and has all that was committed this many ticks before the last.
+    pub(super) fn is_within(&self, ticks: u64, context: &Context, copy: u64) -> bool {
         let progress =
             self.node.raft.prs().get(copy).filter(|progress| progress.state == ProgressState::Replicate);
-        progress.is_some_and(|progress| progress.matched >= self.committed_at_last_tick)
-            && self.answers_and_is_sound(context, copy)
+        let owed = if ticks == 0 { self.committed_at_last_tick } else { self.commits.ago(ticks) };
+        progress.is_some_and(|progress| progress.matched >= owed) && self.answers_and_is_sound(context, copy)
     }
 
     pub(super) fn answers_and_is_sound(&self, context: &Context, copy: u64) -> bool {
@@ -294,8 +328,8 @@ impl Running {
         // A new leader may not have had time to hear from a copy that is alive.
         let reachable = |copy| reachable(copy) || context.tick < KEEP_LOG_TICKS / 4;
         let current = &self.history.current;
-        if let Some(next) =
-            current.next(config.this, &config.wanted, reachable, |copy| self.keeps_up(context, copy))
+        if let Some(next) = current
+            .next(config.this, &config.wanted, reachable, |copy| self.is_within(LAG_TICKS, context, copy))
         {
             // Raft checks only that there is a change. `apply` works out the real one from the members.
             let change = ConfChange {

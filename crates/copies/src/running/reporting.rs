@@ -7,7 +7,8 @@ use crate::{
     CopyStatus, Role, Status,
     core::Context,
     link::Link,
-    message::{Body, Report, Vitals},
+    measures::LAG_TICKS,
+    message::{Body, Report, Standing, Vitals},
     rejoin::Phase,
 };
 
@@ -57,12 +58,35 @@ impl Running {
             original: !store.is_empty() && !store.is_copied(),
             keep_from: self.keep_from,
             vitals: Some(vitals),
+            standing: Some(Standing {
+                incarnation: self.tickets.as_ref().and_then(|tickets| tickets.incarnation),
+                keeps_pledge: link.is_some_and(|link| link.parting.is_some()),
+                owed_index: self.commits.ago(LAG_TICKS),
+            }),
         };
         self.send(context, copy, Body::Report(report));
     }
 
+    /// At each tick.
+    pub(super) fn note_commits(&mut self, context: &Context) {
+        let committed = self.node.raft.raft_log.committed;
+        self.commits.add(committed);
+        let away = self.links.values_mut().filter(|link| !link.is_reachable(context.tick));
+        away.for_each(|link| link.missed_index = committed);
+    }
+
+    /// A copy that never restarted has no rejoining to do, however far behind it has fallen.
+    fn owed_index(&self) -> u64 {
+        let ours = self.links.values().filter(|link| link.holds == self.lineage);
+        let theirs = ours.filter_map(|link| Some(link.report.as_ref()?.standing?.owed_index));
+        theirs.fold(self.commits.ago(LAG_TICKS), u64::max)
+    }
+
     pub fn status(&self, context: &Context) -> Status {
-        let (config, raft) = (&context.config, &self.node.raft);
+        let (config, raft, owed) = (&context.config, &self.node.raft, self.owed_index());
+        let has_caught_up = |link: &Link| {
+            link.vitals().is_none_or(|vitals| vitals.durable.index >= owed.max(link.missed_index))
+        };
         let committed = raft.raft_log.committed;
         let describe = |number: u64| {
             let (link, is_this) = (self.links.get(&number), number == config.this);
@@ -72,9 +96,9 @@ impl Running {
                 voter: self.history.current.voters.contains(&number),
                 reachable: is_this || link.is_some_and(|link| link.is_reachable(context.tick)),
                 sound: if is_this {
-                    self.has_joined() && trouble.is_none()
+                    self.has_joined() && trouble.is_none() && raft.raft_log.persisted >= owed
                 } else {
-                    link.is_some_and(|link| link.is_sound(context.tick))
+                    link.is_some_and(|link| link.is_sound(context.tick) && has_caught_up(link))
                 },
                 trouble,
                 behind: raft
@@ -108,8 +132,8 @@ impl Running {
     fn alarm(&self, context: &Context, status: &Status) -> Option<String> {
         let (wanted, also_lost) = (&context.config.wanted, self.rejoin.also_lost(&self.own(context)));
         let list = |copies: Vec<u64>| copies.iter().map(u64::to_string).collect::<Vec<_>>().join(" and ");
-        let foreign: Vec<u64> =
-            self.links.iter().filter(|(_, link)| link.foreign).map(|(&copy, _)| copy).collect();
+        let is_foreign = |copy: &u64| self.links.get(copy).is_some_and(|link| link.foreign);
+        let foreign: Vec<u64> = status.copies.iter().map(|copy| copy.number).filter(is_foreign).collect();
         let is_sound_voter = |copy: &&CopyStatus| copy.sound && copy.voter;
         let sound = status.copies.iter().filter(is_sound_voter).count();
         // A newcomer must hear from every member, and cannot reach one that is not on its list.

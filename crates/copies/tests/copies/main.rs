@@ -1,5 +1,6 @@
 mod backing_up;
 mod health;
+mod histories;
 mod operating;
 mod random;
 mod rejoining;

@@ -128,6 +128,42 @@ fn stop_and_roll_back(seed: u64) {
     }
 }
 
+/// One copy in each round has its volume replaced under its process, by any image of it or by an empty one.
+fn replace_volumes(seed: u64) {
+    let mut world = World::with_seed(seed);
+    let mut images: BTreeMap<u64, Vec<SimDisk>> = BTreeMap::new();
+    for _ in 0..5 {
+        let forgetful = world.rng.u64(1..=3);
+        let own = images.entry(forgetful).or_insert_with(|| vec![SimDisk::new(seed)]);
+        for _ in 0..world.rng.usize(2..10) {
+            own.push(world.machine(forgetful).disk.image());
+            let copy = world.rng.u64(1..=3);
+            match world.rng.u8(..4) {
+                0 => world.cuts.clear(),
+                1 => {
+                    world.cuts.clear();
+                    world.isolate(copy);
+                }
+                _ => {
+                    let old = &own[world.rng.usize(..own.len())];
+                    world.machine(forgetful).disk.replace_with(old);
+                }
+            }
+            let ms = world.rng.u64(..800);
+            world.run_ms(ms);
+        }
+        // It meets the new volume at its next write.
+        world.cuts.clear();
+        world.run_ms(2000);
+        world.heal();
+    }
+}
+
+#[test]
+fn no_volume_that_is_replaced_under_a_running_copy_loses_a_confirmed_record() {
+    each_seed(100, replace_volumes);
+}
+
 fn each_seed(count: u64, run: fn(u64)) {
     let range = std::env::var("COPIES_SEEDS").unwrap_or(format!("0..{count}"));
     let (first, end) = range.split_once("..").unwrap();

@@ -267,3 +267,46 @@ fn copied_files_are_suspect_only_if_no_copy_has_its_own() {
         assert_eq!(world.told_copied.last(), Some(&(copied.len() == 3)));
     }
 }
+
+#[test]
+fn after_a_cut_the_alarm_lasts_until_the_copy_has_what_it_missed() {
+    let mut world = World::with_seed(14);
+    world.isolate(3);
+    world.run_ms(20_000);
+    world.writing = false;
+    world.run_ms(3000);
+    (world.cuts, world.machine(3).delay_us) = (Vec::new(), 200_000);
+    world.run_until("a copy's alarm had cleared", |world| {
+        (1..=3).any(|copy| world.status(copy).alarm.is_none())
+    });
+    assert_eq!(world.status(3).last_index, world.status(1).last_index);
+}
+
+#[test]
+fn a_copy_behind_a_slow_link_is_sent_long_records_about_once_from_the_log_or_a_checkpoint() {
+    for is_emptied in [false, true] {
+        let mut world = World::with_seed(15);
+        world.kept_log_bytes = if is_emptied { 4096 } else { 4 << 20 };
+        (1..=3).for_each(|copy| world.kill(copy));
+        world.heal();
+        let (leader, [slow, _], before) = (world.leader(), world.followers(), world.confirmed.len());
+        world.kill(slow);
+        world.padding_bytes = 8000;
+        world.run_until("there was enough", |world| world.confirmed.len() > before + 40);
+        (world.writing, world.reading) = (false, false);
+        if is_emptied {
+            world.run_ms(15_000);
+            (world.padding_bytes, world.writing, world.reading) = (0, true, true);
+            world.run_ms(500);
+            (world.writing, world.reading) = (false, false);
+            world.swap_disk(slow, SimDisk::new(1));
+        }
+        world.machine(slow).bytes_per_ms = 12;
+        world.start(slow);
+        world.run_until("it had caught up", |world| {
+            world.status(slow).last_index == world.status(leader).last_index
+        });
+        assert_eq!(world.status(slow).checkpoints_received, u64::from(is_emptied));
+        assert!(world.machine(slow).bytes_sent_to < 500_000, "{}", world.machine(slow).bytes_sent_to);
+    }
+}

@@ -224,3 +224,45 @@ fn a_copy_that_slept_through_a_clean_restart_does_not_vouch_for_a_later_one() {
         world.heal();
     }
 }
+
+#[test]
+fn a_clean_stop_leaves_its_pledge_with_a_copy_that_is_alive_though_messages_are_lost() {
+    for seed in 0..20 {
+        let mut world = World::with_seed(seed);
+        world.machine(1).paused = true;
+        world.mishaps_per_mille = 300;
+        world.stop(2 + seed % 2);
+        world.mishaps_per_mille = 0;
+        world.start(2 + seed % 2);
+        world.confirm_more();
+    }
+}
+
+#[test]
+fn copies_that_stop_together_do_not_wait_for_each_other() {
+    let mut world = World::with_seed(1);
+    (2..=3).for_each(|copy| world.core(copy).leave());
+    let began_us = world.now_us;
+    world.stop(1);
+    assert!(world.now_us - began_us < 20_000);
+}
+
+#[test]
+fn a_pledge_outlasts_a_damaged_store_and_its_keepers_change_of_members() {
+    for is_damaged in [true, false] {
+        let mut world = aged(3);
+        world.kill(3);
+        world.run_ms(3000);
+        world.stop(2);
+        match is_damaged {
+            true => {
+                [20, 4116].into_iter().for_each(|offset| world.machine(2).disk.flip_bit_at("rows", offset, 0))
+            }
+            false => world.set_wanted(&[1, 2, 4]),
+        }
+        world.run_ms(200);
+        world.start(2);
+        world.writing = true;
+        world.confirm_more();
+    }
+}

@@ -30,6 +30,8 @@ pub struct World {
     pub reading: bool,
     /// A kernel writes at every step, and not only now and then.
     pub is_busy: bool,
+    /// Added to each record.
+    pub padding_bytes: usize,
     /// Times that a copy's clock has been due.
     pub wakings: u64,
     /// Pieces of a checkpoint that would have been followed by a delay.
@@ -50,6 +52,8 @@ pub struct World {
     pub told_written: u64,
     /// Each notice that a copy was given.
     pub notices: Vec<(u64, Bytes)>,
+    /// Each copy that was told of an incarnation, and its number.
+    pub incarnations: Vec<(u64, u64)>,
     /// What the copies have logged since the first three were sound.
     pub notes: Vec<String>,
     in_flight: BTreeMap<(u64, u64), (u64, u64, Bytes)>,
@@ -72,6 +76,10 @@ pub struct Machine {
     pub delay_us: u64,
     /// The chance in 1,000 that such a message is lost, and that TCP holds up all behind it while it is sent again.
     pub loss_per_mille: u32,
+    /// What it is sent waits its turn on a link of this speed, unless that is zero.
+    pub bytes_per_ms: u64,
+    pub bytes_sent_to: u64,
+    link_free_at_us: u64,
     kernel_steps: u64,
     inbox: Vec<Bytes>,
     jobs: [Option<(u64, Job)>; 2],
@@ -110,8 +118,15 @@ impl Kernel {
 }
 
 pub fn numbered(number: usize, id: u64) -> Vec<u8> {
+    padded(number, id, 0)
+}
+
+fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
     let mut record = record::Writer::with_capacity(64);
-    record.push(Change::Create { key: &(number as u64).to_be_bytes(), value: &id.to_le_bytes().repeat(4) });
+    record.push(Change::Create {
+        key: &(number as u64).to_be_bytes(),
+        value: &id.to_le_bytes().repeat(4 + padding_bytes / 8),
+    });
     record.finish(number % 16 == 15)
 }
 
@@ -128,6 +143,7 @@ impl World {
             writing: true,
             reading: true,
             is_busy: false,
+            padding_bytes: 0,
             wakings: 0,
             slowed_pieces: 0,
             largest_message: 0,
@@ -140,6 +156,7 @@ impl World {
             told_space_low: 0,
             told_written: 0,
             notices: Vec::new(),
+            incarnations: Vec::new(),
             notes: Vec::new(),
             in_flight: BTreeMap::new(),
             clear_at_us: BTreeMap::new(),
@@ -169,6 +186,9 @@ impl World {
             kernel_hangs: false,
             delay_us: 0,
             loss_per_mille: 0,
+            bytes_per_ms: 0,
+            bytes_sent_to: 0,
+            link_free_at_us: 0,
             kernel_steps: 0,
             inbox: Vec::new(),
             jobs: [None, None],
@@ -217,11 +237,12 @@ impl World {
     pub fn stop(&mut self, copy: u64) {
         if self.machine(copy).core.is_some() {
             self.core(copy).leave();
-            while let Some(output) = self.core(copy).next_output() {
-                if let Output::Send { to, bytes } = output {
-                    self.send(copy, to, bytes, (0, 0));
-                }
-            }
+            let machine = self.machine(copy);
+            (machine.paused, machine.kernel) = (false, None);
+            self.step();
+            self.run_until("it had left", |world| {
+                world.machines[&copy].core.as_ref().is_none_or(Core::has_left)
+            });
         }
         self.kill(copy);
     }
@@ -235,6 +256,17 @@ impl World {
     pub fn fail_reading(&mut self, copy: u64) {
         let tenure = self.machines[&copy].kernel.as_ref().unwrap().tenure;
         self.core(copy).fail(tenure, Error::Damaged("a page fails its checksum".into()));
+    }
+
+    /// The kernel at this copy has booted as this incarnation.
+    pub fn boot_as(&mut self, copy: u64, incarnation: u64) {
+        let tenure = self.machines[&copy].kernel.as_ref().unwrap().tenure;
+        self.core(copy).set_incarnation(tenure, incarnation);
+    }
+
+    /// A restored backup may lack the newest records, and counts its terms afresh.
+    pub fn begin_another_history(&mut self) {
+        (self.confirmed, self.leaders) = Default::default();
     }
 
     pub fn stall(&mut self, copy: u64, ms: u64) {
@@ -358,7 +390,7 @@ impl World {
             let ticket = if self.writing && (self.is_busy || self.rng.u8(..3) > 0) {
                 let id = self.rng.u64(..);
                 kernel.history.push(id);
-                core.append(kernel.tenure, numbered(kernel.history.len() - 1, id))
+                core.append(kernel.tenure, padded(kernel.history.len() - 1, id, self.padding_bytes))
             } else {
                 core.barrier(kernel.tenure)
             };
@@ -410,6 +442,7 @@ impl World {
                     self.notes.push(text);
                 }
                 (Output::Notice(bytes), _) => self.notices.push((copy, bytes)),
+                (Output::Incarnation(number), _) => self.incarnations.push((copy, number)),
                 (Output::Written { .. }, _) => self.told_written += 1,
                 (Output::SpaceLow(true), _) => self.told_space_low += 1,
                 _ => {}
@@ -435,6 +468,12 @@ impl World {
                 (self.rng.u32(..1000) < loss_per_mille, self.clear_at_us.entry((from, to)).or_default());
             *clear_at_us = (*clear_at_us).max(self.now_us + extra_us * if is_lost { 4 } else { 1 });
             extra_us = *clear_at_us - self.now_us;
+        }
+        if let Some(machine) = self.machines.get_mut(&to).filter(|machine| machine.bytes_per_ms > 0) {
+            machine.bytes_sent_to += bytes.len() as u64;
+            machine.link_free_at_us =
+                machine.link_free_at_us.max(self.now_us) + bytes.len() as u64 * 1000 / machine.bytes_per_ms;
+            extra_us += machine.link_free_at_us - self.now_us;
         }
         self.largest_message = self.largest_message.max(bytes.len());
         let prompt = (self.rng.u32(..1000) >= self.mishaps_per_mille).then_some(self.delay_us + extra_us);

@@ -18,7 +18,7 @@ use std::{
 
 use super::{
     Identity,
-    real::{LOCK, open_private},
+    real::{LOCK, find, open_private},
 };
 use crate::{store::STATE_FILE, sum::xxh3_128, tree::ROWS_FILE};
 
@@ -36,7 +36,7 @@ pub(super) fn read(directory: &Path) -> io::Result<Identity> {
         xxh3_128(&marks.iter().chain(&files).flat_map(|mark| mark.to_le_bytes()).collect::<Vec<_>>()) | 1
     };
     let (former, home) = (with_files(&[lock.ctime() as u64, lock.ctime_nsec() as u64]), metadata(".")?);
-    let present = metadata(SEAL).ok().filter(is_intact).map_or(former, |seal| {
+    let present = find(&directory.join(SEAL))?.filter(is_intact).map_or(former, |seal| {
         // A container's layered file system renumbers its directories.
         let home = born(&home).unwrap_or(home.ino());
         with_files(&[seal.mtime() as u64, seal.mtime_nsec() as u64, home])
@@ -54,7 +54,7 @@ fn is_intact(seal: &Metadata) -> bool {
 
 /// Replaces a missing or broken seal, if the file system can hold one and has room.
 pub(super) fn seal(directory: &Path) -> io::Result<()> {
-    if fs::metadata(directory.join(SEAL)).is_ok_and(|seal| is_intact(&seal)) {
+    if find(&directory.join(SEAL))?.is_some_and(|seal| is_intact(&seal)) {
         return Ok(());
     }
     let unfinished = directory.join(UNFINISHED);

@@ -4,11 +4,12 @@ use std::{
     fs::{self, TryLockError},
     io,
     ops::Range,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use parking_lot::Mutex;
 use rustix::{
     buffer::spare_capacity,
     io::{pread, retry_on_intr},
@@ -24,29 +25,46 @@ pub(super) const LOCK: &str = "lock";
 
 pub struct RealDisk {
     directory: PathBuf,
-    lock: Arc<fs::File>,
+    lock: Mutex<Arc<fs::File>>,
 }
 
 impl RealDisk {
     /// Makes the directory if it is missing. Fails with `WouldBlock` if the store is already open.
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
-        if !directory.exists() {
+        if !directory.try_exists()? {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
             fs::File::open(directory.join(".."))?.sync_all()?;
         }
-        let lock = open_private(&directory.join(LOCK))?;
-        // Its time of change is part of the disk's identity, so that must survive power loss.
-        lock.sync_all()?;
-        match lock.try_lock() {
-            Ok(()) => identity::seal(&directory).map(|()| Self { directory, lock: Arc::new(lock) }),
-            Err(TryLockError::Error(error)) => Err(error),
-            Err(TryLockError::WouldBlock) => Err(io::Error::new(
-                io::ErrorKind::WouldBlock,
-                format!("the store in {} is already open in another process", directory.display()),
-            )),
-        }
+        Ok(Self { lock: lock_and_seal(&directory)?.into(), directory })
     }
+}
+
+fn lock_and_seal(directory: &Path) -> io::Result<Arc<fs::File>> {
+    let lock = open_private(&directory.join(LOCK))?;
+    // Its time of change is part of the disk's identity, so that must survive power loss.
+    lock.sync_all()?;
+    match lock.try_lock() {
+        Ok(()) => identity::seal(directory).map(|()| Arc::new(lock)),
+        Err(TryLockError::Error(error)) => Err(error),
+        Err(TryLockError::WouldBlock) => Err(io::Error::new(
+            io::ErrorKind::WouldBlock,
+            format!("the store in {} is already open in another process", directory.display()),
+        )),
+    }
+}
+
+/// `None` if there is no such file, and an error if there is no telling.
+pub(super) fn find(path: &Path) -> io::Result<Option<fs::Metadata>> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+fn leads_to(path: &Path, file: &fs::File) -> io::Result<bool> {
+    let held = file.metadata()?;
+    Ok(find(path)?.is_some_and(|named| (named.dev(), named.ino()) == (held.dev(), held.ino())))
 }
 
 pub(super) fn open_private(path: &Path) -> io::Result<fs::File> {
@@ -55,12 +73,13 @@ pub(super) fn open_private(path: &Path) -> io::Result<fs::File> {
 
 impl Disk for RealDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = open_private(&self.directory.join(name))?;
+        let path = self.directory.join(name);
+        let file = open_private(&path)?;
         // An empty file may have been made by a process that died before it synced the directory.
         if file.metadata()?.len() == 0 {
             fs::File::open(&self.directory)?.sync_all()?;
         }
-        Ok(Arc::new(RealFile { file, _lock: Some(self.lock.clone()) }))
+        Ok(Arc::new(RealFile { file, path, _lock: Some(self.lock.lock().clone()) }))
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
@@ -81,6 +100,14 @@ impl Disk for RealDisk {
         identity::read(&self.directory)
     }
 
+    fn claim(&self) -> io::Result<()> {
+        let mut lock = self.lock.lock();
+        if !leads_to(&self.directory.join(LOCK), &lock)? {
+            *lock = lock_and_seal(&self.directory)?;
+        }
+        Ok(())
+    }
+
     fn unshare(&self) -> io::Result<bool> {
         self.names()?.iter().try_fold(false, |any, name| Ok(identity::unshare(&self.directory, name)? || any))
     }
@@ -88,6 +115,7 @@ impl Disk for RealDisk {
 
 struct RealFile {
     file: fs::File,
+    path: PathBuf,
     _lock: Option<Arc<fs::File>>,
 }
 
@@ -100,7 +128,7 @@ pub struct PacedFile {
 
 impl PacedFile {
     pub fn new(file: fs::File) -> Self {
-        Self { file: RealFile { file, _lock: None }, size: 0 }
+        Self { file: RealFile { file, path: PathBuf::new(), _lock: None }, size: 0 }
     }
 }
 
@@ -154,6 +182,10 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().inspect_err(|_| self.forget_cache())
+    }
+
+    fn is_in_place(&self) -> io::Result<bool> {
+        leads_to(&self.path, &self.file)
     }
 
     /// Any failure is left for the read that waits to meet.

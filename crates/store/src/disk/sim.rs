@@ -175,6 +175,13 @@ impl SimDisk {
         image
     }
 
+    /// The volume fails under a running process, and `other` is mounted in its place.
+    pub fn replace_with(&self, other: &Self) {
+        let other = other.0.lock().clone();
+        let state = &mut *self.0.lock();
+        *state = State { boot: state.boot + 1, ..other };
+    }
+
     /// An image whose files were copied, which a store can tell.
     pub fn copy(&self) -> Self {
         let copy = self.image();

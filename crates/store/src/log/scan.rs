@@ -1,7 +1,8 @@
 //! Reads the log at start-up, and tells a torn tail from damage.
 //!
-//! A bad frame is a torn tail only if power loss can explain its bytes, and no frame after it says that it had been
-//! synced. That holds for any number of unsynced writes, so long as a segment is synced before the next is begun.
+//! A bad frame is a torn tail only if power loss can explain its bytes, and neither a frame after it nor the
+//! [reach](crate::reach) says that it had been synced. That holds for any number of unsynced writes, so long as a
+//! segment is synced before the next is begun.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -23,7 +24,8 @@ pub(super) struct Found {
     pub torn: bool,
 }
 
-pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor) -> Result<Found> {
+/// The log is known to have synced `reach` frames.
+pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor, reach: u64) -> Result<Found> {
     let (mut segments, mut unused) = (Vec::new(), Vec::new());
     for home in files {
         // What a dead process left unsynced must not be acted on and then lost.
@@ -56,6 +58,10 @@ pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor) -> 
             check_torn(segment, &bytes, stop..last + 1, end.number)?;
             scraps.push((segment, stop as u64, last as u64 + 1));
         }
+    }
+    if end.number < reach {
+        let lost = format!("has lost the {} synced entries that were", reach - end.number);
+        return Err(segments[(end.serial - start.serial) as usize].damaged(end.offset, &lost));
     }
     // Only now is the whole log known to be sound. A damaged one is left as it was found.
     for &(segment, from, to) in &scraps {

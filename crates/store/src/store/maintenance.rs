@@ -2,8 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::Store;
-use crate::{Error, Result, upkeep::SLICE_BYTES};
+use super::{STATE_FILE, Store};
+use crate::{Error, Result, tree::ROWS_FILE, upkeep::SLICE_BYTES};
 
 struct Round<'a> {
     store: &'a Store,
@@ -28,6 +28,7 @@ impl From<Error> for Exit {
 impl Round<'_> {
     fn run(&mut self) -> Result<(), Exit> {
         let (store, was_low) = (self.store, self.store.is_space_low());
+        store.look_for_files()?;
         // Space that the reserve has given up goes to the checkpoint first, since that frees segments.
         if !was_low {
             self.prepare_segments()?;
@@ -89,6 +90,7 @@ impl Store {
             || self.0.has_merges.load(Relaxed)
             || self.0.pages.zones.wants_survey()
             || self.upkeep_due_in_us() == 0
+            || self.0.upkeep.lock().is_look_due()
     }
 
     /// One round of background work: segments, a checkpoint or a step of a merge, and the reserve. Returns whether
@@ -117,10 +119,33 @@ impl Store {
         self.0.upkeep.lock().due_in_us()
     }
 
-    /// Damage in a page that no call has needed yet. The only copy serves on until one does. One of several fails at
-    /// once, since the others can refill it.
+    /// Damage in a page that no call has needed yet, or a file that has been removed. The only copy serves on while
+    /// it can. One of several fails at once, since the others can refill it.
     pub fn damage(&self) -> Option<Error> {
-        self.0.damage.lock().clone()
+        self.0.lost_file.lock().clone().or_else(|| self.0.damage.lock().clone())
+    }
+
+    /// Writes to a file that has lost its name succeed, and are gone at the next start.
+    fn look_for_files(&self) -> Result<()> {
+        if !self.0.upkeep.lock().is_look_due() {
+            return Ok(());
+        }
+        self.0.upkeep.lock().looked();
+        let mut files = self.0.log.files();
+        files.extend([
+            (STATE_FILE.into(), self.0.state_file.clone()),
+            (ROWS_FILE.into(), self.0.pages.file.clone()),
+        ]);
+        let lost = files.into_iter().find_map(|(name, file)| match file.is_in_place() {
+            Ok(true) => None,
+            Ok(false) => Some(Error::Removed(name)),
+            Err(error) => Some(error.into()),
+        });
+        match lost {
+            Some(error) if !self.ballot().is_empty() => return Err(error),
+            lost => *self.0.lost_file.lock() = lost,
+        }
+        Ok(())
     }
 
     fn keep_up(&self) -> Result<()> {

@@ -17,11 +17,6 @@ impl Store {
         self.0.confirmed.fetch_max(index, Relaxed);
     }
 
-    /// See [`Disk::identity`].
-    pub fn identity(&self) -> u128 {
-        self.0.identity
-    }
-
     /// The entry before the first that the log still holds.
     pub fn log_base(&self) -> Position {
         self.0.log.base()

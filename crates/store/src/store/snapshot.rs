@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use vatkeep_wire::record::{self, Change};
 
-use super::{Rows, Store};
+use super::{Rows, State, Store};
 use crate::{
     Position, Result,
     log::Entries,
@@ -90,7 +90,8 @@ impl Store {
 
     /// Ends an install into an empty store. The rows must end with an epoch, so the records after it go in the log.
     pub(crate) fn finish_restore(&self, tail: Vec<Bytes>) -> Result<()> {
-        self.change_state(|state| (state.identity, state.restoring) = (0, true))?;
+        // A ballot would make the backup part of the history that this store was waiting to be filled with.
+        self.change_state(|state| *state = State { identity: 0, restoring: true, ballot: Bytes::new() })?;
         self.finish_install(Position { index: 1, term: 1 }, Bytes::new())?;
         for record in tail {
             self.append_record(record.into());

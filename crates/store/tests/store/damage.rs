@@ -157,3 +157,27 @@ fn damage_that_a_read_would_meet_is_found_in_the_background() {
     }
     assert!(found > 100, "only {found} flips did damage");
 }
+
+#[test]
+fn a_log_that_has_lost_its_end_is_damaged_and_left_alone() {
+    let original = SimDisk::new(1);
+    let store = open(&original).unwrap();
+    for number in 0..6 {
+        store.append_record(put(&key(0, number), &[9; 250], false));
+        store.sync().unwrap();
+    }
+    let end = 24 + store.stats().log_bytes_written;
+    // Saving the state syncs how far the log has got.
+    store.save_ballot("term 1".into()).unwrap();
+    for (from, is_cut) in (24..end).flat_map(|from| [(from, true), (from, false)]) {
+        let disk = original.image();
+        let file = disk.open("log.0").unwrap();
+        match is_cut {
+            true => file.truncate(from).unwrap(),
+            false => file.write_at(from, &vec![0; (file.size().unwrap() - from) as usize]).unwrap(),
+        }
+        let before = file.read_new(0, file.size().unwrap() as usize).unwrap();
+        assert!(matches!(open(&disk), Err(Error::Damaged(why)) if why.contains("`log.0`")), "byte {from}");
+        assert!(file.read_new(0, before.len()).unwrap() == before);
+    }
+}

@@ -1,6 +1,6 @@
 use std::sync::{Arc, mpsc};
 
-use vatkeep_store::{Disk, Event, Options, RealDisk, SimDisk, Solo, Tenure};
+use vatkeep_store::{Disk, Error, Event, Options, RealDisk, SimDisk, Solo, Store, Tenure};
 
 use crate::model::*;
 
@@ -71,7 +71,7 @@ fn one_of_several_copies_does_not_run_alone() {
     let disk = SimDisk::new(1);
     open(&disk).unwrap().save_ballot("term 3".into()).unwrap();
     let refusal = Solo::start(Arc::new(disk), Options::tiny(), Arc::new(drop)).err();
-    assert_eq!(refusal, Some(vatkeep_store::Error::OneOfSeveral));
+    assert_eq!(refusal, Some(Error::OneOfSeveral));
 }
 
 #[test]
@@ -88,4 +88,61 @@ fn an_idle_store_reports_damage_that_nothing_has_read_and_serves_on() {
     let Ok(Event::Damage(Some(error))) = node.events.recv() else { panic!("another event came") };
     assert!(error.to_string().contains("`rows` fails a checksum at byte 8192"), "{error}");
     assert!(node.confirms(tenure.log.append(put(b"later", b"", false))));
+}
+
+#[test]
+fn a_volume_that_comes_back_as_an_old_image_is_refused_and_then_known_for_a_copy() {
+    let disk = SimDisk::new(1);
+    let node = Node::start(disk.clone());
+    let mut tenure = node.tenure();
+    assert!(node.confirms(tenure.log.append(put(b"owner", b"alice", false))));
+    let old = disk.image();
+    assert!(node.confirms(tenure.log.append(put(b"owner", b"bob", false))));
+    disk.replace_with(&old);
+    assert!(!node.confirms(tenure.log.append(put(b"lost", b"", false))));
+    let next = node.events.recv().unwrap();
+    assert!(matches!(next, Event::Stopped { why, fatal: false } if why.contains("come back without")));
+    drop(node);
+    assert!(Node::start(disk).tenure().copied);
+}
+
+#[test]
+fn a_removed_file_fails_one_of_several_copies_and_is_reported_by_an_only_one() {
+    for (name, is_one_of_several) in [("rows", true), ("state", true), ("log.0", true), ("rows", false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let store =
+            Store::open(Arc::new(RealDisk::open(directory.path()).unwrap()), Options::tiny()).unwrap();
+        if is_one_of_several {
+            store.save_ballot("term 1".into()).unwrap();
+        }
+        store.set_time(0);
+        store.maintain().unwrap();
+        std::fs::remove_file(directory.path().join(name)).unwrap();
+        store.set_time(1_000_000);
+        assert!(store.needs_maintenance());
+        let (failure, removed) = (store.maintain().err(), Some(Error::Removed(name.into())));
+        assert_eq!(
+            (failure, store.damage()),
+            if is_one_of_several { (removed, None) } else { (None, removed) }
+        );
+    }
+}
+
+#[test]
+fn a_directory_that_was_emptied_under_its_process_is_locked_and_opened_afresh() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::open(directory.path()).unwrap());
+    std::fs::read_dir(directory.path())
+        .unwrap()
+        .for_each(|it| std::fs::remove_file(it.unwrap().path()).unwrap());
+    assert!(Store::open(disk.clone(), Options::tiny()).unwrap().is_empty());
+    assert!(RealDisk::open(directory.path()).is_err());
+}
+
+#[test]
+fn a_seal_that_cannot_be_looked_at_is_not_taken_for_a_broken_one() {
+    let directory = tempfile::tempdir().unwrap();
+    // A link to itself makes every look fail, though not with `NotFound`.
+    std::os::unix::fs::symlink("seal", directory.path().join("seal")).unwrap();
+    assert!(RealDisk::open(directory.path()).is_err());
 }

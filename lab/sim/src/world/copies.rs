@@ -202,7 +202,7 @@ impl World {
                 }
             }
             Output::SpaceLow(is_low) => self.hear_of_space(machine, is_low),
-            Output::Follow { .. } | Output::Notice(_) | Output::StandBy(_) => {}
+            Output::Follow { .. } | Output::Notice(_) | Output::StandBy(_) | Output::Incarnation(_) => {}
         }
     }
 }

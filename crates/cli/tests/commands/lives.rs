@@ -1,0 +1,69 @@
+//! What begins a kernel or an incarnation, and what must not.
+
+use std::fs;
+
+use vatkeep_local::{Network, Options, Program};
+
+use crate::harness::{At, VATKEEP, Workshop, eventually};
+
+#[tokio::test]
+async fn init_refuses_a_directory_that_has_any_part_of_a_kernel() {
+    let shop = Workshop::new();
+    let at = shop.home("kernel");
+    at.ok("init").await;
+    let key = fs::read(at.0.join("key.pem")).unwrap();
+    fs::remove_file(at.0.join("kernel.toml")).unwrap();
+    at.refuses("run", "but not its kernel.toml").await;
+    at.refuses("init", "already holds a kernel's key.pem").await;
+    assert_eq!(fs::read(at.0.join("key.pem")).unwrap(), key);
+    fs::remove_file(at.0.join("key.pem")).unwrap();
+    at.refuses("init", "already holds a kernel's roster.toml").await;
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_looked_at_is_not_taken_for_absent() {
+    let mut shop = Workshop::new();
+    let at = shop.init("kernel").await;
+    // A link to itself makes every look fail, though not with `NotFound`.
+    std::os::unix::fs::symlink("new-incarnation", at.0.join("new-incarnation")).unwrap();
+    at.refuses("incarnation cancel", "cannot look for").await;
+    at.refuses("run", "cannot look for").await;
+}
+
+#[tokio::test]
+async fn every_copy_notes_a_new_incarnation_and_a_request_that_outlives_it_ends_no_other() {
+    let options = Options { copies: 3, ..Options::new(Program::new(VATKEEP, &["run"]), 1) };
+    let network = Network::launch(options).await.unwrap();
+    At(network.dir(network.ready(0).await.unwrap())).ok("copies status --wait").await;
+    network.stop_all().await.unwrap();
+    network.slots().into_iter().for_each(|slot| network.new_incarnation(slot).unwrap());
+    let files =
+        |name| network.slots().into_iter().map(|slot| network.dir(slot).join(name)).collect::<Vec<_>>();
+    let request = fs::read(&files("new-incarnation")[0]).unwrap();
+    network.start_all().await.unwrap();
+    let begun = network.status(0).await.unwrap().incarnation;
+    eventually("every copy noted it", async || {
+        files("incarnation")
+            .iter()
+            .all(|file| fs::read_to_string(file).is_ok_and(|it| it == format!("{begun}\n")))
+            && files("new-incarnation").iter().all(|file| !file.exists())
+    })
+    .await;
+
+    // As if the leader had died before it told anyone.
+    network.stop_all().await.unwrap();
+    files("new-incarnation").iter().for_each(|file| fs::write(file, &request).unwrap());
+    network.start_all().await.unwrap();
+    assert_eq!(network.status(0).await.unwrap().incarnation, begun);
+}
+
+#[tokio::test]
+async fn check_is_critical_while_only_one_copy_votes() {
+    let mut shop = Workshop::new();
+    let [first, second, third] = [(); 3].map(|()| shop.ports(3));
+    let at = shop.home("first");
+    at.ok(format_args!("init --address 127.0.0.1:{first}")).await;
+    let _running = shop.run(&at).await;
+    at.ok(format_args!("copies set 1=127.0.0.1:{first} 2=127.0.0.1:{second} 3=127.0.0.1:{third}")).await;
+    assert_eq!(at.until("check", "confirmed on one disk").await.code, Some(2));
+}

@@ -1,0 +1,92 @@
+//! Which history a store belongs to, and whether that is known to be the live one.
+//!
+//! A lineage is drawn at random when a store first gets copies, so an older image of that store, which may have run
+//! alone since, is of another. Only entries bear a lineage out: an empty store takes one from a copy that has some, and
+//! gives it up if none has any more.
+//!
+//! Files that were copied or restored may be an old history. They, and any store that is filled from them, stay marked
+//! until a kernel that was told so has committed a record, or a copy without the mark shows the same lineage.
+
+use vatkeep_store::{Position, Result, Store};
+
+use super::{Ballot, Running};
+use crate::{
+    core::Context,
+    message::Lineage,
+    rejoin::{Phase, Rejoin},
+};
+
+/// A store that fails is opened again by its name, which may by then lead to an old image.
+#[derive(Clone, Copy)]
+pub(crate) struct Held {
+    ballot: Ballot,
+    durable: Position,
+}
+
+impl Held {
+    pub(super) fn is_in(&self, store: &Store, ballot: Ballot) -> bool {
+        let has_ballot = ballot.term > self.ballot.term
+            || (ballot.term == self.ballot.term
+                && [ballot.vote, raft::INVALID_ID].contains(&self.ballot.vote));
+        ballot.lineage == self.ballot.lineage && has_ballot && store.holds(self.durable)
+    }
+}
+
+pub(super) fn draw(context: &mut Context) -> Lineage {
+    Lineage { founder: context.config.this, number: context.rng.u64(..) }
+}
+
+impl Running {
+    pub fn held(&self) -> Held {
+        Held { ballot: self.saved, durable: self.position(self.node.raft.raft_log.persisted) }
+    }
+
+    /// Whether this store is empty, and is to be filled by another.
+    pub(super) fn awaits_filling(&self) -> bool {
+        self.store().is_empty() && !self.has_founded
+    }
+
+    /// The store's files were restored or copied, and no other copy had files of its own.
+    pub(super) fn is_backup(&self) -> bool {
+        self.store().is_copied() && !self.vouched_for
+    }
+
+    /// For an empty store.
+    pub(super) fn take_lineage(&mut self, context: &mut Context, theirs: Option<Lineage>) -> Result<()> {
+        (self.lineage, self.has_founded) = (theirs.or_else(|| Some(draw(context))), theirs.is_none());
+        self.vouched_for = false;
+        self.look_for_voucher();
+        self.store().set_copied(!self.has_founded && !self.vouched_for)?;
+        self.reload(context)
+    }
+
+    fn look_for_voucher(&mut self) {
+        self.vouched_for |= self.links.values().any(|link| link.is_original && link.holds == self.lineage);
+    }
+
+    /// After each report.
+    pub(super) fn review_lineage(&mut self, context: &mut Context) -> Result<()> {
+        self.look_for_voucher();
+        let is_borne_out = self.links.values().any(|link| link.holds == self.lineage);
+        if self.rejoin.phase != Phase::Listening && self.awaits_filling() && !is_borne_out {
+            context.note("the store that this copy was to be filled from has gone".into());
+            self.store().cancel_install();
+            (self.lineage, self.rejoin, self.receiving) = (None, Rejoin::new(false), Default::default());
+            self.links.values_mut().for_each(|link| link.foreign = false);
+            self.reload(context)?;
+            self.follow_role(context);
+        }
+        Ok(())
+    }
+
+    /// After every step.
+    pub(super) fn clear_mark_if_due(&mut self, context: &mut Context) -> Result<()> {
+        let first_record = self.tickets.as_ref().and_then(|tickets| tickets.first_record);
+        let is_recorded = first_record.is_some_and(|index| index <= self.node.raft.raft_log.committed);
+        if self.store().is_copied() && self.has_joined() && (self.vouched_for || is_recorded) {
+            self.store().set_copied(false)?;
+            self.report_to_all(context);
+        }
+        Ok(())
+    }
+}

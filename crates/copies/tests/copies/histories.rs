@@ -1,0 +1,218 @@
+//! Old, empty, restored and copied stores, none of which may pass for the live history.
+
+use std::sync::Arc;
+
+use vatkeep_copies::Role;
+use vatkeep_store::{Options, SimDisk, Store};
+
+use crate::world::{World, numbered};
+
+/// Adds records as a kernel's only copy does.
+fn run_alone(disk: &SimDisk, records: impl IntoIterator<Item = (usize, u64)>) {
+    let store = Store::open(Arc::new(disk.clone()), Options::tiny()).unwrap();
+    for (number, id) in records {
+        store.append_record(numbered(number, id));
+        store.commit(store.sync().unwrap());
+        store.maintain().unwrap();
+    }
+}
+
+/// Copy 1 has confirmed this many records alone, and the other two have not started.
+fn one_copy(seed: u64, records: usize) -> World {
+    let mut world = World::empty(seed, &[1, 2, 3]);
+    world.confirmed.extend(0..records as u64);
+    run_alone(&world.machine(1).disk, (0..records).zip(0..));
+    world
+}
+
+fn backup_of(disk: &SimDisk) -> Vec<u8> {
+    let mut backup = Vec::new();
+    Store::backup_stopped(Arc::new(disk.image()), Options::tiny(), &mut backup).unwrap();
+    backup
+}
+
+fn restore(world: &mut World, copy: u64, backup: &[u8]) {
+    Store::restore(Arc::new(world.machine(copy).disk.clone()), Options::tiny(), backup).unwrap();
+}
+
+fn is_receiving(world: &World, copy: u64) -> bool {
+    world.status(copy).alarm.is_some_and(|alarm| alarm.contains("receiving a checkpoint"))
+}
+
+fn assert_is_foreign(world: &mut World, copy: u64) {
+    world.run_ms(3000);
+    assert_eq!(world.status(copy).role, Role::Rejoining);
+    assert!(world.status(world.leader()).alarm.unwrap().contains("holds a different store"));
+}
+
+#[test]
+fn a_volume_that_comes_back_as_an_old_image_under_a_running_copy_elects_no_one() {
+    let mut world = World::with_seed(1);
+    let (leader, [forgetful, lagging]) = (world.leader(), world.followers());
+    let old = world.machine(forgetful).disk.image();
+    world.isolate(lagging);
+    world.run_ms(300);
+    world.machine(forgetful).disk.replace_with(&old);
+    world.run_until("its store failed", |world| world.status(forgetful).role == Role::Down);
+    world.cuts.clear();
+    world.isolate(leader);
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    assert_eq!(world.status(forgetful).role, Role::Rejoining);
+    world.heal();
+}
+
+#[test]
+fn an_image_that_has_run_alone_since_it_was_taken_is_another_history() {
+    let mut world = one_copy(2, 3);
+    let old = world.machine(1).disk.image();
+    run_alone(&world.machine(1).disk, [(3, 3)]);
+    world.confirmed.push(3);
+    world.writing = false;
+    world.start_with(1, |config| config.trusted = true);
+    (2..=3).for_each(|copy| world.start(copy));
+    world.run_until("all were sound", |world| (1..=3).all(|copy| world.status(copy).alarm.is_none()));
+    run_alone(&old, [(3, 99)]);
+    world.swap_disk(1, old);
+    world.start(1);
+    assert_is_foreign(&mut world, 1);
+}
+
+/// Copy 1 is sending its first checkpoint to the others.
+fn being_filled(seed: u64) -> World {
+    let mut world = one_copy(seed, 2000);
+    world.start_with(1, |config| config.trusted = true);
+    (2..=3).for_each(|copy| world.start(copy));
+    world.run_until("one was being filled", |world| is_receiving(world, 2) || is_receiving(world, 3));
+    world
+}
+
+#[test]
+fn a_founder_that_starts_without_its_store_leads_no_empty_kernel() {
+    let mut world = being_filled(3);
+    let own = world.machine(1).disk.clone();
+    world.swap_disk(1, SimDisk::new(1));
+    world.start(1);
+    world.run_ms(3000);
+    world.core(1).join_without_the_others();
+    world.run_ms(3000);
+    assert_eq!(world.leader(), 0);
+    world.swap_disk(1, own);
+    world.heal();
+}
+
+#[test]
+fn copies_that_were_being_filled_take_a_restored_backup_without_a_restart() {
+    let mut world = being_filled(4);
+    world.kill(1);
+    let backup = backup_of(&world.machine(1).disk);
+    world.swap_disk(1, SimDisk::new(1));
+    restore(&mut world, 1, &backup);
+    world.heal();
+}
+
+#[test]
+fn a_backup_restored_over_an_interrupted_refill_is_another_history() {
+    let mut world = World::with_seed(5);
+    let backup = backup_of(&world.machine(1).disk);
+    world.run_ms(10_000);
+    let [copy, _] = world.followers();
+    world.swap_disk(copy, SimDisk::new(1));
+    world.start(copy);
+    world.run_until("it was being filled", |world| is_receiving(world, copy));
+    world.kill(copy);
+    restore(&mut world, copy, &backup);
+    world.start(copy);
+    assert_is_foreign(&mut world, copy);
+}
+
+#[test]
+fn two_empty_copies_that_have_heard_the_old_history_vote_once_the_third_is_restored() {
+    let mut world = World::with_seed(6);
+    for _ in 0..6 {
+        world.kill(world.leader());
+        world.heal();
+    }
+    for copy in 1..=2 {
+        world.swap_disk(copy, SimDisk::new(copy));
+    }
+    (1..=2).for_each(|copy| world.start(copy));
+    world.run_ms(3000);
+    world.kill(3);
+    let backup = backup_of(&world.machine(3).disk);
+    world.swap_disk(3, SimDisk::new(3));
+    restore(&mut world, 3, &backup);
+    world.begin_another_history();
+    world.heal();
+}
+
+#[test]
+fn copied_files_stay_suspect_until_a_kernel_that_was_told_so_has_written() {
+    for is_emptied in [false, true] {
+        let mut world = World::with_seed(7);
+        let [behind, _] = world.followers();
+        world.kill(behind);
+        world.run_ms(200);
+        world.writing = false;
+        for copy in 1..=3 {
+            let disk = world.machine(copy).disk.copy();
+            world.swap_disk(copy, if is_emptied && copy == behind { SimDisk::new(1) } else { disk });
+        }
+        world.told_copied.clear();
+        for _ in 0..2 {
+            (1..=3).for_each(|copy| world.start(copy));
+            world.run_ms(3000);
+            (1..=3).for_each(|copy| world.kill(copy));
+        }
+        world.writing = true;
+        world.heal();
+        assert!(
+            world.told_copied.len() >= 3 && world.told_copied.iter().all(|&it| it),
+            "{:?}",
+            world.told_copied
+        );
+
+        world.run_ms(200);
+        (1..=3).for_each(|copy| world.kill(copy));
+        world.heal();
+        assert_eq!(world.told_copied.last(), Some(&false));
+    }
+}
+
+#[test]
+fn every_copy_hears_of_an_incarnation_once_it_is_durable_and_no_sooner() {
+    let mut world = World::with_seed(8);
+    let [away, near] = world.followers();
+    world.kill(away);
+    assert_eq!(world.incarnations, []);
+    world.boot_as(world.leader(), 77);
+    world.run_ms(2000);
+    world.heal();
+    assert_eq!(world.incarnations, [world.leader(), near, away].map(|copy| (copy, 77)));
+}
+
+#[test]
+fn a_distant_copy_gets_its_vote_and_can_be_handed_the_lead_under_traffic() {
+    for delay_us in [60_000, 150_000] {
+        let mut world = one_copy(9, 10);
+        (world.is_busy, world.kept_log_bytes, world.machine(3).delay_us) = (true, 1 << 20, delay_us);
+        world.start_with(1, |config| config.trusted = true);
+        (2..=3).for_each(|copy| world.start(copy));
+        world.run_until("all three voted", |world| world.status(1).alarm.is_none());
+        world.core(1).hand_over(Some(3)).unwrap();
+        world.run_until("it led", |world| world.leader() == 3);
+    }
+}
+
+#[test]
+fn a_store_of_another_history_does_not_keep_out_a_copy_that_stopped_cleanly() {
+    let mut world = World::with_seed(10);
+    let backup = backup_of(&world.machine(3).disk);
+    world.swap_disk(3, SimDisk::new(1));
+    restore(&mut world, 3, &backup);
+    world.start(3);
+    assert_is_foreign(&mut world, 3);
+    world.stop(2);
+    world.start(2);
+    world.stall(1, 300);
+    world.confirm_more();
+}
