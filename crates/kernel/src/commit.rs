@@ -1,7 +1,8 @@
 //! Sealing a batch into one record, ending epochs, and letting go of rows once checkpoints cover them.
 //!
 //! Memory and the log's tail are both bounded by volume: an epoch ends at `checkpoint_bytes`, and the kernel
-//! stalls while several wait for a checkpoint.
+//! stalls while several wait for a checkpoint. So are a step and a batch: a step that is full leaves the rest of its
+//! [consequences](crate::consequences) to later ones, and a batch that is full takes no more steps.
 
 use std::{collections::VecDeque, rc::Rc};
 
@@ -29,6 +30,10 @@ const IDLE_EPOCH_SHARE: usize = 32;
 const IDLE_CACHE_BYTES: usize = 4 << 20;
 /// A log that cannot grow must reuse its segments, and only a checkpoint frees those.
 const LOW_SPACE_EPOCH_BYTES: usize = 16 << 10;
+/// A step is full once it has written this share of an epoch, within these bounds.
+const STEPS_PER_EPOCH: u64 = 4;
+const STEP_BYTES: (u64, u64) = (2 << 10, 4 << 20);
+const FULL_STEPS_PER_BATCH: u64 = 8;
 
 pub(crate) struct Log {
     backing: Rc<Backing>,
@@ -36,6 +41,9 @@ pub(crate) struct Log {
     logged_bytes: usize,
     /// Each epoch that no checkpoint covers yet, and its volume.
     uncovered: VecDeque<(u32, usize)>,
+    /// What had been written when this step began, and this batch.
+    before_step_bytes: u64,
+    before_batch_bytes: u64,
     last_record_us: u64,
     last_record_bytes: usize,
     /// The count of cranks at the last seal, and when it last changed.
@@ -54,6 +62,8 @@ impl Log {
             backing,
             logged_bytes: 0,
             uncovered: VecDeque::new(),
+            before_step_bytes: 0,
+            before_batch_bytes: 0,
             last_record_us: 0,
             last_record_bytes: 0,
             last_cranks: (0, 0),
@@ -98,6 +108,17 @@ impl Log {
     /// Makes sure that the next seal writes a record.
     pub fn note_change(&self) {
         self.backing.note_change(META_KEY[0]);
+    }
+
+    /// For a value that may be large, and is about to be stored or sent.
+    #[inline]
+    pub fn count_written(&self, bytes: u64) {
+        self.backing.count_written(bytes);
+    }
+
+    #[inline]
+    pub fn begin_step(&mut self) {
+        self.before_step_bytes = self.backing.written_bytes.get();
     }
 
     pub fn has_changes(&self) -> bool {
@@ -156,9 +177,27 @@ impl Kernel {
             self.save_pairs();
             self.write_record(ends_idle)
         });
+        self.log.begin_step();
+        self.log.before_batch_bytes = self.log.before_step_bytes;
         self.scheduler.sealed();
         let peers = self.announce_to_peers();
         Sealed { record, outputs: std::mem::take(&mut self.outputs), peers }
+    }
+
+    #[inline]
+    fn step_bytes(&self) -> u64 {
+        (self.limits.checkpoint_bytes as u64 / STEPS_PER_EPOCH).clamp(STEP_BYTES.0, STEP_BYTES.1)
+    }
+
+    #[inline]
+    pub(crate) fn is_step_full(&self) -> bool {
+        let written_bytes = self.log.backing.written_bytes.get();
+        written_bytes - self.log.before_step_bytes >= self.step_bytes() || self.is_batch_full()
+    }
+
+    #[inline]
+    pub(crate) fn is_batch_full(&self) -> bool {
+        self.log.backing.written_bytes.get() - self.log.before_batch_bytes >= FULL_STEPS_PER_BATCH * self.step_bytes()
     }
 
     fn write_record(&mut self, ends_idle: bool) -> Vec<u8> {

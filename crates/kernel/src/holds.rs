@@ -7,7 +7,7 @@ use crate::{
     Kernel,
     graph::By,
     schedule::Source,
-    state::{Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId},
+    state::{Counts, Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId},
     vats::Vats,
 };
 
@@ -23,11 +23,6 @@ impl Object {
             Kind::Resolver { .. } | Kind::Broken(_) => false,
         }
     }
-
-    /// Whether it can be on no garbage cycle.
-    pub(crate) fn is_dead_end(&self, vats: &Vats) -> bool {
-        self.holds.rooted > 0 || !self.has_edges(vats)
-    }
 }
 
 impl Promise {
@@ -37,11 +32,6 @@ impl Promise {
             PromiseState::Settled(outcome) => outcome.as_ref().as_ref().map_or(&[], |value| &value.slots),
             PromiseState::Pending(_) => &[],
         }
-    }
-
-    /// Whether it can be on no garbage cycle.
-    pub(crate) fn is_dead_end(&self) -> bool {
-        self.holds.rooted > 0 || self.slots().is_empty()
     }
 }
 
@@ -108,17 +98,14 @@ impl Kernel {
     }
 
     fn examine(&mut self, slot: Slot) {
-        let found = match slot {
-            Slot::Object(id) => self
-                .graph
-                .objects()
-                .get(&id)
-                .map(|object| (object.holds, object.has_edges(&self.vats), object.watched)),
+        let has_edges = match slot {
+            Slot::Object(id) => self.graph.objects().get(&id).map(|object| object.has_edges(&self.vats)),
             Slot::Promise(id) => (self.graph.promises().get(&id))
                 .filter(|promise| matches!(promise.state, PromiseState::Settled(_)))
-                .map(|promise| (promise.holds, !promise.slots().is_empty(), false)),
+                .map(|promise| !promise.slots().is_empty()),
         };
-        let Some((holds, has_edges, is_watched)) = found else { return };
+        let Some(has_edges) = has_edges else { return };
+        let Counts { holds, watched: is_watched, .. } = self.graph.counts(slot).expect("it was just read");
         if holds.all > 0 {
             if holds.rooted == 0 && has_edges && !self.graph.holds_only_rooted(slot) {
                 self.graph.suspect(slot, self.clock.uptime_ms());

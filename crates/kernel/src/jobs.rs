@@ -5,7 +5,7 @@ use crate::{
     admin::JobInfo,
     graph::By,
     schedule::Source,
-    state::{Job, Work},
+    state::{Consequence, Job, Work},
 };
 
 /// A job keeps its place for this many steps, so that it reads on from where it was while that is still at hand.
@@ -48,11 +48,9 @@ impl Kernel {
         let rest = match work {
             Work::Maps { owner, rooted } => self.clear_maps(owner, rooted, limit).then_some(work),
             Work::Listeners(promise) => {
-                let more = self.notify_more(promise);
-                if !more {
-                    self.graph.release(promise, By::Root);
-                }
-                more.then_some(work)
+                self.put_off(Consequence::Tell(promise));
+                self.graph.release(promise, By::Root);
+                None
             }
             Work::Watchers(target, code) => {
                 let more = self.end_watches(target, Some(code), limit);
@@ -97,6 +95,10 @@ impl Kernel {
                 what: format!("collecting {} released objects", self.graph.deferred_count()),
                 rows_done: 0,
             });
+        }
+        if !self.db.consequences.is_empty() {
+            let what = format!("passing on the outcomes or calls of {} promises", self.db.consequences.len());
+            jobs.push(JobInfo { what, rows_done: 0 });
         }
         jobs.extend(self.describe_audit());
         jobs

@@ -18,6 +18,7 @@ mod clients;
 mod clock;
 mod cold;
 mod commit;
+mod consequences;
 mod crank;
 mod cycles;
 mod graph;
@@ -68,7 +69,7 @@ pub struct Kernel {
     cycles: cycles::Cycles,
     audits: operate::Audits,
     /// What this step must still do to promises. A queue, since chains of them can be any length.
-    consequences: VecDeque<promises::Consequence>,
+    consequences: VecDeque<state::Consequence>,
     outputs: Vec<Output>,
     counters: admin::Counters,
 }
@@ -101,6 +102,7 @@ impl Kernel {
         }
         self.waits.may_block = false;
         self.graph.forget_keepers();
+        self.log.begin_step();
     }
 }
 

@@ -7,7 +7,7 @@ use vatkeep_abi::{Code, Effect, Rejection};
 use crate::{
     Kernel,
     graph::By,
-    state::{Decider, Holds, Kind, MapKey, Object, ObjectId, Scope, Slot, Standing, Tail, Task, Work},
+    state::{Decider, Kind, MapKey, Object, ObjectId, Scope, Slot, Standing, Tail, Task, Work},
 };
 
 /// The error for a call to a reference that broke with `code`.
@@ -35,9 +35,7 @@ pub(crate) fn key_slot(key: &MapKey) -> Option<Slot> {
 impl Kernel {
     /// It is collected at the end of the step unless something holds it by then.
     pub(crate) fn create_object(&mut self, id: ObjectId, kind: Kind) {
-        let born = self.secrets.branch();
-        self.graph
-            .create_object(id, Object { holds: Holds::default(), exports: 0, born, watched: false, kind });
+        self.graph.create_object(id, Object::new(self.secrets.branch(), kind));
     }
 
     pub(crate) fn new_object(&mut self, kind: Kind) -> ObjectId {
@@ -125,15 +123,15 @@ impl Kernel {
         if let Some(code) = self.breakage(target) {
             self.tell_watcher(watcher, target, code);
         } else if self.db.watches.put((target, watcher), ()).is_none() {
-            self.graph.object_mut(target).watched = true;
+            self.graph.change_counts(target.into(), |counts| counts.watched = true);
             self.graph.hold(watcher, By::Root);
         }
     }
 
     pub(crate) fn fire_watches(&mut self, target: ObjectId, code: Code) {
-        if self.graph.object(target).watched {
-            self.graph.object_mut(target).watched = false;
-            if self.end_watches(target, Some(code), self.limits.slice_rows) {
+        if self.graph.counts(target.into()).is_some_and(|counts| counts.watched) {
+            self.graph.change_counts(target.into(), |counts| counts.watched = false);
+            if self.is_step_full() || self.end_watches(target, Some(code), self.limits.slice_rows) {
                 self.graph.hold(target, By::Root);
                 self.add_job(Work::Watchers(target, code));
             }

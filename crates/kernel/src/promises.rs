@@ -12,16 +12,10 @@ use crate::{
     Kernel,
     graph::By,
     state::{
-        Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, PromiseState, Report, Slot, Task,
-        Timer, VatId, Work,
+        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, PromiseState, Report, Slot, Task,
+        Timer, VatId, outcome_bytes,
     },
 };
-
-pub(crate) enum Consequence {
-    Settle(PromiseId, Rc<Outcome>),
-    /// The promise has a new decider, so the calls queued on it can move on.
-    Forward(PromiseId),
-}
 
 /// What a promise that follows another gets. Its own call did run, whatever became of the other's.
 fn followed(outcome: &Rc<Outcome>) -> Rc<Outcome> {
@@ -170,24 +164,37 @@ impl Kernel {
         self.consequences.push_back(Consequence::Settle(id, Rc::new(Err(error))));
     }
 
-    fn follow(&mut self, id: PromiseId, leader: PromiseId) {
+    fn follow(&mut self, id: PromiseId, mut leader: PromiseId) {
         if self.graph.pending(id).is_none() {
             return;
         }
-        let end = self.last_leader(leader);
-        if let Some(outcome) = self.graph.outcome(end) {
-            let outcome = followed(outcome);
-            return self.settle(id, outcome);
-        }
-        if end == id {
+        if self.last_leader(leader) == id {
             self.counters.promise_cycles += 1;
             return self
                 .reject(id, Rejection::new(Code::Cycle, Effect::Ran, "the promise was resolved to itself"));
         }
-        self.graph.hold(end, By::Root);
-        self.listen(end, Listener::Follower(id));
-        self.set_decider(id, Decider::Follows(end));
-        self.suspect_waiter(id);
+        // Its calls must not overtake any that have yet to move on from a promise on the way.
+        while let Some(&Pending { decider: Decider::Follows(next), queued_calls: 0, .. }) = self.graph.pending(leader) {
+            leader = next;
+        }
+        let outcome = self.graph.outcome(leader).map(followed);
+        if let Some(outcome) = outcome.as_ref().filter(|_| !self.is_step_full()) {
+            return self.settle(id, outcome.clone());
+        }
+        self.graph.hold(leader, By::Root);
+        self.set_decider(id, Decider::Follows(leader));
+        if outcome.is_some() {
+            self.consequences.push_back(Consequence::Follow(id));
+        } else {
+            self.listen(leader, Listener::Follower(id));
+            self.suspect_waiter(id);
+        }
+    }
+
+    /// The outcome that is due to a promise whose leader has settled.
+    pub(crate) fn outcome_of_leader(&mut self, id: PromiseId) -> Option<Rc<Outcome>> {
+        let &Decider::Follows(leader) = self.graph.decider(id)? else { return None };
+        self.graph.outcome(leader).map(followed)
     }
 
     /// The end of the chain of promises that `id` follows.
@@ -198,7 +205,19 @@ impl Kernel {
         id
     }
 
+    /// If the step has no room to move the calls that are queued on it, it settles in a later one.
     pub(crate) fn settle(&mut self, id: PromiseId, outcome: Rc<Outcome>) {
+        let is_full = self.is_step_full();
+        match self.graph.pending(id) {
+            // If its own call is still queued, only its having settled keeps that from running.
+            Some(Pending { queued_calls: 1.., decider, .. }) if is_full && !matches!(decider, Decider::Behind(_)) => {
+                self.put_off(Consequence::Settle(id, outcome))
+            }
+            _ => self.settle_now(id, outcome),
+        }
+    }
+
+    pub(crate) fn settle_now(&mut self, id: PromiseId, outcome: Rc<Outcome>) {
         if self.graph.pending(id).is_none() {
             return;
         }
@@ -218,13 +237,20 @@ impl Kernel {
         }
         self.forward_queue(id, pending.queued_calls);
 
-        if let Some(listener) = pending.listener {
-            self.notify(listener, &outcome);
+        let has_more = match pending.listener {
+            Some(listener) if self.is_step_full() => {
+                self.db.listeners.create((id, listener), ());
+                true
+            }
+            first => {
+                first.inspect(|listener| self.notify(*listener, &outcome));
+                pending.more_listeners > 0 && (self.is_step_full() || self.notify_more(id))
+            }
+        };
+        if has_more {
+            self.put_off(Consequence::Tell(id));
         }
-        if pending.more_listeners > 0 && self.notify_more(id) {
-            self.graph.hold(id, By::Root);
-            self.add_job(Work::Listeners(id));
-        }
+        self.log.count_written(outcome_bytes(&outcome));
         match (pending.report.map(|report| *report), &*outcome) {
             (Some(Report::Client(key)), _) => {
                 return self.answer_clients(id, Some(key), pending.since_s, &outcome);
@@ -244,7 +270,10 @@ impl Kernel {
     pub(crate) fn notify_more(&mut self, id: PromiseId) -> bool {
         let outcome = self.graph.outcome(id).expect("it has settled").clone();
         let keys = self.db.listeners.keys(&(id, Listener::FIRST), self.limits.slice_rows, |key| key.0 == id);
-        for key in &keys {
+        for (told, key) in keys.iter().enumerate() {
+            if told > 0 && self.is_step_full() {
+                return true;
+            }
             self.db.listeners.remove(key);
             self.notify(key.1, &outcome);
         }
@@ -254,9 +283,7 @@ impl Kernel {
     fn notify(&mut self, listener: Listener, outcome: &Rc<Outcome>) {
         match listener {
             Listener::Call(call) => self.poke_call(call, outcome.is_err()),
-            Listener::Follower(follower) => {
-                self.consequences.push_back(Consequence::Settle(follower, followed(outcome)))
-            }
+            Listener::Follower(follower) => self.consequences.push_back(Consequence::Follow(follower)),
             Listener::Embargo(held_back) => {
                 if let Some(&Decider::Embargo(object)) = self.graph.decider(held_back) {
                     let value = Message { body: REF_BODY.into(), slots: [object.into()].into() };
@@ -265,21 +292,6 @@ impl Kernel {
             }
             Listener::Result(pair, number) => self.send_resolution(pair, Question::Result(number), outcome),
             Listener::Passed(pair, number) => self.send_resolution(pair, Question::Passed(number), outcome),
-        }
-    }
-
-    pub(crate) fn carry_out_consequences(&mut self) {
-        while let Some(consequence) = self.consequences.pop_front() {
-            match consequence {
-                Consequence::Settle(id, outcome) => self.settle(id, outcome),
-                Consequence::Forward(id) => {
-                    if let Some(pending) = self.graph.pending_mut(id) {
-                        pending.queued_bytes = 0;
-                        let queued = std::mem::take(&mut pending.queued_calls);
-                        self.forward_queue(id, queued);
-                    }
-                }
-            }
         }
     }
 

@@ -129,6 +129,7 @@ impl Kernel {
             self.suspect_waiter(result);
         }
         self.graph.hold_all(&call.args.slots, By::Root);
+        self.log.count_written(call.args.size_bytes());
         self.db.behind.create((id, place), call);
     }
 
@@ -136,6 +137,8 @@ impl Kernel {
     pub(crate) fn forward_queue(&mut self, id: PromiseId, count: u32) {
         for place in 0..count {
             let call = self.db.behind.remove(&(id, place)).expect("a promise's queue has no gaps");
+            // One that is only failed has had to be read.
+            self.log.count_written(call.args.size_bytes());
             self.graph.release_all(&call.args.slots, By::Root);
             if let ReplyTo::Promise(result) = call.reply {
                 if self.graph.pending(result).is_none() {

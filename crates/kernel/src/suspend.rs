@@ -15,6 +15,7 @@ impl Kernel {
     pub(crate) fn suspend(&mut self, call: Suspended, first_new_id: u64) {
         let id = CallId(self.next_id());
         self.hold_suspended(&call);
+        self.log.count_written(call.state.size_bytes());
         call.state.leave_footprint(self.log.footprints());
         let (mut settled, mut rejected) = (0, false);
         for promise in &call.promises {

@@ -186,6 +186,7 @@ impl Kernel {
 
     pub(crate) fn enqueue(&mut self, id: VatId, task: Task) {
         task.each_slot(|slot| self.graph.hold(slot, By::Root));
+        self.log.count_written(task.size_bytes());
         let vat = self.vat_mut(id);
         vat.row.queued_bytes += task.size_bytes();
         vat.unstored.push_back(task);
@@ -306,7 +307,7 @@ impl Kernel {
         {
             // Running only one would leave a queue as long as it ever was, and every task in it stored and reread.
             for _ in 0..2 {
-                if self.run_next_task(id) {
+                if !self.is_batch_full() && self.run_next_task(id) {
                     self.finish_step();
                 }
             }

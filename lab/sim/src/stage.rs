@@ -46,6 +46,7 @@ pub struct Stage {
     pub sick: std::collections::BTreeSet<usize>,
     /// Burnt by cranks since the last lap of a meter.
     pub unmetered_fuel: u64,
+    pub longest_record_bytes: usize,
     pub counters: Counters,
     pub trace: Option<String>,
 }

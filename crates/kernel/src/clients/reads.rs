@@ -6,9 +6,8 @@
 
 use crate::{
     Kernel,
-    promises::Consequence,
     route::Way,
-    state::{Call, Decider, Message, PromiseId},
+    state::{Call, Consequence, Decider, Message, PromiseId},
 };
 
 impl Kernel {

@@ -6,7 +6,7 @@ use super::needs::Slots;
 use crate::{
     Kernel,
     state::{
-        CallId, Decider, EndStep, Kind, Local, ObjectId, PairId, Pending, PromiseId, PromiseState, VatId,
+        CallId, Consequence, Decider, EndStep, Kind, Local, ObjectId, PairId, Pending, PromiseId, PromiseState, VatId,
         Work,
     },
 };
@@ -16,11 +16,7 @@ impl Kernel {
     pub(crate) fn need_job(&mut self, work: Work, limit: usize) {
         match work {
             Work::Maps { owner, .. } => self.need_to_clear_maps(owner, limit),
-            Work::Listeners(id) => {
-                self.need(id);
-                let value = self.graph.promises().get(&id).map(|promise| Slots::from_slice(promise.slots()));
-                self.need_to_notify_more(id, &value.unwrap_or_default(), 2);
-            }
+            Work::Listeners(id) => self.need(id),
             Work::Watchers(target, _) => self.need_watches(target, limit),
             Work::Restarted(before) => {
                 for id in self.db.volatile.keys(&PromiseId(0), limit, |id| *id < before) {
@@ -33,6 +29,34 @@ impl Kernel {
             Work::EndPair { pair, step, from } => self.need_to_sweep_ended(pair, step, from, limit),
             Work::Reindex { from, .. } => {
                 from.map(|from| self.graph.objects().slice(&from, 16 * limit, |_, _| {}));
+            }
+        }
+    }
+
+    pub(crate) fn need_consequence(&mut self, consequence: &Consequence) {
+        match *consequence {
+            Consequence::Settle(id, ref outcome) => {
+                self.need_to_settle(id, outcome.as_ref().as_ref().map_or(&[], |value| &value.slots))
+            }
+            Consequence::Follow(id) | Consequence::Forward(id) => {
+                let target = match self.graph.decider(id) {
+                    Some(&Decider::Follows(leader)) => leader,
+                    _ => id,
+                };
+                self.need_way(target.into());
+                self.need_to_settle(id, &[target.into()]);
+            }
+            Consequence::Tell(id) => {
+                let value = self.need_value_of(id);
+                self.need_to_notify_more(id, &value, 2);
+            }
+            Consequence::Sequels(pair) => {
+                for key @ (_, _, id) in self.first_sequels(pair, self.step_rows()) {
+                    let Some(&number) = self.db.sequels.get(&key) else { continue };
+                    if self.db.answers.get(&(pair, Question::Passed(number))).is_some() {
+                        self.need_to_pass(pair, &[id.into()]);
+                    }
+                }
             }
         }
     }

@@ -31,10 +31,7 @@ impl Kernel {
     }
 
     fn need_old(&mut self, slot: Slot) {
-        let holds = match slot {
-            Slot::Object(id) => self.graph.objects().get(&id).map(|object| object.holds),
-            Slot::Promise(id) => self.graph.promises().get(&id).map(|promise| promise.holds),
-        };
+        let holds = self.graph.holds(slot);
         if holds.is_some_and(|holds| holds.suspect) {
             self.graph.suspects(Quarry::Garbage).get(&slot);
         }
@@ -86,7 +83,7 @@ impl Kernel {
         for &slot in slots {
             self.need(slot);
             match slot {
-                Slot::Object(id) => match self.graph.objects().get(&id).map(|it| (&it.kind, it.exports)) {
+                Slot::Object(id) => match self.graph.counts(slot).zip(self.graph.objects().get(&id)).map(|(counts, it)| (&it.kind, counts.exports)) {
                     Some((Kind::Broken(_), exports)) => {
                         self.db.stray_names.get(&id);
                         _ = (exports > 0).then(|| self.db.exports.get(&(pair, id)));
@@ -96,6 +93,7 @@ impl Kernel {
                 },
                 Slot::Promise(id) if self.graph.pending(id).is_some() => _ = self.has_passed(pair, id),
                 Slot::Promise(id) if depth > 0 => {
+                    self.number_in_sequels(pair, id);
                     let held = self.graph.promises().get(&id).map(|it| Slots::from_slice(it.slots()));
                     self.need_to_pass_within(pair, &held.unwrap_or_default(), depth - 1);
                 }
@@ -322,8 +320,8 @@ impl Kernel {
                 return self.need_to_disown(id);
             }
         };
+        let is_watched = self.graph.counts(slot).is_some_and(|counts| counts.watched);
         let Some(object) = self.graph.objects().get(&id) else { return };
-        let is_watched = object.watched;
         match object.kind {
             Kind::Local(ref local) => {
                 let (slots, has_maps) = (&local.state.slots, local.has_maps);
@@ -351,7 +349,7 @@ impl Kernel {
 
     pub(crate) fn need_to_break(&mut self, id: ObjectId) {
         self.need_to_dismantle(id.into());
-        if let Some(exports @ 1..) = self.graph.objects().get(&id).map(|object| object.exports) {
+        if let Some(exports @ 1..) = self.graph.counts(id.into()).map(|counts| counts.exports) {
             self.find_exports(id, exports, None);
         }
     }

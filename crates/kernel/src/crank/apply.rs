@@ -47,6 +47,9 @@ impl Kernel {
             }
             self.db.alarm_kinds.put(draft.vat, kinds);
         }
+        // The crank has a limit of its own. The step's is for what that sets off.
+        self.log.count_written(draft.bytes as u64);
+        self.log.begin_step();
         for act in draft.acts.drain(..) {
             self.act(act);
         }

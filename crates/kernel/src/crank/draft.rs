@@ -9,7 +9,7 @@ use vatkeep_abi::{
 
 use super::{Cause, map_writes::MapWrites};
 use crate::{
-    Kernel, Lookup,
+    Lookup,
     state::{
         AlarmKey, AlarmKind, Call, Load, Message, ObjectId, Outcome, PairId, PromiseId, Report, Slot, VatId,
     },
@@ -255,11 +255,8 @@ impl Draft {
     }
 
     /// Checks how the crank ended. An error is the end to roll it back with.
-    pub fn conclude(&mut self, kernel: &Kernel, cause: Cause<'_>, end: &End) -> Result<Ending, End> {
+    pub fn conclude(&mut self, cause: Cause<'_>, end: &End) -> Result<Ending, End> {
         let trap = |fault: Fault| End::Trap(fault.0);
-        if self.bytes > kernel.limits.crank_bytes {
-            return Err(trap(too_many_bytes(kernel.limits.crank_bytes)));
-        }
         match (end, cause) {
             (End::Return(value), Cause::Start { .. }) => {
                 self.root(value.as_value()).map(Ending::Started).map_err(trap)

@@ -22,7 +22,7 @@ pub(crate) use self::parking::{Obstacle, Parked};
 pub(crate) use self::rehearsal::Rehearsals;
 use self::{
     aside::{Venue, trial_fuel},
-    draft::Draft,
+    draft::{Draft, too_many_bytes},
     host::Crank,
     parking::Parking,
     rehearsal::REHEARSAL_FUEL,
@@ -200,8 +200,12 @@ impl Kernel {
             (draft, end, fuel, 0)
         };
         let cost_ns = self.scheduler.lap_ns().max(aside_ns);
-        let concluded = draft.conclude(self, cause, &end);
+        let concluded = draft.conclude(cause, &end);
         self.probe(|kernel| kernel.need_to_end(&mut draft, concluded.as_ref().ok(), reply));
+        let concluded = match self.limits.crank_bytes {
+            limit if draft.bytes > limit => Err(End::Trap(too_many_bytes(limit).0)),
+            _ => concluded,
+        };
         let trial_fuel = trial_fuel(draft.delivered_bytes);
         let needs_more = venue == Venue::Trial
             && end == End::OutOfFuel

@@ -6,7 +6,7 @@ use crate::{
     cold::Slots,
     objects::key_slot,
     route::Way,
-    state::{Kind, ReplyTo, Slot},
+    state::{Kind, REF_BYTES, ReplyTo, Slot},
 };
 
 impl Draft {
@@ -24,6 +24,7 @@ impl Kernel {
             match (*slot, change) {
                 (_, Change::Created { state, .. }) => self.need_all(&draft.old(&state.slots)),
                 (Slot::Object(id), Change::Written { state, .. }) => {
+                    self.graph.counts(*slot);
                     let Some(Kind::Local(local)) = self.graph.objects().get(&id).map(|it| &it.kind) else {
                         continue;
                     };
@@ -69,7 +70,7 @@ impl Kernel {
         way
     }
 
-    /// Also notes what the write replaces.
+    /// Also notes what the write replaces, and charges for the references that it lets go of.
     fn need_to_write(&mut self, draft: &mut Draft, place: usize) {
         let (write, mut old) = (&mut draft.maps.all[place], Slots::new());
         if write.key.0.0 < draft.first_new_id {
@@ -79,6 +80,7 @@ impl Kernel {
                 old.extend_from_slice(&stored.slots);
             }
         }
+        draft.bytes += REF_BYTES * old.len();
         let write = &draft.maps.all[place];
         let new = write.value.as_ref().map_or(&[][..], |value| &value.slots);
         if !(old.is_empty() && new.is_empty()) {

@@ -93,7 +93,7 @@ impl Kernel {
             (Cause::Call { target, method: &method, args: &call.args }, self.outputs.len());
         let mut draft = self.new_draft(vat, cause, call.reply);
         let (end, _) = self.run_here(&mut draft, code, cause, How::Rehearsal);
-        let ending = draft.conclude(self, cause, &end);
+        let ending = draft.conclude(cause, &end);
         self.probe(|kernel| kernel.need_to_end(&mut draft, ending.as_ref().ok(), call.reply));
         self.outputs.truncate(outputs);
         self.keep_draft(draft);

@@ -28,7 +28,7 @@ use crate::{
     graph::Watch,
     objects::{first_map_key, key_slot},
     schedule::Source,
-    state::{Decider, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage},
+    state::{Counts, Decider, Kind, MapKey, Object, ObjectId, PairId, PromiseId, Scope, Slot, Stage},
 };
 
 /// How many other kernels' whole traces we take part in at once.
@@ -303,7 +303,7 @@ impl Kernel {
         match (seed, session.quarry) {
             (Seed::Object { number, proof: shown }, Quarry::Garbage) => {
                 let id = ObjectId(number);
-                let born = self.graph.objects().peek(&id).filter(|object| object.exports > 0)?.born;
+                let born = self.graph.peek_counts(id.into()).filter(|counts| counts.exports > 0).and(self.graph.objects().peek(&id))?.born;
                 (proof(self.export_name(id, born), session.id) == shown).then_some(id.into())
             }
             (Seed::Promise { asker, question }, Quarry::Deadlock) => {
@@ -314,32 +314,31 @@ impl Kernel {
     }
 
     /// Whether it is on no garbage cycle, because a root holds it or it holds nothing, so a trace need go no further.
-    fn is_dead_end(&mut self, slot: Slot) -> bool {
-        match slot {
-            Slot::Object(id) => self.graph.objects().peek(&id).is_some_and(|it| it.is_dead_end(&self.vats)),
-            Slot::Promise(id) => self.graph.promises().peek(&id).is_some_and(|it| it.is_dead_end()),
-        }
+    pub(super) fn is_dead_end(&mut self, slot: Slot) -> bool {
+        let Some(counts) = self.graph.peek_counts(slot) else { return false };
+        counts.holds.rooted > 0
+            || match slot {
+                Slot::Object(id) => self.graph.objects().peek(&id).is_some_and(|it| !it.has_edges(&self.vats)),
+                Slot::Promise(id) => self.graph.promises().peek(&id).is_some_and(|it| it.slots().is_empty()),
+            }
     }
 
     fn describe_holder_node(&mut self, session: &mut Session, slot: Slot, facts: &mut Vec<Fact>) {
-        if session.rooted.as_ref().is_some_and(|rooted| rooted.has(slot)) {
+        if session.rooted.as_ref().is_some_and(|rooted| rooted.has(slot)) || self.is_dead_end(slot) {
             return session.anchor(slot, facts);
         }
+        let Some(counts) = self.graph.peek_counts(slot) else { return };
         match slot {
-            Slot::Object(id) => match self.graph.objects().peek(&id).map(Cow::into_owned) {
-                Some(object) if object.is_dead_end(&self.vats) => session.anchor(slot, facts),
-                Some(object) => self.describe_object(session, id, &object, facts),
-                None => {}
-            },
-            Slot::Promise(id) => match self.graph.promises().peek(&id) {
-                Some(promise) if promise.is_dead_end() => session.anchor(slot, facts),
-                Some(promise) => {
-                    session.promises.push(id);
-                    facts.push(Fact::Held { node: id.0, holds: promise.holds.all.into() });
-                    promise.slots().iter().for_each(|held| session.edge(slot, *held, facts));
-                }
-                None => {}
-            },
+            Slot::Object(id) => {
+                let Some(object) = self.graph.objects().peek(&id).map(Cow::into_owned) else { return };
+                self.describe_object(session, id, &object, counts, facts)
+            }
+            Slot::Promise(id) => {
+                let Some(promise) = self.graph.promises().peek(&id) else { return };
+                session.promises.push(id);
+                facts.push(Fact::Held { node: id.0, holds: counts.holds.all.into() });
+                promise.slots().iter().for_each(|held| session.edge(slot, *held, facts));
+            }
         }
     }
 
@@ -348,11 +347,12 @@ impl Kernel {
         session: &mut Session,
         id: ObjectId,
         object: &Object,
+        counts: Counts,
         facts: &mut Vec<Fact>,
     ) {
-        let (slot, node, mut holds) = (Slot::Object(id), id.0, u64::from(object.holds.all));
+        let (slot, node, mut holds) = (Slot::Object(id), id.0, u64::from(counts.holds.all));
         let likeliest = session.tracer.as_ref().map(|asker| asker.pair);
-        for (pair, row) in self.find_exports(id, object.exports, likeliest) {
+        for (pair, row) in self.find_exports(id, counts.exports, likeliest) {
             holds -= 1;
             session.holders.insert(pair);
             facts.push(Fact::Exported { node, holder: self.peers[pair].party(), mention: row.mention });

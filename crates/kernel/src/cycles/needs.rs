@@ -12,7 +12,7 @@ use crate::{
 impl Kernel {
     pub(super) fn need_seed(&mut self, seed: Seed) {
         match seed {
-            Seed::Object { number, .. } => _ = self.graph.objects().peek(&ObjectId(number)),
+            Seed::Object { number, .. } => _ = self.graph.peek_counts(ObjectId(number).into()),
             Seed::Promise { asker, question } => {
                 _ = self.peers.find(asker).map(|pair| self.db.answers.get(&(pair, question)))
             }
@@ -22,26 +22,23 @@ impl Kernel {
     /// For describing it to a trace that came by `likeliest`.
     pub(super) fn need_node(&mut self, slot: Slot, quarry: Quarry, likeliest: Option<PairId>) {
         match (slot, quarry) {
+            (_, Quarry::Garbage) if self.is_dead_end(slot) => {}
             (Slot::Object(id), Quarry::Garbage) => {
-                let Some(object) = self.graph.objects().peek(&id).filter(|it| !it.is_dead_end(&self.vats))
-                else {
-                    return;
-                };
-                let (exports, has_maps) =
-                    (object.exports, matches!(&object.kind, Kind::Local(local) if local.maps_hold));
-                self.find_exports(id, exports, likeliest);
+                let Some(counts) = self.graph.peek_counts(slot) else { return };
+                self.find_exports(id, counts.exports, likeliest);
+                let object = self.graph.objects().peek(&id);
+                let has_maps = object.is_some_and(|it| matches!(&it.kind, Kind::Local(local) if local.maps_hold));
                 if has_maps {
                     self.need_maps(&first_map_key(id));
                 }
             }
-            (Slot::Promise(id), Quarry::Garbage) => _ = self.graph.promises().peek(&id),
             (Slot::Promise(id), Quarry::Deadlock) => {
                 if let Some(&Decider::Suspended(call)) = self.graph.decider(id) {
                     let awaited = self.db.suspended.get(&call).map(|call| call.promises.clone());
                     awaited.iter().flatten().for_each(|id| _ = self.graph.promises().get(id));
                 }
             }
-            (Slot::Object(_), Quarry::Deadlock) => {}
+            (Slot::Object(_), Quarry::Deadlock) | (Slot::Promise(_), Quarry::Garbage) => {}
         }
     }
 

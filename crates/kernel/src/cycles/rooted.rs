@@ -7,7 +7,7 @@ use crate::{
     Kernel, Lookup,
     objects::{first_map_key, key_slot},
     schedule::Source,
-    state::{Kind, MapKey, PromiseId, Scope, Slot},
+    state::{Kind, MapKey, Node, PromiseId, Scope, Slot},
 };
 
 enum Visit {
@@ -70,26 +70,38 @@ impl Kernel {
     }
 
     fn find_rooted(&mut self, rooted: &mut Rooted, rows: usize) -> usize {
-        let vats = &self.vats;
-        rooted.cursor = match rooted.cursor.expect("the search is not over") {
+        let (vats, mut large, cursor) = (&self.vats, Vec::new(), rooted.cursor.expect("the search is not over"));
+        let mut see = |slot: Slot, node: &dyn Node| match node.is_large() {
+            true => large.push(slot),
+            false if node.written_counts().holds.rooted > 0 => rooted.mark(slot),
+            false => {}
+        };
+        let next = match cursor {
             Slot::Object(from) => {
                 let next = self.graph.objects().slice(&from, rows, |id, object| {
                     // All that a vat's root holds is rooted itself.
                     let is_inner = matches!(&object.kind, Kind::Local(local) if !local.root);
-                    if object.holds.rooted > 0 && is_inner && object.has_edges(vats) {
-                        rooted.mark((*id).into());
+                    if is_inner && object.has_edges(vats) {
+                        see((*id).into(), object);
                     }
                 });
                 Some(next.map_or(PromiseId(0).into(), Slot::from))
             }
             Slot::Promise(from) => (self.graph.promises())
                 .slice(&from, rows, |id, promise| {
-                    if promise.holds.rooted > 0 && !promise.slots().is_empty() {
-                        rooted.mark((*id).into());
+                    if !promise.slots().is_empty() {
+                        see((*id).into(), promise);
                     }
                 })
                 .map(Slot::from),
         };
+        rooted.cursor = next;
+        for slot in large {
+            // Counts that are cold read as those in the node's row, which may be out of date.
+            if self.graph.peek_counts(slot).is_some_and(|counts| counts.holds.rooted > 0) && !self.misses().any() {
+                rooted.mark(slot);
+            }
+        }
         rows
     }
 

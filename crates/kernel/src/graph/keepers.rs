@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::Graph;
 use crate::{
     Lookup,
-    state::{Kind, Local, Slot},
+    state::{Kind, Local, Node, Slot},
 };
 
 /// How many holders back a root is looked for.
@@ -58,7 +58,7 @@ impl Graph {
             _ => return false,
         };
         held.into_iter().all(|held| match held {
-            Slot::Object(id) => self.objects().cached(&id).is_some_and(|object| object.holds.rooted > 0),
+            Slot::Object(id) => self.objects().cached(&id).is_some_and(|object| !object.is_large() && object.written_counts().holds.rooted > 0),
             Slot::Promise(_) => false,
         })
     }

@@ -2,10 +2,9 @@
 //!
 //! Only this type can change a node, and it tells the [`barrier`] whenever it does. A trace therefore learns of every
 //! change to what it has described, and no caller has to remember to tell it.
-//!
-//! A count that wrapped would free a live object, so counts are checked whatever the build's profile.
 
 mod barrier;
+mod counts;
 mod keepers;
 mod suspects;
 
@@ -16,7 +15,7 @@ pub(crate) use barrier::Watch;
 pub(crate) use suspects::Quarry;
 
 use crate::state::{
-    Backing, Decider, GraphTables, Holds, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
+    Backing, Counts, Decider, GraphTables, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
     PromiseState, Reader, Slot, Tagged,
 };
 
@@ -100,12 +99,8 @@ impl Graph {
 
     /// Whether a root holds it, or it is a promise that stays until it settles.
     fn is_anchored(&mut self, slot: Slot) -> bool {
-        match slot {
-            Slot::Object(id) => self.db.objects.get(&id).is_some_and(|object| object.holds.rooted > 0),
-            Slot::Promise(id) => (self.db.promises.get(&id)).is_some_and(|promise| {
-                promise.holds.rooted > 0 || matches!(promise.state, PromiseState::Pending(_))
-            }),
-        }
+        self.holds(slot).is_some_and(|holds| holds.rooted > 0)
+            || matches!(slot, Slot::Promise(id) if self.pending(id).is_some())
     }
 
     /// Begins to watch for changes. It ends when the watch is dropped.
@@ -123,23 +118,23 @@ impl Graph {
     }
 
     pub fn create_promise(&mut self, id: PromiseId, pending: Pending) {
-        let promise = Promise { holds: Holds::default(), state: PromiseState::Pending(pending), relay: None };
-        self.db.promises.create_new(id, promise);
+        self.db.promises.create_new(id, Promise::new(pending));
     }
 
     #[inline]
     pub fn object_mut(&mut self, id: ObjectId) -> &mut Object {
         self.barrier.touch(id.into());
-        self.db.objects.get_mut(&id).expect("what is held exists")
+        counts::take_back(&mut self.db.objects, &mut self.db.counts, id).expect("what is held exists")
     }
 
     #[inline]
     pub fn promise_mut(&mut self, id: PromiseId) -> Option<&mut Promise> {
         self.barrier.touch(id.into());
-        self.db.promises.get_mut(&id)
+        counts::take_back(&mut self.db.promises, &mut self.db.counts, id)
     }
 
     pub fn pending_mut(&mut self, id: PromiseId) -> Option<&mut Pending> {
+        self.pending(id)?;
         match &mut self.promise_mut(id)?.state {
             PromiseState::Pending(pending) => Some(pending),
             PromiseState::Settled(_) => None,
@@ -169,24 +164,18 @@ impl Graph {
     fn before_removal(&mut self, slot: Slot) {
         self.barrier.touch(slot);
         self.acquit(slot);
+        self.forget_recount(slot);
     }
 }
 
-/// Counting.
+/// Counting. A count that wrapped would free a live object, so counts are checked whatever the build's profile.
 impl Graph {
-    #[inline]
-    fn holds_mut(&mut self, slot: Slot) -> &mut Holds {
-        match slot {
-            Slot::Object(id) => &mut self.object_mut(id).holds,
-            Slot::Promise(id) => &mut self.promise_mut(id).expect("what is held exists").holds,
-        }
-    }
-
     pub fn hold(&mut self, slot: impl Into<Slot>, by: By) {
         let slot = slot.into();
-        let holds = self.holds_mut(slot);
-        holds.all = holds.all.strict_add(1);
-        holds.rooted += u32::from(by == By::Root);
+        let Counts { holds, .. } = self.change_counts(slot, |Counts { holds, .. }| {
+            holds.all = holds.all.strict_add(1);
+            holds.rooted += u32::from(by == By::Root);
+        });
         match by {
             By::Root if holds.suspect => self.acquit(slot),
             By::Node(holder) => self.keepers.hold(slot, holder),
@@ -196,9 +185,10 @@ impl Graph {
 
     pub fn release(&mut self, slot: impl Into<Slot>, by: By) {
         let slot = slot.into();
-        let holds = self.holds_mut(slot);
-        holds.all = holds.all.strict_sub(1);
-        holds.rooted = holds.rooted.strict_sub(u32::from(by == By::Root));
+        let Counts { holds, .. } = self.change_counts(slot, |Counts { holds, .. }| {
+            holds.all = holds.all.strict_sub(1);
+            holds.rooted = holds.rooted.strict_sub(u32::from(by == By::Root));
+        });
         if holds.rooted == 0 {
             self.released.push(slot);
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::Graph;
 use crate::{
     Lookup,
-    state::{Holds, PromiseId, PromiseState, Reader, Slot},
+    state::{PromiseId, PromiseState, Reader, Slot},
 };
 
 const MAX_NEW_SUSPECTS: usize = 1 << 18;
@@ -91,24 +91,14 @@ impl Graph {
         }
     }
 
-    pub fn holds(&mut self, slot: Slot) -> Option<Holds> {
-        match slot {
-            Slot::Object(id) => self.db.objects.get(&id).map(|object| object.holds),
-            Slot::Promise(id) => self.db.promises.get(&id).map(|promise| promise.holds),
-        }
-    }
-
     fn flag_suspect(&mut self, slot: Slot, is_suspect: bool) {
-        let holds = match slot {
-            Slot::Object(id) => self.db.objects.get_mut(&id).map(|object| &mut object.holds),
-            Slot::Promise(id) => self.db.promises.get_mut(&id).map(|promise| &mut promise.holds),
-        };
-        holds.expect("a suspect exists").suspect = is_suspect;
+        self.change_counts_unseen(slot, |counts| counts.holds.suspect = is_suspect);
     }
 
     /// The promise has begun to wait for something older than itself. It stays a suspect until it settles.
     pub fn suspect_waiter(&mut self, id: PromiseId, uptime_ms: u64) {
-        if let Some(PromiseState::Pending(pending)) = self.db.promises.get_mut(&id).map(|it| &mut it.state)
+        if self.pending(id).is_some()
+            && let Some(PromiseState::Pending(pending)) = self.db.promises.get_mut(&id).map(|it| &mut it.state)
             && !std::mem::replace(&mut pending.waiter, true)
         {
             self.db.waiters.create(id.into(), uptime_ms);

@@ -44,7 +44,7 @@ enum Purpose {
     Count {
         audit: u64,
         buckets: BTreeSet<u64>,
-        counts: BTreeMap<Slot, (Option<u32>, u32)>,
+        counts: BTreeMap<Slot, (Option<i64>, i64)>,
     },
     Why(Why),
 }
@@ -83,7 +83,7 @@ impl Purpose {
     fn see(&mut self, sight: Sight) {
         // An odd multiplier, so that errors in two slots of one bucket do not cancel.
         let weight = |slot: Slot| (2 * slot.number() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let (Sight::Row(slot, _) | Sight::Hold(_, slot)) = sight;
+        let (Sight::Row(slot, _) | Sight::Recount(slot, _) | Sight::Hold(_, slot)) = sight;
         let bucket = slot.number() % BUCKETS;
         match (self, sight) {
             (Self::Balance { sums, rows, .. }, Sight::Row(_, holds)) => {
@@ -91,12 +91,18 @@ impl Purpose {
                 sums[bucket as usize] =
                     sums[bucket as usize].wrapping_sub(weight(slot).wrapping_mul(holds.into()));
             }
+            (Self::Balance { sums, .. }, Sight::Recount(_, more)) => {
+                sums[bucket as usize] = sums[bucket as usize].wrapping_sub(weight(slot).wrapping_mul(more as u64))
+            }
             (Self::Balance { sums, .. }, Sight::Hold(..)) => {
                 sums[bucket as usize] = sums[bucket as usize].wrapping_add(weight(slot))
             }
             (Self::Count { buckets, .. }, _) if !buckets.contains(&bucket) => {}
             (Self::Count { counts, .. }, Sight::Row(_, holds)) => {
-                counts.entry(slot).or_default().0 = Some(holds)
+                *counts.entry(slot).or_default().0.get_or_insert(0) += i64::from(holds)
+            }
+            (Self::Count { counts, .. }, Sight::Recount(_, more)) => {
+                *counts.entry(slot).or_default().0.get_or_insert(0) += more
             }
             (Self::Count { counts, .. }, Sight::Hold(..)) => counts.entry(slot).or_default().1 += 1,
             (Self::Why(why), Sight::Hold(holder, _)) if why.frontier.contains(&slot) => match holder {

@@ -5,7 +5,7 @@ use vatkeep_wire::{Question, Token};
 use crate::{
     Kernel,
     objects::{first_map_key, key_slot},
-    state::{CallId, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId, Work},
+    state::{CallId, Decider, Kind, Node, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId, Work},
 };
 
 /// What a hold belongs to.
@@ -24,8 +24,10 @@ pub(super) enum Holder {
 }
 
 pub(super) enum Sight {
-    /// It exists, and counts this many holds.
+    /// It exists, and its row counts this many holds.
     Row(Slot, u32),
+    /// It has this many more than its row counts.
+    Recount(Slot, i64),
     Hold(Holder, Slot),
 }
 
@@ -50,6 +52,8 @@ impl Kernel {
         db.pins.freeze((pair, 0));
         db.urls.freeze(Token::default());
         db.jobs.freeze(0);
+        db.consequences.freeze(0);
+        self.graph.recounts().freeze(Slot::FIRST);
         db.expiries.freeze((0, 0));
     }
 
@@ -77,6 +81,7 @@ impl Kernel {
                 Work::Watchers(target, _) => hold(Holder::Job, &[target.into()]),
                 _ => {}
             })
+            || db.consequences.read_frozen(limit, |_, it| it.each_slot(|slot| hold(Holder::Job, &[slot])))
             || db.suspended.read_frozen(limit, |id, call| {
                 hold(Holder::Call(*id), &call.state.slots);
                 call.promises.iter().for_each(|promise| hold(Holder::Call(*id), &[(*promise).into()]));
@@ -95,6 +100,9 @@ impl Kernel {
                 hold(Holder::Node(key.0.into()), &value.slots);
                 hold(Holder::Node(key.0.into()), key_slot(key).as_slice());
             });
+        let more = more || self.graph.recounts().read_frozen(limit, |slot, recount| {
+            see(Sight::Recount(*slot, i64::from(recount.counts.holds.all) - i64::from(recount.replaced_holds)))
+        });
         let mut row = |slot: Slot, holds: u32, held: &[Slot]| {
             see(Sight::Row(slot, holds));
             held.iter().for_each(|held| see(Sight::Hold(Holder::Node(slot), *held)));
@@ -110,13 +118,13 @@ impl Kernel {
             };
             row(
                 (*id).into(),
-                promise.holds.all,
+                promise.written_counts().holds.all,
                 if awaited.is_some() { awaited.as_slice() } else { promise.slots() },
             );
         }) || self.graph.objects().read_frozen(limit, |id, object| {
             row(
                 (*id).into(),
-                object.holds.all,
+                object.written_counts().holds.all,
                 if let Kind::Local(local) = &object.kind { &local.state.slots } else { &[] },
             );
         })

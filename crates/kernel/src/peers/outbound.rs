@@ -1,4 +1,8 @@
 //! Turning calls and resolutions into entries: local references become names, pins and promise numbers.
+//!
+//! The value of each settled promise that an entry mentions follows it, as do the values of those in that value. What a
+//! step has no room for is stored among the pair's sequels, and sent by later steps. Each of those promises keeps its
+//! number until none is owed, so it is sent once however often it is mentioned, and a ring of them comes to an end.
 
 use smallvec::SmallVec;
 use vatkeep_abi::Code;
@@ -7,7 +11,7 @@ use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference, Ta
 use crate::{
     Kernel, Lookup,
     graph::By,
-    state::{Call, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot},
+    state::{Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, SequelStage, Slot},
 };
 
 /// What must follow an entry because of the references in it.
@@ -93,17 +97,66 @@ impl Kernel {
 
     fn send_sequel(&mut self, pair: PairId, mut sequel: Sequel) {
         let mut next = 0;
-        while let Some(&(number, id)) = sequel.settled.get(next) {
-            let outcome = self.graph.outcome(id).expect("it had settled").clone();
-            self.resolve_question(pair, Question::Passed(number), &outcome, true, &mut sequel);
+        while let Some(&(number, id)) = sequel.settled.get(next)
+            && !self.is_step_full()
+        {
+            self.send_settled(pair, number, id, &mut sequel);
             next += 1;
         }
-        for (number, _) in sequel.settled {
+        for (number, _) in sequel.settled.drain(..next) {
             self.send(pair, &Entry::Forget(number));
         }
+        self.end_sequel(pair, sequel);
+    }
+
+    fn send_settled(&mut self, pair: PairId, number: u64, id: PromiseId, sequel: &mut Sequel) {
+        let outcome = self.graph.outcome(id).expect("it had settled").clone();
+        self.resolve_question(pair, Question::Passed(number), &outcome, true, sequel);
+    }
+
+    /// Stores the settled promises that are left in it.
+    fn end_sequel(&mut self, pair: PairId, sequel: Sequel) {
         for (object, code) in sequel.gone {
             self.send(pair, &Entry::Gone { object, code });
         }
+        if !sequel.settled.is_empty() && self.first_sequels(pair, 1).is_empty() {
+            self.put_off(Consequence::Sequels(pair));
+        }
+        for (number, id) in sequel.settled {
+            self.db.sequels.create((pair, SequelStage::Owed, id), number);
+        }
+    }
+
+    pub(crate) fn first_sequels(&mut self, pair: PairId, limit: usize) -> Vec<(PairId, SequelStage, PromiseId)> {
+        self.db.sequels.keys(&(pair, SequelStage::Owed, PromiseId(0)), limit, |key| key.0 == pair)
+    }
+
+    /// The number that a settled promise has among the pair's stored sequels.
+    pub(crate) fn number_in_sequels(&mut self, pair: PairId, id: PromiseId) -> Option<u64> {
+        [SequelStage::Owed, SequelStage::Sent].into_iter().find_map(|stage| self.db.sequels.get(&(pair, stage, id)).copied())
+    }
+
+    /// Goes on with the pair's stored sequels. Returns whether there may be more.
+    pub(crate) fn send_stored_sequels(&mut self, pair: PairId) -> bool {
+        for _ in 0..self.step_rows() {
+            let Some(key @ (_, stage, id)) = self.first_sequels(pair, 1).pop() else { return false };
+            let number = *self.db.sequels.get(&key).expect("it was just listed");
+            // The answer holds the promise. A faulty peer can let go of it early.
+            let is_held = |kernel: &mut Self| kernel.db.answers.get(&(pair, Question::Passed(number))).is_some();
+            if stage == SequelStage::Sent {
+                self.send(pair, &Entry::Forget(number));
+            } else if !self.peers[pair].has_ended() && is_held(self) {
+                let mut sequel = Sequel::default();
+                self.send_settled(pair, number, id, &mut sequel);
+                self.end_sequel(pair, sequel);
+                self.db.sequels.create((pair, SequelStage::Sent, id), number);
+            }
+            self.db.sequels.remove(&key);
+            if self.is_step_full() {
+                break;
+            }
+        }
+        !self.first_sequels(pair, 1).is_empty()
     }
 
     /// The payload must go into the pair's very next entry.

@@ -62,6 +62,7 @@ impl Kernel {
             let is_drop = matches!(entry, Entry::Drop { .. });
             self.scheduler.pacers.sent(id, number, is_drop, self.clock.now.steady_us);
         }
+        self.log.count_written(bytes);
         self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
         number
     }

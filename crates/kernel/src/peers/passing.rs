@@ -49,6 +49,9 @@ impl Kernel {
         if is_pending && self.has_passed(pair, id) {
             return id.0;
         }
+        if !is_pending && let Some(number) = self.number_in_sequels(pair, id) {
+            return number;
+        }
         let number = if is_pending { id.0 } else { self.next_id() };
         sequel.passed.insert(id, number);
         self.add_answer(pair, Question::Passed(number), id);

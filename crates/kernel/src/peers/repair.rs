@@ -65,7 +65,7 @@ impl Kernel {
         }
         let row = ExportRow { mention: 0, born };
         // A row that was lost leaves its hold behind.
-        if self.exports_of(id).len() < self.graph.object(id).exports as usize {
+        if self.exports_of(id).len() < self.export_count(id) as usize {
             self.list_export(pair, name, row);
         } else {
             self.add_export(pair, name, row);

@@ -37,8 +37,7 @@ impl Kernel {
 
     /// Notes that the pair's next entry mentions our object, and returns its name.
     pub(super) fn mention(&mut self, pair: PairId, id: ObjectId) -> Export {
-        let object = self.graph.object(id);
-        let (born, exported) = (object.born, object.exports > 0);
+        let (born, exported) = (self.graph.object(id).born, self.export_count(id) > 0);
         let row = ExportRow { mention: self.peers[pair].row.sent + 1, born };
         let name = self.export_name(id, born);
         let old = exported
@@ -55,7 +54,7 @@ impl Kernel {
     pub(crate) fn add_export(&mut self, pair: PairId, name: Export, row: ExportRow) {
         let id = ObjectId(name.number);
         self.list_export(pair, name, row);
-        self.graph.object_mut(id).exports += 1;
+        self.graph.change_counts(id.into(), |counts| counts.exports += 1);
         self.graph.hold(id, By::Export);
     }
 
@@ -74,13 +73,17 @@ impl Kernel {
         let id = ObjectId(name.number);
         self.db.exports.remove(&(pair, id));
         self.count_export(pair, name, false);
-        self.graph.object_mut(id).exports -= 1;
+        self.graph.change_counts(id.into(), |counts| counts.exports -= 1);
         self.graph.release(id, By::Export);
+    }
+
+    pub(super) fn export_count(&mut self, id: ObjectId) -> u32 {
+        self.graph.counts(id.into()).expect("what is held exists").exports
     }
 
     /// Each pair that the object is exported to.
     pub(crate) fn exports_of(&mut self, id: ObjectId) -> SmallVec<[(PairId, ExportRow); 2]> {
-        let count = self.graph.object(id).exports;
+        let count = self.export_count(id);
         self.find_exports(id, count, None)
     }
 

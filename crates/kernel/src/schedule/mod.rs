@@ -32,6 +32,7 @@ pub(crate) enum Source {
     Vat(VatId),
     Clients,
     Timers,
+    Consequences,
     Released,
     Jobs,
     Cycles,
@@ -128,6 +129,7 @@ impl Kernel {
         self.wake_sources();
         self.line_up();
         while self.scheduler.clock_ns < until_ns
+            && !self.is_batch_full()
             && let Some((source, demand)) = self.scheduler.lanes.next()
         {
             self.take_turn(source, demand, until_ns);
@@ -177,7 +179,7 @@ impl Kernel {
             Source::Clients if self.scheduler.lanes.is_behind() && self.clients_are_a_crowd() => {
                 (Lane::Crowd, 0)
             }
-            Source::Clients | Source::Timers => (Lane::Live, 0),
+            Source::Clients | Source::Timers | Source::Consequences => (Lane::Live, 0),
             Source::Released | Source::Jobs | Source::Cycles | Source::Recount => (Lane::Background, 0),
         };
         Demand { lane, entries }
@@ -197,6 +199,7 @@ impl Kernel {
         }
         for (source, ready) in [
             (Source::Timers, timers_us.is_some_and(|due| due <= now)),
+            (Source::Consequences, self.may_carry_out_stored()),
             (Source::Released, may_sweep && self.may_collect()),
             (Source::Jobs, may_sweep && self.may_advance_job()),
             (Source::Cycles, self.next_trace_us().is_some_and(|due| due <= now)),
@@ -237,6 +240,11 @@ impl Kernel {
             && !self.must_wait_for_checkpoint(self.log.spare_job_steps)
     }
 
+    fn may_carry_out_stored(&self) -> bool {
+        !self.db.consequences.is_empty()
+            && !self.is_waiting(Source::Consequences)
+    }
+
     fn may_collect(&self) -> bool {
         self.graph.deferred_count() > 0
             && !self.is_waiting(Source::Released)
@@ -249,7 +257,7 @@ impl Kernel {
         self.log.footprints().begin_turn(demand.entries);
         let (mut has_more, mut steps) = (true, 0);
         self.scheduler.pacers.running = Some(source);
-        while has_more && self.scheduler.clock_ns < until_ns {
+        while has_more && self.scheduler.clock_ns < until_ns && !self.is_batch_full() {
             let held_until_us = self.scheduler.pacers.of(source).map_or(0, |pacer| pacer.held_until_us());
             has_more = held_until_us <= self.clock.now.steady_us && self.step(source);
             steps += u64::from(has_more);
@@ -272,6 +280,7 @@ impl Kernel {
             Source::Vat(vat) => self.run_next_task(vat),
             Source::Clients => self.take_request(),
             Source::Timers => self.fire_timers(),
+            Source::Consequences => self.may_carry_out_stored() && self.carry_out_stored(),
             Source::Released if self.may_collect() => {
                 self.log.spare_collection_steps = self.log.spare_collection_steps.saturating_sub(1);
                 self.collect_stored()
@@ -290,7 +299,7 @@ impl Kernel {
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
         let upkeep = [self.eviction_is_due().then_some(now), self.idle_epoch_end_at(), self.peers.trim_at];
-        let ready = if self.scheduler.is_idle() { self.sweeping_at() } else { Some(now) };
+        let ready = if self.scheduler.is_idle() && !self.may_carry_out_stored() { self.sweeping_at() } else { Some(now) };
         let work = [ready, self.timers_at(), self.next_trace_us(), self.vats.next_throttle_end_us()];
         let can_work = self.is_running() && !self.is_stalled();
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()

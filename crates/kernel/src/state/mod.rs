@@ -31,7 +31,7 @@ pub(crate) use misses::Misses;
 pub(crate) use reader::Reader;
 pub(crate) use rows::*;
 pub(crate) use small::Body;
-pub(crate) use table::{AnyTable, Backing, Found, Table};
+pub(crate) use table::{AnyTable, Backing, Found, Row, Table};
 pub(crate) use tail::Tail;
 pub(crate) use unsorted::Scope;
 use vatkeep_abi::CodeId;
@@ -103,6 +103,8 @@ tables! {
     31 suspects: Slot => u64, ordered false, numbered();
     /// Promises that may wait on themselves, likewise.
     32 waiters: Slot => u64, ordered false, numbered();
+    /// The counts of large nodes, where those have changed since the node was written.
+    51 counts: Slot => Recount, ordered false, numbered();
 }
 
 tables! {
@@ -180,4 +182,8 @@ tables! {
     49 keys: KeyHash => KeyRow, ordered false;
     /// At 0, the mark of this history. A history that began before format 4 has none, and goes by its incarnation.
     50 history: u8 => u64, ordered false;
+    /// What earlier steps had no room for, oldest first.
+    52 consequences: u64 => Consequence, ordered true;
+    /// Settled promises that were passed by a step with no room for their values, and the numbers that they have.
+    53 sequels: (PairId, SequelStage, PromiseId) => u64, ordered true;
 }

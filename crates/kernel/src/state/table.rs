@@ -29,6 +29,8 @@ use crate::Storage;
 const ROW_OVERHEAD_BYTES: usize = 128;
 /// The same for a deleted one, here and while a checkpoint takes it.
 const TOMBSTONE_BYTES: usize = 96;
+/// What a change counts for in [`Backing::written_bytes`], besides any value.
+const CHANGE_BYTES: u64 = 32;
 const PREFETCHED_ROWS: usize = 8;
 
 pub(crate) trait Row: Clone + Serialize + DeserializeOwned + 'static {}
@@ -50,6 +52,9 @@ pub(crate) struct Backing {
     pub loaded_bytes: Cell<usize>,
     /// Memory that this epoch's writes keep from being let go.
     pub pinned_bytes: Cell<usize>,
+    /// Roughly what has been written since the boot. A table counts each row that it will log again, at its last size.
+    /// Whoever stores a new value that may be large counts that.
+    pub written_bytes: Cell<u64>,
     pub key_buffer: RefCell<Vec<u8>>,
     pub footprints: Footprints,
     pub misses: Misses,
@@ -67,6 +72,7 @@ impl Backing {
             changed: Cell::default(),
             loaded_bytes: Cell::default(),
             pinned_bytes: Cell::default(),
+            written_bytes: Cell::default(),
             key_buffer: RefCell::default(),
             footprints: Footprints::default(),
             misses: Misses::default(),
@@ -84,6 +90,12 @@ impl Backing {
     pub fn note_change(&self, tag: u8) {
         assert!(!self.misses.is_probing.get(), "a probe changes nothing");
         self.changed.update(|tags| tags | 1 << tag);
+        self.count_written(CHANGE_BYTES);
+    }
+
+    #[inline]
+    pub fn count_written(&self, bytes: u64) {
+        self.written_bytes.update(|written| written + bytes);
     }
 }
 
@@ -228,6 +240,14 @@ impl<K: Key, V: Row> Table<K, V> {
     pub fn get(&mut self, key: &K) -> Option<&V> {
         let place = self.locate(key)?;
         Some(&self.cache.row(place).value)
+    }
+
+    /// The row, and whether the next record will have it.
+    #[inline]
+    pub fn get_with_change(&mut self, key: &K) -> Option<(&V, bool)> {
+        let place = self.locate(key)?;
+        let row = self.cache.row(place);
+        Some((&row.value, row.changed))
     }
 
     /// The row will be logged whether or not the caller changes it.
@@ -435,6 +455,7 @@ impl<K: Key, V: Row> Table<K, V> {
         if !std::mem::replace(&mut row.changed, true) {
             self.changed.push(place);
             self.backing.note_change(self.tag);
+            self.backing.count_written(u64::from(row.weight).saturating_sub(ROW_OVERHEAD_BYTES as u64));
         }
     }
 }
@@ -514,15 +535,18 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
     }
 
     fn replay(&mut self, change: Change<'_>) -> Option<()> {
-        let (key, value) = match change {
+        let (key, value, weight) = match change {
             Change::Put { key, value } | Change::Create { key, value } => {
-                (key, Some(postcard::from_bytes(value).ok()?))
+                (key, Some(postcard::from_bytes(value).ok()?), value.len() + ROW_OVERHEAD_BYTES)
             }
-            Change::Delete { key } => (key, None),
+            Change::Delete { key } => (key, None, 0),
         };
         let key = K::read(&mut key.get(1..)?)?;
         let epoch = self.backing.epoch.get();
-        let born = self.cache.search(&key).map(|place| self.cache.remove(place).born);
+        let old = self.cache.search(&key).map(|place| self.cache.remove(place));
+        let unpinned = old.as_ref().filter(|old| old.written == epoch).map_or(0, |old| old.weight as usize);
+        self.backing.pinned_bytes.update(|pinned| pinned.saturating_sub(unpinned) + weight);
+        let born = old.map(|old| old.born);
         self.index.as_mut().map(|index| index.remove(&key));
         self.cached_rows = self.cached_rows + u64::from(value.is_some()) - u64::from(born.is_some());
         let Some(value) = value else {
@@ -533,7 +557,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         };
         let is_new = !self.tombstones.take(&key).stored && matches!(change, Change::Create { .. });
         let born = born.unwrap_or(if is_new { epoch } else { 0 });
-        self.insert_new(key, Cached { born, written: epoch, ..Cached::new(value) });
+        self.insert_new(key, Cached { born, written: epoch, weight: weight as u32, ..Cached::new(value) });
         Some(())
     }
 

@@ -58,7 +58,7 @@ pub struct Crank<'a> {
     pub args: Vec<Ref>,
     /// The references in this object's record or, on waking, in the values that were waited for.
     pub held: Vec<Ref>,
-    /// How many bytes to add to each message and result.
+    /// How many bytes to add to each message, result and record.
     pub padding: u32,
 }
 
@@ -204,7 +204,7 @@ impl<'a> Crank<'a> {
     fn new_record(&mut self, owner: Id, task: Task, refs: &[Ref]) -> ValueBuf {
         let version = self.stage.oracle.new_version();
         self.stage.oracle.write(Cell { owner, place: Place::Record }, Some(version));
-        Payload::pack(version, task, &[&[self.root], refs].concat(), 0)
+        Payload::pack(version, task, &[&[self.root], refs].concat(), self.padding)
     }
 
     fn create_with(&mut self, task: Task, refs: &[Ref]) -> Ref {

@@ -6,7 +6,6 @@
 use std::{
     cell::Cell,
     collections::{BTreeMap, VecDeque},
-    hash::Hasher,
     rc::Rc,
 };
 
@@ -277,7 +276,7 @@ impl World {
                 add_position(&mut record.bytes, leader.position);
             }
             leader.kept.push_back(leader.position);
-            self.fingerprint.write(&record.bytes);
+            self.note_record(&record.bytes);
             self.leader(machine).committer.take(record);
         }
         let leader = self.leader(machine);

@@ -148,6 +148,17 @@ impl World {
         counters
     }
 
+    fn note_record(&mut self, record: &[u8]) {
+        self.fingerprint.write(record);
+        let longest = &mut self.stage.borrow_mut().longest_record_bytes;
+        *longest = record.len().max(*longest);
+    }
+
+    /// The longest that any kernel has sealed.
+    pub fn longest_record_bytes(&self) -> usize {
+        self.stage.borrow().longest_record_bytes
+    }
+
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
     }

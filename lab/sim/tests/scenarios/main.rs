@@ -15,6 +15,7 @@ mod floods;
 mod handoff;
 mod incarnations;
 mod keys;
+mod large_steps;
 mod nonsense;
 mod one_way;
 mod open_promises;

@@ -19,7 +19,7 @@ pub(crate) enum Work {
         owner: ObjectId,
         rooted: bool,
     },
-    /// Tell a settled promise's listeners. The job holds the promise.
+    /// Tell a settled promise's listeners. The job holds the promise. Only what was stored before format 4.
     Listeners(PromiseId),
     /// Tell a broken object's watchers. The job holds the object.
     Watchers(ObjectId, Code),

@@ -16,15 +16,64 @@ pub(crate) struct Holds {
     pub suspect: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Object {
+/// What changes in a node when others hold, export or watch it. A promise has only holds.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Counts {
     pub holds: Holds,
     /// How many of its holds are exports.
     pub exports: u32,
+    pub watched: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Recount {
+    pub counts: Counts,
+    /// How many holds the node's own row has, for a reader that sees the two rows apart.
+    pub replaced_holds: u32,
+}
+
+/// A node whose value is longer than this is not written again for a change of its counts.
+/// It is part of the stored format: a [`Recount`] is looked for only beside such a node.
+pub(super) const LARGE_BYTES: u64 = 512;
+
+/// An object or a promise. Only the graph knows whether the counts in its row are the latest.
+pub(crate) trait Node {
+    fn is_large(&self) -> bool;
+    fn written_counts(&self) -> Counts;
+    fn write_counts(&mut self, counts: Counts);
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Object {
+    holds: Holds,
+    exports: u32,
     /// The index of the branch that made it, which goes into its tag.
     pub born: u32,
-    pub watched: bool,
+    watched: bool,
     pub kind: Kind,
+}
+
+impl Object {
+    pub fn new(born: u32, kind: Kind) -> Self {
+        Self { holds: Holds::default(), exports: 0, born, watched: false, kind }
+    }
+}
+
+impl Node for Object {
+    #[inline]
+    fn is_large(&self) -> bool {
+        matches!(&self.kind, Kind::Local(local) if local.state.size_bytes() > LARGE_BYTES)
+    }
+
+    #[inline]
+    fn written_counts(&self) -> Counts {
+        Counts { holds: self.holds, exports: self.exports, watched: self.watched }
+    }
+
+    #[inline]
+    fn write_counts(&mut self, counts: Counts) {
+        Counts { holds: self.holds, exports: self.exports, watched: self.watched } = counts;
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

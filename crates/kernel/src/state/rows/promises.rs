@@ -6,15 +6,64 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Deadline, Moment, Time};
 use vatkeep_wire::{Name, Question, Tag};
 
-use super::{Holds, Outcome, ReplyTo};
+use super::{Counts, Holds, LARGE_BYTES, Node, Outcome, ReplyTo, outcome_bytes};
 use crate::state::{CallId, ObjectId, OutcomeKey, PairId, PromiseId, VatId, key_via};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Promise {
-    pub holds: Holds,
+    holds: Holds,
     pub state: PromiseState,
     pub relay: Option<Box<Relay>>,
 }
+
+impl Promise {
+    pub fn new(pending: Pending) -> Self {
+        Self { holds: Holds::default(), state: PromiseState::Pending(pending), relay: None }
+    }
+}
+
+impl Node for Promise {
+    #[inline]
+    fn is_large(&self) -> bool {
+        matches!(&self.state, PromiseState::Settled(outcome) if outcome_bytes(outcome) > LARGE_BYTES)
+    }
+
+    #[inline]
+    fn written_counts(&self) -> Counts {
+        Counts { holds: self.holds, ..Counts::default() }
+    }
+
+    #[inline]
+    fn write_counts(&mut self, counts: Counts) {
+        self.holds = counts.holds;
+    }
+}
+
+/// Something that a step has yet to do to a promise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Consequence {
+    Settle(PromiseId, Rc<Outcome>),
+    /// The promise that it follows has settled.
+    Follow(PromiseId),
+    /// The promise has a new decider, so the calls queued on it can move on.
+    Forward(PromiseId),
+    /// The promise has settled, and has stored listeners.
+    Tell(PromiseId),
+    /// The pair has rows among the sequels.
+    Sequels(PairId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
+pub(crate) enum SequelStage {
+    Owed,
+    /// The peer keeps it under its number until it is told to forget it.
+    Sent,
+}
+
+key_via!(SequelStage, |stage: SequelStage| stage as u8, |stored: u8| match stored {
+    0 => SequelStage::Owed,
+    _ => SequelStage::Sent,
+});
 
 /// Where a promise that a peer passed came from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

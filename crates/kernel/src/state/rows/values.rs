@@ -6,6 +6,9 @@ use vatkeep_abi::{NULL_BODY, REF_BODY, Rejection};
 
 use crate::state::{Body, Footprints, Print, Slot};
 
+/// What a reference counts for against limits in bytes.
+pub(crate) const REF_BYTES: usize = 32;
+
 #[derive(PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Message {
     pub body: Body,
@@ -46,8 +49,12 @@ impl Message {
 
     /// What it counts for against limits in bytes.
     pub fn size_bytes(&self) -> u64 {
-        (self.body.len() + 32 * self.slots.len()) as u64
+        (self.body.len() + REF_BYTES * self.slots.len()) as u64
     }
 }
 
 pub(crate) type Outcome = Result<Message, Rejection>;
+
+pub(crate) fn outcome_bytes(outcome: &Outcome) -> u64 {
+    outcome.as_ref().map_or_else(|error| (error.message.len() + error.data.len()) as u64, Message::size_bytes)
+}

@@ -1,0 +1,164 @@
+//! Small cranks with vast consequences. Each story would log 8 MB or more at once, if a step did all that it sets off.
+
+use vatkeep_sim::{Crank, Ref};
+
+use crate::*;
+
+const EPOCH_BYTES: usize = 128 << 10;
+const VALUE_BYTES: u32 = 20_000;
+const COUNT: usize = 400;
+
+fn world<const N: usize>() -> (World, [Vat; N]) {
+    World::with_setup(1, large(Limits { checkpoint_bytes: EPOCH_BYTES, ..Limits::default() }))
+}
+
+/// What was put off outlasts a restart, and the holds still add up.
+fn assert_ends_in_short_records(mut world: World, kernel: usize) {
+    world.lose_power_and_recover(kernel);
+    world.assert_tables_agree();
+    world.run_until_settled();
+    let longest = world.longest_record_bytes();
+    assert!(longest < 8 * EPOCH_BYTES, "a record has {longest} bytes");
+    world.assert_all_is_collected();
+}
+
+fn fulfil_with_much(vat: &mut Crank<'_>, resolver: Ref, refs: &[Ref]) {
+    vat.padding = VALUE_BYTES;
+    vat.resolve(resolver, Some(Answer::Value(refs.to_vec())));
+    vat.padding = 0;
+}
+
+fn settle_with_much(world: &mut World, vat: Vat, promise: Id, refs: Vec<Id>) {
+    world.crank(vat, move |vat| {
+        let (resolver, refs) = (vat.resolver(promise), Vec::from_iter(refs.iter().map(|id| vat.get(*id))));
+        fulfil_with_much(vat, resolver, &refs);
+    });
+}
+
+fn open_many(world: &mut World, vat: Vat, count: usize) -> Vec<Id> {
+    (0..count).map(|_| open(world, vat, Some(DAY_S))).collect()
+}
+
+fn follow_all(world: &mut World, vat: Vat, links: Vec<(Id, Id)>) {
+    world.crank(vat, move |vat| {
+        for &(follower, leader) in &links {
+            let (resolver, leader) = (vat.resolver(follower), vat.get(leader));
+            vat.resolve(resolver, Some(Answer::Just(leader)));
+        }
+    });
+}
+
+#[test]
+fn a_long_chain_of_followers_takes_a_large_value() {
+    let (mut world, [a]) = world();
+    let chain = open_many(&mut world, a, COUNT);
+    follow_all(&mut world, a, chain.windows(2).map(|pair| (pair[0], pair[1])).collect());
+
+    settle_with_much(&mut world, a, chain[COUNT - 1], vec![]);
+
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+#[test]
+fn one_crank_has_many_promises_follow_a_large_value() {
+    let (mut world, [a]) = world();
+    let (leader, followers) = (open(&mut world, a, None), open_many(&mut world, a, COUNT));
+    settle_with_much(&mut world, a, leader, vec![]);
+
+    follow_all(&mut world, a, followers.into_iter().map(|follower| (follower, leader)).collect());
+
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+#[test]
+fn many_calls_of_a_peer_wait_for_followers_of_a_large_value() {
+    let (mut world, [a, b]) = world();
+    let (root, last, middle) = (world.introduce(a, b), open(&mut world, a, Some(DAY_S)), open_many(&mut world, a, 4));
+    let mut calls = Vec::new();
+    for &promise in &middle {
+        let follow = world.script(move |vat| Finish::with(vat.get(promise)));
+        calls.extend((0..COUNT / 4).map(|_| world.send(b, root, "await", &[], follow)));
+    }
+    world.run_until_quiet();
+    follow_all(&mut world, a, middle.into_iter().map(|follower| (follower, last)).collect());
+
+    settle_with_much(&mut world, a, last, vec![]);
+
+    world.run_until_settled();
+    assert!(calls.into_iter().all(|call| world.outcome(call) == FULFILLED));
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+#[test]
+fn one_crank_passes_a_large_settled_promise_many_times() {
+    let (mut world, [a, b]) = world();
+    let (root, promise) = (world.introduce(b, a), open(&mut world, a, None));
+    settle_with_much(&mut world, a, promise, vec![]);
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+
+    world.crank(a, move |vat| {
+        let (root, promise) = (vat.get(root), vat.get(promise));
+        (0..COUNT).for_each(|_| _ = vat.notify(root, "await", &[promise], wait));
+    });
+
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+/// No step has room to go round the ring, so a later one must know where it began.
+#[test]
+fn one_message_passes_a_ring_of_large_settled_promises() {
+    let (mut world, [a, b]) = world();
+    let (root, ring) = (world.introduce(b, a), open_many(&mut world, a, COUNT));
+    (0..COUNT).for_each(|nth| settle_with_much(&mut world, a, ring[nth], vec![ring[(nth + 1) % COUNT]]));
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+
+    world.send(a, root, "await", &ring[..1], wait);
+
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+/// The oracle sees that each promise's calls keep their order.
+#[test]
+fn one_crank_sends_on_the_queues_of_many_promises() {
+    let (mut world, [a, b]) = world();
+    let (root, promises) = (world.introduce(b, a), open_many(&mut world, a, COUNT / 2));
+    for &promise in promises.iter().chain(&promises) {
+        world.crank(a, move |vat| {
+            let promise = vat.get(promise);
+            vat.padding = VALUE_BYTES;
+            vat.notify(promise, "early", &[], Task::Nothing);
+            vat.padding = 0;
+        });
+    }
+
+    world.crank(a, move |vat| {
+        for &promise in &promises {
+            let (root, resolver, promise) = (vat.get(root), vat.resolver(promise), vat.get(promise));
+            vat.resolve(resolver, Some(Answer::Just(root)));
+            vat.notify(promise, "late", &[], Task::Nothing);
+        }
+    });
+
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+#[test]
+fn one_crank_holds_exports_and_watches_many_large_objects() {
+    let (mut world, [a, b]) = world();
+    let (root, keep) = (world.introduce(b, a), world.keeping());
+    let create_large = |vat: &mut Crank<'_>| {
+        vat.padding = VALUE_BYTES;
+        let object = vat.create(&[]);
+        vat.padding = 0;
+        vat.keep(object)
+    };
+    let objects: Vec<_> = (0..COUNT).map(|_| world.crank(a, create_large)).collect();
+
+    world.crank(a, move |vat| {
+        let (root, objects) = (vat.get(root), Vec::from_iter(objects.iter().map(|id| vat.get(*id))));
+        vat.notify(root, "take", &objects, keep);
+        objects.into_iter().for_each(|object| vat.watch(object));
+    });
+
+    assert_ends_in_short_records(world, a.kernel);
+}
