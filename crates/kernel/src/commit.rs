@@ -197,7 +197,8 @@ impl Kernel {
 
     #[inline]
     pub(crate) fn is_batch_full(&self) -> bool {
-        self.log.backing.written_bytes.get() - self.log.before_batch_bytes >= FULL_STEPS_PER_BATCH * self.step_bytes()
+        self.log.backing.written_bytes.get() - self.log.before_batch_bytes
+            >= FULL_STEPS_PER_BATCH * self.step_bytes()
     }
 
     fn write_record(&mut self, ends_idle: bool) -> Vec<u8> {

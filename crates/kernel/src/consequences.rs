@@ -15,7 +15,9 @@ impl Consequence {
     /// What it holds while it is stored. A pending promise stays without that.
     pub(crate) fn each_slot(&self, mut visit: impl FnMut(Slot)) {
         match self {
-            Self::Settle(_, outcome) => outcome.iter().flat_map(|value| &value.slots).copied().for_each(visit),
+            Self::Settle(_, outcome) => {
+                outcome.iter().flat_map(|value| &value.slots).copied().for_each(visit)
+            }
             Self::Tell(id) => visit((*id).into()),
             Self::Follow(_) | Self::Forward(_) | Self::Sequels(_) => {}
         }
@@ -70,7 +72,9 @@ impl Kernel {
                 }
             }
             Consequence::Forward(id) => {
-                if let Some(pending @ Pending { decider: Decider::Peer { .. } | Decider::Follows(_), .. }) = self.graph.pending_mut(id) {
+                if let Some(pending @ Pending { decider: Decider::Peer { .. } | Decider::Follows(_), .. }) =
+                    self.graph.pending_mut(id)
+                {
                     pending.queued_bytes = 0;
                     let queued = std::mem::take(&mut pending.queued_calls);
                     self.forward_queue(id, queued);

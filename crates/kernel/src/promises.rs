@@ -12,8 +12,8 @@ use crate::{
     Kernel,
     graph::By,
     state::{
-        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, PromiseState, Report, Slot, Task,
-        Timer, VatId, outcome_bytes,
+        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, PromiseState, Report,
+        Slot, Task, Timer, VatId, outcome_bytes,
     },
 };
 
@@ -174,7 +174,9 @@ impl Kernel {
                 .reject(id, Rejection::new(Code::Cycle, Effect::Ran, "the promise was resolved to itself"));
         }
         // Its calls must not overtake any that have yet to move on from a promise on the way.
-        while let Some(&Pending { decider: Decider::Follows(next), queued_calls: 0, .. }) = self.graph.pending(leader) {
+        while let Some(&Pending { decider: Decider::Follows(next), queued_calls: 0, .. }) =
+            self.graph.pending(leader)
+        {
             leader = next;
         }
         let outcome = self.graph.outcome(leader).map(followed);
@@ -210,7 +212,9 @@ impl Kernel {
         let is_full = self.is_step_full();
         match self.graph.pending(id) {
             // If its own call is still queued, only its having settled keeps that from running.
-            Some(Pending { queued_calls: 1.., decider, .. }) if is_full && !matches!(decider, Decider::Behind(_)) => {
+            Some(Pending { queued_calls: 1.., decider, .. })
+                if is_full && !matches!(decider, Decider::Behind(_)) =>
+            {
                 self.put_off(Consequence::Settle(id, outcome))
             }
             _ => self.settle_now(id, outcome),

@@ -6,8 +6,8 @@ use super::needs::Slots;
 use crate::{
     Kernel,
     state::{
-        CallId, Consequence, Decider, EndStep, Kind, Local, ObjectId, PairId, Pending, PromiseId, PromiseState, VatId,
-        Work,
+        CallId, Consequence, Decider, EndStep, Kind, Local, ObjectId, PairId, Pending, PromiseId,
+        PromiseState, VatId, Work,
     },
 };
 

@@ -83,7 +83,12 @@ impl Kernel {
         for &slot in slots {
             self.need(slot);
             match slot {
-                Slot::Object(id) => match self.graph.counts(slot).zip(self.graph.objects().get(&id)).map(|(counts, it)| (&it.kind, counts.exports)) {
+                Slot::Object(id) => match self
+                    .graph
+                    .counts(slot)
+                    .zip(self.graph.objects().get(&id))
+                    .map(|(counts, it)| (&it.kind, counts.exports))
+                {
                     Some((Kind::Broken(_), exports)) => {
                         self.db.stray_names.get(&id);
                         _ = (exports > 0).then(|| self.db.exports.get(&(pair, id)));

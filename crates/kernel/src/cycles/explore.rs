@@ -303,7 +303,12 @@ impl Kernel {
         match (seed, session.quarry) {
             (Seed::Object { number, proof: shown }, Quarry::Garbage) => {
                 let id = ObjectId(number);
-                let born = self.graph.peek_counts(id.into()).filter(|counts| counts.exports > 0).and(self.graph.objects().peek(&id))?.born;
+                let born = self
+                    .graph
+                    .peek_counts(id.into())
+                    .filter(|counts| counts.exports > 0)
+                    .and(self.graph.objects().peek(&id))?
+                    .born;
                 (proof(self.export_name(id, born), session.id) == shown).then_some(id.into())
             }
             (Seed::Promise { asker, question }, Quarry::Deadlock) => {
@@ -318,7 +323,9 @@ impl Kernel {
         let Some(counts) = self.graph.peek_counts(slot) else { return false };
         counts.holds.rooted > 0
             || match slot {
-                Slot::Object(id) => self.graph.objects().peek(&id).is_some_and(|it| !it.has_edges(&self.vats)),
+                Slot::Object(id) => {
+                    self.graph.objects().peek(&id).is_some_and(|it| !it.has_edges(&self.vats))
+                }
                 Slot::Promise(id) => self.graph.promises().peek(&id).is_some_and(|it| it.slots().is_empty()),
             }
     }

@@ -27,7 +27,8 @@ impl Kernel {
                 let Some(counts) = self.graph.peek_counts(slot) else { return };
                 self.find_exports(id, counts.exports, likeliest);
                 let object = self.graph.objects().peek(&id);
-                let has_maps = object.is_some_and(|it| matches!(&it.kind, Kind::Local(local) if local.maps_hold));
+                let has_maps =
+                    object.is_some_and(|it| matches!(&it.kind, Kind::Local(local) if local.maps_hold));
                 if has_maps {
                     self.need_maps(&first_map_key(id));
                 }

@@ -70,7 +70,8 @@ impl Kernel {
     }
 
     fn find_rooted(&mut self, rooted: &mut Rooted, rows: usize) -> usize {
-        let (vats, mut large, cursor) = (&self.vats, Vec::new(), rooted.cursor.expect("the search is not over"));
+        let (vats, mut large, cursor) =
+            (&self.vats, Vec::new(), rooted.cursor.expect("the search is not over"));
         let mut see = |slot: Slot, node: &dyn Node| match node.is_large() {
             true => large.push(slot),
             false if node.written_counts().holds.rooted > 0 => rooted.mark(slot),
@@ -98,7 +99,9 @@ impl Kernel {
         rooted.cursor = next;
         for slot in large {
             // Counts that are cold read as those in the node's row, which may be out of date.
-            if self.graph.peek_counts(slot).is_some_and(|counts| counts.holds.rooted > 0) && !self.misses().any() {
+            if self.graph.peek_counts(slot).is_some_and(|counts| counts.holds.rooted > 0)
+                && !self.misses().any()
+            {
                 rooted.mark(slot);
             }
         }

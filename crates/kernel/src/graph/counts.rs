@@ -26,7 +26,11 @@ pub(super) fn take_back<'a, K: Key + Into<Slot>, N: Node + Row>(
 
 /// The node's counts, and if they change apart from its row, the holds that the row has.
 #[inline]
-fn read<K: Key + Into<Slot>, N: Node + Row>(nodes: &mut Table<K, N>, recounts: &mut Recounts, id: &K) -> Option<(Counts, Option<u32>)> {
+fn read<K: Key + Into<Slot>, N: Node + Row>(
+    nodes: &mut Table<K, N>,
+    recounts: &mut Recounts,
+    id: &K,
+) -> Option<(Counts, Option<u32>)> {
     let (node, is_changed) = nodes.get_with_change(id)?;
     let written = node.written_counts();
     if is_changed || !node.is_large() {

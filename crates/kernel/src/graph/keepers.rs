@@ -58,7 +58,10 @@ impl Graph {
             _ => return false,
         };
         held.into_iter().all(|held| match held {
-            Slot::Object(id) => self.objects().cached(&id).is_some_and(|object| !object.is_large() && object.written_counts().holds.rooted > 0),
+            Slot::Object(id) => self
+                .objects()
+                .cached(&id)
+                .is_some_and(|object| !object.is_large() && object.written_counts().holds.rooted > 0),
             Slot::Promise(_) => false,
         })
     }

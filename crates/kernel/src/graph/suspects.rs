@@ -98,7 +98,8 @@ impl Graph {
     /// The promise has begun to wait for something older than itself. It stays a suspect until it settles.
     pub fn suspect_waiter(&mut self, id: PromiseId, uptime_ms: u64) {
         if self.pending(id).is_some()
-            && let Some(PromiseState::Pending(pending)) = self.db.promises.get_mut(&id).map(|it| &mut it.state)
+            && let Some(PromiseState::Pending(pending)) =
+                self.db.promises.get_mut(&id).map(|it| &mut it.state)
             && !std::mem::replace(&mut pending.waiter, true)
         {
             self.db.waiters.create(id.into(), uptime_ms);

@@ -92,7 +92,8 @@ impl Purpose {
                     sums[bucket as usize].wrapping_sub(weight(slot).wrapping_mul(holds.into()));
             }
             (Self::Balance { sums, .. }, Sight::Recount(_, more)) => {
-                sums[bucket as usize] = sums[bucket as usize].wrapping_sub(weight(slot).wrapping_mul(more as u64))
+                sums[bucket as usize] =
+                    sums[bucket as usize].wrapping_sub(weight(slot).wrapping_mul(more as u64))
             }
             (Self::Balance { sums, .. }, Sight::Hold(..)) => {
                 sums[bucket as usize] = sums[bucket as usize].wrapping_add(weight(slot))

@@ -5,7 +5,9 @@ use vatkeep_wire::{Question, Token};
 use crate::{
     Kernel,
     objects::{first_map_key, key_slot},
-    state::{CallId, Decider, Kind, Node, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId, Work},
+    state::{
+        CallId, Decider, Kind, Node, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId, Work,
+    },
 };
 
 /// What a hold belongs to.
@@ -100,9 +102,13 @@ impl Kernel {
                 hold(Holder::Node(key.0.into()), &value.slots);
                 hold(Holder::Node(key.0.into()), key_slot(key).as_slice());
             });
-        let more = more || self.graph.recounts().read_frozen(limit, |slot, recount| {
-            see(Sight::Recount(*slot, i64::from(recount.counts.holds.all) - i64::from(recount.replaced_holds)))
-        });
+        let more = more
+            || self.graph.recounts().read_frozen(limit, |slot, recount| {
+                see(Sight::Recount(
+                    *slot,
+                    i64::from(recount.counts.holds.all) - i64::from(recount.replaced_holds),
+                ))
+            });
         let mut row = |slot: Slot, holds: u32, held: &[Slot]| {
             see(Sight::Row(slot, holds));
             held.iter().for_each(|held| see(Sight::Hold(Holder::Node(slot), *held)));

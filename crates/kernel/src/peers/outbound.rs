@@ -11,7 +11,10 @@ use vatkeep_wire::{self as wire, Entry, Export, Payload, Question, Reference, Ta
 use crate::{
     Kernel, Lookup,
     graph::By,
-    state::{Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, SequelStage, Slot},
+    state::{
+        Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo,
+        SequelStage, Slot,
+    },
 };
 
 /// What must follow an entry because of the references in it.
@@ -127,13 +130,19 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn first_sequels(&mut self, pair: PairId, limit: usize) -> Vec<(PairId, SequelStage, PromiseId)> {
+    pub(crate) fn first_sequels(
+        &mut self,
+        pair: PairId,
+        limit: usize,
+    ) -> Vec<(PairId, SequelStage, PromiseId)> {
         self.db.sequels.keys(&(pair, SequelStage::Owed, PromiseId(0)), limit, |key| key.0 == pair)
     }
 
     /// The number that a settled promise has among the pair's stored sequels.
     pub(crate) fn number_in_sequels(&mut self, pair: PairId, id: PromiseId) -> Option<u64> {
-        [SequelStage::Owed, SequelStage::Sent].into_iter().find_map(|stage| self.db.sequels.get(&(pair, stage, id)).copied())
+        [SequelStage::Owed, SequelStage::Sent]
+            .into_iter()
+            .find_map(|stage| self.db.sequels.get(&(pair, stage, id)).copied())
     }
 
     /// Goes on with the pair's stored sequels. Returns whether there may be more.
@@ -142,7 +151,8 @@ impl Kernel {
             let Some(key @ (_, stage, id)) = self.first_sequels(pair, 1).pop() else { return false };
             let number = *self.db.sequels.get(&key).expect("it was just listed");
             // The answer holds the promise. A faulty peer can let go of it early.
-            let is_held = |kernel: &mut Self| kernel.db.answers.get(&(pair, Question::Passed(number))).is_some();
+            let is_held =
+                |kernel: &mut Self| kernel.db.answers.get(&(pair, Question::Passed(number))).is_some();
             if stage == SequelStage::Sent {
                 self.send(pair, &Entry::Forget(number));
             } else if !self.peers[pair].has_ended() && is_held(self) {

@@ -241,8 +241,7 @@ impl Kernel {
     }
 
     fn may_carry_out_stored(&self) -> bool {
-        !self.db.consequences.is_empty()
-            && !self.is_waiting(Source::Consequences)
+        !self.db.consequences.is_empty() && !self.is_waiting(Source::Consequences)
     }
 
     fn may_collect(&self) -> bool {
@@ -299,7 +298,11 @@ impl Kernel {
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
         let upkeep = [self.eviction_is_due().then_some(now), self.idle_epoch_end_at(), self.peers.trim_at];
-        let ready = if self.scheduler.is_idle() && !self.may_carry_out_stored() { self.sweeping_at() } else { Some(now) };
+        let ready = if self.scheduler.is_idle() && !self.may_carry_out_stored() {
+            self.sweeping_at()
+        } else {
+            Some(now)
+        };
         let work = [ready, self.timers_at(), self.next_trace_us(), self.vats.next_throttle_end_us()];
         let can_work = self.is_running() && !self.is_stalled();
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()

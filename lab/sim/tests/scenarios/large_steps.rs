@@ -73,7 +73,8 @@ fn one_crank_has_many_promises_follow_a_large_value() {
 #[test]
 fn many_calls_of_a_peer_wait_for_followers_of_a_large_value() {
     let (mut world, [a, b]) = world();
-    let (root, last, middle) = (world.introduce(a, b), open(&mut world, a, Some(DAY_S)), open_many(&mut world, a, 4));
+    let (root, last, middle) =
+        (world.introduce(a, b), open(&mut world, a, Some(DAY_S)), open_many(&mut world, a, 4));
     let mut calls = Vec::new();
     for &promise in &middle {
         let follow = world.script(move |vat| Finish::with(vat.get(promise)));
