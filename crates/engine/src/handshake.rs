@@ -73,8 +73,7 @@ impl Engine {
         let hello = self.kernel_mut().greet(peer);
         self.serial.number += 1;
         let greeting = Greeting { hello, serial: self.serial, window_bytes };
-        let known_ms = self.kernel.known_ms(peer);
-        self.unsealed.push((conn, Message::Greeting { greeting, known_ms }));
+        self.unsealed.push((conn, Message::Greeting(greeting)));
         hello
     }
 
@@ -89,8 +88,8 @@ impl Engine {
             // The greeting goes out even if the kernel refuses: it is how a rolled-back peer finds that out.
             _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes()),
         };
-        let terms = self.sessions[&conn].link.terms();
-        self.kernel_mut().connect(peer, ours, theirs.hello, terms).map_err(Closing::Kernel)?;
+        let protocol = self.sessions[&conn].link.protocol();
+        self.kernel_mut().connect(peer, ours, theirs.hello, protocol).map_err(Closing::Kernel)?;
 
         let state = self.peers.get_mut(&peer).expect("made by `opened`");
         let replaced = [state.live.replace(conn), state.dialled.take().filter(|&dialled| dialled != conn)];

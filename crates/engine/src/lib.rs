@@ -178,7 +178,7 @@ impl Engine {
             let (down_since_us, given_up) = self.dialler.outage(peer);
             let link = state.live.map(|conn| &self.sessions[&conn].link);
             LinkInfo {
-                protocol: link.map(|link| link.terms().protocol as u16),
+                protocol: link.map(|link| link.protocol() as u16),
                 round_trip_us: link.and_then(Link::round_trip_us),
                 peer,
                 connected: state.live.is_some(),

@@ -14,7 +14,7 @@ use crate::{
     clock::Clock,
     commit::Log,
     graph::Graph,
-    peers::incarnation_after,
+    peers::succeed,
     secrets::Secrets,
     state::{Backing, Branch, FORMAT, Identity, META_KEY, Meta, PromiseId, Tables, Work},
 };
@@ -121,9 +121,7 @@ impl Recovery {
             (None, _) => return Err(BootError::Empty),
         };
         if let Start::NewIncarnation { after } = boot.start {
-            let heard = db.successor.get(&0).copied().unwrap_or_default();
-            let earlier = identity.incarnation.max(after).max(heard);
-            identity.incarnation = incarnation_after(earlier, boot.now.wall, &mut secrets);
+            identity.incarnation = succeed(&mut db, identity.incarnation.max(after), boot.now.wall, &mut secrets);
         }
         db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));
         let last_anchor = db.anchor.get(&0).copied().unwrap_or_default();
@@ -156,7 +154,7 @@ impl Recovery {
         kernel.db.vats.keep_resident(&Default::default());
         kernel.db.peers.keep_resident(&Default::default());
         kernel.db.pairs.keep_resident(&Default::default());
-        kernel.db.met.keep_resident(&Default::default());
+        kernel.db.disputes.keep_resident(&Default::default());
         kernel.db.identity.keep_resident(&Default::default());
         kernel.db.anchor.keep_resident(&Default::default());
         kernel.db.history.keep_resident(&Default::default());
@@ -173,7 +171,7 @@ impl Recovery {
 
 impl Kernel {
     /// Begins a branch of history.
-    pub(crate) fn start(&mut self, start: Start) {
+    fn start(&mut self, start: Start) {
         let branch = Branch { id: self.secrets.new_branch(&self.identity), start: self.meta.position };
         self.secrets.branches.push(branch);
         self.db.branches.create(self.secrets.branch(), branch);
@@ -182,11 +180,9 @@ impl Kernel {
             self.db.history.put(0, self.secrets.random() >> 2 | 1 << 62);
         }
         match start {
-            Start::Resume => {}
-            Start::Copied if matches!(self.identity.mode, Mode::Fenced { .. }) => {}
-            Start::Copied => self.await_confirmation(),
+            Start::Resume if self.is_running() => {}
+            Start::Resume | Start::Copied => self.await_confirmation(),
             Start::NewIncarnation { .. } => {
-                self.peers.succession.has_begun = true;
                 self.set_mode(Mode::Running);
                 self.end_every_pair(Code::PeerRestarted { state_lost: true });
                 self.record_action(format!("begin incarnation {}", self.identity.incarnation));
@@ -195,6 +191,7 @@ impl Kernel {
         if let Mode::Fenced { by } = self.identity.mode {
             self.fence(by);
         }
+        self.weigh_disputes();
         if !self.db.volatile.is_empty() {
             let first_of_this_boot = PromiseId(self.next_id());
             self.add_job(Work::Restarted(first_of_this_boot));

@@ -83,8 +83,12 @@ impl Kernel {
     }
 
     fn sign(&self, purpose: Purpose, branch: u64, number: u64) -> Tag {
+        self.sign_as(self.identity.incarnation, purpose, branch, number)
+    }
+
+    fn sign_as(&self, incarnation: Incarnation, purpose: Purpose, branch: u64, number: u64) -> Tag {
         let mut hasher = self.signer(purpose);
-        for part in [self.identity.incarnation.0, branch, number] {
+        for part in [incarnation.0, branch, number] {
             hasher.write_u64(part.to_le());
         }
         Tag(hasher.finish128().as_bytes())
@@ -126,8 +130,13 @@ impl Kernel {
         Mark { branch, position, proof: self.sign(Purpose::Mark, branch, position) }
     }
 
+    /// Whether that incarnation made the mark, on this store or on one that began from a backup of it.
+    pub(crate) fn is_mark_of(&self, incarnation: Incarnation, mark: Mark) -> bool {
+        mark.proof == self.sign_as(incarnation, Purpose::Mark, mark.branch, mark.position)
+    }
+
     pub(crate) fn check_mark(&self, mark: Mark) -> MarkCheck {
-        if mark.proof != self.sign(Purpose::Mark, mark.branch, mark.position) {
+        if !self.is_mark_of(self.identity.incarnation, mark) {
             return MarkCheck::Forged;
         }
         let branches = &self.secrets.branches;

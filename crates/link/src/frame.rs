@@ -58,7 +58,7 @@ pub enum Frame {
     Pong,
     /// The last frame. The reason is for operators.
     Goodbye(String),
-    /// Just before a greeting: [`vatkeep_wire::Terms::known_ms`].
+    /// Release 0.4 sends it just before a greeting. It is ignored.
     Known {
         ms: u64,
     },

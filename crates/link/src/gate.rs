@@ -21,7 +21,7 @@ impl<T> Durable<T> {
 /// Everything that a link sends which depends on the kernel's state.
 #[derive(Clone, Debug)]
 pub enum Message {
-    Greeting { greeting: Greeting, known_ms: u64 },
+    Greeting(Greeting),
     Batch { batch: Batch, backlog: u64 },
     Ack(Ack),
     Credit { limit: u64 },

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use vatkeep_wire::{Ack, Batch, Protocol, Terms};
+use vatkeep_wire::{Ack, Batch, Protocol};
 
 use crate::{
     Decoder, Durable, Expired, Frame, Greeting, Interest, Message, PREFACE, Pool, Settings, Violation,
@@ -31,7 +31,7 @@ pub enum Event {
 #[derive(Debug)]
 pub struct Link {
     settings: Settings,
-    terms: Terms,
+    protocol: Protocol,
     opened_at_us: u64,
     decoder: Decoder,
     pulse: Pulse,
@@ -56,7 +56,7 @@ impl Link {
     pub fn new(now_us: u64, settings: Settings, protocol: Protocol) -> Self {
         Self {
             settings,
-            terms: Terms { protocol, known_ms: 0 },
+            protocol,
             round_trip: RoundTrip::default(),
             opened_at_us: now_us,
             decoder: Decoder::default(),
@@ -76,9 +76,8 @@ impl Link {
         }
     }
 
-    /// Complete once the peer has greeted.
-    pub fn terms(&self) -> Terms {
-        self.terms
+    pub fn protocol(&self) -> Protocol {
+        self.protocol
     }
 
     /// As last timed. A peer that speaks [`Protocol::V1`] cannot be timed.
@@ -107,7 +106,7 @@ impl Link {
 
     fn take_frame(&mut self, now_us: u64, frame: Frame) -> Result<Option<Event>, Violation> {
         match frame {
-            _ if frame.since() > self.terms.protocol => return Err(Violation::Malformed),
+            _ if frame.since() > self.protocol => return Err(Violation::Malformed),
             // Bytes that are still waiting to be written will do as the answer.
             Frame::Ping if self.outbound().is_empty() => self.write(&Frame::Pong),
             Frame::Ping | Frame::Pong => {}
@@ -118,7 +117,7 @@ impl Link {
                 self.time_round_trip(now_us);
                 return Ok(Some(Event::Greeting(greeting)));
             }
-            Frame::Known { ms } if !self.is_greeted => self.terms.known_ms = ms,
+            Frame::Known { .. } if !self.is_greeted => {}
             Frame::Greeting(_) | Frame::Known { .. } => return Err(Violation::OutOfTurn),
             Frame::Timed { at_us } if self.round_trip.echoes(now_us) => self.write(&Frame::Echo { at_us }),
             Frame::Timed { .. } => {}
@@ -168,9 +167,8 @@ impl Link {
 
     pub fn offer(&mut self, message: Durable<Message>) {
         match message.into_inner() {
-            Message::Greeting { greeting, known_ms } => {
+            Message::Greeting(greeting) => {
                 self.last_ack_sent = greeting.hello.received;
-                self.write(&Frame::Known { ms: known_ms });
                 self.write(&Frame::Greeting(greeting));
             }
             Message::Batch { batch, backlog } => {
@@ -218,7 +216,7 @@ impl Link {
 
     /// Leaves out a frame that the peer's version lacks.
     fn write(&mut self, frame: &Frame) {
-        if frame.since() > self.terms.protocol {
+        if frame.since() > self.protocol {
             return;
         }
         self.write_ack();

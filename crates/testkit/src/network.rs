@@ -12,7 +12,7 @@ use vatkeep_abi::Time;
 use vatkeep_kernel::{
     Boot, Limits, LinkError, MachineTime, Now, Output, Recovery, Reply, Request, RequestId, Start, Want,
 };
-use vatkeep_wire::{Incarnation, KernelId, Protocol, Terms};
+use vatkeep_wire::{Incarnation, KernelId, Protocol};
 
 use crate::{
     Kernel,
@@ -47,6 +47,8 @@ pub(crate) struct Network {
     /// Pairs, the lower first.
     links: BTreeSet<(Kernel, Kernel)>,
     cuts: BTreeSet<(Kernel, Kernel)>,
+    /// Pairs whose handshake was refused. They try again once a kernel has booted or changed its mode.
+    refused: BTreeSet<(Kernel, Kernel)>,
     elapsed_us: u64,
     boots: u64,
     next_turn: usize,
@@ -143,6 +145,7 @@ impl Network {
     fn boot(&mut self, kernel: Kernel, start: Start) {
         assert!(!self.is_up(kernel), "this kernel is already running");
         self.boots += 1;
+        self.refused.clear();
         let mut entropy = [0; 32];
         entropy[..8].copy_from_slice(&self.boots.to_le_bytes());
         let boot = Boot { id: kernel.id(), now: self.now_at(kernel), entropy, key: [0; 32], start };
@@ -211,23 +214,23 @@ impl Network {
         }
     }
 
-    /// Returns whether the pair is worth trying again at once.
-    fn connect(&mut self, a: Kernel, b: Kernel) -> bool {
+    fn connect(&mut self, a: Kernel, b: Kernel) {
         let hellos = [(a, b), (b, a)].map(|(kernel, peer)| {
             let hello = self.running(kernel).greet(peer.id());
             self.commit(kernel);
             hello
         });
-        let terms = [(a, b), (b, a)].map(|(kernel, peer)| Terms {
-            protocol: Protocol::NEWEST,
-            known_ms: self.running(kernel).known_ms(peer.id()),
-        });
-        let first = self.input(a).connect(b.id(), hellos[0], hellos[1], terms[1]);
-        let second = self.input(b).connect(a.id(), hellos[1], hellos[0], terms[0]);
+        let modes = [a, b].map(|kernel| self.running(kernel).status().mode);
+        let first = self.input(a).connect(b.id(), hellos[0], hellos[1], Protocol::NEWEST);
+        let second = self.input(b).connect(a.id(), hellos[1], hellos[0], Protocol::NEWEST);
         self.links.insert((a, b));
-        let Err(error) = first.and(second) else { return true };
+        let Err(error) = first.and(second) else { return };
         self.refuse(a, b, &error);
-        matches!(error, LinkError::Stale | LinkError::Probe)
+        if modes != [a, b].map(|kernel| self.running(kernel).status().mode) {
+            self.refused.clear();
+        } else if error != LinkError::Stale {
+            self.refused.insert((a, b));
+        }
     }
 
     fn refuse(&mut self, a: Kernel, b: Kernel, error: &LinkError) {
@@ -235,15 +238,18 @@ impl Network {
         self.disconnect(a, b);
     }
 
-    /// Returns whether any link changed.
+    /// Returns whether it tried any link.
     fn dial(&mut self) -> bool {
         let mut changed = false;
         for a in self.all() {
             for b in self.all().skip(a.0 + 1) {
-                let free = !self.links.contains(&(a, b)) && !self.cuts.contains(&(a, b));
+                let free = [&self.links, &self.cuts, &self.refused].iter().all(|pairs| !pairs.contains(&(a, b)));
                 if free && self.is_up(a) && self.is_up(b) {
                     let want = self.running(a).want(b.id()).max(self.running(b).want(a.id()));
-                    changed |= want != Want::Nothing && self.connect(a, b);
+                    if want != Want::Nothing {
+self.connect(a, b);
+changed = true;
+}
                 }
             }
         }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Protocol, Tag};
+use crate::{Incarnation, Tag};
 
 /// A point in the sender's history that only the sender can have made. The receiver saves the newest one and hands
 /// it back in its next [`Hello`]. A kernel that is handed a true mark from outside its own history has been rolled
@@ -32,14 +32,6 @@ pub struct Hello {
     /// The sender's store is a copy that its peers have not all confirmed. It wants only the reply, and will carry
     /// no traffic on this connection, so the receiver changes nothing.
     pub probe: bool,
-}
-
-/// What a connection has learnt of its peer by the time of its [`Hello`].
-#[derive(Clone, Copy, PartialEq, Eq, Debug)]
-pub struct Terms {
-    pub protocol: Protocol,
-    /// The peer has known the incarnation in [`Hello::knows`] for at least this long.
-    pub known_ms: u64,
 }
 
 /// Consecutive entries of a stream. `first` must be the next number that the connection has not yet carried.

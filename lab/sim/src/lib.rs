@@ -15,4 +15,4 @@ pub use oracle::{Id, Vat};
 pub use runner::{Args, Report, run, run_seed, run_seeds};
 pub use stage::Counters;
 pub use vat::{Answer, Crank, Finish, Ref, Task};
-pub use world::{Backup, Restore, Setup, Url, World, batch, kernel_id};
+pub use world::{Backup, Restore, Setup, Url, World, batch, encode, export_of, kernel_id};

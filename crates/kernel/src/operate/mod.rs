@@ -102,7 +102,7 @@ impl Kernel {
     /// `None` means that the answer comes later.
     fn obey(&mut self, id: RequestId, command: &Command) -> Result<Option<Answer>, AdminError> {
         let answer = match *command {
-            // A copied store may be waiting for a peer that will never return.
+            // A retirement is never refused, and may be what ends a false fence.
             Command::RetirePeer { peer } if peer != self.identity.id => {
                 self.retire(peer);
                 self.record_action(format!("retire peer {peer}"));

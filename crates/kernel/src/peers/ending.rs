@@ -70,7 +70,7 @@ impl Kernel {
             }
             self.end_pair(id, Code::PeerRetired);
         }
-        self.note_confirmation(peer);
+        self.drop_dispute(peer);
     }
 
     /// Sweeps one slice. Returns what is left to do.

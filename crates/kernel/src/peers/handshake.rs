@@ -4,7 +4,7 @@
 //! us at once. Only our own mark is such evidence, so no one peer's lie can fence us.
 
 use vatkeep_abi::Code;
-use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Terms, trace::Party};
+use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Protocol, trace::Party};
 
 use super::Link;
 use crate::{
@@ -54,11 +54,12 @@ impl Kernel {
         peer: KernelId,
         ours: Hello,
         theirs: Hello,
-        terms: Terms,
+        protocol: Protocol,
     ) -> Result<(), LinkError> {
         self.peers.succession.ungreeted.remove(&peer);
-        let their_received = self.check_hello(peer, ours, theirs, terms.known_ms)?;
-        if ours.probe {
+        let their_received = self.check_hello(peer, ours, theirs)?;
+        // A later incarnation than we know has lost whatever the earlier one saw of us.
+        if ours.probe && [Incarnation(0), theirs.incarnation].contains(&ours.knows) {
             self.note_confirmation(peer);
         }
         if ours.probe || theirs.probe {
@@ -73,7 +74,7 @@ impl Kernel {
         let pair = self.pair_mut(id);
         pair.row.open = true;
         pair.link = Some(Link {
-            protocol: terms.protocol,
+            protocol,
             next: their_received + 1,
             next_chunk: (their_received == pair.row.sent).then_some(their_received + 1),
             sealed: None,
@@ -97,7 +98,6 @@ impl Kernel {
         peer: KernelId,
         ours: Hello,
         theirs: Hello,
-        known_ms: u64,
     ) -> Result<u64, LinkError> {
         let violation = |text: &str| Err(LinkError::Violation(text.to_owned()));
         if matches!(self.identity.mode, Mode::Fenced { .. }) {
@@ -110,7 +110,7 @@ impl Kernel {
             return violation("its hello names no incarnation");
         }
         if theirs.knows > self.identity.incarnation {
-            return Err(self.hear_of_successor(peer, theirs, known_ms));
+            return Err(self.hear_of_successor(peer, theirs));
         }
         let knows_us = theirs.knows == self.identity.incarnation;
         match theirs.mark.filter(|_| knows_us).map(|mark| self.check_mark(mark)) {
@@ -122,6 +122,9 @@ impl Kernel {
             }
             Some(MarkCheck::InHistory) | None => {}
         }
+        if knows_us {
+            self.drop_dispute(peer);
+        }
         let known = self.latest_incarnation(peer);
         if theirs.incarnation < known {
             return Err(LinkError::EndedIncarnation { theirs: theirs.incarnation, known });
@@ -131,16 +134,16 @@ impl Kernel {
             return Err(LinkError::Stale);
         }
         let (received, acknowledged) = if knows_us { (theirs.received, theirs.acknowledged) } else { (0, 0) };
-        let row = self
-            .peers
-            .find(Party { id: peer, incarnation: theirs.incarnation })
-            .map(|pair| &self.peers[pair].row);
-        let row = row.filter(|row| row.standing == Standing::Live);
-        if received > row.map_or(0, |row| row.sent) || acknowledged > row.map_or(0, |row| row.received) {
+        let pair = self.peers.find(Party { id: peer, incarnation: theirs.incarnation });
+        let pair = pair.map(|pair| &self.peers[pair]).filter(|pair| pair.row.standing == Standing::Live);
+        let row = pair.map(|pair| &pair.row);
+        // An entry that is not yet in a chunk cannot have left.
+        let stored = pair.map_or(0, |pair| pair.row.sent - u64::from(pair.tail_count));
+        if received > stored || acknowledged > row.map_or(0, |row| row.received) {
             return violation("its stream positions are ahead of ours");
         }
         let trimmed = row.map_or(0, |row| row.acknowledged);
-        if received < trimmed && !(ours.probe || theirs.probe) {
+        if received < trimmed {
             return Err(LinkError::PeerRolledBack);
         }
         Ok(received)
@@ -160,9 +163,6 @@ impl Kernel {
         }
         let id = rumoured.unwrap_or_else(|| self.new_pair(peer, incarnation, Standing::Live));
         self.pair_mut(id).row.standing = Standing::Live;
-        if incarnation > self.latest_incarnation(peer) {
-            self.db.met.put(peer, self.clock.moment());
-        }
         self.change_peer(peer, |row| row.latest = incarnation);
         let entry = self.peers.by_id.entry(peer).or_default();
         entry.live = Some(id);
@@ -247,26 +247,8 @@ impl Kernel {
         ));
         for peer in self.peers.by_id.keys().copied().collect::<Vec<_>>() {
             self.close_link(peer, LinkError::Fenced);
-            self.peers.announced.push(peer);
         }
+        self.announce_every_member();
         self.refuse_open_requests();
-    }
-
-    pub(crate) fn await_confirmation(&mut self) {
-        let known = self.peers.by_id.iter().filter(|(_, peer)| peer.pairs().next().is_some());
-        let waiting_for: Vec<_> = known.map(|(id, _)| *id).collect();
-        self.set_mode(if waiting_for.is_empty() { Mode::Running } else { Mode::Unconfirmed { waiting_for } });
-    }
-
-    pub(super) fn note_confirmation(&mut self, peer: KernelId) {
-        if let Mode::Unconfirmed { mut waiting_for } = self.identity.mode.clone() {
-            waiting_for.retain(|other| *other != peer);
-            self.set_mode(if waiting_for.is_empty() {
-                Mode::Running
-            } else {
-                Mode::Unconfirmed { waiting_for }
-            });
-            self.peers.announced.extend(self.peers.by_id.keys());
-        }
     }
 }

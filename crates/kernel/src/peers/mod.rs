@@ -3,6 +3,7 @@
 //! A peer has at most one live pair, and only its own handshake makes one. A pair that has ended never carries
 //! anything again, so nothing meant for one incarnation can reach another.
 
+mod confirmation;
 mod doubt;
 mod ending;
 mod expiry;
@@ -27,7 +28,7 @@ use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
 pub(crate) use outbox::MAX_ENTRY_BYTES;
 pub(crate) use reconcile::{Ranges, Tally};
-pub(crate) use succession::incarnation_after;
+pub(crate) use succession::succeed;
 use vatkeep_abi::Moment;
 use vatkeep_wire::{Ack, Batch, Incarnation, KernelId, Mark, Protocol, trace::Party};
 
@@ -244,13 +245,21 @@ impl Kernel {
                 self.trim_soon(id);
             }
         }
-        self.set_roster(roster);
+        self.peers.roster = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
+        self.peers.announced.extend(self.peers.by_id.keys());
     }
 
     /// A peer that leaves the roster keeps its outbox and tables, until it returns or is retired.
     pub fn set_roster(&mut self, roster: &[KernelId]) {
-        self.peers.roster = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
+        let roster: IndexSet<_, _> = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
+        let before = std::mem::replace(&mut self.peers.roster, roster);
+        self.await_newcomers(self.peers.roster.difference(&before).copied().collect());
         self.peers.announced.extend(self.peers.by_id.keys());
+    }
+
+    /// What the kernel wants of any of them may have changed.
+    fn announce_every_member(&mut self) {
+        self.peers.announced.extend(self.peers.by_id.keys().chain(&self.peers.roster));
     }
 
     /// A pair whose row is about to change.

@@ -1,34 +1,44 @@
 //! The order of this kernel's incarnations, and what it does when a peer knows a later one than its own.
 //!
-//! An incarnation's number comes from the wall clock, so one begun on a machine that knew nothing of the last may be too
-//! low. A peer that had met the other before this one began shows that by two spans, with no wall clock, and this one
-//! then takes a higher number. In any other case it is the earlier one, and stops.
+//! A number is chosen once, at an operator's request, above every number that is known then. A kernel that hears of a
+//! higher one stops. It cannot tell having been replaced from having begun on a machine with a slow clock, since a
+//! machine may be suspended for any time unawares, so only its operator may put it ahead again.
 
 use std::collections::BTreeSet;
 
 use vatkeep_abi::Time;
-use vatkeep_wire::{Hello, Incarnation, KernelId, Mark};
+use vatkeep_wire::{Hello, Incarnation, KernelId};
 
-use crate::{Kernel, LinkError, Start, admin::Mode, secrets::Secrets};
+use crate::{
+    Kernel, LinkError,
+    admin::Mode,
+    secrets::Secrets,
+    state::{Identity, Tables},
+};
 
-/// A peer's word raises our number no further than this, so that no lie can use up the rest.
-const HIGHEST_BELIEVED: Incarnation = Incarnation(1 << 62);
+/// How far an unproved word raises the next incarnation's number, so that no lie can use up the rest.
+const MOST_BELIEVED: u64 = 1 << 48;
 /// Two machines with slow clocks may begin from one backup, and should not both take the next number.
 const SPREAD: u64 = 1 << 16;
+/// So many members' unproved words stop a kernel.
+const WITNESSES: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Succession {
-    /// This boot began the incarnation.
-    pub has_begun: bool,
-    has_taken_one_word: bool,
     /// Peers that have said, since boot, that this incarnation has ended.
-    pub superseded_by: BTreeSet<KernelId>,
+    has_spoken: BTreeSet<KernelId>,
     /// Members that are dialled until they have answered once.
     pub ungreeted: BTreeSet<KernelId>,
 }
 
-pub(crate) fn incarnation_after(earlier: Incarnation, wall: Time, secrets: &mut Secrets) -> Incarnation {
-    let least = if earlier.0 < wall.0 { wall.0 } else { earlier.0.saturating_add(secrets.random() % SPREAD) };
+/// Numbers a new incarnation above `earlier`, and above those that peers have told of.
+pub(crate) fn succeed(db: &mut Tables, earlier: Incarnation, wall: Time, secrets: &mut Secrets) -> Incarnation {
+    let mut earlier = earlier.max(db.successor.get(&0).copied().unwrap_or_default()).0;
+    let most = earlier.max(wall.0).saturating_add(MOST_BELIEVED);
+    for peer in db.disputes.keys(&KernelId::default(), usize::MAX, |_| true) {
+        earlier = earlier.max(db.disputes.remove(&peer).map_or(0, |later| later.0.min(most)));
+    }
+    let least = if earlier < wall.0 { wall.0 } else { earlier.saturating_add(secrets.random() % SPREAD) };
     Incarnation(least.saturating_add(1))
 }
 
@@ -43,61 +53,57 @@ impl Kernel {
         self.peers.succession.ungreeted.contains(&peer)
     }
 
-    /// At least how long we have known the peer's latest incarnation.
-    pub fn known_ms(&mut self, peer: KernelId) -> u64 {
-        // One that was met before format 3 has no row.
-        self.db.met.get(&peer).map_or(self.clock.since_boot_ms(), |met| self.clock.ms_since(*met))
+    /// A member that says, with no proof, that it knows a later incarnation of this kernel.
+    pub fn dispute(&mut self) -> Option<(KernelId, Incarnation)> {
+        let peer = self.db.disputes.keys(&KernelId::default(), 1, |_| true).pop()?;
+        Some((peer, *self.db.disputes.get(&peer)?))
     }
 
-    /// A peer says that our incarnation has ended. We believe it if it shows a mark that the later one made with our
-    /// key, or, since the key may have been replaced, if a second peer agrees. That fence is not saved.
-    pub(super) fn hear_of_successor(&mut self, peer: KernelId, theirs: Hello, known_ms: u64) -> LinkError {
-        let later = theirs.knows;
-        if !self.peers.succession.superseded_by.insert(peer) {
-            return LinkError::Superseded(later);
-        }
-        let is_ours = |mark: Mark| mark.branch == self.secrets.vouched(mark.branch, self.identity.id, later);
-        let is_proved = theirs.mark.is_some_and(is_ours) || self.peers.succession.superseded_by.len() > 1;
-        if later < HIGHEST_BELIEVED {
-            if self.db.successor.get(&0).is_none_or(|heard| *heard < later) {
-                self.db.successor.put(0, later);
-            }
-            let has_ties = self.peers.pairs.iter().any(|pair| !pair.has_ended());
-            let succession = &mut self.peers.succession;
-            // One peer's word will do, once, while there is no tie for a new number to break.
-            if succession.has_begun
-                && known_ms > self.clock.since_boot_ms()
-                && (is_proved || !has_ties && !std::mem::replace(&mut succession.has_taken_one_word, true))
-            {
-                self.renumber(peer, later);
-                return LinkError::Stale;
-            }
-        }
-        self.alarm(format!(
-            "peer {peer} knows incarnation {later} of this kernel, and refuses this store's earlier one, {}; \
-             bring the newer store or start a new incarnation",
-            self.identity.incarnation
-        ));
+    /// A peer says that our incarnation has ended. We stop for good if it shows a mark that the later one made with
+    /// our store's secret or our key. The later one may share neither, so its word is saved in any case.
+    pub(super) fn hear_of_successor(&mut self, peer: KernelId, theirs: Hello) -> LinkError {
+        let (later, is_news) = (theirs.knows, self.peers.succession.has_spoken.insert(peer));
+        let is_proved = theirs.mark.is_some_and(|mark| {
+            self.is_mark_of(later, mark)
+                || is_news && mark.branch == self.secrets.vouched(mark.branch, self.identity.id, later)
+        });
         if is_proved {
-            self.identity.mode = Mode::Fenced { by: peer };
+            self.alarm(format!(
+                "peer {peer} knows incarnation {later} of this kernel, and refuses this store's earlier one, {}; bring \
+                 the newer store or, if there is none, start a new incarnation",
+                self.identity.incarnation
+            ));
+            self.db.successor.put(0, later);
+            self.set_mode(Mode::Fenced { by: peer });
             self.fence(peer);
+        } else if self.db.disputes.get(&peer) != Some(&later) {
+            self.db.disputes.put(peer, later);
+            self.weigh_disputes();
         }
         LinkError::Superseded(later)
     }
 
-    fn renumber(&mut self, peer: KernelId, after: Incarnation) {
-        for other in Vec::from_iter(self.peers.by_id.keys().copied()) {
-            self.close_link(other, LinkError::Stale);
+    /// The peer has been retired, or has taken this incarnation for the latest after all.
+    pub(super) fn drop_dispute(&mut self, peer: KernelId) {
+        if self.db.disputes.remove(&peer).is_some() {
+            self.weigh_disputes();
         }
-        let was = self.identity.incarnation;
-        self.identity.incarnation = incarnation_after(after, self.wall(), &mut self.secrets);
-        self.peers.succession.superseded_by.clear();
-        self.start(Start::NewIncarnation { after });
-        self.greet_every_member();
-        self.alarm(format!(
-            "incarnation {was} is now {}: peer {peer} knew an earlier one with a higher number, so one machine's clock \
-             was wrong; export again any reference that was exported since this start",
-            self.identity.incarnation
-        ));
+    }
+
+    /// Words fence a kernel only while they stand, so that retiring a liar undoes its lie.
+    pub(crate) fn weigh_disputes(&mut self) {
+        let saved = self.db.identity.get(&0).map(|Identity { mode, .. }| mode.clone());
+        let mode = match (saved.expect("the first boot saves it"), self.dispute()) {
+            (Mode::Running | Mode::Unconfirmed { .. }, Some((by, _))) if self.db.disputes.len() >= WITNESSES => {
+                Mode::Fenced { by }
+            }
+            (saved, _) => saved,
+        };
+        if std::mem::replace(&mut self.identity.mode, mode.clone()) != mode {
+            match mode {
+                Mode::Fenced { by } => self.fence(by),
+                _ => self.announce_every_member(),
+            }
+        }
     }
 }

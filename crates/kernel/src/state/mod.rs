@@ -171,9 +171,9 @@ tables! {
     43 spans: TimerKey => Timer, ordered true, numbered();
     /// One row, at 0.
     44 anchor: u8 => Anchor, ordered false;
-    /// When each peer's latest incarnation was first met.
+    /// Only what was stored in format 3. Nothing reads it.
     45 met: KernelId => vatkeep_abi::Moment, ordered false;
-    /// At 0, the latest incarnation of this kernel that any peer has claimed to know.
+    /// At 0, the latest incarnation of this kernel that a peer has shown it.
     46 successor: u8 => vatkeep_wire::Incarnation, ordered false;
     /// At 0, the changes to the roster that the kernel's copies share. Only the node reads inside it.
     47 roster: u8 => serde_bytes::ByteBuf, ordered false;
@@ -186,4 +186,6 @@ tables! {
     52 consequences: u64 => Consequence, ordered true;
     /// Settled promises that were passed by a step with no room for their values, and the numbers that they have.
     53 sequels: (PairId, SequelStage, PromiseId) => u64, ordered true;
+    /// The later incarnation of this kernel that each member says, with no proof, that it knows.
+    54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
 }

@@ -50,7 +50,7 @@ pub struct End {
 impl End {
     fn new(settings: Settings, protocol: Protocol) -> Self {
         let mut link = Link::new(0, settings, protocol);
-        offer(&mut link, Message::Greeting { greeting: greeting(settings.base_window_bytes), known_ms: 77 });
+        offer(&mut link, Message::Greeting(greeting(settings.base_window_bytes)));
         Self {
             link,
             settings,

@@ -23,6 +23,6 @@ fn both_ends_of_a_newer_link_time_its_round_trip() {
     pair.near.backlog = 100_000;
     pair.run(3000, &mut Pool::default());
     for link in [&pair.near.link, &pair.far.link] {
-        assert_eq!((link.round_trip_us(), link.terms().known_ms), (Some(40_000), 77));
+        assert_eq!(link.round_trip_us(), Some(40_000));
     }
 }

@@ -1,5 +1,6 @@
 //! Spans, stated instants and incarnations under wall clocks that jump.
 
+use vatkeep_kernel::admin::Mode;
 use vatkeep_sdk::prelude::*;
 use vatkeep_testkit::{Kernel, Remote, World};
 
@@ -124,7 +125,7 @@ fn a_span_carries_on_at_another_machine_from_about_where_an_idle_kernel_had_got_
 }
 
 #[test]
-fn an_incarnation_begun_on_a_machine_with_a_slow_clock_still_comes_later() {
+fn an_incarnation_begun_on_a_machine_with_a_slow_clock_stops_and_the_next_comes_later() {
     let world = World::new();
     let [asker_kernel, lost] = world.kernels();
     let asker = world.deploy::<Sleeper>(asker_kernel, "asker", run, ());
@@ -137,7 +138,11 @@ fn an_incarnation_begun_on_a_machine_with_a_slow_clock_still_comes_later() {
     world.skew_clock(lost, -HOUR_MS);
     world.wipe(lost);
     world.run();
+    // For all that it can tell, it was suspended and has been replaced.
+    let status = world.status(lost);
+    assert!(status.incarnation < earlier && status.mode == Mode::Fenced { by: asker_kernel.id() });
 
+    world.restore(lost, &world.backup(lost));
     assert!(world.status(lost).incarnation > earlier);
     let after = world.deploy::<Sleeper>(lost, "second", run, ());
     asker.ask(after.reference()).wait().unwrap();

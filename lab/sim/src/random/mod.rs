@@ -122,7 +122,7 @@ impl Run {
     /// What an operator on duty does.
     fn tend(&self, world: &mut World) {
         for kernel in world.all_kernels() {
-            if world.is_fenced(kernel) || world.is_superseded(kernel) {
+            if world.is_fenced(kernel) || world.is_superseded(kernel) || world.waits_in_vain(kernel) {
                 assert!(
                     world.stage.borrow().oracle.has_lost_state(),
                     "fencing: k{kernel} is sound, but fenced"

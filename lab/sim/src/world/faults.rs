@@ -314,4 +314,11 @@ impl World {
         self.stop_machine(machine, false);
         mode.expect("the twin was running")
     }
+
+    /// Call it during [`World::with_twin`].
+    pub fn restart_twin(&mut self) {
+        let twin = self.machines.len() - 1;
+        self.kill_machine(twin);
+        self.start_machine(twin);
+    }
 }

@@ -116,7 +116,7 @@ impl World {
         let (id, roster, now) =
             (kernel_id(kernel), self.roster(kernel), self.machines[machine].now(self.now_us, born_us));
         let boot =
-            Boot { id, now, entropy: std::array::from_fn(|_| self.rng.u8(..)), key: [id.0[0]; 32], start };
+            Boot { id, now, entropy: std::array::from_fn(|_| self.rng.u8(..)), key: [id.0[0] ^ self.operator.key; 32], start };
         let is_deposed = Rc::new(Cell::new(is_deposed));
         let vm = NativeVm {
             stage: self.stage.clone(),
@@ -402,6 +402,7 @@ impl World {
                 let delay_us = 2 * self.latency_us();
                 self.plan(machine, delay_us, Chore::Dial(kernel_of(peer)));
             }
+            Action::Dial(_) => self.later(1000, move |world| world.confirm_as_rogue(kernel)),
             Action::Write(conn) => match leader.ends.get(&conn) {
                 Some(&end) => self.flush(end),
                 None => {
@@ -429,7 +430,7 @@ impl World {
             }
             Action::Alarm(text) => self.hear_alarm(kernel, text),
             Action::GaveUp(peer) => self.hear_alarm(kernel, format!("k{} is unreachable", kernel_of(peer))),
-            Action::Dial(_) | Action::Log { .. } => {}
+            Action::Log { .. } => {}
         }
     }
 }

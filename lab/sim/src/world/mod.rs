@@ -34,7 +34,7 @@ use machine::{Chore, Machine};
 use net::Net;
 use requests::Requests;
 pub use requests::Url;
-pub use rogue::batch;
+pub use rogue::{batch, encode, export_of};
 pub use setup::Setup;
 use vatkeep_store::SimDisk;
 use vatkeep_wire::KernelId;

@@ -32,6 +32,8 @@ pub struct Operator {
     pub unanswered_imports: Vec<(usize, Name)>,
     pub retired: BTreeSet<(usize, usize)>,
     pub has_heard_rogue: bool,
+    /// Which of its keys a kernel starts with.
+    pub key: u8,
     pub alarms: Vec<(usize, String)>,
 }
 
@@ -47,6 +49,7 @@ impl Operator {
             unanswered_imports: vec![],
             retired: BTreeSet::new(),
             has_heard_rogue: false,
+            key: 0,
             alarms: vec![],
         }
     }
@@ -94,6 +97,11 @@ impl World {
         self.operator.starting.insert(kernel);
     }
 
+    /// Kernels that start from now on use another of their keys.
+    pub fn use_key(&mut self, number: u8) {
+        self.operator.key = number;
+    }
+
     pub(super) fn forget_vats(&mut self, kernel: usize) {
         self.operator.roots.retain(|(vat, _)| vat.kernel != kernel);
         let stage = &mut *self.stage.borrow_mut();
@@ -123,6 +131,30 @@ impl World {
 
     pub fn is_fenced(&mut self, kernel: usize) -> bool {
         self.status(kernel).is_some_and(|status| matches!(status.mode, Mode::Fenced { .. }))
+    }
+
+    /// A member that says, with no proof, that the kernel's incarnation has ended.
+    pub fn disputer(&mut self, kernel: usize) -> Option<usize> {
+        let dispute = self.peek(self.leader_of(kernel)?, |engine| engine.kernel_mut().dispute())??;
+        Some(super::kernel_of(dispute.0))
+    }
+
+    /// The members that a copied store waits for.
+    pub fn awaited_by(&mut self, kernel: usize) -> Vec<usize> {
+        match self.status(kernel).map(|status| status.mode) {
+            Some(Mode::Unconfirmed { waiting_for }) => waiting_for.into_iter().map(super::kernel_of).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether a copied store waits for a member that it has retired, or whose incarnation has ended.
+    pub(crate) fn waits_in_vain(&mut self, kernel: usize) -> bool {
+        self.awaited_by(kernel).into_iter().any(|peer| {
+            self.peer(kernel, peer).is_some_and(|it| {
+                let was_met = peer != self.rogue() && it.incarnation > Incarnation(0);
+                it.retired || was_met && self.operator.has_ended(peer, it.incarnation)
+            })
+        })
     }
 
     pub(crate) fn is_superseded(&self, kernel: usize) -> bool {

@@ -76,7 +76,16 @@ impl World {
         self.greet_as_rogue(kernel, |hello| hello, frames, trailer);
     }
 
-    /// Likewise, but with what `change` makes of a proper hello.
+    /// The one dial that the rogue answers is that of a copied store, which waits for every member.
+    pub(super) fn confirm_as_rogue(&mut self, kernel: usize) {
+        if self.awaited_by(kernel).contains(&self.rogue()) {
+            let has_heard_rogue = self.operator.has_heard_rogue;
+            self.greet_as_rogue(kernel, |hello| Hello { probe: true, ..hello }, &[], &[]);
+            self.operator.has_heard_rogue = has_heard_rogue;
+        }
+    }
+
+    /// As [`World::speak_as_rogue`], but with what `change` makes of a proper hello.
     pub fn greet_as_rogue(
         &mut self,
         kernel: usize,

@@ -215,6 +215,63 @@ fn a_backup_answers_no_one_until_every_peer_has_confirmed_it() {
 }
 
 #[test]
+fn a_backup_waits_for_a_member_that_first_connected_after_it_was_taken() {
+    let (mut world, [a, b]) = World::of(1);
+    let backup = world.back_up(b.kernel).expect("it is running");
+    let object = world.share_object(b, a);
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+
+    world.cut(a.kernel, b.kernel);
+    world.restore(b.kernel, &backup, Restore::Copied);
+    world.start(b.kernel);
+    world.run_for_ms(10_000);
+    assert_eq!(world.awaited_by(b.kernel), [a.kernel]);
+    assert!(refuses_clients(&mut world, b));
+    world.heal();
+
+    assert!(world.run_until(10_000, |world| world.is_fenced(b.kernel)));
+}
+
+#[test]
+fn retiring_a_member_does_not_confirm_a_backup_and_a_new_incarnation_gets_past_it() {
+    let (mut world, [a, b]) = World::of(1);
+    let (own, object) = (create(&mut world, b), world.share_object(b, a));
+    let backup = world.back_up(b.kernel).expect("it is running");
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+
+    world.kill(a.kernel);
+    world.restore(b.kernel, &backup, Restore::Copied);
+    world.start(b.kernel);
+    world.order_retirement(b.kernel, a.kernel);
+    world.run_for_ms(10_000);
+    assert!(refuses_clients(&mut world, b));
+    world.lose_power_and_recover(b.kernel);
+    world.run_for_ms(10_000);
+    assert!(refuses_clients(&mut world, b));
+
+    world.kill(b.kernel);
+    world.order_new_incarnation(b.kernel);
+    world.start(b.kernel);
+    assert_eq!(ping(&mut world, b, own), FULFILLED);
+}
+
+#[test]
+fn a_peer_that_has_lost_its_own_disk_does_not_confirm_a_backup() {
+    let (mut world, [a, b]) = World::of(1);
+    let object = world.share_object(b, a);
+    let backup = world.back_up(b.kernel).expect("it is running");
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+
+    world.wipe(a.kernel);
+    world.restore(b.kernel, &backup, Restore::Copied);
+    [a, b].iter().for_each(|vat| world.start(vat.kernel));
+    world.run_for_ms(10_000);
+
+    assert_eq!(world.awaited_by(b.kernel), [a.kernel]);
+    assert!(refuses_clients(&mut world, b));
+}
+
+#[test]
 fn a_stale_copy_is_fenced_before_it_runs_a_crank() {
     let (mut world, [a, b]) = World::of(1);
     let object = world.share_object(b, a);
@@ -323,6 +380,50 @@ fn an_ended_incarnation_stops_for_the_first_of_its_peers_that_shows_its_successo
     let ended_mode = world.with_twin(b.kernel, &ended, |world| world.run_for_ms(10_000));
 
     assert_eq!(ended_mode, Mode::Fenced { by: kernel_id(a.kernel) });
+}
+
+#[test]
+fn an_ended_incarnation_stops_for_one_peer_after_a_change_of_key() {
+    let (mut world, [a, b]) = World::of(1);
+    world.share_object(a, b);
+    let ended = world.image(b.kernel).expect("it is running");
+    world.restore(b.kernel, &ended, Restore::NewIncarnation);
+    world.use_key(1);
+    world.start(b.kernel);
+    let successor = world.share_object(b, a);
+
+    world.kill(b.kernel);
+    world.notify(a, successor, "meanwhile");
+    world.use_key(0);
+    let ended_mode = world.with_twin(b.kernel, &ended, |world| world.run_for_ms(10_000));
+
+    assert_eq!(ended_mode, Mode::Fenced { by: kernel_id(a.kernel) });
+}
+
+/// The successor has neither the store nor the key of the ended incarnation, so there is only the peers' word.
+#[test]
+fn the_fence_of_an_ended_incarnation_outlasts_a_restart_while_its_peers_are_away() {
+    for key in [0, 1] {
+        let (mut world, [a, b, c]) = World::of(1);
+        let _ = [a, c].map(|peer| world.share_object(peer, b));
+        let ended = world.image(b.kernel).expect("it is running");
+        world.wipe(b.kernel);
+        world.use_key(key);
+        world.start(b.kernel);
+        let b = world.deploy(b.kernel);
+        let _ = [a, c].map(|peer| world.share_object(b, peer));
+
+        world.kill(b.kernel);
+        world.use_key(0);
+        let ended_mode = world.with_twin(b.kernel, &ended, |world| {
+            world.run_for_ms(10_000);
+            [a, c].iter().for_each(|peer| world.kill(peer.kernel));
+            world.restart_twin();
+            world.run_for_ms(1000);
+        });
+
+        assert!(matches!(ended_mode, Mode::Fenced { .. }), "with key {key} it is {ended_mode:?}");
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A member that lies or babbles loses its connection, and harms nothing.
 
-use vatkeep_sim::{batch, kernel_id};
+use vatkeep_sim::{batch, encode, export_of, kernel_id};
 use vatkeep_wire::{Entry, Hello, Incarnation, Mark, Name, Passed, Receipt, Reference, Tag};
 
 use crate::*;
@@ -114,10 +114,48 @@ fn a_kernels_only_peer_cannot_fence_it_by_inventing_a_later_incarnation() {
         world.greet_as_rogue(a.kernel, lie, &[], &[]);
         world.run_for_ms(100);
 
-        assert!(world.alarms(a.kernel).iter().any(|alarm| alarm.contains("knows incarnation")));
+        assert_eq!(world.disputer(a.kernel), Some(world.rogue()));
         assert!(!world.is_fenced(a.kernel));
         create(&mut world, a);
     }
+}
+
+#[test]
+fn a_false_successor_is_forgotten_with_its_inventor_and_uses_up_no_numbers() {
+    for is_retired in [false, true] {
+        let (mut world, [a]) = World::of(1);
+        let first = world.status(a.kernel).expect("it is running").incarnation;
+        world.greet_as_rogue(a.kernel, |hello| Hello { knows: Incarnation((1 << 62) - 1), ..hello }, &[], &[]);
+        world.run_for_ms(100);
+        if is_retired {
+            world.order_retirement(a.kernel, world.rogue());
+            world.run_for_ms(100);
+            assert_eq!(world.disputer(a.kernel), None);
+        }
+
+        world.kill(a.kernel);
+        world.order_new_incarnation(a.kernel);
+        world.start(a.kernel);
+        world.run_for_ms(100);
+
+        let step = world.status(a.kernel).expect("it is running").incarnation.0 - first.0;
+        assert!(step < if is_retired { 1 << 20 } else { 1 << 49 }, "the number rose by {step}");
+    }
+}
+
+#[test]
+fn a_greeting_that_claims_an_entry_which_has_not_been_stored_is_refused() {
+    let (mut world, [a]) = World::of(1);
+    let (_, name) = name_of_root(&mut world, a);
+    let claim = batch(1, &[encode(&Entry::Claim(export_of(name)))]);
+
+    // The first greeting has a marker numbered, which the second says that it has.
+    world.speak_as_rogue(a.kernel, &[], &[]);
+    world.greet_as_rogue(a.kernel, |hello| Hello { received: 1, ..hello }, &[claim], &[]);
+    world.run_for_ms(100);
+
+    assert_eq!((world.counters().get("violations"), world.taken_from_rogue(a.kernel)), (1, 0));
+    create(&mut world, a);
 }
 
 #[test]

@@ -1,0 +1,45 @@
+//! A store that is a backup or a copy runs nothing until everyone who might have seen later history has greeted it.
+//!
+//! That is every member, since the store knows nothing of those that first connected after it was made. Only a
+//! member's own greeting counts, and only if it shows no sign of having lost history itself. The way past one that is
+//! gone, retired or has lost its disk is a new incarnation.
+
+use vatkeep_wire::KernelId;
+
+use crate::{Kernel, admin::Mode};
+
+impl Kernel {
+    /// At a boot that waits already it begins again, since the roster may have grown.
+    pub(crate) fn await_confirmation(&mut self) {
+        let mut waiting_for = match &self.identity.mode {
+            Mode::Fenced { .. } => return,
+            Mode::Unconfirmed { waiting_for } => waiting_for.clone(),
+            Mode::Running => Vec::new(),
+        };
+        let tied = self.peers.by_id.iter().filter(|(_, peer)| peer.pairs().next().is_some());
+        waiting_for.extend(tied.map(|(id, _)| id));
+        waiting_for.extend(self.peers.roster.iter().filter(|peer| self.peers.is_member(**peer)));
+        self.set_awaited(waiting_for);
+    }
+
+    /// These have joined the roster.
+    pub(super) fn await_newcomers(&mut self, newcomers: Vec<KernelId>) {
+        if let Mode::Unconfirmed { waiting_for } = &self.identity.mode {
+            let newcomers = newcomers.iter().filter(|peer| self.peers.is_member(**peer));
+            self.set_awaited(waiting_for.iter().chain(newcomers).copied().collect());
+        }
+    }
+
+    pub(super) fn note_confirmation(&mut self, peer: KernelId) {
+        if let Mode::Unconfirmed { waiting_for } = &self.identity.mode {
+            self.set_awaited(waiting_for.iter().copied().filter(|other| *other != peer).collect());
+        }
+    }
+
+    fn set_awaited(&mut self, mut waiting_for: Vec<KernelId>) {
+        waiting_for.sort_unstable();
+        waiting_for.dedup();
+        self.set_mode(if waiting_for.is_empty() { Mode::Running } else { Mode::Unconfirmed { waiting_for } });
+        self.announce_every_member();
+    }
+}
