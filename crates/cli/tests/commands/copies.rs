@@ -262,6 +262,7 @@ async fn the_last_copy_alive_becomes_three_again_and_breaks_nothing() {
     }
     eventually("its process had ended", async || world.network.pid(survivor).is_none()).await;
     world.network.start_all().await.unwrap();
+    world.reopen(1).await;
     world.settle("second", 7).await;
     assert_eq!(world.account(1).await, (12, 0));
 }

@@ -63,6 +63,7 @@ async fn the_latest_backup_waits_for_its_peers_and_then_carries_on_unbroken() {
     bank.refuses(format_args!("call {} balance 1 --timeout 1", world.example.ledgers[1].0), "").await;
 
     world.restart(0).await;
+    world.reopen(1).await;
     world.settle("after", 7).await;
     assert_eq!(world.account(1).await, (12, 0));
     assert_eq!(world.at(0).rows("broken list").await.len(), 0);

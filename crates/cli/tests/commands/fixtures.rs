@@ -2,12 +2,14 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 
 use serde_json::Value;
 use tempfile::TempDir;
 use vatkeep_client::Ref;
 use vatkeep_local::{Network, Options};
 use vatkeep_node::{Key, Roster};
+use vatkeep_store::{RealDisk, Store};
 
 use crate::example::Example;
 use crate::harness::{World, committed, eventually};
@@ -20,6 +22,21 @@ fn archives() -> Vec<(usize, PathBuf)> {
         all.map(|entry| entry.unwrap().path()).map(|path| (copies(&path).unwrap(), path)).collect();
     assert!(found.len() >= 2);
     found
+}
+
+/// An upgrade finds a store where it was written, but an unpacked one is a copy, whose vats take it for a restore. A
+/// store that has saved a record is its own again, so each of the longest logs is given one that changes nothing.
+fn put_in_place(network: &Network, kernel: usize) {
+    let open = |slot| Store::open(Arc::new(RealDisk::open(network.store_dir(slot)).unwrap()), Default::default());
+    let slots = network.slots().into_iter().filter(|slot| slot.kernel == kernel);
+    let stores = Vec::from_iter(slots.map(|slot| open(slot).unwrap()));
+    let end = |store: &Store| (store.last().term, store.last().index);
+    let longest = stores.iter().map(end).max().unwrap();
+    for store in stores.iter().filter(|store| end(store) == longest) {
+        store.append_record(vec![0]);
+        store.sync().unwrap();
+        assert!(!store.is_copied());
+    }
 }
 
 /// The archived network with new keys, not yet started.
@@ -36,6 +53,8 @@ fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
     for slot in network.slots() {
         keys[slot.kernel].save(&network.dir(slot).join("key.pem")).unwrap();
     }
+
+    (0..3).for_each(|kernel| put_in_place(&network, kernel));
 
     let variables = std::fs::read_to_string(root.join("example.env")).unwrap();
     let url = |name: &str| -> Ref {
@@ -69,8 +88,7 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
     }
 }
 
-/// A copied store answers no one until all its peers have confirmed it, so the open settlement races the upgrades. The
-/// example's own tests hold one open through each order of upgrades.
+/// The open settlement races the upgrades. The example's own tests hold one open through each order of upgrades.
 #[tokio::test]
 async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_settled() {
     for (copies, archive) in archives() {

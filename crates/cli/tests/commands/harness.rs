@@ -200,6 +200,11 @@ impl World {
         tokio::spawn(async move { client.call(escrow, "settle", &(terms,)).await.unwrap() })
     }
 
+    /// The operator's step after any restore of a ledger's kernel.
+    pub async fn reopen(&self, ledger: usize) {
+        self.banks[ledger].call::<Value>(self.example.ledgers[ledger], "reopen", &()).await.unwrap();
+    }
+
     pub async fn settle(&self, id: &str, amount: i64) {
         assert_eq!(self.submit(id, amount).await.unwrap(), committed(id));
     }

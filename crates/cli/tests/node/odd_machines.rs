@@ -10,6 +10,7 @@ use std::{
 
 use serde_json::{Value, json};
 use vatkeep_client::Ref;
+use vatkeep_kernel::admin::Mode;
 use vatkeep_local::{Network, Options, Program, Slot};
 
 use crate::{
@@ -104,7 +105,7 @@ async fn a_settlement_times_out_after_its_span_at_a_new_leader_with_another_cloc
 }
 
 #[tokio::test]
-async fn an_incarnation_begun_on_a_new_machine_with_a_slow_clock_is_accepted() {
+async fn an_incarnation_begun_on_a_new_machine_with_a_slow_clock_is_fenced_and_the_next_is_accepted() {
     let bank = bank_on(odd_network(1)).await;
     bank.pay().await;
     let (network, earlier) = (&bank.network, bank.network.status(1).await.unwrap().incarnation);
@@ -114,8 +115,14 @@ async fn an_incarnation_begun_on_a_new_machine_with_a_slow_clock_is_accepted() {
     network.new_incarnation(1).unwrap();
     network.start_all().await.unwrap();
 
+    let status = async || network.status(1).await.unwrap();
+    until(status, |it| matches!(it.mode, Mode::Fenced { .. }) && it.incarnation < earlier).await;
+    network.kill(1);
+    network.new_incarnation(1).unwrap();
+    network.start_all().await.unwrap();
+
     until(async || bank.link(1).await, |link| link.connected).await;
-    assert!(network.status(1).await.unwrap().incarnation > earlier);
+    assert!(status().await.incarnation > earlier);
     let ledger = network.deploy(1, "ledger", vatkeep_vats::LEDGER, json!([])).await.unwrap();
     let imported = Ref(network.introduce(1, ledger, 0).await.unwrap());
     network.client(0).call::<Value>(imported, "open_accounts", &(1, 1, 5)).await.unwrap();
