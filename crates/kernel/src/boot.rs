@@ -121,7 +121,8 @@ impl Recovery {
             (None, _) => return Err(BootError::Empty),
         };
         if let Start::NewIncarnation { after } = boot.start {
-            identity.incarnation = succeed(&mut db, identity.incarnation.max(after), boot.now.wall, &mut secrets);
+            identity.incarnation =
+                succeed(&mut db, identity.incarnation.max(after), boot.now.wall, &mut secrets);
         }
         db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));
         let last_anchor = db.anchor.get(&0).copied().unwrap_or_default();

@@ -243,13 +243,14 @@ impl Network {
         let mut changed = false;
         for a in self.all() {
             for b in self.all().skip(a.0 + 1) {
-                let free = [&self.links, &self.cuts, &self.refused].iter().all(|pairs| !pairs.contains(&(a, b)));
+                let free =
+                    [&self.links, &self.cuts, &self.refused].iter().all(|pairs| !pairs.contains(&(a, b)));
                 if free && self.is_up(a) && self.is_up(b) {
                     let want = self.running(a).want(b.id()).max(self.running(b).want(a.id()));
                     if want != Want::Nothing {
-self.connect(a, b);
-changed = true;
-}
+                        self.connect(a, b);
+                        changed = true;
+                    }
                 }
             }
         }

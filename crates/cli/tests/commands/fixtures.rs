@@ -27,7 +27,8 @@ fn archives() -> Vec<(usize, PathBuf)> {
 /// An upgrade finds a store where it was written, but an unpacked one is a copy, whose vats take it for a restore. A
 /// store that has saved a record is its own again, so each of the longest logs is given one that changes nothing.
 fn put_in_place(network: &Network, kernel: usize) {
-    let open = |slot| Store::open(Arc::new(RealDisk::open(network.store_dir(slot)).unwrap()), Default::default());
+    let open =
+        |slot| Store::open(Arc::new(RealDisk::open(network.store_dir(slot)).unwrap()), Default::default());
     let slots = network.slots().into_iter().filter(|slot| slot.kernel == kernel);
     let stores = Vec::from_iter(slots.map(|slot| open(slot).unwrap()));
     let end = |store: &Store| (store.last().term, store.last().index);

@@ -93,12 +93,7 @@ impl Kernel {
     }
 
     /// Returns how much of our stream the peer has.
-    fn check_hello(
-        &mut self,
-        peer: KernelId,
-        ours: Hello,
-        theirs: Hello,
-    ) -> Result<u64, LinkError> {
+    fn check_hello(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> Result<u64, LinkError> {
         let violation = |text: &str| Err(LinkError::Violation(text.to_owned()));
         if matches!(self.identity.mode, Mode::Fenced { .. }) {
             return Err(LinkError::Fenced);

@@ -251,7 +251,8 @@ impl Kernel {
 
     /// A peer that leaves the roster keeps its outbox and tables, until it returns or is retired.
     pub fn set_roster(&mut self, roster: &[KernelId]) {
-        let roster: IndexSet<_, _> = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
+        let roster: IndexSet<_, _> =
+            roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
         let before = std::mem::replace(&mut self.peers.roster, roster);
         self.await_newcomers(self.peers.roster.difference(&before).copied().collect());
         self.peers.announced.extend(self.peers.by_id.keys());

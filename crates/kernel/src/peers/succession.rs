@@ -32,7 +32,12 @@ pub(crate) struct Succession {
 }
 
 /// Numbers a new incarnation above `earlier`, and above those that peers have told of.
-pub(crate) fn succeed(db: &mut Tables, earlier: Incarnation, wall: Time, secrets: &mut Secrets) -> Incarnation {
+pub(crate) fn succeed(
+    db: &mut Tables,
+    earlier: Incarnation,
+    wall: Time,
+    secrets: &mut Secrets,
+) -> Incarnation {
     let mut earlier = earlier.max(db.successor.get(&0).copied().unwrap_or_default()).0;
     let most = earlier.max(wall.0).saturating_add(MOST_BELIEVED);
     for peer in db.disputes.keys(&KernelId::default(), usize::MAX, |_| true) {
@@ -94,7 +99,9 @@ impl Kernel {
     pub(crate) fn weigh_disputes(&mut self) {
         let saved = self.db.identity.get(&0).map(|Identity { mode, .. }| mode.clone());
         let mode = match (saved.expect("the first boot saves it"), self.dispute()) {
-            (Mode::Running | Mode::Unconfirmed { .. }, Some((by, _))) if self.db.disputes.len() >= WITNESSES => {
+            (Mode::Running | Mode::Unconfirmed { .. }, Some((by, _)))
+                if self.db.disputes.len() >= WITNESSES =>
+            {
                 Mode::Fenced { by }
             }
             (saved, _) => saved,

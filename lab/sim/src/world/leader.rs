@@ -115,8 +115,13 @@ impl World {
         let born_us = self.rng.u64(..=self.now_us);
         let (id, roster, now) =
             (kernel_id(kernel), self.roster(kernel), self.machines[machine].now(self.now_us, born_us));
-        let boot =
-            Boot { id, now, entropy: std::array::from_fn(|_| self.rng.u8(..)), key: [id.0[0] ^ self.operator.key; 32], start };
+        let boot = Boot {
+            id,
+            now,
+            entropy: std::array::from_fn(|_| self.rng.u8(..)),
+            key: [id.0[0] ^ self.operator.key; 32],
+            start,
+        };
         let is_deposed = Rc::new(Cell::new(is_deposed));
         let vm = NativeVm {
             stage: self.stage.clone(),

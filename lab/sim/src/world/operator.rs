@@ -142,7 +142,9 @@ impl World {
     /// The members that a copied store waits for.
     pub fn awaited_by(&mut self, kernel: usize) -> Vec<usize> {
         match self.status(kernel).map(|status| status.mode) {
-            Some(Mode::Unconfirmed { waiting_for }) => waiting_for.into_iter().map(super::kernel_of).collect(),
+            Some(Mode::Unconfirmed { waiting_for }) => {
+                waiting_for.into_iter().map(super::kernel_of).collect()
+            }
             _ => Vec::new(),
         }
     }

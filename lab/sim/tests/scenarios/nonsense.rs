@@ -125,7 +125,12 @@ fn a_false_successor_is_forgotten_with_its_inventor_and_uses_up_no_numbers() {
     for is_retired in [false, true] {
         let (mut world, [a]) = World::of(1);
         let first = world.status(a.kernel).expect("it is running").incarnation;
-        world.greet_as_rogue(a.kernel, |hello| Hello { knows: Incarnation((1 << 62) - 1), ..hello }, &[], &[]);
+        world.greet_as_rogue(
+            a.kernel,
+            |hello| Hello { knows: Incarnation((1 << 62) - 1), ..hello },
+            &[],
+            &[],
+        );
         world.run_for_ms(100);
         if is_retired {
             world.order_retirement(a.kernel, world.rogue());
