@@ -8,7 +8,7 @@ use crate::{
     state::{ExportRow, Kind, ObjectId, PairId},
 };
 
-/// A difference between a peer table and its opposite. Each keeps the table's own digest true, so a reconnect finds it.
+/// A difference between a peer table and its opposite. A reconnect finds each.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Plant {
     /// Loses an export's row.
@@ -19,6 +19,8 @@ pub enum Plant {
     MissingImport,
     /// Imports a name that the peer never made.
     ExtraImport,
+    /// Leaves the rows alone, and takes the count of imports below zero.
+    WrappedCount,
 }
 
 impl Kernel {
@@ -50,6 +52,7 @@ impl Kernel {
                     });
                 self.unlist_import(pair, keys.get(choice % keys.len().max(1))?.1);
             }
+            Plant::WrappedCount => self.pair_mut(pair).row.imports.rows = u64::MAX - 7,
             Plant::ExtraImport => {
                 let export =
                     Export { number: 1 + choice as u64 % 1000, tag: Tag(self.secrets.random_bytes()) };

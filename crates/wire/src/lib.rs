@@ -1,5 +1,6 @@
 //! What kernels say to each other and to their stores. Each message's rules are written beside its type.
 
+mod bounded;
 mod entry;
 mod ids;
 mod protocol;

@@ -6,7 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Export;
+use crate::{Export, bounded::cut_after};
+
+/// A report counts every difference, and describes this many.
+pub const MAX_LISTED_DIFFERENCES: usize = 1000;
 
 /// A set of names, summed so that it can be kept up to date as rows come and go.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -20,9 +23,9 @@ impl Digest {
     #[inline]
     pub fn change(&mut self, object: Export, present: bool) {
         let hash = siphasher::sip::SipHasher13::new_with_keys(object.number, 0).hash(&object.tag.0);
-        let sign: u64 = if present { 1 } else { u64::MAX };
-        self.rows = self.rows.wrapping_add(sign);
-        self.sum = self.sum.wrapping_add(hash.wrapping_mul(sign));
+        // A count that damage has left too low stops at zero.
+        self.rows = self.rows.saturating_add_signed(if present { 1 } else { -1 });
+        self.sum = self.sum.wrapping_add(if present { hash } else { hash.wrapping_neg() });
     }
 }
 
@@ -60,6 +63,7 @@ pub enum Reconcile {
         id: u64,
         compared: u64,
         difference_count: u64,
+        #[serde(deserialize_with = "cut_after::<MAX_LISTED_DIFFERENCES, _, _>")]
         differences: Vec<String>,
     },
 }

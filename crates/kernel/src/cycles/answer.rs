@@ -4,12 +4,12 @@
 //! turn, a few rows at a time. A short one therefore never waits for long ones, however many peers ask. One that is
 //! taking long is answered with what there is so far, so that its tracer does not give up and waste the work.
 
-use vatkeep_wire::trace::{Fact, Seed, Trace};
+use vatkeep_wire::trace::{Fact, MAX_SEEDS, Seed, Trace};
 
 use super::{
     explore::{SESSION_US, Session},
     relay::Asker,
-    tracer::{ANSWER_US, MAX_SEEDS},
+    tracer::ANSWER_US,
 };
 use crate::{Kernel, schedule::Source};
 

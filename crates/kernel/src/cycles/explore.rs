@@ -14,7 +14,7 @@ use siphasher::sip::SipHasher24;
 use vatkeep_abi::Until;
 use vatkeep_wire::{
     Export,
-    trace::{Fact, Party, Seed, Trace},
+    trace::{Fact, MAX_CHANGED, Party, Seed, Trace},
 };
 
 use super::{
@@ -39,8 +39,6 @@ const SPARE_SHARE: usize = 64;
 pub(super) const SESSION_US: u64 = 30_000_000;
 /// Stands for all that lies past the limit. It is never described, so whatever leads to it stays undecided.
 const BEYOND: u64 = 0;
-/// As many as fit in one entry.
-const MAX_CHANGED: usize = 1 << 18;
 
 pub(super) struct Session {
     /// `None` for our own trace.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::trace::{Fact, Party, Seed, Trace};
+use vatkeep_wire::trace::{Fact, MAX_SEEDS, Party, Seed, Trace};
 
 use super::{
     Quarry, Reach,
@@ -21,7 +21,6 @@ use crate::{
     state::{Decider, ObjectId, PairId, PromiseId, Slot},
 };
 
-pub(super) const MAX_SEEDS: usize = 4096;
 /// The most that a trace takes in all or, if it is whole, the least that it takes from each peer.
 const MAX_FACTS: usize = 1 << 21;
 pub(super) const ANSWER_US: u64 = 5_000_000;

@@ -259,9 +259,9 @@ impl Kernel {
             }
             Entry::Ping => {}
             Entry::Reconcile(ref message) => self.take_reconcile(pair, message.clone()),
-            Entry::Trace(ref message) => self.take_trace(pair, &[], Vec::new(), message.clone()),
+            Entry::Trace(ref message) => self.take_trace(pair, &[], Vec::new(), message.as_received()),
             Entry::Relay { ref ahead, ref behind, ref trace } => {
-                self.take_trace(pair, ahead, behind.clone(), trace.clone())
+                self.take_trace(pair, ahead, behind.clone(), trace.as_received())
             }
         }
     }
@@ -275,13 +275,24 @@ impl Kernel {
         reply: wire::ReplyTo,
         hops: u8,
     ) {
-        let target: Result<Slot, Code> = match target {
+        let mut target: Result<Slot, Code> = match target {
             Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
             Target::Promise(question) => {
                 self.db.answers.get(&(pair, question)).map(|answer| answer.0).ok_or(Code::BadTarget)
             }
         };
-        let args = self.message(pair, args);
+        let mut args = self.message(pair, args);
+        if method.is_empty() {
+            // No limit refuses a flush, so it must carry nothing, and wait for nothing but the calls ahead of it. Its
+            // sender has seen its target resolve. One that breaks these rules may have come by way of an honest kernel.
+            args = Message::null();
+            if let Ok(Slot::Promise(id)) = target
+                && let leader = self.last_leader(id)
+                && self.graph.pending(leader).is_some()
+            {
+                target = Err(Code::BadTarget);
+            }
+        }
         let mut way = target.map_or_else(Way::Broken, |target| self.way(target));
         let reply = match reply {
             wire::ReplyTo::Result(number) if self.runs_at_once(way) && !method.is_empty() => {

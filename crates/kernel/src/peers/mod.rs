@@ -240,6 +240,7 @@ impl Kernel {
             pair.oldest = first.expect("unacknowledged entries are stored").made;
         }
         for id in (0..self.peers.pairs.len() as u32).map(PairId) {
+            self.mend_wrapped_count(id);
             let row = &self.peers[id].row;
             if row.first_chunk <= row.acknowledged {
                 self.trim_soon(id);

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use vatkeep_wire::{
     Entry, Export, Tag,
-    reconcile::{Digest, Reconcile, Scope},
+    reconcile::{Digest, MAX_LISTED_DIFFERENCES, Reconcile, Scope},
 };
 
 use crate::{
@@ -23,7 +23,12 @@ use crate::{
 /// Past this many saved rows, a marker that is stuck behind a backlog is replaced with a new one.
 const MAX_SAVED_ROWS: usize = 500_000;
 const MAX_PEER_AUDITS: usize = 4096;
-const MAX_LISTED_DIFFERENCES: usize = 1000;
+/// Likewise for refused claims.
+const MAX_REFUSED_CLAIMS: usize = 65_536;
+/// A pass describes its differences to this many of a peer's audits, and only counts them for the rest.
+const MAX_FULL_REPORTS: usize = 8;
+/// Forged names may share a number. A range ends between numbers, unless it has this many rows.
+const MAX_RANGE_ROWS: usize = 65_536;
 /// How many slices' worth of rows one range holds.
 const RANGE_SLICES: usize = 4;
 
@@ -147,7 +152,11 @@ impl Checks {
 
     pub fn on_claim(&mut self, name: Export, born: Option<u32>) {
         if let (None, Some(check)) = (born, &mut self.check) {
-            check.refused.insert(name);
+            if check.refused.len() < MAX_REFUSED_CLAIMS {
+                check.refused.insert(name);
+            } else {
+                check.saved = None;
+            }
         } else if let (Some(born), Some(row)) = (born, self.saved_row(name)) {
             row.get_or_insert(ExportRow { mention: 0, born });
         }
@@ -184,6 +193,17 @@ impl Kernel {
         }
         if self.peers[pair].checks.check.is_none() {
             self.send_marker(pair, Scope::Total, Tally::default(), Vec::new());
+        }
+    }
+
+    /// Release 0.4 could be made to count a pair's imports below zero.
+    pub(super) fn mend_wrapped_count(&mut self, pair: PairId) {
+        if self.peers[pair].row.imports.rows > self.db.imports.len() {
+            let mut digest = Digest::default();
+            self.db.imports.scan(&(pair, Export { number: 0, tag: Tag::default() }), |(owner, name), _| {
+                (*owner == pair).then(|| digest.change(*name, true)).is_some()
+            });
+            self.pair_mut(pair).row.imports = digest;
         }
     }
 
@@ -332,9 +352,8 @@ impl Kernel {
             if *owner != pair || name.number > upto {
                 return false;
             }
-            // Forged names may share a number, and a range ends between numbers unless there are absurdly many.
             match rows.last() {
-                Some(last) if rows.len() >= limit && (last.number < name.number || rows.len() >= 65_536) => {
+                Some(last) if rows.len() >= limit && last.number < name.number || rows.len() == MAX_RANGE_ROWS => {
                     upto = last.number;
                     false
                 }
@@ -348,7 +367,11 @@ impl Kernel {
     }
 
     fn echo_range(&mut self, pair: PairId, id: u64, from: u64, (rows, upto): (Vec<Export>, u64), list: bool) {
-        if let Some(digest) = self.peers[pair].checks.fresh_imports.read(from, upto, &rows) {
+        let fresh = &mut self.peers[pair].checks.fresh_imports;
+        if rows.len() == MAX_RANGE_ROWS {
+            // It may lack rows of its last number, so this pass sums nothing.
+            *fresh = FreshDigest::default();
+        } else if let Some(digest) = fresh.read(from, upto, &rows) {
             self.pair_mut(pair).row.imports = digest;
         }
         let digest = digest_of(&rows);
@@ -452,11 +475,12 @@ impl Kernel {
                 tally.difference_count
             ));
         }
-        for asker in askers {
-            let Tally { compared, difference_count, differences } = tally.clone();
+        for (place, asker) in askers.into_iter().enumerate() {
+            let Tally { compared, difference_count, .. } = tally;
             match asker {
                 Asker::Audit(id) => self.finish_audit_part(id, tally.clone()),
                 Asker::Peer(id) => {
+                    let differences = if place < MAX_FULL_REPORTS { tally.differences.clone() } else { Vec::new() };
                     self.send(
                         pair,
                         &Entry::Reconcile(Reconcile::Report { id, compared, difference_count, differences }),

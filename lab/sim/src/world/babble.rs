@@ -2,7 +2,7 @@
 
 use vatkeep_abi::{Code, Effect, REF_BODY, Rejection};
 use vatkeep_wire::{
-    Entry, Export, Incarnation, Name, Passed, Payload, Question, Receipt, Reference, ReplyTo, Tag, Target,
+    Entry, Export, Hello, Incarnation, Mark, Name, Passed, Payload, Question, Receipt, Reference, ReplyTo, Tag, Target,
     reconcile::{Digest, Reconcile, Scope},
     trace::{Fact, Party, Seed, Trace},
 };
@@ -160,7 +160,7 @@ impl Babble {
 
     fn entry(&mut self) -> Entry<'static> {
         let number = self.number();
-        match self.rng.u32(..22) {
+        match self.rng.u32(..23) {
             0..6 => Entry::Call {
                 target: if self.rng.u32(..3) > 0 {
                     Target::Object(self.export())
@@ -193,6 +193,7 @@ impl Babble {
                 behind: self.some(Self::party),
                 trace: self.trace(),
             },
+            21 => Entry::Expired { result: number, refs: self.some(Self::reference).into() },
             17..20 => Entry::Reconcile(self.reconcile()),
             _ => Entry::Trace(self.trace()),
         }
@@ -236,6 +237,24 @@ impl Babble {
             }),
             _ => return None,
         })
+    }
+
+    /// `proper` with a part changed. The listener has numbered `sent` entries.
+    pub fn hello(&mut self, proper: Hello, sent: u64) -> Hello {
+        let number = self.number();
+        match self.rng.u32(..16) {
+            0..5 => Hello { received: (sent + 1).saturating_sub(number), ..proper },
+            5 => Hello { received: number, ..proper },
+            6 => Hello { acknowledged: number, ..proper },
+            7 => Hello { knows: Incarnation(number), ..proper },
+            8 => Hello { mark: Some(Mark { branch: number, position: self.number(), proof: Tag([0; 16]) }), ..proper },
+            9 => Hello { probe: true, ..proper },
+            10 => {
+                let incarnation = Incarnation(proper.incarnation.0 + self.rng.u64(..3) - 1);
+                Hello { incarnation, received: 0, acknowledged: 0, ..proper }
+            }
+            _ => proper,
+        }
     }
 
     pub fn encoded_entry(&mut self) -> Vec<u8> {

@@ -7,7 +7,7 @@ use vatkeep_engine::{ConnId, Side};
 use vatkeep_link::{Decoder, Frame, Greeting, PREFACE, Serial};
 use vatkeep_wire::{
     Ack, Batch, Entry, Export, Hello, Incarnation, Mark, Name, Payload, Protocol, Receipt, Reference,
-    ReplyTo, Tag, Target, record, trace::Trace,
+    ReplyTo, Tag, Target, reconcile::{Reconcile, Scope}, record, trace::Trace,
 };
 
 use super::{World, babble::Babble, kernel_id, kernel_of};
@@ -103,7 +103,8 @@ impl World {
         let (received, acknowledged) = peer.map_or((0, 0), |peer| (peer.acknowledged, peer.received));
         let received =
             received.max(self.machines[machine].leader.as_ref().map_or(0, |leader| leader.rogue.last));
-        let (incarnation, knows) = (Incarnation(1), status.incarnation);
+        let incarnation = self.peer(kernel, rogue).map_or(Incarnation(1), |peer| peer.incarnation.max(Incarnation(1)));
+        let knows = status.incarnation;
         let hello = change(Hello { incarnation, knows, received, acknowledged, mark: None, probe: false });
         let serial = Serial { boot: self.rng.u64(..), number: 1 };
         let mut bytes = PREFACE.to_vec();
@@ -188,6 +189,16 @@ impl World {
         ears.flat_map(|ears| ears.entries.values()).filter_map(trace).collect()
     }
 
+    /// The IDs and scopes of the markers that a kernel has sent to the rogue, in order.
+    pub fn markers_sent_to_rogue(&self, kernel: usize) -> Vec<(u64, Scope)> {
+        let ears = self.machines[self.machine_of(kernel)].leader.iter().map(|leader| &leader.rogue);
+        let marker = |bytes: &Vec<u8>| match Entry::decode(bytes)? {
+            Entry::Reconcile(Reconcile::Marker { id, scope }) => Some((id, scope)),
+            _ => None,
+        };
+        ears.flat_map(|ears| ears.entries.values()).filter_map(marker).collect()
+    }
+
     /// `real` with a wrong tag, and perhaps with another home or incarnation as well.
     pub fn forge(&mut self, real: Name) -> Name {
         let forged = Name { tag: Tag(self.rng.u128(..).to_le_bytes()), ..real };
@@ -224,5 +235,16 @@ impl World {
         }
         self.count("nonsense from a member");
         self.speak_as_rogue(kernel, &frames, &trailer);
+    }
+
+    /// Has the rogue greet a few times with no pause, each time with some part false, and say more behind each.
+    pub fn greet_senselessly(&mut self, kernel: usize, name: Name) {
+        let mut babble = Babble { rng: self.rng.fork(), name, rogue: self.rogue() };
+        for _ in 0..babble.rng.u32(1..4) {
+            let entries = Vec::from_iter((0..babble.rng.u32(1..4)).map(|_| babble.encoded_entry()));
+            let frames = [batch(self.taken_from_rogue(kernel) + 1, &entries)];
+            let sent = self.peer(kernel, self.rogue()).map_or(0, |peer| peer.sent);
+            self.greet_as_rogue(kernel, |hello| babble.hello(hello, sent), &frames, &[]);
+        }
     }
 }

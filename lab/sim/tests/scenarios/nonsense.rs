@@ -1,5 +1,7 @@
 //! A member that lies or babbles loses its connection, and harms nothing.
 
+mod bounds;
+
 use vatkeep_sim::{batch, encode, export_of, kernel_id};
 use vatkeep_wire::{Entry, Hello, Incarnation, Mark, Name, Passed, Receipt, Reference, Tag};
 
@@ -223,6 +225,32 @@ fn thousands_of_senseless_entries_harm_no_one_else_and_leave_nothing_once_their_
             world.run_for_ms(2);
         }
         assert!(world.taken_from_rogue(a.kernel) > 1000 && world.counters().get("violations") > 100);
+        assert_eq!(ping(&mut world, b, object), FULFILLED);
+        world.order_retirement(a.kernel, world.rogue());
+
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
+fn senseless_greetings_and_entries_across_restarts_stop_no_kernel() {
+    let seeds = std::env::var("NONSENSE_SEEDS").map_or(6, |count| count.parse().expect("a number"));
+    for seed in 0..seeds {
+        let mut setup = Setup { trace: false, cold_percent: [0, 20][seed as usize % 2], ..Setup::default() };
+        (setup.limits.suspect_ms, setup.limits.slice_rows) = (5, [2, 8, 256][seed as usize % 3]);
+        let (mut world, [a, b]) = World::with_setup(seed, setup);
+        let (object, (_, name)) = (world.share_object(a, b), name_of_root(&mut world, a));
+
+        for round in 1..=1500 {
+            world.greet_senselessly(a.kernel, name);
+            world.run_for_ms(round % 3);
+            world.talk_nonsense(a.kernel, name);
+            world.run_for_ms(round % 4);
+            if round % 400 == 0 {
+                world.lose_power_and_recover(a.kernel);
+            }
+        }
+        assert!(world.counters().get("incarnations ended") > 10 && world.counters().get("violations") > 100);
         assert_eq!(ping(&mut world, b, object), FULFILLED);
         world.order_retirement(a.kernel, world.rogue());
 
