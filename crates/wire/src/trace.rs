@@ -78,14 +78,30 @@ pub enum Trace {
     /// The first pass. `first` begins a trace and ends the tracer's previous one of that kind, by that route.
     /// Each gets one `Found` or `Lost`. A `limit` up to 2^18 counts nodes. A greater one counts facts, and asks for
     /// everything that the receiver's own roots do not reach.
-    Explore { id: u64, first: bool, limit: u32, #[serde(deserialize_with = "cut_after::<MAX_SEEDS, _, _>")] seeds: Vec<Seed> },
+    Explore {
+        id: u64,
+        first: bool,
+        limit: u32,
+        #[serde(deserialize_with = "cut_after::<MAX_SEEDS, _, _>")]
+        seeds: Vec<Seed>,
+    },
     /// With `more`, the tracer asks again.
-    Found { id: u64, #[serde(deserialize_with = "cut_after::<MAX_FOUND, _, _>")] facts: Vec<Fact>, more: bool },
+    Found {
+        id: u64,
+        #[serde(deserialize_with = "cut_after::<MAX_FOUND, _, _>")]
+        facts: Vec<Fact>,
+        more: bool,
+    },
     /// The second pass, once the first has finished everywhere. It ends the trace.
     Confirm { id: u64 },
     /// `changed` nodes were changed or used since they were described, and are not anchored now. `received` is how
     /// far the sender has taken the streams of the kernels that hold its nodes.
-    Confirmed { id: u64, #[serde(deserialize_with = "cut_after::<MAX_CHANGED, _, _>")] changed: Vec<u64>, received: Vec<(Party, u64)> },
+    Confirmed {
+        id: u64,
+        #[serde(deserialize_with = "cut_after::<MAX_CHANGED, _, _>")]
+        changed: Vec<u64>,
+        received: Vec<(Party, u64)>,
+    },
     /// The sender has forgotten the trace, or has no room for it.
     Lost { id: u64 },
 }

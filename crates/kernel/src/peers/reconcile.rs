@@ -353,7 +353,9 @@ impl Kernel {
                 return false;
             }
             match rows.last() {
-                Some(last) if rows.len() >= limit && last.number < name.number || rows.len() == MAX_RANGE_ROWS => {
+                Some(last)
+                    if rows.len() >= limit && last.number < name.number || rows.len() == MAX_RANGE_ROWS =>
+                {
                     upto = last.number;
                     false
                 }
@@ -480,7 +482,8 @@ impl Kernel {
             match asker {
                 Asker::Audit(id) => self.finish_audit_part(id, tally.clone()),
                 Asker::Peer(id) => {
-                    let differences = if place < MAX_FULL_REPORTS { tally.differences.clone() } else { Vec::new() };
+                    let differences =
+                        if place < MAX_FULL_REPORTS { tally.differences.clone() } else { Vec::new() };
                     self.send(
                         pair,
                         &Entry::Reconcile(Reconcile::Report { id, compared, difference_count, differences }),

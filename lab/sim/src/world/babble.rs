@@ -2,7 +2,8 @@
 
 use vatkeep_abi::{Code, Effect, REF_BODY, Rejection};
 use vatkeep_wire::{
-    Entry, Export, Hello, Incarnation, Mark, Name, Passed, Payload, Question, Receipt, Reference, ReplyTo, Tag, Target,
+    Entry, Export, Hello, Incarnation, Mark, Name, Passed, Payload, Question, Receipt, Reference, ReplyTo,
+    Tag, Target,
     reconcile::{Digest, Reconcile, Scope},
     trace::{Fact, Party, Seed, Trace},
 };
@@ -247,7 +248,10 @@ impl Babble {
             5 => Hello { received: number, ..proper },
             6 => Hello { acknowledged: number, ..proper },
             7 => Hello { knows: Incarnation(number), ..proper },
-            8 => Hello { mark: Some(Mark { branch: number, position: self.number(), proof: Tag([0; 16]) }), ..proper },
+            8 => Hello {
+                mark: Some(Mark { branch: number, position: self.number(), proof: Tag([0; 16]) }),
+                ..proper
+            },
             9 => Hello { probe: true, ..proper },
             10 => {
                 let incarnation = Incarnation(proper.incarnation.0 + self.rng.u64(..3) - 1);

@@ -7,7 +7,10 @@ use vatkeep_engine::{ConnId, Side};
 use vatkeep_link::{Decoder, Frame, Greeting, PREFACE, Serial};
 use vatkeep_wire::{
     Ack, Batch, Entry, Export, Hello, Incarnation, Mark, Name, Payload, Protocol, Receipt, Reference,
-    ReplyTo, Tag, Target, reconcile::{Reconcile, Scope}, record, trace::Trace,
+    ReplyTo, Tag, Target,
+    reconcile::{Reconcile, Scope},
+    record,
+    trace::Trace,
 };
 
 use super::{World, babble::Babble, kernel_id, kernel_of};
@@ -103,7 +106,8 @@ impl World {
         let (received, acknowledged) = peer.map_or((0, 0), |peer| (peer.acknowledged, peer.received));
         let received =
             received.max(self.machines[machine].leader.as_ref().map_or(0, |leader| leader.rogue.last));
-        let incarnation = self.peer(kernel, rogue).map_or(Incarnation(1), |peer| peer.incarnation.max(Incarnation(1)));
+        let incarnation =
+            self.peer(kernel, rogue).map_or(Incarnation(1), |peer| peer.incarnation.max(Incarnation(1)));
         let knows = status.incarnation;
         let hello = change(Hello { incarnation, knows, received, acknowledged, mark: None, probe: false });
         let serial = Serial { boot: self.rng.u64(..), number: 1 };

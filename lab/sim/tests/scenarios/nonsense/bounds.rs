@@ -49,7 +49,8 @@ fn a_trace_of_more_facts_than_a_kernel_sends_is_not_kept_or_passed_on() {
     world.cut(a.kernel, b.kernel);
     let incarnation = world.status(b.kernel).expect("it is running").incarnation;
     let trace = Trace::Found { id: 1, facts: vec![Fact::Truncated; 1_000_000], more: false };
-    let relay = Entry::Relay { ahead: vec![Party { id: kernel_id(b.kernel), incarnation }], behind: vec![], trace };
+    let relay =
+        Entry::Relay { ahead: vec![Party { id: kernel_id(b.kernel), incarnation }], behind: vec![], trace };
 
     let Some(Entry::Relay { trace: Trace::Found { facts, .. }, .. }) = Entry::decode(&encode(&relay)) else {
         panic!("it must decode, since an honest kernel of an earlier release may have passed it on")
@@ -68,7 +69,11 @@ fn imports_that_share_one_number_do_not_put_their_count_out() {
     say(&mut world, a, &[call(Target::Object(forged(0, 0)), "x", value((0..5).map(|n| passed(n, name))), 1)]);
     for n in 0..5 {
         let refs = (0..16_384).map(|tag| Reference::Mine(forged(u64::MAX, n << 16 | tag)));
-        say(&mut world, a, &[Entry::Resolve { question: Question::Passed(n), outcome: Ok(value(refs)), keep: true }]);
+        say(
+            &mut world,
+            a,
+            &[Entry::Resolve { question: Question::Passed(n), outcome: Ok(value(refs)), keep: true }],
+        );
     }
 
     let scope = Scope::Range { from: 0, upto: u64::MAX, list: false };
@@ -106,7 +111,9 @@ fn a_flush_carries_nothing_and_waits_for_no_promise() {
     let (ask, _) = world.rogue_call(root, name, "share", &[rogue], share);
     world.speak_as_rogue(a.kernel, &[batch(1, &[ask])], &[]);
     world.run_for_ms(100);
-    let [Reference::Promise(held)] = world.given_to_rogue(a.kernel)[..] else { panic!("it holds no promise") };
+    let [Reference::Promise(held)] = world.given_to_rogue(a.kernel)[..] else {
+        panic!("it holds no promise")
+    };
     let body = vec![0; 1 << 20];
     let flush = |result| {
         let args = Payload { body: &body, refs: Default::default() };
