@@ -5,7 +5,6 @@ use serde::Serialize;
 use serde_json::json;
 use vatkeep_client::Code;
 use vatkeep_client::node::{CopiesInfo, CopyRole, NodeInfo};
-use vatkeep_kernel::Limits;
 use vatkeep_kernel::admin::{Mode, PromiseInfo, Status};
 
 use crate::Exit;
@@ -66,7 +65,7 @@ impl Survey {
             Ok(status) => {
                 survey.peers = peers(operator).await?;
                 survey.judge_kernel(operator, &status);
-                survey.judge_peers(&operator.config.limits);
+                survey.judge_peers();
                 if status.mode == Mode::Running {
                     // A kernel from before this question refuses it.
                     if let Ok(Some(why)) = operator.admin.hindrance().await {
@@ -77,7 +76,7 @@ impl Survey {
                 }
                 survey.kernel = Some(status);
             }
-            Err(error) if error.code == Code::NotLeader => {}
+            Err(error) if error.code == Code::NotLeader && survey.follows().is_some() => {}
             Err(error) => survey.add(Severity::Critical, error.message),
         }
         if let Some(copies) = survey.node.copies.clone() {
@@ -85,6 +84,24 @@ impl Survey {
         }
         survey.problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         Ok(survey)
+    }
+
+    fn follows(&self) -> Option<u64> {
+        let copies = self.node.copies.as_ref()?;
+        copies.leader.filter(|leader| *leader != copies.this)
+    }
+
+    /// The problems, or else `all_clear`. A copy that does not lead says that it speaks only for itself.
+    pub fn verdict(&self, all_clear: &str) -> String {
+        let mut lines: Vec<_> = self.problems.iter().map(ToString::to_string).collect();
+        match (&self.kernel, self.follows()) {
+            (Some(_), _) if lines.is_empty() => lines.push(all_clear.into()),
+            (None, Some(leader)) => {
+                lines.push(format!("This copy follows copy {leader}; ask there what is stuck."));
+            }
+            _ => {}
+        }
+        lines.join("\n")
     }
 
     fn add(&mut self, severity: Severity, text: String) {
@@ -124,7 +141,10 @@ impl Survey {
                 let names = names.join(", ");
                 self.add(
                     Severity::Critical,
-                    format!("the store is a copy, and waits to be confirmed by {names}"),
+                    format!(
+                        "the store is a copy, and waits to be confirmed by {names}; if one is gone for good or has \
+                         lost its disk, run `vatkeep incarnation new`"
+                    ),
                 );
             }
         }
@@ -137,12 +157,13 @@ impl Survey {
                 format!("vats have raised {more} more kinds of alarm; see `vatkeep status --json`"),
             );
         }
-        let limits = operator.config.limits;
-        let used = [
-            (status.outbox_entries, limits.kernel_outbox_entries),
-            (status.outbox_bytes, limits.kernel_outbox_bytes),
-        ];
-        self.judge_fullness("all outboxes together are", used);
+        match status.outbox_percent {
+            Some(percent) => self.judge_fullness("all outboxes together are", percent),
+            None => self.add(
+                Severity::Warning,
+                "the kernel runs an earlier program, which cannot say all that is stuck; restart it".into(),
+            ),
+        }
         if status.rows.trapped_calls > 0 {
             let count = status.rows.trapped_calls;
             self.add(
@@ -152,9 +173,7 @@ impl Survey {
         }
     }
 
-    fn judge_fullness(&mut self, what: &str, used: [(u64, u64); 2]) {
-        let percent =
-            used.map(|(used, limit)| used.saturating_mul(100) / limit.max(1)).into_iter().max().unwrap_or(0);
+    fn judge_fullness(&mut self, what: &str, percent: u64) {
         match percent {
             100.. => self.add(Severity::Critical, format!("{what} full, so new work is refused")),
             80.. => self.add(Severity::Warning, format!("{what} {percent}% full")),
@@ -162,7 +181,7 @@ impl Survey {
         }
     }
 
-    fn judge_peers(&mut self, limits: &Limits) {
+    fn judge_peers(&mut self) {
         let peers = std::mem::take(&mut self.peers);
         let troubled: Vec<_> = peers.iter().filter(|peer| peer.state <= State::Away).collect();
         for peer in troubled.iter().take(NAMED) {
@@ -177,11 +196,7 @@ impl Survey {
             self.add(Severity::Warning, format!("{more} more peers are away; see `vatkeep peer list`"));
         }
         for peer in &peers {
-            let used = [
-                (peer.count(|it| it.outbox_entries), limits.peer_outbox_entries),
-                (peer.count(|it| it.outbox_bytes), limits.peer_outbox_bytes),
-            ];
-            self.judge_fullness(&format!("the outbox to {} is", peer.name), used);
+            self.judge_fullness(&format!("the outbox to {} is", peer.name), peer.count(|it| it.outbox_percent));
         }
         self.peers = peers;
     }
@@ -201,16 +216,17 @@ impl Survey {
 
 pub async fn run(global: &Global) -> Result<Exit> {
     let survey = async { Survey::take(&Operator::open(global)?).await };
-    let critical = |text| vec![Problem { severity: Severity::Critical, text }];
-    let problems = match tokio::time::timeout(std::time::Duration::from_secs(10), survey).await {
-        Ok(Ok(survey)) => survey.problems,
+    let critical = |text| {
+        let problem = Problem { severity: Severity::Critical, text };
+        (problem.to_string(), None, vec![problem])
+    };
+    let (text, follows, problems) = match tokio::time::timeout(std::time::Duration::from_secs(10), survey).await {
+        Ok(Ok(survey)) => (survey.verdict("OK"), survey.follows(), survey.problems),
         Ok(Err(error)) => critical(crate::explain(&error)),
         Err(_) => critical("the kernel did not answer within 10 s".into()),
     };
     let severity = problems.first().map_or(Severity::Ok, |problem| problem.severity);
-    let lines: Vec<_> = problems.iter().map(ToString::to_string).collect();
-    let text = if lines.is_empty() { "OK".into() } else { lines.join("\n") };
-    global.output().either(&json!({ "severity": severity, "problems": problems }), text)?;
+    global.output().either(&json!({ "severity": severity, "problems": problems, "follows": follows }), text)?;
     Ok(match severity {
         Severity::Ok => Exit::Success,
         Severity::Warning => Exit::Failure,

@@ -16,8 +16,7 @@ pub async fn status(operator: &Operator) -> Result<()> {
         vec![("kernel", format!("{} ({})", node.name, node.id)), ("clients", node.client_address.clone())];
     lines.extend(node.copies.iter().map(|info| ("copy", crate::copies::role(info))));
     lines.extend(survey.kernel.iter().flat_map(|status| describe(status, &survey.peers)));
-    let problems: Vec<_> = survey.problems.iter().map(ToString::to_string).collect();
-    let verdict = if problems.is_empty() { "Nothing is stuck.".into() } else { problems.join("\n") };
+    let verdict = survey.verdict("Nothing is stuck.");
     operator.output.either(&survey, format_args!("{verdict}\n\n{}", fields(&lines)))
 }
 
@@ -104,6 +103,7 @@ impl Audit {
         };
         let report = with_progress(operator.admin.audit(peer, !self.tables_only), describe).await?;
         let mut lines: Vec<_> = report.differences.iter().map(|difference| printable(difference)).collect();
+        lines.extend(report.unfinished.iter().map(|part| format!("Unfinished: {part}.")));
         lines.push(format!(
             "{}. Compared {} with {}, and recounted {}.",
             count(report.difference_count, "difference"),
@@ -112,6 +112,10 @@ impl Audit {
             count(report.rows_recounted, "row")
         ));
         operator.output.either(&report, lines.join("\n"))?;
-        Ok(if report.difference_count == 0 { Exit::Success } else { Exit::Failure })
+        Ok(match report.difference_count {
+            0 if report.unfinished.is_empty() => Exit::Success,
+            0 => Exit::Unfinished,
+            _ => Exit::Failure,
+        })
     }
 }

@@ -5,7 +5,8 @@ use std::time::SystemTime;
 use anyhow::Result;
 use serde_json::json;
 use vatkeep_abi::Time;
-use vatkeep_kernel::admin::{Command, PromiseInfo};
+use vatkeep_client::Code;
+use vatkeep_kernel::admin::{Answer, CallInfo, Command, PromiseInfo};
 
 use crate::Exit;
 use crate::operator::{Operator, ask};
@@ -28,20 +29,53 @@ impl Why {
             async |paging| ask!(operator, Command::Find { text: self.text.clone(), paging } => Promises);
         let (mut calls, mut lines) = (Vec::new(), Vec::new());
         for call in Pages::first(MOST_CALLS).collect(find).await? {
-            // It may have ended since it was found.
-            let Ok(chain) = ask!(operator, Command::Promise { id: call.id } => Promises) else { continue };
+            let chain = chain(operator, call.id).await?;
+            if chain.is_empty() {
+                continue;
+            }
             lines.push(format!("{} has been open {}.", printable(&self.text), since(&call)));
-            lines.extend(chain.rows.iter().map(|promise| describe(operator, promise)));
-            calls.push(chain.rows);
+            lines.extend(chain.iter().map(|promise| describe(operator, promise)));
+            calls.push(chain);
+        }
+        let find = async |paging| {
+            ask!(operator, Command::FindUnawaited { text: self.text.clone(), paging } => Calls)
+        };
+        let unawaited = Pages::first(MOST_CALLS).collect(find).await?;
+        for call in &unawaited {
+            let mut waits = Vec::new();
+            for id in &call.waits_on {
+                waits.extend(chain(operator, *id).await?);
+            }
+            lines.push(printable(&format!("{} is open in {}.", self.text, describe_call(call))));
+            lines.extend(waits.iter().map(|promise| describe(operator, promise)));
+            calls.push(waits);
         }
         if calls.is_empty() {
             let advice = "If it has ended, `vatkeep outcome URL KEY` gives its outcome. \
                 Otherwise ask at the kernel that took the call: for a settlement, the escrow's.";
-            lines.push(format!("No open call has that key or was given that text. {advice}"));
+            lines.push(format!("No open call has that key, and no suspended call was given that text. {advice}"));
         }
-        operator.output.either(&json!({ "calls": calls }), lines.join("\n"))?;
+        operator.output.either(&json!({ "calls": calls, "unawaited": unawaited }), lines.join("\n"))?;
         Ok(if calls.is_empty() { Exit::Failure } else { Exit::Success })
     }
+}
+
+/// The promise and those that it waits on; none if it has settled since it was found.
+async fn chain(operator: &Operator, id: u64) -> Result<Vec<PromiseInfo>> {
+    match operator.admin.kernel(Command::Promise { id }).await {
+        Ok(Answer::Promises(page)) => Ok(page.rows),
+        Err(error) if error.code != Code::AdminRefused => Err(error.into()),
+        _ => Ok(Vec::new()),
+    }
+}
+
+fn describe_call(call: &CallInfo) -> String {
+    let state = match (&call.trapped, call.deadline) {
+        (Some(error), _) => format!("has trapped: {error}"),
+        (None, Some(deadline)) => format!("is suspended until {} at most", time(deadline)),
+        (None, None) => "is suspended".into(),
+    };
+    format!("call {} ({}) of vat {}, which {state}", call.id, call.label, call.vat)
 }
 
 fn since(promise: &PromiseInfo) -> String {

@@ -5,7 +5,7 @@
 use std::{
     collections::{HashMap, VecDeque},
     sync::{Arc, Mutex},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use tokio::{
@@ -28,8 +28,8 @@ const HISTORY_POINTS: usize = 900;
 /// Well under the usual limit of 1,024 open files.
 const ASKED_AT_ONCE: usize = 128;
 pub(crate) const OLDEST_PROMISES: usize = 10;
-/// A page of promises may be empty and still have a successor.
-const PROMISE_PAGES: usize = 8;
+/// The kernel remembers the settled promises that it has passed, so the next search gets further.
+const PROMISE_SEARCH: Duration = Duration::from_millis(500);
 
 pub(crate) struct Network {
     pub kernels: Vec<Kernel>,
@@ -159,9 +159,9 @@ async fn ask(admin: Admin, needs_names: bool, long_polls: Arc<[String]>) -> Resu
     let alarms = admin.info().await?.alarms;
     let links = if needs_names || peers.iter().any(is_cut) { admin.links().await? } else { Vec::new() };
     let mut promises = Vec::new();
-    let mut next = (status.rows.open_promises > 0).then_some(0);
-    for _ in 0..PROMISE_PAGES {
-        let Some(from) = next.filter(|_| promises.len() < OLDEST_PROMISES) else { break };
+    let (mut next, began) = (Some(0), Instant::now());
+    let wanted = OLDEST_PROMISES.min(status.rows.open_promises as usize);
+    while let Some(from) = next.filter(|_| promises.len() < wanted && began.elapsed() < PROMISE_SEARCH) {
         let page = admin.promises(Paging { from, limit: (OLDEST_PROMISES - promises.len()) as u32 }).await?;
         promises.extend(page.rows);
         next = page.next;

@@ -57,12 +57,25 @@ pub(crate) async fn scrape(context: &Context) -> Bytes {
     }
 }
 
+/// The kernel remembers the settled promises that it has passed, so a search that is cut short is not wasted.
+async fn oldest_promise_age_s(context: &Context) -> Option<u64> {
+    let mut from = 0;
+    loop {
+        let command = Command::Promises { paging: Paging { from, limit: 1 } };
+        let Ok(Answer::Promises(page)) = context.command(command).await else { return None };
+        match (page.rows.first(), page.next) {
+            (None, Some(next)) => from = next,
+            (oldest, _) => return Some(oldest.map_or(0, |promise| promise.age_s)),
+        }
+    }
+}
+
 async fn gather(context: &Context) -> String {
     let (hindrance, status, peers, promises, waits, info, links) = tokio::join!(
         context.backend.hindrance(false),
         ask(context, Command::Status),
         ask(context, Command::Peers),
-        ask(context, Command::Promises { paging: Paging { from: 0, limit: 1 } }),
+        timeout(ANSWER_WITHIN, oldest_promise_age_s(context)),
         ask(context, Command::Waits),
         ask_node(context, NodeCommand::Info),
         ask_node(context, NodeCommand::Links),
@@ -103,10 +116,7 @@ async fn gather(context: &Context) -> String {
     if let Ok(Answer::Status(status)) = status {
         kernel_metrics(&mut metrics, &status);
     }
-    if let Ok(Answer::Promises(page)) = promises
-        && (!page.rows.is_empty() || page.next.is_none())
-    {
-        let age = page.rows.first().map_or(0, |promise| promise.age_s);
+    if let Ok(Some(age)) = promises {
         metrics.gauge("oldest_promise_age_seconds", "The age of the oldest unsettled promise.", age);
     }
     if let (Ok(Answer::Peers(peers)), Some(NodeAnswer::Links(links))) = (peers, links) {

@@ -162,6 +162,7 @@ impl Recovery {
         kernel.db.successor.keep_resident(&Default::default());
         kernel.db.roster.keep_resident(&Default::default());
         kernel.db.markers.keep_resident(&Default::default());
+        kernel.load_turned_away();
         kernel.db.alarm_kinds.keep_resident(&Default::default());
         kernel.load_vats();
         kernel.load_peers(roster);

@@ -50,6 +50,7 @@ impl Kernel {
         };
         self.graph.create_promise(id, pending);
         self.meta.open_promises += 1;
+        self.audits.settled.open(id);
     }
 
     pub(crate) fn new_promise(&mut self, decider: Decider, report: Option<Report>) -> PromiseId {

@@ -37,6 +37,11 @@ pub(crate) fn undeliverable(code: Code) -> Rejection {
     Rejection::new(code, Effect::DidNotRun, text)
 }
 
+pub(crate) fn target_rejected_as(code: Code) -> Rejection {
+    let text = format!("the call's target was rejected as {}", code.name());
+    Rejection::new(Code::BadTarget, Effect::DidNotRun, text)
+}
+
 impl Kernel {
     pub(crate) fn way(&mut self, mut target: Slot) -> Way {
         let object = loop {
@@ -98,7 +103,7 @@ impl Kernel {
             // A chain of pipelined calls all give the first cause.
             error.message = match cause.code {
                 Code::BadTarget => cause.message.clone(),
-                code => format!("the call's target was rejected as {}", code.name()),
+                code => target_rejected_as(code).message,
             };
         }
         self.fail(call.reply, &call.method, error);

@@ -69,6 +69,8 @@ pub enum Command {
     /// [`Answer::Promises`]: the results of open calls that have this idempotency key, or are suspended and were given
     /// this text.
     Find { text: String, paging: Paging },
+    /// [`Answer::Calls`]: the suspended calls that were given this text and owe no result, which `Find` cannot show.
+    FindUnawaited { text: String, paging: Paging },
     /// [`Answer::Waits`].
     Waits,
     /// [`Answer::DeadLetters`]. Only with `export` do they carry their arguments.
@@ -131,6 +133,9 @@ pub struct Status {
     pub queued: u64,
     pub outbox_entries: u64,
     pub outbox_bytes: u64,
+    /// How full all outboxes together are. Release 0.4.0 and those before it do not say.
+    #[serde(default)]
+    pub outbox_percent: Option<u64>,
     /// Entries that connected peers say they still have for this kernel.
     pub inbound_entries: u64,
     /// How long the backlog to and from connected peers will take at the present rate, if there is one.
@@ -306,12 +311,16 @@ pub struct PeerInfo {
     pub incarnation: Incarnation,
     pub connected: bool,
     pub retired: bool,
+    /// What is outstanding with it, whether or not it is on the roster.
     pub want: Want,
     pub sent: u64,
     pub acknowledged: u64,
     pub received: u64,
     pub outbox_entries: u64,
     pub outbox_bytes: u64,
+    /// How full its outbox is: 100 or more while it refuses sends, though it may be some bytes short of its limit.
+    #[serde(default)]
+    pub outbox_percent: u64,
     /// How long the oldest unacknowledged entry has waited.
     #[serde(default)]
     pub oldest_entry_ms: Option<u64>,
@@ -378,10 +387,14 @@ pub struct Action {
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub struct AuditReport {
+    /// Those whose tables were compared to the end.
     pub peers: u64,
     pub entries_compared: u64,
     pub rows_recounted: u64,
     pub difference_count: u64,
     /// The first thousand, each in words, with what was done about it.
     pub differences: Vec<String>,
+    /// Each part that was given up, in words. The audit has passed only if there is none.
+    #[serde(default)]
+    pub unfinished: Vec<String>,
 }

@@ -8,7 +8,7 @@ use vatkeep_local::{Network, Options, Program, Slot};
 
 use crate::harness::{At, VATKEEP, World, committed, eventually};
 
-async fn metrics(network: &Network, slot: impl Into<Slot>) -> String {
+pub async fn metrics(network: &Network, slot: impl Into<Slot>) -> String {
     let mut stream = tokio::net::TcpStream::connect(network.addresses(slot).client).await.unwrap();
     stream.write_all(b"GET /metrics HTTP/1.1\r\nhost: kernel\r\nconnection: close\r\n\r\n").await.unwrap();
     let mut text = String::new();
@@ -21,13 +21,13 @@ fn limit(network: &Network, slot: impl Into<Slot>, resource: Resource, bytes: Op
     prlimit(pid, resource, Rlimit { current: bytes, maximum: None }).unwrap();
 }
 
-async fn probe_on(copies: usize) -> (Network, Ref) {
+pub async fn probe_on(copies: usize) -> (Network, Ref) {
     let network = Network::launch(Options { kernels: 1, copies, ..World::options() }).await.unwrap();
     let probe = Ref(network.deploy(0, "probe", vatkeep_vats::PROBE, json!([])).await.unwrap());
     (network, probe)
 }
 
-async fn sound_leader(network: &Network) -> Slot {
+pub async fn sound_leader(network: &Network) -> Slot {
     let leader = network.ready(0).await.unwrap();
     let at = At(network.dir(leader));
     eventually("all were sound", async || at.run("copies status").await.err.contains("3 of 3 are sound"))

@@ -19,3 +19,4 @@ mod roster;
 mod stuck;
 mod under_load;
 mod upgrade;
+mod verdicts;

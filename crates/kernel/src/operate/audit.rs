@@ -6,6 +6,7 @@ use vatkeep_wire::KernelId;
 
 use super::{
     refuse,
+    settled::SettledRuns,
     status::DrainRate,
     walk::{Holder, Sight},
 };
@@ -22,13 +23,19 @@ const BUCKETS: u64 = 1 << 16;
 /// How many steps back from an object, and how many holders, `why` looks at.
 const MAX_WHY_DEPTH: usize = 64;
 const MAX_WHY_HOLDERS: usize = 100_000;
+const TOO_BUSY: &str = "rows changed too fast to be read as of one moment within the memory budget; \
+    try again once the backlog has drained";
 
+#[derive(Default)]
 struct Audit {
     /// `None` once the operator has gone.
     request: Option<RequestId>,
     /// Comparisons and recounts that have yet to finish.
     parts: usize,
     peers: u64,
+    /// Those of them whose pair ended first.
+    not_compared: BTreeSet<KernelId>,
+    not_recounted: bool,
     rows_recounted: u64,
     tally: Tally,
 }
@@ -51,7 +58,8 @@ enum Purpose {
 
 /// A search backwards from an object, one step with each walk.
 struct Why {
-    request: RequestId,
+    /// `None` once the operator has gone.
+    request: Option<RequestId>,
     /// Each slot found, and the one that it holds on the way to the object.
     leads_to: BTreeMap<Slot, Option<Slot>>,
     frontier: BTreeSet<Slot>,
@@ -69,12 +77,27 @@ pub(crate) struct Audits {
     walking: bool,
     pub ranges: Ranges,
     pub(super) drain_rate: DrainRate,
+    pub settled: SettledRuns,
 }
 
 impl Audits {
     pub fn cancel(&mut self, request: RequestId) {
         for audit in self.open.values_mut() {
             audit.request.take_if(|open| *open == request);
+        }
+        for purpose in &mut self.walks {
+            if let Purpose::Why(why) = purpose {
+                why.request.take_if(|open| *open == request);
+            }
+        }
+    }
+
+    fn is_awaited(&self, purpose: &Purpose) -> bool {
+        match purpose {
+            Purpose::Balance { audit, .. } | Purpose::Count { audit, .. } => {
+                self.open.get(audit).is_some_and(|audit| audit.request.is_some())
+            }
+            Purpose::Why(why) => why.request.is_some(),
         }
     }
 }
@@ -138,8 +161,7 @@ impl Kernel {
         // One part more than there are, so that an audit of nothing ends the same way as any other.
         let parts = 2 * pairs.len() + usize::from(recount) + 1;
         let peers = pairs.len() as u64;
-        let audit =
-            Audit { request: Some(request), parts, peers, rows_recounted: 0, tally: Tally::default() };
+        let audit = Audit { request: Some(request), parts, peers, ..Audit::default() };
         self.audits.open.insert(id, audit);
         pairs.into_iter().for_each(|pair| self.audit_pair(pair, id));
         if recount {
@@ -149,19 +171,32 @@ impl Kernel {
         Ok(())
     }
 
+    pub(crate) fn abandon_comparison(&mut self, id: u64, peer: KernelId) {
+        if let Some(audit) = self.audits.open.get_mut(&id) {
+            audit.not_compared.insert(peer);
+        }
+        self.finish_audit_part(id, Tally::default());
+    }
+
     pub(crate) fn finish_audit_part(&mut self, id: u64, tally: Tally) {
         let Some(audit) = self.audits.open.get_mut(&id) else { return };
         audit.tally.add(tally);
         audit.parts -= 1;
         if audit.parts == 0
-            && let Some(Audit { request: Some(request), peers, rows_recounted, tally, .. }) =
+            && let Some(Audit { request: Some(request), peers, not_compared, not_recounted, rows_recounted, tally, .. }) =
                 self.audits.open.remove(&id)
         {
             let Tally { compared: entries_compared, difference_count, differences } = tally;
+            let unfinished = not_compared.iter().map(|peer| {
+                format!("peer {peer} was not compared, since it lost its state or was retired meanwhile")
+            });
+            let unfinished =
+                unfinished.chain(not_recounted.then(|| format!("references were not recounted: {TOO_BUSY}")));
             self.answer(
                 request,
                 Ok(Answer::Audit(AuditReport {
-                    peers,
+                    peers: peers - not_compared.len() as u64,
+                    unfinished: unfinished.collect(),
                     entries_compared,
                     rows_recounted,
                     difference_count,
@@ -187,7 +222,7 @@ impl Kernel {
         let slot = Slot::Object(ObjectId(object));
         let (leads_to, frontier, next) = ([(slot, None)].into(), [slot].into(), BTreeSet::new());
         self.add_walk(Purpose::Why(Why {
-            request,
+            request: Some(request),
             leads_to,
             frontier,
             next,
@@ -204,7 +239,34 @@ impl Kernel {
     }
 
     pub(crate) fn advance_recount(&mut self) -> bool {
-        self.advance_ranges() || self.advance_walk()
+        self.give_up_walk() || self.advance_ranges() || self.advance_walk()
+    }
+
+    /// Ends the first walk if no one waits for it, or it takes too much memory. Returns whether it did.
+    fn give_up_walk(&mut self) -> bool {
+        let Some(purpose) = self.audits.walks.front() else { return false };
+        if self.audits.is_awaited(purpose) && !self.walk_is_too_large() {
+            return false;
+        }
+        self.abandon_walk();
+        self.audits.walking = false;
+        match self.audits.walks.pop_front().expect("it was just found") {
+            Purpose::Balance { audit, .. } => self.abandon_recount(audit, Tally::default()),
+            Purpose::Count { audit, .. } => {
+                let mut tally = Tally::default();
+                tally.note("some counts of holds differ from the holds found; nothing was changed".to_owned());
+                self.abandon_recount(audit, tally);
+            }
+            Purpose::Why(why) => why.request.into_iter().for_each(|id| self.answer(id, refuse(TOO_BUSY))),
+        }
+        true
+    }
+
+    fn abandon_recount(&mut self, id: u64, tally: Tally) {
+        if let Some(audit) = self.audits.open.get_mut(&id) {
+            audit.not_recounted = true;
+        }
+        self.finish_audit_part(id, tally);
     }
 
     fn advance_walk(&mut self) -> bool {
@@ -280,7 +342,9 @@ impl Kernel {
                 let first = why.root.or(why.export).map(|(_, slot)| slot);
                 let slots: Vec<_> = std::iter::successors(first, |slot| why.leads_to[slot]).collect();
                 path.extend(slots.into_iter().map(|slot| self.describe_slot(slot)));
-                self.answer(why.request, Ok(Answer::Path(path)));
+                if let Some(request) = why.request {
+                    self.answer(request, Ok(Answer::Path(path)));
+                }
             }
         }
     }

@@ -8,7 +8,7 @@ use super::refuse;
 use crate::{
     Kernel,
     admin::{Action, AdminError, Break, CallInfo, DeadLetter, OutboxEntry, Page, Paging, PromiseInfo},
-    state::{BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, Report, Stage, VatId},
+    state::{BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, ReplyTo, Report, Stage, Suspended, VatId},
 };
 
 const MAX_PAGE_ROWS: usize = 1000;
@@ -61,8 +61,35 @@ fn describe_entry(number: u64, bytes: &[u8]) -> (OutboxEntry, Option<&[u8]>) {
     )
 }
 
+/// A suspended call keeps its arguments as CBOR, so text is matched whole by matching its encoding.
+fn was_given(text: &str) -> impl Fn(&Suspended) -> bool {
+    let mut encoded = Vec::new();
+    ciborium::into_writer(text, &mut encoded).expect("text is CBOR");
+    let finder = memchr::memmem::Finder::new(&encoded).into_owned();
+    move |call| finder.find(&call.state.body).is_some()
+}
+
 impl Kernel {
     pub(super) fn list_calls(&mut self, vat: Option<VatId>, stuck: bool, paging: Paging) -> Page<CallInfo> {
+        self.list_calls_where(paging, |call, old_code| {
+            vat.is_none_or(|vat| vat == call.vat)
+                && (!stuck || old_code || matches!(call.stage, Stage::Trapped { .. }))
+        })
+    }
+
+    /// These came as one-way sends, or have trapped, or have had their results rejected while they wait.
+    pub(super) fn find_unawaited(&mut self, text: &str, paging: Paging) -> Page<CallInfo> {
+        let was_given = was_given(text);
+        let mut page = self.list_calls_where(paging, |call, _| was_given(call));
+        page.rows.retain(|info| match self.db.suspended.get(&CallId(info.id)).map(|call| call.reply) {
+            Some(ReplyTo::Promise(result)) => self.graph.pending(result).is_none(),
+            _ => true,
+        });
+        page
+    }
+
+    /// `is_wanted` is also told whether the call is on old code.
+    fn list_calls_where(&mut self, paging: Paging, is_wanted: impl Fn(&Suspended, bool) -> bool) -> Page<CallInfo> {
         let mut filling = Filling::new(paging);
         self.db.suspended.scan(&CallId(paging.from), |id, call| {
             filling.offer(id.0, || {
@@ -73,7 +100,7 @@ impl Kernel {
                     None
                 };
                 let old_code = call.code != row.code;
-                (vat.is_none_or(|vat| vat == call.vat) && (!stuck || old_code || trapped.is_some())).then(
+                is_wanted(call, old_code).then(
                     || CallInfo {
                         id: id.0,
                         vat: row.name.clone(),
@@ -114,36 +141,37 @@ impl Kernel {
     }
 
     pub(super) fn list_promises(&mut self, paging: Paging) -> Page<PromiseInfo> {
-        let mut filling = Filling::new(paging);
-        self.graph.promises().scan(&PromiseId(paging.from), |id, promise| {
-            filling.offer(id.0, || matches!(promise.state, PromiseState::Pending(_)).then_some(*id))
-        });
-        let Page { rows, next } = filling.page;
+        let Page { rows, next } = self.open_promises(Filling::new(paging), paging.from);
         Page { rows: rows.into_iter().filter_map(|id| Some(self.describe_promise(id)?.0)).collect(), next }
     }
 
-    /// A suspended call keeps its arguments as CBOR, so text is matched whole by matching its encoding.
-    pub(super) fn find_calls(&mut self, text: &str, paging: Paging) -> Page<PromiseInfo> {
-        let mut encoded = Vec::new();
-        ciborium::into_writer(text, &mut encoded).expect("text is CBOR");
-        let (mut filling, finder) = (Filling::new(paging), memchr::memmem::Finder::new(&encoded));
-        let mut open = Vec::new();
-        self.graph.promises().scan(&PromiseId(paging.from), |id, promise| {
-            filling.offer(id.0, || {
-                open.extend(matches!(promise.state, PromiseState::Pending(_)).then_some(*id));
-                None::<()>
-            })
+    fn open_promises(&mut self, mut filling: Filling<PromiseId>, from: u64) -> Page<PromiseId> {
+        if self.meta.open_promises == 0 {
+            return filling.page;
+        }
+        let from = self.audits.settled.skip(from);
+        self.graph.promises().scan(&PromiseId(from), |id, promise| {
+            filling.offer(id.0, || matches!(promise.state, PromiseState::Pending(_)).then_some(*id))
         });
-        let mut page = Page { rows: Vec::new(), next: filling.page.next };
-        for id in open {
-            if page.rows.len() == filling.limit {
+        if let Some(next) = filling.page.next.filter(|_| filling.page.rows.is_empty() && !self.misses().any()) {
+            self.audits.settled.note(from, next);
+        }
+        filling.page
+    }
+
+    pub(super) fn find_calls(&mut self, text: &str, paging: Paging) -> Page<PromiseInfo> {
+        let was_given = was_given(text);
+        let open = self.open_promises(Filling { limit: MAX_READ_ROWS, ..Filling::new(paging) }, paging.from);
+        let mut page = Page { rows: Vec::new(), next: open.next };
+        for id in open.rows {
+            if page.rows.len() == (paging.limit as usize).clamp(1, MAX_PAGE_ROWS) {
                 return Page { next: Some(id.0), ..page };
             }
             let Some(pending) = self.graph.pending(id) else { continue };
             let has_key = matches!(pending.report.as_deref(), Some(Report::Client((_, key))) if key[..] == *text.as_bytes());
-            let was_given = matches!(pending.decider, Decider::Suspended(call)
-                if self.db.suspended.get(&call).is_some_and(|call| finder.find(&call.state.body).is_some()));
-            if has_key || was_given {
+            let has_text = matches!(pending.decider, Decider::Suspended(call)
+                if self.db.suspended.get(&call).is_some_and(&was_given));
+            if has_key || has_text {
                 page.rows.extend(self.describe_promise(id).map(|(info, _)| info));
             }
         }

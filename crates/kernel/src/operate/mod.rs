@@ -6,6 +6,7 @@ mod audit;
 mod deploy;
 mod listings;
 mod needs;
+mod settled;
 mod status;
 mod walk;
 
@@ -89,6 +90,7 @@ impl Kernel {
             Command::Promises { paging } => Answer::Promises(self.list_promises(paging)),
             Command::Promise { id } => Answer::Promises(self.promise_chain(id)?),
             Command::Find { ref text, paging } => Answer::Promises(self.find_calls(text, paging)),
+            Command::FindUnawaited { ref text, paging } => Answer::Calls(self.find_unawaited(text, paging)),
             Command::Waits => Answer::Waits(self.list_waits()),
             Command::DeadLetters { export, paging } => {
                 Answer::DeadLetters(self.list_dead_letters(export, paging))

@@ -59,6 +59,16 @@ impl Kernel {
         db.expiries.freeze((0, 0));
     }
 
+    /// Whether the rows that are kept as they were take over half as much as the row cache may.
+    pub(super) fn walk_is_too_large(&mut self) -> bool {
+        let bytes: usize = self.db.all(&mut self.graph).iter().map(|table| table.frozen_bytes()).sum();
+        bytes > self.log.backing().budget.most_bytes.get() / 2
+    }
+
+    pub(super) fn abandon_walk(&mut self) {
+        self.db.all(&mut self.graph).into_iter().for_each(|table| table.thaw());
+    }
+
     /// Shows one more slice. Returns false once the walk has shown everything.
     pub(super) fn continue_walk(&mut self, see: &mut dyn FnMut(Sight)) -> bool {
         let (db, limit) = (&mut self.db, 4 * self.limits.slice_rows);

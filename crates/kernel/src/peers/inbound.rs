@@ -275,7 +275,7 @@ impl Kernel {
         reply: wire::ReplyTo,
         hops: u8,
     ) {
-        let mut target: Result<Slot, Code> = match target {
+        let mut slot: Result<Slot, Code> = match target {
             Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
             Target::Promise(question) => {
                 self.db.answers.get(&(pair, question)).map(|answer| answer.0).ok_or(Code::BadTarget)
@@ -286,14 +286,14 @@ impl Kernel {
             // No limit refuses a flush, so it must carry nothing, and wait for nothing but the calls ahead of it. Its
             // sender has seen its target resolve. One that breaks these rules may have come by way of an honest kernel.
             args = Message::null();
-            if let Ok(Slot::Promise(id)) = target
+            if let Ok(Slot::Promise(id)) = slot
                 && let leader = self.last_leader(id)
                 && self.graph.pending(leader).is_some()
             {
-                target = Err(Code::BadTarget);
+                slot = Err(Code::BadTarget);
             }
         }
-        let mut way = target.map_or_else(Way::Broken, |target| self.way(target));
+        let mut way = slot.map_or_else(Way::Broken, |slot| self.way(slot));
         let reply = match reply {
             wire::ReplyTo::Result(number) if self.runs_at_once(way) && !method.is_empty() => {
                 ReplyTo::Asker(pair, number)
@@ -321,7 +321,11 @@ impl Kernel {
             }
         }
         match way {
-            Way::Broken(Code::BadTarget) if let Ok(target) = target => self.refuse_target(target, &call),
+            Way::Broken(Code::BadTarget) if let Ok(slot) = slot => self.refuse_target(slot, &call),
+            Way::Broken(Code::BadTarget) if let Target::Promise(question) = target => {
+                let error = self.forgotten_target(pair, question);
+                self.fail(call.reply, &call.method, error);
+            }
             Way::Peer(onward, target, slot) => {
                 self.send_call(onward, target, slot, &call, hops.saturating_add(1))
             }

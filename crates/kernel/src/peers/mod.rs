@@ -18,6 +18,7 @@ mod repair;
 mod strays;
 mod succession;
 mod tables;
+mod turned_away;
 
 use std::{
     collections::VecDeque,
@@ -78,6 +79,8 @@ pub(crate) struct Pair {
     /// An acknowledgement that has not been saved yet.
     heard: Option<Ack>,
     awaits_trim: bool,
+    /// The size of the last send that found no room, unless the outbox has been emptied since.
+    refused_bytes: std::cell::Cell<u64>,
     /// How many unknown incarnations the peer has named since boot.
     rumours: usize,
     pub checks: reconcile::Checks,
@@ -102,6 +105,7 @@ impl Pair {
             longest_wait: Default::default(),
             heard: None,
             awaits_trim: false,
+            refused_bytes: Default::default(),
             rumours: 0,
             checks: Default::default(),
         }
@@ -178,6 +182,8 @@ pub(crate) struct Peers {
     pub drained: u64,
     /// The pair that the last search for an object's exports found one in.
     last_exporter: PairId,
+    /// The keys of that table, in the order in which they are forgotten.
+    turned_away: VecDeque<(PairId, vatkeep_wire::Question)>,
 }
 
 impl Index<PairId> for Peers {
@@ -335,8 +341,11 @@ impl Kernel {
     }
 
     pub fn want(&self, peer: KernelId) -> Want {
+        if self.peers.is_member(peer) { self.want_if_member(peer) } else { Want::Nothing }
+    }
+
+    pub(crate) fn want_if_member(&self, peer: KernelId) -> Want {
         match &self.identity.mode {
-            _ if !self.peers.is_member(peer) => return Want::Nothing,
             Mode::Unconfirmed { waiting_for } if waiting_for.contains(&peer) => return Want::Owed,
             Mode::Unconfirmed { .. } | Mode::Fenced { .. } => return Want::Nothing,
             Mode::Running => {}

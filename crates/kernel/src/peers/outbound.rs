@@ -92,6 +92,9 @@ impl Kernel {
         if !takes_calls {
             self.forget_answer(pair, question);
         }
+        if let Err(error) = outcome {
+            self.note_rejection(pair, question, error);
+        }
         sequel.is_nested = matches!(question, Question::Passed(_));
         let outcome = outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone);
         self.send(pair, &Entry::Resolve { question, outcome, keep });

@@ -86,6 +86,22 @@ impl Kernel {
 
     /// Whether new work may add `load` to this outbox, and so `total` to all of them.
     pub(crate) fn outbox_has_room(&self, id: PairId, load: Load, total: Load) -> bool {
+        let fits = self.outbox_fits(id, load, total);
+        if !fits {
+            self.peers[id].refused_bytes.set(load.bytes / load.entries.max(1));
+        }
+        fits
+    }
+
+    /// It is full if it has no room for one more send like the last that it refused.
+    pub(crate) fn outbox_percent(&self, id: PairId) -> u64 {
+        let (pair, limits) = (&self.peers[id], &self.limits);
+        let next = Load { entries: 1, bytes: pair.refused_bytes.get() };
+        let percent = pair.outbox().percent_of(limits.peer_outbox_entries, limits.peer_outbox_bytes);
+        if self.outbox_fits(id, next, next) { percent } else { percent.max(100) }
+    }
+
+    fn outbox_fits(&self, id: PairId, load: Load, total: Load) -> bool {
         let (limits, outbox) = (&self.limits, self.peers[id].outbox() + load);
         let short = outbox.fits(limits.short_outbox_entries, limits.short_outbox_entries * SHORT_ENTRY_BYTES);
         outbox.entries == 1
@@ -272,8 +288,11 @@ impl Kernel {
             self.db.outbox.remove(&key);
         }
         self.peers.outbox.bytes -= before_bytes - self.peers[id].row.outbox_bytes;
+        if self.peers[id].outbox().entries == 0 {
+            self.peers[id].refused_bytes.take();
+        }
         let one = Load { entries: 1, bytes: 0 };
-        if !self.peers[id].row.overdrafts.is_empty() && self.outbox_has_room(id, one, one) {
+        if !self.peers[id].row.overdrafts.is_empty() && self.outbox_fits(id, one, one) {
             self.peers[id].row.overdrafts.clear();
         }
     }

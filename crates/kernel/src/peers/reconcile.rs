@@ -238,7 +238,7 @@ impl Kernel {
         let askers = checks.check.into_iter().flat_map(|check| check.askers).chain(checks.next_askers);
         for asker in askers.chain(checks.awaited_reports.into_iter().map(Asker::Audit)) {
             if let Asker::Audit(id) = asker {
-                self.finish_audit_part(id, Tally::default());
+                self.abandon_comparison(id, self.peers[pair].row.peer);
             }
         }
     }

@@ -188,4 +188,6 @@ tables! {
     53 sequels: (PairId, SequelStage, PromiseId) => u64, ordered true;
     /// The later incarnation of this kernel that each member says, with no proof, that it knows.
     54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
+    /// The latest promises of peers that were rejected for want of room, and which room that was.
+    55 turned_away: (PairId, Question) => vatkeep_abi::Code, ordered false;
 }

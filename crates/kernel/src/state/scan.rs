@@ -70,13 +70,13 @@ impl<K: Key, V: Row> Table<K, V> {
 
     /// Begins to keep the table as it is now for [`Self::read_frozen`]. `first` is the least possible key.
     pub fn freeze(&mut self, first: K) {
-        self.frozen = Some(Frozen { cursor: first, saved: BTreeMap::new() });
+        self.frozen = Some(Frozen { cursor: first, saved: BTreeMap::new(), weight: 0 });
     }
 
     /// Shows `visit` about `limit` more of the rows that the table had when it was frozen, in any order. Returns
     /// false, and thaws it, once there are no more.
     pub fn read_frozen(&mut self, limit: usize, mut visit: impl FnMut(&K, &V)) -> bool {
-        let Some(Frozen { cursor, mut saved }) = self.frozen.take() else { return false };
+        let Some(Frozen { cursor, mut saved, mut weight }) = self.frozen.take() else { return false };
         let (backing, mut last) = (self.backing.clone(), None);
         let misses = backing.misses.noted.borrow().len();
         let mut next = self.slice(&cursor, limit, |key, value| {
@@ -91,11 +91,11 @@ impl<K: Key, V: Row> Table<K, V> {
             next = last.or(Some(cursor));
         }
         let later = next.as_ref().map(|next| saved.split_off(next)).unwrap_or_default();
-        saved
-            .iter()
-            .filter_map(|(key, value)| Some((key, value.as_ref()?)))
-            .for_each(|(key, value)| visit(key, value));
-        self.frozen = next.map(|cursor| Frozen { cursor, saved: later });
+        for (key, (value, saved_weight)) in saved.iter().filter_map(|(key, row)| Some((key, row.as_ref()?))) {
+            weight -= *saved_weight as usize;
+            visit(key, value);
+        }
+        self.frozen = next.map(|cursor| Frozen { cursor, saved: later, weight });
         self.frozen.is_some()
     }
 

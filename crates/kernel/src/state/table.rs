@@ -147,8 +147,10 @@ impl Found {
 pub(super) struct Frozen<K, V> {
     /// Rows before this have been read.
     pub cursor: K,
-    /// The old values of unread rows that have changed since.
-    pub saved: BTreeMap<K, Option<V>>,
+    /// The old values of unread rows that have changed since, with their weights.
+    pub saved: BTreeMap<K, Option<(V, u32)>>,
+    /// The sum of those weights.
+    pub weight: usize,
 }
 
 pub(crate) struct Table<K, V> {
@@ -371,7 +373,11 @@ impl<K: Key, V: Row> Table<K, V> {
     #[inline]
     fn remove_at(&mut self, place: Place, key: &K) -> V {
         let (row, epoch) = (self.cache.row(place), self.backing.epoch.get());
-        save_frozen(&mut self.frozen, key, Some(&row.value));
+        save_frozen(&mut self.frozen, key, Some(row));
+        // A row that has come and gone since leaves nothing to hide from the reader.
+        if let Some(frozen) = self.frozen.as_mut().filter(|it| matches!(it.saved.get(key), Some(None))) {
+            frozen.saved.remove(key);
+        }
         if row.written == epoch {
             self.backing.pinned_bytes.update(|pinned| pinned.saturating_sub(row.weight as usize));
         }
@@ -451,7 +457,7 @@ impl<K: Key, V: Row> Table<K, V> {
     /// Notes that a row is about to change.
     fn begin_change(&mut self, place: Place) {
         let (key, row) = self.cache.at_mut(place).expect("the place was just found");
-        save_frozen(&mut self.frozen, key, Some(&row.value));
+        save_frozen(&mut self.frozen, key, Some(row));
         if !std::mem::replace(&mut row.changed, true) {
             self.changed.push(place);
             self.backing.note_change(self.tag);
@@ -472,11 +478,14 @@ fn read_hash<K: Key>(hasher: &FixedState, tag: u8, key: &K) -> u64 {
 
 /// Keeps what a row was before its first change, if a reader of the frozen table has yet to reach it.
 #[inline]
-fn save_frozen<K: Key, V: Row>(frozen: &mut Option<Frozen<K, V>>, key: &K, value: Option<&V>) {
+fn save_frozen<K: Key, V: Row>(frozen: &mut Option<Frozen<K, V>>, key: &K, row: Option<&Cached<V>>) {
     if let Some(frozen) = frozen
         && *key >= frozen.cursor
     {
-        frozen.saved.entry(key.clone()).or_insert_with(|| value.cloned());
+        frozen.saved.entry(key.clone()).or_insert_with(|| {
+            frozen.weight += row.map_or(0, |row| row.weight as usize);
+            row.map(|row| (row.value.clone(), row.weight))
+        });
     }
 }
 
@@ -497,11 +506,23 @@ pub(crate) trait AnyTable {
     /// Looks at `count` places from `from` on, and lets go of their checkpointed rows: those that the budget does not
     /// keep, or with `all`, every one. Returns how many places there are.
     fn evict(&mut self, from: usize, count: usize, all: bool) -> usize;
+    /// Roughly the memory that keeping it frozen takes.
+    fn frozen_bytes(&self) -> usize;
+    fn thaw(&mut self);
 }
 
 impl<K: Key, V: Row> AnyTable for Table<K, V> {
     fn rows_mut(&mut self) -> &mut u64 {
         &mut self.rows
+    }
+
+    fn frozen_bytes(&self) -> usize {
+        // The nodes of a tree are about half full.
+        self.frozen.as_ref().map_or(0, |it| it.weight + it.saved.len() * 2 * size_of::<(K, Option<(V, u32)>)>())
+    }
+
+    fn thaw(&mut self) {
+        self.frozen = None;
     }
 
     fn log(&mut self, record: &mut record::Writer) {

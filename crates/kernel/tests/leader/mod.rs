@@ -85,7 +85,7 @@ impl Leader {
         id
     }
 
-    fn reply_to(&mut self, id: RequestId) -> Reply {
+    pub fn reply_to(&mut self, id: RequestId) -> Reply {
         for _ in 0..1000 {
             if let Some(reply) = self.replies.remove(&id) {
                 return reply;

@@ -117,7 +117,7 @@ impl World {
 
     pub fn audit(&mut self, kernel: usize) -> AuditReport {
         match self.admin(kernel, Command::Audit { peer: None, recount: true }) {
-            Answer::Audit(report) => report,
+            Answer::Audit(report) if report.unfinished.is_empty() => report,
             other => panic!("an audit was answered with {other:?}"),
         }
     }

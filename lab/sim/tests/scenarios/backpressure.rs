@@ -232,3 +232,40 @@ fn a_vat_with_a_long_queue_is_not_slowed_for_an_outbox_whose_link_is_up_but_slow
     assert!(world.peer(0, 1).unwrap().connected);
     assert!(took_ms < 4000, "a call behind 350,000 sends waited {took_ms} ms");
 }
+
+#[test]
+fn a_call_pipelined_on_one_that_a_peer_had_no_room_for_says_so_even_across_its_restart() {
+    for restarts in [false, true] {
+        let (mut world, [a, b]) = with_limits(|limits| limits.promise_queue_entries = 1);
+        let (crowded, _) = await_open_promise(&mut world, a, b, Some(DAY_S));
+        world.notify(a, crowded, "fill");
+        world.run_until_quiet();
+
+        world.cut_one_way(b.kernel, a.kernel);
+        let refused = world.send(a, crowded, "refused", &[], Task::Nothing);
+        world.run_for_ms(100);
+        if restarts {
+            world.lose_power(b.kernel);
+        }
+        let pipeline = world.script(move |vat| {
+            let refused = vat.get(refused);
+            let first = vat.call(refused, "first", &[], Task::Nothing);
+            Finish::with(vat.call(first, "second", &[], Task::Nothing))
+        });
+        let answer = std::rc::Rc::new(std::cell::RefCell::new(None));
+        let ((id, request), heard) = (world.prepare_call(world.root(a), &[], pipeline, false), answer.clone());
+        world.submit(a.kernel, request, move |world, reply, _| {
+            heard.replace(Some(reply.clone()));
+            drop(world.read_reply(a.kernel, id, reply, false));
+        });
+        world.run_for_ms(100);
+        if restarts {
+            world.start(b.kernel);
+        }
+        world.heal();
+        world.run_until(60_000, |_| answer.borrow().is_some());
+
+        let Some(vatkeep_kernel::Reply::Outcome(Err(error))) = answer.take() else { panic!("no rejection") };
+        assert_eq!(error.message, "the call's target was rejected as QueueFull", "{restarts}");
+    }
+}

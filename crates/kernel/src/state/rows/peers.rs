@@ -33,6 +33,12 @@ impl Load {
     pub fn fits(self, entries: u64, bytes: u64) -> bool {
         self.entries <= entries && self.bytes <= bytes
     }
+
+    /// How much it takes of whichever limit it is nearer to.
+    pub fn percent_of(self, entries: u64, bytes: u64) -> u64 {
+        let percent = |used: u64, limit: u64| used.saturating_mul(100) / limit.max(1);
+        percent(self.entries, entries).max(percent(self.bytes, bytes))
+    }
 }
 
 impl std::ops::Add for Load {
