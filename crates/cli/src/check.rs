@@ -196,7 +196,10 @@ impl Survey {
             self.add(Severity::Warning, format!("{more} more peers are away; see `vatkeep peer list`"));
         }
         for peer in &peers {
-            self.judge_fullness(&format!("the outbox to {} is", peer.name), peer.count(|it| it.outbox_percent));
+            self.judge_fullness(
+                &format!("the outbox to {} is", peer.name),
+                peer.count(|it| it.outbox_percent),
+            );
         }
         self.peers = peers;
     }
@@ -220,13 +223,16 @@ pub async fn run(global: &Global) -> Result<Exit> {
         let problem = Problem { severity: Severity::Critical, text };
         (problem.to_string(), None, vec![problem])
     };
-    let (text, follows, problems) = match tokio::time::timeout(std::time::Duration::from_secs(10), survey).await {
-        Ok(Ok(survey)) => (survey.verdict("OK"), survey.follows(), survey.problems),
-        Ok(Err(error)) => critical(crate::explain(&error)),
-        Err(_) => critical("the kernel did not answer within 10 s".into()),
-    };
+    let (text, follows, problems) =
+        match tokio::time::timeout(std::time::Duration::from_secs(10), survey).await {
+            Ok(Ok(survey)) => (survey.verdict("OK"), survey.follows(), survey.problems),
+            Ok(Err(error)) => critical(crate::explain(&error)),
+            Err(_) => critical("the kernel did not answer within 10 s".into()),
+        };
     let severity = problems.first().map_or(Severity::Ok, |problem| problem.severity);
-    global.output().either(&json!({ "severity": severity, "problems": problems, "follows": follows }), text)?;
+    global
+        .output()
+        .either(&json!({ "severity": severity, "problems": problems, "follows": follows }), text)?;
     Ok(match severity {
         Severity::Ok => Exit::Success,
         Severity::Warning => Exit::Failure,

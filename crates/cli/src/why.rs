@@ -37,9 +37,7 @@ impl Why {
             lines.extend(chain.iter().map(|promise| describe(operator, promise)));
             calls.push(chain);
         }
-        let find = async |paging| {
-            ask!(operator, Command::FindUnawaited { text: self.text.clone(), paging } => Calls)
-        };
+        let find = async |paging| ask!(operator, Command::FindUnawaited { text: self.text.clone(), paging } => Calls);
         let unawaited = Pages::first(MOST_CALLS).collect(find).await?;
         for call in &unawaited {
             let mut waits = Vec::new();
@@ -53,7 +51,9 @@ impl Why {
         if calls.is_empty() {
             let advice = "If it has ended, `vatkeep outcome URL KEY` gives its outcome. \
                 Otherwise ask at the kernel that took the call: for a settlement, the escrow's.";
-            lines.push(format!("No open call has that key, and no suspended call was given that text. {advice}"));
+            lines.push(format!(
+                "No open call has that key, and no suspended call was given that text. {advice}"
+            ));
         }
         operator.output.either(&json!({ "calls": calls, "unawaited": unawaited }), lines.join("\n"))?;
         Ok(if calls.is_empty() { Exit::Failure } else { Exit::Success })

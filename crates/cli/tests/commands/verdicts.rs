@@ -103,7 +103,9 @@ async fn the_oldest_promise_is_found_behind_thousands_that_have_settled() {
 
     let has_aged = async || {
         let text = metrics(&network, 0).await;
-        text.lines().filter_map(|line| line.strip_prefix("vatkeep_oldest_promise_age_seconds ")).any(|age| age != "0")
+        text.lines()
+            .filter_map(|line| line.strip_prefix("vatkeep_oldest_promise_age_seconds "))
+            .any(|age| age != "0")
     };
     eventually("the metric showed it", has_aged).await;
     let paging = vatkeep_kernel::admin::Paging { from: 0, limit: 1 };

@@ -183,8 +183,15 @@ impl Kernel {
         audit.tally.add(tally);
         audit.parts -= 1;
         if audit.parts == 0
-            && let Some(Audit { request: Some(request), peers, not_compared, not_recounted, rows_recounted, tally, .. }) =
-                self.audits.open.remove(&id)
+            && let Some(Audit {
+                request: Some(request),
+                peers,
+                not_compared,
+                not_recounted,
+                rows_recounted,
+                tally,
+                ..
+            }) = self.audits.open.remove(&id)
         {
             let Tally { compared: entries_compared, difference_count, differences } = tally;
             let unfinished = not_compared.iter().map(|peer| {
@@ -254,7 +261,8 @@ impl Kernel {
             Purpose::Balance { audit, .. } => self.abandon_recount(audit, Tally::default()),
             Purpose::Count { audit, .. } => {
                 let mut tally = Tally::default();
-                tally.note("some counts of holds differ from the holds found; nothing was changed".to_owned());
+                tally
+                    .note("some counts of holds differ from the holds found; nothing was changed".to_owned());
                 self.abandon_recount(audit, tally);
             }
             Purpose::Why(why) => why.request.into_iter().for_each(|id| self.answer(id, refuse(TOO_BUSY))),

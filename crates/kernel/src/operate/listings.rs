@@ -8,7 +8,9 @@ use super::refuse;
 use crate::{
     Kernel,
     admin::{Action, AdminError, Break, CallInfo, DeadLetter, OutboxEntry, Page, Paging, PromiseInfo},
-    state::{BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, ReplyTo, Report, Stage, Suspended, VatId},
+    state::{
+        BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, ReplyTo, Report, Stage, Suspended, VatId,
+    },
 };
 
 const MAX_PAGE_ROWS: usize = 1000;
@@ -89,7 +91,11 @@ impl Kernel {
     }
 
     /// `is_wanted` is also told whether the call is on old code.
-    fn list_calls_where(&mut self, paging: Paging, is_wanted: impl Fn(&Suspended, bool) -> bool) -> Page<CallInfo> {
+    fn list_calls_where(
+        &mut self,
+        paging: Paging,
+        is_wanted: impl Fn(&Suspended, bool) -> bool,
+    ) -> Page<CallInfo> {
         let mut filling = Filling::new(paging);
         self.db.suspended.scan(&CallId(paging.from), |id, call| {
             filling.offer(id.0, || {
@@ -100,17 +106,15 @@ impl Kernel {
                     None
                 };
                 let old_code = call.code != row.code;
-                is_wanted(call, old_code).then(
-                    || CallInfo {
-                        id: id.0,
-                        vat: row.name.clone(),
-                        label: call.label.to_string(),
-                        old_code,
-                        waits_on: call.promises.iter().take(100).map(|promise| promise.0).collect(),
-                        deadline: call.deadline.map(|deadline| self.clock.wall_at(deadline)),
-                        trapped,
-                    },
-                )
+                is_wanted(call, old_code).then(|| CallInfo {
+                    id: id.0,
+                    vat: row.name.clone(),
+                    label: call.label.to_string(),
+                    old_code,
+                    waits_on: call.promises.iter().take(100).map(|promise| promise.0).collect(),
+                    deadline: call.deadline.map(|deadline| self.clock.wall_at(deadline)),
+                    trapped,
+                })
             })
         });
         filling.page
@@ -153,7 +157,8 @@ impl Kernel {
         self.graph.promises().scan(&PromiseId(from), |id, promise| {
             filling.offer(id.0, || matches!(promise.state, PromiseState::Pending(_)).then_some(*id))
         });
-        if let Some(next) = filling.page.next.filter(|_| filling.page.rows.is_empty() && !self.misses().any()) {
+        if let Some(next) = filling.page.next.filter(|_| filling.page.rows.is_empty() && !self.misses().any())
+        {
             self.audits.settled.note(from, next);
         }
         filling.page

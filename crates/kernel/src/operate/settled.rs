@@ -17,7 +17,8 @@ impl SettledRuns {
     }
 
     pub(super) fn note(&mut self, mut from: u64, mut end: u64) {
-        while let Some((&start, &stop)) = self.0.range(..=end).next_back().filter(|(_, stop)| **stop >= from) {
+        while let Some((&start, &stop)) = self.0.range(..=end).next_back().filter(|(_, stop)| **stop >= from)
+        {
             self.0.remove(&start);
             (from, end) = (from.min(start), end.max(stop));
         }

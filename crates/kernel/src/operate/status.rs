@@ -62,7 +62,9 @@ impl Kernel {
             outbox_entries: self.peers.outbox.entries,
             outbox_bytes: self.peers.outbox.bytes,
             outbox_percent: Some(
-                self.peers.outbox.percent_of(self.limits.kernel_outbox_entries, self.limits.kernel_outbox_bytes),
+                self.peers
+                    .outbox
+                    .percent_of(self.limits.kernel_outbox_entries, self.limits.kernel_outbox_bytes),
             ),
             inbound_entries,
             drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),

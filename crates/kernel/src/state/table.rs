@@ -518,7 +518,9 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
 
     fn frozen_bytes(&self) -> usize {
         // The nodes of a tree are about half full.
-        self.frozen.as_ref().map_or(0, |it| it.weight + it.saved.len() * 2 * size_of::<(K, Option<(V, u32)>)>())
+        self.frozen
+            .as_ref()
+            .map_or(0, |it| it.weight + it.saved.len() * 2 * size_of::<(K, Option<(V, u32)>)>())
     }
 
     fn thaw(&mut self) {

@@ -253,7 +253,8 @@ fn a_call_pipelined_on_one_that_a_peer_had_no_room_for_says_so_even_across_its_r
             Finish::with(vat.call(first, "second", &[], Task::Nothing))
         });
         let answer = std::rc::Rc::new(std::cell::RefCell::new(None));
-        let ((id, request), heard) = (world.prepare_call(world.root(a), &[], pipeline, false), answer.clone());
+        let ((id, request), heard) =
+            (world.prepare_call(world.root(a), &[], pipeline, false), answer.clone());
         world.submit(a.kernel, request, move |world, reply, _| {
             heard.replace(Some(reply.clone()));
             drop(world.read_reply(a.kernel, id, reply, false));
