@@ -34,6 +34,8 @@ impl Store {
     /// kernel's secrets, and the caller syncs it.
     pub fn backup(&self, mut to: impl Write) -> Result<u64> {
         let (mut snapshot, entries) = self.snapshot_and_log();
+        // Entries hold their segments, and a backup can take hours. There are only a few epochs of them.
+        let tail = Tail(entries).collect::<Result<Vec<_>>>()?;
         to.write_all(&[MAGIC, &VERSION.to_le_bytes()].concat())?;
         let (mut sum, mut size) = (0, MAGIC.len() as u64 + 4);
         let mut write = |part: Part| {
@@ -47,8 +49,8 @@ impl Store {
             write(Part::Rows(chunk.into()))?;
             std::thread::sleep(turns.delay(self.last().index, Instant::now()));
         }
-        for record in Tail(entries) {
-            write(Part::Record(record?))?;
+        for record in tail {
+            write(Part::Record(record))?;
         }
         write(Part::End)?;
         to.flush()?;

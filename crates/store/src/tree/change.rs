@@ -8,7 +8,7 @@ use super::{
     filter::{self, KeyHash, is_worth_fingerprints},
     merged::Merged,
     runs::{Merge, Piece, Run},
-    scatter::{Sorter, table_bytes},
+    scatter::{Sorter, table_bytes, value_bytes},
     space::Extent,
 };
 use crate::{
@@ -16,8 +16,10 @@ use crate::{
     net::{Edit, Edits, Net, Table},
 };
 
-/// A tombstone weighs this share of a page, so that pruning soon brings on the merge that frees the space.
+/// A tombstone weighs at least this share of a page, so that pruning soon brings on the merge that frees the space.
 const TOMBSTONE_SHARE: usize = 8;
+/// Of the rows that a piece's tombstones hide, up to this many are measured, and stand for the others.
+const MOST_SAMPLES: usize = 128;
 /// A row that goes into the tree may dirty a page, so it counts for at least this share of one towards a step.
 const DRAINED_SHARE: usize = 32;
 
@@ -63,12 +65,24 @@ impl Draft {
         key.len() + value.map_or(self.page_bytes / TOMBSTONE_SHARE, <[u8]>::len)
     }
 
+    /// About how long the tree's values are at the keys that `edits` delete.
+    fn mean_hidden_bytes(&self, edits: Edits<'_>) -> Result<usize> {
+        let deleted = edits.filter(|(_, value)| value.is_none()).map(|(key, _)| key);
+        let count = deleted.clone().count();
+        let Some(root) = self.root.filter(|_| count > 0) else { return Ok(0) };
+        let keys: Vec<_> = deleted.step_by(count.div_ceil(MOST_SAMPLES)).collect();
+        Ok(value_bytes(&self.source, root, &keys)? / keys.len())
+    }
+
     /// Adds a piece after the run's last.
     fn append(&mut self, run: &mut Run, edits: Edits<'_>) -> Result<()> {
         let (mut hashes, mut weight, mut last) = (Vec::new(), 0, &[][..]);
-        for edit in edits.clone() {
-            hashes.push(KeyHash::of(edit.0));
-            (weight, last) = (weight + self.weight(edit) as u64, edit.0);
+        // Twice, so that the runs outweigh a tree of which half is dead.
+        let tombstone_weight = 2 * self.mean_hidden_bytes(edits.clone())?;
+        for edit @ (key, value) in edits.clone() {
+            hashes.push(KeyHash::of(key));
+            let least = if value.is_none() { tombstone_weight } else { 0 };
+            (weight, last) = (weight + self.weight(edit).max(least) as u64, key);
         }
         let first = edits.first.expect("a piece has rows").0.into();
         let [root, filter, extents] = self.write_piece(edits, &filter::build(&hashes))?;

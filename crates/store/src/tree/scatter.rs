@@ -115,3 +115,24 @@ pub(super) fn table_bytes(source: &Source, at: Pointer, table: u8) -> Result<u64
     let sizes = samples.into_iter().filter(|(_, times)| *times > 0);
     sizes.map(|(nth, times)| Ok(times as u64 * table_bytes(source, block.child(nth), table)?)).sum()
 }
+
+/// The total length of the tree's values at these sorted keys. Each level's blocks are asked for together.
+pub(super) fn value_bytes(source: &Source, root: Pointer, keys: &[&[u8]]) -> Result<usize> {
+    let (mut pointers, mut their_keys, mut bytes) = (vec![root], vec![keys], 0);
+    while !pointers.is_empty() {
+        let blocks = source.blocks(&std::mem::take(&mut pointers), Keep::Never)?;
+        for (block, keys) in blocks.iter().zip(std::mem::take(&mut their_keys)) {
+            if block.level() == 0 {
+                for row in keys.iter().filter_map(|key| block.search(key, None).ok()).map(|nth| block.row(nth)) {
+                    bytes += if row.indirect { Pointer::decode(row.value).bytes as usize } else { row.value.len() };
+                }
+                continue;
+            }
+            for keys in keys.chunk_by(|one, next| block.child_for(one) == block.child_for(next)) {
+                pointers.push(block.child(block.child_for(keys[0])));
+                their_keys.push(keys);
+            }
+        }
+    }
+    Ok(bytes)
+}

@@ -97,3 +97,33 @@ fn a_stopped_copy_is_backed_up_with_its_whole_log_and_restored_as_the_only_one()
     let store = open(&fresh).unwrap();
     assert!(store.ballot().is_empty() && recovered(&store).unwrap() == rows);
 }
+
+#[test]
+fn the_log_is_recycled_while_a_backup_waits_for_its_own_disk() {
+    /// The store goes on being written during the backup's first write.
+    struct Slow<'a>(Option<&'a Store>, Vec<u8>);
+
+    impl std::io::Write for Slow<'_> {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            if let Some(store) = self.0.take() {
+                for number in 0..1000 {
+                    store.append_record(put(b"key", &[1; 1000], number % 5 == 0));
+                    settle(store).unwrap();
+                }
+            }
+            self.1.write(bytes)
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let (disk, other) = (SimDisk::new(1), SimDisk::new(2));
+    let (store, rows) = filled(&disk, 1, 80);
+    let (before, mut to) = (disk.used_bytes(), Slow(Some(&store), Vec::new()));
+    store.backup(&mut to).unwrap();
+    assert!(disk.used_bytes() < before + 100_000, "{before} bytes became {}", disk.used_bytes());
+    restore(&other, &to.1).unwrap();
+    assert!(recovered(&open(&other).unwrap()).unwrap() == rows);
+}

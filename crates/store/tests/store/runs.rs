@@ -149,6 +149,24 @@ fn the_space_of_deleted_random_keys_is_used_again() {
 }
 
 #[test]
+fn the_space_of_long_rows_under_random_keys_is_used_again() {
+    // The second length is stored outside the leaves, which are mostly those of short rows that stay.
+    for (length, short_rows) in [(400, 0), (4000, 20_000)] {
+        let disk = SimDisk::new(1);
+        let (store, value) = (roomy(&disk), vec![7; length]);
+        write(&store, 1 << 20..(1 << 20) + short_rows, Some(&[7; 10]));
+        let before = disk.used_bytes();
+        write(&store, 0..500, Some(&value));
+        for first in (0..6000).step_by(50) {
+            write(&store, first..first + 50, None);
+            write(&store, first + 500..first + 550, Some(&value));
+        }
+        let (grown, live) = (disk.used_bytes() - before, 500 * length as u64);
+        assert!(grown < 4 * live, "{grown} bytes for {live}");
+    }
+}
+
+#[test]
 fn damage_anywhere_in_a_run_is_found_in_the_background() {
     let original = SimDisk::new(1);
     let store = roomy(&original);
