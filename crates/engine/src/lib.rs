@@ -124,7 +124,9 @@ impl Engine {
     }
 
     fn can_crank(&self) -> bool {
-        self.gate.unsynced_bytes() < self.options.max_unsynced_bytes && !self.kernel.is_stalled()
+        // On a full disk, a kernel that has stalled still answers its clients.
+        self.gate.unsynced_bytes() < self.options.max_unsynced_bytes
+            && (!self.kernel.is_stalled() || self.kernel.is_space_low())
     }
 
     /// The storage has moved to a later checkpoint.

@@ -78,6 +78,7 @@ impl Recovery {
         for change in record::changes(record) {
             match change.map_err(|_| BootError::Malformed)? {
                 Change::Put { key: META_KEY, value } => *meta = decode_meta(value)?,
+                Change::Put { key: record::OWED_KEY, .. } => {}
                 change @ (Change::Put { key, .. } | Change::Create { key, .. } | Change::Delete { key }) => {
                     let table = key.first().and_then(|tag| tables.get_mut(usize::from(*tag).checked_sub(1)?));
                     table.and_then(|table| table.replay(change)).ok_or(BootError::Malformed)?;

@@ -30,6 +30,13 @@ const IDLE_EPOCH_SHARE: usize = 32;
 const IDLE_CACHE_BYTES: usize = 4 << 20;
 /// A log that cannot grow must reuse its segments, and only a checkpoint frees those.
 const LOW_SPACE_EPOCH_BYTES: usize = 16 << 10;
+/// So the kernel stalls once it has logged this much with no checkpoint, rather than run the log out of room.
+const LOW_SPACE_STALL_BYTES: usize = 2 << 20;
+/// What the store sets aside for each thing that is unfinished. A call that waits may yet send, and store a result. A
+/// promise may get an error that is kept for a client. An entry of an outbox may become a dead letter.
+const OWED_PER_CALL_BYTES: u64 = 384;
+const OWED_PER_PROMISE_BYTES: u64 = 192;
+const OWED_PER_ENTRY_BYTES: u64 = 32;
 /// A step is full once it has written this share of an epoch, within these bounds.
 const STEPS_PER_EPOCH: u64 = 4;
 const STEP_BYTES: (u64, u64) = (2 << 10, 4 << 20);
@@ -39,6 +46,8 @@ pub(crate) struct Log {
     backing: Rc<Backing>,
     /// Bytes logged in this epoch.
     logged_bytes: usize,
+    /// And while space has been low, since the last checkpoint.
+    low_space_bytes: usize,
     /// Each epoch that no checkpoint covers yet, and its volume.
     uncovered: VecDeque<(u32, usize)>,
     /// What had been written when this step began, and this batch.
@@ -61,6 +70,7 @@ impl Log {
         Self {
             backing,
             logged_bytes: 0,
+            low_space_bytes: 0,
             uncovered: VecDeque::new(),
             before_step_bytes: 0,
             before_batch_bytes: 0,
@@ -133,6 +143,7 @@ impl Log {
         if epoch > backing.checkpointed.get() {
             backing.checkpointed.set(epoch);
             backing.last_stored_id.set(last_id);
+            self.low_space_bytes = 0;
             self.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
             self.eviction.get_or_insert((0, 0));
             (self.spare_job_steps, self.spare_collection_steps) = (SPARE_STEPS, SPARE_STEPS);
@@ -202,7 +213,8 @@ impl Kernel {
     }
 
     fn write_record(&mut self, ends_idle: bool) -> Vec<u8> {
-        let most_bytes = if self.is_space_low() { LOW_SPACE_EPOCH_BYTES } else { usize::MAX };
+        let (is_space_low, owed_bytes) = (self.is_space_low(), self.owed_bytes());
+        let most_bytes = if is_space_low { LOW_SPACE_EPOCH_BYTES } else { usize::MAX };
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
         let (mut tables, changed) = (self.db.all(&mut self.graph), log.backing.changed.take());
@@ -215,9 +227,13 @@ impl Kernel {
         writer.put(false, |key| key.extend_from_slice(META_KEY), &self.meta);
         changed.for_each(|nth| tables[nth].log(&mut writer));
 
-        let bytes = writer.size_bytes();
-        let volume = log.volume().max((log.logged_bytes + bytes) / 2);
+        let volume = log.volume().max((log.logged_bytes + writer.size_bytes()) / 2);
         let ends_epoch = ends_idle || volume >= self.limits.checkpoint_bytes.min(most_bytes);
+        if ends_epoch {
+            writer.put(false, |key| key.extend_from_slice(record::OWED_KEY), &owed_bytes);
+        }
+        let bytes = writer.size_bytes();
+        log.low_space_bytes = if is_space_low { log.low_space_bytes + bytes } else { 0 };
         log.note_record(bytes, ends_epoch);
         log.last_record_us = self.clock.now.steady_us;
         log.epoch_ended_idle = ends_idle;
@@ -226,9 +242,17 @@ impl Kernel {
         writer.finish(ends_epoch)
     }
 
+    /// How much the store may grow as all that has begun is finished, whether it succeeds or fails.
+    fn owed_bytes(&self) -> u64 {
+        (self.db.suspended.len() + self.db.tasks.len() + self.db.behind.len()) * OWED_PER_CALL_BYTES
+            + self.meta.open_promises * OWED_PER_PROMISE_BYTES
+            + self.peers.outbox.entries * OWED_PER_ENTRY_BYTES
+    }
+
     pub(crate) fn idle_epoch_end_at(&self) -> Option<u64> {
-        let worthwhile = self.log.volume() > self.limits.checkpoint_bytes / IDLE_EPOCH_SHARE;
-        if worthwhile {
+        // A few bytes of deletes can free much of a full disk.
+        let least_bytes = if self.is_space_low() { 0 } else { self.limits.checkpoint_bytes / IDLE_EPOCH_SHARE };
+        if self.log.volume() > least_bytes {
             return Some(self.log.last_record_us + IDLE_EPOCH_US);
         }
         // Calls that only read fill the cache, and write no record.
@@ -249,9 +273,10 @@ impl Kernel {
         self.is_at_hand(Waiter::Checkpoint, |kernel| kernel.log.checkpointed());
     }
 
-    /// Checkpoints are too far behind. `work` does nothing, and requests wait or are refused, until the next one.
+    /// Checkpoints are too far behind. `work` runs nothing, and requests wait or are refused, until the next one.
     pub fn is_stalled(&self) -> bool {
         self.log.uncovered_bytes() >= STALL_EPOCHS * self.limits.checkpoint_bytes
+            || (self.is_space_low() && self.log.low_space_bytes >= LOW_SPACE_STALL_BYTES && !self.log.uncovered.is_empty())
     }
 
     pub(crate) fn checkpoints_are_behind(&self) -> bool {

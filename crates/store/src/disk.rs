@@ -60,6 +60,11 @@ pub trait File: Send + Sync {
         Ok(true)
     }
 
+    /// How much more the disk says that it can hold, or `u64::MAX` if it does not say. A write may still find it full.
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Like `read_at`, into a new buffer.
     fn read_new(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
         let mut buffer = vec![0; bytes];

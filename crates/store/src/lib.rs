@@ -93,7 +93,7 @@ pub struct Options {
     pub scattered_pages: usize,
     /// The rows that one step of a merge moves.
     pub merge_bytes: usize,
-    /// The most that is set aside for draining on a full disk. A small store sets aside less.
+    /// What is set aside for a full disk, beyond what is known to be owed. A small store sets aside less.
     pub reserve_bytes: u64,
     /// [`Store::keep_log_from`] holds back this much log, or as much as the checkpoint's size if that is more. A
     /// fixed limit would let the log run out each time that a large checkpoint is sent.

@@ -310,11 +310,12 @@ impl Log {
         state.is_idle = later.all(|slot| slot.data_bytes == 0);
         state.index.epoch_ends.retain(|&end| end > index);
         self.leisure.set_ready_epochs(state.ready_epoch_ends().count());
-        while state.index.base.index < index
-            && (state.index.base.index + 1 < state.keep_from || state.index.held_bytes > most_kept_bytes)
-        {
-            state.index.pop_front();
-        }
+        state.let_go(index, most_kept_bytes);
+    }
+
+    /// Drops what it need not keep of the entries up to `index`, which a checkpoint covers.
+    pub fn let_go(&self, index: u64, most_kept_bytes: u64) {
+        self.state.lock().let_go(index, most_kept_bytes);
     }
 
     /// Where the next group will go, unless it starts a segment.
@@ -387,11 +388,15 @@ impl Log {
         Ok(())
     }
 
-    /// The new space that a checkpoint of the log might take, and the next two segments.
+    /// The space for what is logged until checkpoints have freed a segment.
     pub fn bytes_to_drain(&self) -> u64 {
         let state = self.state.lock();
         let segment_bytes = state.current().room_bytes.min(self.options.segment_bytes);
-        state.index.held_bytes / 2 + 2 * segment_bytes + DRAINING_SEGMENTS * self.options.first_segment_bytes
+        2 * segment_bytes + DRAINING_SEGMENTS * self.options.first_segment_bytes
+    }
+
+    pub fn spare_bytes(&self) -> u64 {
+        self.state.lock().spares.iter().map(|segment| segment.room_bytes).sum()
     }
 
     /// Those that hold entries, or will.
@@ -410,6 +415,14 @@ impl Log {
 impl State {
     fn current(&self) -> &Arc<Segment> {
         self.written.back().expect("the segment being written is never recycled")
+    }
+
+    fn let_go(&mut self, index: u64, most_kept_bytes: u64) {
+        while self.index.base.index < index
+            && (self.index.base.index + 1 < self.keep_from || self.index.held_bytes > most_kept_bytes)
+        {
+            self.index.pop_front();
+        }
     }
 
     fn ready_epoch_ends(&self) -> impl Iterator<Item = u64> {

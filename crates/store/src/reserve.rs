@@ -1,28 +1,57 @@
-//! Space set aside so that a kernel whose disk fills can still checkpoint, and so drain.
+//! Space set aside so that a kernel whose disk fills can still finish what it has begun, checkpoint, and so drain.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
-use crate::{Disk, Error, File, Result};
+use crate::{Disk, Error, File, Options, Result};
 
 pub(crate) struct Reserve {
     file: Arc<dyn File>,
-    most_bytes: u64,
+    most_slack_bytes: u64,
+    /// A busy log rises and falls by this much with each checkpoint, which is no reason to give space back.
+    swing_bytes: u64,
+}
+
+/// What the store would need if the disk filled now, and what it has for that already.
+pub(crate) struct Needs {
+    /// What the kernel's unfinished work may add.
+    pub owed_bytes: u64,
+    /// The log that no checkpoint covers.
+    pub uncovered_bytes: u64,
+    /// A checkpoint may write again as much as `rows` holds.
+    pub rows_bytes: u64,
+    /// For the log's next segments.
+    pub log_bytes: u64,
+    pub free_in_rows_bytes: u64,
+    pub free_in_log_bytes: u64,
 }
 
 impl Reserve {
-    pub fn open(disk: &dyn Disk, most_bytes: u64) -> Result<Self> {
-        Ok(Self { file: disk.open("reserve")?, most_bytes })
+    pub fn open(disk: &dyn Disk, options: &Options) -> Result<Self> {
+        Ok(Self { file: disk.open("reserve")?, most_slack_bytes: options.reserve_bytes, swing_bytes: options.net_bytes })
     }
 
-    /// Holds about `needed_bytes`, up to the limit. After a shortage it asks for twice that, so that the space it gave
-    /// up is not mistaken for space that has come back.
-    pub fn fill(&self, needed_bytes: u64, after_shortage: bool) -> Result<()> {
-        let wanted = needed_bytes.next_multiple_of(self.most_bytes.div_ceil(64).max(1)).min(self.most_bytes);
-        if after_shortage {
-            self.file.allocate(2 * wanted)?;
+    /// Holds what is owed, and some slack. After a shortage it asks for the slack twice, so that the space it gave up is
+    /// not mistaken for space that has come back.
+    pub fn fill(&self, needs: &Needs, after_shortage: bool) -> Result<()> {
+        let slack = (needs.rows_bytes + needs.log_bytes).min(self.most_slack_bytes);
+        // The log cannot use the free pages of `rows`.
+        let least = needs.log_bytes.min(slack).saturating_sub(needs.free_in_log_bytes);
+        let with = |slack: u64| {
+            let bytes = (needs.owed_bytes + needs.uncovered_bytes + slack).saturating_sub(needs.free_in_rows_bytes);
+            bytes.max(least).next_multiple_of(self.most_slack_bytes.div_ceil(64).max(1))
+        };
+        let (size, wanted) = (self.file.size()?, with(slack));
+        let asked = if after_shortage { with(2 * slack) } else { wanted };
+        // A try that fails holds all the free space for a moment, in which a write of the log would fail.
+        if asked.saturating_sub(size) > self.file.free_bytes() {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
+        if asked > size {
+            self.file.allocate(asked)?;
+        }
+        let swing = if needs.uncovered_bytes == 0 { 0 } else { self.swing_bytes };
+        if asked > wanted || size > self.most_slack_bytes.max(2 * wanted + swing) {
             self.file.truncate(wanted)?;
-        } else if self.file.size()? < wanted {
-            self.file.allocate(wanted)?;
         }
         Ok(())
     }

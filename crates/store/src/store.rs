@@ -127,7 +127,7 @@ impl Store {
             state: Mutex::new((twin, state)),
             state_file,
             identity,
-            reserve: Reserve::open(&*disk, options.reserve_bytes)?,
+            reserve: Reserve::open(&*disk, &options)?,
             space_low: false.into(),
             failure: OnceLock::new(),
         })))

@@ -44,6 +44,8 @@ use crate::{
 };
 
 pub(crate) const ROWS_FILE: &str = "rows";
+/// A long value needs its pages in a row, so fewer free pages together than this are not counted on.
+const USABLE_PAGES: u64 = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -159,15 +161,35 @@ impl Tree {
         self.space.end() * u64::from(self.version().header.page_bytes)
     }
 
-    /// Starts from the latest version's rows. Only one draft may exist at a time.
-    pub fn draft(&mut self, pace: Pace) -> Result<Draft> {
-        self.free_unread();
+    /// What any draft could write without lengthening the file.
+    pub fn free_bytes(&self) -> Result<u64> {
+        let version = self.version();
+        let within = self.space.free_in_lots_of(USABLE_PAGES) * u64::from(version.header.page_bytes);
+        Ok(within + version.pages.file.size()?.saturating_sub(self.file_bytes()))
+    }
+
+    pub fn has_old_versions(&self) -> bool {
+        !self.retired.is_empty()
+    }
+
+    /// Frees the pages of versions that are no longer read, and shrinks the file. No draft may exist.
+    pub fn tidy(&mut self, pace: &Pace) -> Result<()> {
+        if self.retired.iter().any(|retired| retired.version.strong_count() == 0) {
+            self.free_unread();
+        }
         let version = self.version();
         let file = &version.pages.file;
         // Shrinking by less would give up space that the next checkpoint needs, perhaps on a full disk.
         if file.size()? > 2 * self.file_bytes() + (1 << 26) {
             pace.shrink(&**file, self.file_bytes() + (1 << 26))?;
         }
+        Ok(())
+    }
+
+    /// Starts from the latest version's rows. Only one draft may exist at a time.
+    pub fn draft(&mut self, pace: Pace) -> Result<Draft> {
+        self.tidy(&pace)?;
+        let version = self.version();
         let mut draft = Draft::new(&version, self.space.clone(), pace);
         draft.freed.extend(version.header.free_list_extent());
         version.header.layout.into_iter().for_each(|layout| draft.free(layout));

@@ -21,6 +21,7 @@ pub(crate) struct Upkeep {
     check_at_us: u64,
     age_at_us: u64,
     look_at_us: u64,
+    tidy_at_us: u64,
 }
 
 impl Upkeep {
@@ -36,6 +37,7 @@ impl Upkeep {
             check_at_us: period_us / 4 + options.salt % (period_us / 4 + 1),
             age_at_us: period_us,
             look_at_us: period_us / LOOKS_PER_PERIOD,
+            tidy_at_us: u64::MAX,
         }
     }
 
@@ -44,7 +46,7 @@ impl Upkeep {
     }
 
     pub fn due_in_us(&self) -> u64 {
-        self.check_at_us.min(self.age_at_us).saturating_sub(self.now_us)
+        self.check_at_us.min(self.age_at_us).min(self.tidy_at_us).saturating_sub(self.now_us)
     }
 
     /// It wakes no thread, so a kernel's only copy looks whenever it has other upkeep.
@@ -54,6 +56,12 @@ impl Upkeep {
 
     pub fn looked(&mut self) {
         self.look_at_us = self.now_us.saturating_add(self.period_us / LOOKS_PER_PERIOD);
+    }
+
+    /// A reader says nothing when it leaves an old version, so the store must look again.
+    pub fn expect_freed_pages(&mut self, are_expected: bool) {
+        let soon_us = self.now_us.saturating_add(self.period_us.div_ceil(LOOKS_PER_PERIOD));
+        self.tidy_at_us = if are_expected { soon_us } else { u64::MAX };
     }
 
     pub fn take_ageing(&mut self) -> bool {

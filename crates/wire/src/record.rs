@@ -6,6 +6,9 @@
 //! The log is divided into **epochs**, and a flag marks the last record of each. A checkpoint always covers whole
 //! epochs. The kernel relies on that to forget rows that are born and die within one.
 
+/// The one row that the store reads: a postcard `u64`, the bytes that finishing what the kernel has begun may add.
+pub const OWED_KEY: &[u8] = &[0, 0];
+
 const ENDS_EPOCH: u8 = 1;
 const PUT: u8 = 0;
 const CREATE: u8 = 1;

@@ -1,4 +1,5 @@
 mod clients;
 mod dialling;
+mod full_disk;
 mod gate;
 mod support;

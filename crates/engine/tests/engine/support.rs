@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::{CodeId, Delivery, End, Host, NULL_BODY, Time, Value, ValueBuf, Vm};
+use vatkeep_abi::{CodeId, Delivery, End, Host, Key, MapId, NULL_BODY, Time, Value, ValueBuf, Vm};
 use vatkeep_engine::{Action, Closing, ConnId, Engine, Options, Side};
 use vatkeep_kernel::{
     Boot, ClientValue, Limits, Now, Recovery, Reply, Request, RequestId, Start, Storage,
@@ -19,7 +19,7 @@ impl Storage for NoCheckpoint {
     fn scan(&mut self, _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {}
 }
 
-/// Its root answers `make` with a new object, and every other call with `null`.
+/// Its root answers `make` with a new object, keeps the arguments of the last `stow`, and answers every other call with `null`.
 struct Echo;
 
 impl Vm for Echo {
@@ -32,6 +32,11 @@ impl Vm for Echo {
         match delivery {
             Delivery::Start { .. } | Delivery::Call { method: "make", .. } => {
                 (End::Return(ValueBuf::reference(host.create(0, null).unwrap())), 1)
+            }
+            Delivery::Call { target, method: "stow", args, .. } => {
+                let (map, key) = (MapId { owner: target, number: 0 }, Key { object: None, bytes: b"key" });
+                host.map_set(map, key, Some(args)).unwrap();
+                (End::Return(null.to_buf()), 1)
             }
             _ => (End::Return(null.to_buf()), 1),
         }

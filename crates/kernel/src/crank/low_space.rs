@@ -3,6 +3,7 @@
 //! What room is left must last until all that has begun is finished, or money stays frozen at other kernels. The kernel
 //! cannot know what a call means, but it sees what the call's first crank would do. One that only adds to the store
 //! begins something, as a reserve does. One that also takes something out finishes something, as a commit does.
+//! Either may also make rows longer, but only by a little.
 //! Only peers' calls are judged so. Clients' are refused at the door, and a call between vats here is part of something
 //! that has begun.
 
@@ -14,8 +15,13 @@ use super::{
 };
 use crate::{
     Kernel,
-    state::{Found, Listener, ReplyTo},
+    state::{Found, Kind, Listener, Message, ReplyTo, Slot},
 };
+
+/// How much a crank may add to what it replaces: enough for a count or a flag, or if it finishes something, for a record
+/// of that.
+const GROWTH_BYTES: u64 = 64;
+const FINISHING_GROWTH_BYTES: u64 = 16 << 10;
 
 impl Kernel {
     /// The rejection for a crank that has run to `end`, if there is no room for it.
@@ -39,8 +45,38 @@ impl Kernel {
             adds |= write.value.is_some() && write.stored == Found::ABSENT;
             removes |= write.value.is_none() && write.stored != Found::ABSENT;
         }
+        let grows = self.growth_bytes(draft, end) > if removes { FINISHING_GROWTH_BYTES } else { GROWTH_BYTES };
         let text = "the disk of the target's kernel is full, so it takes no new work";
-        (adds && !removes).then(|| Rejection::new(Code::QueueFull, Effect::DidNotRun, text))
+        (grows || (adds && !removes)).then(|| Rejection::new(Code::QueueFull, Effect::DidNotRun, text))
+    }
+
+    /// What the crank stores and sends, less what that replaces.
+    fn growth_bytes(&mut self, draft: &Draft, end: &End) -> u64 {
+        let mut added = if let End::Wait { state, .. } = end { state.body.len() as u64 } else { 0 };
+        let mut freed = 0;
+        for (slot, change) in &draft.handles {
+            if let Change::Created { state, revoked: false, .. } | Change::Written { state, .. } = change {
+                added += state.size_bytes();
+            }
+            if let (Slot::Object(id), Change::Written { .. } | Change::Revoked) = (slot, change)
+                && let Kind::Local(local) = &self.graph.object(*id).kind
+            {
+                freed += local.state.size_bytes();
+            }
+        }
+        for write in &draft.maps.all {
+            let entry_bytes = |value: &Message| write.key.3.len() as u64 + value.size_bytes();
+            added += write.value.as_ref().map_or(0, entry_bytes);
+            if write.stored != Found::ABSENT {
+                freed += self.db.maps.get(&write.key).map_or(0, entry_bytes);
+            }
+        }
+        for act in &draft.acts {
+            if let Act::Send { call, .. } = act {
+                added += call.args.size_bytes();
+            }
+        }
+        added.saturating_sub(freed)
     }
 
     fn is_from_peer(&mut self, reply: ReplyTo) -> bool {

@@ -122,6 +122,11 @@ impl Kernel {
         self.scheduler.lap_ns();
         self.evict(budget_us);
         if !self.is_running() || self.is_stalled() {
+            // This stall lasts until someone finds space, and every new call will be refused anyway.
+            while self.is_running() && self.is_space_low() && self.take_request() {
+                self.finish_step();
+                self.log.footprints().end_step();
+            }
             return self.eviction_is_due();
         }
         let until_ns = self.scheduler.clock_ns.saturating_add(budget_us.saturating_mul(1000));

@@ -188,6 +188,11 @@ impl File for RealFile {
         leads_to(&self.path, &self.file)
     }
 
+    fn free_bytes(&self) -> u64 {
+        let volume = rustix::fs::fstatvfs(&self.file).ok().filter(|volume| volume.f_blocks > 0);
+        volume.map_or(u64::MAX, |volume| volume.f_bavail.saturating_mul(volume.f_frsize))
+    }
+
     /// Any failure is left for the read that waits to meet.
     #[cfg(target_os = "linux")]
     fn read_cached(&self, offset: u64, bytes: usize) -> io::Result<Option<Vec<u8>>> {

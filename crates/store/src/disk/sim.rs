@@ -311,6 +311,11 @@ impl File for SimFile {
         Ok(self.begin(0)?.files[self.file].seen.len() as u64)
     }
 
+    fn free_bytes(&self) -> u64 {
+        let state = self.disk.0.lock();
+        state.capacity.map_or(u64::MAX, |most| most.saturating_sub(state.used_bytes()))
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.begin(1)?.files[self.file].seen.truncate(size as usize);
         Ok(())

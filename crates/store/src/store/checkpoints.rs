@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::Store;
 use crate::{
-    Kind, Position, Result,
+    Error, Kind, Options, Position, Result,
     log::Cursor,
     net::Net,
     pace::Pace,
@@ -20,6 +20,10 @@ const BUSY_SHARE: u64 = 32;
 /// up with as many generations, and the next gains a run in 6^6 checkpoints.
 const MOST_OWED_FACTOR: u64 = 6;
 const MERGE_RETRY_US: u64 = 5_000_000;
+/// While space is low, a checkpoint may take this share of what is left before it is made frugally instead.
+const LAVISH_SHARE: u64 = 4;
+/// And a step of a merge is this share of the usual one.
+const LOW_SPACE_STEP_SHARE: usize = 8;
 
 pub(super) struct Rows {
     pub tree: Tree,
@@ -33,7 +37,45 @@ pub(super) struct Rows {
 
 impl Store {
     pub(super) fn checkpoint(&self) -> Result<bool> {
-        let Rows { tree, net: spare, arriving: None, arrears } = &mut *self.0.rows.lock() else {
+        match self.change_rows(|rows| self.try_checkpoint(rows, false)) {
+            Err(error) if error.is_disk_full() && self.is_space_low() && self.0.failure.get().is_none() => {
+                self.change_rows(|rows| self.try_checkpoint(rows, true))
+            }
+            made => made,
+        }
+    }
+
+    pub(super) fn merge(&self) -> Result<bool> {
+        self.change_rows(|rows| self.try_merge(rows))
+    }
+
+    /// A draft that finds the disk full gives back what it has taken, unless its header may have been saved.
+    fn change_rows(&self, change: impl FnOnce(&mut Rows) -> Result<bool>) -> Result<bool> {
+        let (rows, file) = (&mut *self.0.rows.lock(), &self.0.pages.file);
+        let size = file.size()?;
+        let changed = change(rows);
+        if changed.as_ref().is_err_and(Error::is_disk_full) && self.0.failure.get().is_none() {
+            file.truncate(size.min(file.size()?))?;
+        }
+        changed
+    }
+
+    /// Keeps the draft from lengthening the file by more than `share` gives it of the disk's free space.
+    fn ration(&self, draft: &mut Draft, share: impl FnOnce(u64) -> u64) -> Result<()> {
+        let file = &self.0.pages.file;
+        draft.most_file_bytes = file.size()?.saturating_add(share(file.free_bytes()));
+        Ok(())
+    }
+
+    /// How much log may be kept for other copies. One that is only a little behind never needs a refill for want of it.
+    pub(super) fn most_kept_log_bytes(&self, tree: &Tree) -> u64 {
+        let Options { kept_log_bytes, net_bytes, .. } = self.0.options;
+        let free_bytes = if self.is_space_low() { 0 } else { self.0.pages.file.free_bytes() };
+        kept_log_bytes.max(tree.file_bytes()).min(free_bytes.max(net_bytes))
+    }
+
+    fn try_checkpoint(&self, rows: &mut Rows, is_frugal: bool) -> Result<bool> {
+        let Rows { tree, net: spare, arriving: None, arrears } = rows else {
             return Ok(false);
         };
         let header = tree.version().header.clone();
@@ -54,8 +96,11 @@ impl Store {
             (position.expect("an epoch has an entry"), members.unwrap_or(header.members));
         net.sort(&mut pace);
         let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_epochs() - 1))?;
-        let run_bytes = draft.checkpoint(&mut net, &self.0.options)?;
-        let most_kept_bytes = self.0.options.kept_log_bytes.max(tree.file_bytes());
+        if self.is_space_low() && !is_frugal {
+            self.ration(&mut draft, |free_bytes| free_bytes / LAVISH_SHARE)?;
+        }
+        let run_bytes = draft.checkpoint(&mut net, &self.0.options, is_frugal)?;
+        let most_kept_bytes = self.most_kept_log_bytes(tree);
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
         self.publish(tree, draft, position, log_start, members, trim)?;
         let most_steps = (MOST_OWED_FACTOR * run_bytes).div_ceil(self.0.options.merge_bytes as u64);
@@ -68,8 +113,8 @@ impl Store {
     }
 
     /// A checkpoint that is ready goes first, unless merges are falling behind.
-    pub(super) fn merge(&self) -> Result<bool> {
-        let Rows { tree, arriving: None, arrears, .. } = &mut *self.0.rows.lock() else { return Ok(false) };
+    fn try_merge(&self, rows: &mut Rows) -> Result<bool> {
+        let Rows { tree, arriving: None, arrears, .. } = rows else { return Ok(false) };
         let (epochs, now_us) = (self.0.log.ready_epochs(), self.0.upkeep.lock().now_us);
         *arrears = tree.version().arrears().min(*arrears);
         let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
@@ -81,11 +126,13 @@ impl Store {
         self.0.merge_at_us.store(now_us + MERGE_RETRY_US, Relaxed);
         let Header { position, log_start, members, .. } = tree.version().header.clone();
         let mut draft = tree.draft(self.0.log.pace(epochs + tree.version().arrears()))?;
+        let mut options = self.0.options;
         if self.is_space_low() {
-            // What the reserve gave up is for checkpoints and the log.
-            draft.most_file_bytes = self.0.pages.file.size()?;
+            // What the reserve gave up is for checkpoints and the log first.
+            self.ration(&mut draft, |free_bytes| free_bytes.saturating_sub(self.0.log.bytes_to_drain()) / 2)?;
+            options.merge_bytes = options.merge_bytes.div_ceil(LOW_SPACE_STEP_SHARE);
         }
-        draft.merge(&self.0.options, is_owed)?;
+        draft.merge(&options, is_owed)?;
         self.publish(tree, draft, position, log_start, members, || {})?;
         self.0.merge_at_us.store(0, Relaxed);
         Ok(true)
@@ -127,7 +174,7 @@ mod tests {
     use vatkeep_wire::record::{self, Change};
 
     use super::*;
-    use crate::{Options, SimDisk};
+    use crate::SimDisk;
 
     #[test]
     fn memory_for_netting_is_kept_only_while_the_log_grows_fast() {

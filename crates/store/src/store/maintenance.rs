@@ -2,8 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{STATE_FILE, Store};
-use crate::{Error, Result, tree::ROWS_FILE, upkeep::SLICE_BYTES};
+use vatkeep_wire::record::OWED_KEY;
+
+use super::{Rows, STATE_FILE, Store};
+use crate::{Error, Result, reserve::Needs, tree::View, tree::ROWS_FILE, upkeep::SLICE_BYTES};
 
 struct Round<'a> {
     store: &'a Store,
@@ -29,6 +31,10 @@ impl Round<'_> {
     fn run(&mut self) -> Result<(), Exit> {
         let (store, was_low) = (self.store, self.store.is_space_low());
         store.look_for_files()?;
+        store.0.upkeep.lock().expect_freed_pages(false);
+        if was_low || store.0.log.ready_epochs() == 0 {
+            store.give_back()?;
+        }
         // Space that the reserve has given up goes to the checkpoint first, since that frees segments.
         if !was_low {
             self.prepare_segments()?;
@@ -45,8 +51,7 @@ impl Round<'_> {
             self.prepare_segments()?;
         }
         if !self.is_short {
-            let needed_bytes = self.rows_bytes() + store.0.log.bytes_to_drain();
-            self.unless_full(store.0.reserve.fill(needed_bytes, was_low))?;
+            self.unless_full(store.0.reserve.fill(&store.needs()?, was_low))?;
         }
         store.0.space_low.store(self.is_short, Relaxed);
         if self.is_short || (!has_news && store.0.log.ready_epochs() == 0) {
@@ -123,6 +128,34 @@ impl Store {
     /// it can. One of several fails at once, since the others can refill it.
     pub fn damage(&self) -> Option<Error> {
         self.0.lost_file.lock().clone().or_else(|| self.0.damage.lock().clone())
+    }
+
+    /// Frees what the next checkpoint would, since a kernel that is quiet, or refuses all work, makes none.
+    fn give_back(&self) -> Result<()> {
+        let Rows { tree, arriving: None, .. } = &mut *self.0.rows.lock() else { return Ok(()) };
+        tree.tidy(&self.0.log.pace(0))?;
+        self.0.upkeep.lock().expect_freed_pages(tree.has_old_versions());
+        self.0.counters.rows_file_bytes.store(tree.file_bytes(), Relaxed);
+        if self.is_space_low() {
+            self.0.log.let_go(tree.version().header.position.index, self.most_kept_log_bytes(tree));
+        }
+        Ok(())
+    }
+
+    fn needs(&self) -> Result<Needs> {
+        let (tree, log) = (&self.0.rows.lock().tree, &self.0.log);
+        let (version, mut owed_bytes) = (tree.version(), 0_u64);
+        let uncovered_bytes = log.bytes_after(version.header.position.index);
+        // Damage is for the background check to report, or for the read that cannot do without the page.
+        _ = View::bulk(version).get(OWED_KEY, &mut |row| owed_bytes = postcard::from_bytes(row).unwrap_or(0));
+        Ok(Needs {
+            owed_bytes,
+            uncovered_bytes,
+            rows_bytes: tree.file_bytes(),
+            log_bytes: log.bytes_to_drain(),
+            free_in_rows_bytes: tree.free_bytes()?,
+            free_in_log_bytes: log.spare_bytes(),
+        })
     }
 
     /// Writes to a file that has lost its name succeed, and are gone at the next start.

@@ -24,12 +24,12 @@ const MOST_SAMPLES: usize = 128;
 const DRAINED_SHARE: usize = 32;
 
 impl Draft {
-    /// Applies a sorted net. Returns how many bytes went into runs.
-    pub fn checkpoint(&mut self, net: &mut Net, options: &Options) -> Result<u64> {
+    /// Applies a sorted net. Returns how many bytes went into runs, which take more of them if it `is_frugal`.
+    pub fn checkpoint(&mut self, net: &mut Net, options: &Options, is_frugal: bool) -> Result<u64> {
         self.source.pages.zones.add(net.sorted(), &mut self.pace);
         for (tag, table) in net.tables_mut() {
             let (source, root, page_bytes) = (&self.source, self.root, self.page_bytes);
-            Sorter { source, root, page_bytes, scattered_pages: options.scattered_pages }
+            Sorter { source, root, page_bytes, scattered_pages: options.scattered_pages, is_frugal }
                 .set_aside(table, self.layout.runs(tag.into()))?;
             if table.aside().first.is_some() {
                 let mut run = Run::default();

@@ -195,7 +195,7 @@ impl View {
         }
     }
 
-    fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<()> {
+    pub fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<()> {
         let Self { version, source, fingers, .. } = self;
         let mut show =
             |row: Row<'_>| source.value(row).map(|value| value.into_iter().for_each(|value| found(&value)));

@@ -19,12 +19,18 @@ use crate::{Result, net::Table};
 const DENSE_SHARE: usize = 4;
 /// A delete weighs this share of a page, so that a queue of long rows is dense.
 const DELETE_SHARE: usize = 16;
+/// When space is scarce, changes are scattered unless they are this share of their leaf, and this many such leaves are
+/// worth a run.
+const FRUGAL_DENSE_SHARE: usize = 2;
+const FRUGAL_SCATTERED_PAGES: usize = 16;
 
 pub(super) struct Sorter<'a> {
     pub source: &'a Source,
     pub root: Option<Pointer>,
     pub page_bytes: usize,
     pub scattered_pages: usize,
+    /// The checkpoint should take little more space than its changes do.
+    pub is_frugal: bool,
 }
 
 #[derive(Default)]
@@ -37,7 +43,8 @@ impl Sorter<'_> {
     /// Takes out of `table` the changes that belong in a run.
     pub fn set_aside(&self, table: &mut Table, runs: &[Run]) -> Result<()> {
         let mut scattered = Scattered::default();
-        if let Some(root) = self.root.filter(|_| table.count() >= self.scattered_pages) {
+        let least_pages = self.scattered_pages.min(if self.is_frugal { FRUGAL_SCATTERED_PAGES } else { usize::MAX });
+        if let Some(root) = self.root.filter(|_| table.count() >= least_pages) {
             self.find_scattered(
                 table,
                 &*self.source.block(root, Keep::Always)?,
@@ -45,7 +52,7 @@ impl Sorter<'_> {
                 &mut scattered,
             )?;
         }
-        if scattered.pages < self.scattered_pages {
+        if scattered.pages < least_pages {
             scattered.edits.clear();
         }
         if scattered.edits.is_empty() && runs.is_empty() {
@@ -75,7 +82,7 @@ impl Sorter<'_> {
                 false => edits.end,
             };
             let under = std::mem::replace(&mut edits.start, end)..end;
-            if !self.is_dense(table, under.clone()) {
+            if !self.is_dense(table, under.clone(), block.child(nth)) {
                 found.pages += if block.level() == 1 { 1 } else { under.len() };
                 found.edits.push(under);
             } else if block.level() > 1 {
@@ -90,11 +97,15 @@ impl Sorter<'_> {
             .try_for_each(|(child, edits)| self.find_scattered(table, child, edits, found))
     }
 
-    fn is_dense(&self, table: &Table, edits: Range<usize>) -> bool {
+    fn is_dense(&self, table: &Table, edits: Range<usize>, under: Pointer) -> bool {
         let mut weight = 0;
+        let (delete_weight, dense_weight) = match self.is_frugal {
+            true => (0, under.bytes as usize / FRUGAL_DENSE_SHARE),
+            false => (self.page_bytes / DELETE_SHARE, self.page_bytes / DENSE_SHARE),
+        };
         edits.map(|nth| table.edit(nth)).any(|(key, value)| {
-            weight += value.map_or(self.page_bytes / DELETE_SHARE, |value| key.len() + value.len());
-            weight >= self.page_bytes / DENSE_SHARE
+            weight += value.map_or(delete_weight, |value| key.len() + value.len());
+            weight >= dense_weight
         })
     }
 }

@@ -27,6 +27,11 @@ impl Space {
         self.end
     }
 
+    /// The free pages before the end that lie together in lots of `pages`.
+    pub fn free_in_lots_of(&self, pages: u64) -> u64 {
+        self.free.iter().map(|(_, count)| count - count % pages).sum()
+    }
+
     pub fn take(&mut self, pages: u64) -> u64 {
         self.take_free(pages, pages).unwrap_or_else(|| self.extend(pages)).0
     }

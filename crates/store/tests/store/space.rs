@@ -1,5 +1,7 @@
-use vatkeep_store::{Result, SimDisk, Store};
-use vatkeep_wire::record::Change;
+use std::sync::Arc;
+
+use vatkeep_store::{Disk, Options, Result, SimDisk, Store};
+use vatkeep_wire::record::{Change, OWED_KEY};
 
 use crate::model::*;
 
@@ -133,4 +135,89 @@ fn a_snapshot_that_is_held_for_long_keeps_only_its_own_pages() {
         apply(&mut rows, &chunk);
     }
     assert!(rows == expected);
+}
+
+#[test]
+fn a_store_is_short_of_space_while_it_still_has_room_for_what_its_kernel_owes() {
+    let disk = SimDisk::new(1);
+    disk.set_capacity(Some(400_000));
+    let (store, mut count) = (open(&disk).unwrap(), 0);
+    let owe = |rows: u64| store.append_record(put(OWED_KEY, &postcard::to_stdvec(&(100 * rows)).unwrap(), false));
+    while !store.is_space_low() {
+        owe(count + 20);
+        enqueue(&store, count).unwrap();
+        count += 1;
+    }
+    assert_eq!(disk.refused_writes(), 0, "the reserve took the last of the disk, which the log may have needed");
+    // Finishing each makes a row as long again.
+    for number in 0..count {
+        owe(count - number);
+        enqueue(&store, count + number).unwrap();
+    }
+    assert!(store.stats().log_bytes_held < 4000);
+    assert!(disk.open("reserve").unwrap().size().unwrap() < 40_000);
+}
+
+#[test]
+fn a_checkpoint_that_would_rewrite_more_leaves_than_fit_is_made_in_the_room_that_is_left() {
+    let disk = SimDisk::new(1);
+    let store = open(&disk).unwrap();
+    for number in 0..2000 {
+        store.append_record(put(&key(1, number), &[3; 500], number % 20 == 19));
+        settle(&store).unwrap();
+    }
+    disk.set_capacity(Some(disk.used_bytes() + 60_000));
+    for number in 0..100 {
+        store.append_record(put(&key(1, 20 * number), &[4; 70], number == 99));
+    }
+    let rows = recovered(&store).unwrap();
+    (0..3).for_each(|_| settle(&store).unwrap());
+    assert_eq!(store.stats().log_bytes_held, 0);
+    disk.power_loss();
+    assert!(recovered(&open(&disk).unwrap()).unwrap() == rows);
+}
+
+#[test]
+fn a_shortage_ends_once_the_rows_that_caused_it_are_gone_though_the_file_cannot_shrink() {
+    let disk = SimDisk::new(1);
+    disk.set_capacity(Some(500_000));
+    let (store, mut count) = (open(&disk).unwrap(), 0);
+    while !store.is_space_low() {
+        enqueue(&store, count).unwrap();
+        count += 1;
+    }
+    (0..count).try_for_each(|number| dequeue(&store, number)).unwrap();
+    assert!(!store.is_space_low());
+}
+
+#[test]
+fn the_rows_shrink_with_no_further_checkpoint() {
+    let disk = SimDisk::new(1);
+    let (store, value) = (open(&disk).unwrap(), vec![1; 8 << 20]);
+    for number in 0..12 {
+        store.append_record(put(&key(1, number), &value, true));
+        settle(&store).unwrap();
+    }
+    // The first checkpoint makes room at the start of the file for what the second writes.
+    [0, 19].into_iter().try_for_each(|number| dequeue(&store, number)).unwrap();
+    let reader = store.recover().0;
+    (1..20).try_for_each(|number| dequeue(&store, number)).unwrap();
+    assert!(disk.used_bytes() > 96 << 20 && store.upkeep_due_in_us() <= 1_000_000);
+    reader.advance();
+    store.maintain().unwrap();
+    assert!(disk.used_bytes() < 65 << 20, "{} bytes", disk.used_bytes());
+}
+
+#[test]
+fn the_log_that_is_kept_for_a_slow_copy_never_fills_the_disk() {
+    let disk = SimDisk::new(1);
+    disk.set_capacity(Some(200_000));
+    let options = Options { kept_log_bytes: 1 << 30, ..Options::tiny() };
+    let store = Store::open(Arc::new(disk), options).unwrap();
+    store.keep_log_from(1);
+    for number in 0..1000 {
+        store.append_record(put(b"key", &[1; 1000], number % 5 == 0));
+        settle(&store).unwrap();
+        assert!(!store.is_space_low(), "after {number}");
+    }
 }

@@ -44,6 +44,8 @@ pub struct Oracle {
     /// The kernel that each forged name gives as its home.
     forged_homes: BTreeMap<Id, usize>,
     versions: u32,
+    /// For each version that a cell has had, the lengths of its body and of its references.
+    sizes: BTreeMap<u32, [usize; 2]>,
     born_before_loss: usize,
     born_before_rollback: usize,
     born_before_split: usize,

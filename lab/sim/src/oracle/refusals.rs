@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::Code;
+use vatkeep_abi::{Code, ValueBuf};
 
 use super::{
     Oracle,
@@ -16,6 +16,10 @@ impl Oracle {
         self.has_lacked_space |= is_low;
     }
 
+    pub fn note_size(&mut self, version: u32, value: &ValueBuf) {
+        self.sizes.insert(version, [value.body.len(), value.refs.len()]);
+    }
+
     /// A call with an expiry had its outcome in the crank that made it, as it does if its outbox is too far behind.
     pub fn fail_at_once(&mut self, id: Id) {
         self.call_mut(id).failed_at_once = true;
@@ -23,7 +27,7 @@ impl Oracle {
     }
 
     /// The kernel has thrown away the crank since `savepoint`. Only a full disk allows that, and only for a peer's call
-    /// that adds to the store and takes nothing out.
+    /// that adds a row or lengthens one, and takes nothing out.
     pub fn decline(&mut self, kernel: usize, savepoint: usize, call: Option<Id>) {
         assert!(self.kernels[kernel].is_space_low, "backpressure: k{kernel} has room, but declined {call:?}");
         if let Some(id) = call {
@@ -41,20 +45,23 @@ impl Oracle {
     }
 
     fn adds_and_removes(&self, kernel: usize, savepoint: usize, call: Id) -> (bool, bool) {
-        let (mut adds, mut removes, mut before) = (false, false, BTreeMap::new());
+        let (mut adds, mut removes, mut before) = (false, false, BTreeMap::<_, Option<u32>>::new());
         for fact in self.facts_since(kernel, savepoint) {
             match *fact {
                 Fact::Sent(_) | Fact::Opened | Fact::Waiting(_) => adds = true,
                 Fact::Revoked(owner) => {
-                    removes |= before.get(&Cell { owner, place: Place::Record }) != Some(&false)
+                    removes |= before.get(&Cell { owner, place: Place::Record }) != Some(&None)
                 }
                 Fact::Decided(id) => removes |= id != call,
-                Fact::Wrote(cell, was) => _ = before.entry(cell).or_insert(was.is_some()),
+                Fact::Wrote(cell, was) => _ = before.entry(cell).or_insert(was),
                 _ => {}
             }
         }
-        for (cell, was_stored) in before {
-            let is_stored = self.cells.contains_key(&cell);
+        for (cell, was) in before {
+            let (was_stored, is_stored) = (was.is_some(), self.cells.contains_key(&cell));
+            if let [Some(old), Some(new)] = [was.as_ref(), self.cells.get(&cell)].map(|it| self.sizes.get(it?)) {
+                adds |= new[0] > old[0] || new[1] > old[1];
+            }
             adds |= is_stored && (!was_stored || !self.is_modelled(cell));
             removes |= was_stored && !is_stored && self.is_modelled(cell);
         }

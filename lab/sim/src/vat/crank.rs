@@ -204,7 +204,9 @@ impl<'a> Crank<'a> {
     fn new_record(&mut self, owner: Id, task: Task, refs: &[Ref]) -> ValueBuf {
         let version = self.stage.oracle.new_version();
         self.stage.oracle.write(Cell { owner, place: Place::Record }, Some(version));
-        Payload::pack(version, task, &[&[self.root], refs].concat(), self.padding)
+        let record = Payload::pack(version, task, &[&[self.root], refs].concat(), self.padding);
+        self.stage.oracle.note_size(version, &record);
+        record
     }
 
     fn create_with(&mut self, task: Task, refs: &[Ref]) -> Ref {
@@ -252,6 +254,7 @@ impl<'a> Crank<'a> {
         let version = refs.map(|_| self.stage.oracle.new_version());
         let task = if let Place::Keyed(id) = place { Task::About(id) } else { Task::Nothing };
         let value = version.zip(refs).map(|(version, refs)| Payload::pack(version, task, refs, 0));
+        version.zip(value.as_ref()).inspect(|&(version, value)| self.stage.oracle.note_size(version, value));
         sure(self.host.map_set(map_of(owner), key, value.as_ref().map(ValueBuf::as_value)));
         self.stage.oracle.write(Cell { owner: owner.id(), place }, version);
     }
