@@ -251,7 +251,8 @@ impl Kernel {
 
     pub(crate) fn idle_epoch_end_at(&self) -> Option<u64> {
         // A few bytes of deletes can free much of a full disk.
-        let least_bytes = if self.is_space_low() { 0 } else { self.limits.checkpoint_bytes / IDLE_EPOCH_SHARE };
+        let least_bytes =
+            if self.is_space_low() { 0 } else { self.limits.checkpoint_bytes / IDLE_EPOCH_SHARE };
         if self.log.volume() > least_bytes {
             return Some(self.log.last_record_us + IDLE_EPOCH_US);
         }
@@ -276,7 +277,9 @@ impl Kernel {
     /// Checkpoints are too far behind. `work` runs nothing, and requests wait or are refused, until the next one.
     pub fn is_stalled(&self) -> bool {
         self.log.uncovered_bytes() >= STALL_EPOCHS * self.limits.checkpoint_bytes
-            || (self.is_space_low() && self.log.low_space_bytes >= LOW_SPACE_STALL_BYTES && !self.log.uncovered.is_empty())
+            || (self.is_space_low()
+                && self.log.low_space_bytes >= LOW_SPACE_STALL_BYTES
+                && !self.log.uncovered.is_empty())
     }
 
     pub(crate) fn checkpoints_are_behind(&self) -> bool {

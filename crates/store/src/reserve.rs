@@ -27,7 +27,11 @@ pub(crate) struct Needs {
 
 impl Reserve {
     pub fn open(disk: &dyn Disk, options: &Options) -> Result<Self> {
-        Ok(Self { file: disk.open("reserve")?, most_slack_bytes: options.reserve_bytes, swing_bytes: options.net_bytes })
+        Ok(Self {
+            file: disk.open("reserve")?,
+            most_slack_bytes: options.reserve_bytes,
+            swing_bytes: options.net_bytes,
+        })
     }
 
     /// Holds what is owed, and some slack. After a shortage it asks for the slack twice, so that the space it gave up is
@@ -37,7 +41,8 @@ impl Reserve {
         // The log cannot use the free pages of `rows`.
         let least = needs.log_bytes.min(slack).saturating_sub(needs.free_in_log_bytes);
         let with = |slack: u64| {
-            let bytes = (needs.owed_bytes + needs.uncovered_bytes + slack).saturating_sub(needs.free_in_rows_bytes);
+            let bytes =
+                (needs.owed_bytes + needs.uncovered_bytes + slack).saturating_sub(needs.free_in_rows_bytes);
             bytes.max(least).next_multiple_of(self.most_slack_bytes.div_ceil(64).max(1))
         };
         let (size, wanted) = (self.file.size()?, with(slack));

@@ -45,7 +45,8 @@ impl Kernel {
             adds |= write.value.is_some() && write.stored == Found::ABSENT;
             removes |= write.value.is_none() && write.stored != Found::ABSENT;
         }
-        let grows = self.growth_bytes(draft, end) > if removes { FINISHING_GROWTH_BYTES } else { GROWTH_BYTES };
+        let grows =
+            self.growth_bytes(draft, end) > if removes { FINISHING_GROWTH_BYTES } else { GROWTH_BYTES };
         let text = "the disk of the target's kernel is full, so it takes no new work";
         (grows || (adds && !removes)).then(|| Rejection::new(Code::QueueFull, Effect::DidNotRun, text))
     }

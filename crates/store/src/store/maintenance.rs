@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use vatkeep_wire::record::OWED_KEY;
 
 use super::{Rows, STATE_FILE, Store};
-use crate::{Error, Result, reserve::Needs, tree::View, tree::ROWS_FILE, upkeep::SLICE_BYTES};
+use crate::{Error, Result, reserve::Needs, tree::ROWS_FILE, tree::View, upkeep::SLICE_BYTES};
 
 struct Round<'a> {
     store: &'a Store,

@@ -43,7 +43,8 @@ impl Sorter<'_> {
     /// Takes out of `table` the changes that belong in a run.
     pub fn set_aside(&self, table: &mut Table, runs: &[Run]) -> Result<()> {
         let mut scattered = Scattered::default();
-        let least_pages = self.scattered_pages.min(if self.is_frugal { FRUGAL_SCATTERED_PAGES } else { usize::MAX });
+        let least_pages =
+            self.scattered_pages.min(if self.is_frugal { FRUGAL_SCATTERED_PAGES } else { usize::MAX });
         if let Some(root) = self.root.filter(|_| table.count() >= least_pages) {
             self.find_scattered(
                 table,
@@ -134,8 +135,14 @@ pub(super) fn value_bytes(source: &Source, root: Pointer, keys: &[&[u8]]) -> Res
         let blocks = source.blocks(&std::mem::take(&mut pointers), Keep::Never)?;
         for (block, keys) in blocks.iter().zip(std::mem::take(&mut their_keys)) {
             if block.level() == 0 {
-                for row in keys.iter().filter_map(|key| block.search(key, None).ok()).map(|nth| block.row(nth)) {
-                    bytes += if row.indirect { Pointer::decode(row.value).bytes as usize } else { row.value.len() };
+                for row in
+                    keys.iter().filter_map(|key| block.search(key, None).ok()).map(|nth| block.row(nth))
+                {
+                    bytes += if row.indirect {
+                        Pointer::decode(row.value).bytes as usize
+                    } else {
+                        row.value.len()
+                    };
                 }
                 continue;
             }

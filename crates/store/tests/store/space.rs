@@ -142,13 +142,18 @@ fn a_store_is_short_of_space_while_it_still_has_room_for_what_its_kernel_owes() 
     let disk = SimDisk::new(1);
     disk.set_capacity(Some(400_000));
     let (store, mut count) = (open(&disk).unwrap(), 0);
-    let owe = |rows: u64| store.append_record(put(OWED_KEY, &postcard::to_stdvec(&(100 * rows)).unwrap(), false));
+    let owe =
+        |rows: u64| store.append_record(put(OWED_KEY, &postcard::to_stdvec(&(100 * rows)).unwrap(), false));
     while !store.is_space_low() {
         owe(count + 20);
         enqueue(&store, count).unwrap();
         count += 1;
     }
-    assert_eq!(disk.refused_writes(), 0, "the reserve took the last of the disk, which the log may have needed");
+    assert_eq!(
+        disk.refused_writes(),
+        0,
+        "the reserve took the last of the disk, which the log may have needed"
+    );
     // Finishing each makes a row as long again.
     for number in 0..count {
         owe(count - number);

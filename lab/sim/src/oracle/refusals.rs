@@ -59,7 +59,9 @@ impl Oracle {
         }
         for (cell, was) in before {
             let (was_stored, is_stored) = (was.is_some(), self.cells.contains_key(&cell));
-            if let [Some(old), Some(new)] = [was.as_ref(), self.cells.get(&cell)].map(|it| self.sizes.get(it?)) {
+            if let [Some(old), Some(new)] =
+                [was.as_ref(), self.cells.get(&cell)].map(|it| self.sizes.get(it?))
+            {
                 adds |= new[0] > old[0] || new[1] > old[1];
             }
             adds |= is_stored && (!was_stored || !self.is_modelled(cell));
