@@ -1,5 +1,8 @@
 //! The Rust types for JSON values that plain `serde` types cannot express.
 
+mod read;
+mod write;
+
 use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -91,7 +94,7 @@ pub struct Json(pub(crate) Box<RawValue>);
 
 impl Json {
     pub fn of(value: &(impl Serialize + ?Sized)) -> Result<Self, Error> {
-        serde_json::value::to_raw_value(value)
+        serde_json::value::to_raw_value(&write::Exact(value))
             .map(Self)
             .map_err(|error| Error::refused(Code::BadRequest, format!("the value has no JSON form: {error}")))
     }
@@ -102,7 +105,8 @@ impl Json {
 
     /// Reads a call's result as a `T`.
     pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> Result<T, Error> {
-        serde_json::from_str(self.as_str()).map_err(|error| Error {
+        let mut text = serde_json::Deserializer::from_str(self.as_str());
+        T::deserialize(read::Exact(&mut text, read::Want::Any)).map_err(|error| Error {
             data: Some(self.clone()),
             ..Error::new(Code::BadResult, Effect::Ran, format!("the result has another type: {error}"))
         })

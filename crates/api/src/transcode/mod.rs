@@ -21,6 +21,6 @@ const TAG: u8 = 6;
 const SIMPLE: u8 = 7;
 
 /// Whether a key is one or more dollar signs and then the name of a special form.
-fn looks_special(key: &str) -> bool {
+pub(crate) fn looks_special(key: &str) -> bool {
     key.starts_with('$') && matches!(key.trim_start_matches('$'), "ref" | "bytes" | "map" | "float")
 }

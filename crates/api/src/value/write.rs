@@ -1,0 +1,130 @@
+//! Writes Rust values in the gateway's JSON, where plain `serde_json` would change them.
+//!
+//! A float that is not finite becomes `$float`, and a collection's key that looks special gains a `$`. A
+//! `serde_json::Value` is JSON already, and is left as it is: unlike a collection, it does not use `collect_map`.
+
+use serde::{
+    Serialize, Serializer,
+    ser::{
+        SerializeMap, SerializeSeq, SerializeStruct, SerializeStructVariant, SerializeTuple,
+        SerializeTupleStruct, SerializeTupleVariant,
+    },
+};
+use serde_json::Value;
+
+use crate::transcode::looks_special;
+
+/// Wraps a value, and in turn the serializer of each of its parts.
+pub(super) struct Exact<T>(pub T);
+
+impl<T: Serialize + ?Sized> Serialize for Exact<&T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(Exact(to))
+    }
+}
+
+type Name = &'static str;
+
+macro_rules! plain {
+    ($($method:ident($($name:ident: $type:ty),*))*) => {$(
+        fn $method(self, $($name: $type),*) -> Result<S::Ok, S::Error> {
+            self.0.$method($($name),*)
+        }
+    )*};
+}
+
+macro_rules! holding {
+    ($($method:ident($($name:ident: $type:ty),*))*) => {$(
+        fn $method<T: Serialize + ?Sized>(self, $($name: $type,)* value: &T) -> Result<S::Ok, S::Error> {
+            self.0.$method($($name,)* &Exact(value))
+        }
+    )*};
+}
+
+macro_rules! floats {
+    ($($method:ident($type:ty))*) => {$(
+        fn $method(self, number: $type) -> Result<S::Ok, S::Error> {
+            if number.is_finite() { self.0.$method(number) } else { self.0.collect_map([("$float", number.to_string())]) }
+        }
+    )*};
+}
+
+macro_rules! compounds {
+    ($($kind:ident = $method:ident($($name:ident: $type:ty),*))*) => {$(
+        type $kind = Exact<S::$kind>;
+
+        fn $method(self, $($name: $type),*) -> Result<Self::$kind, S::Error> {
+            self.0.$method($($name),*).map(Exact)
+        }
+    )*};
+}
+
+impl<S: Serializer> Serializer for Exact<S> {
+    type Ok = S::Ok;
+    type Error = S::Error;
+
+    plain! {
+        serialize_bool(v: bool) serialize_char(v: char) serialize_str(v: &str) serialize_bytes(v: &[u8])
+        serialize_i8(v: i8) serialize_i16(v: i16) serialize_i32(v: i32) serialize_i64(v: i64) serialize_i128(v: i128)
+        serialize_u8(v: u8) serialize_u16(v: u16) serialize_u32(v: u32) serialize_u64(v: u64) serialize_u128(v: u128)
+        serialize_none() serialize_unit() serialize_unit_struct(name: Name)
+        serialize_unit_variant(name: Name, index: u32, variant: Name)
+    }
+    holding! {
+        serialize_some() serialize_newtype_struct(name: Name)
+        serialize_newtype_variant(name: Name, index: u32, variant: Name)
+    }
+    floats! { serialize_f32(f32) serialize_f64(f64) }
+    compounds! {
+        SerializeSeq = serialize_seq(length: Option<usize>)
+        SerializeTuple = serialize_tuple(length: usize)
+        SerializeTupleStruct = serialize_tuple_struct(name: Name, length: usize)
+        SerializeTupleVariant = serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize)
+        SerializeMap = serialize_map(length: Option<usize>)
+        SerializeStruct = serialize_struct(name: Name, length: usize)
+        SerializeStructVariant = serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize)
+    }
+
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
+        self,
+        entries: I,
+    ) -> Result<S::Ok, S::Error> {
+        let mut map = self.serialize_map(None)?;
+        for (key, value) in entries {
+            match serde_json::to_value(&key) {
+                Ok(Value::String(text)) if looks_special(&text) => {
+                    map.serialize_entry(&format!("${text}"), &value)?
+                }
+                _ => map.serialize_entry(&key, &value)?,
+            }
+        }
+        map.end()
+    }
+}
+
+macro_rules! parts {
+    ($($kind:ident { $($method:ident($($name:ident: $type:ty)?))* })*) => {$(
+        impl<S: $kind> $kind for Exact<S> {
+            type Ok = S::Ok;
+            type Error = S::Error;
+
+            $(fn $method<T: Serialize + ?Sized>(&mut self, $($name: $type,)? value: &T) -> Result<(), S::Error> {
+                self.0.$method($($name,)? &Exact(value))
+            })*
+
+            fn end(self) -> Result<S::Ok, S::Error> {
+                self.0.end()
+            }
+        }
+    )*};
+}
+
+parts! {
+    SerializeSeq { serialize_element() }
+    SerializeTuple { serialize_element() }
+    SerializeTupleStruct { serialize_field() }
+    SerializeTupleVariant { serialize_field() }
+    SerializeMap { serialize_key() serialize_value() }
+    SerializeStruct { serialize_field(name: Name) }
+    SerializeStructVariant { serialize_field(name: Name) }
+}

@@ -1,0 +1,55 @@
+//! What a Rust client sends comes back equal.
+
+use std::{collections::BTreeMap, fmt::Debug};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use vatkeep_api::{Bytes, Json, transcode};
+
+/// Through the CBOR that a vat would be given and return.
+fn echo<T: Serialize + DeserializeOwned>(value: &T) -> T {
+    let cbor = transcode::arguments(Json::of(&(value,)).unwrap().as_str()).unwrap();
+    transcode::to_json(&cbor.body, &cbor.refs).unwrap().decode::<(T,)>().unwrap().0
+}
+
+fn assert_echoes<T: Serialize + DeserializeOwned + Debug>(value: T) {
+    assert_eq!(format!("{:?}", echo(&value)), format!("{value:?}"));
+}
+
+#[derive(Serialize, Deserialize, Debug)]
+enum Shape {
+    Unit,
+    Wrapped(Option<f32>),
+    Pair(f64, u128),
+    Named { floats: Vec<Option<f64>>, raw: Json, bytes: Bytes },
+}
+
+#[test]
+fn every_float_comes_back_as_it_was_sent() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let odd = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY, -0.0];
+    let floats = (0..2000).map(|_| f64::from_bits(random.u64(..))).chain(odd).map(Some).collect();
+    assert_echoes([
+        Shape::Unit,
+        Shape::Wrapped(Some(f32::INFINITY)),
+        Shape::Pair(f64::NAN, u128::MAX),
+        Shape::Named { floats, raw: "[1,2]".parse().unwrap(), bytes: Bytes(vec![1]) },
+    ]);
+}
+
+#[test]
+fn a_key_that_looks_special_stays_text() {
+    for key in ["$bytes", "$$bytes", "$map", "$float", "$$ref", "$price"] {
+        let map = BTreeMap::from([(key.to_owned(), "AAAA".to_owned())]);
+        let cbor = transcode::arguments(Json::of(&(&map,)).unwrap().as_str()).unwrap().body;
+        assert_eq!(ciborium::from_reader::<(BTreeMap<_, _>,), _>(&cbor[..]).unwrap().0, map);
+        assert_echoes(BTreeMap::from([(u128::MAX, map)]));
+    }
+}
+
+#[test]
+fn a_value_is_json_already() {
+    let value = json!([{ "$bytes": "AAAA" }, { "$$bytes": "text" }, { "$float": "inf" }]);
+    assert_eq!(Json::of(&value).unwrap().as_str(), value.to_string());
+    assert_eq!(echo::<Value>(&value), value);
+}
