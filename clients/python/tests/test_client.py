@@ -1,6 +1,7 @@
 """The Python client, against real kernels."""
 
 import math
+import multiprocessing
 import pickle
 import signal
 import ssl
@@ -45,6 +46,23 @@ def test_values_come_back_unchanged(cluster: Cluster) -> None:
     assert echoed == sample | {"by_number": {"7": "seven"}}
 
 
+def test_forked_processes_get_their_own_answers(cluster: Cluster) -> None:
+    client, probe = cluster.client(timeout_s=20), cluster.deploy_probe()
+
+    def echo(name: str) -> None:
+        for number in range(100):
+            assert client.call(probe, "echo", {"text": f"{name} {number}"})["text"] == f"{name} {number}"
+
+    echo("before")
+    workers = [multiprocessing.get_context("fork").Process(target=echo, args=[name]) for name in "abcd"]
+    for worker in workers:
+        worker.start()
+    echo("parent")
+    for worker in workers:
+        worker.join()
+    assert [worker.exitcode for worker in workers] == [0] * 4
+
+
 def test_keys_that_look_special_stay_text() -> None:
     value = [{"$bytes": "text"}, {"$$map": 1, "$price": 2}, Pairs([([1], b"x")])]
     assert _values.loads(_values.dumps(value)) == value
@@ -58,7 +76,7 @@ def test_the_class_of_an_error_says_what_is_known(cluster: Cluster) -> None:
     assert (error.code, error.effect, error.data) == ("Threw", Effect.DID_NOT_RUN, 2**128 - 1)
 
     assert client.call(probe, "add", 1, key="a key/with?odd&text+é") == 1
-    with pytest.raises(Refused, match="KeyReused"):
+    with pytest.raises(OutcomeUnknown, match="KeyReused"):
         client.call(probe, "add", 2, key="a key/with?odd&text+é")
     with pytest.raises(Refused, match="TooLarge"):
         client.call(probe, "echo", {"text": "x" * (3 << 20)})

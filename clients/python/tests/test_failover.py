@@ -1,15 +1,22 @@
 """Finding a new leader by its word, against copies that the test plays."""
 
 import json
+import socket
+import ssl
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
+from cluster import eventually
 
 from vatkeep import Client, Ref, _client
+from vatkeep._transport import _Link
 
 PATIENCE_S = 30
 
@@ -61,3 +68,86 @@ def test_open_calls_move_to_a_later_leader_with_no_timeout(monkeypatch: pytest.M
         elected.set()
         assert call.result(PATIENCE_S) == [2, "key=k&wait=1.0"]
         assert read.result(PATIENCE_S) == [2, ""]
+
+
+class Copies:
+    """Two copies, at ports 1 and 2, in place of the network. One that does not lead is paused."""
+
+    def __init__(self, patch: pytest.MonkeyPatch) -> None:
+        self.leader, self.term = 1, 11
+        self.untrusted: set[int] = set()
+        # Each standby that is open when this grows is reset.
+        self.resets = 0
+        self.calls_to_reset = 0
+        self.standing_by: set[int] = set()
+        patch.setattr(_Link, "connect", lambda link: self.connect(link))
+        patch.setattr(_Link, "request", lambda link, _verb, path, *_: setattr(link, "path", path))
+        patch.setattr(_Link, "getresponse", lambda link: self.respond(link))
+
+    def connect(self, link: Any) -> None:
+        if link.port in self.untrusted:
+            raise ssl.SSLCertVerificationError("expired")
+        link.sock, link.resets = socket.socket(), self.resets
+
+    def respond(self, link: Any) -> SimpleNamespace:
+        after = int(link.path.rpartition("=")[2]) if "leader" in link.path else None
+        if after is None and self.calls_to_reset:
+            self.calls_to_reset -= 1
+            raise ConnectionResetError
+        deadline = time.monotonic() + link.sock.gettimeout()
+        while link.port != self.leader or (after or 0) >= self.term:
+            if after is not None:
+                self.standing_by.add(link.port)
+            is_reset = after is not None and link.resets != self.resets
+            if link.is_broken or is_reset or time.monotonic() > deadline:
+                raise ConnectionResetError
+            time.sleep(0.002)
+        body = json.dumps({"term": self.term, "result": link.port}).encode()
+        return SimpleNamespace(status=200, read=lambda: body)
+
+    def await_standbys(self) -> None:
+        self.standing_by.clear()
+        eventually(lambda: self.standing_by == {1, 2} - self.untrusted)
+
+
+@pytest.fixture
+def copies(monkeypatch: pytest.MonkeyPatch) -> Copies:
+    return Copies(monkeypatch)
+
+
+@pytest.fixture
+def client(copies: Copies) -> Iterator[Client]:
+    with Client(["127.0.0.1:1", "127.0.0.1:2"], timeout_s=10) as client:
+        yield client
+
+
+def served_by(client: Client) -> int:
+    return int(client.read(Ref("0" * 32), "balance"))
+
+
+def test_one_lost_connection_does_not_strand_a_read_at_a_paused_follower(
+    copies: Copies, client: Client
+) -> None:
+    assert served_by(client) == 1
+    copies.await_standbys()
+    copies.calls_to_reset = 1
+    assert served_by(client) == 1
+
+
+def test_a_failover_is_followed_after_a_restore_took_the_term_back(copies: Copies, client: Client) -> None:
+    assert served_by(client) == 1
+    copies.await_standbys()
+    copies.term, copies.resets = 1, 1
+    time.sleep(0.5)
+    copies.await_standbys()
+    assert served_by(client) == 1
+    copies.leader, copies.term = 2, 2
+    assert served_by(client) == 2
+
+
+def test_a_bad_certificate_at_one_copy_fails_no_call_and_is_forgiven(copies: Copies, client: Client) -> None:
+    copies.leader, copies.untrusted = 2, {1}
+    assert served_by(client) == 2
+    copies.untrusted = set()
+    copies.leader, copies.term = 1, 12
+    assert served_by(client) == 1

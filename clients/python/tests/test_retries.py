@@ -8,7 +8,7 @@ from itertools import chain, repeat
 import pytest
 
 from vatkeep import Client, Effect, Error, OutcomeUnknown, Ref, Refused, Rejected
-from vatkeep._transport import Answer, Transport
+from vatkeep._transport import Address, Answer, Transport, _Link
 
 
 def failure(status: int, code: str, effect: Effect = Effect.DID_NOT_RUN) -> Answer:
@@ -71,3 +71,48 @@ def test_a_request_that_is_given_up_is_not_left_for_the_system_to_deliver() -> N
         assert transport.exchange("POST", "/", b"[]", 0.05).body["error"]["code"] == "Interrupted"
         with server.accept()[0] as far, pytest.raises(ConnectionResetError):
             b"".join(iter(lambda: far.recv(4096), b""))
+
+
+@pytest.mark.parametrize("code", ["BadRequest", "TooLarge", "NoSuchRoute"])
+def test_a_malformed_repeat_is_in_doubt_and_a_first_try_is_not(
+    monkeypatch: pytest.MonkeyPatch, code: str
+) -> None:
+    answers = repeat(failure(400, code, Effect.IN_DOUBT))
+    assert isinstance(call_until_it_fails(monkeypatch, answers, "saved")[0], OutcomeUnknown)
+    assert isinstance(call_until_it_fails(monkeypatch, answers)[0], Refused)
+
+
+def test_a_look_up_is_told_at_once_that_its_call_was_turned_back(monkeypatch: pytest.MonkeyPatch) -> None:
+    answers = iter([failure(429, "QueueFull")])
+    monkeypatch.setattr(Transport, "exchange", lambda *_: next(answers))
+    with pytest.raises(Refused, match="QueueFull"):
+        Client("127.0.0.1:1").outcome(Ref("0" * 32), "k")
+
+
+@pytest.mark.parametrize(("text_bytes", "needed_s", "tries"), [(1, 7, 3), (1 << 20, 25, 1)])
+def test_a_try_is_given_the_time_that_it_needs(
+    monkeypatch: pytest.MonkeyPatch, text_bytes: int, needed_s: float, tries: int
+) -> None:
+    spent: list[float] = []
+
+    def exchange(_self: object, _verb: str, _path: str, _body: bytes, timeout_s: float) -> Answer:
+        spent.append(min(timeout_s, needed_s))
+        return (
+            Answer(200, {"result": 1})
+            if timeout_s > needed_s
+            else failure(503, "Interrupted", Effect.IN_DOUBT)
+        )
+
+    monkeypatch.setattr(time, "monotonic", lambda: sum(spent))
+    monkeypatch.setattr(Transport, "exchange", exchange)
+    assert Client("127.0.0.1:1").call(Ref("0" * 32), "pay", "x" * text_bytes) == 1
+    assert len(spent) == tries
+
+
+def test_an_idle_connection_is_probed_within_seconds() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        link = _Link(Address(False, *server.getsockname()), None)
+        link.connect()
+        assert link.sock.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        assert link.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == 1
+        link.close()

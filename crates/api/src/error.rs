@@ -146,9 +146,13 @@ impl Error {
         self.code <= Code::BadResult && !self.retry
     }
 
-    /// Whether this try was turned away before its key was read. It changed nothing, but an earlier one may have.
+    /// Whether this try was turned away before it was admitted. It changed nothing, but an earlier one may have.
     pub fn is_turned_away(&self) -> bool {
-        matches!(self.code, Code::NotLeader | Code::Unavailable | Code::UnknownUrl | Code::UrlRevoked)
+        use Code::*;
+        matches!(
+            self.code,
+            NotLeader | Unavailable | UnknownUrl | UrlRevoked | BadRequest | TooLarge | TooDeep | NoSuchRoute
+        )
     }
 
     /// Whether the kernel turned the request away because something was full.

@@ -99,7 +99,8 @@ impl Client {
         args: &(impl Serialize + ?Sized),
         key: &str,
     ) -> Result<R, Error> {
-        self.request(&Request::call(target, method, Json::of(args)?, Some(key.to_owned()))).await?.decode()
+        let args = Json::of(args).map_err(Error::in_doubt)?;
+        self.request(&Request::call(target, method, args, Some(key.to_owned()))).await?.decode()
     }
 
     /// Like [`Client::call_with_key`], for a key that no one has sent before. So if no kernel could be reached, the
@@ -127,7 +128,8 @@ impl Client {
         self.insist(&Request::call(target, method, Json::of(args)?, None), Key::Needless).await?.decode()
     }
 
-    /// The outcome of the call that had this key, or `None` while it is open.
+    /// The outcome of the call that had this key, or `None` while it is open. If backpressure turned that call back, the
+    /// error says that it did not run, and only repeating the call will run it.
     pub async fn outcome<R: DeserializeOwned>(&self, target: Ref, key: &str) -> Result<Option<R>, Error> {
         self.request(&Request::Outcome { target, key: key.to_owned(), wait: false })
             .await?
@@ -183,6 +185,7 @@ impl Client {
         self.refused.call_ended();
         let error = match ended {
             Some(Ok(reply)) => return Ok(reply),
+            Some(Err(error)) if request.found_refusal(&error) => return Err(error),
             Some(Err(error)) => error,
             None => tries.last.take().filter(|_| !tries.waiting).unwrap_or_else(|| {
                 let why = format!("no outcome within {:?}", self.timeout.unwrap_or_default());
@@ -219,7 +222,7 @@ impl Client {
                 }
                 Err(error) => request.not_sent(error),
             };
-            if !error.retry || (tries.doubted && !repeatable) {
+            if !error.retry || request.found_refusal(&error) || (tries.doubted && !repeatable) {
                 return Err(error);
             }
             let pause = backoff.after(&error);

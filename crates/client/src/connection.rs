@@ -29,6 +29,9 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 const PING_EVERY: Duration = Duration::from_millis(100);
 /// A stream that answers no ping for this long is given up.
 const DEAD_AFTER: Duration = Duration::from_secs(15);
+/// Pings queue behind a request, so one that is long has this much more, which is what the gateway allows it.
+const LONG_REQUEST_TIME: Duration = Duration::from_secs(30);
+const LONG_REQUEST_BYTES: usize = 64 << 10;
 /// Requests are numbered from 1.
 const PING_ID: u64 = 0;
 
@@ -60,6 +63,8 @@ struct State {
     unsent: Vec<u8>,
     open: HashMap<u64, oneshot::Sender<Result<Reply, Error>>>,
     heard: bool,
+    /// The newest long request, which may still be on its way while it is open.
+    long_id: u64,
     is_silent: bool,
     closed: bool,
 }
@@ -168,6 +173,9 @@ impl State {
                 format!("a request may take {MAX_REQUEST_BYTES} bytes of JSON"),
             ));
         }
+        if self.unsent.len() - start > LONG_REQUEST_BYTES {
+            self.long_id = self.last_id;
+        }
         Ok(self.last_id)
     }
 
@@ -265,10 +273,12 @@ impl Shared {
                 pinged_at = None;
                 continue;
             }
+            let is_sending = state.open.contains_key(&state.long_id);
+            let patience = DEAD_AFTER + if is_sending { LONG_REQUEST_TIME } else { Duration::ZERO };
             match pinged_at {
                 None => pinged_at = Some(Instant::now()),
-                Some(at) if at.elapsed() < DEAD_AFTER => state.is_silent = true,
-                Some(_) => return format!("it has been silent for {} s", DEAD_AFTER.as_secs()),
+                Some(at) if at.elapsed() < patience => state.is_silent = true,
+                Some(_) => return format!("it has been silent for {} s", patience.as_secs()),
             }
             // Writing again is what draws a reset from a machine that has rebooted.
             state.queue(&RequestLine::bare(PING_ID, Op::Ping));

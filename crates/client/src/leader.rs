@@ -148,16 +148,23 @@ impl Leader {
         let began = Instant::now();
         let (deadline, has_copies) = (began + CONNECT_TIMEOUT, unheard.len() > 1);
         let mut failure = Error::refused(Code::Unavailable, "no copy of the kernel answered in time");
+        let mut has_hope = false;
         while !unheard.is_empty() || (has_copies && failure.retry && began.elapsed() < ELECTION_PATIENCE) {
             let Ok(Some(Ok((address, opened)))) = timeout_at(deadline, dials.join_next()).await else {
                 break;
             };
-            failure = match opened {
+            let error = match opened {
                 Ok(connection) => return Ok(connection),
                 Err(error) => error,
             };
             unheard.retain(|other| *other != address);
-            if let Some(leader) = self.learn(&failure) {
+            let leader = self.learn(&error);
+            // A bad certificate is final only if every copy has one.
+            has_hope |= error.retry;
+            if error.retry || (!has_hope && unheard.is_empty()) {
+                failure = error;
+            }
+            if let Some(leader) = leader {
                 unheard.push(leader.clone());
                 start(&mut dials, leader, Duration::ZERO);
             }

@@ -31,9 +31,14 @@ impl Request {
         matches!(self, Self::Outcome { .. } | Self::Promise { .. })
     }
 
+    /// Whether a look-up has found that backpressure turned its call back.
+    pub(crate) fn found_refusal(&self, error: &Error) -> bool {
+        self.is_look_up() && error.is_backpressure() && error.effect == Effect::DidNotRun
+    }
+
     /// A look-up or a repeat that was never sent has learned nothing about its call.
     pub(crate) fn not_sent(&self, error: Error) -> Error {
-        let may_be_repeat = matches!(self, Self::Call { key: Some(_), .. }) && error.code != Code::TooLarge;
+        let may_be_repeat = matches!(self, Self::Call { key: Some(_), .. });
         if self.is_look_up() || may_be_repeat { error.in_doubt() } else { error }
     }
 

@@ -1,7 +1,7 @@
 //! Writes a reply as JSON, in the one shape that HTTP bodies and stream lines share.
 //!
 //! An error's `effect` is always about the call, by any try under its key. A look-up that fails has learned nothing of
-//! that, nor has a repeat that is turned away before its key is read. They say in doubt: otherwise a client could read
+//! that, nor has a repeat that is turned away for anything but want of room. They say in doubt: otherwise a client could read
 //! "did not run" as leave to pay again.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,13 +30,9 @@ impl Asked {
         }
     }
 
-    /// What an error that is not the call's outcome may say of the call.
+    /// What an error that is not the call's outcome may say of the call. Only backpressure comes from reading the key.
     fn qualify(self, error: Error) -> Error {
-        match self {
-            Self::Change => error,
-            Self::KeyedCall if !error.is_turned_away() => error,
-            _ => error.in_doubt(),
-        }
+        if self == Self::Change || error.is_backpressure() { error } else { error.in_doubt() }
     }
 }
 

@@ -85,8 +85,8 @@ impl Http {
         let outcome = outcome.unwrap_or_else(|error| {
             let asked = match Options::read(&head) {
                 _ if reads && error.code != Code::NoSuchRoute => Asked::KeyLookUp,
-                Ok(Options { key: Some(_), .. }) if head.method == Method::POST => Asked::KeyedCall,
-                _ => Asked::Change,
+                Ok(Options { key: None, .. }) => Asked::Change,
+                _ => Asked::KeyedCall,
             };
             Outcome::of(Err(error), asked)
         });
@@ -163,7 +163,8 @@ impl Http {
             // If this is refused, the role has changed, and the first request's reply is on its way.
             if session.stage(1, requests::look_up(target, key, false)?).is_ok() {
                 let (tag, outcome) = session.next().await;
-                if tag == 0 || matches!(outcome.reply, Ok(Reply::Pending)) {
+                // A call may have been passed by its look-up, or have been refused and left no key.
+                if tag == 0 || head.method == Method::GET || matches!(outcome.reply, Ok(Reply::Pending)) {
                     return Ok(session
                         .take()
                         .filter(|(tag, _)| *tag == 0)

@@ -243,7 +243,7 @@ impl Stream<'_> {
         }
         let asked = match &line {
             Ok(RequestLine { op: Op::Outcome, .. }) => Asked::KeyLookUp,
-            Ok(RequestLine { op: Op::Call, key: Some(_), .. }) => Asked::KeyedCall,
+            Ok(RequestLine { op: Op::Call, key: Some(_), .. }) | Err(_) => Asked::KeyedCall,
             _ => Asked::Change,
         };
         if let Some(reply) = line.and_then(|line| self.start(line)).transpose() {

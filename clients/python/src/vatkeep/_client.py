@@ -20,15 +20,27 @@ from ._values import REFS_PATH, Ref, dumps
 
 # Each wait is short, so that a connection that has died unnoticed is soon replaced.
 _WAIT_S = 1.0
+# How much longer than its wait a first try is given. A try that runs out of time doubles it.
 _OVERRUN_S = 2.0
-_LONGEST_READ_S = 3600.0
+# The gateway allows this long for a body. A read, which cannot be found again, is given as long.
+_LONG_OVERRUN_S = 30.0
+_SMALL_BODY_BYTES = 64 << 10
 _FIRST_BACKOFF_S = 0.005
 _LAST_BACKOFF_S = 0.2
 # Calls pile up while a kernel refuses them, and refusing quick retries would take nearly all of its time.
 _LAST_BUSY_BACKOFF_S = 5.0
 _MAX_REQUEST_BYTES = 4 << 20
-# A try that fails with one of these changed nothing, but its key was not read.
-_TURNED_AWAY: Final = ("NotLeader", "Unavailable", "UnknownUrl", "UrlRevoked")
+# A try that fails with one of these changed nothing, but an earlier one may have.
+_TURNED_AWAY: Final = (
+    "NotLeader",
+    "Unavailable",
+    "UnknownUrl",
+    "UrlRevoked",
+    "BadRequest",
+    "TooLarge",
+    "TooDeep",
+    "NoSuchRoute",
+)
 
 
 class Pending(Enum):
@@ -46,7 +58,7 @@ def new_key() -> str:
 
 
 class Client:
-    """A client of one kernel, which threads may share.
+    """A client of one kernel, which threads may share. A forked process makes connections of its own.
 
     `addresses` are the kernel's copies. `timeout_s` bounds each method with all its retries; `None` waits
     for ever. `tls` says whom to trust at `https` addresses; the default is the system's authorities.
@@ -83,7 +95,7 @@ class Client:
         """
         is_given = key is not None
         key = new_key() if key is None else key
-        body = _body(args, key)
+        body = dumps(args)
         return self._request("POST", target, key=key, wait=True, method=method, body=body, is_given=is_given)
 
     def read(self, target: Ref, method: str, /, *args: object) -> Any:
@@ -91,10 +103,13 @@ class Client:
 
         It is repeated freely, so it may run more than once.
         """
-        return self._request("POST", target, method=method, body=_body(args, None))
+        return self._request("POST", target, method=method, body=dumps(args))
 
     def outcome(self, target: Ref, key: str, *, wait: bool = True) -> Any:
-        """The result of the call that had this key. Unless `wait`, an open call gives `PENDING`."""
+        """The result of the call that had this key. Unless `wait`, an open call gives `PENDING`.
+
+        Raises `Refused` if backpressure turned that call back. Only repeating the call will then run it.
+        """
         return self._request("GET", target, key=key, wait=wait)
 
     def promise(self, promise: Ref, *, wait: bool = True) -> Any:
@@ -120,21 +135,27 @@ class Client:
         body: bytes | None = None,
         is_given: bool = False,
     ) -> Any:
+        if len(body or b"") > _MAX_REQUEST_BYTES:
+            raise _unanswered(
+                "TooLarge", f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON", key, is_given
+            )
+        is_long = len(body or b"") > _SMALL_BODY_BYTES or (verb == "POST" and key is None)
+        overrun_s = _LONG_OVERRUN_S if is_long else _OVERRUN_S
         deadline = time.monotonic() + (math.inf if self.timeout_s is None else self.timeout_s)
         doubted = verb == "GET"
         may_be_forgotten = False
         backoff_s = _FIRST_BACKOFF_S
         while True:
-            # A call with no key cannot be found again, so it is waited for in one go.
-            longest_s = _WAIT_S if key is not None or verb != "POST" else _LONGEST_READ_S
-            wait_s = round(max(0.0, min(longest_s, deadline - time.monotonic())), 3)
+            began = time.monotonic()
+            left_s = max(0.0, deadline - began)
+            wait_s = round(min(_WAIT_S, left_s), 3)
             query = {"key": key, "wait": wait_s if wait else None}
             path = REFS_PATH + target.token + (f"/{quote(method, safe='')}" if verb == "POST" else "")
             path += "?" + urlencode({name: value for name, value in query.items() if value is not None})
-            try:
-                status, answer = self._transport.exchange(verb, path, body, wait_s + _OVERRUN_S)
-            except Refused as refusal:
-                raise _unanswered(refusal.code, refusal.message, key, doubted or is_given) from None
+            allowed_s = min(wait_s + overrun_s, left_s + _OVERRUN_S)
+            status, answer = self._transport.exchange(verb, path, body, allowed_s)
+            if time.monotonic() - began >= allowed_s:
+                overrun_s *= 2
             if status == 200:
                 return answer.get("result")
             if status == 202:
@@ -156,6 +177,8 @@ class Client:
                 ):
                     effect = Effect.IN_DOUBT
                 raise Rejected(code, effect, message, key, error.get("data"), error.get("state_lost"))
+            if verb == "GET" and status == 429 and effect is Effect.DID_NOT_RUN:
+                raise Refused(code, effect, message, key)
             doubted |= effect is not Effect.DID_NOT_RUN and code not in _TURNED_AWAY
             may_be_forgotten = doubted and verb == "POST"
             if not error["retry"] or time.monotonic() >= deadline:
@@ -164,14 +187,6 @@ class Client:
             pause = time.sleep if status == 429 else self._transport.await_leader
             pause(max(0.0, min(backoff_s * random.uniform(0.5, 1.5), deadline - time.monotonic())))
             backoff_s *= 2
-
-
-def _body(args: Sequence[object], key: str | None) -> bytes:
-    body = dumps(args)
-    if len(body) > _MAX_REQUEST_BYTES:
-        message = f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON"
-        raise Refused("TooLarge", Effect.DID_NOT_RUN, message, key)
-    return body
 
 
 def _unanswered(code: str, message: str, key: str | None, doubted: bool) -> Error:

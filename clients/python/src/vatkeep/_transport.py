@@ -2,11 +2,14 @@
 
 A leader that is paused, deaf or without power closes nothing. So a thread stands by at each copy, which
 answers it the moment that it serves in a later term. The exchanges that are under way are then broken off.
+Terms begin again after a restore, so they are compared only among the answers since a leader was last lost.
 """
 
+import os
 import socket
 import ssl
 import struct
+import sys
 import threading
 import time
 import weakref
@@ -16,7 +19,7 @@ from http.client import HTTPConnection, HTTPException
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
-from ._errors import Effect, Refused
+from ._errors import Effect
 from ._values import loads
 
 _CONNECT_TIMEOUT_S = 1.0
@@ -26,6 +29,8 @@ _MAX_ADDRESSES = 16
 # A copy holds a standby's request for 20 s.
 _STANDBY_TIMEOUT_S = 25.0
 _STANDBY_GAP_S = 0.2
+# A probe draws a reset from a machine that has rebooted. Systems differ in which options they have.
+_KEEPALIVE = {"TCP_KEEPIDLE": 1, "TCP_KEEPALIVE": 1, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 10}
 
 
 class Address(NamedTuple):
@@ -58,7 +63,13 @@ class _Link(HTTPConnection):
         super().__init__(address.host, address.port)
         self.address = address
         self.is_broken = False
+        self.is_untrusted = False
         self._tls = tls
+
+    def disown(self) -> None:
+        """Leaves the connection to the parent process, untouched."""
+        if self.sock is not None and (descriptor := self.sock.detach()) >= 0:
+            os.close(descriptor)
 
     def break_off(self) -> None:
         self.is_broken = True
@@ -74,6 +85,9 @@ class _Link(HTTPConnection):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             # Otherwise the system goes on sending after a close, and a request that was given up runs later.
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option in _KEEPALIVE.keys() & vars(socket):
+                sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), _KEEPALIVE[option])
             sock.settimeout(_CONNECT_TIMEOUT_S)
             self.sock = self._tls.wrap_socket(sock, server_hostname=self.host) if self._tls else sock
             if self.is_broken:
@@ -93,7 +107,8 @@ class _Link(HTTPConnection):
             if self.sock is None:
                 self.connect()
         except ssl.SSLCertVerificationError as error:
-            raise Refused("Unavailable", Effect.DID_NOT_RUN, f"cannot trust {where}: {error}") from None
+            self.is_untrusted = True
+            return _failure("Unavailable", Effect.DID_NOT_RUN, f"cannot trust {where}: {error}")
         except OSError as error:
             return _failure("Unavailable", Effect.DID_NOT_RUN, f"cannot reach {where}: {error}")
         try:
@@ -117,15 +132,29 @@ class Transport:
             raise ValueError("a client needs at least one address")
         self._addresses = [Address.parse(address) for address in addresses]
         self._current = self._addresses[0]
-        self._term = 0
-        # The current copy has said that it serves, and has not failed since.
-        self._is_led = False
         self._tls = tls
+        # Those whose certificates were refused when they were last tried.
+        self._untrusted: set[Address] = set()
+        # How often a leader has been found.
+        self._finds = 0
+        self._standbys: dict[Address, _Link] = {}
+        self._begin()
+        weakref.finalize(self, _dismiss, self._standbys)
+        _TRANSPORTS.add(self)
+
+    def _begin(self) -> None:
+        # That of the current copy, if it has said that it serves and has not failed since.
+        self._term: int | None = None
         self._idle: list[tuple[float, _Link]] = []
         self._busy: set[_Link] = set()
-        self._standbys: dict[Address, _Link] = {}
+        self._standbys.clear()
         self._changed = threading.Condition()
-        weakref.finalize(self, _dismiss, self._standbys)
+
+    def _leave_parent(self) -> None:
+        """Answers name no request, so two processes must never share a connection."""
+        for link in (*(link for _, link in self._idle), *self._busy, *self._standbys.values()):
+            link.disown()
+        self._begin()
 
     def close(self) -> None:
         with self._changed:
@@ -134,18 +163,22 @@ class Transport:
 
     def exchange(self, verb: str, path: str, body: bytes | None, timeout_s: float) -> Answer:
         """A failure to send or to hear back is returned as an answer, like the gateway's own."""
-        link, term = self._take()
+        link, finds = self._take()
         try:
             answer = link.exchange(verb, path, body, timeout_s)
         finally:
             with self._changed:
                 self._busy.remove(link)
         with self._changed:
+            (self._untrusted.add if link.is_untrusted else self._untrusted.discard)(link.address)
+            if self._untrusted.issuperset(self._addresses):
+                self._untrusted.clear()
+                answer.body["error"]["retry"] = False
             if link.address != self._current or link.is_broken:
                 link.close()
             elif answer.status in (307, 503):
                 link.close()
-                if term == self._term:
+                if finds == self._finds:
                     self._move_on(answer.body["error"].get("leader"))
             else:
                 self._idle.append((time.monotonic(), link))
@@ -156,42 +189,59 @@ class Transport:
         if not self._standbys:
             return time.sleep(seconds)
         with self._changed:
-            self._changed.wait_for(lambda: self._is_led, seconds)
+            self._changed.wait_for(lambda: self._term is not None, seconds)
 
     def _link(self, address: Address) -> _Link:
         if address.tls and self._tls is None:
             self._tls = ssl.create_default_context()
         return _Link(address, self._tls if address.tls else None)
 
+    def _post_standbys(self) -> None:
+        if len(self._standbys) < len(self._addresses) > 1:
+            for address in set(self._addresses) - self._standbys.keys():
+                self._standbys[address] = self._link(address)
+                arguments = (weakref.ref(self), self._standbys[address])
+                threading.Thread(target=_stand_by, args=arguments, daemon=True).start()
+
     def _take(self) -> tuple[_Link, int]:
         with self._changed:
-            if len(self._standbys) < len(self._addresses) > 1:
-                for address in set(self._addresses) - self._standbys.keys():
-                    self._standbys[address] = self._link(address)
-                    arguments = (weakref.ref(self), self._standbys[address])
-                    threading.Thread(target=_stand_by, args=arguments, daemon=True).start()
+            self._post_standbys()
             if self._idle and time.monotonic() - self._idle[-1][0] < _KEEP_IDLE_S:
                 link = self._idle.pop()[1]
             else:
                 self._close_idle()
                 link = self._link(self._current)
             self._busy.add(link)
-            return link, self._term
+            return link, self._finds
 
-    def _note_leader(self, address: Address, term: int) -> None:
+    def _hear(self, standby: _Link, term: int | None) -> None:
+        """A copy has said that it serves in `term`, or with `None` has not."""
         with self._changed:
-            if term > self._term or not self._is_led:
-                if address != self._current:
+            if standby.is_broken:
+                return
+            if term is None:
+                if standby.address == self._current:
+                    self._lose_leader()
+            elif self._term is None or term > self._term:
+                if standby.address != self._current:
                     self._close_idle()
                 for link in self._busy:
-                    if link.address != address and term > self._term:
+                    if link.address != standby.address:
                         link.break_off()
-                self._current, self._term, self._is_led = address, term, True
+                self._current, self._term = standby.address, term
+                self._finds += 1
                 self._changed.notify_all()
+
+    def _lose_leader(self) -> None:
+        """Asks every copy afresh, so that one which still leads says so at once."""
+        if self._term is not None:
+            self._term = None
+            _dismiss(self._standbys)
+            self._post_standbys()
 
     def _move_on(self, leader: str | None) -> None:
         self._close_idle()
-        self._is_led = False
+        self._lose_leader()
         named = Address.parse(leader) if leader else None
         # Tokens that travel under TLS are never sent on without it.
         safe = named is not None and (named.tls or not self._current.tls)
@@ -208,19 +258,28 @@ class Transport:
 def _stand_by(owner: "weakref.ref[Transport]", link: _Link) -> None:
     """Runs until its link is broken off. It does not keep its owner alive."""
     term = 0
-    with suppress(Refused):
-        while not link.is_broken:
-            began = time.monotonic()
-            status, answer = link.exchange("GET", f"/v1/leader?after={term}", None, _STANDBY_TIMEOUT_S)
-            if status == 200 and (transport := owner()) is not None:
-                term = answer["term"]
-                transport._note_leader(link.address, term)
-                del transport
-            else:
-                time.sleep(max(0.0, began + _STANDBY_GAP_S - time.monotonic()))
+    while not link.is_broken:
+        began = time.monotonic()
+        status, answer = link.exchange("GET", f"/v1/leader?after={term}", None, _STANDBY_TIMEOUT_S)
+        term = answer["term"] if status == 200 else 0
+        if (transport := owner()) is not None:
+            transport._hear(link, term if status == 200 else None)
+            del transport
+        if status != 200:
+            time.sleep(max(0.0, began + _STANDBY_GAP_S - time.monotonic()))
     link.close()
 
 
 def _dismiss(standbys: dict[Address, _Link]) -> None:
     while standbys:
         standbys.popitem()[1].break_off()
+
+
+def _leave_parent() -> None:
+    for transport in _TRANSPORTS:
+        transport._leave_parent()
+
+
+_TRANSPORTS: "weakref.WeakSet[Transport]" = weakref.WeakSet()
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_leave_parent)

@@ -101,7 +101,7 @@ async fn a_key_that_the_caller_chose_is_in_doubt_unless_the_kernel_has_read_it()
 
     let reused = call(&stage);
     stage.answer(Reply::Refused(Refusal::KeyReused)).await;
-    assert_eq!(reused.await.unwrap().effect, Effect::DidNotRun);
+    assert_eq!(reused.await.unwrap().effect, Effect::InDoubt);
 
     stage.port.set_role(Role::Follower { leader: None });
     assert_eq!(call(&stage).await.unwrap().effect, Effect::InDoubt);
@@ -109,6 +109,31 @@ async fn a_key_that_the_caller_chose_is_in_doubt_unless_the_kernel_has_read_it()
     assert_eq!(call(&stage).await.unwrap().effect, Effect::InDoubt);
     let request = Request::call(TARGET, "m", Json::of(&()).unwrap(), Some("k".into()));
     assert_eq!(stage.client().attempt(&request).await.unwrap_err().effect, Effect::InDoubt);
+}
+
+#[tokio::test]
+async fn a_repeat_that_is_malformed_or_too_large_is_in_doubt_and_a_first_try_did_not_run() {
+    let stage = Stage::new();
+    let client = stage.client();
+    for (method, text) in [("", String::new()), ("m", "x".repeat(3 << 20)), ("m", "x".repeat(5 << 20))] {
+        let repeat = client.call_with_key::<Json>(TARGET, method, &(&text,), "k").await;
+        assert_eq!(repeat.unwrap_err().effect, Effect::InDoubt);
+        let first = client.call::<Json>(TARGET, method, &(&text,)).await;
+        assert_eq!(first.unwrap_err().effect, Effect::DidNotRun);
+    }
+    for line in ["POST URL/m?key=k&wait=soon", "POST URL?key=k"] {
+        assert!(stage.http(line, "", b"").await.unwrap().failure().ends_with("in_doubt"));
+    }
+}
+
+#[tokio::test]
+async fn a_look_up_is_told_at_once_that_its_call_was_turned_back() {
+    let mut stage = Stage::new();
+    let client = stage.client();
+    let look_up = tokio::spawn(async move { client.outcome::<Json>(TARGET, "k").await });
+    stage.answer(Reply::Refused(busy(Shortage::QueueFull))).await;
+    let error = look_up.await.unwrap().unwrap_err();
+    assert_eq!((error.code, error.effect, error.is_outcome()), (Code::QueueFull, Effect::DidNotRun, false));
 }
 
 #[tokio::test]
@@ -222,4 +247,40 @@ async fn a_stream_that_is_given_up_is_not_left_for_the_system_to_deliver() {
 fn keys_sort_in_the_order_that_they_were_made() {
     let keys: Vec<_> = (0..10_000).map(|_| new_key()).collect();
     assert!(keys.is_sorted_by(|earlier, later| earlier < later));
+}
+
+#[tokio::test]
+async fn a_copy_that_cannot_be_trusted_fails_no_call_while_another_may_serve() {
+    let mut stage = Stage::new();
+    stage.port.set_role(Role::Follower { leader: None });
+    let untrusted = "https://127.0.0.1:1".parse().unwrap();
+    let call = start_call(Client::new(&[stage.address.into(), untrusted]));
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert!(!call.is_finished());
+    stage.port.set_role(Role::Serving);
+    stage.echo().await;
+    assert_eq!(call.await.unwrap(), Ok((5,)));
+}
+
+#[tokio::test]
+async fn a_stream_is_not_given_up_while_a_long_request_may_be_on_its_way() {
+    let (mut stage, listener) = (Stage::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = listener.local_addr().unwrap().into();
+    let opening = tokio::spawn(async move { Connection::open(&address, None).await.unwrap() });
+    let (mut near, _) = listener.accept().await.unwrap();
+    let mut far = TcpStream::connect(stage.address).await.unwrap();
+    let connection = tokio::select! {
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the relay ended"),
+        connection = opening => connection.unwrap(),
+    };
+    let answer =
+        connection.send(&Request::call(TARGET, "m", Json::of(&("x".repeat(1 << 20),)).unwrap(), None));
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(25)).await;
+    tokio::time::resume();
+    assert!(!connection.is_closed());
+
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    stage.echo().await;
+    assert!(answer.await.is_ok());
 }
