@@ -72,7 +72,7 @@ pub enum Refusal {
     UnknownKey,
     #[error("this idempotency key was used with another method or other arguments")]
     KeyReused,
-    /// Backpressure. No call has the request's key.
+    /// Backpressure. No call has the request's key, or the one that had was turned back before it ran.
     #[error("{0}; try again later")]
     Busy(Busy),
     /// The request has given up its place. Its call, if it has begun, carries on.

@@ -28,13 +28,12 @@ struct Waiting {
     ids: SmallVec<[RequestId; 2]>,
     request: Request,
     since_us: u64,
-    is_indexed: bool,
     pin: Pin,
 }
 
 /// Which requests one keeps its order with.
-#[derive(Clone, Copy)]
-enum Line {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
+pub(crate) enum Line {
     /// Those for the same vat. With none, those for objects that no vat here has.
     Of(Option<VatId>),
     /// All, as a revocation must, and a request for a promise, which may stand for any object.
@@ -53,7 +52,7 @@ pub(super) struct Door {
     floor_round: u64,
     /// The round of each line's newest request.
     last_rounds: Lookup<Option<VatId>, u64>,
-    /// Where the first waiting call with each key is.
+    /// Where the newest waiting call with each key is.
     places: Lookup<OutcomeKey, Place>,
     /// The newest revocation, while it waits.
     revocation: Option<Place>,
@@ -97,8 +96,8 @@ impl Door {
         self.floor_round = self.floor_round.max(place.0);
         self.revocation.take_if(|newest| *newest == place);
         self.queued_bytes -= size_bytes(&waiting.request);
-        if waiting.is_indexed {
-            self.places.remove(&key_of(&waiting.request).expect("only keyed calls are indexed"));
+        if let Some(key) = key_of(&waiting.request).filter(|key| self.places.get(key) == Some(&place)) {
+            self.places.remove(&key);
         }
         if self.queue.is_empty() {
             self.places.shrink_to(4096);
@@ -172,14 +171,13 @@ impl Kernel {
             door.revocation = Some(own_place);
         }
         door.queued_bytes += size_bytes(&request);
-        let is_indexed = is_call && key.is_some() && place.is_none();
-        door.places.extend(key.filter(|_| is_indexed).map(|key| (key, own_place)));
+        door.places.extend(key.filter(|_| is_call).map(|key| (key, own_place)));
         let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
-        door.queue.insert(own_place, Waiting { ids, request, since_us: now_us, is_indexed, pin });
+        door.queue.insert(own_place, Waiting { ids, request, since_us: now_us, pin });
         self.scheduler.wake(Source::Clients);
     }
 
-    fn line_for(&mut self, request: &Request) -> Line {
+    pub(super) fn line_for(&mut self, request: &Request) -> Line {
         match (request, self.url(request.target())) {
             (Request::Revoke(_), _) | (_, Ok(Slot::Promise(_)) | Err(_)) => Line::All,
             (_, Ok(object)) => Line::Of(self.need_way(object)),
@@ -228,9 +226,10 @@ impl Kernel {
                     self.clients.waiters.time(promise, Timing { callee, since_us });
                 }
             }
-            Ok(Verdict::Run(promise, way, call)) => {
+            Ok(Verdict::Run { result: promise, way, call, is_announced }) => {
                 self.clients.crowd.call_began(self.clock.uptime_s(), self.counters.resolutions_sent);
                 self.wait_for(ids, promise);
+                self.clients.waiters.set_unannounced(promise, !is_announced);
                 let timing = Timing { callee: Some(callee(way, &call.method)), since_us: since_us as i64 };
                 self.clients.waiters.time(promise, timing);
                 self.vats.last_queued = None;

@@ -82,12 +82,14 @@ impl Tables {
 }
 
 impl Kernel {
+    /// Whether a call with this key would begin nothing.
     pub(super) fn knows_key(&mut self, key: &OutcomeKey) -> bool {
-        self.db.has_key(key) || self.clients.pins.expired(&hash(key)).is_some()
+        self.recorded_under(key).is_some_and(|recorded| !recorded.was_turned_back())
     }
 
     /// A probe for what a request with this key will read.
     pub(super) fn need_key(&mut self, key: &OutcomeKey) {
+        self.db.open_calls.get(&key.0);
         let open = match self.db.keys.get(&hash(key)) {
             Some(KeyRow::Ended(timer)) => {
                 self.db.expiries.get(timer);
@@ -117,12 +119,22 @@ impl Kernel {
         }
     }
 
-    /// No call has this key.
+    /// No call has this key, or only one that was turned back.
     pub(super) fn open_key(&mut self, key: &OutcomeKey, call: Tag, result: PromiseId) {
-        self.db.keys.create(hash(key), KeyRow::Open { call, result });
+        let hash = hash(key);
+        if let Some(&KeyRow::Ended(timer)) = self.db.keys.get(&hash) {
+            let Some(Timer::Kept(kept)) = self.db.expiries.get_mut(&timer) else {
+                unreachable!("they go together")
+            };
+            kept.retain(|kept| kept.key != hash);
+            self.db.keys.put(hash, KeyRow::Open { call, result });
+        } else {
+            self.db.keys.create(hash, KeyRow::Open { call, result });
+        }
+        self.call_began_at(key.0, result);
     }
 
-    /// The open call with this key was refused after all, so the key is free again.
+    /// The open call with this key has ended, and no one can ask after it.
     pub(super) fn free_key(&mut self, key: &OutcomeKey) {
         if self.db.keys.remove(&hash(key)).is_none() {
             self.db.outcomes.remove(key);

@@ -1,12 +1,12 @@
 //! Where a request waits, before the door, for its rows to be fetched.
 //!
-//! Its URLs and its key are known on arrival, so all requests' reads run at once. Calls to one object keep their order,
-//! so each target has a lane. The target is not known until its URL has been read, so all pass through one lane first.
+//! Its URLs and its key are known on arrival, so all requests' reads run at once. Requests keep the order that the door
+//! keeps, so each of its lines has a lane. The line is not known until the URL has been read, so all pass through one lane first.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{
-    door::{QUEUE_BYTES, key_of, size_bytes},
+    door::{Line, QUEUE_BYTES, key_of, size_bytes},
     keys::Pin,
 };
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Lanes {
     /// None is empty.
-    by_target: BTreeMap<Option<Slot>, VecDeque<(RequestId, Request, Pin)>>,
+    by_line: BTreeMap<Option<Line>, VecDeque<(RequestId, Request, Pin)>>,
     requests: u64,
     bytes: usize,
 }
@@ -44,7 +44,7 @@ impl Kernel {
     pub(super) fn fetch_and_queue(&mut self, id: RequestId, request: Request) {
         let is_at_hand = self.prefetch(|kernel| _ = kernel.need_request(&request));
         let lanes = &self.clients.lanes;
-        if is_at_hand && lanes.by_target.is_empty() {
+        if is_at_hand && lanes.by_line.is_empty() {
             return self.queue_request(id, request);
         }
         // Its key has not been read, so it cannot be told that nothing ran.
@@ -54,50 +54,50 @@ impl Kernel {
         self.join_lane(None, id, request);
     }
 
-    fn join_lane(&mut self, target: Option<Slot>, id: RequestId, request: Request) {
+    fn join_lane(&mut self, line: Option<Line>, id: RequestId, request: Request) {
         let lanes = &mut self.clients.lanes;
         (lanes.requests, lanes.bytes) = (lanes.requests + 1, lanes.bytes + size_bytes(&request));
-        let lane = lanes.by_target.entry(target).or_default();
+        let lane = lanes.by_line.entry(line).or_default();
         let pin = self.clients.pins.pin(&request);
         lane.push_back((id, request, pin));
         if lane.len() == 1 {
-            self.advance_lane(target);
+            self.advance_lane(line);
         }
     }
 
-    fn advance_lane(&mut self, lane: Option<Slot>) {
+    fn advance_lane(&mut self, lane: Option<Line>) {
         while let Some((id, request, pin)) = self.next_in_lane(lane) {
-            let target = if lane.is_none() { self.url(request.target()).ok() } else { None };
-            match target {
-                Some(_) => self.join_lane(target, id, request),
-                None => self.queue_request(id, request),
+            match lane.is_none().then(|| self.line_for(&request)) {
+                line @ Some(Line::Of(_)) => self.join_lane(line, id, request),
+                _ => self.queue_request(id, request),
             }
             self.clients.pins.unpin(pin);
         }
     }
 
     /// The first lane may have been waiting for this one to empty.
-    pub(crate) fn resume_lane(&mut self, lane: Option<Slot>) {
+    pub(crate) fn resume_lane(&mut self, lane: Option<Line>) {
         self.advance_lane(lane);
         if lane.is_some() {
             self.advance_lane(None);
         }
     }
 
-    fn next_in_lane(&mut self, lane: Option<Slot>) -> Option<(RequestId, Request, Pin)> {
-        let mut queue = self.clients.lanes.by_target.remove(&lane)?;
+    fn next_in_lane(&mut self, lane: Option<Line>) -> Option<(RequestId, Request, Pin)> {
+        let mut queue = self.clients.lanes.by_line.remove(&lane)?;
         let (_, request, _) = queue.front().expect("no lane is empty");
-        // A revocation neither passes a request that names its URL, nor is passed by one.
-        let is_revocation = matches!(request, Request::Revoke(_));
-        let may_go = (!is_revocation || self.clients.lanes.by_target.is_empty() || lane.is_some())
-            && self.is_at_hand(Waiter::Requests(lane), |kernel| {
-                if lane.is_some() || is_revocation || kernel.need_url(request.target()).is_none() {
-                    kernel.need_request(request);
-                }
-            });
+        let mut waits_for_all = false;
+        let is_at_hand = self.is_at_hand(Waiter::Requests(lane), |kernel| {
+            let is_for_all = lane.is_none() && kernel.line_for(request) == Line::All;
+            waits_for_all = is_for_all && kernel.knows_url(request.target());
+            if lane.is_some() || is_for_all {
+                kernel.need_request(request);
+            }
+        });
+        let may_go = is_at_hand && (!waits_for_all || self.clients.lanes.by_line.is_empty());
         let (next, lanes) = (queue.pop_front_if(|_| may_go), &mut self.clients.lanes);
         if !queue.is_empty() {
-            lanes.by_target.insert(lane, queue);
+            lanes.by_line.insert(lane, queue);
         }
         next.inspect(|(_, request, _)| {
             (lanes.requests, lanes.bytes) = (lanes.requests - 1, lanes.bytes - size_bytes(request))

@@ -1,36 +1,31 @@
 //! Clients' requests: capability URLs, idempotency keys and outcomes.
 //!
 //! A request waits in memory for its turn, and nothing of it is stored until then. A key is recorded in the same
-//! step that admits its call, so a call runs at most once for each key, and a refusal leaves no record.
+//! step that admits its call, so a call runs at most once for each key.
 
 mod admission;
+mod answers;
 mod crowd;
 mod door;
 mod keys;
 mod lanes;
 mod pressure;
 mod reads;
+mod urls;
 mod waiters;
 mod waits;
 
-use vatkeep_abi::{Code, Effect, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
+use vatkeep_abi::{MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::Token;
 
-use self::{
-    waiters::Lane,
-    waits::{Callee, Timing},
-};
+pub(crate) use self::door::Line;
+use self::waits::Callee;
 use crate::{
-    ClientOutcome, ClientValue, Kernel, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request,
-    RequestId,
+    ClientValue, Kernel, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
     admin::Mode,
     cold::Waiter,
-    graph::By,
     route::Way,
-    state::{
-        Call, Decider, Load, Message, Outcome, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail,
-        Timer, Url,
-    },
+    state::{Call, Decider, Load, Message, OutcomeKey, PromiseId, Recorded, ReplyTo, Report, Slot, Tail},
 };
 
 #[derive(Default)]
@@ -41,6 +36,7 @@ pub(crate) struct Clients {
     admission: admission::Admission,
     waiters: waiters::Waiters,
     timings: waits::Timings,
+    leaving: answers::Leaving,
     /// The result of the call that is being taken in, while that may be only a read.
     unstored_result: Option<PromiseId>,
     filling: keys::Filling,
@@ -58,8 +54,13 @@ enum Verdict {
     Reply(Reply),
     /// With what the call was to, unless this is a look-up.
     Wait(PromiseId, Option<Callee>),
-    /// Its result has a row only if it has a key.
-    Run(PromiseId, Way, Call),
+    /// Its result has a row only if it has a key. It `is_announced` if an earlier try may have been called pending.
+    Run {
+        result: PromiseId,
+        way: Way,
+        call: Call,
+        is_announced: bool,
+    },
 }
 
 fn callee(way: Way, method: &str) -> Callee {
@@ -90,8 +91,7 @@ impl Kernel {
         if let Request::Admin(command) = request {
             return self.command(id, *command);
         }
-        let is_keyless = matches!(request, Request::Call { key: None, .. });
-        self.clients.waiters.open(id, if is_keyless { Lane::Keyless } else { Lane::Repeatable });
+        self.clients.waiters.open(id, &request);
         match self.unavailable() {
             Some(refusal) => self.reply(id, Reply::Refused(refusal)),
             None => self.fetch_and_queue(id, request),
@@ -135,13 +135,6 @@ impl Kernel {
         }))
     }
 
-    fn reply(&mut self, id: RequestId, reply: Reply) {
-        if self.clients.waiters.close(id) {
-            self.counters.requests_refused += u64::from(matches!(reply, Reply::Refused(_)));
-            self.outputs.push(Output::Reply(id, reply));
-        }
-    }
-
     /// The kernel has been fenced. Calls that it had admitted may have run, which the refusal says.
     /// It runs nothing more until it is booted again, so the rest of what is known of clients need not be cleared.
     pub(crate) fn refuse_open_requests(&mut self) {
@@ -152,12 +145,6 @@ impl Kernel {
             let doubt = || Refusal::InDoubt(format!("{refusal}; the call had been admitted and is in doubt"));
             Output::Reply(id, Reply::Refused(if was_admitted { doubt() } else { refusal.clone() }))
         }));
-    }
-
-    fn reply_to_all(&mut self, ids: &[RequestId], reply: Reply) {
-        let Some((&last, others)) = ids.split_last() else { return };
-        others.iter().for_each(|&id| self.reply(id, reply.clone()));
-        self.reply(last, reply);
     }
 
     fn wait_for(&mut self, ids: &[RequestId], promise: PromiseId) {
@@ -184,8 +171,11 @@ impl Kernel {
                     return Err(Refusal::UnknownKey);
                 };
                 Ok(recorded.outcome.map_or_else(
-                    |promise| pending(promise, wait),
-                    |outcome| Verdict::Reply(Reply::Outcome(outcome)),
+                    |promise| {
+                        self.clients.waiters.set_unannounced(promise, false);
+                        pending(promise, wait)
+                    },
+                    |outcome| Verdict::Reply(answers::under_key(outcome)),
                 ))
             }
             Request::Promise { promise, wait } => {
@@ -193,9 +183,8 @@ impl Kernel {
                     return Err(Refusal::Invalid("the URL is that of an object, not a promise".to_owned()));
                 };
                 let outcome = self.graph.outcome(promise).cloned();
-                Ok(outcome.map_or(pending(promise, wait), |outcome| {
-                    Verdict::Reply(Reply::Outcome(self.for_clients(&outcome)))
-                }))
+                Ok(outcome
+                    .map_or(pending(promise, wait), |outcome| Verdict::Reply(self.with_new_urls(&outcome))))
             }
             Request::Pin(token) => self.pin(token).map(|_| Verdict::Reply(Reply::Done)),
             Request::Revoke(token) => match self.revoke_url(token) {
@@ -206,12 +195,9 @@ impl Kernel {
         }
     }
 
-    /// An outcome outlasts its URL's lease, but not its revocation.
     fn recorded(&mut self, key: &OutcomeKey) -> Result<Option<Recorded>, Refusal> {
-        match self.url(key.0) {
-            Err(Refusal::UrlRevoked) => Err(Refusal::UrlRevoked),
-            _ => Ok(self.recorded_under(key)),
-        }
+        self.check_not_revoked(key.0)?;
+        Ok(self.recorded_under(key))
     }
 
     fn judge_call(
@@ -230,17 +216,19 @@ impl Kernel {
             .map(|key| outcome_key(target, key))
             .transpose()?
             .map(|key| (key, self.call_hash(&method, &args)));
+        let mut is_announced = false;
         if let Some((key, hash)) = &key
             && let Some(recorded) = self.recorded(key)?
         {
-            return match recorded.outcome {
-                _ if recorded.call != *hash => Err(Refusal::KeyReused),
-                Ok(outcome) => Ok(Verdict::Reply(Reply::Outcome(outcome))),
+            match recorded.outcome {
+                _ if recorded.call != *hash => return Err(Refusal::KeyReused),
+                _ if recorded.was_turned_back() => is_announced = true,
+                Ok(outcome) => return Ok(Verdict::Reply(Reply::Outcome(outcome))),
                 Err(promise) => {
                     let way = self.url(target).ok().map(|target| self.way(target));
-                    Ok(Verdict::Wait(promise, way.map(|way| callee(way, &method))))
+                    return Ok(Verdict::Wait(promise, way.map(|way| callee(way, &method))));
                 }
-            };
+            }
         }
         let target = self.url(target)?;
         let (way, args) = (self.way(target), self.client_message(args)?);
@@ -251,103 +239,12 @@ impl Kernel {
             self.open_key(&key, call, result);
             self.create_promise(result, Decider::Queued, Some(Report::Client(key)));
         }
-        Ok(Verdict::Run(result, way, Call { method: method.into(), args, reply: ReplyTo::Promise(result) }))
-    }
-
-    /// A promise has settled: records its outcome under `key`, and answers whoever waits.
-    pub(crate) fn answer_clients(
-        &mut self,
-        promise: PromiseId,
-        key: Option<OutcomeKey>,
-        since_s: u32,
-        outcome: &Outcome,
-    ) {
-        let waiting = self.clients.waiters.take(promise);
-        if waiting.is_none() && key.is_none() {
-            return;
-        }
-        self.clients.crowd.call_ended(since_s);
-        let waiters::Waiting { ids, timing, .. } = waiting.unwrap_or_default();
-        let timing = timing
-            .or_else(|| key.is_some().then(|| Timing { callee: None, since_us: self.made_at_us(since_s) }));
-        let has_begun = outcome.as_ref().err().is_none_or(|error| {
-            error.effect != Effect::DidNotRun
-                || !(error.code.is_backpressure() || error.code == Code::NoSuchMethod)
-        });
-        if let Some(timing) = timing.filter(|_| has_begun) {
-            self.clients.timings.ended(timing, ids.first().copied(), self.clock.now.steady_us);
-        }
-        let reply = match (outcome, key) {
-            (Err(error), Some(key)) if error.code.is_backpressure() && error.effect == Effect::DidNotRun => {
-                self.free_key(&key);
-                Reply::Refused(Refusal::Busy(error.clone().into()))
-            }
-            (_, key) => {
-                let outcome = self.for_clients(outcome);
-                if let Some(key) = key {
-                    self.keep_outcome(&key, outcome.clone());
-                }
-                Reply::Outcome(outcome)
-            }
-        };
-        self.reply_to_all(&ids, reply);
+        let call = Call { method: method.into(), args, reply: ReplyTo::Promise(result) };
+        Ok(Verdict::Run { result, way, call, is_announced })
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {
         let slots = value.refs.iter().map(|token| self.url(*token)).collect::<Result<_, _>>()?;
         Ok(Message { body: value.body.into(), slots })
-    }
-
-    fn for_clients(&mut self, outcome: &Outcome) -> ClientOutcome {
-        let value = outcome.as_ref().map_err(Clone::clone)?;
-        Ok(ClientValue {
-            body: value.body.to_vec(),
-            refs: value.slots.iter().map(|slot| self.new_url(*slot, false)).collect(),
-        })
-    }
-
-    pub(crate) fn url(&mut self, token: Token) -> Result<Slot, Refusal> {
-        self.db.urls.get(&token).ok_or(Refusal::UnknownUrl)?.target.ok_or(Refusal::UrlRevoked)
-    }
-
-    pub(crate) fn new_url(&mut self, target: Slot, pinned: bool) -> Token {
-        let token = Token(self.secrets.random_bytes());
-        let lease = (!pinned).then(|| self.expire_after(self.limits.lease_ms, Timer::Lease(token)));
-        self.db.urls.create(token, Url { target: Some(target), lease });
-        self.graph.hold(target, By::Root);
-        token
-    }
-
-    pub(crate) fn pin(&mut self, token: Token) -> Result<Slot, Refusal> {
-        let target = self.url(token)?;
-        if let Some(lease) = self.db.urls.get_mut(&token).and_then(|url| url.lease.take()) {
-            self.db.expiries.remove(&lease);
-        }
-        Ok(target)
-    }
-
-    /// The token is remembered as revoked for as long as outcomes under it may be kept.
-    pub(crate) fn revoke_url(&mut self, token: Token) -> Result<(), Refusal> {
-        let target = self.pin(token)?;
-        let remembered_ms = self.limits.lease_ms.max(self.limits.outcome_retention_ms);
-        let lease = self.expire_after(remembered_ms, Timer::Lease(token));
-        self.db.urls.put(token, Url { target: None, lease: Some(lease) });
-        self.release_url(token, target);
-        Ok(())
-    }
-
-    pub(crate) fn end_lease(&mut self, token: Token) {
-        if let Some(target) = self.db.urls.remove(&token).and_then(|url| url.target) {
-            self.release_url(token, target);
-        }
-    }
-
-    fn release_url(&mut self, token: Token, target: Slot) {
-        self.graph.release(target, By::Root);
-        if let Slot::Object(id) = target
-            && self.db.introductions.get(&id) == Some(&token)
-        {
-            self.db.introductions.remove(&id);
-        }
     }
 }

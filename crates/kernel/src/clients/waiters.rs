@@ -7,23 +7,34 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
+use vatkeep_wire::Token;
+
 use super::waits::Timing;
-use crate::{Lookup, RequestId, state::PromiseId};
+use crate::{Lookup, Request, RequestId, state::PromiseId};
 
 /// Whether a request's outcome can be found again.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lane {
+enum Lane {
     Repeatable,
     Keyless,
 }
 
+struct Open {
+    lane: Lane,
+    url: Token,
+    is_call: bool,
+    /// The promise that it waits for, once it has got that far.
+    awaited: Option<PromiseId>,
+}
+
 #[derive(Default)]
 pub(super) struct Waiters {
-    /// With the promise that each waits for, once it has got that far.
-    open: Lookup<RequestId, (Lane, Option<PromiseId>)>,
+    open: Lookup<RequestId, Open>,
     by_promise: Lookup<PromiseId, Waiting>,
     /// Those that wait for a promise, oldest first.
     lanes: [BTreeSet<RequestId>; 2],
+    /// The same, by the URL that each came by.
+    by_url: BTreeSet<(Token, RequestId)>,
 }
 
 /// A request that leaves stays in `ids` until half have, so that any number may wait for one promise.
@@ -33,11 +44,16 @@ pub(super) struct Waiting {
     live: usize,
     /// Unless only look-ups wait.
     pub timing: Option<Timing>,
+    /// Someone has waited ever since the call was admitted, and no one has been told that it is pending.
+    pub is_unannounced: bool,
 }
 
 impl Waiters {
-    pub fn open(&mut self, id: RequestId, lane: Lane) {
-        self.open.insert(id, (lane, None));
+    pub fn open(&mut self, id: RequestId, request: &Request) {
+        let is_keyless = matches!(request, Request::Call { key: None, .. });
+        let lane = if is_keyless { Lane::Keyless } else { Lane::Repeatable };
+        let is_call = matches!(request, Request::Call { .. });
+        self.open.insert(id, Open { lane, url: request.target(), is_call, awaited: None });
     }
 
     pub fn is_open(&self, id: RequestId) -> bool {
@@ -58,7 +74,8 @@ impl Waiters {
     }
 
     pub fn wait(&mut self, id: RequestId, promise: PromiseId) {
-        let Some((lane, awaited)) = self.open.get_mut(&id) else { return };
+        let Some(Open { lane, url, awaited, .. }) = self.open.get_mut(&id) else { return };
+        self.by_url.insert((*url, id));
         *awaited = Some(promise);
         self.lanes[*lane as usize].insert(id);
         let waiting = self.by_promise.entry(promise).or_default();
@@ -73,17 +90,30 @@ impl Waiters {
         }
     }
 
+    pub fn set_unannounced(&mut self, promise: PromiseId, is_unannounced: bool) {
+        if let Some(waiting) = self.by_promise.get_mut(&promise) {
+            waiting.is_unannounced = is_unannounced;
+        }
+    }
+
+    /// Those that came by this URL and wait for a promise, and whether each is a call.
+    pub fn waiting_at(&self, url: Token) -> Vec<(RequestId, bool)> {
+        let ids = self.by_url.range((url, RequestId(0))..=(url, RequestId(u64::MAX)));
+        ids.map(|(_, id)| (*id, self.open[id].is_call)).collect()
+    }
+
     /// Whether it was open.
     pub fn close(&mut self, id: RequestId) -> bool {
-        let Some((lane, awaited)) = self.open.remove(&id) else { return false };
+        let Some(Open { lane, url, awaited, .. }) = self.open.remove(&id) else { return false };
         let Some(promise) = awaited else { return true };
         self.lanes[lane as usize].remove(&id);
+        self.by_url.remove(&(url, id));
         if let Some(waiting) = self.by_promise.get_mut(&promise) {
             waiting.live -= 1;
             if waiting.live == 0 {
                 self.by_promise.remove(&promise);
             } else if waiting.ids.len() > 2 * waiting.live {
-                waiting.ids.retain(|id| self.open.get(id).is_some_and(|open| open.1 == Some(promise)));
+                waiting.ids.retain(|id| self.open.get(id).is_some_and(|open| open.awaited == Some(promise)));
             }
         }
         true
@@ -93,7 +123,7 @@ impl Waiters {
     pub fn take(&mut self, promise: PromiseId) -> Option<Waiting> {
         let mut waiting =
             if self.by_promise.is_empty() { return None } else { self.by_promise.remove(&promise)? };
-        waiting.ids.retain(|id| self.open.get(id).is_some_and(|open| open.1 == Some(promise)));
+        waiting.ids.retain(|id| self.open.get(id).is_some_and(|open| open.awaited == Some(promise)));
         Some(waiting)
     }
 
@@ -106,8 +136,7 @@ impl Waiters {
 
     /// Each open request, in order, and whether it had got as far as a promise.
     pub fn into_open(self) -> Vec<(RequestId, bool)> {
-        let mut open =
-            Vec::from_iter(self.open.into_iter().map(|(id, (_, awaited))| (id, awaited.is_some())));
+        let mut open = Vec::from_iter(self.open.into_iter().map(|(id, open)| (id, open.awaited.is_some())));
         open.sort_unstable();
         open
     }

@@ -53,6 +53,7 @@ impl Timings {
 impl Kernel {
     /// A reply has passed the gate. Replies pass it in the order that they were made.
     pub fn reply_left(&mut self, id: RequestId) {
+        self.clients.leaving.left(id);
         let timings = &mut self.clients.timings;
         if let Some((_, place, since_us)) = timings.leaving.pop_front_if(|(next, ..)| *next == id) {
             timings.series[place].1.add(self.clock.now.steady_us.saturating_add_signed(-since_us));

@@ -16,8 +16,9 @@ use vatkeep_wire::Token;
 use crate::{
     Errand, ErrandId, Kernel, Lookup, RequestId,
     admin::Command,
+    clients::Line,
     schedule::Source,
-    state::{Misses, PairId, Slot},
+    state::{Misses, PairId},
     timers::Dial,
 };
 
@@ -33,8 +34,8 @@ pub(crate) enum Waiter {
     /// Reading an outbox for its link.
     Outbox(PairId),
     Trim(PairId),
-    /// Clients' requests for one target, or for one that is not known yet.
-    Requests(Option<Slot>),
+    /// Clients' requests of one line, or those whose line is not known yet.
+    Requests(Option<Line>),
     Command(RequestId),
     /// Finding out which epochs a new checkpoint covers.
     Checkpoint,
@@ -101,7 +102,7 @@ impl Kernel {
             // These have times of their own.
             Waiter::Timers(_) | Waiter::Trim(_) | Waiter::Url(_) => {}
             Waiter::Outbox(pair) => self.announce(pair),
-            Waiter::Requests(target) => self.resume_lane(target),
+            Waiter::Requests(line) => self.resume_lane(line),
             Waiter::Command(id) => self.resume_command(id),
             Waiter::Checkpoint => self.checkpointed(),
         }

@@ -140,10 +140,12 @@ impl Kernel {
     fn need_to_settle_within(&mut self, id: PromiseId, value: &[Slot], depth: u32) {
         self.need(id);
         let Some(pending) = self.graph.pending(id).filter(|_| depth > 0) else { return };
-        if let Some(Report::Client(key)) = pending.report.as_deref()
-            && !self.log.backing().is_young(id.0)
-        {
-            self.db.has_key(key);
+        if let Some(Report::Client(key)) = pending.report.as_deref() {
+            self.db.urls.get(&key.0);
+            if !self.log.backing().is_young(id.0) {
+                self.db.has_key(key);
+                self.db.open_calls.get(&key.0);
+            }
         }
         let (listener, has_more, queued) =
             (pending.listener, pending.more_listeners > 0, pending.queued_calls);
@@ -297,6 +299,7 @@ impl Kernel {
     pub(crate) fn need_to_end_url(&mut self, token: Token) {
         if let Some(lease) = self.db.urls.get(&token).and_then(|url| url.lease) {
             self.db.expiries.get(&lease);
+            self.db.open_calls.get(&token);
         }
         if let Some(Slot::Object(id)) = self.need_url(token) {
             self.db.introductions.get(&id);

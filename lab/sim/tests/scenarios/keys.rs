@@ -1,5 +1,7 @@
 //! An idempotency key protects every repeat that reaches the kernel in time, however long that then waits.
 
+mod answers;
+
 use std::{cell::RefCell, rc::Rc};
 
 use vatkeep_kernel::{ClientOutcome, Refusal, Reply, Request};

@@ -16,6 +16,14 @@ pub(crate) struct Url {
     pub lease: Option<(u64, u64)>,
 }
 
+/// How many calls with keys are open at one URL.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct OpenCalls {
+    pub count: u64,
+    /// The result of the first that was counted. Calls from before row format 4 are earlier.
+    pub since: PromiseId,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Recorded {
     /// A hash of the method and arguments.
