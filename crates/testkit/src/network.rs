@@ -273,6 +273,7 @@ impl Network {
         for output in sealed.outputs {
             match output {
                 Output::Reply(id, reply) => {
+                    self.input(kernel).reply_left(id);
                     self.unanswered.remove(&id);
                     self.replies.insert(id, reply);
                 }

@@ -91,3 +91,22 @@ async fn a_settlement_on_old_code_is_cancelled_into_the_new_code_and_refunded() 
     assert_eq!([world.account(0).await, world.account(1).await], [(0, 0); 2]);
     assert_eq!(world.at(2).call("ledger summary").await["open_holds"], 0);
 }
+
+#[tokio::test]
+async fn arguments_for_code_that_a_vat_already_has_are_used_or_refused() {
+    let mut shop = crate::harness::Workshop::new();
+    let at = shop.init("north").await;
+    let _running = shop.run(&at).await;
+    let url = at.ok(r#"vat deploy euros example:ledger '"EUR"'"#).await;
+    for again in [r#"'"EUR"'"#, ""] {
+        assert_eq!(at.ok(format_args!("vat deploy euros example:ledger {again}")).await, url);
+    }
+    at.refuses(r#"vat deploy euros example:ledger '"USD"'"#, "deployed with other arguments").await;
+
+    at.ok("vat deploy plain example:ledger").await;
+    for _ in 0..2 {
+        at.ok(r#"vat upgrade plain example:ledger '"JPY"'"#).await;
+    }
+    assert_eq!(at.call("plain summary").await["currency"], "JPY");
+    assert_eq!(at.ok("action export").await.matches("upgrade vat plain").count(), 1);
+}

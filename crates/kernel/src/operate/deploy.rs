@@ -16,6 +16,12 @@ use crate::{
 const MAX_MODULE_BYTES: usize = 8 << 20;
 const MAX_NAME_BYTES: usize = 64;
 
+/// The two rows of a vat's `installs`.
+pub(super) const DEPLOYED: u8 = 0;
+pub(super) const UPGRADED: u8 = 1;
+/// An empty CBOR array.
+const NO_ARGUMENTS: &[u8] = &[0x80];
+
 fn code_id(module: &[u8]) -> CodeId {
     CodeId(*blake3::hash(module).as_bytes())
 }
@@ -34,12 +40,17 @@ impl Kernel {
             ));
         }
         if let Some(&vat) = self.vats.by_name.get(name) {
-            return match self.code_of(vat) == code_id(module) {
-                true => Ok(self.root_url(vat)),
-                false => {
-                    refuse(format!("vat {name:?} exists with other code; upgrade it, or choose another name"))
-                }
-            };
+            if self.code_of(vat) != code_id(module) {
+                return refuse(format!("vat {name:?} exists with other code; upgrade it, or choose another name"));
+            }
+            // Before row format 4 they were not recorded.
+            if self.has_other_arguments(vat, DEPLOYED, args)? == Some(true) {
+                return refuse(format!(
+                    "vat {name:?} was deployed with other arguments, so these were not used; leave them out, \
+                     upgrade it, or choose another name"
+                ));
+            }
+            return Ok(self.root_url(vat));
         }
         let vat = VatId(self.vats.all.len() as u32);
         let (code, root, url) = (CodeNo(0), ObjectId(0), Token::default());
@@ -60,16 +71,39 @@ impl Kernel {
         }
         self.record_action(format!("deploy vat {name} with code {}", hex::encode(self.code_of(vat).0)));
         self.vats.by_name.insert(name.to_owned(), vat);
+        self.note_arguments(vat, DEPLOYED, args)?;
         Ok(self.root_url(vat))
     }
 
     pub(super) fn upgrade(&mut self, name: &str, module: &[u8], args: &ClientValue) -> Answered {
         let vat = self.vat_named(name)?;
-        if self.code_of(vat) != code_id(module) {
+        if self.code_of(vat) != code_id(module) || self.has_other_arguments(vat, UPGRADED, args)? != Some(false) {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;
+            self.note_arguments(vat, UPGRADED, args)?;
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
         }
         Ok(Answer::Done)
+    }
+
+    /// A reference counts by its object, whatever URL named it.
+    fn hash_arguments(&mut self, args: &ClientValue) -> Result<[u8; 32], AdminError> {
+        let message = postcard::to_stdvec(&self.client_message(args.clone())?).expect("a message is a row");
+        Ok(*blake3::hash(&message).as_bytes())
+    }
+
+    fn note_arguments(&mut self, vat: VatId, which: u8, args: &ClientValue) -> Result<(), AdminError> {
+        let hash = self.hash_arguments(args)?;
+        self.db.installs.put((vat, which), hash);
+        Ok(())
+    }
+
+    /// Whether a command gives arguments that are not those recorded, if any were.
+    fn has_other_arguments(&mut self, vat: VatId, which: u8, args: &ClientValue) -> Result<Option<bool>, AdminError> {
+        if args.body == NO_ARGUMENTS {
+            return Ok(Some(false));
+        }
+        let hash = self.hash_arguments(args)?;
+        Ok(self.db.installs.get(&(vat, which)).map(|recorded| *recorded != hash))
     }
 
     /// Whether a call of this vat is suspended, and has not trapped.

@@ -31,8 +31,11 @@ impl Kernel {
     }
 
     fn need_vat(&mut self, name: &str) {
-        let Some(row) = self.vats.by_name.get(name).map(|vat| &self.vats[*vat].row) else { return };
-        let (root, url) = (row.root, row.url);
+        let Some(&vat) = self.vats.by_name.get(name) else { return };
+        let (root, url) = (self.vats[vat].row.root, self.vats[vat].row.url);
+        for which in [super::deploy::DEPLOYED, super::deploy::UPGRADED] {
+            self.db.installs.get(&(vat, which));
+        }
         self.need(root);
         self.need_url(url);
     }

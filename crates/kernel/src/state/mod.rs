@@ -190,4 +190,7 @@ tables! {
     54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
     /// The latest promises of peers that were rejected for want of room, and which room that was.
     55 turned_away: (PairId, Question) => vatkeep_abi::Code, ordered false;
+    56 open_calls: Token => OpenCalls, ordered false;
+    /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
+    57 installs: (VatId, u8) => [u8; 32], ordered false;
 }

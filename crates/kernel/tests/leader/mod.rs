@@ -69,6 +69,7 @@ impl Leader {
         self.trail_the_log();
         for output in sealed.outputs {
             if let Output::Reply(id, reply) = output {
+                self.kernel.reply_left(id);
                 self.replies.insert(id, reply);
             }
         }
