@@ -92,7 +92,10 @@ impl Connection {
         });
         let connection = Self(Arc::new(Owner(shared.clone())));
         let mut is_closed = shared.is_closed.subscribe();
+        // A runtime that ends drops its tasks. The stream is closed then too, so that the next request opens another.
+        let closer = Owner(shared.clone());
         tokio::spawn(async move {
+            let _closer = closer;
             let why = tokio::select! {
                 why = shared.read(reader) => why,
                 why = shared.write(writer) => why,

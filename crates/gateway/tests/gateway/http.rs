@@ -41,9 +41,11 @@ async fn a_bad_request_never_reaches_the_kernel() {
         ("GET URL/m", "", b"", "404 NoSuchRoute"),
     ];
     for (line, headers, body, expected) in cases {
+        // With a key, even a misspelt one, it may repeat a call that ran.
+        let effect = if line.contains("?ke") { "in_doubt" } else { "did_not_run" };
         assert_eq!(
             stage.http(line, headers, body).await.unwrap().failure(),
-            format!("{expected} did_not_run"),
+            format!("{expected} {effect}"),
             "{line}"
         );
     }
@@ -72,7 +74,7 @@ async fn a_reused_key_is_not_mistaken_for_the_earlier_call_that_is_pending() {
     let response = stage.http("POST URL/m?key=k&wait=0", "", b"");
     let ((call, _), (look_up, _)) = (stage.request().await, stage.request().await);
     stage.port.reply([(call, Reply::Refused(Refusal::KeyReused)), (look_up, Reply::Pending)]);
-    assert_eq!(response.await.unwrap().failure(), "409 KeyReused did_not_run");
+    assert_eq!(response.await.unwrap().failure(), "409 KeyReused in_doubt");
 }
 
 #[tokio::test]

@@ -284,3 +284,19 @@ async fn a_stream_is_not_given_up_while_a_long_request_may_be_on_its_way() {
     stage.echo().await;
     assert!(answer.await.is_ok());
 }
+
+#[tokio::test]
+async fn a_client_outlives_the_runtime_of_its_first_call() {
+    let mut stage = Stage::new();
+    let client = stage.client().with_timeout(Some(Duration::from_secs(20)));
+    let calls = tokio::task::spawn_blocking(move || {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        [(); 2].map(|()| runtime().block_on(client.call::<(u8,)>(TARGET, "m", &(5,))))
+    });
+    tokio::spawn(async move {
+        stage.echo().await;
+        stage.echo().await;
+        std::future::pending::<()>().await;
+    });
+    assert_eq!(calls.await.unwrap(), [Ok((5,)), Ok((5,))]);
+}

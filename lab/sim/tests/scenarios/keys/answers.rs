@@ -92,10 +92,13 @@ fn copies_of_a_large_result_are_counted_before_they_are_made() {
         Finish::Return(Answer::Value(vec![]))
     });
     let (_, call) = world.prepare_call(world.root(vat), &[], large, true);
-    let (_, write) = world.prepare_call(world.root(vat), &[], Task::Nothing, true);
 
     for request in [call.clone(), look_up(&call), call] {
-        let replies = submit(&mut world, vat.kernel, [write.clone()].into_iter().chain(vec![request; 300]));
+        let (_, write) = world.prepare_call(world.root(vat), &[], Task::Nothing, true);
+        world.set_disk_hung(world.machine_of(vat.kernel), true);
+        let replies = submit(&mut world, vat.kernel, [write].into_iter().chain(vec![request; 300]));
+        world.run_for_ms(1000);
+        world.set_disk_hung(world.machine_of(vat.kernel), false);
         world.run_for_ms(5000);
         let count = |is: fn(&Reply) -> bool| replies.borrow().iter().filter(|reply| is(reply)).count();
         let whole = count(|reply| matches!(reply, Reply::Outcome(Ok(value)) if value.body.len() > 1_000_000));
