@@ -41,7 +41,9 @@ impl Kernel {
         }
         if let Some(&vat) = self.vats.by_name.get(name) {
             if self.code_of(vat) != code_id(module) {
-                return refuse(format!("vat {name:?} exists with other code; upgrade it, or choose another name"));
+                return refuse(format!(
+                    "vat {name:?} exists with other code; upgrade it, or choose another name"
+                ));
             }
             // Before row format 4 they were not recorded.
             if self.has_other_arguments(vat, DEPLOYED, args)? == Some(true) {
@@ -77,7 +79,9 @@ impl Kernel {
 
     pub(super) fn upgrade(&mut self, name: &str, module: &[u8], args: &ClientValue) -> Answered {
         let vat = self.vat_named(name)?;
-        if self.code_of(vat) != code_id(module) || self.has_other_arguments(vat, UPGRADED, args)? != Some(false) {
+        if self.code_of(vat) != code_id(module)
+            || self.has_other_arguments(vat, UPGRADED, args)? != Some(false)
+        {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;
             self.note_arguments(vat, UPGRADED, args)?;
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
@@ -98,7 +102,12 @@ impl Kernel {
     }
 
     /// Whether a command gives arguments that are not those recorded, if any were.
-    fn has_other_arguments(&mut self, vat: VatId, which: u8, args: &ClientValue) -> Result<Option<bool>, AdminError> {
+    fn has_other_arguments(
+        &mut self,
+        vat: VatId,
+        which: u8,
+        args: &ClientValue,
+    ) -> Result<Option<bool>, AdminError> {
         if args.body == NO_ARGUMENTS {
             return Ok(Some(false));
         }
