@@ -244,10 +244,15 @@ impl Asker {
     ) -> Result<T, Fault> {
         let (mut answer, mut owed_bytes) = (None, mem::take(&mut self.owed_bytes));
         let mut question = |host: &mut dyn Host| {
-            if let Some(bytes) = host.charged_bytes() {
+            let paid = host.charged_bytes().map_or(0, |bytes| {
                 *bytes += mem::take(&mut owed_bytes);
-            }
+                *bytes
+            });
             answer = Some(ask(host)).filter(|answer| answer.as_ref().err() != Some(&Fault::COLD));
+            // A question that met a cold row is put again, and charged then.
+            if let Some(bytes) = host.charged_bytes().filter(|_| answer.is_none()) {
+                *bytes = paid;
+            }
             answer.is_some()
         };
         let state = self.exchange.lock();

@@ -4,8 +4,9 @@
 //! thread therefore gets only a little of its fuel. If it needs more, it is dropped and run aside, with a draft that lasts
 //! from turn to turn, and so are its method's next cranks. Its vat is parked
 //! meanwhile, and only a vat's own cranks change its objects, so what the crank reads of them stays as it was. A promise
-//! may settle, though. If the crank saw that one pending, it is dropped and run again. So each crank is still as if it
-//! had run in the step that commits it.
+//! may settle, though. If the crank saw that one pending, it is dropped. So each crank is still as if it had run in the
+//! step that commits it. A run that takes too many turns is dropped too. Either way the crank is then run on the
+//! kernel's thread, where nothing can come between.
 
 use smol_str::SmolStr;
 use vatkeep_abi::{CodeId, End, Progress};
@@ -35,6 +36,9 @@ const STARVED_US: u64 = 500_000;
 const STARVED_STAY_US: u64 = 60_000_000;
 /// A short crank that has taken this long aside has cost more than a trial would.
 const SLOW_SHORT_US: u64 = 20_000;
+/// A run is given up once it has taken both this many turns and this long, besides waiting for rows.
+const MOST_TURNS: u64 = 64;
+const LONGEST_US: u64 = 1_000_000;
 /// For each vat.
 const MAX_LONG_METHODS: usize = 16;
 const IDLE_US: u64 = 2000;
@@ -59,6 +63,11 @@ struct Run {
     draft: Box<Draft>,
     began_us: u64,
     has_waited_for_rows: bool,
+    /// When its last turn was, unless that missed a row.
+    last_turn_us: Option<u64>,
+    /// How many such turns have answered a question, and the time from each such turn to the next.
+    turns: u64,
+    turns_us: u64,
     /// How often the task had been put off when this run began. A run that is dropped has made no headway.
     earlier_tries: u32,
 }
@@ -68,6 +77,8 @@ pub(super) struct Asides {
     /// For each vat, the methods that have had long cranks, the latest last.
     long_methods: Vec<Vec<(SmolStr, Venue)>>,
     runs: Lookup<VatId, Run>,
+    /// The vats whose first task has had its run aside.
+    given_up: Lookup<VatId, ()>,
     pub are_barred: bool,
     /// When the kernel counts as idle, unless another crank runs on its thread first.
     pub idle_from_us: u64,
@@ -76,11 +87,19 @@ pub(super) struct Asides {
 impl Asides {
     #[inline]
     pub fn venue(&self, vat: VatId, method: &str) -> Venue {
-        if self.are_barred {
+        if self.are_barred || !self.given_up.is_empty() && self.given_up.contains_key(&vat) {
             return Venue::Here { until_us: 0 };
         }
         let mut methods = self.long_methods.get(vat.0 as usize).into_iter().flatten();
         methods.find(|(name, _)| name == method).map_or(Venue::Trial, |(_, venue)| *venue)
+    }
+
+    /// The vat has got past the task at its head.
+    #[inline]
+    pub fn next_task(&mut self, vat: VatId) {
+        if !self.given_up.is_empty() {
+            self.given_up.remove(&vat);
+        }
     }
 
     fn forget(&mut self, vat: VatId, method: &str) -> Option<Venue> {
@@ -115,13 +134,22 @@ impl Kernel {
             let mut draft = self.new_draft(vat, cause, reply);
             draft.is_aside = true;
             self.runner.draft = Some(Box::default());
-            Run { draft, began_us: now_us, has_waited_for_rows: false, earlier_tries: self.tries(waiter) }
+            Run { draft, began_us: now_us, has_waited_for_rows: false, last_turn_us: None, turns: 0, turns_us: 0, earlier_tries: self.tries(waiter) }
         });
+        run.turns_us += run.last_turn_us.take().map_or(0, |last_us| now_us - last_us);
+        if run.turns > MOST_TURNS && run.turns_us > LONGEST_US {
+            self.runner.vm.as_mut().expect("no crank is running").abandon(vat.0);
+            self.runner.asides.given_up.insert(vat, ());
+            return Err(Obstacle::Aside);
+        }
+        let asked = (run.draft.questions, run.draft.bytes);
         let progress = self.deliver(&mut run.draft, code, cause, How::Aside);
         // A row that never comes must use up its tries, so that a read waits for it and reports why.
         if self.misses().any() {
             run.has_waited_for_rows = true;
         } else {
+            run.last_turn_us = Some(now_us);
+            run.turns += u64::from(asked != (run.draft.questions, run.draft.bytes));
             self.rewind_tries(waiter, run.earlier_tries);
         }
         match progress {
@@ -136,6 +164,7 @@ impl Kernel {
             }
             Progress::Ended(..) => {
                 self.runner.vm.as_mut().expect("the crank is over").discard();
+                self.runner.asides.given_up.insert(vat, ());
                 return Err(Obstacle::Aside);
             }
             Progress::Again => {}

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use vatkeep_abi::{
-    Code, Deadline, End, Fault, Handle, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES,
+    Code, Deadline, End, Fault, Handle, Level, MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS, MAX_STATE_BYTES,
     MAX_STATE_REFS, Raise, Rejection, Until, Value,
 };
 
@@ -129,7 +129,7 @@ pub(super) struct Draft {
     pub bytes: usize,
     /// Roughly, its calls to the host. A look-up counts as two, and the next entry of a walk as none.
     pub questions: usize,
-    pub log_lines: u32,
+    pub log_lines: Vec<(Level, String)>,
     /// The handle last found to be of one of the vat's live objects, with that object's ID and class.
     pub last_own: Option<(Handle, ObjectId, u32)>,
     /// Backs the values that the host lends to the vat.
@@ -140,7 +140,7 @@ pub(super) struct Draft {
 impl Draft {
     pub fn begin(&mut self, vat: VatId, finishing: bool, first_new_id: u64) {
         (self.vat, self.finishing, self.first_new_id) = (vat, finishing, first_new_id);
-        (self.refusal, self.bytes, self.log_lines, self.questions) = (None, 0, 0, 0);
+        (self.refusal, self.bytes, self.questions) = (None, 0, 0);
         (self.queued_in_outboxes, self.last_own) = (Load::default(), None);
     }
 
@@ -156,6 +156,7 @@ impl Draft {
         }
         (self.is_aside, self.starved_us) = (false, 0);
         self.seen_pending.clear();
+        self.log_lines.clear();
         self.handles.clear();
         self.index.clear();
         self.maps.clear();

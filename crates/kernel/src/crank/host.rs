@@ -24,7 +24,7 @@ use crate::{
 
 /// What any host call counts for against the crank's bytes, which so bound its number of calls too.
 const CALL_BYTES: usize = 96;
-const MAX_LOG_LINES: u32 = 100;
+const MAX_LOG_LINES: usize = 100;
 /// Vats may fill only this share of another vat's queue, which keeps the rest for peers and clients.
 const VAT_QUEUE_SHARE: u64 = 2;
 
@@ -273,6 +273,7 @@ impl Host for Crank<'_> {
     }
 
     fn incarnation(&mut self) -> u64 {
+        self.draft.questions += 1;
         self.kernel.history_mark()
     }
 
@@ -289,9 +290,9 @@ impl Host for Crank<'_> {
     }
 
     fn log(&mut self, level: Level, text: &str) {
-        if self.draft.log_lines < MAX_LOG_LINES {
-            self.draft.log_lines += 1;
-            self.kernel.log_line(self.draft.vat, level, text);
+        self.draft.questions += 1;
+        if self.draft.log_lines.len() < MAX_LOG_LINES {
+            self.draft.log_lines.push((level, clipped(text).to_owned()));
         }
     }
 

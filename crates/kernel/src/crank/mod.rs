@@ -146,14 +146,20 @@ impl Kernel {
             Task::Resume(id) if terminated => self.end_terminated_call(id),
             Task::Resume(id) => self.resume(id)?,
             _ if terminated => {}
-            // No one is left to tell if these fail; the vat's log has the error.
+            // No one is left to tell if these fail, so the vat's log gets both the notice and the failure.
             Task::SendFailed { label, ref method, ref error } => {
-                _ = self.crank(vat, code, Cause::SendFailed { label, method, error }, ReplyTo::Nobody)?;
+                if let Err(failure) = self.crank(vat, code, Cause::SendFailed { label, method, error }, ReplyTo::Nobody)? {
+                    let text = format!("send_failed was rolled back, for {method} with label {label}: {failure}. The send had failed as {error}");
+                    self.log_line(vat, Level::Error, &text);
+                }
             }
             Task::Broken { watcher, target, code: why } => {
-                if self.breakage(watcher).is_none() {
-                    let cause = Cause::Broken { watcher, target, error: &broken(why) };
-                    _ = self.crank(vat, code, cause, ReplyTo::Nobody)?;
+                let error = &broken(why);
+                if self.breakage(watcher).is_none()
+                    && let Err(failure) = self.crank(vat, code, Cause::Broken { watcher, target, error }, ReplyTo::Nobody)?
+                {
+                    let text = format!("on_broken of object {} was rolled back: {failure}. Object {} had broken as {error}", watcher.0, target.0);
+                    self.log_line(vat, Level::Error, &text);
                 }
             }
         }
@@ -188,7 +194,7 @@ impl Kernel {
         cause: Cause<'_>,
         reply: ReplyTo,
     ) -> Result<Result<(), Rejection>, Obstacle> {
-        let (id, outputs) = (self.loaded_code(code)?, self.outputs.len());
+        let id = self.loaded_code(code)?;
         let venue = self.runner.asides.venue(vat, cause.method());
         let (mut draft, end, fuel, aside_ns) = if let Venue::Aside { .. } = venue {
             self.run_aside(vat, id, cause, reply)?
@@ -219,7 +225,6 @@ impl Kernel {
         };
         if let Some(obstacle) = obstacle {
             self.runner.vm.as_mut().expect("the crank is over").discard();
-            self.outputs.truncate(outputs);
             self.keep_draft(draft);
             return Err(obstacle);
         }
@@ -232,16 +237,19 @@ impl Kernel {
         let result = match concluded {
             Ok(_) if let Some(error) = self.want_of_space(&draft, cause, reply, &end) => {
                 self.runner.vm.as_mut().expect("the crank is over").decline();
-                self.outputs.truncate(outputs);
                 self.counters.cranks_rolled_back += 1;
                 Err(error)
             }
             Ok(ending) => {
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
+                self.write_log(&mut draft);
                 self.apply(&mut draft, code, ending, reply, cause.method());
                 Ok(())
             }
-            Err(end) => Err(self.roll_back(vat, end, draft.refusal)),
+            Err(end) => {
+                self.write_log(&mut draft);
+                Err(self.roll_back(vat, end, draft.refusal))
+            }
         };
         self.keep_draft(draft);
         Ok(result)
@@ -385,6 +393,11 @@ impl Kernel {
             self.log_line(vat, Level::Error, &message);
         }
         Rejection { code, effect: Effect::DidNotRun, message, data }
+    }
+
+    #[inline]
+    fn write_log(&mut self, draft: &mut Draft) {
+        draft.log_lines.drain(..).for_each(|(level, text)| self.log_line(draft.vat, level, &text));
     }
 
     fn log_line(&mut self, vat: VatId, level: Level, text: &str) {

@@ -196,6 +196,7 @@ impl Kernel {
     pub(crate) fn note_progress(&mut self, vat: VatId) {
         self.end_try(Source::Vat(vat).into());
         self.abandon_aside(vat);
+        self.runner.asides.next_task(vat);
         self.runner.parking.failures.remove(&vat);
         if let Some(held) = self.runner.parking.held_back.get_mut(&vat) {
             held.tasks -= 1;

@@ -89,13 +89,11 @@ impl Kernel {
             return;
         }
         let Some(Task::Call { call, .. }) = self.queued_task(vat, place).cloned() else { return };
-        let (cause, outputs) =
-            (Cause::Call { target, method: &method, args: &call.args }, self.outputs.len());
+        let cause = Cause::Call { target, method: &method, args: &call.args };
         let mut draft = self.new_draft(vat, cause, call.reply);
         let (end, _) = self.run_here(&mut draft, code, cause, How::Rehearsal);
         let ending = draft.conclude(cause, &end);
         self.probe(|kernel| kernel.need_to_end(&mut draft, ending.as_ref().ok(), call.reply));
-        self.outputs.truncate(outputs);
         self.keep_draft(draft);
         self.counters.cranks_rehearsed += 1;
         let has_missed = self.misses().any();

@@ -41,6 +41,7 @@ pub struct Leader {
     log: VecDeque<Vec<u8>>,
     now: Now,
     replies: BTreeMap<RequestId, Reply>,
+    pub logged: Vec<String>,
 }
 
 impl Leader {
@@ -56,6 +57,7 @@ impl Leader {
             log: VecDeque::new(),
             now,
             replies: BTreeMap::new(),
+            logged: Vec::new(),
         }
     }
 
@@ -68,9 +70,13 @@ impl Leader {
         self.log.extend(sealed.record);
         self.trail_the_log();
         for output in sealed.outputs {
-            if let Output::Reply(id, reply) = output {
-                self.kernel.reply_left(id);
-                self.replies.insert(id, reply);
+            match output {
+                Output::Reply(id, reply) => {
+                    self.kernel.reply_left(id);
+                    self.replies.insert(id, reply);
+                }
+                Output::Log { text, .. } => self.logged.push(text),
+                _ => {}
             }
         }
         while let Some(errand) = self.kernel.next_errand() {

@@ -50,7 +50,20 @@ impl Vat {
         let nothing = Value { body: &[], refs: &[] };
         let call =
             Delivery::Call { target: Handle(0), class: choice, state: nothing, method: "m", args: nothing };
-        self.sandbox.run(self.code, FUEL, call, &mut OneObject)
+        self.sandbox.run(self.code, FUEL, call, &mut OneObject::default())
+    }
+
+    /// Runs it on another thread. Returns how it ended, and what the host has charged it.
+    pub fn run_aside(&mut self) -> (End, usize) {
+        let (nothing, mut host) = (Value { body: &[], refs: &[] }, OneObject::default());
+        let call = Delivery::Call { target: Handle(0), class: 0, state: nothing, method: "m", args: nothing };
+        loop {
+            match self.sandbox.run_on_thread(0, self.code, FUEL, call, &mut host) {
+                Progress::Ended(end, _) => return (end, host.charged_bytes),
+                Progress::After(wait) => wait(),
+                Progress::Again => {}
+            }
+        }
     }
 
     pub fn returned(&mut self, choice: u32) -> Vec<u8> {
@@ -61,8 +74,13 @@ impl Vat {
     }
 }
 
-/// Object 0 holds 3,000 bytes. Reading object 13 panics, as damaged storage does. All else is a fault.
-struct OneObject;
+/// Object 0 holds 3,000 bytes. Reading object 13 panics, as damaged storage does. Object 1 is cold for three reads,
+/// each of which is charged. All else is a fault.
+#[derive(Default)]
+struct OneObject {
+    charged_bytes: usize,
+    misses: u32,
+}
 
 fn refused<T>() -> Result<T, Fault> {
     Err(Fault("no such handle".into()))
@@ -73,10 +91,15 @@ impl Host for OneObject {
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {
         match object.0 {
             0 => Ok(Value { body: &[7; 3000], refs: &[] }),
+            1 => {
+                (self.charged_bytes, self.misses) = (self.charged_bytes + 100, self.misses + 1);
+                if self.misses <= 3 { Err(Fault::COLD) } else { Ok(Value { body: &[], refs: &[] }) }
+            }
             13 => std::panic::resume_unwind(Box::new("damage")),
             _ => refused(),
         }
     }
+    fn charged_bytes(&mut self) -> Option<&mut usize> { Some(&mut self.charged_bytes) }
     fn now(&mut self) -> Time { Time(1) }
     fn moment(&mut self) -> vatkeep_abi::Moment { vatkeep_abi::Moment(1) }
     fn call_expiring(&mut self, _: Handle, _: &str, _: Value<'_>, _: u64) -> Result<Handle, Fault> { refused() }
