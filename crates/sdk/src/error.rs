@@ -91,9 +91,10 @@ impl Error {
         }
     }
 
-    /// Whether the call was refused for want of room, and may be sent again later.
+    /// Whether the call was refused for want of room and did not run, so it may be sent again later. It is false for
+    /// a call that ran and returned the promise of one that was refused.
     pub fn is_backpressure(&self) -> bool {
-        self.code().is_some_and(Code::is_backpressure)
+        matches!(self.0.origin, Origin::Kernel(code, Effect::DidNotRun) if code.is_backpressure())
     }
 
     pub(crate) fn raw_data(&self) -> &[u8] {
@@ -148,5 +149,17 @@ impl From<String> for Error {
 impl From<Elapsed> for Error {
     fn from(elapsed: Elapsed) -> Self {
         Self::new(elapsed.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_call_that_did_not_run_may_be_sent_again() {
+        let full = |effect| Error::from_origin(Origin::Kernel(Code::OutboxFull, effect), String::new());
+        let effects = [Effect::DidNotRun, Effect::Ran, Effect::InDoubt];
+        assert_eq!(effects.map(|effect| full(effect).is_backpressure()), [true, false, false]);
     }
 }
