@@ -12,7 +12,7 @@ use crate::{
     Kernel,
     graph::By,
     state::{
-        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, PromiseState, Report,
+        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, Report,
         Slot, Task, Timer, VatId, outcome_bytes,
     },
 };
@@ -95,10 +95,10 @@ impl Kernel {
 
     /// Does nothing if the promise has settled: one that waits on itself is rejected while its call lives on.
     pub(crate) fn set_decider(&mut self, id: PromiseId, decider: Decider) {
-        let Some(pending) = self.graph.pending_mut(id) else { return };
+        let Some(pending) = self.graph.pending(id) else { return };
         let forwards =
             pending.queued_calls > 0 && matches!(decider, Decider::Peer { .. } | Decider::Follows(_));
-        let old = std::mem::replace(&mut pending.decider, decider);
+        let old = self.graph.replace_decider(id, decider).expect("it is pending");
         if forwards {
             self.consequences.push_back(Consequence::Forward(id));
         }
@@ -223,14 +223,7 @@ impl Kernel {
     }
 
     pub(crate) fn settle_now(&mut self, id: PromiseId, outcome: Rc<Outcome>) {
-        if self.graph.pending(id).is_none() {
-            return;
-        }
-        let state = &mut self.graph.promise_mut(id).expect("it is pending").state;
-        let PromiseState::Pending(pending) = std::mem::replace(state, PromiseState::Settled(outcome.clone()))
-        else {
-            unreachable!("it was pending")
-        };
+        let Some(pending) = self.graph.settle(id, outcome.clone()) else { return };
         self.meta.open_promises -= 1;
         if let Ok(value) = &*outcome {
             self.graph.hold_all(&value.slots, By::Node(id.into()));

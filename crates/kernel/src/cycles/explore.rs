@@ -51,7 +51,7 @@ pub(super) struct Session {
     reach: Reach,
     /// How many nodes it may explore.
     limit: usize,
-    /// Only a whole trace marks what our roots reach.
+    /// Only a whole trace for garbage marks what our roots reach.
     rooted: Option<Rooted>,
     /// What its answers have come to, by [`weight`].
     said: usize,
@@ -175,11 +175,11 @@ impl Kernel {
             quarry,
             reach,
             limit: reach.nodes(self.limits.trace_nodes),
-            rooted: is_whole.then(Rooted::new),
+            rooted: (is_whole && quarry == Quarry::Garbage).then(Rooted::new),
             said: 0,
             described: 0,
             expires_us: self.clock.now.steady_us + SESSION_US,
-            seen: self.graph.watch(),
+            seen: self.graph.watch(quarry),
             anchored: Lookup::default(),
             promises: Vec::new(),
             frontier: VecDeque::new(),
@@ -284,7 +284,7 @@ impl Kernel {
         let Some(slot) = self.find_seed(seed, session) else { return };
         facts.push(Fact::Is { seed, node: slot.number() });
         session.reach(slot, facts);
-        if session.is_whole() {
+        if session.rooted.is_some() {
             session.entrances.insert(slot);
         }
         // Most seeds lead nowhere, and their rows are at hand now.

@@ -36,6 +36,8 @@ pub(super) enum Part {
     More,
     Asked {
         until_us: u64,
+        /// How many times that has been set.
+        waits: u8,
     },
     /// Its answer has come, and has yet to be read.
     Answered,

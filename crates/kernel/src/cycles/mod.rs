@@ -30,7 +30,7 @@ enum Reach {
     Batch,
     /// One suspect.
     Alone,
-    /// One suspect, and all that it leads to and no local root does. The tracer takes this many facts from each peer.
+    /// One suspect, and all that it leads to and no local root does; or some waits, and all that they lead to. The tracer takes this many facts from each peer.
     Whole {
         facts: usize,
     },

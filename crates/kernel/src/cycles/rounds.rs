@@ -6,11 +6,11 @@
 //! for ever, so its pile backs off after it. Millions of calls may rightly wait for days, so their rounds are slow, and
 //! run fast only when the list of new waits may have missed something.
 //!
-//! A batch shares one limit, so waits that a trace had no room to decide are traced again in halves, down to one alone.
+//! A batch shares one limit, so waits that a trace had no room to decide are traced again together, with none.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use super::{Quarry, Reach};
+use super::Quarry;
 use crate::{
     Kernel,
     state::{PromiseId, Slot},
@@ -19,8 +19,6 @@ use crate::{
 /// The backoff for each fact of a trace that decided nothing: a few hundred times what the fact cost.
 const BACKOFF_PER_FACT_US: u64 = 120;
 const MAX_NEW_WAITS: usize = 1 << 19;
-/// Past this many batches of waits that were cut short, the next are left to the rounds.
-const MAX_CUT_BATCHES: usize = 1024;
 /// The round that is under way, and one whole one.
 const FAST_ROUNDS: u8 = 2;
 
@@ -53,7 +51,7 @@ pub(super) struct Rounds {
     cursors: [Slot; 5],
     /// Each with the time from which it is old enough to trace.
     new_waits: VecDeque<(u64, PromiseId)>,
-    pub cut_waits: VecDeque<(Vec<Slot>, Reach)>,
+    cut_waits: BTreeSet<Slot>,
     fast_rounds: u8,
     /// The last batch of new suspects was the latest of those that were new by this uptime.
     taken_by_ms: u64,
@@ -69,7 +67,7 @@ impl Default for Rounds {
             due_us: [0; 5],
             cursors: [Slot::FIRST; 5],
             new_waits: VecDeque::new(),
-            cut_waits: VecDeque::new(),
+            cut_waits: BTreeSet::new(),
             fast_rounds: FAST_ROUNDS,
             taken_by_ms: 0,
             whole_due_us: 0,
@@ -90,16 +88,12 @@ impl Kernel {
         }
     }
 
-    /// A trace with this reach had no room to decide these.
-    pub(super) fn note_cut_waits(&mut self, undecided: &[Slot], reach: Reach) {
-        let Rounds { cut_waits, due_us, .. } = &mut self.cycles.rounds;
-        if reach == Reach::Batch && cut_waits.len() < MAX_CUT_BATCHES {
-            let reach_for = |half: &[Slot]| if half.len() == 1 { Reach::Alone } else { Reach::Batch };
-            let halves = undecided.chunks(undecided.len().div_ceil(2).max(1));
-            cut_waits.extend(halves.map(|half| (half.to_vec(), reach_for(half))));
+    /// A batch had no room to decide this wait.
+    pub(super) fn note_cut_wait(&mut self, id: PromiseId) {
+        let cut_waits = &mut self.cycles.rounds.cut_waits;
+        if cut_waits.len() < MAX_NEW_WAITS {
+            cut_waits.insert(id.into());
         }
-        // It takes turns with the other piles.
-        due_us[Pile::CutWaits as usize] = self.clock.now.steady_us;
     }
 
     /// A peer has connected.
@@ -119,7 +113,7 @@ impl Kernel {
         };
         let piles = [
             (new_waits.front().map(|(ripe_us, _)| *ripe_us), Pile::NewWaits),
-            (cut_waits.front().map(|_| 0), Pile::CutWaits),
+            (cut_waits.first().map(|_| 0), Pile::CutWaits),
             ((self.graph.suspect_count(Quarry::Deadlock) > 0).then_some(0), Pile::Waiters),
             (self.graph.new_suspects_since_ms().map(ripe_us), Pile::NewSuspects),
             ((self.graph.suspect_count(Quarry::Garbage) > 0).then_some(0), Pile::Garbage),
@@ -166,6 +160,9 @@ impl Kernel {
                 rounds.new_waits.shrink_to(1024);
             }
             ripe == limit
+        } else if pile == Pile::CutWaits {
+            suspects.extend(std::mem::take(&mut rounds.cut_waits));
+            false
         } else if pile == Pile::NewSuspects {
             rounds.taken_by_ms = self.clock.uptime_ms().saturating_sub(wait_ms);
             suspects = self.graph.take_new_suspects(rounds.taken_by_ms, limit);
@@ -195,6 +192,9 @@ impl Kernel {
 
     /// Makes a pile back off after a trace in which this many facts decided nothing.
     pub(super) fn back_off(&mut self, pile: Pile, facts: usize) {
+        if pile == Pile::CutWaits {
+            self.back_off(Pile::Waiters, facts);
+        }
         let rounds = &mut self.cycles.rounds;
         let most_us = match pile {
             Pile::NewWaits | Pile::CutWaits => 0,

@@ -24,6 +24,9 @@ use crate::{
 /// The most that a trace takes in all or, if it is whole, the least that it takes from each peer.
 const MAX_FACTS: usize = 1 << 21;
 pub(super) const ANSWER_US: u64 = 5_000_000;
+/// A question and its answer queue in their streams, so a peer whose link is up gets this many such waits. Any more, and the
+/// others would have to be asked again meanwhile.
+const MOST_WAITS: u8 = 3;
 
 pub(super) struct Tracer {
     id: u64,
@@ -47,7 +50,7 @@ impl Tracer {
     /// When there is next something to do.
     pub fn due_us(&self) -> u64 {
         let until = |member: &Member| match member.part {
-            Part::Asked { until_us } => Some(until_us),
+            Part::Asked { until_us, .. } => Some(until_us),
             Part::Answered => Some(0),
             _ => member.needs_asking().then_some(0),
         };
@@ -98,7 +101,7 @@ impl Kernel {
         let quarry = pile.quarry();
         let (suspects, reach) = match self.cycles.retry.take_if(|_| pile == Pile::Garbage) {
             Some((slot, reach)) => (vec![slot], reach),
-            None if pile == Pile::CutWaits => self.cycles.rounds.cut_waits.pop_front().expect("it is due"),
+            None if pile == Pile::CutWaits => (self.next_suspects(pile), self.whole_reach()),
             None => (self.next_suspects(pile), Reach::Batch),
         };
         if suspects.is_empty() {
@@ -132,7 +135,13 @@ impl Kernel {
         }
         for member in &mut trace.members.all {
             member.part = match member.part {
-                Part::Asked { until_us } if until_us <= now => Part::Silent,
+                Part::Asked { until_us, waits } if until_us <= now => {
+                    let is_up = member.route.len() == 1 && member.pair.is_some_and(|pair| self.peers[pair].link.is_some());
+                    match is_up && waits < MOST_WAITS {
+                        true => Part::Asked { until_us: until_us + ANSWER_US, waits: waits + 1 },
+                        false => Part::Silent,
+                    }
+                }
                 // It would forget the trace while it waited for the others.
                 Part::Described { at_us } if !trace.confirming && at_us + SESSION_US / 2 <= now => Part::More,
                 part => part,
@@ -163,7 +172,7 @@ impl Kernel {
     fn ask(&mut self, mut trace: Tracer, place: Place) {
         let until_us = if place == US { u64::MAX } else { self.clock.now.steady_us + ANSWER_US };
         let (id, limit, member) = (trace.id_at(place), trace.reach.limit(), &mut trace.members.all[place]);
-        let first = std::mem::replace(&mut member.part, Part::Asked { until_us }) == Part::New;
+        let first = std::mem::replace(&mut member.part, Part::Asked { until_us, waits: 1 }) == Part::New;
         let seeds = member.unsent.split_off(member.unsent.len().saturating_sub(MAX_SEEDS));
         let way = member.pair.map(|pair| (pair, member.route[1..].to_vec()));
         // Our own answer may come at once.
@@ -186,7 +195,7 @@ impl Kernel {
         for place in (0..trace.members.all.len()).filter(|_| trace.confirming) {
             let (id, member) = (trace.id_at(place), &mut trace.members.all[place]);
             if let (Part::Described { .. }, Some(pair)) = (member.part, member.pair) {
-                member.part = Part::Asked { until_us: self.clock.now.steady_us + ANSWER_US };
+                member.part = Part::Asked { until_us: self.clock.now.steady_us + ANSWER_US, waits: 1 };
                 self.send_trace(pair, member.route[1..].to_vec(), Trace::Confirm { id });
             }
         }
@@ -261,7 +270,6 @@ impl Kernel {
             for slot in trace.suspects.iter().filter(|slot| awaited.contains(&slot.number())) {
                 self.need_to_settle(PromiseId(slot.number()), &[]);
             }
-            self.need_all(if trace.truncated { &trace.suspects } else { &[] });
         }
     }
 
@@ -285,7 +293,7 @@ impl Kernel {
         let wasted_facts = if self.cycles.condemned.is_empty() { wasted_facts } else { 0 };
         match trace.reach {
             // It reads every object, whatever it decides.
-            Reach::Whole { .. } if self.cycles.condemned.is_empty() => {
+            Reach::Whole { .. } if trace.pile == Pile::Garbage && self.cycles.condemned.is_empty() => {
                 self.cycles.rounds.whole_due_us = self.clock.now.steady_us + backoff_us(trace.facts);
             }
             _ => self.back_off(trace.pile, wasted_facts),
@@ -323,11 +331,15 @@ impl Kernel {
         undecided.len()
     }
 
+    fn whole_reach(&self) -> Reach {
+        Reach::Whole { facts: MAX_FACTS.max(2 * self.cycles.largest_part) }
+    }
+
     fn longer_reach(&self, reach: Reach) -> Option<Reach> {
         match reach {
             Reach::Batch => Some(Reach::Alone),
             Reach::Alone if self.cycles.rounds.whole_due_us <= self.clock.now.steady_us => {
-                Some(Reach::Whole { facts: MAX_FACTS.max(2 * self.cycles.largest_part) })
+                Some(self.whole_reach())
             }
             Reach::Alone | Reach::Whole { .. } => None,
         }
@@ -341,15 +353,14 @@ impl Kernel {
             is_incomplete |= member.pair.is_some() && member.route.len() == 1;
             self.cycles.rounds.has_missed_a_peer = true;
         }
-        let mut undecided = Vec::new();
         for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
             let wait = waits.get(&id.0).copied().unwrap_or(Wait::Unknown);
             if wait != Wait::Stuck {
                 // A cycle that has a way out, or that changed as we looked, can become stuck with no new wait.
                 if wait == Wait::OnCycle || is_incomplete && trace.pile != Pile::Waiters {
                     self.note_new_wait(id);
-                } else if wait == Wait::Unknown && trace.truncated && self.graph.pending(id).is_some() {
-                    undecided.push(id.into());
+                } else if wait == Wait::Unknown && trace.truncated && trace.reach == Reach::Batch {
+                    self.note_cut_wait(id);
                 }
                 continue;
             }
@@ -361,7 +372,6 @@ impl Kernel {
             self.counters.promise_cycles += 1;
             self.reject(id, Rejection::new(Code::Cycle, effect, "the promise was waiting on itself"));
         }
-        self.note_cut_waits(&undecided, trace.reach);
         self.counters.promise_cycles > before
     }
 }

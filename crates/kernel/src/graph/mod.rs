@@ -39,6 +39,8 @@ impl By {
 pub(crate) struct Graph {
     db: GraphTables,
     barrier: Barrier,
+    /// For traces of waits, to which it matters only who decides a promise.
+    wait_barrier: Barrier,
     keepers: keepers::Keepers,
     new_suspects: suspects::NewSuspects,
     /// What this step made or let go of. A value in transit within a step holds nothing, so these are only looked at
@@ -54,6 +56,7 @@ impl Graph {
         Self {
             db: GraphTables::new(backing),
             barrier: Barrier::default(),
+            wait_barrier: Barrier::default(),
             keepers: Default::default(),
             new_suspects: Default::default(),
             released: Vec::new(),
@@ -104,8 +107,11 @@ impl Graph {
     }
 
     /// Begins to watch for changes. It ends when the watch is dropped.
-    pub fn watch(&self) -> Watch {
-        self.barrier.watch()
+    pub fn watch(&self, quarry: Quarry) -> Watch {
+        match quarry {
+            Quarry::Garbage => self.barrier.watch(),
+            Quarry::Deadlock => self.wait_barrier.watch(),
+        }
     }
 }
 
@@ -133,6 +139,23 @@ impl Graph {
         counts::take_back(&mut self.db.promises, &mut self.db.counts, id)
     }
 
+    /// Returns its former decider, or `None` if it has settled.
+    pub fn replace_decider(&mut self, id: PromiseId, decider: Decider) -> Option<Decider> {
+        self.wait_barrier.touch(id.into());
+        Some(std::mem::replace(&mut self.pending_mut(id)?.decider, decider))
+    }
+
+    /// Returns what it was, or `None` if it had settled already.
+    pub fn settle(&mut self, id: PromiseId, outcome: Rc<Outcome>) -> Option<Pending> {
+        self.pending(id)?;
+        self.wait_barrier.touch(id.into());
+        match std::mem::replace(&mut self.promise_mut(id)?.state, PromiseState::Settled(outcome)) {
+            PromiseState::Pending(pending) => Some(pending),
+            PromiseState::Settled(_) => unreachable!("it was pending"),
+        }
+    }
+
+    /// For its listeners and its queue. A new decider goes through [`Self::replace_decider`].
     pub fn pending_mut(&mut self, id: PromiseId) -> Option<&mut Pending> {
         self.pending(id)?;
         match &mut self.promise_mut(id)?.state {

@@ -17,7 +17,7 @@ fn a_trace_hears_that_a_node_which_was_already_let_go_has_been_removed() {
     let mut graph = Graph::new(&Backing::new(Box::new(Empty), 0, 1));
     let (id, kind) = (ObjectId(1), Kind::Broken(Code::Revoked));
     graph.create_object(id, Object::new(0, kind));
-    let mut watch = graph.watch();
+    let mut watch = graph.watch(Quarry::Garbage);
     watch.add(id.into());
     assert_eq!(watch.changed(), []);
 

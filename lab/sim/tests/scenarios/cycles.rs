@@ -493,35 +493,3 @@ fn why_shows_a_path_from_a_root_to_the_object() {
 
     assert!(matches!(lengths[..], [root, outer, inner] if root < outer && outer < inner), "{lengths:?}");
 }
-
-/// The later calls wait rightly, for so much that the trace of their batch is at its limit before it gets to the cycle.
-#[test]
-fn a_promise_that_waits_on_itself_is_rejected_beside_many_that_rightly_wait() {
-    let (mut world, [a]) = with_limits(|limits| limits.trace_nodes = 64);
-    let root = world.introduce(a, a);
-    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
-    let tally = move |vat: &mut vatkeep_sim::Crank<'_>| {
-        let deadline = vat.in_s(DAY_S);
-        let votes = [(); 4].map(|()| vat.open(Some(deadline)));
-        votes.iter().for_each(|vote| _ = vat.keep(vote.1));
-        vat.call(vat.root, "tally", &votes.map(|vote| vote.0), wait);
-    };
-    // The next batch is of all that begin in the 5 s after this one.
-    world.crank(a, tally);
-    world.run_for_ms(1000);
-    let begin = world.script(move |vat| {
-        let own = vat.args[0];
-        Finish::wait_for(&[vat.call(vat.root, "inner", &[own], wait)], Task::Nothing)
-    });
-    let outer = world.crank(a, move |vat| {
-        let (root, (own, resolver)) = (vat.get(root), vat.open(None));
-        let outer = vat.call(root, "outer", &[own], begin);
-        vat.resolve(resolver, Some(Answer::Just(outer)));
-        vat.follow(outer)
-    });
-    world.crank(a, move |vat| (0..100).for_each(|_| tally(vat)));
-
-    world.run_for_ms(60_000);
-
-    assert!(world.outcome(outer).is_some() && world.counters().get("promise cycles") > 0);
-}

@@ -8,6 +8,7 @@ mod clocks;
 mod cold;
 mod copies;
 mod cycles;
+mod deadlocks;
 mod disks;
 mod expiry;
 mod false_traces;

@@ -1,0 +1,106 @@
+//! Promises that wait on themselves are found whatever else is going on.
+
+use vatkeep_sim::Crank;
+
+use crate::*;
+
+/// The later calls wait rightly, for so much that the trace of their batch is at its limit before it gets to the cycle.
+#[test]
+fn a_promise_that_waits_on_itself_is_rejected_beside_many_that_rightly_wait() {
+    let (mut world, [a]) = with_limits(|limits| limits.trace_nodes = 64);
+    let root = world.introduce(a, a);
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+    let tally = move |vat: &mut Crank<'_>| {
+        let deadline = vat.in_s(DAY_S);
+        let votes = [(); 4].map(|()| vat.open(Some(deadline)));
+        votes.iter().for_each(|vote| _ = vat.keep(vote.1));
+        vat.call(vat.root, "tally", &votes.map(|vote| vote.0), wait);
+    };
+    // The next batch is of all that begin in the 5 s after this one.
+    world.crank(a, tally);
+    world.run_for_ms(1000);
+    let begin = world.script(move |vat| {
+        let own = vat.args[0];
+        Finish::wait_for(&[vat.call(vat.root, "inner", &[own], wait)], Task::Nothing)
+    });
+    let outer = world.crank(a, move |vat| {
+        let (root, (own, resolver)) = (vat.get(root), vat.open(None));
+        let outer = vat.call(root, "outer", &[own], begin);
+        vat.resolve(resolver, Some(Answer::Just(outer)));
+        vat.follow(outer)
+    });
+    world.crank(a, move |vat| (0..100).for_each(|_| tally(vat)));
+
+    world.run_for_ms(60_000);
+
+    assert!(world.outcome(outer).is_some() && world.counters().get("promise cycles") > 0);
+}
+
+#[test]
+fn a_cycle_that_is_longer_than_any_bounded_trace_is_rejected() {
+    let (mut world, [a]) = with_limits(|limits| limits.trace_nodes = 16);
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+    let last = world.crank(a, move |vat| {
+        let (first, resolver) = vat.open(None);
+        let last = (0..200).fold(first, |before, _| vat.call(vat.root, "wait", &[before], wait));
+        vat.resolve(resolver, Some(Answer::Just(last)));
+        vat.follow(last)
+    });
+
+    world.run_for_ms(60_000);
+
+    assert!(world.outcome(last).is_some() && world.counters().get("promise cycles") > 0);
+}
+
+/// A's promise follows a call to B, which waits for that promise. Returns the promise.
+fn tie_across_a_link(world: &mut World, a: Vat, b_root: Id) -> Id {
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+    world.crank(a, move |vat| {
+        let (root, (promise, resolver)) = (vat.get(b_root), vat.open(None));
+        let call = vat.call(root, "wait", &[promise], wait);
+        vat.resolve(resolver, Some(Answer::Just(call)));
+        vat.follow(promise);
+        vat.keep(promise)
+    })
+}
+
+#[test]
+fn a_cycle_is_rejected_while_other_calls_keep_using_its_promise() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 40_000, ..large(Limits::default()) });
+    let root = world.introduce(b, a);
+    let promise = tie_across_a_link(&mut world, a, root);
+
+    for nth in 0..1500 {
+        world.crank(a, move |vat| {
+            let promise = vat.get(promise);
+            vat.hold(vat.root, &[promise][nth % 2..]);
+        });
+        world.run_for_ms(20);
+    }
+
+    assert!(world.outcome(promise).is_some() && world.counters().get("promise cycles") > 0);
+}
+
+#[test]
+fn a_cycle_is_rejected_over_a_link_that_has_a_standing_queue() {
+    let mut setup = Setup { latency_us: 50_000, ..large(Limits::default()) };
+    (setup.engine.links.base_window_bytes, setup.engine.links.max_window_bytes) = (2000, 2000);
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let roots = [(a, world.introduce(b, a)), (b, world.introduce(a, b))];
+    let promise = tie_across_a_link(&mut world, a, roots[0].1);
+
+    for _ in 0..120 {
+        for (vat, root) in roots {
+            let waiting = world.peer(vat.kernel, 1 - vat.kernel).unwrap().outbox_entries;
+            world.crank(vat, move |vat| {
+                let root = vat.get(root);
+                vat.padding = 1800;
+                (waiting..70).for_each(|_| _ = vat.notify(root, "upload", &[], Task::Nothing));
+                vat.padding = 0;
+            });
+        }
+        world.run_for_ms(500);
+    }
+
+    assert!(world.outcome(promise).is_some() && world.counters().get("promise cycles") > 0);
+}
