@@ -1,7 +1,7 @@
 //! Where a call goes: to a vat's queue, a peer's outbox, or the queue of a promise that this kernel decides.
 //!
 //! Routing never refuses for a full outbox or vat queue. Whoever brings in new work asks [`Kernel::way`] and checks
-//! for room first; calls that are only moving on always have room.
+//! for room first. Calls that move on from a promise have an overdraft of their own at each outbox.
 
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::{Entry, Question, Receipt, Target};
@@ -11,12 +11,15 @@ use crate::{
     graph::By,
     objects::broken,
     state::{
-        Call, Decider, Kind, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task, VatId,
+        Call, Decider, Kind, Load, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task, VatId,
     },
 };
 
 /// The most bytes of calls that may wait for one promise. They all move in the step that settles it.
 const PROMISE_QUEUE_BYTES: u64 = 16 << 20;
+
+/// The account for calls that were sent to a promise here, and that move on to another kernel.
+const FORWARDED: VatId = VatId(u32::MAX);
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub(crate) enum Way {
@@ -158,7 +161,27 @@ impl Kernel {
                     continue;
                 }
             }
-            self.route(id.into(), call);
+            let way = self.way(id.into());
+            match self.has_room_to_move_on(way, &call) {
+                true => self.route(id.into(), call),
+                false => self.send_along(Way::Broken(Code::OutboxFull), call),
+            }
+        }
+    }
+
+    /// Makes room in any outbox that a call to a promise goes on to.
+    pub(crate) fn has_room_to_move_on(&mut self, way: Way, call: &Call) -> bool {
+        let load = Load { entries: 1, bytes: call.args.size_bytes() };
+        match way {
+            Way::Peer(pair, ..) if !self.outbox_has_room(pair, load, load) => {
+                // A flush has room whatever happens, since its answer must come after the calls ahead of it.
+                let has_room = call.method.is_empty() || self.overdraft_has_room(pair, FORWARDED, load);
+                if has_room {
+                    self.overdraw(pair, FORWARDED, load);
+                }
+                has_room
+            }
+            _ => true,
         }
     }
 

@@ -270,3 +270,25 @@ fn a_call_pipelined_on_one_that_a_peer_had_no_room_for_says_so_even_across_its_r
         assert_eq!(error.message, "the call's target was rejected as QueueFull", "{restarts}");
     }
 }
+
+#[test]
+fn sends_that_waited_for_a_local_promise_fill_no_more_than_an_overdraft() {
+    let (mut world, [a, b]) = with_limits(|limits| (limits.peer_outbox_entries, limits.vat_overdraft_entries) = (20, 10));
+    let object = world.share_object(b, a);
+    let look_up = world.script(move |vat| Finish::with(vat.get(object)));
+    let send = move |vat: &mut vatkeep_sim::Crank<'_>| {
+        let found = vat.call(vat.root, "look up", &[], look_up);
+        vat.notify(found, "fill", &[], Task::Nothing)
+    };
+
+    world.cut(a.kernel, b.kernel);
+    let sends: Vec<_> = (0..100).map(|_| world.crank(a, send)).collect();
+    world.run_for_ms(100);
+    let waiting = world.peer(a.kernel, b.kernel).unwrap().outbox_entries;
+    world.heal();
+    world.run_until_settled();
+
+    assert!(waiting <= 31, "{waiting} entries waited");
+    let refused = sends.iter().filter(|send| world.outcome(**send) == rejected(Code::OutboxFull, Effect::DidNotRun));
+    assert_eq!(refused.count() + world.deliveries(object).len(), 100);
+}
