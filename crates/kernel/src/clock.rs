@@ -27,6 +27,8 @@ pub(crate) struct Clock {
     boot_uptime_ms: u64,
     /// How far the steady clock is ahead of the uptime.
     downtime_ms: u64,
+    /// The part of that which came just before this boot.
+    last_downtime_ms: u64,
 }
 
 impl Clock {
@@ -40,12 +42,12 @@ impl Clock {
             _ => 0,
         };
         let downtime_ms = last.downtime_ms.max(measured_ms.saturating_sub(uptime_ms));
-        let clock = Self { now, boot_steady_us: now.steady_us, boot_uptime_ms: uptime_ms, downtime_ms };
+        let clock = Self { now, boot_steady_us: now.steady_us, boot_uptime_ms: uptime_ms, downtime_ms, last_downtime_ms: downtime_ms - last.downtime_ms };
         let anchor = Anchor { machine, moment: clock.moment(), downtime_ms };
         (clock, anchor)
     }
 
-    pub fn since_boot_ms(&self) -> u64 {
+    fn since_boot_ms(&self) -> u64 {
         (self.now.steady_us - self.boot_steady_us) / 1000
     }
 
@@ -69,6 +71,12 @@ impl Clock {
 
     pub fn ms_since(&self, moment: Moment) -> u64 {
         self.moment().0.saturating_sub(moment.0)
+    }
+
+    /// The same, without the time for which the kernel was last down.
+    pub fn ms_up_since(&self, moment: Moment) -> u64 {
+        let ms = self.ms_since(moment);
+        ms.saturating_sub(self.last_downtime_ms).max(ms.min(self.since_boot_ms()))
     }
 
     pub fn ms_until(&self, deadline: Deadline) -> u64 {
@@ -98,6 +106,7 @@ mod tests {
             boot_steady_us: 300,
             boot_uptime_ms: 7,
             downtime_ms: 9,
+            last_downtime_ms: 9,
         };
         for began_us in [1300, 1301, 2299] {
             let end = Deadline::Steady(Moment(at(began_us).moment_rounded_up().0 + 5));

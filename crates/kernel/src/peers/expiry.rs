@@ -80,7 +80,7 @@ impl Kernel {
     pub(crate) fn refuse_if_late(&mut self, id: PairId, span_ms: u64) -> Option<Rejection> {
         let pair = &self.peers[id];
         // Our own downtime is no sign of the peer's.
-        let waited_ms = self.clock.ms_since(pair.waiting_since()?).min(self.clock.since_boot_ms());
+        let waited_ms = self.clock.ms_up_since(pair.waiting_since()?);
         let is_wary = pair.longest_wait.ms(self.clock.moment()) > span_ms;
         let patience_ms = if is_wary { span_ms / WARY_SHARE } else { span_ms };
         let is_late = waited_ms > patience_ms.max(LEAST_PATIENCE_MS);

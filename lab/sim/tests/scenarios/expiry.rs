@@ -94,3 +94,24 @@ fn what_a_short_cut_leaves_behind_only_delays_new_calls() {
 fn after_a_cut_longer_than_its_span_a_call_is_refused_until_the_peer_has_nearly_caught_up() {
     assert_eq!(after_a_cut_of(9000), [rejected(Code::OutboxFull, Effect::DidNotRun), FULFILLED]);
 }
+
+#[test]
+fn a_restart_forgets_none_of_a_wait_and_adds_none_of_its_own_time() {
+    for (cut_ms, outcome) in [(1000, FULFILLED), (9000, rejected(Code::OutboxFull, Effect::DidNotRun))] {
+        let (mut world, [a, b]) = World::of(1);
+        let ledger = world.share_object(b, a);
+        world.cut(a.kernel, b.kernel);
+        world.notify(a, ledger, "first");
+        world.run_for_ms(cut_ms);
+        create(&mut world, a);
+        world.kill(a.kernel);
+        world.run_for_ms(20_000);
+        world.start(a.kernel);
+
+        let call = send_expiring(&mut world, a, ledger, 8000);
+        world.heal();
+        world.run_until_settled();
+
+        assert_eq!(world.outcome(call), outcome);
+    }
+}
