@@ -87,9 +87,9 @@ impl Vat {
         }
     }
 
-    /// Whether its queue would outlast the time in which promises must settle.
+    /// Whether its next task has waited for most of the time in which promises must settle.
     pub fn is_swamped(&self) -> bool {
-        self.shedding.as_ref().is_some_and(|shedding| shedding.is_swamped(self.queue().entries))
+        self.shedding.as_ref().is_some_and(Shedding::is_swamped)
     }
 
     fn is_throttled(&self, now_us: u64) -> bool {

@@ -177,6 +177,23 @@ fn a_pause_makes_a_slow_vat_shed_nothing() {
 }
 
 #[test]
+fn a_passing_shortage_of_processor_time_makes_a_slow_vat_shed_nothing() {
+    let (mut world, [_]) = World::with_setup(1, large(Limits::default()));
+    let (vat, clients) = (world.deploy_slow(0), Clients::default());
+
+    clients.call(&mut world, vat, 4000);
+    world.run_for_ms(100);
+    for _ in 0..60 {
+        world.pause_machine(0);
+        world.run_for_ms(100);
+        world.resume_machine(0);
+        world.run_for_ms(2);
+    }
+
+    assert_eq!(clients.wait(&mut world).ran, 4000);
+}
+
+#[test]
 fn a_peer_that_keeps_up_over_a_long_round_trip_is_not_held_to_a_short_outbox() {
     let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 500_000, ..large(Limits::default()) });
     let (ledger, fulfilled) = (world.share_object(b, a), Rc::new(RefCell::new(0)));
