@@ -42,7 +42,13 @@ impl Clock {
             _ => 0,
         };
         let downtime_ms = last.downtime_ms.max(measured_ms.saturating_sub(uptime_ms));
-        let clock = Self { now, boot_steady_us: now.steady_us, boot_uptime_ms: uptime_ms, downtime_ms, last_downtime_ms: downtime_ms - last.downtime_ms };
+        let clock = Self {
+            now,
+            boot_steady_us: now.steady_us,
+            boot_uptime_ms: uptime_ms,
+            downtime_ms,
+            last_downtime_ms: downtime_ms - last.downtime_ms,
+        };
         let anchor = Anchor { machine, moment: clock.moment(), downtime_ms };
         (clock, anchor)
     }

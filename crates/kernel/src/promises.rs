@@ -12,8 +12,8 @@ use crate::{
     Kernel,
     graph::By,
     state::{
-        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, Report,
-        Slot, Task, Timer, VatId, outcome_bytes,
+        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, Report, Slot, Task,
+        Timer, VatId, outcome_bytes,
     },
 };
 

@@ -11,7 +11,8 @@ use crate::{
     graph::By,
     objects::broken,
     state::{
-        Call, Decider, Kind, Load, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task, VatId,
+        Call, Decider, Kind, Load, ObjectId, PairId, PromiseId, PromiseState, ReplyTo, Slot, Standing, Task,
+        VatId,
     },
 };
 

@@ -57,8 +57,16 @@ impl Vm for Slow {
         }
     }
 
-    fn run_aside(&mut self, _: u32, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> Progress {
-        let (end, turns) = self.run.take().unwrap_or_else(|| (self.run(code, fuel, delivery, host).0, self.turns));
+    fn run_aside(
+        &mut self,
+        _: u32,
+        code: CodeId,
+        fuel: u64,
+        delivery: Delivery<'_>,
+        host: &mut dyn Host,
+    ) -> Progress {
+        let (end, turns) =
+            self.run.take().unwrap_or_else(|| (self.run(code, fuel, delivery, host).0, self.turns));
         if turns == 0 {
             return Progress::Ended(end, LONG_FUEL);
         }
@@ -102,7 +110,8 @@ fn a_notice_whose_hook_fails_is_in_the_log() {
     leader.call(root, "send");
     leader.turn();
 
-    let is_logged = |words: [&str; 2]| leader.logged.iter().any(|line| words.iter().all(|it| line.contains(it)));
+    let is_logged =
+        |words: [&str; 2]| leader.logged.iter().any(|line| words.iter().all(|it| line.contains(it)));
     assert!(is_logged(["no room in send_failed", "lost"]), "{:?}", leader.logged);
     assert!(is_logged(["no room in on_broken", "revoked"]), "{:?}", leader.logged);
 }

@@ -134,7 +134,15 @@ impl Kernel {
             let mut draft = self.new_draft(vat, cause, reply);
             draft.is_aside = true;
             self.runner.draft = Some(Box::default());
-            Run { draft, began_us: now_us, has_waited_for_rows: false, last_turn_us: None, turns: 0, turns_us: 0, earlier_tries: self.tries(waiter) }
+            Run {
+                draft,
+                began_us: now_us,
+                has_waited_for_rows: false,
+                last_turn_us: None,
+                turns: 0,
+                turns_us: 0,
+                earlier_tries: self.tries(waiter),
+            }
         });
         run.turns_us += run.last_turn_us.take().map_or(0, |last_us| now_us - last_us);
         if run.turns > MOST_TURNS && run.turns_us > LONGEST_US {

@@ -148,17 +148,25 @@ impl Kernel {
             _ if terminated => {}
             // No one is left to tell if these fail, so the vat's log gets both the notice and the failure.
             Task::SendFailed { label, ref method, ref error } => {
-                if let Err(failure) = self.crank(vat, code, Cause::SendFailed { label, method, error }, ReplyTo::Nobody)? {
-                    let text = format!("send_failed was rolled back, for {method} with label {label}: {failure}. The send had failed as {error}");
+                if let Err(failure) =
+                    self.crank(vat, code, Cause::SendFailed { label, method, error }, ReplyTo::Nobody)?
+                {
+                    let text = format!(
+                        "send_failed was rolled back, for {method} with label {label}: {failure}. The send had failed as {error}"
+                    );
                     self.log_line(vat, Level::Error, &text);
                 }
             }
             Task::Broken { watcher, target, code: why } => {
                 let error = &broken(why);
                 if self.breakage(watcher).is_none()
-                    && let Err(failure) = self.crank(vat, code, Cause::Broken { watcher, target, error }, ReplyTo::Nobody)?
+                    && let Err(failure) =
+                        self.crank(vat, code, Cause::Broken { watcher, target, error }, ReplyTo::Nobody)?
                 {
-                    let text = format!("on_broken of object {} was rolled back: {failure}. Object {} had broken as {error}", watcher.0, target.0);
+                    let text = format!(
+                        "on_broken of object {} was rolled back: {failure}. Object {} had broken as {error}",
+                        watcher.0, target.0
+                    );
                     self.log_line(vat, Level::Error, &text);
                 }
             }

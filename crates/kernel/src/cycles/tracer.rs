@@ -136,7 +136,8 @@ impl Kernel {
         for member in &mut trace.members.all {
             member.part = match member.part {
                 Part::Asked { until_us, waits } if until_us <= now => {
-                    let is_up = member.route.len() == 1 && member.pair.is_some_and(|pair| self.peers[pair].link.is_some());
+                    let is_up = member.route.len() == 1
+                        && member.pair.is_some_and(|pair| self.peers[pair].link.is_some());
                     match is_up && waits < MOST_WAITS {
                         true => Part::Asked { until_us: until_us + ANSWER_US, waits: waits + 1 },
                         false => Part::Silent,

@@ -100,7 +100,8 @@ fn nan_has_one_form() {
 #[test]
 fn a_crank_aside_is_charged_once_for_a_question_that_met_cold_rows() {
     let read = "(drop (call $read (i32.const 1) (i32.const 1024) (i32.const 100)))";
-    let (end, charged_bytes) = Vat::new("", &format!("{read} (call $finish (i32.const 0) (i32.const 0))")).run_aside();
+    let (end, charged_bytes) =
+        Vat::new("", &format!("{read} (call $finish (i32.const 0) (i32.const 0))")).run_aside();
 
     assert!(matches!(end, End::Return(_)), "{end:?}");
     assert_eq!(charged_bytes, 100);

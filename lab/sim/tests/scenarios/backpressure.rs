@@ -273,7 +273,8 @@ fn a_call_pipelined_on_one_that_a_peer_had_no_room_for_says_so_even_across_its_r
 
 #[test]
 fn sends_that_waited_for_a_local_promise_fill_no_more_than_an_overdraft() {
-    let (mut world, [a, b]) = with_limits(|limits| (limits.peer_outbox_entries, limits.vat_overdraft_entries) = (20, 10));
+    let (mut world, [a, b]) =
+        with_limits(|limits| (limits.peer_outbox_entries, limits.vat_overdraft_entries) = (20, 10));
     let object = world.share_object(b, a);
     let look_up = world.script(move |vat| Finish::with(vat.get(object)));
     let send = move |vat: &mut vatkeep_sim::Crank<'_>| {
@@ -289,6 +290,7 @@ fn sends_that_waited_for_a_local_promise_fill_no_more_than_an_overdraft() {
     world.run_until_settled();
 
     assert!(waiting <= 31, "{waiting} entries waited");
-    let refused = sends.iter().filter(|send| world.outcome(**send) == rejected(Code::OutboxFull, Effect::DidNotRun));
+    let refused =
+        sends.iter().filter(|send| world.outcome(**send) == rejected(Code::OutboxFull, Effect::DidNotRun));
     assert_eq!(refused.count() + world.deliveries(object).len(), 100);
 }
