@@ -1,10 +1,11 @@
 //! A three-day escrow with an arbiter.
 //!
 //! A deal's verdict is one open promise, which the escrow waits on. The kernel settles a promise once, so rulings
-//! cannot race each other or the deadline: whoever is too late is told so.
+//! cannot race each other or the deadline: whoever is too late is told so. A call succeeds only once the escrow has done
+//! what it asks.
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{Desk, DeskCalls, Leg, Settlement, Status};
+use vatkeep_settlement::{Desk, DeskCalls, Leg, Outcome, Settlement, Status};
 
 vat!(Arbiter, Buyer, Seller);
 export!(run);
@@ -70,26 +71,48 @@ impl Vat for Arbiter {
 
 #[methods]
 impl Arbiter {
-    pub fn open(&mut self, this: Ref<Self>, id: String, legs: Vec<Leg>) -> Result<Parties> {
+    /// Answers once the escrow has the settlement. If it refuses, so does this, and nothing is left.
+    pub async fn open(this: Ref<Self>, id: String, legs: Vec<Leg>) -> Result<Promise<Parties>> {
+        let (expires, status) = this.update(|arbiter| arbiter.submit(&id, &legs))?;
+        let taken = status.await;
+        if let Ok(Some(_)) = taken {
+            let buyer = Ref::new(Buyer { arbiter: this, id: id.clone() });
+            let (parties, resolver) = Promise::open();
+            resolver.fulfil(Parties { buyer, seller: Ref::new(Seller { arbiter: this, id }), expires });
+            return Ok(parties);
+        }
+        let outcome = this.update(|arbiter| {
+            let open = arbiter.deals.remove(&id).expect("only this call removes it");
+            open.resolver.reject("the deal could not be opened");
+            open.outcome
+        });
+        // Passing a rejected promise on keeps its code, so that backpressure is still backpressure.
+        Ok(match (taken, outcome.settled()) {
+            (Err(_), None | Some(Ok(_))) => status.cast(),
+            _ => outcome.cast(),
+        })
+    }
+
+    /// Also asks for the settlement's status, which is answered after the escrow has taken or refused it.
+    fn submit(&mut self, id: &str, legs: &[Leg]) -> Result<(Time, Promise<Option<Status>>)> {
         // The escrow's other clients cannot have used this ID, so its status is never that of another settlement.
-        let mut settlement = Settlement::new(format!("{id}-{:016x}", random()), legs);
+        let mut settlement = Settlement::new(format!("{id}-{:016x}", random()), legs.to_vec());
         settlement.check()?;
-        ensure!(!self.deals.contains(&id), "there is already a deal `{id}`");
+        ensure!(!self.deals.contains(id), "there is already a deal `{id}`");
         let expires = now() + TERM;
         let (verdict, resolver) = Promise::open_for(TERM);
         settlement.when = Some(verdict.cast());
-        let outcome = self.escrow.settle(&settlement);
-        if let Some(Err(refusal)) = outcome.settled() {
+        let (outcome, status) = (self.escrow.settle(&settlement), self.escrow.status(&settlement.id));
+        if let Some(Err(refusal)) = outcome.cast().settled().or(status.settled()) {
             return Err(refusal);
         }
         let deal = Deal { settlement: settlement.id, expires, verdict: None };
-        self.deals.insert(&id, &Open { deal, resolver, outcome });
-        let buyer = Ref::new(Buyer { arbiter: this, id: id.clone() });
-        Ok(Parties { buyer, seller: Ref::new(Seller { arbiter: this, id }), expires })
+        self.deals.insert(id, &Open { deal, resolver, outcome });
+        Ok((expires, status))
     }
 
-    pub fn rule(&mut self, id: String, ruling: Ruling, reason: String) -> Result<()> {
-        self.decide(&id, ruling, "arbiter", &reason)
+    pub async fn rule(this: Ref<Self>, id: String, ruling: Ruling, reason: String) -> Result<()> {
+        carry_out(this, &id, ruling, "arbiter", &reason).await
     }
 
     pub fn deal(&self, id: String) -> Result<Deal> {
@@ -105,21 +128,43 @@ impl Arbiter {
         self.deals.get(id).ok_or_else(|| format!("there is no deal `{id}`").into())
     }
 
-    fn decide(&mut self, id: &str, ruling: Ruling, by: &str, reason: &str) -> Result<()> {
+    /// Returns the escrow's answer.
+    fn decide(&mut self, id: &str, ruling: Ruling, by: &str, reason: &str) -> Result<Promise<Status>> {
         let mut open = self.find(id)?;
         if let Some(earlier) = &open.deal.verdict {
             ensure!(earlier.ruling == ruling, "the {} has already decided otherwise", earlier.by);
-            return Ok(());
+            return Ok(open.outcome);
         }
         let in_time = match ruling {
             Ruling::Release => open.resolver.fulfil(()),
             Ruling::Refund => open.resolver.reject(format!("refunded by the {by}")),
         };
         ensure!(in_time, "the deal has expired");
+        // A ruling that comes after the escrow has done otherwise is not recorded.
+        open.outcome.settled().map_or(Ok(()), |outcome| check(ruling, outcome))?;
         open.deal.verdict = Some(Verdict { ruling, by: by.to_owned(), reason: reason.to_owned(), at: now() });
         self.deals.insert(id, &open);
-        Ok(())
+        Ok(open.outcome)
     }
+}
+
+async fn carry_out(arbiter: Ref<Arbiter>, id: &str, ruling: Ruling, by: &str, reason: &str) -> Result<()> {
+    check(ruling, arbiter.update(|arbiter| arbiter.decide(id, ruling, by, reason))?.await)
+}
+
+fn check(ruling: Ruling, answer: Result<Status>) -> Result<()> {
+    let status = answer.map_err(|error| format!("the escrow gave no outcome: {error}"))?;
+    let problem = match (ruling, status.outcome) {
+        (Ruling::Release, Outcome::Committed) | (Ruling::Refund, Outcome::Refunded) => return Ok(()),
+        (_, Outcome::Pending) => {
+            "the settlement is in doubt, until the escrow's operator resolves it".to_owned()
+        }
+        (_, Outcome::Committed) => "the escrow has paid the seller".to_owned(),
+        (_, Outcome::Refunded) => {
+            format!("the escrow has refunded it: {}", status.reason.as_deref().unwrap_or(""))
+        }
+    };
+    Err(Error::new(problem).with_data(&status))
 }
 
 #[object]
@@ -130,8 +175,9 @@ pub struct Buyer {
 
 #[methods]
 impl Buyer {
-    pub fn release(&self) -> Result<()> {
-        self.arbiter.update(|arbiter| arbiter.decide(&self.id, Ruling::Release, "buyer", ""))
+    pub async fn release(this: Ref<Self>) -> Result<()> {
+        let (arbiter, id) = this.read(|buyer| (buyer.arbiter, buyer.id.clone()));
+        carry_out(arbiter, &id, Ruling::Release, "buyer", "").await
     }
 }
 
@@ -143,8 +189,9 @@ pub struct Seller {
 
 #[methods]
 impl Seller {
-    pub fn refund(&self) -> Result<()> {
-        self.arbiter.update(|arbiter| arbiter.decide(&self.id, Ruling::Refund, "seller", ""))
+    pub async fn refund(this: Ref<Self>) -> Result<()> {
+        let (arbiter, id) = this.read(|seller| (seller.arbiter, seller.id.clone()));
+        carry_out(arbiter, &id, Ruling::Refund, "seller", "").await
     }
 
     pub fn status(&self) -> Result<Promise<Option<Status>>> {

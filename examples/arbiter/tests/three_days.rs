@@ -4,7 +4,7 @@ use vatkeep_arbiter::*;
 use vatkeep_settlement::{
     Accounts, Escrow, EscrowCalls, Ledger, LedgerCalls, Leg, Outcome, Settlement, Terms, escrow, ledger,
 };
-use vatkeep_testkit::{Kernel, Remote, World};
+use vatkeep_testkit::{Kernel, Limits, Remote, World};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -120,10 +120,54 @@ fn a_release_made_in_time_is_honoured_after_a_cut_that_outlasts_the_term() {
     let sale = Sale::open(&world);
     world.advance(DAY);
     world.cut(sale.kernels[0], sale.kernels[1]);
-    sale.buyer.release().wait().unwrap();
+    let released = sale.buyer.release();
     world.advance(5 * DAY);
 
     world.heal();
+    assert_eq!(released.wait(), Ok(()));
     assert_eq!(sale.outcome(), Outcome::Committed);
     assert_eq!(sale.spendable(), [300, 200]);
+}
+
+#[test]
+fn a_deal_that_the_escrow_refuses_is_not_opened_and_may_be_tried_again() {
+    let world =
+        World::with_limits(Limits { peer_outbox_entries: 8, short_outbox_entries: 1, ..Limits::default() });
+    let sale = Sale::open(&world);
+    let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+    let legs = vec![Leg::new(teller("east"), 1, -1), Leg::new(teller("west"), 1, 1)];
+    sale.arbiter.open("introduces the tellers", legs.clone()).wait().unwrap();
+    world.cut(sale.kernels[1], sale.kernels[2]);
+    for id in 0..12 {
+        sale.arbiter.open(id.to_string(), legs.clone());
+        world.run();
+    }
+    let refusal = sale.arbiter.open("bell", legs.clone()).wait().err().unwrap();
+    assert!(refusal.is_backpressure(), "{refusal:?}");
+
+    world.heal();
+    world.advance(Duration::from_secs(1));
+    let buyer = world.remote(sale.arbiter.open("bell", legs).wait().unwrap().buyer);
+    assert_eq!(buyer.release().wait(), Ok(()));
+}
+
+#[test]
+fn a_release_fails_if_the_escrow_has_refunded_the_deal() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+    let legs = vec![Leg::new(teller("east"), 1, -1), Leg::new(teller("west"), 99, 1)];
+    for (id, is_late) in [("before the escrow knows", false), ("after", true)] {
+        world.cut(sale.kernels[1], sale.kernels[2]);
+        let buyer = world.remote(sale.arbiter.open(id, legs.clone()).wait().unwrap().buyer);
+        if is_late {
+            world.heal();
+        }
+        world.run();
+        let released = buyer.release();
+        world.run();
+        world.heal();
+        assert!(released.wait().unwrap_err().message().ends_with("there is no account 99"));
+        assert_eq!(sale.arbiter.deal(id).wait().unwrap().verdict.is_none(), is_late);
+    }
 }

@@ -5,13 +5,13 @@
 
 use vatkeep_sdk::prelude::*;
 
-vat!(Questions, Worker);
+vat!(Questions, Asker, Worker, Timekeeper);
 export!(run);
 
 const PAGE_ROWS: usize = 100;
 const MAX_TEXT_BYTES: usize = 4096;
 
-/// The root, for vats and clients that ask.
+/// The root, for the vat's operator. Whoever has it can answer too, so those who ask get an [`Asker`].
 #[object]
 #[derive(Default)]
 pub struct Questions {
@@ -51,18 +51,15 @@ impl Questions {
         let question =
             Question { number: self.asked, key: format!("{:016x}{:016x}", random(), random()), text };
         self.open.insert(&self.asked, &(question, resolver));
-        this.notify().forget_after(self.asked, answer)?;
+        Ref::new(Timekeeper { questions: this }).notify().forget_after(self.asked, answer)?;
         if let Some((_, news)) = self.news.take() {
             news.fulfil(());
         }
         Ok(Asked { answer })
     }
 
-    /// `ask` calls this.
-    pub async fn forget_after(this: Ref<Self>, number: u64, answer: Promise<String>) -> Result<()> {
-        _ = answer.await;
-        this.update(|questions| _ = questions.open.remove(&number));
-        Ok(())
+    pub fn asker(&self, this: Ref<Self>) -> Ref<Asker> {
+        Ref::new(Asker { questions: this })
     }
 
     pub fn worker(&self, this: Ref<Self>) -> Ref<Worker> {
@@ -72,6 +69,35 @@ impl Questions {
     fn news(&mut self) -> Option<Promise<()>> {
         self.news.take_if(|(news, _)| news.settled().is_some());
         self.open.iter().next().is_none().then(|| self.news.get_or_insert_with(Promise::open).0)
+    }
+}
+
+/// What vats and clients that ask hold. It can do nothing else.
+#[object]
+pub struct Asker {
+    questions: Ref<Questions>,
+}
+
+#[methods]
+impl Asker {
+    /// As [`Questions::ask`].
+    pub fn ask(&self, text: String, timeout_ms: u64) -> Result<Asked> {
+        self.questions.update(|questions| questions.ask(self.questions, text.clone(), timeout_ms))
+    }
+}
+
+/// Takes a question off the list when its time is up. Only this vat ever holds it.
+#[object]
+pub struct Timekeeper {
+    questions: Ref<Questions>,
+}
+
+#[methods]
+impl Timekeeper {
+    pub async fn forget_after(this: Ref<Self>, number: u64, answer: Promise<String>) -> Result<()> {
+        _ = answer.await;
+        this.read(|keeper| keeper.questions).update(|questions| _ = questions.open.remove(&number));
+        Ok(())
     }
 }
 

@@ -18,7 +18,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 #[derive(Clone, PartialEq, Eq, Debug)]
 #[serde(untagged, expecting = "the `next` of an earlier page")]
 pub enum Cursor {
-    /// Names no history, so it is accepted only for rows that no restore can have replaced.
+    /// Names no history, so it is accepted only while there has been no restore.
     Number(u64),
     Text(String),
 }
@@ -52,7 +52,7 @@ pub(crate) trait Row: Stored {
     fn stamp(&self) -> Stamp;
 }
 
-/// An incarnation that wrote rows, and how many there were before its first.
+/// The mark of a history that wrote rows, and how many there were before its first.
 type Branch = (u64, u64);
 
 /// All but the rows, which are in a map beside it.
@@ -80,7 +80,7 @@ struct Tip {
     branched_after: u64,
 }
 
-/// A cursor, taken apart: `NUMBER-TIME`, and `-INCARNATION.START` for each branch up to that row.
+/// A cursor, taken apart: `NUMBER-TIME`, and `-MARK.START` for each branch up to that row.
 struct Place {
     number: u64,
     at: Time,
@@ -163,21 +163,25 @@ impl Feed {
 
     /// The number of the cursor's row, if that row is in this history.
     fn locate<R: Row>(&self, rows: &Map<u64, R>, cursor: &Cursor) -> Result<u64> {
-        let own = self.branches();
-        let Place { number, at, branches } = match cursor {
-            Cursor::Text(text) => Place::parse(text).ok_or("this cursor is not the `next` of a page")?,
-            &Cursor::Number(number) => {
-                Place { number, at: Time(0), branches: own.iter().take(1).copied().collect() }
+        const UNKNOWN: &str = "this cursor may be from a history that was lost, and where the two part is unknown; \
+                               read again from the start";
+        let mut own = self.branches();
+        if self.tip.writer != incarnation() {
+            own.push((incarnation(), self.tip.last));
+        }
+        let Place { number, at, branches } = match *cursor {
+            Cursor::Text(ref text) => Place::parse(text).ok_or("this cursor is not the `next` of a page")?,
+            Cursor::Number(number) => {
+                ensure!(number == 0 || own.len() == 1 && number <= self.tip.last, "{UNKNOWN}");
+                return Ok(number);
             }
         };
         let common = branches.iter().zip(&own).take_while(|(theirs, ours)| theirs == ours).count();
-        let end = |branches: &[Branch], last| branches.get(common).map_or(last, |&(_, start)| start);
-        let mut shared = number.min(end(&branches, number)).min(end(&own, self.tip.last));
-        // A backup that lacks only local changes is restored with no new incarnation. Then only time tells.
-        let replaced = rows.get(&number).map_or(number > self.tip.last, |row| row.stamp().0 != at);
-        if at != Time(0) && replaced && shared == number.min(self.tip.last) && common == branches.len() {
-            shared = self.before(rows, Time(at.0.saturating_add(1))).min(number.saturating_sub(1));
-        }
+        let end = |branches: &[Branch]| branches.get(common).map_or(number, |&(_, start)| start);
+        let shared = number.min(end(&branches)).min(end(&own));
+        // A disk that is rolled back underneath its kernel keeps its mark.
+        let is_replaced = at != Time(0) && rows.get(&number).is_some_and(|row| row.stamp().0 != at);
+        ensure!(shared <= self.tip.last && !(shared == number && is_replaced), "{UNKNOWN}");
         if shared == number {
             return Ok(number);
         }
@@ -212,7 +216,7 @@ impl Feed {
                 break;
             }
         }
-        Page { rows: shown, next: Some(self.cursor(rows, last)) }
+        Page { rows: shown, next: Some(self.cursor(rows, last)), more: Some(last < self.tip.last) }
     }
 
     /// What to wait for, if no row comes after `start` yet.
@@ -229,11 +233,11 @@ impl Feed {
         &mut self,
         rows: &mut Map<u64, R>,
         through: &Cursor,
-        mut forget: impl FnMut(R) -> Result<()>,
+        mut forget: impl FnMut(u64, R) -> Result<()>,
     ) -> Result<Pruned> {
-        let (wanted, first) = (self.locate(rows, through)?, self.tip.pruned + 1);
+        let (wanted, first) = (self.start(rows, Some(through))?, self.tip.pruned + 1);
         for number in (first..=wanted).take(SLICE_ROWS) {
-            match forget(rows.get(&number).expect("rows have no gaps")) {
+            match forget(number, rows.get(&number).expect("rows have no gaps")) {
                 Err(refusal) if number == first => return Err(refusal),
                 Err(_) => break,
                 Ok(()) => (_, self.tip.pruned) = (rows.remove(&number), number),

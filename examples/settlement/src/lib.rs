@@ -14,7 +14,7 @@ pub use escrow::{
 pub use feed::{Cursor, Parted, Pruned};
 pub use ledger::{
     Balance, Entry, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls, LedgerReader, LedgerReaderCalls,
-    Mandate, MandateCalls, OpenHold, Position, Summary, Terms,
+    Mandate, MandateCalls, OpenHold, Position, Recalled, Summary, Terms, Trace,
 };
 pub use scope::Accounts;
 use vatkeep_sdk::prelude::*;
@@ -43,6 +43,9 @@ impl Decision {
 pub struct Page<Row, Cursor> {
     pub rows: Vec<Row>,
     pub next: Option<Cursor>,
+    /// Whether there are rows after `next` already. Only a statement and outcomes say, since their `next` never ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub more: Option<bool>,
 }
 
 fn page_rows(limit: Option<usize>) -> usize {
@@ -57,11 +60,25 @@ impl<Row, Cursor> Page<Row, Cursor> {
         limit: Option<usize>,
         row: impl Fn(&Cursor, V) -> Option<Row>,
     ) -> Self {
+        Self::within(entries, limit, |_| true, row)
+    }
+
+    /// Also ends after the entry that leaves no room.
+    fn within<V>(
+        entries: impl Iterator<Item = (Cursor, V)>,
+        limit: Option<usize>,
+        mut leaves_room: impl FnMut(&V) -> bool,
+        row: impl Fn(&Cursor, V) -> Option<Row>,
+    ) -> Self {
         let mut entries = entries.peekable();
-        let mut page = Self { rows: Vec::new(), next: None };
+        let mut page = Self { rows: Vec::new(), next: None, more: None };
         for (cursor, value) in entries.by_ref().take(page_rows(limit)) {
+            let has_room = leaves_room(&value);
             page.rows.extend(row(&cursor, value));
             page.next = Some(cursor);
+            if !has_room {
+                break;
+            }
         }
         page.next.take_if(|_| entries.peek().is_none());
         page

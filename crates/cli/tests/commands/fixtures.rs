@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use vatkeep_client::Ref;
 use vatkeep_local::{Network, Options};
@@ -93,18 +93,33 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
 #[tokio::test]
 async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_settled() {
     for (copies, archive) in archives() {
-        let (world, _scratch) = unpack(&archive, copies);
-        let upgrade = async |kernel: usize, vat: &str| {
+        let (mut world, _scratch) = unpack(&archive, copies);
+        let upgrade = async |world: &World, kernel: usize, vat: &str| {
             let leader = world.network.ready(kernel).await.unwrap();
             world.at(leader).ok(format_args!("vat upgrade {vat} example:{vat}")).await;
         };
         world.network.start_all().await.unwrap();
-        upgrade(1, "ledger").await;
-        upgrade(0, "escrow").await;
+        upgrade(&world, 1, "ledger").await;
+        upgrade(&world, 0, "escrow").await;
         let (client, escrow) = (world.network.client(0), world.example.escrow);
         assert_eq!(client.await_outcome::<Value>(escrow, "stranded").await.unwrap(), committed("stranded"));
+        // Before version 0.4 there were no mandates, and an upgraded ledger refuses the tellers of that time.
+        let has_mandates =
+            world.banks[1].call::<Value>(world.example.ledgers[1], "mandates", &()).await.is_ok();
+        if !has_mandates {
+            upgrade(&world, 2, "ledger").await;
+            for (bank, name) in ["a", "b"].into_iter().enumerate() {
+                let terms = json!({ "debit": [[1, 1]], "limit": 10_000 });
+                let mandate: Ref = world.banks[bank]
+                    .call(world.example.ledgers[bank], "mandate", &(name, terms))
+                    .await
+                    .unwrap();
+                let mandate = Ref(world.network.introduce(bank + 1, mandate.0, 0).await.unwrap());
+                world.example.tellers[bank] = client.call(escrow, "connect", &(name, mandate)).await.unwrap();
+            }
+        }
         world.settle("mixed", 100).await;
-        upgrade(2, "ledger").await;
+        upgrade(&world, 2, "ledger").await;
         world.settle("new", 1000).await;
 
         for (id, amount) in [("checkpointed", 5), ("logged", 7), ("stranded", 40), ("mixed", 100)] {

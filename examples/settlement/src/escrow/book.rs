@@ -6,11 +6,11 @@
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
 use super::{
-    Doubt, Escrow, Label, LegId, LegResolution, Outcome, Posting, Run, Settlement, Status,
-    progress::Progress, tellers::Route,
+    Doubt, Escrow, Label, Outcome, Posting, Run, Settlement, Status, progress::Progress, tellers::Route,
+    when::fingerprint,
 };
 use crate::{
-    Decision, HoldCalls,
+    Decision,
     id::{Id, IdKey},
 };
 
@@ -48,10 +48,10 @@ pub(super) struct Record {
     pub in_doubt: Vec<u32>,
     /// Legs that an operator has closed, but that no ledger has confirmed ended as the escrow decided.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    unconfirmed: Vec<u32>,
+    pub unconfirmed: Vec<u32>,
     /// The fingerprint of its condition.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    when: Option<u64>,
+    pub when: Option<u64>,
 }
 
 /// A record in the form that calls of version 0.3 read and write.
@@ -111,6 +111,18 @@ impl Record {
             .collect()
     }
 
+    /// Puts each leg at the place that it had when it was paid, by which its ledger knows it.
+    pub fn reorder(&mut self, places: &[u32]) {
+        let mut legs: Vec<_> = places.iter().zip(self.postings()).collect();
+        legs.sort_unstable_by_key(|(place, _)| **place);
+        let legs: Vec<_> = legs.iter().map(|(_, leg)| (&leg.ledger, leg.account, leg.amount)).collect();
+        self.legs = cbor::encode(&legs).body.into();
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.legs.len()
+    }
+
     pub fn decision(&self) -> Option<Decision> {
         match self.outcome {
             Outcome::Pending => None,
@@ -120,7 +132,7 @@ impl Record {
     }
 
     /// Commits unless there is a reason not to. The first decision stands.
-    fn decide(&mut self, objection: Option<&str>) {
+    pub fn decide(&mut self, objection: Option<&str>) {
         if self.outcome == Outcome::Pending {
             self.outcome = if objection.is_none() { Outcome::Committed } else { Outcome::Refunded };
             self.reason = objection.map(shorten);
@@ -142,13 +154,6 @@ pub(super) enum Found {
 impl Found {
     /// The outcome of a pruned settlement, and whether it was applied, unless the escrow has noted otherwise.
     pub const USUAL: (Outcome, bool) = (Outcome::Committed, true);
-
-    pub fn status(self) -> Status {
-        match self {
-            Self::Kept(_, record) => record.status(),
-            Self::Pruned(status) => status,
-        }
-    }
 }
 
 /// What the ledgers' answers allow.
@@ -179,26 +184,30 @@ impl Escrow {
         self.find_by(id, &self.key(id))
     }
 
-    fn find_by(&self, id: &str, key: &IdKey) -> Option<Found> {
-        let Some(number) = self.numbers.get(key) else {
-            return self.earlier(id).map(|record| Found::Kept(EARLIER, record));
-        };
+    pub(super) fn find_by(&self, id: &str, key: &IdKey) -> Option<Found> {
+        if let Some(record) = self.earlier(id) {
+            return Some(Found::Kept(EARLIER, record));
+        }
+        let number = self.numbers.get(key)?;
         if let Some(record) = self.numbered(number) {
             return Some(Found::Kept(number, record));
         }
         let (outcome, applied) = self.unusual.get(&number).map_or(Found::USUAL, |(committed, applied)| {
             (if committed { Outcome::Committed } else { Outcome::Refunded }, applied)
         });
-        let (id, in_doubt) = (id.to_owned(), Vec::new());
-        Some(Found::Pruned(Status {
-            id,
-            outcome,
-            applied,
-            funded: false,
-            reason: None,
-            in_doubt,
-            pruned: true,
-        }))
+        Some(Found::Pruned(Status::pruned(id.to_owned(), outcome, applied)))
+    }
+
+    pub(super) fn show(&self, number: u64, record: Record) -> Status {
+        let status = record.status();
+        Status { funded: status.funded && self.trusts_holds(number), ..status }
+    }
+
+    pub(super) fn status_of(&self, found: Found) -> Status {
+        match found {
+            Found::Kept(number, record) => self.show(number, record),
+            Found::Pruned(status) => status,
+        }
     }
 
     pub(super) fn save(&mut self, number: u64, record: &Record, newly_decided: bool) {
@@ -216,7 +225,12 @@ impl Escrow {
     }
 
     /// Every change to a record comes through here, so that its outcome is listed once.
-    fn change<R>(&mut self, number: u64, id: &str, change: impl FnOnce(&mut Record) -> R) -> (R, Record) {
+    pub(super) fn change<R>(
+        &mut self,
+        number: u64,
+        id: &str,
+        change: impl FnOnce(&mut Record) -> R,
+    ) -> (R, Record) {
         let mut record = self.kept(number, id);
         let was = record.outcome;
         let result = change(&mut record);
@@ -224,57 +238,32 @@ impl Escrow {
         (result, record)
     }
 
-    fn change_by_id(&mut self, id: &str, change: impl FnOnce(&mut Record)) {
+    pub(super) fn change_by_id(&mut self, id: &str, change: impl FnOnce(&mut Record)) {
         if let Some(Found::Kept(number, _)) = self.find(id) {
             self.change(number, id, change);
         }
     }
 
-    /// Returns a new settlement's number, or the status of a known one.
-    pub(super) fn admit(&mut self, settlement: &Settlement, routes: &[Route]) -> Result<Result<u64, Status>> {
-        let (id, when) =
-            (&settlement.id, settlement.when.map(|when| when.cast::<Ref>().pipeline().fingerprint()));
+    /// Returns the new settlement's number. `key` is its ID's, and must be unused.
+    pub(super) fn admit(&mut self, settlement: &Settlement, key: &IdKey, routes: &[Route]) -> u64 {
         let legs = routes.iter().zip(&settlement.legs);
         let legs: Vec<_> = legs.map(|(route, leg)| (&route.label, leg.account, leg.amount)).collect();
-        let (legs, stored_id) = (Bytes::from(cbor::encode(&legs).body), Id::of(id));
-        let key = stored_id.key(self.counts.salt);
-        match self.find_by(id, &key) {
-            Some(Found::Kept(_, known)) => {
-                ensure!(known.legs == legs, "the ID `{id}` was used for other ledgers, accounts or amounts");
-                ensure!(
-                    known.when == when || known.at.is_none(),
-                    "the ID `{id}` was used with another `when`"
-                );
-                return Ok(Err(known.status()));
-            }
-            Some(Found::Pruned(status)) => {
-                let outcome = if status.outcome == Outcome::Committed { "committed" } else { "refunded" };
-                let message =
-                    format!("the ID `{id}` was used for a settlement that was {outcome}, and is pruned");
-                return Err(Error::new(message).with_data(&status));
-            }
-            None => {}
-        }
         let record = Record {
-            legs,
+            legs: cbor::encode(&legs).body.into(),
             outcome: Outcome::Pending,
             closed: false,
             funded: false,
             reason: None,
             in_doubt: Vec::new(),
             unconfirmed: Vec::new(),
-            id: stored_id,
+            id: Id::of(&settlement.id),
             at: Some(now()),
-            when,
+            when: settlement.when.map(fingerprint),
         };
         self.counts.admitted += 1;
-        self.numbers.insert(&key, &self.counts.admitted);
+        self.numbers.insert(key, &self.counts.admitted);
         self.records.insert(&self.counts.admitted, &record);
-        Ok(Ok(self.counts.admitted))
-    }
-
-    pub(super) fn postings(&self, run: &Run) -> Vec<Posting> {
-        self.kept(run.number, &run.id).postings()
+        self.counts.admitted
     }
 
     /// Whether this escrow may have settled something that it no longer knows.
@@ -345,47 +334,5 @@ impl Escrow {
             run.send_receipts();
         }
         status
-    }
-
-    /// Records an operator's decision and sends it to the hold, unless this repeats an earlier one.
-    pub(super) fn rule(
-        &mut self,
-        key: &LegId,
-        decision: Decision,
-        note: &str,
-    ) -> Result<Option<Promise<()>>> {
-        let Some((Doubt { id, leg, account, amount, .. }, hold)) = self.doubts.remove(key) else {
-            let Some(earlier) = self.resolutions.get(key) else {
-                bail!("leg {} of `{}` is not in doubt", key.1, key.0)
-            };
-            ensure!(earlier.decision == decision, "this leg has been {}", earlier.decision.past_tense());
-            return Ok(None);
-        };
-        IN_DOUBT.clear(format_args!("{id} leg {leg}"));
-        self.change_by_id(&id, |record| {
-            record.in_doubt.retain(|&other| other != leg);
-            record.unconfirmed.push(leg);
-            record.decide((decision == Decision::Release).then_some(note));
-        });
-        let note = note.to_owned();
-        self.resolutions.insert(
-            key,
-            &LegResolution { id, leg, account, amount, decision, note, at: now(), applied: false },
-        );
-        Ok(Some(if decision == Decision::Commit { hold.commit(None) } else { hold.release(None) }))
-    }
-
-    pub(super) fn confirm_ruling(&mut self, key: &LegId, applied: bool) -> LegResolution {
-        let mut resolution = self.resolutions.get(key).expect("resolutions are kept");
-        if applied {
-            resolution.applied = true;
-            self.resolutions.insert(key, &resolution);
-            self.change_by_id(&key.0, |record| {
-                if record.decision() == Some(resolution.decision) {
-                    record.unconfirmed.retain(|&other| other != key.1);
-                }
-            });
-        }
-        resolution
     }
 }

@@ -7,38 +7,49 @@
 
 mod book;
 mod closer;
+mod known;
 mod outcomes;
 mod progress;
+mod recall;
 mod repeat;
+mod restores;
+mod rulings;
 mod run;
 mod tellers;
 mod terms;
 mod upkeep;
+mod when;
 
-use book::{EARLIER, EarlierRecord, Found, Record, Verdict};
+use book::{EARLIER, EarlierRecord, Record, Verdict};
 pub use closer::Closer;
 use outcomes::Announcement;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
+use restores::Restores;
 use run::{Attempt, Run};
 use tellers::Connected;
 pub use tellers::{Connection, Teller};
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use vatkeep_sdk::prelude::*;
+pub use when::Lookout;
+use when::Waiting;
 
 use crate::{
     Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, Page, Pruned, check_name, check_note,
     feed::Feed, id::IdKey, is_default,
 };
 
-vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer);
+vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout);
 
-const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
+/// How long to wait for a ledger whose silence is an answer too.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A page of settlements ends once their legs take this much, so that reading it fits in a crank.
+const PAGE_BYTES: usize = 2 << 20;
 /// How often to look again at records that calls of version 0.3 still use.
 const UPKEEP_PAUSE: Duration = Duration::from_secs(2);
 
 /// The root, for the escrow's operator. Clients need only a [`Desk`] and [`Teller`]s.
 ///
-/// Calls that version 0.3 began still read it, so its version must not rise while any may be open.
+/// Calls that earlier versions began still read it, so its version must not rise while any may be open.
 #[object]
 pub struct Escrow {
     witness: Ref<Witness>,
@@ -54,6 +65,8 @@ pub struct Escrow {
     doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
     resolutions: Map<LegId, LegResolution>,
     ledgers: Map<String, Connected>,
+    /// The settlements that wait for their `when`, by number.
+    waiting: Map<u64, Waiting>,
     /// What ledgers know it by, through every restore.
     #[serde(default)]
     name: String,
@@ -63,6 +76,8 @@ pub struct Escrow {
     feed: Feed,
     #[serde(default, skip_serializing_if = "is_default")]
     has_earlier: bool,
+    #[serde(default)]
+    restores: Restores,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -70,7 +85,7 @@ pub struct Escrow {
 #[derive(Default)]
 struct Counts {
     salt: u64,
-    /// The incarnation in which its name was new, or zero.
+    /// The history in which its name was new, or zero.
     born: u64,
     admitted: u64,
 }
@@ -93,6 +108,7 @@ impl Escrow {
             doubts: Map::new(),
             resolutions: Map::new(),
             ledgers: Map::new(),
+            waiting: Map::new(),
             counts: Counts {
                 salt: random() | 1,
                 born: if name.is_none() { incarnation() } else { 0 },
@@ -101,6 +117,7 @@ impl Escrow {
             name: name.unwrap_or_else(|| format!("{:016x}", random())),
             feed: Feed::default(),
             has_earlier: false,
+            restores: Restores::default(),
         })
     }
 
@@ -114,18 +131,22 @@ impl Escrow {
         run.await_condition(this, when, timeout_ms).await
     }
 
-    async fn decide(this: Ref<Self>, run: Run, timeout_ms: u64) -> Result<Status> {
-        run.decide(this, timeout_ms).await
+    async fn decide(this: Ref<Self>, run: Run, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
+        run.decide(this, timeout_ms, checked).await
     }
 
-    async fn inquire(this: Ref<Self>, run: Run, reason: String, timeout_ms: u64) -> Result<Status> {
-        run.inquire(this, reason, timeout_ms).await
+    async fn inquire(this: Ref<Self>, run: Run, reason: String) -> Result<Status> {
+        run.inquire(this, reason).await
+    }
+
+    async fn repeat(this: Ref<Self>, run: Run) -> Result<Status> {
+        run.repeat(this).await
     }
 
     /// Throws in a crank of its own, so that what came before stands.
-    async fn refuse(_this: Ref<Self>, message: String) -> Result<Status> {
+    async fn refuse(_this: Ref<Self>, error: Error) -> Result<Status> {
         sleep(Duration::ZERO).await;
-        Err(message.into())
+        Err(error)
     }
 
     async fn insist(
@@ -139,7 +160,7 @@ impl Escrow {
     }
 
     pub fn status(&self, id: String) -> Option<Status> {
-        self.find(&id).map(Found::status)
+        self.find(&id).map(|found| self.status_of(found))
     }
 
     /// What ledgers' statements call this escrow.
@@ -149,13 +170,23 @@ impl Escrow {
 
     /// The operator's word that this escrow has forgotten nothing. One that came from version 0.3 cannot tell by itself.
     pub fn never_restored(&mut self) -> Result<()> {
-        ensure!(self.counts.born == 0 || !self.may_have_forgotten(), "this escrow has been restored");
+        let is_upgraded = self.counts.born == 0 && self.name == self.upgraded_name();
+        ensure!(
+            is_upgraded || !self.may_have_forgotten(),
+            "this escrow has been restored, or took another's place"
+        );
         self.counts.born = incarnation();
+        self.reconciled();
         Ok(())
     }
 
+    /// The operator's word that, since a restore, each settlement's legs add up in the ledgers' statements.
+    pub fn reconciled(&mut self) {
+        self.note_reconciled();
+    }
+
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {
-        Ref::new(Desk { escrow: this, tellers_only: true })
+        Ref::new(Desk { escrow: this })
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<EscrowReader> {
@@ -167,14 +198,29 @@ impl Escrow {
     pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
         check_name(&ledger, "a ledger's")?;
         ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
-        let currency = match mandate.greet(this.read(Self::name)).await {
-            // A ledger of version 0.3.
-            Err(error) if error.code() == Some(Code::NoSuchMethod) && error.message().contains("reserve") => {
-                None
-            }
-            answer => answer.map_err(|error| format!("the ledger did not accept this escrow: {error}"))?,
+        let name = this.read(Self::name);
+        let (greeted, recalled) = join(mandate.greet(&name), mandate.recall("-", &name, Vec::new())).await;
+        let counts_legs = match recalled {
+            Err(error) if error.is_backpressure() => return Err(error),
+            answer => !answer.is_err_and(|error| error.code() == Some(Code::NoSuchMethod)),
         };
-        Ok(this.update(|escrow| escrow.add_ledger(this, &ledger, mandate, currency.clone())))
+        let currency = greeted.map_err(|error| match error.code() {
+            Some(Code::NoSuchMethod) => {
+                format!("that is no mandate, or its ledger is older than 0.4: {error}")
+            }
+            _ => format!("the ledger did not accept this escrow: {error}"),
+        })?;
+        let teller =
+            this.update(|escrow| escrow.add_ledger(this, &ledger, mandate, currency.clone(), counts_legs));
+        tail!(Self::finish_connecting(this, teller))
+    }
+
+    async fn finish_connecting(this: Ref<Self>, teller: Ref<Teller>) -> Result<Ref<Teller>> {
+        if this.update(Self::wake_restored) {
+            return Ok(teller);
+        }
+        sleep(Duration::ZERO).await;
+        tail!(Self::finish_connecting(this, teller))
     }
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
@@ -207,14 +253,23 @@ impl Escrow {
             Some(Cursor::Text(id)) => (Some(self.settlements.iter_after(Some(&id))), EARLIER),
             None => (Some(self.settlements.iter()), EARLIER),
         };
-        let earlier =
-            earlier.into_iter().flatten().map(|(id, record)| (Cursor::Text(id.clone()), record.under(&id)));
+        let earlier = earlier.into_iter().flatten().map(|(id, record)| {
+            let is_listed_later = self.numbers.contains(&self.key(&id));
+            (Cursor::Text(id.clone()), (!is_listed_later).then(|| (EARLIER, record.under(&id))))
+        });
         let mut progress = self.progress();
         let numbered = self
             .records
             .iter_after(Some(&numbered))
-            .map(|(at, record)| (Cursor::Number(at), record.with_progress(progress(at))));
-        Page::of(earlier.chain(numbered), limit, |_, record| Some(record.status()))
+            .map(|(at, record)| (Cursor::Number(at), Some((at, record.with_progress(progress(at))))));
+        let mut bytes = 0;
+        let has_room = |row: &Option<(u64, Record)>| {
+            bytes += row.as_ref().map_or(0, |(_, record)| record.size_bytes());
+            bytes < PAGE_BYTES
+        };
+        Page::within(earlier.chain(numbered), limit, has_room, |_, row| {
+            row.map(|(number, record)| self.show(number, record))
+        })
     }
 
     /// Each outcome once, with its legs, in the order in which they were decided.
@@ -255,12 +310,7 @@ impl Escrow {
         note: String,
     ) -> Result<LegResolution> {
         check_note(&note)?;
-        let key = (id, leg);
-        let Some(attempt) = this.update(|escrow| escrow.rule(&key, decision, &note))? else {
-            return Ok(this.update(|escrow| escrow.confirm_ruling(&key, false)));
-        };
-        let applied = matches!(timeout(OPERATOR_PATIENCE, attempt).await, Ok(Ok(())));
-        Ok(this.update(|escrow| escrow.confirm_ruling(&key, applied)))
+        rulings::resolve(this, (id, leg), decision, note).await
     }
 
     pub fn resolutions(&self, after: Option<LegId>, limit: Option<usize>) -> Page<LegResolution, LegId> {
@@ -269,8 +319,9 @@ impl Escrow {
 }
 
 impl Vat for Escrow {
-    /// An open settlement reads only its own record, which its own code wrote.
-    const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records"];
+    /// An open settlement reads only its own record, which its own code wrote, and no ledger's.
+    const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records", "Escrow.maps.ledgers"];
+    const DROPPED: &[&str] = &["Desk.v1.tellers_only"];
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let name: Option<String> = args.take("name")?;
@@ -295,12 +346,13 @@ impl Vat for Escrow {
     /// confirm, so each leg is sent the decision and also listed as in doubt.
     fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         ensure!(
-            matches!(call.method, "await_condition" | "decide" | "inquire" | "insist" | "close"),
+            matches!(call.method, "await_condition" | "decide" | "inquire" | "repeat" | "insist" | "close"),
             "an operator cancelled `{}`",
             call.method
         );
         let run: Run = call.args.take("run")?;
         let why = "an operator cancelled the settlement";
+        this.update(|escrow| _ = escrow.waiting.remove(&run.number));
         Ok(Reply::new(&this.update(|escrow| {
             let unpaid = !escrow.may_have_forgotten() || run.is_shown_unpaid();
             let verdict = if unpaid { Verdict::Refund } else { Verdict::Unknown }(why.to_owned());
@@ -322,17 +374,13 @@ impl Vat for Escrow {
 #[object]
 pub struct Desk {
     escrow: Ref<Escrow>,
-    /// False for a desk of version 0.3, whose clients hold the ledgers' own references.
-    #[serde(default)]
-    tellers_only: bool,
 }
 
 #[methods]
 impl Desk {
     /// As [`Escrow::settle`], but each leg must name one of the escrow's tellers.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Status> {
-        let (escrow, tellers_only) = this.read(|desk| (desk.escrow, desk.tellers_only));
-        run::settle(escrow, settlement, !tellers_only).await
+        run::settle(this.read(|desk| desk.escrow), settlement, false).await
     }
 
     pub fn status(&self, id: String) -> Option<Status> {

@@ -32,6 +32,12 @@ pub struct Decided {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     pub legs: Vec<Posting>,
+    /// How many it has, whatever a filter leaves out.
+    #[serde(default)]
+    pub leg_count: u32,
+    /// Under a filter by a ledger's name, the legs whose ledger has only a number. They may be that ledger's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unplaced: Vec<Posting>,
 }
 
 /// A leg, as the escrow keeps it.
@@ -76,11 +82,25 @@ impl Escrow {
             |number, (settlement, Stamp { 0: at, .. }), rows| {
                 let record = self.numbered(settlement).expect("a record is pruned with its outcome");
                 let mut legs = record.postings();
+                let leg_count = legs.len() as u32;
                 room = room.saturating_sub(legs.len());
+                let by_name = matches!(filter.ledger, Some(Label::Connected(_)));
+                let unplaced: Vec<_> =
+                    legs.extract_if(.., |leg| by_name && matches!(leg.ledger, Label::Direct(_))).collect();
                 legs.retain(|leg| filter.ledger.as_ref().is_none_or(|ledger| *ledger == leg.ledger));
-                if !legs.is_empty() {
+                if !legs.is_empty() || !unplaced.is_empty() {
                     let (submitted, Status { id, outcome, reason, .. }) = (record.at, record.status());
-                    rows.push(Decided { number, at, submitted, id, outcome, reason, legs });
+                    rows.push(Decided {
+                        number,
+                        at,
+                        submitted,
+                        id,
+                        outcome,
+                        reason,
+                        legs,
+                        leg_count,
+                        unplaced,
+                    });
                 }
                 room > 0
             },
@@ -89,7 +109,7 @@ impl Escrow {
 
     pub(super) fn prune_outcomes(&mut self, through: &Cursor) -> Result<Pruned> {
         let (mut feed, mut outcomes) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.outcomes));
-        let pruned = feed.prune(&mut outcomes, through, |(number, _)| {
+        let pruned = feed.prune(&mut outcomes, through, |_, (number, _)| {
             let record = self.numbered(number).expect("a record is pruned with its outcome");
             let finished = record.is_finished();
             let Status { id, outcome, applied, .. } = record.status();

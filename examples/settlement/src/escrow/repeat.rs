@@ -3,11 +3,19 @@
 //! A commit leaves a mark at every one of its ledgers. So one ledger that has looked and found none proves that these
 //! legs were not paid, and only then is a settlement called refunded. Until then no leg is on hold, so waiting for
 //! that answer freezes nothing.
+//!
+//! If a ledger has met the ID, this try keeps no hold. It is called committed if its legs are, one for one, those that
+//! were paid, and is otherwise refused and forgotten, so that it is never mixed up with the first.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Run, Status, book::Verdict, run::Sent};
-use crate::ledger::Earlier;
+use super::{
+    Escrow, Outcome, PATIENCE, Run, Status,
+    book::Verdict,
+    recall::{Findings, Inquiry},
+    run::{LONGEST_PAUSE_MS, Sent},
+};
+use crate::{Decision, ledger::Earlier};
 
 impl Sent {
     /// The ledger's word that it has had this settlement from this escrow before.
@@ -35,21 +43,18 @@ impl Run {
     }
 
     /// Ends a settlement that cannot commit now, as soon as the ledgers' answers allow.
-    pub async fn inquire(mut self, this: Ref<Escrow>, reason: String, timeout_ms: u64) -> Result<Status> {
+    pub async fn inquire(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
         if self.is_repeat() {
-            let verdict = self.judge_repeat(Duration::from_millis(timeout_ms)).await;
-            this.update(|escrow| escrow.record(&self, &verdict));
-            return Ok(this.update(|escrow| escrow.close(&self)));
+            tail!(Escrow::repeat(this, self));
         }
         if self.is_shown_unpaid() || self.incarnation != incarnation() {
             return self.conclude(this, Verdict::Refund(reason)).await;
         }
-        self.ask_old_ledgers_again(this);
         let mut open = self.holds();
         open.retain(|hold| hold.settled().is_none());
         if !open.is_empty() {
             _ = first(&open).await;
-            tail!(Escrow::inquire(this, self, reason, timeout_ms));
+            tail!(Escrow::inquire(this, self, reason));
         }
         let unknown = format!(
             "the escrow may have forgotten it in a restore, and no ledger has said whether `{}` was settled before \
@@ -59,19 +64,75 @@ impl Run {
         if !self.legs.iter().all(Sent::declined) {
             return self.conclude(this, Verdict::Unknown(unknown)).await;
         }
-        this.update(|escrow| escrow.forget(&self));
-        tail!(Escrow::refuse(this, format!("{unknown}; this try moved nothing, and may be repeated")))
+        self.refuse(this, format!("{unknown}; this try moved nothing, and may be repeated").into()).await
     }
 
-    /// It committed in the history that was lost if every ledger says so. Anything less is for an operator, since
-    /// the other legs may not be the ones that it had then.
-    async fn judge_repeat(&self, patience: Duration) -> Verdict {
-        _ = timeout(patience, join_all(&self.holds())).await;
-        let answers: Vec<_> = self.legs.iter().map(Sent::met_before).collect();
-        if answers.iter().all(|answer| matches!(answer, Some((Earlier::Applied(_), _)))) {
-            return Verdict::Commit;
+    async fn refuse(self, this: Ref<Escrow>, error: Error) -> Result<Status> {
+        this.update(|escrow| escrow.forget(&self));
+        tail!(Escrow::refuse(this, error))
+    }
+
+    /// Frees whatever this try has reserved, and then asks the ledgers what they have of the ID.
+    pub async fn repeat(self, this: Ref<Escrow>) -> Result<Status> {
+        let held = self.legs.iter().filter(|leg| !leg.declined());
+        let releases: Vec<_> = held.map(|leg| leg.end(Decision::Release, &self.note)).collect();
+        if is_refused(&join_all(&releases).await) {
+            return self.repeat_later(this).await;
         }
-        let (_, said) = answers.into_iter().flatten().next().expect("it is a repeat");
-        Verdict::Unknown(format!("the escrow was restored from before this settlement, and {said}"))
+        let inquiry: Inquiry = this.read(|escrow| {
+            let ledgers: Vec<_> = self.legs.iter().map(|leg| Some(leg.ledger)).collect();
+            escrow.ask_ledgers(&self.id, &escrow.kept(self.number, &self.id).postings(), &ledgers)
+        });
+        _ = timeout(PATIENCE, join_all(&inquiry.answers)).await;
+        if is_refused(&join_all(inquiry.own_answers()).await) {
+            return self.repeat_later(this).await;
+        }
+        match this.update(|escrow| escrow.adopt_repeat(&self, &inquiry)) {
+            Ok(status) => Ok(status),
+            Err(error) => self.refuse(this, error).await,
+        }
+    }
+
+    async fn repeat_later(self, this: Ref<Escrow>) -> Result<Status> {
+        sleep(Duration::from_millis(LONGEST_PAUSE_MS)).await;
+        tail!(Escrow::repeat(this, self))
+    }
+}
+
+fn is_refused<T>(answers: &[Result<T>]) -> bool {
+    answers.iter().any(|answer| answer.as_ref().is_err_and(Error::is_backpressure))
+}
+
+impl Escrow {
+    fn adopt_repeat(&mut self, run: &Run, inquiry: &Inquiry) -> Result<Status> {
+        let (id, found) = (&run.id, inquiry.findings(&self.kept(run.number, &run.id).postings()));
+        let refusal = |why: &str| {
+            Error::new(format!("a ledger has met an earlier `{id}`, {why}; this try moved nothing"))
+        };
+        let Some(places) = found.all_places().filter(|_| found.is_paid() && !found.has_others) else {
+            return Err(refusal(&why_not_paid(&found)));
+        };
+        if found.unnamed && !self.may_have_forgotten() {
+            return Err(refusal("which names no escrow, and is not this one's; use another ID"));
+        }
+        if found.pruned {
+            let status = Status::pruned(id.clone(), Outcome::Committed, true);
+            return Err(refusal("which was committed, and is pruned").with_data(&status));
+        }
+        self.change(run.number, id, |record| {
+            record.reorder(&places);
+            record.decide(None);
+        });
+        Ok(self.close(run))
+    }
+}
+
+fn why_not_paid(found: &Findings) -> String {
+    if let Some(silence) = found.silence.as_ref().or(found.too_old.as_ref()) {
+        format!("which may have been paid, and a ledger has not said what it has of it ({silence})")
+    } else if found.held > 0 && !found.has_others {
+        "which is still on hold until the ledgers' operators resolve it".to_owned()
+    } else {
+        "whose legs, as the ledgers have them now, are not these".to_owned()
     }
 }

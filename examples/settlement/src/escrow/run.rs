@@ -2,11 +2,13 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Settlement, Status, WaitUntil, book::Verdict, progress::Progress};
+use super::{
+    Escrow, Settlement, Status, WaitUntil, book::Verdict, known::Known, progress::Progress, tellers::Route,
+};
 use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default};
 
 pub(super) const FIRST_PAUSE_MS: u64 = 10;
-const LONGEST_PAUSE_MS: u64 = 500;
+pub(super) const LONGEST_PAUSE_MS: u64 = 500;
 
 /// It is saved at every wait, so it leaves behind the memos and all that the record has.
 #[record(compact)]
@@ -28,9 +30,6 @@ pub(super) struct Run {
 pub(super) struct Sent {
     pub ledger: Ref<Mandate>,
     pub hold: Promise<Ref<Hold>>,
-    /// It cannot be sent again in the form of version 0.3, because it has been, or because that has no currency.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub final_form: bool,
 }
 
 /// A leg's place, and the latest sending of the decision to it.
@@ -61,10 +60,9 @@ fn made_no_hold(refusal: &Error) -> bool {
 
 #[tails]
 pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bool) -> Result<Status> {
-    settlement.check()?;
     let (number, legs) = match this.update(|escrow| escrow.begin(this, &settlement, direct))? {
         Ok(begun) => begun,
-        Err(known) => return Ok(known),
+        Err(known) => return known.answer(settlement.when).await,
     };
     let Settlement { id, timeout_ms, when, note, wait_until, .. } = settlement;
     let run =
@@ -72,33 +70,47 @@ pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bo
     let timeout_ms = timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
     match when {
         Some(when) => tail!(Escrow::await_condition(this, run, when, timeout_ms)),
-        None => tail!(Escrow::decide(this, run, timeout_ms)),
+        None => tail!(Escrow::decide(this, run, timeout_ms, None::<u64>)),
+    }
+}
+
+/// A reserve that cannot leave in time is withdrawn, and one that plainly will not is refused here.
+fn reserve(route: &Route, due_ms: Option<u64>, args: impl vatkeep_sdk::Arguments) -> Promise<Ref<Hold>> {
+    match due_ms {
+        Some(ms) => route.ledger.with_expiry(Duration::from_millis(ms)).call("reserve", args),
+        None => route.ledger.call("reserve", args),
     }
 }
 
 impl Escrow {
-    /// Sends a new settlement's reserves and returns its number, or returns the status of a known one.
+    /// Sends a new settlement's reserves and returns its number, or says what is known of its ID.
     fn begin(
         &mut self,
         this: Ref<Self>,
         settlement: &Settlement,
         direct: bool,
-    ) -> Result<Result<(u64, Vec<Sent>), Status>> {
+    ) -> Result<Result<(u64, Vec<Sent>), Known>> {
         let Settlement { id, legs, timeout_ms, when, .. } = settlement;
+        let key = self.key(id);
+        if let Some(found) = self.find_by(id, &key) {
+            return self.recognise(this, settlement, found).map(Err);
+        }
+        settlement.check()?;
         let routes = self.route(this, legs, direct)?;
-        let number = match self.admit(settlement, &routes)? {
-            Ok(number) => number,
-            Err(known) => return Ok(Err(known)),
-        };
+        let number = self.admit(settlement, &key, &routes);
         let due_ms = when.is_none().then(|| timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
         let mut sent = Vec::with_capacity(legs.len());
         for (place, (leg, route)) in (0u32..).zip(legs.iter().zip(&routes)) {
             let (witness, name, currency) = (self.witness, &self.name, &route.currency);
-            let args = (id, place, leg.account, leg.amount, witness, &leg.memo, name, currency, due_ms);
-            // A reserve that cannot leave in time is withdrawn, and one that plainly will not is refused here.
-            let hold = match due_ms {
-                Some(ms) => route.ledger.with_expiry(Duration::from_millis(ms)).call("reserve", args),
-                None => route.ledger.call("reserve", args),
+            let (account, amount, memo) = (leg.account, leg.amount, &leg.memo);
+            let hold = if route.counts_legs {
+                reserve(
+                    route,
+                    due_ms,
+                    (id, place, account, amount, witness, memo, name, currency, due_ms, legs.len()),
+                )
+            } else {
+                reserve(route, due_ms, (id, place, account, amount, witness, memo, name, currency, due_ms))
             };
             // Nothing has left yet, so throwing takes back the other reserves and tells the client to retry.
             if let Some(Err(refusal)) = hold.settled()
@@ -106,7 +118,7 @@ impl Escrow {
             {
                 return Err(refusal);
             }
-            sent.push(Sent { ledger: route.ledger, hold, final_form: currency.is_some() });
+            sent.push(Sent { ledger: route.ledger, hold });
         }
         Ok(Ok((number, sent)))
     }
@@ -118,83 +130,33 @@ impl Run {
         self.legs.iter().map(|leg| leg.hold).collect()
     }
 
-    /// Wakes for each answer, so that a leg that is declined frees the others however long the condition takes.
-    pub async fn await_condition(
-        mut self,
-        this: Ref<Escrow>,
-        when: Promise,
-        timeout_ms: u64,
-    ) -> Result<Status> {
-        self.ask_old_ledgers_again(this);
-        let mut open = vec![when];
-        for leg in &self.legs {
-            match leg.hold.settled() {
-                None => open.push(leg.hold.cast()),
-                Some(Ok(_)) => {}
-                Some(Err(_)) => tail!(Escrow::decide(this, self, timeout_ms)),
-            }
-        }
-        match when.settled() {
-            Some(Ok(_)) => tail!(Escrow::decide(this, self, timeout_ms)),
-            Some(Err(error)) => self.refund(this, format!("the condition failed: {error}"), timeout_ms).await,
-            None => {
-                if open.len() == 1 {
-                    this.update(|escrow| escrow.mark_funded(&self));
-                }
-                _ = first(&open).await;
-                tail!(Escrow::await_condition(this, self, when, timeout_ms))
-            }
-        }
-    }
-
-    pub async fn decide(mut self, this: Ref<Escrow>, timeout_ms: u64) -> Result<Status> {
+    /// `checked` is what [`Escrow::connections`] gave before its holds were last found whole.
+    pub async fn decide(self, this: Ref<Escrow>, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
         let patience = Duration::from_millis(timeout_ms);
         let reason = match timeout(patience, try_join_all(&self.holds())).await {
-            Ok(Ok(_)) => return self.commit(this).await,
+            Ok(Ok(_)) => return self.commit(this, timeout_ms, checked).await,
             Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => format!("leg {leg}: {error}"),
             _ => "timed out".to_owned(),
         };
-        if self.ask_old_ledgers_again(this) {
-            tail!(Escrow::decide(this, self, timeout_ms));
-        }
-        self.refund(this, reason, timeout_ms).await
+        self.refund(this, reason).await
     }
 
-    /// A ledger of version 0.3 refuses the last three arguments. Returns whether any leg was sent without them.
-    pub fn ask_old_ledgers_again(&mut self, this: Ref<Escrow>) -> bool {
-        let is_old = |leg: &Sent| {
-            !leg.final_form && leg.refusal().is_some_and(|it| it.code() == Some(Code::BadArguments))
-        };
-        let old: Vec<usize> = (0..self.legs.len()).filter(|&place| is_old(&self.legs[place])).collect();
-        if old.is_empty() {
-            return false;
-        }
-        let (witness, postings) = this.read(|escrow| (escrow.witness, escrow.postings(self)));
-        for place in old {
-            let (leg, posting) = (&mut self.legs[place], &postings[place]);
-            leg.hold =
-                leg.ledger.call("reserve", (&self.id, place, posting.account, posting.amount, witness));
-            leg.final_form = true;
-        }
-        true
-    }
-
-    async fn refund(self, this: Ref<Escrow>, reason: String, timeout_ms: u64) -> Result<Status> {
-        if this.read(Escrow::may_have_forgotten) {
-            tail!(Escrow::inquire(this, self, reason, timeout_ms));
+    pub async fn refund(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
+        if self.is_repeat() || this.read(Escrow::may_have_forgotten) {
+            tail!(Escrow::inquire(this, self, reason));
         }
         self.conclude(this, Verdict::Refund(reason)).await
     }
 
     /// The usual way, on which nothing has to be read from the record.
-    async fn commit(self, this: Ref<Escrow>) -> Result<Status> {
+    async fn commit(self, this: Ref<Escrow>, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
         let sent = this.update(|escrow| {
-            (self.incarnation == incarnation()).then(|| {
+            (self.incarnation == incarnation() && !escrow.must_check(self.number, checked)).then(|| {
                 escrow.commit(self.number);
                 self.legs.iter().map(|leg| leg.end(Decision::Commit, &self.note)).collect::<Vec<_>>()
             })
         });
-        let Some(commits) = sent else { return self.conclude(this, Verdict::Commit).await };
+        let Some(commits) = sent else { return self.check_holds(this, timeout_ms).await };
         if self.early && self.hand_over(this, Decision::Commit, &(0..).zip(commits.clone()).collect()).await {
             return Ok(Status::committed(self.id, false));
         }
@@ -278,8 +240,7 @@ impl Run {
                 None => open.push((place, attempt)),
                 Some(Ok(())) => {}
                 Some(Err(_)) if leg.declined() => {
-                    let said = leg.met_before().filter(|_| this.read(Escrow::may_have_forgotten));
-                    doubts.extend(said.map(|(_, said)| (place, said.to_string())));
+                    doubts.extend(leg.met_before().map(|(_, said)| (place, said.to_string())));
                 }
                 Some(Err(error)) if error.is_backpressure() || leg.hold.settled().is_none() => {
                     open.push((place, leg.end(decision, &self.note)));

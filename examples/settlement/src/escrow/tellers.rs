@@ -23,10 +23,13 @@ impl Teller {}
 
 #[record(compact)]
 pub(super) struct Connected {
-    mandate: Ref<Mandate>,
+    pub mandate: Ref<Mandate>,
     pub currency: Option<String>,
     teller: Ref<Teller>,
     incarnation: u64,
+    /// A ledger of version 0.4 takes no count of legs.
+    #[serde(default)]
+    counts_legs: bool,
 }
 
 #[record]
@@ -41,6 +44,7 @@ pub(super) struct Route {
     pub label: Label,
     pub ledger: Ref<Mandate>,
     pub currency: Option<String>,
+    pub counts_legs: bool,
 }
 
 impl Escrow {
@@ -50,12 +54,15 @@ impl Escrow {
         name: &str,
         mandate: Ref<Mandate>,
         currency: Option<String>,
+        counts_legs: bool,
     ) -> Ref<Teller> {
         let teller = match self.ledgers.get(name) {
             Some(known) if known.teller.is_own() => known.teller,
             _ => Ref::new(Teller { escrow: this, ledger: name.to_owned(), debit: None }),
         };
-        self.ledgers.insert(name, &Connected { mandate, currency, teller, incarnation: incarnation() });
+        self.ledgers
+            .insert(name, &Connected { mandate, currency, teller, incarnation: incarnation(), counts_legs });
+        self.note_connection();
         teller
     }
 
@@ -78,7 +85,7 @@ impl Escrow {
         for (place, leg) in legs.iter().enumerate() {
             routes.push(if direct {
                 let label = Label::Direct(leg.ledger.fingerprint());
-                Route { label, ledger: leg.ledger.cast(), currency: leg.currency.clone() }
+                Route { label, ledger: leg.ledger.cast(), currency: leg.currency.clone(), counts_legs: false }
             } else {
                 self.follow_teller(this, leg).map_err(|error| format!("leg {place}: {error}"))?
             });
@@ -97,6 +104,12 @@ impl Escrow {
         Ok(routes)
     }
 
+    /// The ledger that a leg names, whether or not it could be used now. A teller that was revoked names none.
+    pub(super) fn name_of(this: Ref<Self>, leg: &Leg) -> Option<String> {
+        let name = |teller: &Teller| (teller.escrow == this).then(|| teller.ledger.clone());
+        leg.ledger.is_own().then(|| leg.ledger.read(name))?
+    }
+
     fn follow_teller(&self, this: Ref<Self>, leg: &Leg) -> Result<Route> {
         const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
         ensure!(leg.ledger.is_own(), "{NO_TELLER}");
@@ -106,12 +119,12 @@ impl Escrow {
             ensure!(in_scope, "this teller may not debit account {}", leg.account);
             Ok(teller.ledger.clone())
         })?;
-        let Connected { mandate, currency, incarnation: then, .. } = self.connected(&name)?;
+        let Connected { mandate, currency, incarnation: then, counts_legs, .. } = self.connected(&name)?;
         // The mandate has broken. A refund for that could belie a payment in the history that was lost.
         ensure!(then == incarnation(), "the escrow was restored, and `{name}` has not been connected again");
         if let Some(stated) = &leg.currency {
             ensure!(leg.currency == currency, "the ledger `{name}` is not in {stated}");
         }
-        Ok(Route { label: Label::Connected(name), ledger: mandate, currency })
+        Ok(Route { label: Label::Connected(name), ledger: mandate, currency, counts_legs })
     }
 }

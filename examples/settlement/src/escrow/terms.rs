@@ -58,7 +58,7 @@ pub struct Leg {
 
 /// What an escrow calls a leg's ledger.
 #[record]
-#[derive(Clone, PartialEq, Eq, Debug)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Debug)]
 #[serde(untagged, expecting = "a ledger's name or number")]
 pub enum Label {
     /// The name that was given to `connect`.
@@ -128,6 +128,10 @@ impl Status {
     pub(super) fn committed(id: String, applied: bool) -> Self {
         let outcome = Outcome::Committed;
         Self { id, outcome, applied, funded: false, reason: None, in_doubt: Vec::new(), pruned: false }
+    }
+
+    pub(super) fn pruned(id: String, outcome: Outcome, applied: bool) -> Self {
+        Self { outcome, pruned: true, ..Self::committed(id, applied) }
     }
 }
 

@@ -1,10 +1,11 @@
 //! Taking over what version 0.3 stored.
 //!
-//! It kept each record under its ID, and its suspended calls go on doing so. A record moves once its call has ended.
+//! It kept each record under its ID, and its suspended calls go on doing so. A record is copied once it has an
+//! outcome, so that `outcomes` lists it, and moves once its call has ended.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, EscrowCalls, book::IN_DOUBT};
+use super::{Escrow, EscrowCalls, Record, book::IN_DOUBT};
 use crate::SLICE_ROWS;
 
 impl Escrow {
@@ -16,11 +17,16 @@ impl Escrow {
             if escrow.counts.salt != 0 {
                 return Ok(());
             }
-            // Not random, so that a backup from before the upgrade comes to the same name.
-            escrow.name = format!("{:016x}", escrow.witness.fingerprint());
+            escrow.name = escrow.upgraded_name();
             (escrow.counts.salt, escrow.has_earlier) = (random() | 1, true);
+            escrow.reconciled();
             this.notify().upkeep(None)
         })
+    }
+
+    /// Not random, so that a backup from before the upgrade comes to the same name.
+    pub(super) fn upgraded_name(&self) -> String {
+        format!("{:016x}", self.witness.fingerprint())
     }
 
     /// Returns where to go on from, or `None` at the end of a pass.
@@ -32,14 +38,27 @@ impl Escrow {
             for leg in &record.in_doubt {
                 IN_DOUBT.raise(format_args!("{id} leg {leg}"));
             }
-            if record.closed {
-                self.settlements.remove(&id);
-                self.counts.admitted += 1;
-                self.numbers.insert(&self.key(&id), &self.counts.admitted);
-                self.save(self.counts.admitted, &record, record.decision().is_some());
+            if record.closed || record.decision().is_some() {
+                self.adopt(&id, &record);
             }
         }
         self.has_earlier = self.settlements.iter().next().is_some();
         last
+    }
+
+    fn adopt(&mut self, id: &str, record: &Record) {
+        let key = self.key(id);
+        let copied = self.numbers.get(&key);
+        let number = copied.unwrap_or_else(|| {
+            self.counts.admitted += 1;
+            self.numbers.insert(&key, &self.counts.admitted);
+            self.counts.admitted
+        });
+        if record.closed {
+            self.settlements.remove(id);
+        }
+        if record.closed || copied.is_none() {
+            self.save(number, record, copied.is_none() && record.decision().is_some());
+        }
     }
 }

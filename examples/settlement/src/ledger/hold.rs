@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Change, EscrowNo, Ledger, LegName, UNNAMED};
 use crate::{
-    DEFAULT_TIMEOUT_MS, Decision,
+    Decision,
     id::{Id, check_id},
 };
 
@@ -20,6 +20,7 @@ pub(super) struct Request<'a> {
     pub escrow: Option<&'a str>,
     pub currency: Option<&'a str>,
     pub timeout_ms: Option<u64>,
+    pub legs: Option<u32>,
     pub mandate: Option<&'a str>,
 }
 
@@ -58,6 +59,8 @@ pub(super) struct Reserved {
     pub group: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mandate: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub legs: Option<u32>,
 }
 
 impl Reserved {
@@ -78,6 +81,9 @@ pub struct OpenHold {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub escrow: Option<String>,
     pub escrow_lost: bool,
+    /// How many legs its settlement has, if its escrow said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub legs: Option<u32>,
 }
 
 /// The record of an operator's ending a hold.
@@ -115,6 +121,11 @@ impl Hold {
         self.end(Decision::Release).map(|()| self.ended = Some(Decision::Release))
     }
 
+    /// Whether it can still be ended either way.
+    pub fn is_open(&self) -> bool {
+        self.ledger.read(|ledger| ledger.holds.contains(&self.number))
+    }
+
     fn end(&self, decision: Decision) -> Result<()> {
         let ended = match self.ended {
             Some(earlier) => earlier,
@@ -131,7 +142,7 @@ impl Hold {
 
 impl Ledger {
     pub(super) fn hold(&mut self, this: Ref<Self>, request: Request<'_>) -> Result<Ref<Hold>> {
-        let Request { id, leg, account, amount, witness, escrow: name, currency, timeout_ms, mandate } =
+        let Request { id, leg, account, amount, witness, escrow: name, currency, timeout_ms, legs, mandate } =
             request;
         check_id(id)?;
         if currency != self.currency.as_deref() {
@@ -155,8 +166,6 @@ impl Ledger {
             Some((witness, _)) => witness,
             None => self.meet_caller(this, witness, known, name, escrow)?,
         };
-        // An escrow that gives its name and no timeout waits for a condition. One of version 0.3 gives neither.
-        let timeout_ms = timeout_ms.or(name.is_none().then_some(DEFAULT_TIMEOUT_MS));
         let (group, mandate) = (timeout_ms.map(|ms| self.expect_end(number, ms)), mandate.map(str::to_owned));
         let hold = Reserved {
             id,
@@ -169,17 +178,18 @@ impl Ledger {
             has_sole_mark,
             group,
             mandate,
+            legs,
         };
         self.holds.insert(&number, &hold);
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
     }
 
     fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<&str>) -> Result<()> {
+        ensure!(
+            self.counts.open_in == incarnation(),
+            "the ledger was restored, and its operator has not called `reopen`"
+        );
         if let Some(mandate) = mandate {
-            ensure!(
-                self.counts.open_in == incarnation(),
-                "the ledger was restored, and its operator has not called `reopen`"
-            );
             self.reserve_within(mandate, account, amount)?;
         }
         let mut funds = self.account(account)?;
@@ -199,7 +209,7 @@ impl Ledger {
     ) -> Result<u64> {
         if known.is_none() {
             // It may be a restored escrow's, whose repeats can be told only once the old statement has been read.
-            if self.wary && self.unmarked > 0 {
+            if self.unmarked > 0 {
                 self.check_marked()?;
             }
             witness.watch(this);
@@ -210,9 +220,9 @@ impl Ledger {
     }
 
     pub(super) fn show_hold(&self, hold: u64, open: Reserved) -> OpenHold {
-        let Reserved { id, leg, account, amount, since, witness, escrow, .. } = open;
+        let Reserved { id, leg, account, amount, since, witness, escrow, legs, .. } = open;
         let (escrow, escrow_lost) = (self.escrow_name(escrow), self.lost_escrows.contains(&witness));
-        OpenHold { hold, id: id.into(), leg, account, amount, since, escrow, escrow_lost }
+        OpenHold { hold, id: id.into(), leg, account, amount, since, escrow, escrow_lost, legs }
     }
 
     /// How the operator ended a hold, which must be in this way.
@@ -228,7 +238,7 @@ impl Ledger {
     /// Returns whether it was open.
     pub(super) fn end_hold(&mut self, number: u64, decision: Decision) -> bool {
         let Some(hold) = self.holds.remove(&number) else { return false };
-        let Reserved { account, amount, leg, .. } = hold;
+        let Reserved { account, amount, leg, legs, .. } = hold;
         let balance = self.accounts.update(&account, |funds| funds.end(amount, decision));
         let balance = balance.expect("accounts are never closed");
         if let Some(mandate) = &hold.mandate {
@@ -239,7 +249,7 @@ impl Ledger {
         self.clear_alarm(number, &hold);
         if entry.is_some() {
             let (id, leg, escrow) = (Some(hold.id), Some(leg), hold.escrow);
-            self.enter(Change { account, amount, balance, id, leg, escrow, ..Change::default() });
+            self.enter(Change { account, amount, balance, id, leg, escrow, legs, ..Change::default() });
         }
         self.counts.ended += 1;
         true

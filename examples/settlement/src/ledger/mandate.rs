@@ -5,10 +5,10 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Hold, Ledger, Request};
+use super::{Hold, Ledger, Recalled, Request};
 use crate::{Accounts, Decision, check_name, is_default};
 
-/// The mandate that every teller of version 0.3 stands for.
+/// The mandate that every teller of version 0.3 stands for. It is always revoked.
 pub(super) const OLD_TELLERS: &str = "0.3";
 
 #[record(compact)]
@@ -112,12 +112,22 @@ impl Ledger {
         check_name(&name, "a mandate's")?;
         terms.credit.iter().chain([&terms.debit]).try_for_each(Accounts::check)?;
         let mut grant = self.mandates.get(&name).unwrap_or_else(|| Grant::new(terms.clone()));
-        ensure!(!grant.revoked || name != OLD_TELLERS, "the tellers of version 0.3 stay revoked");
-        (grant.terms, grant.revoked) = (terms, false);
+        ensure!(
+            !grant.revoked,
+            "the mandate `{name}` has been revoked; only `renew_mandate` takes that back"
+        );
+        grant.terms = terms;
         let new = || Ref::new(Mandate { ledger: this, name: Some(name.clone()) });
         let mandate = *grant.mandate.get_or_insert_with(new);
         self.mandates.insert(&name, &grant);
         Ok(mandate)
+    }
+
+    pub(super) fn renew_grant(&mut self, this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
+        ensure!(name != OLD_TELLERS, "the tellers of version 0.3 stay revoked");
+        let grant = Grant { revoked: false, ..self.grant(&name)? };
+        self.mandates.insert(&name, &grant);
+        self.give_mandate(this, name, grant.terms)
     }
 
     pub(super) fn take_mandate(&mut self, name: &str) -> Result<Position> {
@@ -160,11 +170,12 @@ impl Mandate {
         escrow: Option<String>,
         currency: Option<String>,
         timeout_ms: Option<u64>,
+        legs: Option<u32>,
     ) -> Result<Ref<Hold>> {
         let (mandate, escrow) = (Some(self.name.as_deref().unwrap_or(OLD_TELLERS)), escrow.as_deref());
         let currency = currency.as_deref();
         let request =
-            Request { id: &id, leg, account, amount, witness, escrow, currency, timeout_ms, mandate };
+            Request { id: &id, leg, account, amount, witness, escrow, currency, timeout_ms, legs, mandate };
         self.ledger.update(|ledger| ledger.hold(self.ledger, request))
     }
 
@@ -175,6 +186,21 @@ impl Mandate {
 
     /// As [`Ledger::greet`].
     pub fn greet(&self, escrow: String) -> Result<Option<String>> {
+        self.check_current()?;
         self.ledger.update(|ledger| ledger.greet(escrow.clone()))
+    }
+
+    /// As [`Ledger::recall`].
+    pub fn recall(&self, id: String, escrow: String, terms: Vec<(u64, i64)>) -> Result<Recalled> {
+        self.check_current()?;
+        self.ledger.read(|ledger| ledger.recall(self.ledger, id.clone(), escrow.clone(), terms.clone()))
+    }
+
+    fn check_current(&self) -> Result<()> {
+        ensure!(
+            self.name.is_some(),
+            "this is a teller of version 0.3; ask the ledger's operator for a mandate"
+        );
+        Ok(())
     }
 }

@@ -18,7 +18,7 @@ use hold::{Caller, Request, Reserved};
 pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold};
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
-pub use once::Earlier;
+pub use once::{Earlier, Recalled, Trace};
 use once::{EscrowNo, LegName, Mark, MarkKey, UNNAMED};
 use overdue::Group;
 use statement::Change;
@@ -51,6 +51,8 @@ pub struct Ledger {
     positions: Map<String, Sums>,
     marks: Map<MarkKey, once::Marks>,
     unnamed_marks: Map<(MarkKey, Mark), ()>,
+    /// The account and amount of each pruned entry whose leg names no escrow.
+    unnamed_terms: Map<u64, (u64, i64)>,
     /// Version 0.3's marks of adjusted legs, until they have been replaced.
     adjustments: Map<(String, u32), u64>,
     escrow_numbers: Map<String, EscrowNo>,
@@ -63,7 +65,7 @@ pub struct Ledger {
     group: Group,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     currency: Option<String>,
-    /// It has lost an escrow, or adjusted a leg without naming one.
+    /// It may have lost an escrow.
     #[serde(default, skip_serializing_if = "is_default")]
     wary: bool,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -87,7 +89,7 @@ struct Counts {
     receipts: u64,
     named_escrows: EscrowNo,
     salt: u64,
-    /// The incarnation in which its balances are known to be up to date.
+    /// The history in which its balances are known to be up to date.
     open_in: u64,
 }
 
@@ -104,6 +106,9 @@ pub struct Summary {
 }
 
 impl Vat for Ledger {
+    /// Only a follower or the upkeep can be open, and they end before any escrow has connected again and sent `legs`.
+    const DESPITE_OPEN_CALLS: &[&str] = &["Ledger.maps.holds", "Ledger.maps.statement"];
+
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let currency: Option<String> = args.take("currency")?;
         currency.as_deref().map_or(Ok(()), |currency| check_name(currency, "a currency's"))?;
@@ -177,7 +182,13 @@ impl Ledger {
     /// Deletes the oldest entries, up to the one that a page's `next` names. Their legs still cannot be applied again.
     pub fn prune(&mut self, through: Cursor) -> Result<Pruned> {
         self.check_marked()?;
-        self.feed.prune(&mut self.statement, &through, |_| Ok(()))
+        let (mut feed, mut statement) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.statement));
+        let pruned = feed.prune(&mut statement, &through, |number, change| {
+            self.keep_terms(number, &change);
+            Ok(())
+        });
+        (self.feed, self.statement) = (feed, statement);
+        pruned
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<LedgerReader> {
@@ -194,6 +205,11 @@ impl Ledger {
         self.take_mandate(&name)
     }
 
+    /// Takes back a revocation. The mandate has its old terms and a new reference.
+    pub fn renew_mandate(&mut self, this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
+        self.renew_grant(this, name)
+    }
+
     /// Adds to a mandate's net position, as when its counterparty has settled up by other means.
     pub fn shift_position(&mut self, name: String, amount: i64) -> Result<Position> {
         self.shift_net(&name, amount)
@@ -205,19 +221,28 @@ impl Ledger {
         })
     }
 
-    /// Tells those who follow the manual of version 0.3 what has replaced it.
-    pub fn teller(&self) -> Result<()> {
-        bail!("tellers come from an escrow: give its operator a `mandate`, to pass to its `connect`")
-    }
-
     /// Notes an escrow's name, and returns the ledger's currency.
     pub fn greet(&mut self, escrow: String) -> Result<Option<String>> {
         self.meet_escrow(&escrow).map(|_| self.currency.clone())
     }
 
+    /// The legs that it holds or has applied under an escrow's ID. `terms` are the accounts and amounts that the
+    /// caller expects, and no others are shown.
+    pub fn recall(
+        &self,
+        this: Ref<Self>,
+        id: String,
+        escrow: String,
+        terms: Vec<(u64, i64)>,
+    ) -> Result<Recalled> {
+        check_id(&id)?;
+        Ok(Recalled { ledger: this.fingerprint(), legs: self.traces(&escrow, &Id::of(&id), &terms)? })
+    }
+
     /// Sets aside a payment (a negative amount), or room for a receipt (a positive one). `witness` is any object of
     /// the caller's: when its reference breaks, the caller's holds are listed as in doubt. `escrow` is the caller's
-    /// lasting name. The timeout only sets an alarm.
+    /// lasting name. The timeout only sets an alarm. `legs` is how many the settlement has, by which a
+    /// statement shows after a restore that others are missing.
     #[expect(
         clippy::too_many_arguments,
         reason = "this message is sent often, and a struct would add field names"
@@ -234,11 +259,12 @@ impl Ledger {
         escrow: Option<String>,
         currency: Option<String>,
         timeout_ms: Option<u64>,
+        legs: Option<u32>,
     ) -> Result<Ref<Hold>> {
         let (id, escrow, currency) = (&id[..], escrow.as_deref(), currency.as_deref());
         self.hold(
             this,
-            Request { id, leg, account, amount, witness, escrow, currency, timeout_ms, mandate: None },
+            Request { id, leg, account, amount, witness, escrow, currency, timeout_ms, legs, mandate: None },
         )
     }
 
@@ -282,6 +308,8 @@ impl Ledger {
     }
 
     /// Applies a committed leg that this ledger lost with a disk, unless it has it, and returns its statement number.
+    /// A leg that is new is added to the position of `mandate`. `legs` is as in `reserve`.
+    #[expect(clippy::too_many_arguments, reason = "operators type them in this order")]
     pub fn adjust(
         &mut self,
         id: String,
@@ -290,6 +318,8 @@ impl Ledger {
         amount: i64,
         note: String,
         escrow: Option<String>,
+        mandate: Option<String>,
+        legs: Option<u32>,
     ) -> Result<u64> {
         check_id(&id)?;
         check_note(&note)?;
@@ -297,7 +327,9 @@ impl Ledger {
         if let Some(entry) = self.applied(escrow.as_deref(), &id, leg, (account, amount))? {
             return Ok(entry);
         }
-        self.wary |= escrow.is_none();
+        if let Some(mandate) = mandate {
+            self.shift_net(&mandate, amount)?;
+        }
         let escrow = escrow.map_or(Ok(UNNAMED), |name| self.meet_escrow(&name))?;
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
@@ -305,10 +337,10 @@ impl Ledger {
         self.accounts.insert(&account, &funds);
         self.mark(LegName { escrow, id: &id, leg }, None, Some(self.feed.last().cast_signed() + 1));
         let (id, leg, note) = (Some(id), Some(leg), Some(note));
-        Ok(self.enter(Change { account, amount, balance, id, leg, note, escrow, ..Change::default() }))
+        Ok(self.enter(Change { account, amount, balance, id, leg, note, escrow, legs, ..Change::default() }))
     }
 
-    /// Lets mandates reserve again after a restore. Call it once every lost leg has been put back, since money that
+    /// Takes reserves again after a restore. Call it once every lost leg has been put back, since money that
     /// one of them spent could until then be spent again.
     pub fn reopen(&mut self) {
         self.counts.open_in = incarnation();

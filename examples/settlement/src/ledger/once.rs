@@ -4,14 +4,15 @@
 //! a reserve costs one look-up by a random key, and goes only if it is released. A settlement's marks are kept together,
 //! so a repeat is known even if it has its legs in another order.
 //!
-//! An escrow of version 0.3 gives no name, and an operator need not. Such a leg could be any escrow's, so it matches
-//! any leg with its ID, place, account and amount. An escrow repeats a leg only after a restore, so reserves are
-//! compared with these only once the ledger is `wary`. There may be any number under one key, so only a reserve that
-//! finds none has its mark among the named ones.
+//! An escrow of version 0.3 gave no name, and an operator need not. Such a leg could be any escrow's, so it matches
+//! any leg with its ID, account and amount. There may be any number under one key, so only a reserve that finds none
+//! has its mark among the named ones.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Ledger, Reserved};
+use super::{Change, Ledger, Reserved};
 use crate::{
     check_name,
     id::{Id, IdKey},
@@ -41,10 +42,32 @@ pub enum Earlier {
     Pruned(u64),
     /// It is this open hold.
     Held(u64),
-    /// It has that settlement, with another account or amount.
+    /// It has that settlement, with another place, account or amount.
     Other,
     /// It has no trace of it, and declines it for another reason.
     Never,
+}
+
+/// What a ledger has of one settlement.
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Recalled {
+    /// Tells one ledger from another, whichever mandates they answer through.
+    pub ledger: u64,
+    pub legs: Vec<Trace>,
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Trace {
+    pub leg: u32,
+    pub earlier: Earlier,
+    /// Its account and amount, if they are among those that were asked about.
+    pub terms: Option<(u64, i64)>,
+    /// How many legs its settlement has, if that is known.
+    pub legs: Option<u32>,
+    /// Otherwise it could be any escrow's.
+    pub named: bool,
 }
 
 /// A leg, as far as it decides whether two are the same.
@@ -69,7 +92,7 @@ impl Match {
             Earlier::Other | Earlier::Never => unreachable!("a match is an entry or a hold"),
         };
         if !self.same_terms {
-            let message = format!("leg {leg} of `{id}` {what}, with another account or amount");
+            let message = format!("leg {leg} of `{id}` {what}, with another place, account or amount");
             return Error::new(message).with_data(&Earlier::Other);
         }
         Error::new(format!("leg {leg} of `{id}` {what}")).with_data(&self.earlier)
@@ -81,24 +104,67 @@ impl Ledger {
         (id.key(self.counts.salt), escrow, if escrow == UNNAMED { leg } else { 0 })
     }
 
-    fn compare(&self, mark: Mark, terms: (u64, i64)) -> Match {
+    /// What a mark stands for. It has an account and amount unless they were pruned.
+    fn follow(&self, leg: u32, mark: Mark) -> Trace {
         let number = mark.unsigned_abs();
-        let (earlier, its_terms) = if mark < 0 {
+        let (earlier, terms, legs) = if mark < 0 {
             let hold = self.holds.get(&number).expect("a hold's mark goes with it");
-            (Earlier::Held(number), (hold.account, hold.amount))
+            (Earlier::Held(number), Some((hold.account, hold.amount)), hold.legs)
         } else if let Some(change) = self.statement.get(&number) {
-            (Earlier::Applied(number), (change.account, change.amount))
+            (Earlier::Applied(number), Some((change.account, change.amount)), change.legs)
         } else {
-            (Earlier::Pruned(number), terms)
+            let terms = self.unnamed_terms.get(&number);
+            (if terms.is_some() { Earlier::Applied(number) } else { Earlier::Pruned(number) }, terms, None)
         };
-        Match { earlier, same_terms: its_terms == terms }
+        Trace { leg, earlier, terms, legs, named: false }
+    }
+
+    fn compare(&self, mark: Mark, terms: (u64, i64)) -> Match {
+        let Trace { earlier, terms: its_terms, .. } = self.follow(0, mark);
+        Match { earlier, same_terms: its_terms.is_none_or(|its| its == terms) }
+    }
+
+    /// The places and marks of an ID's unnamed legs.
+    fn unnamed_marks(&self, id: &Id) -> Marks {
+        if !self.has_unnamed {
+            return Marks::new();
+        }
+        let from = self.key(LegName { escrow: UNNAMED, id, leg: 0 });
+        let is_its = |key: &MarkKey| (key.0, key.1) == (from.0, UNNAMED);
+        let firsts = self.marks.iter_from(&from).take_while(|(key, _)| is_its(key));
+        let others =
+            self.unnamed_marks.iter_from(&(from, Mark::MIN)).take_while(|((key, _), ())| is_its(key));
+        firsts.flat_map(|(_, marks)| marks).chain(others.map(|((key, mark), ())| (key.2, mark))).collect()
     }
 
     fn unnamed(&self, name: LegName<'_>, terms: (u64, i64)) -> Vec<Match> {
-        let from = (self.key(LegName { escrow: UNNAMED, ..name }), Mark::MIN);
-        let marks = self.unnamed_marks.iter_from(&from).take_while(|((key, _), ())| *key == from.0);
-        let first = self.marks.get(&from.0).into_iter().flatten().map(|(_, mark)| mark);
-        first.chain(marks.map(|((_, mark), ())| mark)).map(|mark| self.compare(mark, terms)).collect()
+        let marks = self.unnamed_marks(name.id).into_iter().filter(|(place, _)| *place == name.leg);
+        marks.map(|(_, mark)| self.compare(mark, terms)).collect()
+    }
+
+    /// An unnamed leg is told from other escrows' by its account and amount, so those outlast its entry.
+    pub(super) fn keep_terms(&mut self, number: u64, change: &Change) {
+        if change.id.is_some() && change.escrow == UNNAMED {
+            self.unnamed_terms.insert(&number, &(change.account, change.amount));
+        }
+    }
+
+    pub(super) fn traces(&self, escrow: &str, id: &Id, asked: &[(u64, i64)]) -> Result<Vec<Trace>> {
+        self.check_marked()?;
+        let asked: BTreeSet<_> = asked.iter().collect();
+        let trace = |(leg, mark)| {
+            let trace = self.follow(leg, mark);
+            (leg, Trace { terms: trace.terms.filter(|terms| asked.contains(terms)), ..trace })
+        };
+        let may_be_its = |(_, trace): &(u32, Trace)| {
+            trace.terms.is_some() || matches!(trace.earlier, Earlier::Pruned(_)) && !asked.is_empty()
+        };
+        let mut traces: BTreeMap<_, _> =
+            self.unnamed_marks(id).into_iter().map(trace).filter(may_be_its).collect();
+        let key = self.escrow_numbers.get(escrow).map(|escrow| self.key(LegName { escrow, id, leg: 0 }));
+        let named = key.and_then(|key| self.marks.get(&key)).into_iter().flatten().map(trace);
+        traces.extend(named.map(|(leg, trace)| (leg, Trace { named: true, ..trace })));
+        Ok(traces.into_values().collect())
     }
 
     /// Sets, replaces or removes a leg's mark.
@@ -142,21 +208,20 @@ impl Ledger {
         (escrow != UNNAMED).then(|| self.escrow_names.get(&escrow).expect("a name is never forgotten"))
     }
 
-    /// The leg among `marks` that a reserve repeats. A settlement reserves all its legs through one witness before any
-    /// is applied, so a mark at another place is a sibling's only if it is a hold of the same `witness`.
+    /// A settlement reserves all its legs through one witness before any is applied, so a mark at another place is
+    /// a sibling's only if it is a hold of the same `witness`.
+    fn is_sibling(&self, (place, mark): (u32, Mark), leg: u32, witness: Option<u64>) -> bool {
+        place != leg && mark < 0 && self.holds.get(&mark.unsigned_abs()).map(|hold| hold.witness) == witness
+    }
+
+    /// The leg among `marks` that a reserve repeats.
     fn repeated(&self, marks: &Marks, leg: u32, terms: (u64, i64), witness: Option<u64>) -> Option<Match> {
-        let is_sibling = |&(place, mark): &(u32, Mark)| {
-            place != leg
-                && mark < 0
-                && self.holds.get(&mark.unsigned_abs()).map(|hold| hold.witness) == witness
-        };
-        // No new mark joins those of an earlier try, so the first tells for all.
-        if marks.first().is_none_or(is_sibling) && marks.iter().all(|(place, _)| *place != leg) {
-            return None;
+        if let Some(&(_, mark)) = marks.iter().find(|(place, _)| *place == leg) {
+            return Some(self.compare(mark, terms));
         }
-        let earlier = marks.iter().filter(|mark| !is_sibling(mark));
-        let matches = earlier.map(|&(place, mark)| (place, self.compare(mark, terms)));
-        matches.min_by_key(|(place, found)| (!found.same_terms, *place != leg)).map(|(_, found)| found)
+        // No new mark joins those of an earlier try, so the first tells for all.
+        let &(_, mark) = marks.first().filter(|&&first| !self.is_sibling(first, leg, witness))?;
+        Some(Match { same_terms: false, ..self.compare(mark, terms) })
     }
 
     /// Marks a leg as this hold's, unless it is already on hold or has been applied. Returns whether the mark has
@@ -172,8 +237,11 @@ impl Ledger {
         let marks = self.marks.get(&key);
         let named = marks.as_ref().filter(|_| name.escrow != UNNAMED);
         let mut found = named.and_then(|marks| self.repeated(marks, name.leg, terms, witness));
-        if found.is_none() && self.wary && self.has_unnamed {
-            found = self.unnamed(name, terms).into_iter().find(|other| other.same_terms);
+        if found.is_none() && self.has_unnamed {
+            let mut marks = self.unnamed_marks(name.id);
+            marks.sort_by_key(|(place, _)| *place != name.leg);
+            let earlier = marks.into_iter().filter(|&mark| !self.is_sibling(mark, name.leg, witness));
+            found = earlier.map(|(_, mark)| self.compare(mark, terms)).find(|other| other.same_terms);
         }
         if let Some(earlier) = found {
             return Err(earlier.into_error(name));
@@ -222,7 +290,14 @@ impl Ledger {
         if let Some(escrow) = escrow {
             let number = self.escrow_numbers.get(escrow);
             found.retain(|other| other.same_terms);
-            found.extend(number.and_then(of));
+            let own = number.and_then(of);
+            let is_pruned = |other: &Match| matches!(other.earlier, Earlier::Pruned(_));
+            ensure!(
+                own.is_some() || found.is_empty() || !found.iter().all(is_pruned),
+                "a pruned entry that names no escrow has leg {leg} of `{id}`; if the exported statement shows that it is \
+                 another leg, adjust this one under an ID of your own"
+            );
+            found.extend(own);
             if found.is_empty()
                 && number.is_none()
                 && let Some((other, _)) = known.find(|(_, other)| of(*other).is_some_and(|it| it.same_terms))
@@ -247,7 +322,7 @@ impl Ledger {
 
     /// Refuses to commit a hold by hand if a repeat of its leg has been applied. Only an unnamed hold can have one.
     pub(super) fn check_not_repeated(&self, name: LegName<'_>, terms: (u64, i64)) -> Result<()> {
-        if name.escrow != UNNAMED || !self.wary {
+        if name.escrow != UNNAMED {
             return Ok(());
         }
         self.check_marked()?;

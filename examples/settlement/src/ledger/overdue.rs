@@ -5,8 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Ledger, Reserved, UNNAMED};
-use crate::DEFAULT_TIMEOUT_MS;
+use super::{Ledger, Reserved};
 
 const OVERDUE: Alarm = Alarm::new(
     "overdue_hold",
@@ -46,12 +45,8 @@ impl Ledger {
         hold
     }
 
-    /// Gives a hold of version 0.3 a group, and raises the alarm for one whose escrow has been lost.
-    pub(super) fn review_alarm(&mut self, number: u64, mut hold: Reserved) {
-        if hold.escrow == UNNAMED && hold.group.is_none() {
-            hold.group = Some(self.expect_end(number, DEFAULT_TIMEOUT_MS));
-            self.holds.insert(&number, &hold);
-        }
+    /// Raises the alarm for a hold whose escrow has been lost.
+    pub(super) fn review_alarm(&self, number: u64, hold: &Reserved) {
         if self.lost_escrows.contains(&hold.witness) {
             OVERDUE.raise(format_args!("{number}, of a lost escrow"));
         }

@@ -28,6 +28,8 @@ pub(super) struct Change {
     pub escrow: EscrowNo,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub legs: Option<u32>,
 }
 
 impl Row for Change {
@@ -44,10 +46,11 @@ impl Ledger {
     ) -> Result<Page<Entry, Cursor>> {
         let (start, mut names) = (self.feed.start(&self.statement, after)?, BTreeMap::new());
         Ok(self.feed.page(&self.statement, start, limit, |number, change, rows| {
-            let Change { account, amount, balance, id, leg, note, escrow, at: Stamp { 0: at, .. } } = change;
+            let Change { account, amount, balance, id, leg, legs, note, escrow, at: Stamp { 0: at, .. } } =
+                change;
             let (at, id) = (Some(at).filter(|at| at.0 > 0), id.map(String::from));
             let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
-            rows.push(Entry { number, at, account, amount, balance, id, leg, escrow, note });
+            rows.push(Entry { number, at, account, amount, balance, id, leg, legs, escrow, note });
             true
         }))
     }
@@ -68,6 +71,9 @@ pub struct Entry {
     pub id: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leg: Option<u32>,
+    /// How many legs its settlement has, if its escrow said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub legs: Option<u32>,
     /// The name of the escrow whose ID that is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub escrow: Option<String>,

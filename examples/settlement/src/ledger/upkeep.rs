@@ -35,8 +35,14 @@ impl Ledger {
                 let own = ledger.currency.get_or_insert_with(|| currency.to_owned());
                 ensure!(own == currency, "this ledger's currency is {own}");
             }
+            // A follower on the old code must read before the new code writes.
+            ledger.feed.wake();
             if ledger.counts.salt == 0 {
                 ledger.take_over();
+            }
+            // Whoever has a teller of version 0.3 could otherwise move any money.
+            if ledger.mandates.contains(OLD_TELLERS) {
+                ledger.take_mandate(OLD_TELLERS)?;
             }
             ledger.begin_upkeep(this)
         })
@@ -46,10 +52,9 @@ impl Ledger {
         (self.counts.salt, self.counts.open_in) = (random() | 1, incarnation());
         self.feed.note_incarnation();
         (self.unmarked, self.unreviewed) = (self.feed.last(), Some(0));
-        self.wary = self.lost_escrows.iter().next().is_some() || self.adjustments.iter().next().is_some();
+        self.wary = self.lost_escrows.iter().next().is_some();
         let terms = Terms { debit: Accounts::all(), credit: None, limit: u64::MAX };
         self.mandates.insert(OLD_TELLERS, &Grant::new(terms));
-        warn!("tellers of version 0.3 can move any money until `revoke_mandate` is given \"{OLD_TELLERS}\"");
     }
 
     /// Does a first slice, which is all that a small ledger needs.
@@ -85,7 +90,7 @@ impl Ledger {
             if hold.escrow == UNNAMED && !hold.has_sole_mark {
                 self.mark(hold.name(), None, Some(-number.cast_signed()));
             }
-            self.review_alarm(number, hold);
+            self.review_alarm(number, &hold);
         }
     }
 }

@@ -66,8 +66,9 @@ fn holds_that_share_an_alarm_keep_it_until_the_last_of_them_ends() {
     let ledger = market.ledgers[0];
     let reserve = |(id, timeout_ms): (&str, u64)| {
         let (witness, name) = (ledger.reference().cast(), Some("by hand".to_owned()));
-        world
-            .remote(ledger.reserve(id, 0, 1, -1, witness, None, name, None, Some(timeout_ms)).wait().unwrap())
+        world.remote(
+            ledger.reserve(id, 0, 1, -1, witness, None, name, None, Some(timeout_ms), None).wait().unwrap(),
+        )
     };
     let [a, b, long, c, d] =
         [("a", 1000), ("b", 1500), ("long", 600_000), ("c", 1000), ("d", 1000)].map(reserve);

@@ -99,8 +99,9 @@ fn a_mandates_holder_cannot_pass_its_limit_however_its_holds_end() {
     let terms = || Terms { limit: 100, ..any_terms() };
     let mandate = world.remote(ledger.mandate("rogue", terms()).wait().unwrap());
     let reserve = |id, amount| {
-        let hold =
-            mandate.reserve(id, 0, 1, amount, mandate.reference().cast(), None, None, None, None).wait();
+        let hold = mandate
+            .reserve(id, 0, 1, amount, mandate.reference().cast(), None, None, None, None, None)
+            .wait();
         hold.map(|hold| world.remote(hold)).map_err(|error| error.to_string())
     };
     let refused = Some("the mandate `rogue` would pass its limit of 100".to_owned());
@@ -112,8 +113,10 @@ fn a_mandates_holder_cannot_pass_its_limit_however_its_holds_end() {
 
     // Neither revoking it nor giving it again forgets what it owes.
     ledger.revoke_mandate("rogue").wait().unwrap();
+    ledger.renew_mandate("rogue").wait().unwrap();
     let again = world.remote(ledger.mandate("rogue", terms()).wait().unwrap());
-    let reserve = |id| again.reserve(id, 0, 1, 1, again.reference().cast(), None, None, None, None).wait();
+    let reserve =
+        |id| again.reserve(id, 0, 1, 1, again.reference().cast(), None, None, None, None, None).wait();
     assert_eq!(reserve("f").err().map(|error| error.to_string()), refused);
     assert_eq!(ledger.shift_position("rogue", -100).wait().unwrap().net, 0);
     assert!(reserve("g").is_ok());
@@ -132,6 +135,8 @@ fn a_revoked_mandate_fails_at_the_kernel_that_imported_it_and_its_holds_still_en
     assert!(reason(market.settle("later", 5)).starts_with("leg 0: Revoked"));
 
     // The same tellers lead to a new mandate.
+    assert!(market.ledgers[0].mandate("hub", any_terms()).wait().unwrap_err().message().contains("revoked"));
+    market.ledgers[0].renew_mandate("hub").wait().unwrap();
     market.connect(market.escrow);
     assert_eq!(market.settle("again", 5).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.ledgers[0].mandates(None, None).wait().unwrap().rows[0].net, -255);

@@ -30,7 +30,10 @@ fn a_cursor_from_a_lost_history_is_refused_and_says_where_the_two_part() {
         assert_eq!(parted(&at_8), Parted { last_shared: 5, resume: at_5.clone().unwrap() });
         open(30, 4);
     }
-    assert_eq!(parted(&Some(Cursor::Number(8))).last_shared, 5);
+    let unknown = ledger.statement(Some(Cursor::Number(8)), None).wait().unwrap_err();
+    assert!(
+        unknown.message().contains("where the two part is unknown") && unknown.data::<Parted>().is_none()
+    );
     assert_eq!(ledger.statement(&at_5, None).wait().unwrap().rows[0].account, 30);
     assert!(ledger.prune(at_8.clone().unwrap()).wait().is_err());
     let second_history = end();
@@ -68,7 +71,10 @@ fn a_restored_ledger_is_put_right_from_the_escrows_outcomes() {
     let name = Some(market.escrow.name().wait().unwrap());
     for settled in page.rows.iter().filter(|row| row.outcome == Outcome::Committed) {
         let [Posting { leg, account, amount, .. }] = settled.legs[..] else { panic!() };
-        market.ledgers[1].adjust(&settled.id, leg, account, amount, "restored", &name).wait().unwrap();
+        market.ledgers[1]
+            .adjust(&settled.id, leg, account, amount, "restored", &name, None, None)
+            .wait()
+            .unwrap();
     }
     assert_eq!(market.balances(), [985, 1015]);
 }
@@ -84,7 +90,10 @@ fn followers_wait_for_the_next_row_and_get_an_empty_page_if_none_comes() {
         escrow.follow(None, None, None).wait().unwrap().next,
     );
     let began = world.now();
-    assert_eq!(ledger.follow(&line, None).wait().unwrap(), Page { rows: vec![], next: line.clone() });
+    assert_eq!(
+        ledger.follow(&line, None).wait().unwrap(),
+        Page { rows: vec![], next: line.clone(), more: Some(false) }
+    );
     assert_eq!(world.now().0 - began.0, 20_000);
 
     let (lines, outcomes) =
@@ -129,10 +138,12 @@ fn a_pruned_id_cannot_pay_twice_by_any_route() {
         assert_eq!((status.outcome, status.applied, status.pruned), (outcome, true, true));
         assert_eq!(market.settle(id, 250).wait().unwrap_err().data(), Some(status));
     }
-    assert_eq!(market.ledgers[0].adjust("paid", 0, 1, -250, "again", None).wait(), Ok(4));
+    assert_eq!(market.ledgers[0].adjust("paid", 0, 1, -250, "again", None, None, None).wait(), Ok(4));
     world.restore(market.hub, &backup);
     market.connect(market.escrow);
-    assert_eq!(market.settle("paid", 250).wait().unwrap().outcome, Outcome::Pending);
+    let status: Status = market.settle("paid", 250).wait().unwrap_err().data().unwrap();
+    assert_eq!((status.outcome, status.pruned), (Outcome::Committed, true));
+    assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
     assert_eq!(market.balances(), [749, 1251]);
 }
 
@@ -160,4 +171,33 @@ fn outcomes_are_exported_and_pruned_a_hundred_at_a_time_unless_more_are_asked_fo
     let all = market.escrow.outcomes(None, Some(1000), None).wait().unwrap().next.unwrap();
     assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 100, done: false }));
     assert_eq!(market.escrow.prune(&all).wait(), Ok(Pruned { through: 130, done: true }));
+}
+
+#[test]
+fn histories_are_told_apart_whatever_was_pruned_and_with_no_new_incarnation() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    let ledger = world.deploy::<Ledger>(kernel, "ledger", ledger::run, ());
+    let open = |first, count| ledger.open_accounts(first, count, 0, None).wait().unwrap();
+    let end = || ledger.statement(None, None).wait().unwrap().next;
+    let shared = |cursor: &Option<Cursor>| {
+        ledger.prune(cursor.clone().unwrap()).wait().unwrap_err();
+        ledger.statement(cursor, None).wait().unwrap_err().data::<Parted>().unwrap().last_shared
+    };
+    open(0, 2);
+    let monday = world.backup(kernel);
+    open(10, 6);
+    let friday = world.backup(kernel);
+    ledger.prune(end().unwrap()).wait().unwrap();
+    let after_a_prune = end();
+
+    world.resume_from(kernel, &monday);
+    assert_eq!(shared(&after_a_prune), 2);
+    open(20, 7);
+    let by_mistake = end();
+    assert_eq!(ledger.statement(None, Some(8)).wait().unwrap().more, Some(true));
+    ledger.prune(by_mistake.clone().unwrap()).wait().unwrap();
+    assert_eq!(shared(&after_a_prune), 2);
+    world.resume_from(kernel, &friday);
+    assert_eq!(shared(&by_mistake), 2);
 }

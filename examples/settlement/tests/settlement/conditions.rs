@@ -1,17 +1,18 @@
-//! A vat that hands out a promise to use as a settlement's `when`.
+//! A vat that hands out promises to use as a settlement's `when`. It settles the newest first.
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement::{Desk, DeskCalls, Settlement, Status};
 
 vat!(Conditions);
 
 #[object]
 pub struct Conditions {
-    resolver: Option<Resolver>,
+    resolvers: Vec<Resolver<Vec<u8>>>,
 }
 
 impl Vat for Conditions {
     fn start(_: Args) -> Result<Ref<Self>> {
-        Ok(Ref::new(Self { resolver: None }))
+        Ok(Ref::new(Self { resolvers: Vec::new() }))
     }
 }
 
@@ -20,11 +21,29 @@ impl Conditions {
     /// In a list, so that the call does not wait for it.
     pub fn open(&mut self) -> (Promise,) {
         let (promise, resolver) = Promise::open_until(now() + Duration::from_secs(3600));
-        self.resolver = Some(resolver);
-        (promise,)
+        self.resolvers.push(resolver);
+        (promise.cast(),)
     }
 
-    pub fn refuse(&self) -> bool {
-        self.resolver.is_some_and(|resolver| resolver.reject("no"))
+    /// A URL that was made now is passed to another kernel afresh, so it has not broken there.
+    pub fn itself(&self, this: Ref<Self>) -> Ref<Self> {
+        this
+    }
+
+    pub fn open_at(&self, other: Ref<Self>) -> Promise<(Promise,)> {
+        other.open()
+    }
+
+    /// Settles as a client at this vat's kernel.
+    pub fn relay(&self, desk: Ref<Desk>, settlement: Settlement) -> Promise<Status> {
+        desk.settle(settlement)
+    }
+
+    pub fn fulfil(&mut self, list: Vec<u8>) -> bool {
+        self.resolvers.pop().is_some_and(|resolver| resolver.fulfil(list))
+    }
+
+    pub fn refuse(&mut self) -> bool {
+        self.resolvers.pop().is_some_and(|resolver| resolver.reject("no"))
     }
 }

@@ -37,6 +37,30 @@ fn a_swap_is_nine_cranks_and_under_250_000_fuel() {
 }
 
 #[test]
+fn the_repeat_of_a_large_settlement_costs_its_ledger_few_look_ups_for_each_leg() {
+    let (world, charged) = (World::new(), Rc::new(Cell::new(0)));
+    let shared = charged.clone();
+    let market = Market::native(&world);
+    let counted = move |delivery: Delivery<'_>, host: &mut dyn Host| {
+        let end = ledger::run(delivery, host);
+        shared.update(|sum| sum + *host.charged_bytes().unwrap());
+        end
+    };
+    world.upgrade(market.banks[0], "ledger", counted, ()).unwrap();
+    let backup = world.backup(market.hub);
+    let settle = || {
+        charged.take();
+        let status = market.escrow.settle(Settlement::new("x", vec![Leg::new(market.tellers[0], 1, 0); 300]));
+        assert_eq!(status.wait().unwrap().outcome, Outcome::Committed);
+        charged.get()
+    };
+    let first = settle();
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+    assert!(settle() < first);
+}
+
+#[test]
 fn a_page_of_settlements_is_a_walk_with_few_look_ups() {
     let (world, charged) = (World::new(), Rc::new(Cell::new(0)));
     let shared = charged.clone();

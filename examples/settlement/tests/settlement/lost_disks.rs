@@ -2,14 +2,19 @@ use super::*;
 
 /// Stops when the escrow has decided to commit, and its commit to the second ledger is stuck behind a cut.
 pub fn commit_one_leg<'w>(market: &Market<'w>) -> Pending<'w, Status> {
+    commit_one_leg_of(market, "x", 250)
+}
+
+pub fn commit_one_leg_of<'w>(market: &Market<'w>, id: &str, amount: i64) -> Pending<'w, Status> {
+    let [payer, payee] = market.balances();
     let Market { world, hub, banks, .. } = *market;
     world.cut(hub, banks[0]);
-    let settling = market.settle("x", 250);
+    let settling = market.settle(id, amount);
     world.run();
     world.heal();
     world.cut(hub, banks[1]);
     world.run();
-    assert_eq!(market.balances(), [750, 1000]);
+    assert_eq!(market.balances(), [payer - amount, payee]);
     settling
 }
 
@@ -28,10 +33,13 @@ fn a_commit_whose_ledger_is_lost_is_listed_and_never_refunded() {
     assert_eq!((doubt.leg, doubt.account, doubt.amount, doubt.decision), (1, 2, 250, Some(Decision::Commit)));
 
     for _ in 0..2 {
-        assert_eq!(market.ledgers[1].adjust("x", 1, 2, 250, "lost with disk 4", None).wait(), Ok(4));
+        assert_eq!(
+            market.ledgers[1].adjust("x", 1, 2, 250, "lost with disk 4", None, None, None).wait(),
+            Ok(4)
+        );
         assert!(!market.escrow.resolve("x", 1, Decision::Commit, "adjusted").wait().unwrap().applied);
     }
-    assert!(market.ledgers[1].adjust("x", 1, 2, 251, "typo", None).wait().is_err());
+    assert!(market.ledgers[1].adjust("x", 1, 2, 251, "typo", None, None, None).wait().is_err());
     assert!(market.escrow.resolve("x", 1, Decision::Release, "second thoughts").wait().is_err());
     assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
     assert_eq!(market.escrow.resolutions(None, None).wait().unwrap().rows[0].note, "adjusted");
@@ -114,6 +122,7 @@ fn an_escrow_restored_from_before_its_decision_does_not_guess() {
     );
     assert_eq!(beside.balance(1).wait().unwrap().held, 250);
 
+    market.connect(market.escrow);
     assert!(
         market.escrow.resolve("x", 0, Decision::Commit, "leg 1 is in its statement").wait().unwrap().applied
     );
@@ -135,8 +144,80 @@ fn money_that_was_spent_after_a_backup_cannot_be_spent_again_before_the_ledger_i
         "leg 0: the ledger was restored, and its operator has not called `reopen`"
     );
 
-    payer.adjust("all of it", 0, 1, -OPENING, "lost", None).wait().unwrap();
+    payer.adjust("all of it", 0, 1, -OPENING, "lost", None, None, None).wait().unwrap();
     payer.reopen().wait().unwrap();
     assert_eq!(market.settle("back", -1).wait().unwrap().outcome, Outcome::Committed);
     market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_ruling_contradicts_neither_the_outcome_nor_the_ledgers() {
+    for (was_paid, pruned) in [(false, false), (true, false), (true, true)] {
+        let world = World::new();
+        let market = Market::native(&world);
+        world.cut(market.hub, market.banks[1]);
+        let settling = market.settle("x", 250);
+        world.run();
+        let undecided = world.backup(market.hub);
+        if was_paid {
+            world.heal();
+            settling.wait().unwrap();
+        }
+        for ledger in market.ledgers.iter().filter(|_| pruned) {
+            ledger.prune(ledger.statement(None, None).wait().unwrap().next.unwrap()).wait().unwrap();
+        }
+        world.restore(market.hub, &undecided);
+        world.heal();
+        world.run();
+        let resolve = |leg: u32, decision: Decision| market.escrow.resolve("x", leg, decision, "-").wait();
+        assert!(resolve(0, Decision::Release).unwrap_err().message().contains("`connect` it again"));
+        market.connect(market.escrow);
+
+        let [right, wrong] = if was_paid {
+            [Decision::Commit, Decision::Release]
+        } else {
+            [Decision::Release, Decision::Commit]
+        };
+        for leg in [0, 1] {
+            resolve(leg, wrong).unwrap_err();
+            resolve(leg, right).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_restored_escrow_raises_an_alarm_until_the_statements_have_been_checked() {
+    let world = World::new();
+    let market = repeats::forgetful(&world);
+    assert_eq!(market.alarms(market.hub), [("unreconciled".to_owned(), 1)]);
+    market.escrow.reconciled().wait().unwrap();
+    market.connect(market.escrow);
+    assert_eq!(market.alarms(market.hub), []);
+}
+
+#[test]
+fn a_settlement_does_not_commit_on_a_hold_that_was_lost_while_it_waited_for_another() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backup = world.backup(market.banks[0]);
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.settle("x", 250);
+    world.run();
+    world.restore(market.banks[0], &backup);
+    let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+    market.escrow.connect(NAMES[0], mandate).wait().unwrap();
+    world.heal();
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
+    assert_eq!(market.balances(), [1000, 1000]);
+}
+
+#[test]
+fn a_restore_that_keeps_the_incarnation_closes_a_ledger_too() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.resume_from(market.banks[0], &world.backup(market.banks[0]));
+    let roots = Market { tellers: market.ledgers.map(|ledger| ledger.reference().cast()), ..market };
+    for settling in [market.settle("by a mandate", 1), roots.settle("by the root", 1)] {
+        assert!(settling.wait().unwrap().reason.unwrap().ends_with("has not called `reopen`"));
+    }
 }

@@ -6,10 +6,12 @@ mod cost;
 mod early;
 mod faults;
 mod lost_disks;
+mod model;
 mod once;
 mod repeats;
 mod settling;
 mod upgrade;
+mod waiting;
 
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_sdk::{Any, Promise, Ref, Target};
@@ -128,6 +130,8 @@ impl<'w> Market<'w> {
         }
         assert_eq!(total, 6 * OPENING);
         assert_eq!(self.world.suspended_calls(self.hub), []);
+        // A test may have lost the escrow for good.
+        _ = self.escrow.reconciled().wait();
         assert_eq!([self.hub, self.banks[0], self.banks[1]].map(|kernel| self.alarms(kernel)), [[], [], []]);
     }
 }

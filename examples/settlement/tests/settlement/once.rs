@@ -22,12 +22,14 @@ fn adjust_does_not_apply_a_leg_that_is_in_the_statement_or_on_hold() {
     let name = market.escrow.name().wait().unwrap();
     let settling = commit_one_leg(&market);
     for escrow in [None, Some(name)] {
-        assert_eq!(market.ledgers[0].adjust("x", 0, 1, -250, "again", &escrow).wait(), Ok(4));
-        assert!(market.ledgers[0].adjust("x", 0, 1, -251, "typo", &escrow).wait().is_err());
-        let error = market.ledgers[1].adjust("x", 1, 2, 250, "early", &escrow).wait().unwrap_err();
+        assert_eq!(market.ledgers[0].adjust("x", 0, 1, -250, "again", &escrow, None, None).wait(), Ok(4));
+        assert!(market.ledgers[0].adjust("x", 0, 1, -251, "typo", &escrow, None, None).wait().is_err());
+        let error =
+            market.ledgers[1].adjust("x", 1, 2, 250, "early", &escrow, None, None).wait().unwrap_err();
         assert_eq!(error.message(), "leg 1 of `x` is on hold, as hold 1");
     }
-    let misspelt = market.ledgers[0].adjust("x", 0, 1, -250, "again", Some("hbu".to_owned())).wait();
+    let misspelt =
+        market.ledgers[0].adjust("x", 0, 1, -250, "again", Some("hbu".to_owned()), None, None).wait();
     assert!(misspelt.unwrap_err().message().ends_with("check the name"));
     world.heal();
     settling.wait().unwrap();
@@ -67,8 +69,15 @@ fn a_repeat_with_its_legs_in_another_order_does_not_pay_again() {
         market.connect(market.escrow);
 
         legs.reverse();
-        let status = market.escrow.settle(Settlement::new("x", legs)).wait().unwrap();
-        assert_eq!((status.outcome, market.balances()[0]), (Outcome::Committed, 750));
+        for _ in 0..2 {
+            let status = market.escrow.settle(Settlement::new("x", legs.clone())).wait().unwrap();
+            assert_eq!((status.outcome, market.balances()[0]), (Outcome::Committed, 750));
+        }
+        // `outcomes` has the legs where the ledgers have them, so putting them all back moves nothing.
+        let listed = market.escrow.outcomes(None, None, None).wait().unwrap().rows.pop().unwrap().legs;
+        for (Posting { leg, account, amount, .. }, side) in listed.into_iter().zip([0, payee]) {
+            market.ledgers[side].adjust("x", leg, account, amount, "again", None, None, None).wait().unwrap();
+        }
         market.assert_nothing_frozen();
     }
 }
@@ -80,7 +89,7 @@ fn a_repeat_in_another_order_does_not_double_holds_that_the_lost_history_left() 
 
     let mut repeat = market.swap("x", 250);
     repeat.legs.reverse();
-    assert_eq!(market.escrow.settle(repeat).wait().unwrap().outcome, Outcome::Pending);
+    assert!(market.escrow.settle(repeat).wait().unwrap_err().message().contains("still on hold"));
     assert_eq!((market.open_holds(1), market.balances()), (1, [750, 1000]));
 }
 
@@ -90,11 +99,15 @@ fn a_forgotten_id_with_one_old_leg_and_one_new_makes_no_money() {
     let market = forgetful(&world);
 
     let legs = vec![Leg::new(market.tellers[0], 1, -250), Leg::new(market.tellers[0], 3, 250)];
-    let status = market.escrow.settle(Settlement::new("x", legs)).wait().unwrap();
-    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
-    for leg in [0, 1] {
-        market.escrow.resolve("x", leg, Decision::Release, "not the same").wait().unwrap();
-    }
+    assert!(
+        market
+            .escrow
+            .settle(Settlement::new("x", legs))
+            .wait()
+            .unwrap_err()
+            .message()
+            .contains("are not these")
+    );
     assert_eq!(market.balances(), [750, 1250]);
     market.assert_nothing_frozen();
 }
@@ -104,11 +117,9 @@ fn a_repeat_does_not_double_a_hold_that_the_lost_history_left() {
     let world = World::new();
     let market = forgetful_half_way(&world);
 
-    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Pending);
+    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("still on hold"));
     market.ledgers[1].resolve(1, Decision::Commit, "leg 0 was paid").wait().unwrap();
-    for leg in [0, 1] {
-        market.escrow.resolve("x", leg, Decision::Commit, "checked").wait().unwrap();
-    }
+    assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [750, 1250]);
     market.assert_nothing_frozen();
 }
@@ -145,10 +156,18 @@ fn two_escrows_equal_ids_do_not_collide_even_after_a_restore() {
     world.restore(market.banks[1], &backup);
     let ledger = market.ledgers[1];
     assert!(
-        ledger.adjust("x", 1, 2, 100, "whose?", None).wait().unwrap_err().message().starts_with("several")
+        ledger
+            .adjust("x", 1, 2, 100, "whose?", None, None, None)
+            .wait()
+            .unwrap_err()
+            .message()
+            .starts_with("several")
     );
     for escrow in [market.escrow, second, market.escrow, second] {
-        ledger.adjust("x", 1, 2, 100, "lost", Some(escrow.name().wait().unwrap())).wait().unwrap();
+        ledger
+            .adjust("x", 1, 2, 100, "lost", Some(escrow.name().wait().unwrap()), None, None)
+            .wait()
+            .unwrap();
         market.connect(escrow);
     }
     ledger.reopen().wait().unwrap();
@@ -167,9 +186,25 @@ fn an_escrow_that_replaces_a_lost_one_under_its_name_does_not_pay_again() {
     let name = statement(market.ledgers[0]).pop().unwrap().escrow.unwrap();
     world.wipe(market.hub);
     let escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, (name,));
+    assert!(escrow.never_restored().wait().unwrap_err().message().ends_with("took another's place"));
     let market = Market { escrow, tellers: market.connect(escrow), ..market };
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [750, 1250]);
+}
+
+#[test]
+fn a_ledgers_word_that_an_id_was_paid_counts_for_more_than_an_escrows_that_it_has_forgotten_nothing() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let name = Some(market.escrow.name().wait().unwrap());
+    for (id, escrow, outcome) in [("its own", name, Some(Outcome::Committed)), ("anyone's", None, None)] {
+        for (leg, account, amount) in [(0, 1, -5), (1, 2, 5)] {
+            let ledger = market.ledgers[leg as usize];
+            ledger.adjust(id, leg, account, amount, "by hand", &escrow, None, None).wait().unwrap();
+        }
+        assert_eq!(market.settle(id, 5).wait().ok().map(|status| status.outcome), outcome);
+    }
+    assert_eq!(market.balances(), [990, 1010]);
 }
 
 #[test]
@@ -197,7 +232,10 @@ fn ids_of_every_form_are_told_apart_shown_as_given_and_paid_once() {
         assert_eq!((entry.id.as_ref(), entry.escrow.as_ref()), (Some(id), Some(&name)));
         assert_eq!(market.settle(id, 1).wait().unwrap().outcome, Outcome::Committed);
         assert_eq!(market.escrow.status(id).wait().unwrap().unwrap().id, *id);
-        assert_eq!(market.ledgers[0].adjust(id, 0, 1, -1, "again", None).wait(), Ok(entry.number));
+        assert_eq!(
+            market.ledgers[0].adjust(id, 0, 1, -1, "again", None, None, None).wait(),
+            Ok(entry.number)
+        );
     }
     assert_eq!(market.balances(), [993, 1007]);
     market.assert_nothing_frozen();
@@ -209,7 +247,10 @@ fn one_witness_may_give_several_names_and_each_has_its_own_legs() {
     let market = Market::native(&world);
     let (ledger, witness) = (market.ledgers[0], market.escrow.reference().cast());
     let reserve = |name: Option<&str>| {
-        ledger.reserve(UUID, 0, 1, -1, witness, None, name.map(str::to_owned), None, None).wait().is_ok()
+        ledger
+            .reserve(UUID, 0, 1, -1, witness, None, name.map(str::to_owned), None, None, None)
+            .wait()
+            .is_ok()
     };
     let names = [Some("a"), Some("b"), None, Some("a"), Some("b"), Some("")];
     assert_eq!(names.map(reserve), [true, true, true, false, false, false]);

@@ -80,15 +80,44 @@ fn a_restored_ledger_does_not_vouch_for_a_repeat() {
     let repeat = market.settle("x", 250);
     world.run();
     world.heal();
-    let status = repeat.wait().unwrap();
-    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
+    repeat.wait().unwrap_err();
+    assert_eq!(market.outcome("x"), None);
 }
 
 #[test]
-fn a_paid_id_with_other_amounts_is_in_doubt() {
+fn a_repeat_whose_legs_are_not_one_for_one_those_that_were_paid_is_refused() {
     let world = World::new();
-    let status = forgetful(&world).settle("x", 251).wait().unwrap();
-    assert_eq!((status.outcome, status.in_doubt), (Outcome::Pending, vec![0, 1]));
+    let market = Market::native(&world);
+    let backup = world.backup(market.hub);
+    let leg = |side: usize, account, amount| Leg::new(market.tellers[side], account, amount);
+    let paid = [leg(0, 1, -5), leg(0, 2, 5), leg(1, 1, -7), leg(1, 2, 7)];
+    let settle = |legs: &[&[Leg]]| market.escrow.settle(Settlement::new("x", legs.concat())).wait();
+    settle(&[&paid]).unwrap();
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+
+    let (first, other_payee, more) = (&paid[..2], [leg(1, 3, 5)], [leg(1, 1, -8), leg(1, 2, 8)]);
+    for legs in
+        [&[&paid[..], &paid][..], &[first, first], &[first], &[&paid[..1], &other_payee], &[first, &more]]
+    {
+        assert!(settle(legs).unwrap_err().message().contains("are not these"));
+        assert_eq!(market.outcome("x"), None);
+    }
+    assert_eq!(settle(&[&paid]).unwrap().outcome, Outcome::Committed);
+    assert_eq!(market.balances(), [995, 1007]);
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_paid_repeat_is_committed_though_one_of_its_reserves_was_withdrawn() {
+    let world = World::new();
+    let market = forgetful(&world);
+    world.cut(market.hub, market.banks[1]);
+    let repeat = market.settle("x", 250);
+    world.advance(Duration::from_secs(90));
+    world.heal();
+    assert_eq!(repeat.wait().unwrap().outcome, Outcome::Committed);
+    market.assert_nothing_frozen();
 }
 
 #[test]

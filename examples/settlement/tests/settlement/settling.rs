@@ -101,7 +101,10 @@ fn a_hold_ends_once_however_often_it_is_told() {
     let market = Market::native(&world);
     let ledger = market.ledgers[0];
     let hold = world.remote(
-        ledger.reserve("x", 0, 1, -10, ledger.reference().cast(), None, None, None, None).wait().unwrap(),
+        ledger
+            .reserve("x", 0, 1, -10, ledger.reference().cast(), None, None, None, None, None)
+            .wait()
+            .unwrap(),
     );
     assert_eq!([hold.commit(None).wait(), hold.commit(None).wait()], [Ok(()), Ok(())]);
     assert_eq!(hold.release(None).wait().unwrap_err().message(), "hold 1 has been committed");
@@ -204,4 +207,38 @@ fn the_shortest_and_the_longest_timeout_both_get_an_outcome() {
         assert!(status.applied && (ms == 0 || status.outcome == Outcome::Committed), "{status:?}");
     }
     market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_known_id_gets_its_status_before_anything_else_is_judged() {
+    let world = World::new();
+    let mut market = Market::native(&world);
+    market.tellers[0] = market.escrow.teller(NAMES[0], Accounts::all()).wait().unwrap();
+    let paid = market.settle("x", 250).wait().unwrap();
+    market.escrow.disconnect(NAMES[1]).wait().unwrap();
+    assert_eq!(market.settle("x", 250).wait(), Ok(paid.clone()));
+    market.escrow.revoke_teller(market.tellers[0]).wait().unwrap();
+    assert_eq!(market.settle("x", 250).wait(), Ok(paid.clone()));
+    for other in [market.swap("x", 251), Settlement::new("x", Vec::new())] {
+        assert_eq!(market.escrow.settle(other).wait().unwrap_err().data(), Some(paid.clone()));
+    }
+}
+
+#[test]
+fn a_page_of_large_settlements_ends_early() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+    let teller = market.escrow.connect("n".repeat(64), mandate).wait().unwrap();
+    for id in 0..40 {
+        market
+            .escrow
+            .settle(Settlement::new(id.to_string(), vec![Leg::new(teller, 99, 0); 1000]))
+            .wait()
+            .unwrap();
+    }
+    let first = market.escrow.settlements(None, None).wait().unwrap();
+    let rest = market.escrow.settlements(&first.next, None).wait().unwrap();
+    assert!(first.next.is_some() && rest.next.is_none());
+    assert_eq!(first.rows.len() + rest.rows.len(), 41);
 }

@@ -1,14 +1,16 @@
-//! Upgrades, above all from the modules that version 0.3.0 shipped.
+//! Upgrades, above all from the modules that versions 0.3.0 and 0.4.0 shipped.
 
 use std::time::Duration;
 
 use vatkeep_testkit::admin::Command;
 use vatkeep_vats::{ESCROW, LEDGER};
 
-use super::*;
+use super::{conditions::ConditionsCalls, *};
 
 const OLD_ESCROW: &[u8] = include_bytes!("../0.3.0/escrow.wasm");
 const OLD_LEDGER: &[u8] = include_bytes!("../0.3.0/ledger.wasm");
+const LAST_ESCROW: &[u8] = include_bytes!("../0.4.0/escrow.wasm");
+const LAST_LEDGER: &[u8] = include_bytes!("../0.4.0/ledger.wasm");
 
 impl<'w> Market<'w> {
     /// As the manual of version 0.3 had it.
@@ -47,7 +49,7 @@ fn open_settlements_carry_on_through_a_rolling_upgrade_in_any_order() {
     for order in [[0, 1, 2], [1, 0, 2], [2, 1, 0]] {
         let compiler = compiler.clone();
         let world = World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())));
-        let market = Market::old(&world);
+        let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
         for part in order {
             market.commit(&format!("before {part}"), 1);
             world.cut(market.hub, market.banks[1]);
@@ -74,23 +76,98 @@ fn open_settlements_carry_on_through_a_rolling_upgrade_in_any_order() {
 }
 
 #[test]
-fn old_tellers_work_until_they_are_revoked_and_the_escrow_can_be_connected_meanwhile() {
+fn a_deal_of_the_last_version_stays_funded_through_the_upgrade_and_can_be_paid_or_cancelled() {
+    let world = sandboxed();
+    let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+    let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
+    let [cancelled, paid] = ["cancelled", "paid"].map(|id| {
+        market.escrow.settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap(id, 5) })
+    });
+    world.run();
+    _ = [0, 1, 2].map(|part| market.upgrade(part));
+    assert!(market.escrow.status("paid").wait().unwrap().unwrap().funded);
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    assert_eq!(paid.wait().unwrap().outcome, Outcome::Committed);
+    world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
+    assert_eq!(cancelled.wait().unwrap().outcome, Outcome::Refunded);
+    world.run();
+    assert_eq!((market.balances(), market.open_holds(0)), ([995, 1005], 0));
+}
+
+#[test]
+fn a_restored_escrow_refuses_a_repeat_until_its_ledgers_can_say_which_legs_they_have() {
+    let world = sandboxed();
+    let market = Market::new(&world, ESCROW, LAST_LEDGER);
+    let backup = world.backup(market.hub);
+    market.commit("x", 250);
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+    assert!(market.settle("x", 250).wait().unwrap_err().message().contains("must be upgraded"));
+    _ = [1, 2].map(|part| market.upgrade(part));
+    market.commit("x", 250);
+    assert_eq!(market.balances(), [750, 1250]);
+}
+
+#[test]
+fn old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_ends() {
     let world = sandboxed();
     let old = Market::old(&world);
+    let desk = world.remote(old.escrow.desk().wait().unwrap());
+    old.commit("paid", 1);
+    let waiting = lost_disks::commit_one_leg_of(&old, "x", 249);
     old.upgrade(0);
-    let tellers =
-        [0, 1].map(|side| old.escrow.connect(NAMES[side], old.tellers[side].cast()).wait().unwrap());
-    let new = Market { tellers, ..old };
-    new.commit("through old ledgers", 1);
-    _ = [1, 2].map(|part| old.upgrade(part));
-    old.commit("through old tellers", 1);
+    world.advance(Duration::from_secs(5));
+    let filter = Filter { ledger: Some(Label::Connected(NAMES[0].to_owned())), since: None };
+    let listed = || old.escrow.outcomes(None, None, Some(filter.clone())).wait().unwrap().rows;
+    assert_eq!(listed().iter().filter(|row| row.id == "x" && row.unplaced.len() == 2).count(), 1);
+    world.heal();
+    assert!(waiting.wait().unwrap().applied);
+    world.advance(Duration::from_secs(5));
+    assert_eq!((listed().len(), old.escrow.settlements(None, None).wait().unwrap().rows.len()), (3, 3));
 
-    new.connect(new.escrow);
-    _ = old.ledgers.map(|ledger| ledger.revoke_mandate("0.3").wait().unwrap());
-    new.commit("through mandates", 1);
+    let connect = || old.escrow.connect(NAMES[0], old.tellers[0].cast()).wait().unwrap_err();
+    assert!(connect().message().contains("older than 0.4"));
+    assert!(desk.settle(old.swap("new", 1)).wait().unwrap_err().message().contains("not a teller"));
+    _ = [1, 2].map(|part| old.upgrade(part));
+    assert!(connect().message().contains("a teller of version 0.3"));
     assert!(old.settle("too late", 1).wait().unwrap().reason.unwrap().ends_with("`0.3` has been revoked"));
     assert!(old.ledgers[0].mandate("0.3", any_terms()).wait().is_err());
-    assert_eq!(new.balances(), [997, 1003]);
+    assert!(old.ledgers[0].renew_mandate("0.3").wait().is_err());
+
+    let new = Market { tellers: old.connect(old.escrow), ..old };
+    new.commit("paid", 1);
+    new.commit("new", 1);
+    assert_eq!(new.balances(), [749, 1251]);
+}
+
+#[test]
+fn an_heir_does_not_pay_an_old_id_again_in_any_order_while_the_lost_escrow_is_not_missed() {
+    let world = sandboxed();
+    let old = Market::old(&world);
+    old.commit("x", 250);
+    _ = [0, 1, 2].map(|part| old.upgrade(part));
+    let name = old.escrow.name().wait().unwrap();
+    let escrow = world.deploy::<Escrow>(old.hub, "heir", ESCROW, (name,));
+    let market = Market { escrow, tellers: old.connect(escrow), ..old };
+    let mut repeat = market.swap("x", 250);
+    repeat.legs.reverse();
+    assert_eq!(escrow.settle(repeat).wait().unwrap().outcome, Outcome::Committed);
+    assert_eq!(market.balances(), [750, 1250]);
+}
+
+#[test]
+fn a_pruned_old_line_does_not_pass_for_another_escrows_leg() {
+    for pruner in [LAST_LEDGER, LEDGER] {
+        let world = sandboxed();
+        let market = Market::old(&world);
+        market.commit("x", 250);
+        let ledger = market.ledgers[0];
+        world.upgrade(market.banks[0], "ledger", pruner, ()).unwrap();
+        ledger.prune(ledger.statement(None, None).wait().unwrap().next.unwrap()).wait().unwrap();
+        market.upgrade(1);
+        let adjusted = ledger.adjust("x", 0, 3, -900, "lost", Some("other".to_owned()), None, None).wait();
+        assert_eq!(adjusted.ok(), (pruner == LEDGER).then_some(5));
+    }
 }
 
 #[test]
@@ -103,7 +180,7 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
     market.ledgers[0].open_accounts(10, 2000, 0, None).wait().unwrap();
     _ = [1, 2].map(|part| market.upgrade(part));
     world.advance(Duration::from_secs(1));
-    assert_eq!(market.ledgers[0].adjust("x", 0, 1, -250, "again", None).wait(), Ok(4));
+    assert_eq!(market.ledgers[0].adjust("x", 0, 1, -250, "again", None, None, None).wait(), Ok(4));
     assert_eq!(
         market.ledgers[0].statement(Some(Cursor::Number(3)), Some(1)).wait().unwrap().rows[0].at,
         None
@@ -124,7 +201,7 @@ fn legs_that_old_modules_applied_are_not_applied_again() {
 #[test]
 fn uuids_that_old_modules_kept_as_text_are_the_same_ids() {
     let world = sandboxed();
-    let market = Market::old(&world);
+    let market = Market::direct(&world, OLD_ESCROW, OLD_LEDGER);
     let (open, adjusted) = (UUID.replace('6', "7"), UUID.replace('6', "8"));
     market.commit(UUID, 250);
     let adjust =
@@ -165,7 +242,7 @@ fn an_upgraded_escrow_needs_no_ledgers_word_for_a_refund_once_it_is_known_never_
 }
 
 #[test]
-fn an_old_call_is_cancelled_into_the_new_code_and_old_holds_and_doubts_raise_alarms() {
+fn an_old_call_is_cancelled_into_the_new_code_and_old_doubts_raise_alarms() {
     let world = sandboxed();
     let market = Market::old(&world);
     world.cut(market.hub, market.banks[1]);
@@ -181,7 +258,8 @@ fn an_old_call_is_cancelled_into_the_new_code_and_old_holds_and_doubts_raise_ala
     _ = [0, 1].map(|part| market.upgrade(part));
     world.advance(Duration::from_secs(71));
     assert_eq!(market.alarms(market.hub), [("leg_in_doubt".to_owned(), 2)]);
-    assert_eq!(market.alarms(market.banks[0]), [("overdue_hold".to_owned(), 1)]);
+    // An old hold may wait for a `when`, so it has no time.
+    assert_eq!(market.alarms(market.banks[0]), []);
 
     cancel();
     world.heal();

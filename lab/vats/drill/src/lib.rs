@@ -12,13 +12,14 @@ use parts::{Account, Step, Thrower, Token};
 pub use station::{Station, StationCalls};
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{
-    Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness, escrow::Closer,
+    Desk, Escrow, EscrowReader, Hold, Ledger, LedgerReader, Mandate, Teller, Witness,
+    escrow::{Closer, Lookout},
 };
 
 #[rustfmt::skip]
 vat!(
     Program, Origin, Station, Account, Step, Thrower, Token,
-    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Ledger, Mandate, Hold, LedgerReader
+    Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout, Ledger, Mandate, Hold, LedgerReader
 );
 export!(run);
 

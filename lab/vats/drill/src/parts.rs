@@ -77,10 +77,22 @@ impl Thrower {
     ) -> Result<()> {
         self.ledger.update(|ledger| {
             let (id, name) = (id.clone(), escrow.clone());
-            ledger.reserve(self.ledger, id, leg, account, amount, witness, None, name, None, timeout_ms)?;
+            ledger.reserve(
+                self.ledger,
+                id,
+                leg,
+                account,
+                amount,
+                witness,
+                None,
+                name,
+                None,
+                timeout_ms,
+                None,
+            )?;
             // An escrow of an older release sends no name, and a ledger that several use needs one.
             let name = escrow.clone().or(Some("unnamed".into()));
-            ledger.adjust("thrown".into(), leg, account, amount, "to be rolled back".into(), name)
+            ledger.adjust("thrown".into(), leg, account, amount, "to be rolled back".into(), name, None, None)
         })?;
         self.origin.notify().leak(id, Ref::new(Token { churn: None, number: 0 }))?;
         bail!("thrown on purpose")

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::{
     Promise::Money,
     Verdict,
-    record::{ACCOUNTS, Answer, Ask, FaultKind, Leg, Life, OPENING_BALANCE, Record, Request, Status},
+    record::{ACCOUNTS, Answer, Ask, Leg, Life, OPENING_BALANCE, Record, Request, Status},
 };
 
 /// What has become of each leg in the ledgers that still stand, by settlement and leg.
@@ -135,11 +135,6 @@ fn settlement<'a>(
     };
     if request.was_refused() {
         verdict.require(Money, "a refused settlement leaves nothing", kept.is_none(), example);
-    } else if matches!(answer, Some(Answer::Error(error)) if error.message.contains("may have forgotten")) {
-        let (kernel, answered_ms) = (record.lives[request.life].kernel, answered_ms(request));
-        let mut upgrades = record.faults.iter().filter(|fault| fault.kind == FaultKind::NewProgram);
-        let may = upgrades.any(|it| it.kernel == kernel && it.from_ms <= answered_ms) && kept.is_none();
-        verdict.require(Money, "only an upgraded escrow gives up an ID, and it keeps nothing", may, example);
     } else if !escrow_lost {
         let agrees = told.as_ref().is_some_and(|told| Some(told) == kept && told.outcome != "pending");
         verdict.require(Money, "a client is told what the escrow keeps", agrees, example);

@@ -28,13 +28,11 @@ pub async fn ids_through_an_upgrade(stage: &mut Stage, upgrade: &Upgrade) -> Res
     let (site, [_, escrow, ledger]) = (&stage.site, Upgrade::first_vats(Some(upgrade))?);
     let escrow = site.deploy(A, "escrow", &escrow).await?;
     let ledgers = [site.deploy(B, "ledger", &ledger).await?, site.deploy(C, "ledger", &ledger).await?];
-    let teller = async |ledger| {
+    for ledger in &ledgers {
         site.change(ledger, "open_accounts", json!([1, ACCOUNTS, OPENING])).await?;
-        site.introduce(&site.get_url(ledger, "teller", json!([])).await?, A).await
-    };
-    let tellers = [teller(&ledgers[PAYER]).await?, teller(&ledgers[PAYEE]).await?];
-    let desk = site.get_url(&escrow, "desk", json!([])).await?;
-    tell(stage, Market { escrow, desk, ledgers, tellers }, Some(upgrade)).await
+    }
+    let market = Market::join(site, escrow, ledgers).await?;
+    tell(stage, market, Some(upgrade)).await
 }
 
 /// Every payment has the same terms, so only its ID tells it from a repeat.

@@ -135,11 +135,10 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
     if market.outcome(&stage.site, &repeat).await? == "Threw" {
         market.pay(&stage.site, "paid", 1, 10).await?;
     }
-    // It is in doubt if one reserve had left, and the other is withdrawn.
     let status: Status = stage.site.get(&market.desk, "status", json!(["paid"])).await?;
-    let is_true = matches!((&*status.outcome, &status.in_doubt[..]), ("committed", []) | ("pending", [0, 1]));
-    let claim = "once it reaches them, it says that the ID was paid, or lists every leg";
-    stage.verdict.require(Money, claim, is_true, || format!("{status:?}"));
+    let (claim, got) =
+        ("once it reaches them, it says that the ID was paid", (&*status.outcome, &status.in_doubt[..]));
+    stage.expect(Money, claim, got, ("committed", &[][..]));
     stage.expect_paid(&market, "a restored escrow pays nothing twice", 10).await?;
 
     let (from_payee, new) = (cut(stage, C), hurried("new", 2));
@@ -245,15 +244,12 @@ async fn recover(stage: &Stage, market: &Market, since: u64) -> Result<()> {
     let mut outcomes = Follower::<Decided>::new(escrow.clone());
     outcomes.filter = Some(json!({"ledger": B.to_string(), "since": since}));
     outcomes.catch_up(site, "outcomes").await?;
-    let (summary, mut new) = (site.get::<Value>(ledger, "summary", json!([])).await?, 0);
     for Decided { id, legs, .. } in outcomes.rows.iter().filter(|it| it.outcome == "committed") {
         for leg in legs {
-            let args = json!([id, leg.leg, leg.account, leg.amount, "lost", name]);
-            let number = site.change(ledger, "adjust", args).await?;
-            new += if number.as_u64() > summary["entries"].as_u64() { leg.amount } else { 0 };
+            let args = json!([id, leg.leg, leg.account, leg.amount, "lost", name, A.to_string(), 2]);
+            site.change(ledger, "adjust", args).await?;
         }
     }
-    site.change(ledger, "shift_position", json!([A.to_string(), new])).await?;
     for doubt in site.listing::<Value>(escrow, "in_doubt").await? {
         let args = json!([doubt["id"], doubt["leg"], decision(&doubt["id"]).await?, "put right"]);
         site.change(escrow, "resolve", args).await?;

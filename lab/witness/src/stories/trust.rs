@@ -136,7 +136,7 @@ pub async fn a_mandates_bounds(stage: &mut Stage) -> Result<()> {
     let revoked = (alone("d", 1).await?, market.pay(site, "revoked", 2, 5).await?);
     when.fulfil(site).await?;
     let open = market.outcome(site, &open).await?;
-    site.get_url(ledger, "mandate", json!([name, terms])).await?;
+    site.get_url(ledger, "renew_mandate", json!([name])).await?;
     let revived = alone("e", 1).await?;
     stage.expect(
         Authority,

@@ -58,13 +58,13 @@ pub async fn run(storm: Arc<Storm>, calm: Arc<AtomicBool>) -> Vec<Asked> {
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
         let living = storm.living();
         let home = living[planner.dice.usize(..) % living.len()].clone();
-        let (client, storm, calm) = (client(&mut planner, home, &storm), storm.clone(), calm.clone());
+        let (client, storm, calm) = (client(&mut planner, home), storm.clone(), calm.clone());
         clients.push(tokio::spawn(async move { (client.run(&storm, &calm).await, drop(place)).0 }));
     }
     stream::iter(clients).then(|client| async { client.await.expect("no client panics") }).collect().await
 }
 
-fn client(planner: &mut Planner, home: Arc<Home>, storm: &Storm) -> Client {
+fn client(planner: &mut Planner, home: Arc<Home>) -> Client {
     let key = random_id(&mut planner.dice);
     let (ask, target, call) = match planner.dice.u8(..10) {
         0..4 => {
@@ -76,7 +76,7 @@ fn client(planner: &mut Planner, home: Arc<Home>, storm: &Storm) -> Client {
             let id = shaped(&key);
             let (legs, mut terms) = settlement(&mut planner.dice, &home, &id);
             // By the key, so that a seed's other requests stay as they were.
-            let early = !storm.begins_earlier && key.ends_with(['0', '1', '2', '3', '4']);
+            let early = key.ends_with(['0', '1', '2', '3', '4']);
             if early {
                 terms["wait_until"] = json!("decided");
             }

@@ -69,8 +69,6 @@ struct Home {
     escrow: Url,
     ledger: Url,
     desk: Url,
-    /// What version 0.3 gave to clients, in place of a mandate.
-    old_teller: Option<Url>,
     /// Each kernel's teller as this one knows it, with the life that it belongs to.
     tellers: Mutex<Vec<Option<(usize, Url)>>>,
     lost: AtomicBool,
@@ -81,7 +79,6 @@ struct Storm {
     options: Options,
     /// The modules of the actor, the escrow and the ledger.
     vats: [Vec<u8>; 3],
-    begins_earlier: bool,
     /// By life.
     homes: Mutex<Vec<Arc<Home>>>,
     lost_lives: Mutex<Vec<(usize, Life)>>,
@@ -111,7 +108,6 @@ pub async fn run(program: &Path, options: Options, upgrade: Option<&Upgrade>) ->
         site,
         options,
         vats,
-        begins_earlier: upgrade.is_some(),
         homes: Mutex::default(),
         lost_lives: Mutex::default(),
         differences: Mutex::default(),
@@ -180,16 +176,11 @@ impl Storm {
         let accounts = json!([life as u64 * ACCOUNTS, ACCOUNTS, OPENING_BALANCE]);
         site.get::<u64>(&ledger, "open_accounts", accounts).await?;
         let escrow = site.deploy(kernel, "escrow", escrow).await?;
-        let old_teller = match self.begins_earlier {
-            true => Some(site.get_url(&ledger, "teller", json!([])).await?),
-            false => None,
-        };
         let home = Arc::new(Home {
             life,
             actor: site.deploy(kernel, "actor", actor).await?,
             desk: site.get_url(&escrow, "desk", json!([])).await?,
             escrow,
-            old_teller,
             ledger,
             tellers: Mutex::new(vec![None; KERNELS]),
             lost: false.into(),
@@ -202,10 +193,7 @@ impl Storm {
             site.meet(&taker.actor, &giver.actor).await?;
             let first = giver.life as u64 * ACCOUNTS;
             let terms = json!({"debit": [[first, first + ACCOUNTS - 1]], "limit": u32::MAX});
-            let teller = match &giver.old_teller {
-                Some(teller) => site.introduce(teller, taker.actor.kernel).await?,
-                None => site.connect(&taker.escrow, &giver.ledger, &terms).await?,
-            };
+            let teller = site.connect(&taker.escrow, &giver.ledger, &terms).await?;
             taker.tellers.lock()[giver.actor.kernel] = Some((giver.life, teller));
         }
         Ok(())
@@ -271,7 +259,7 @@ impl Storm {
             peers: (0..KERNELS).map(peer).collect(),
             differences_found: status.counters.table_differences,
             // Three roots, a desk and the escrow's witness, and then a teller, or a mandate and a teller for each kernel.
-            standing_objects: 5 + if self.begins_earlier { 1 } else { 2 * KERNELS as u64 },
+            standing_objects: 5 + 2 * KERNELS as u64,
         })
     }
 }

@@ -1,0 +1,150 @@
+//! Asking the ledgers what they have of an ID, and matching that with a settlement's legs one for one.
+//!
+//! Every connected ledger is asked, since an earlier settlement under the ID may have had legs at others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, Posting};
+use crate::{Mandate, MandateCalls, Recalled, Trace, ledger::Earlier};
+
+#[record]
+pub(super) struct Inquiry {
+    /// One for each ledger that was asked.
+    pub answers: Vec<Promise<Recalled>>,
+    /// The place among those of each leg's ledger, if that could be asked.
+    sources: Vec<Option<usize>>,
+}
+
+#[derive(Default)]
+pub(super) struct Findings {
+    /// For each leg, the place under which its ledger has it.
+    pub places: Vec<Option<u32>>,
+    /// How many of those are applied, and how many on hold.
+    pub applied: usize,
+    pub held: usize,
+    /// Some were matched only by their ledger, since their entries are pruned.
+    pub pruned: bool,
+    /// Some could be another escrow's.
+    pub unnamed: bool,
+    /// A ledger has a leg of the ID that is none of these.
+    pub has_others: bool,
+    pub has_paid_others: bool,
+    /// Some leg's ledger has answered, and does not have it.
+    pub lacks_some: bool,
+    /// Why a leg's ledger has not answered.
+    pub silence: Option<String>,
+    /// The refusal of one that has no `recall`.
+    pub too_old: Option<String>,
+}
+
+impl Findings {
+    pub fn is_paid(&self) -> bool {
+        self.applied == self.places.len()
+    }
+
+    /// The legs' places, if all were found and they leave no gap.
+    pub fn all_places(&self) -> Option<Vec<u32>> {
+        let places: Vec<u32> = self.places.iter().copied().collect::<Option<_>>()?;
+        let distinct: BTreeSet<_> = places.iter().copied().collect();
+        distinct.into_iter().eq(0..places.len() as u32).then_some(places)
+    }
+}
+
+impl Escrow {
+    /// `ledgers` has each leg's.
+    pub(super) fn ask_ledgers(
+        &self,
+        id: &str,
+        legs: &[Posting],
+        ledgers: &[Option<Ref<Mandate>>],
+    ) -> Inquiry {
+        let (mut asked, mut places) = (Vec::new(), BTreeMap::new());
+        let mut place_of = |ledger: Ref<Mandate>| {
+            *places.entry(ledger.fingerprint()).or_insert_with(|| {
+                asked.push((ledger, Vec::new()));
+                asked.len() - 1
+            })
+        };
+        let sources: Vec<_> = ledgers.iter().map(|ledger| ledger.map(&mut place_of)).collect();
+        self.ledgers.iter().for_each(|(_, connected)| _ = place_of(connected.mandate));
+        for (leg, source) in legs.iter().zip(&sources) {
+            source.inspect(|&source| asked[source].1.push((leg.account, leg.amount)));
+        }
+        let answers = asked.iter().map(|(ledger, terms)| ledger.recall(id, &self.name, terms)).collect();
+        Inquiry { answers, sources }
+    }
+}
+
+impl Inquiry {
+    /// Those of the legs' own ledgers, which come first.
+    pub fn own_answers(&self) -> &[Promise<Recalled>] {
+        &self.answers[..self.sources.iter().flatten().max().map_or(0, |last| last + 1)]
+    }
+
+    pub fn findings(&self, legs: &[Posting]) -> Findings {
+        let answers: Vec<_> = self.answers.iter().map(|answer| answer.settled()).collect();
+        // One ledger may answer through several mandates, each with the terms that it was asked about.
+        let mut traces = BTreeMap::<_, Trace>::new();
+        for Recalled { ledger, legs } in answers.iter().flatten().flatten() {
+            for trace in legs {
+                let known = traces.entry((*ledger, trace.leg)).or_insert(*trace);
+                known.terms = known.terms.or(trace.terms);
+            }
+        }
+        let mut unmatched = BTreeMap::<_, Vec<Trace>>::new();
+        for ((ledger, _), trace) in traces.into_iter().rev() {
+            let is_pruned = matches!(trace.earlier, Earlier::Pruned(_));
+            let terms = trace.terms.filter(|_| trace.legs.is_none_or(|count| count as usize == legs.len()));
+            unmatched.entry((ledger, terms, is_pruned)).or_default().push(trace);
+        }
+        let mut found = Findings::default();
+        for (leg, source) in legs.iter().zip(&self.sources) {
+            let trace = match source.map(|source| &answers[source]) {
+                Some(Some(Ok(Recalled { ledger, .. }))) => {
+                    let mut take = |terms, is_pruned| unmatched.get_mut(&(*ledger, terms, is_pruned))?.pop();
+                    let trace = take(Some((leg.account, leg.amount)), false).or_else(|| take(None, true));
+                    found.lacks_some |= trace.is_none();
+                    trace
+                }
+                Some(answer) => {
+                    found.note_silence(leg.leg, answer.as_ref().and_then(|answer| answer.as_ref().err()));
+                    None
+                }
+                None => None,
+            };
+            found.note(trace);
+        }
+        for other in unmatched.into_values().flatten() {
+            found.has_others = true;
+            found.has_paid_others |= !matches!(other.earlier, Earlier::Held(_));
+        }
+        found
+    }
+}
+
+impl Findings {
+    fn note(&mut self, trace: Option<Trace>) {
+        self.places.push(trace.map(|trace| trace.leg));
+        self.unnamed |= trace.is_some_and(|trace| !trace.named);
+        match trace.map(|trace| trace.earlier) {
+            None => {}
+            Some(Earlier::Held(_)) => self.held += 1,
+            Some(earlier) => {
+                self.applied += 1;
+                self.pruned |= matches!(earlier, Earlier::Pruned(_));
+            }
+        }
+    }
+
+    fn note_silence(&mut self, leg: u32, error: Option<&Error>) {
+        match error {
+            Some(error) if error.code() == Some(Code::NoSuchMethod) => {
+                self.too_old = Some(format!("leg {leg}: its ledger must be upgraded"));
+            }
+            Some(error) => self.silence = Some(format!("leg {leg}: {error}")),
+            None => self.silence = Some(format!("leg {leg}: no answer")),
+        }
+    }
+}

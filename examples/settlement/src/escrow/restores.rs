@@ -1,0 +1,79 @@
+//! What `connect` means for a restore, since it is the first step after any.
+//!
+//! A restored ledger is put right from `outcomes`, which is read after that `connect`. So a settlement that was open at
+//! a `connect` must not commit later on a hold that was lost, and checks its holds first. The escrow's kernel knows by
+//! then which have broken, so silence means that a hold stands.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, Run, Status, book::Verdict};
+use crate::HoldCalls;
+
+const UNRECONCILED: Alarm = Alarm::new(
+    "unreconciled",
+    "The escrow was restored or replaced, so it cannot list the legs that a ledger has lost. Check that each \
+     settlement adds up in the ledgers' statements, as docs/operations.md shows, and then call `reconciled`.",
+);
+
+/// How long a commit waits for a ledger to say that its hold is still open.
+const CHECK_PATIENCE: Duration = Duration::from_secs(1);
+
+#[record(packed)]
+#[derive(Default)]
+pub(super) struct Restores {
+    connections: u64,
+    /// The newest settlement at the last of them.
+    connected_after: u64,
+    /// The history in which the operator has checked the statements.
+    reconciled_in: u64,
+}
+
+impl Escrow {
+    pub(super) fn note_connection(&mut self) {
+        self.restores.connections += 1;
+        self.restores.connected_after = self.counts.admitted;
+        if self.may_have_forgotten() && self.restores.reconciled_in != incarnation() {
+            UNRECONCILED.raise("escrow");
+        }
+    }
+
+    pub(super) fn note_reconciled(&mut self) {
+        self.restores.reconciled_in = incarnation();
+        UNRECONCILED.clear("escrow");
+    }
+
+    pub(super) fn connections(&self) -> u64 {
+        self.restores.connections
+    }
+
+    pub(super) fn must_check(&self, number: u64, checked: Option<u64>) -> bool {
+        number <= self.restores.connected_after && checked != Some(self.connections())
+    }
+}
+
+#[tails]
+impl Run {
+    /// For a settlement that has all its holds, but cannot simply commit.
+    pub async fn check_holds(self, this: Ref<Escrow>, timeout_ms: u64) -> Result<Status> {
+        if self.incarnation != incarnation() {
+            return self.conclude(this, Verdict::Commit).await;
+        }
+        let checked = this.read(Escrow::connections);
+        let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.is_open()).collect();
+        _ = timeout(CHECK_PATIENCE, join_all(&answers)).await;
+        for (leg, answer) in answers.iter().enumerate() {
+            let loss = match answer.settled() {
+                Some(Ok(false)) => "its ledger's operator has ended its hold".to_owned(),
+                Some(Err(error)) if is_broken(&error) => format!("its hold was lost: {error}"),
+                _ => continue,
+            };
+            return self.refund(this, format!("leg {leg}: {loss}")).await;
+        }
+        tail!(Escrow::decide(this, self, timeout_ms, Some(checked)))
+    }
+}
+
+/// A ledger of version 0.4 has no `is_open`, and shows that the hold is there by saying so.
+fn is_broken(error: &Error) -> bool {
+    !error.is_backpressure() && error.code() != Some(Code::NoSuchMethod)
+}

@@ -1,0 +1,128 @@
+//! An operator's ruling on a leg in doubt. It cannot contradict the settlement's outcome, and the ruling that sets an
+//! outcome cannot contradict the ledgers.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Doubt, Escrow, Label, LegId, LegResolution, PATIENCE, Record,
+    book::{Found, IN_DOUBT},
+    recall::{Findings, Inquiry},
+};
+use crate::{Decision, HoldCalls};
+
+pub(super) async fn resolve(
+    this: Ref<Escrow>,
+    key: LegId,
+    decision: Decision,
+    note: String,
+) -> Result<LegResolution> {
+    let inquiry = this.read(|escrow| escrow.inquire_before_ruling(&key));
+    if let Some(inquiry) = &inquiry {
+        _ = timeout(PATIENCE, join_all(&inquiry.answers)).await;
+    }
+    let Some(attempt) = this.update(|escrow| escrow.rule(&key, decision, &note, inquiry.as_ref()))? else {
+        return Ok(this.update(|escrow| escrow.confirm_ruling(&key, false)));
+    };
+    let applied = matches!(timeout(PATIENCE, attempt).await, Ok(Ok(())));
+    Ok(this.update(|escrow| escrow.confirm_ruling(&key, applied)))
+}
+
+impl Findings {
+    fn allow(&self, id: &str, decision: Decision) -> Result<()> {
+        // These legs may be a changed repeat, which shares some with the settlement that was paid.
+        let is_begun = self.applied > 0 && !self.has_paid_others;
+        if decision == Decision::Release {
+            ensure!(
+                !self.is_paid() && !is_begun,
+                "a ledger has applied a leg of `{id}`, so it was committed"
+            );
+        } else if !self.is_paid() {
+            ensure!(
+                !self.has_paid_others,
+                "the ledgers have applied other legs under `{id}`, so release these"
+            );
+            ensure!(is_begun || !self.lacks_some, "no leg of `{id}` was applied, and one is not on hold");
+            let has_moved = (0..).zip(&self.places).any(|(own, place)| place.is_some_and(|it| it != own));
+            ensure!(
+                !has_moved || self.all_places().is_some(),
+                "the ledgers have `{id}` with its legs in another order; put every leg right there first"
+            );
+        }
+        match &self.silence {
+            Some(silence) if !(is_begun && decision == Decision::Commit) => bail!(
+                "a ledger has not said what it has of `{id}` ({silence}); `connect` it again, or `disconnect` it if it \
+                 is gone for good"
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Escrow {
+    fn record_in_doubt(&self, key: &LegId) -> Option<(u64, Record)> {
+        match self.doubts.contains(key).then(|| self.find(&key.0))?? {
+            Found::Kept(number, record) => Some((number, record)),
+            Found::Pruned(_) => None,
+        }
+    }
+
+    fn inquire_before_ruling(&self, key: &LegId) -> Option<Inquiry> {
+        let (_, record) = self.record_in_doubt(key).filter(|(_, record)| record.decision().is_none())?;
+        let legs = record.postings();
+        let ledgers = legs.iter().map(|leg| match &leg.ledger {
+            Label::Connected(name) => self.ledgers.get(name).map(|connected| connected.mandate),
+            Label::Direct(_) => None,
+        });
+        Some(self.ask_ledgers(&key.0, &legs, &ledgers.collect::<Vec<_>>()))
+    }
+
+    /// Records an operator's decision and sends it to the hold, unless this repeats an earlier one.
+    fn rule(
+        &mut self,
+        key: &LegId,
+        decision: Decision,
+        note: &str,
+        inquiry: Option<&Inquiry>,
+    ) -> Result<Option<Promise<()>>> {
+        let Some((number, record)) = self.record_in_doubt(key) else {
+            let Some(earlier) = self.resolutions.get(key) else {
+                bail!("leg {} of `{}` is not in doubt", key.1, key.0)
+            };
+            ensure!(earlier.decision == decision, "this leg has been {}", earlier.decision.past_tense());
+            return Ok(None);
+        };
+        let (Doubt { id, leg, account, amount, .. }, hold) =
+            self.doubts.remove(key).expect("it was just found");
+        let mut places = None;
+        if let Some(outcome) = record.decision() {
+            ensure!(outcome == decision, "`{id}` has been {}, so this leg must be too", outcome.past_tense());
+        } else {
+            let found = inquiry.expect("an outcome is never taken back").findings(&record.postings());
+            found.allow(&id, decision)?;
+            places = found.all_places().filter(|_| decision == Decision::Commit && !found.pruned);
+        }
+        IN_DOUBT.clear(format_args!("{id} leg {leg}"));
+        self.change(number, &id, |record| {
+            places.inspect(|places| record.reorder(places));
+            record.in_doubt.retain(|&other| other != leg);
+            record.unconfirmed.push(leg);
+            record.decide((decision == Decision::Release).then_some(note));
+        });
+        let note = note.to_owned();
+        self.resolutions.insert(
+            key,
+            &LegResolution { id, leg, account, amount, decision, note, at: now(), applied: false },
+        );
+        Ok(Some(if decision == Decision::Commit { hold.commit(None) } else { hold.release(None) }))
+    }
+
+    fn confirm_ruling(&mut self, key: &LegId, applied: bool) -> LegResolution {
+        let mut resolution = self.resolutions.get(key).expect("resolutions are kept");
+        if applied {
+            resolution.applied = true;
+            self.resolutions.insert(key, &resolution);
+            self.change_by_id(&key.0, |record| record.unconfirmed.retain(|&other| other != key.1));
+        }
+        resolution
+    }
+}

@@ -1,0 +1,119 @@
+//! A settlement that waits for its `when`, perhaps for days. It is funded only while its holds stand, so it is also
+//! woken when one of them breaks, and after the escrow has been restored.
+
+use vatkeep_sdk::{
+    prelude::*,
+    serde::{Deserialize, Deserializer, de},
+};
+
+use super::{Escrow, Run, Status};
+use crate::SLICE_ROWS;
+
+/// A promise must have a deadline to outlast a restart. The call then opens another.
+const WAKER_LIFE: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A value that is never looked at, since a client could make it too long to read in a crank. A promise of it that
+/// is fulfilled gives an error with no code.
+pub(super) struct Unread;
+
+impl<'de> Deserialize<'de> for Unread {
+    fn deserialize<D: Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        Err(de::Error::custom("it is not read"))
+    }
+}
+
+fn verdict(when: Promise) -> Option<Result<()>> {
+    let rejection = when.cast::<Unread>().settled()?.err().filter(|error| error.code().is_some());
+    Some(rejection.map_or(Ok(()), Err))
+}
+
+pub(super) fn fingerprint(when: Promise) -> u64 {
+    when.cast::<Ref>().pipeline().fingerprint()
+}
+
+#[record]
+pub(super) struct Waiting {
+    history: u64,
+    when: Promise,
+    /// Takes the reason why it cannot commit.
+    waker: Resolver<String>,
+}
+
+/// Watches one leg's hold. Only the kernel ever holds it.
+#[object(compact)]
+pub struct Lookout {
+    escrow: Ref<Escrow>,
+    number: u64,
+    leg: u32,
+}
+
+#[methods]
+impl Lookout {
+    #[on_broken]
+    fn hold_lost(&mut self, _hold: Ref, error: Error) {
+        if let Some(waker) = self.escrow.read(|escrow| escrow.waiting.get(&self.number).map(|it| it.waker)) {
+            waker.fulfil(format!("leg {}: its hold was lost: {error}", self.leg));
+        }
+    }
+}
+
+impl Escrow {
+    /// Whether a settlement's holds were made in this history. A call that version 0.4 began has left no note.
+    pub(super) fn trusts_holds(&self, number: u64) -> bool {
+        self.waiting.get(&number).map_or(self.counts.born, |waiting| waiting.history) == incarnation()
+    }
+
+    pub(super) fn has_open_when(&self, number: u64) -> bool {
+        self.waiting.get(&number).is_some_and(|waiting| verdict(waiting.when).is_none())
+    }
+
+    /// Wakes a slice of the calls that began in another history, which come first. Returns whether that was all.
+    pub(super) fn wake_restored(&mut self) -> bool {
+        let restored = self.waiting.iter().take_while(|(_, waiting)| waiting.history != incarnation());
+        let restored: Vec<_> = restored.take(SLICE_ROWS).collect();
+        for (number, Waiting { waker, .. }) in &restored {
+            waker.fulfil("the escrow was restored".to_owned());
+            self.waiting.remove(number);
+        }
+        restored.len() < SLICE_ROWS
+    }
+}
+
+#[tails]
+impl Run {
+    /// Wakes for each answer, so that a leg that is declined frees the others however long the condition takes.
+    pub async fn await_condition(self, this: Ref<Escrow>, when: Promise, timeout_ms: u64) -> Result<Status> {
+        let (mut open, mut holds) = (vec![when.cast::<Unread>()], Vec::new());
+        for leg in &self.legs {
+            match leg.hold.settled() {
+                None => open.push(leg.hold.cast()),
+                Some(Ok(hold)) => holds.push(hold),
+                Some(Err(_)) => tail!(Escrow::decide(this, self, timeout_ms, None::<u64>)),
+            }
+        }
+        match verdict(when) {
+            Some(Ok(())) => tail!(Escrow::decide(this, self, timeout_ms, None::<u64>)),
+            Some(Err(error)) => return self.refund(this, format!("the condition failed: {error}")).await,
+            None if self.incarnation != incarnation() => return self.refund(this, String::new()).await,
+            None => {}
+        }
+        let (woken, waker) = Promise::<String>::open_until(now() + WAKER_LIFE);
+        this.update(|escrow| {
+            escrow.waiting.insert(&self.number, &Waiting { history: self.incarnation, when, waker });
+            if open.len() == 1 {
+                escrow.mark_funded(&self);
+                // A hold that has broken already is reported at once.
+                for (leg, hold) in (0..).zip(&holds) {
+                    hold.watch(Ref::new(Lookout { escrow: this, number: self.number, leg }));
+                }
+            }
+        });
+        open.push(woken.cast());
+        _ = first(&open).await;
+        this.update(|escrow| _ = escrow.waiting.remove(&self.number));
+        if let Some(Ok(reason)) = woken.settled() {
+            return self.refund(this, reason).await;
+        }
+        tail!(Escrow::await_condition(this, self, when, timeout_ms))
+    }
+}

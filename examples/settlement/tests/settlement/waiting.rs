@@ -1,0 +1,102 @@
+//! Settlements that wait for a `when`.
+
+use std::time::Duration;
+
+use super::{
+    conditions::{Conditions, ConditionsCalls},
+    *,
+};
+
+impl<'w> Market<'w> {
+    /// Funds `x`, on a condition that is kept at `kernel`.
+    fn fund(&self, kernel: Kernel) -> (Remote<'w, Conditions>, Pending<'w, Status>) {
+        let keeper = self.world.deploy::<Conditions>(kernel, "keeper", conditions::run, ());
+        let when = Some(keeper.open().wait().unwrap().0);
+        let settling = self.escrow.settle(Settlement { when, ..self.swap("x", 250) });
+        self.world.run();
+        assert!(self.status().funded);
+        (keeper, settling)
+    }
+
+    fn status(&self) -> Status {
+        self.escrow.status("x").wait().unwrap().unwrap()
+    }
+}
+
+#[test]
+fn the_value_of_a_condition_is_not_read_however_long() {
+    let world = sandboxed();
+    let market = Market::built(&world);
+    let (keeper, settling) = market.fund(market.hub);
+    assert_eq!(keeper.fulfil(vec![1; 2_000_000]).wait(), Ok(true));
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+}
+
+#[test]
+fn any_number_of_settlements_may_share_a_condition() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+    let when = Some(keeper.open().wait().unwrap().0);
+    let settle = |id: u32| {
+        let settling = market.escrow.settle(Settlement { when, ..market.swap(&id.to_string(), 0) });
+        world.run();
+        settling
+    };
+    let settling: Vec<_> = (0..1100).map(settle).collect();
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    settling.into_iter().for_each(|it| assert_eq!(it.wait().unwrap().outcome, Outcome::Committed));
+}
+
+#[test]
+fn a_settlement_whose_hold_is_lost_is_refunded_at_once() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backup = world.backup(market.banks[0]);
+    market.fund(market.hub);
+    world.restore(market.banks[0], &backup);
+    world.advance(Duration::from_secs(1));
+    let status = market.status();
+    assert_eq!((status.outcome, status.funded, market.open_holds(1)), (Outcome::Refunded, false, 0));
+}
+
+#[test]
+fn a_restored_escrow_calls_nothing_funded_and_lists_it_without_waiting_for_the_condition() {
+    for is_local in [false, true] {
+        let world = World::new();
+        let mut market = Market::native(&world);
+        let beside = world.deploy::<Ledger>(market.hub, "ledger", ledger::run, ());
+        beside.open_accounts(1, 2, OPENING, None).wait().unwrap();
+        let connect =
+            move |escrow: Remote<'_, Escrow>| escrow.connect("beside", beside.reference().cast()).wait();
+        if is_local {
+            market.tellers = [connect(market.escrow).unwrap(); 2];
+        }
+        market.fund(market.hub);
+        world.restore(market.hub, &world.backup(market.hub));
+        assert!(!market.status().funded);
+        if is_local {
+            connect(market.escrow).unwrap();
+        }
+        world.run();
+        assert_eq!(market.status().in_doubt, [0, 1]);
+    }
+}
+
+#[test]
+fn a_settlement_may_be_repeated_from_another_kernel_after_its_condition_has_settled() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let keeper = world.deploy::<Conditions>(market.banks[0], "keeper", conditions::run, ());
+    let settlement = Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap("x", 250) };
+    let desk = market.escrow.desk().wait().unwrap();
+    let settling = keeper.relay(desk, &settlement);
+    world.run();
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    let paid = settling.wait().unwrap();
+    world.advance(Duration::from_secs(5));
+    assert_eq!(keeper.relay(desk, &settlement).wait(), Ok(paid.clone()));
+
+    let other = Settlement { when: Some(keeper.open().wait().unwrap().0), ..settlement };
+    assert_eq!(keeper.relay(desk, other).wait().unwrap_err().data(), Some(paid));
+}
