@@ -150,6 +150,7 @@ fn peer_address(operator: &Operator, addresses: &[String], number: u64) -> Optio
 async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     wanted.sort_by_key(|copy| copy.number);
     let (mut config, mut roster) = (operator.config.clone(), operator.roster()?);
+    let old_roster = roster.clone();
     let before = config.copies.take();
     let this = before.as_ref().map_or(1, |copies| copies.this);
     ensure!(
@@ -164,8 +165,6 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
         })?
         .place;
     let was = before.iter().flat_map(|copies| &copies.members);
-    let stay = wanted.iter().filter(|copy| was.clone().any(|member| member.number == copy.number)).count();
-    ensure!(before.is_none() || stay >= 2, "replace one copy at a time");
     let leaving =
         was.clone().map(|member| member.number).find(|old| wanted.iter().all(|it| it.number != *old));
 
@@ -202,8 +201,12 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     };
     member.addresses = addresses;
     config.copies = Some(Copies { this, listen, members });
+    Copies::check_change(operator.config.copies.as_ref(), config.copies.as_ref())?;
     config.save(&operator.dir.config_path())?;
-    operator.save_roster(&roster).await?;
+    if let Err(refusal) = operator.save_roster(&roster).await {
+        operator.config.save(&operator.dir.config_path())?;
+        return operator.save_roster(&old_roster).await.and(Err(refusal));
+    }
     eprintln!(
         "Run this at every other copy that stays, make each new one with `vatkeep copies prepare`,\n\
          and send the other members `vatkeep member card`."

@@ -105,7 +105,7 @@ pub async fn stop(operator: &Operator) -> Result<()> {
     operator.output.done("Stopped.")
 }
 
-pub async fn backup(operator: &Operator, to: &Path) -> Result<()> {
+pub async fn backup(operator: &Operator, to: &Path, consent: Consent) -> Result<()> {
     let command = NodeCommand::Backup { to: std::path::absolute(to)? };
     let describe = async || format!("copying a store of {}", size(bytes_in(&operator.dir.store_path())));
     if let Ok(info) = operator.admin.info().await {
@@ -122,6 +122,9 @@ pub async fn backup(operator: &Operator, to: &Path) -> Result<()> {
         );
     } else {
         ensure!(!stopped(operator).and_then(|_lock| is_empty(operator))?, "the store is empty");
+        if operator.config.copies.is_some() {
+            consent.ask("This copy is stopped, so it may lack what the other two have confirmed. If one leads, back up there.")?;
+        }
         let (dir, to) = (operator.dir.clone(), to.to_owned());
         let copy = tokio::task::spawn_blocking(move || vatkeep_node::backup_stopped(&dir, &to));
         with_progress(copy, describe).await??;
@@ -177,7 +180,8 @@ impl Restore {
         );
         if operator.config.copies.is_some() {
             eprintln!(
-                "Restore only this copy. Start the other two with empty stores, and they are filled from it."
+                "Restore only this copy. Start the other two with empty stores, and they are filled from it.\n\
+                 To go back to one copy instead, delete `[copies]` and each `[[copies.member]]` from kernel.toml."
             );
         }
         operator.output.done("Restored.")
@@ -208,7 +212,10 @@ impl IncarnationVerb {
         let Self::New(consent) = self else {
             ensure!(operator.dir.has_pending_incarnation()?, "no new incarnation is pending");
             operator.dir.cancel_new_incarnation()?;
-            return operator.output.done("The next start carries on from the store.");
+            return operator.output.done(match operator.config.copies {
+                Some(_) => "This copy's request is gone. Do this at every copy before you start any: one request is enough.",
+                None => "The next start carries on from the store.",
+            });
         };
         let state = match is_empty(operator)
             .context("the store cannot be read; `restore` a backup, or move it away")?

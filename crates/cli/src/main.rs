@@ -121,7 +121,11 @@ enum Command {
     #[command(subcommand)]
     Copies(copies::CopiesVerb),
     /// Copy the kernel's store to a new file, while it runs or is stopped
-    Backup { to: PathBuf },
+    Backup {
+        to: PathBuf,
+        #[command(flatten)]
+        consent: output::Consent,
+    },
     /// Put a backup in place of a stopped kernel's store
     Restore(kernel::Restore),
     /// Start again after a disk was lost or went back in time
@@ -193,7 +197,7 @@ impl Command {
             Self::Member(verb) => verb.run(&operator()?).await?.into(),
             Self::Key(verb) => verb.run(&owner()?).await?.into(),
             Self::Copies(verb) => verb.run(&operator()?).await?.into(),
-            Self::Backup { to } => kernel::backup(&owner()?, &to).await?.into(),
+            Self::Backup { to, consent } => kernel::backup(&owner()?, &to, consent).await?.into(),
             Self::Restore(restore) => restore.run(&owner()?)?.into(),
             Self::Incarnation(verb) => verb.run(&owner()?)?.into(),
         })

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use vatkeep_store::{Disk, Error, Options, Result, SimDisk, Store};
+use vatkeep_store::{Disk, Entries, Entry, Error, Options, Result, SimDisk, Store};
 
 use crate::{
     Config, Output, Status, Trouble,
@@ -60,6 +60,7 @@ pub(crate) struct Context {
     pub notice: (u64, Bytes),
     pub syncs: Times,
     pub in_hand: InHand,
+    pub has_certificate_expired: bool,
     pub unfit_until_tick: u64,
     /// What this copy had promised when its store failed, until it promises more.
     pub pledge: Option<Pledge>,
@@ -117,7 +118,7 @@ pub struct Core {
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Lane {
     Sync,
-    /// Checkpoints, and the reading of one for another copy.
+    /// Checkpoints, and the reading of one, or of old entries, for another copy.
     Maintain,
 }
 
@@ -129,8 +130,14 @@ pub struct Job {
     began_us: u64,
     store: Store,
     mark: u64,
-    reading: Option<Reading>,
+    reading: Option<Read>,
     has_traffic: bool,
+}
+
+/// For another copy.
+enum Read {
+    Piece(Reading),
+    Entries(Entries, Vec<Entry>),
 }
 
 #[must_use]
@@ -142,14 +149,17 @@ pub struct Done {
 impl Job {
     /// It reads a piece of a checkpoint, which would take the disk and the network from records that someone awaits.
     pub fn competes_with_traffic(&self) -> bool {
-        self.reading.is_some() && self.has_traffic
+        matches!(self.reading, Some(Read::Piece(_))) && self.has_traffic
     }
 
     pub fn run(mut self) -> Done {
         let result = match (self.lane, &mut self.reading) {
             (Lane::Sync, _) => self.store.sync().map(|_| false),
             (Lane::Maintain, None) => self.store.maintain(),
-            (Lane::Maintain, Some(reading)) => reading.run().map(|()| false),
+            (Lane::Maintain, Some(Read::Piece(reading))) => reading.run().map(|()| false),
+            (Lane::Maintain, Some(Read::Entries(unread, read))) => {
+                unread.try_for_each(|entry| entry.map(|entry| read.push(entry))).map(|()| false)
+            }
         };
         Done { job: self, result }
     }
@@ -174,6 +184,7 @@ impl Core {
             notice: Default::default(),
             syncs: Times::default(),
             in_hand: InHand::default(),
+            has_certificate_expired: false,
             unfit_until_tick: 0,
             pledge: None,
             held: None,
@@ -221,6 +232,11 @@ impl Core {
     /// Call it before each tick.
     pub fn watch_kernel(&mut self, in_hand: InHand) {
         self.context.in_hand = in_hand;
+    }
+
+    /// No client could use this copy then, so it leaves the lead to another.
+    pub fn watch_certificate(&mut self, has_expired: bool) {
+        self.context.has_certificate_expired = has_expired;
     }
 
     /// However late it is called, it counts as on time: a copy that was paused must not blame the others.
@@ -286,6 +302,7 @@ impl Core {
             self.context.held = Some(running.held());
             self.context.pledge = running.pledge().or(self.context.pledge);
             running.stop(&mut self.context, &error);
+            running.store().close(error.clone());
         }
         self.context.config.trusted &= !error.is_lasting();
         self.retry_tick = self.context.tick + RETRY_TICKS;
@@ -359,7 +376,9 @@ impl Core {
         let Some(running) = self.running.as_ref().filter(|_| !self.busy[lane as usize]) else { return false };
         match lane {
             Lane::Sync => running.wants_sync(),
-            Lane::Maintain => running.wants_piece() || self.wants_maintenance(running),
+            Lane::Maintain => {
+                running.wants_entries() || running.wants_piece() || self.wants_maintenance(running)
+            }
         }
     }
 
@@ -375,7 +394,9 @@ impl Core {
             let is_their_turn =
                 self.pieces_since_maintenance < PIECES_PER_MAINTENANCE && self.pieces_turn_us > 0;
             if is_their_turn || !self.wants_maintenance(running) {
-                reading = self.running.as_mut()?.next_reading(&self.context);
+                let (running, context) = (self.running.as_mut()?, &self.context);
+                reading = running.next_entries(context).map(|unread| Read::Entries(unread, Vec::new()));
+                reading = reading.or_else(|| running.next_reading(context).map(Read::Piece));
             }
             self.pieces_since_maintenance =
                 if reading.is_some() { self.pieces_since_maintenance + 1 } else { 0 };
@@ -417,7 +438,8 @@ impl Core {
                     running.stand_by(context);
                 }
                 (Lane::Maintain, None, moved) => running.maintained(context, moved),
-                (Lane::Maintain, Some(reading), _) => running.send_piece(context, reading),
+                (Lane::Maintain, Some(Read::Piece(reading)), _) => running.send_piece(context, reading),
+                (Lane::Maintain, Some(Read::Entries(_, read)), _) => running.send_entries(read),
             }
             Ok(())
         });

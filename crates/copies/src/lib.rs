@@ -37,7 +37,7 @@ pub struct Config {
     /// The copies that there should be. The leader adds and removes copies until that is so, but removes none
     /// unless at least three are wanted.
     pub wanted: Vec<u64>,
-    /// This copy may begin from an empty store, if all the others are empty too. Set it on one copy at most.
+    /// This copy may begin from an empty store, if all the others are empty too. Of several, the lowest number does.
     pub may_found: bool,
     /// This process has served from the store until now, as the kernel's only copy.
     pub trusted: bool,

@@ -11,7 +11,7 @@ use crate::{
     Trouble,
     core::BEATS_PER_TICK,
     measures::Times,
-    message::{Body, Envelope, Lineage, Pledge, Report, Stamp, VERSION, Vitals},
+    message::{Body, Envelope, Lineage, Pledge, Report, Stamp, Standing, VERSION, Vitals},
 };
 
 /// A copy that has been silent for this long is reported as unreachable.
@@ -87,6 +87,10 @@ impl Link {
 
     pub fn vitals(&self) -> Option<&Vitals> {
         self.report.as_ref()?.vitals.as_ref()
+    }
+
+    pub fn standing(&self) -> Option<Standing> {
+        self.report.as_ref()?.standing
     }
 
     pub fn trouble(&self) -> Option<Trouble> {

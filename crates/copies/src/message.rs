@@ -147,6 +147,8 @@ pub(crate) struct Report {
 pub(crate) struct Standing {
     /// See [`crate::Core::set_incarnation`].
     pub incarnation: Option<u64>,
+    /// See [`crate::Config::may_found`].
+    pub may_found: bool,
     /// The sender has the pledge of the receiver's present process.
     pub keeps_pledge: bool,
     /// A copy that lacks this entry has not caught up.

@@ -1,6 +1,6 @@
 //! The store, as the `raft` crate reads it.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, collections::BTreeSet};
 
 use raft::{
     GetEntriesContext, RaftState, StorageError,
@@ -13,6 +13,26 @@ pub(crate) struct RaftLog {
     pub initial: RaftState,
     /// The crate panics on a failed read, so the error waits here for the step to end.
     pub failure: RefCell<Option<Error>>,
+    /// Entries up to here may have left the operating system's cache. Heartbeats would wait for a read of them.
+    pub cold_through: u64,
+    /// So a job reads them: from each of these indexes, and with this last result.
+    pub wanted: RefCell<BTreeSet<u64>>,
+    pub fetched: Vec<Entry>,
+}
+
+impl RaftLog {
+    pub fn new(store: Store, initial: RaftState) -> Self {
+        let (failure, cold_through, wanted, fetched) = Default::default();
+        Self { store, initial, failure, cold_through, wanted, fetched }
+    }
+
+    fn fetched_entries(&self, first: u64, count: usize) -> raft::Result<Vec<eraftpb::Entry>> {
+        let Ok(place) = self.fetched.binary_search_by_key(&first, |entry| entry.position.index) else {
+            self.wanted.borrow_mut().insert(first);
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        };
+        Ok(self.fetched[place..].iter().take(count).cloned().map(to_raft).collect())
+    }
 }
 
 /// A change of members travels in the entry's context, because the crate owns the data of such an entry.
@@ -51,8 +71,12 @@ impl raft::Storage for RaftLog {
                 |index| self.store.outline(index).map(to_raft).ok_or(StorageError::Compacted.into());
             return (low..high).map(outline).collect();
         }
-        let entries = self.store.entries(low, high - 1, max_size.into().unwrap_or(u64::MAX));
-        let entries = entries.ok_or(StorageError::Compacted)?.map(|entry| entry.map(to_raft));
+        let most_bytes = max_size.into().unwrap_or(u64::MAX);
+        let entries = self.store.entries(low, high - 1, most_bytes).ok_or(StorageError::Compacted)?;
+        if low <= self.cold_through {
+            return self.fetched_entries(low, entries.len());
+        }
+        let entries = entries.map(|entry| entry.map(to_raft));
         entries.collect::<Result<_, _>>().map_err(|error| {
             self.failure.replace(Some(error));
             StorageError::LogTemporarilyUnavailable.into()

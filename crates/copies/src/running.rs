@@ -6,6 +6,7 @@
 
 mod comparing;
 mod electing;
+mod fetching;
 mod flow;
 mod handing_over;
 mod health;
@@ -130,7 +131,7 @@ fn new_node(store: Store, ballot: Ballot, history: &History, context: &Context) 
     let hard_state =
         HardState { term: ballot.term, vote: ballot.vote, commit: committed, ..Default::default() };
     let initial = RaftState::new(hard_state, history.current.conf_state());
-    let log = RaftLog { store, initial, failure: None.into() };
+    let log = RaftLog::new(store, initial);
     RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
         .expect("the settings are valid")
 }
@@ -242,6 +243,7 @@ impl Running {
             self.tick(context)?;
         }
         self.follow_request(context);
+        self.allow_for_ballot(context);
         self.watch_leader(context);
         self.send_saved_at_beat(context, beats);
         self.pulse(context, is_tick);
@@ -257,6 +259,7 @@ impl Running {
             return self.try_to_finish_listening(context);
         }
         self.note_commits(context);
+        self.age_entries();
         self.measure_traffic();
         self.fade_suspicion(context);
         self.health.fade(context.tick);
@@ -280,8 +283,13 @@ impl Running {
             return Ok(());
         }
         context.pledge = None;
+        // Saving the new term may hang, so the owner hears first that its kernel must stop. The next step goes on.
+        if self.tickets.as_ref().is_some_and(|tickets| tickets.term != self.node.raft.term) {
+            self.follow_role(context);
+            return Ok(());
+        }
         self.stand_if_due(context);
-        self.save_ballot()?;
+        self.save_ballot(context)?;
         while self.node.has_ready() {
             self.handle_ready(context)?;
         }
@@ -302,11 +310,12 @@ impl Running {
         Ok(())
     }
 
-    fn save_ballot(&mut self) -> Result<()> {
+    fn save_ballot(&mut self, context: &Context) -> Result<()> {
         let ballot = Ballot { lineage: self.lineage, term: self.node.raft.term, vote: self.node.raft.vote };
         if ballot != self.saved {
             self.store().save_ballot(encode(&ballot))?;
             self.saved = ballot;
+            self.watch.saved_at_us = Some(context.now_us);
         }
         Ok(())
     }

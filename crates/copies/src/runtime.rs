@@ -46,6 +46,8 @@ pub trait Post: Send + Sync {
     fn stand_by(&self, log: Option<(Store, u64)>);
     /// See [`Core::watch_kernel`].
     fn work_in_hand(&self) -> InHand;
+    /// See [`Core::watch_certificate`].
+    fn has_certificate_expired(&self) -> bool;
     /// Called within [`Copies::receive`], it runs `job` on that thread once no more messages are waiting. Called from
     /// elsewhere, it wakes a spare thread, which runs `job` and takes over the reading if the first is stuck.
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>);
@@ -385,6 +387,7 @@ impl Shared {
         let tick = |core: &mut Core| {
             self.empty_inbox(core);
             core.watch_kernel(self.post.work_in_hand());
+            core.watch_certificate(self.post.has_certificate_expired());
             core.tick(self.now_us());
             let last_status = &mut *self.last_status.lock();
             if last_status.0.elapsed() >= STATUS_GAP {

@@ -36,6 +36,7 @@ pub enum Trouble {
     Stuck,
     /// See [`crate::Core::step_aside`].
     Unfit,
+    Expired,
 }
 
 impl Trouble {
@@ -53,6 +54,7 @@ impl fmt::Display for Trouble {
             Self::Damaged => "its store is damaged",
             Self::Stuck => "its kernel is stuck",
             Self::Unfit => "its machine could not run a vat",
+            Self::Expired => "its certificate for clients has expired",
         })
     }
 }

@@ -29,7 +29,7 @@ impl vatkeep_gateway::Backend for Backend {
     }
 
     fn hindrance(&self, probe: bool) -> BoxFuture<Option<String>> {
-        if self.0.certificate.as_ref().is_some_and(|certificate| certificate.has_expired(self.0.now().wall)) {
+        if self.0.has_certificate_expired() {
             return Box::pin(async { Some("the clients' certificate has expired".into()) });
         }
         let (answerer, answer) = oneshot::channel();

@@ -154,6 +154,7 @@ impl Ends {
         let outlet = self.shared.outlets.open(to, pipe);
         tokio::select! {
             () = poll_fn(|context| outlet.poll_ended(context)) => {}
+            () = outlet.send_modules() => {}
             () = self.withdrawn(key) => {}
         }
         self.shared.outlets.close(to);

@@ -180,6 +180,19 @@ impl Copies {
         self.members.iter().map(|member| member.number).collect()
     }
 
+    /// A newcomer must hear from every member, and the removal of one that it cannot reach takes two that stay.
+    pub fn check_change(before: Option<&Self>, after: Option<&Self>) -> Result<()> {
+        let Some((before, after)) = before.map(Self::numbers).zip(after.map(Self::numbers)) else {
+            return Ok(());
+        };
+        let missing = |from: &[u64], of: &[u64]| of.iter().filter(|number| !from.contains(number)).count();
+        anyhow::ensure!(
+            missing(&after, &before).min(missing(&before, &after)) < 2,
+            "replace one copy at a time"
+        );
+        Ok(())
+    }
+
     fn check(&self) -> Result<(), Mistake> {
         for (index, member) in self.members.iter().enumerate() {
             let mistake =

@@ -53,6 +53,10 @@ impl vatkeep_copies::Post for Post {
         self.shared.mailbox.work_in_hand()
     }
 
+    fn has_certificate_expired(&self) -> bool {
+        self.shared.has_certificate_expired()
+    }
+
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
         self.readers.spawn(async { job() });
     }
@@ -73,7 +77,9 @@ impl Keeper {
             });
         };
         let numbers = config.numbers();
-        let may_found = numbers.iter().min() == Some(&config.this) && shared.dir.has_pending_incarnation()?;
+        // `init` leaves a request in every new directory, even one that is to be filled by the others.
+        let may_found = shared.dir.incarnation_to_end()?.is_some()
+            || (numbers.iter().min() == Some(&config.this) && shared.dir.has_pending_incarnation()?);
         let settings = vatkeep_copies::Config {
             may_found,
             trusted: was_alone,

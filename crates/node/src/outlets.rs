@@ -3,6 +3,8 @@
 //! Messages are queued under the copy's lock, which keeps their order, and are encrypted and written after it, by
 //! whichever thread queued them. Nothing here waits for a socket, or for another thread that is writing one.
 
+mod modules;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
@@ -11,6 +13,7 @@ use std::{
 
 use bytes::Bytes;
 
+use self::modules::{Backlog, keep_newest};
 use crate::{pipe::Pipe, shared::lock};
 
 pub(crate) const RAFT: u8 = 0;
@@ -18,8 +21,6 @@ pub(crate) const RAFT: u8 = 0;
 pub(crate) const MODULE: u8 = 1;
 /// Messages are dropped while this much is waiting for one copy.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// The newest modules that the leader has run are sent on each new connection, up to this much.
-const KEPT_MODULE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Default)]
 pub(crate) struct Outlets {
@@ -33,6 +34,7 @@ pub(crate) struct Outlet {
     queue: Mutex<Vec<(u8, Bytes)>>,
     /// Whoever lets go of it looks at the queue again.
     pipe: Mutex<Pipe>,
+    modules: Backlog,
 }
 
 impl Outlet {
@@ -55,6 +57,16 @@ impl Outlet {
         }
     }
 
+    /// It never ends.
+    pub async fn send_modules(&self) {
+        self.modules
+            .drain(|module| {
+                lock(&self.queue).push((MODULE, module));
+                self.flush();
+            })
+            .await
+    }
+
     /// Goes on with a write that was blocked. It is ready once the connection has ended.
     pub fn poll_ended(&self, context: &Context<'_>) -> Poll<()> {
         let mut pipe = lock(&self.pipe);
@@ -73,8 +85,11 @@ impl Outlet {
 impl Outlets {
     pub fn open(&self, to: u64, pipe: Pipe) -> Arc<Outlet> {
         let modules = lock(&self.modules);
-        let queue = Mutex::new(modules.iter().map(|module| (MODULE, module.clone())).collect());
-        let outlet = Arc::new(Outlet { queue, pipe: Mutex::new(pipe) });
+        let outlet = Arc::new(Outlet {
+            queue: Mutex::default(),
+            pipe: Mutex::new(pipe),
+            modules: Backlog::new(modules.clone()),
+        });
         lock(&self.by_number).insert(to, outlet.clone());
         outlet
     }
@@ -99,18 +114,15 @@ impl Outlets {
         outlet.inspect(|outlet| outlet.flush());
     }
 
-    /// Has the other copies compile a module that the leader is about to run. It goes out with the next message.
+    /// Has the other copies compile a module that the leader is about to run.
     pub fn share_module(&self, module: &[u8]) {
         let mut modules = lock(&self.modules);
         if modules.iter().all(|kept| kept != module) {
             let module = Bytes::copy_from_slice(module);
             for outlet in lock(&self.by_number).values() {
-                lock(&outlet.queue).push((MODULE, module.clone()));
+                outlet.modules.push(module.clone());
             }
-            modules.push_back(module);
-            while modules.iter().map(Bytes::len).sum::<usize>() > KEPT_MODULE_BYTES {
-                modules.pop_front();
-            }
+            keep_newest(&mut modules, module);
         }
     }
 }

@@ -132,6 +132,10 @@ impl Shared {
         self.is_serving.load(Relaxed)
     }
 
+    pub fn has_certificate_expired(&self) -> bool {
+        self.certificate.as_ref().is_some_and(|certificate| certificate.has_expired(self.now().wall))
+    }
+
     pub fn members(&self) -> Arc<Members> {
         self.members.borrow().clone()
     }
@@ -149,20 +153,21 @@ impl Shared {
         lock(&self.alarms).set(condition, text);
     }
 
-    /// Reads the roster, the key and `[copies]` again. If any is wrong, the old ones stay in force. This blocks.
+    /// Reads the roster, the key and `[copies]` again. What is wrong leaves the old in force. This blocks.
     pub fn reload(&self) -> Result<()> {
         // Held throughout, so that a slow reload cannot put back what a later one withdrew.
         static RELOADING: Mutex<()> = Mutex::new(());
         let _one_at_a_time = lock(&RELOADING);
         self.refresh_certificate();
-        let read = || -> Result<_> {
-            let copies = self.read_copies()?;
-            self.reload_roster(&Config { copies: copies.clone(), ..self.config.clone() })?;
-            Ok(copies)
+        let alarm = |what, error: &_| {
+            self.alarm(Condition::Roster, Some(format!("the last reload {what}: {error:#}")))
         };
-        let copies = read().inspect_err(|error| {
-            self.alarm(Condition::Roster, Some(format!("the last reload changed nothing: {error:#}")));
-        })?;
+        let (read, before) = (self.read_copies(), lock(&self.copies).clone());
+        // A key must be withdrawn, whatever is wrong with kernel.toml.
+        let copies = read.as_ref().map_or(before, Clone::clone);
+        self.reload_roster(&Config { copies, ..self.config.clone() })
+            .inspect_err(|error| alarm("changed nothing", error))?;
+        let copies = read.inspect_err(|error| alarm("took in only the roster", error))?;
         if std::mem::replace(&mut *lock(&self.copies), copies.clone()) != copies
             && let Some(copies) = copies
         {
@@ -180,6 +185,7 @@ impl Shared {
 
     fn read_copies(&self) -> Result<Option<Copies>> {
         let copies = self.dir.config()?.copies;
+        Copies::check_change(lock(&self.copies).as_ref(), copies.as_ref())?;
         let place = |copies: &Option<Copies>| copies.as_ref().map(|copies| (copies.this, copies.listen));
         match (place(&lock(&self.copies)), place(&copies)) {
             // The port is tried now, while a mistake can still be refused.

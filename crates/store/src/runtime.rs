@@ -172,6 +172,9 @@ impl Solo {
                     reported = None;
                     let served = serve(store.clone(), &its_bell, &events);
                     reached = store.durable();
+                    store.close(
+                        served.clone().err().unwrap_or(std::io::Error::other("the store was closed").into()),
+                    );
                     served
                 });
                 let Err(error) = result else { return };

@@ -226,6 +226,11 @@ impl Store {
         self.0.log.commit(index);
     }
 
+    /// Call it before the files are opened again. The next store reuses pages that this one may still be reading.
+    pub fn close(&self, why: Error) {
+        self.0.failure.get_or_init(|| why);
+    }
+
     /// Runs a step whose failure leaves the disk's contents unknown.
     fn guard<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {
         if let Some(failure) = self.0.failure.get() {

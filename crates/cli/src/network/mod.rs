@@ -107,6 +107,7 @@ impl Apply {
         };
         let config = file.configure(kernel, copy, &operator.config);
         let config = config.with_context(|| format!("the file gives {} no copy {copy}", kernel.name))?;
+        vatkeep_node::Copies::check_change(operator.config.copies.as_ref(), config.copies.as_ref())?;
         if config.copies.is_some() && file.spans_machines() && kernel.client_tls.is_none() {
             eprintln!(
                 "Without `client_tls`, a client can reach only the copy on its own machine, which may not lead."
@@ -123,7 +124,11 @@ impl Apply {
             config.save(&operator.dir.config_path())?;
             report.changed.push("Wrote kernel.toml.".into());
         }
-        operator.reload().await?;
+        if let Err(refusal) = operator.reload().await {
+            // The next start would fail on it.
+            operator.config.save(&operator.dir.config_path())?;
+            return operator.reload().await.and(Err(refusal));
+        }
         if has_new_roster && operator.is_running().await {
             let shortfall = operator.roster_shortfall().await;
             report.waiting.extend(shortfall.map(|shortfall| format!("{shortfall}.")));

@@ -257,7 +257,9 @@ async fn the_last_copy_alive_becomes_three_again_and_breaks_nothing() {
         world.network.wipe(Slot { kernel: 2, copy }).unwrap();
     }
 
-    for line in ["stop", "backup saved", "restore saved --yes"] {
+    world.at(survivor).ok("stop").await;
+    world.at(survivor).refuses("backup saved", "may lack what the other two have confirmed").await;
+    for line in ["backup saved --yes", "restore saved --yes"] {
         world.at(survivor).ok(line).await;
     }
     eventually("its process had ended", async || world.network.pid(survivor).is_none()).await;

@@ -67,3 +67,43 @@ async fn check_is_critical_while_only_one_copy_votes() {
     at.ok(format_args!("copies set 1=127.0.0.1:{first} 2=127.0.0.1:{second} 3=127.0.0.1:{third}")).await;
     assert_eq!(at.until("check", "confirmed on one disk").await.code, Some(2));
 }
+
+#[tokio::test]
+async fn a_change_of_copies_that_is_refused_changes_nothing() {
+    let mut shop = Workshop::new();
+    let [first, second, third] = [(); 3].map(|()| shop.ports(3));
+    let at = shop.home("first");
+    at.ok(format_args!("init --address 127.0.0.1:{first}")).await;
+    let _running = shop.run(&at).await;
+    let before = (fs::read(at.0.join("kernel.toml")).unwrap(), at.ok("member card").await);
+    let taken = std::net::TcpListener::bind(("127.0.0.1", first + 2)).unwrap();
+    let set = format!("copies set 1=127.0.0.1:{first} 2=127.0.0.1:{second} 3=127.0.0.1:{third}");
+    at.refuses(&set, "cannot listen").await;
+    assert_eq!((fs::read(at.0.join("kernel.toml")).unwrap(), at.ok("member card").await), before);
+    at.ok("check").await;
+
+    drop(taken);
+    at.ok(&set).await;
+    let text = fs::read_to_string(at.0.join("kernel.toml")).unwrap();
+    fs::write(
+        at.0.join("kernel.toml"),
+        text.replace("number = 2", "number = 4").replace("number = 3", "number = 5"),
+    )
+    .unwrap();
+    at.refuses("member reload", "replace one copy at a time").await;
+}
+
+#[tokio::test]
+async fn with_every_store_lost_a_request_at_any_copy_begins_an_incarnation() {
+    let options = Options { copies: 3, ..Options::new(Program::new(VATKEEP, &["run"]), 1) };
+    let network = Network::launch(options).await.unwrap();
+    At(network.dir(network.ready(0).await.unwrap())).ok("copies status --wait").await;
+    let before = network.status(0).await.unwrap().incarnation;
+    network.slots().into_iter().for_each(|slot| network.wipe(slot).unwrap());
+    let at = At(network.dir(network.slots()[1]));
+    at.ok("incarnation new --yes").await;
+    assert!(at.ok("incarnation cancel").await.contains("at every copy"));
+    at.ok("incarnation new --yes").await;
+    network.start_all().await.unwrap();
+    assert!(network.status(0).await.unwrap().incarnation > before);
+}

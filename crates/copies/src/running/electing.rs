@@ -52,6 +52,8 @@ pub(super) struct Watch {
     pub silences: Patience,
     false_alarms: Patience,
     stand_at_beat: u64,
+    /// When the step began that has saved a ballot since the last beat.
+    pub saved_at_us: Option<u64>,
 }
 
 impl Running {
@@ -107,6 +109,19 @@ impl Running {
     pub(super) fn fade_suspicion(&mut self, context: &Context) {
         self.watch.silences.fade(context.tick);
         self.watch.false_alarms.fade(context.tick);
+    }
+
+    /// At each beat. A voter saves its ballot before it answers, so an election takes longer on slow disks: as long as
+    /// this copy's own ballot did, or a few of the others' syncs.
+    pub(super) fn allow_for_ballot(&mut self, context: &Context) {
+        if let Some(began_us) = self.watch.saved_at_us.take() {
+            let own_us = (context.now_us - began_us).saturating_sub(context.config.tick_us);
+            let theirs = self.followers_vitals(context).filter_map(|vitals| vitals.delay_us);
+            let theirs_us = theirs.min().unwrap_or(0);
+            if self.node.raft.state == StateRole::Candidate {
+                self.watch.stand_at_beat += (2 * own_us).max(3 * theirs_us) / context.beat_us();
+            }
+        }
     }
 
     /// At each beat.

@@ -4,7 +4,7 @@
 //! often behind for a moment, so an operator's request stands until one does, and the kernel serves meanwhile.
 
 use super::Running;
-use crate::core::Context;
+use crate::{core::Context, link::Link};
 
 /// For how long a request stands.
 const REQUEST_TICKS: u64 = 200;
@@ -34,7 +34,7 @@ impl Running {
         let sound = self.successor(context, to, |copy| self.answers_and_is_sound(context, copy));
         let Some(chosen) = self.hand_over_now(context, to).or(sound) else {
             let who = to.map_or("no other copy is".into(), |to| format!("copy {to} is not"));
-            return Err(format!("{who} a voter that answers and is sound"));
+            return Err(format!("{who} a voter that answers and is sound, and runs this release"));
         };
         self.request = Some(Request { to: chosen, term, until_tick: context.tick + REQUEST_TICKS });
         Ok(chosen)
@@ -70,6 +70,8 @@ impl Running {
     fn successor(&self, context: &Context, to: Option<u64>, is_able: impl Fn(u64) -> bool) -> Option<u64> {
         let (config, voters) = (&context.config, self.history.current.voters.iter().copied());
         let others = voters.filter(|copy| *copy != config.this && config.wanted.contains(copy));
+        // A copy of an earlier release cannot run from what this one's kernel has written.
+        let others = others.filter(|copy| self.links.get(copy).and_then(Link::standing).is_some());
         let able = others.filter(|&copy| to.is_none_or(|to| to == copy) && is_able(copy));
         able.max_by_key(|&copy| self.node.raft.prs().get(copy).map(|it| it.matched))
     }

@@ -68,6 +68,8 @@ impl Running {
             Some(trouble)
         } else if self.health.stuck_beats >= self.health.kernel_patience.beats(LEAST_STUCK_BEATS) {
             Some(Trouble::Stuck)
+        } else if context.has_certificate_expired {
+            Some(Trouble::Expired)
         } else {
             (context.tick < context.unfit_until_tick).then_some(Trouble::Unfit)
         }

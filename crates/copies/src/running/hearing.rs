@@ -189,7 +189,7 @@ impl Running {
         let Some(findings) = self.rejoin.findings(&own) else { return Ok(()) };
         let lineage = self.lineage.or(findings.lineages.first().copied());
         let is_agreed = findings.lineages.iter().all(|&other| Some(other) == lineage);
-        if !is_agreed || (lineage.is_none() && !context.config.may_found) {
+        if !is_agreed || (lineage.is_none() && !self.is_founder(context)) {
             return Ok(());
         }
         if self.lineage.is_none() {

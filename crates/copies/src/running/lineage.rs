@@ -51,6 +51,12 @@ impl Running {
         self.store().is_copied() && !self.vouched_for
     }
 
+    /// Whether it falls to this copy to begin a lineage, when every store is empty.
+    pub(super) fn is_founder(&self, context: &Context) -> bool {
+        let mut lower = self.links.range(..context.config.this).filter_map(|(_, link)| link.standing());
+        context.config.may_found && !lower.any(|standing| standing.may_found)
+    }
+
     /// For an empty store.
     pub(super) fn take_lineage(&mut self, context: &mut Context, theirs: Option<Lineage>) -> Result<()> {
         (self.lineage, self.has_founded) = (theirs.or_else(|| Some(draw(context))), theirs.is_none());

@@ -12,7 +12,7 @@ use crate::{
     rejoin::Phase,
 };
 
-const LAST_RESORT: &str = "run `vatkeep stop`, `vatkeep backup FILE` and `vatkeep restore FILE` at a copy whose store \
+const LAST_RESORT: &str = "run `vatkeep stop`, `vatkeep backup FILE --yes` and `vatkeep restore FILE` at a copy whose store \
                            is intact, and start the other two with empty stores";
 
 impl Running {
@@ -60,6 +60,7 @@ impl Running {
             vitals: Some(vitals),
             standing: Some(Standing {
                 incarnation: self.tickets.as_ref().and_then(|tickets| tickets.incarnation),
+                may_found: context.config.may_found,
                 keeps_pledge: link.is_some_and(|link| link.parting.is_some()),
                 owed_index: self.commits.ago(LAG_TICKS),
             }),
@@ -78,7 +79,7 @@ impl Running {
     /// A copy that never restarted has no rejoining to do, however far behind it has fallen.
     fn owed_index(&self) -> u64 {
         let ours = self.links.values().filter(|link| link.holds == self.lineage);
-        let theirs = ours.filter_map(|link| Some(link.report.as_ref()?.standing?.owed_index));
+        let theirs = ours.filter_map(|link| Some(link.standing()?.owed_index));
         theirs.fold(self.commits.ago(LAG_TICKS), u64::max)
     }
 

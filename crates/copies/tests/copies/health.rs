@@ -273,3 +273,13 @@ fn a_few_short_outages_of_an_idle_leader_do_not_make_it_slow() {
         assert_eq!(world.status(1).term, term);
     }
 }
+
+#[test]
+fn a_leader_whose_certificate_has_expired_hands_over_and_is_named() {
+    let mut world = World::with_seed(1);
+    world.core(1).watch_certificate(true);
+    world.run_until("another led", |world| world.leader() > 1);
+    assert!(world.status(2).alarm.unwrap().contains("copy 1: its certificate for clients has expired"));
+    world.core(1).watch_certificate(false);
+    world.heal();
+}

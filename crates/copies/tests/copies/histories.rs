@@ -216,3 +216,12 @@ fn a_store_of_another_history_does_not_keep_out_a_copy_that_stopped_cleanly() {
     world.stall(1, 300);
     world.confirm_more();
 }
+
+#[test]
+fn any_copies_that_are_asked_to_found_an_empty_kernel_found_one() {
+    for (seed, asked) in (0..12).zip([&[2][..], &[3], &[2, 3], &[1, 2, 3]].repeat(3)) {
+        let mut world = World::empty(seed, &[1, 2, 3]);
+        (1..=3).for_each(|copy| world.start_with(copy, |config| config.may_found = asked.contains(&copy)));
+        world.heal();
+    }
+}

@@ -387,3 +387,15 @@ fn a_notice_reaches_a_copy_that_was_down_when_it_was_set_and_is_not_repeated() {
     world.run_ms(5000);
     assert_eq!(world.notices, [(1, "first".into()), (1, "second".into()), (3, "second".into())]);
 }
+
+#[test]
+fn the_lead_is_not_handed_to_a_copy_of_an_earlier_release() {
+    for older in [2, 3] {
+        let mut world = World::with_seed(older);
+        (world.machine(older).is_older, world.writing) = (true, false);
+        world.run_ms(1000);
+        assert_eq!(world.status(1).alarm, None);
+        assert!(world.core(1).hand_over(Some(older)).is_err());
+        assert_eq!(world.core(1).hand_over(None), Ok(5 - older));
+    }
+}

@@ -31,6 +31,10 @@ impl Post for Postbox {
         [None; 2]
     }
 
+    fn has_certificate_expired(&self) -> bool {
+        false
+    }
+
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
         _ = self.0.send(Mail::Job(job));
     }

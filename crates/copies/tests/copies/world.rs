@@ -70,8 +70,13 @@ pub struct Machine {
     /// Its clock runs, and its messages wait.
     pub reads_nothing: bool,
     pub sync_us: u64,
+    /// Saving a new term holds the whole copy for this long, with all that it had to say in that step.
+    pub ballot_us: u64,
+    held_until_us: u64,
     pub disk_hangs: bool,
     pub kernel_hangs: bool,
+    /// As a follower, it ends its reports where 0.4.0 did.
+    pub is_older: bool,
     /// Added to each message that it sends or is sent.
     pub delay_us: u64,
     /// The chance in 1,000 that such a message is lost, and that TCP holds up all behind it while it is sent again.
@@ -130,6 +135,14 @@ fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
     record.finish(number % 16 == 15)
 }
 
+fn without_standing(message: Bytes) -> Bytes {
+    const REPORT: u8 = 1;
+    let ((.., kind), _) = postcard::take_from_bytes::<([u64; 7], Option<[u64; 2]>, u8)>(&message).unwrap();
+    // It is four bytes and then a number, of which only the last byte is under 128.
+    let number_bytes = 1 + message.iter().rev().skip(1).take_while(|&&byte| byte >= 128).count();
+    if kind == REPORT { message.slice(..message.len() - number_bytes - 4) } else { message }
+}
+
 impl World {
     pub fn empty(seed: u64, wanted: &[u64]) -> Self {
         Self {
@@ -182,8 +195,11 @@ impl World {
             paused: false,
             reads_nothing: false,
             sync_us: 2000,
+            ballot_us: 0,
+            held_until_us: 0,
             disk_hangs: false,
             kernel_hangs: false,
+            is_older: false,
             delay_us: 0,
             loss_per_mille: 0,
             bytes_per_ms: 0,
@@ -267,6 +283,11 @@ impl World {
     /// A restored backup may lack the newest records, and counts its terms afresh.
     pub fn begin_another_history(&mut self) {
         (self.confirmed, self.leaders) = Default::default();
+    }
+
+    /// Takes the messages that have come for a paused copy.
+    pub fn take_inbox(&mut self, copy: u64) -> Vec<Bytes> {
+        std::mem::take(&mut self.machine(copy).inbox)
     }
 
     pub fn stall(&mut self, copy: u64, ms: u64) {
@@ -367,7 +388,7 @@ impl World {
         }
         for copy in self.machines.keys().copied().collect::<Vec<_>>() {
             let mut machine = self.machines.remove(&copy).unwrap();
-            if !machine.paused {
+            if !machine.paused && self.now_us >= machine.held_until_us {
                 self.run_machine(copy, &mut machine);
             }
             let has_crashed = machine.disk.has_crashed();
@@ -396,9 +417,14 @@ impl World {
             };
             kernel.waiting.push_back((ticket, kernel.history.len(), self.confirmed.len()));
         }
+        let term = (machine.ballot_us > 0).then(|| core.status().term);
         inbox.iter().for_each(|bytes| core.receive(bytes));
         self.wakings += u64::from(core.wake_at() <= self.now_us);
         core.tick(self.now_us);
+        if term.is_some_and(|term| term != core.status().term) {
+            machine.held_until_us = self.now_us + machine.ballot_us;
+            return;
+        }
         for (lane, slot) in [Lane::Sync, Lane::Maintain].into_iter().zip(&mut machine.jobs) {
             if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us && !machine.disk_hangs) {
                 core.finish(job.run());
@@ -414,6 +440,7 @@ impl World {
         while let Some(output) = core.next_output() {
             match (output, &mut machine.kernel) {
                 (Output::Send { to, bytes }, kernel) => {
+                    let bytes = if machine.is_older { without_standing(bytes) } else { bytes };
                     burst += bytes.len();
                     self.largest_burst = self.largest_burst.max(burst);
                     let delay_us =

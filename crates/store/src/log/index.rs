@@ -169,7 +169,13 @@ impl Iterator for Entries {
         self.next_index += 1;
         Some(self.read(&slot).map(|data| Entry { position, kind: slot.kind, data }))
     }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.slots.len(), Some(self.slots.len()))
+    }
 }
+
+impl ExactSizeIterator for Entries {}
 
 /// The records after a checkpoint, in order. Empty ones are left out.
 pub struct Tail(pub(crate) Entries);

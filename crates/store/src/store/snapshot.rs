@@ -16,6 +16,7 @@ use crate::{
 
 /// One checkpoint's rows, read in pieces. Its space is not reused until it is dropped.
 pub struct Snapshot {
+    store: Store,
     version: Arc<Version>,
     next_key: Option<Vec<u8>>,
 }
@@ -34,25 +35,27 @@ impl Snapshot {
     pub fn next_chunk(&mut self, bytes: usize) -> Result<Option<Vec<u8>>> {
         let Some(from) = self.next_key.take() else { return Ok(None) };
         let mut chunk = record::Writer::with_capacity(bytes + bytes / 8);
-        View::bulk(self.version.clone()).scan(&from, true, &mut |key, value| {
+        let read = View::bulk(self.version.clone()).scan(&from, true, &mut |key, value| {
             chunk.push(Change::Put { key, value });
             self.next_key = (chunk.size_bytes() >= bytes).then(|| [key, &[0]].concat());
             self.next_key.is_none()
-        })?;
+        });
+        // What looks like damage may be the next store's doing.
+        self.store.guard(|| Ok(())).and(read)?;
         Ok(Some(chunk.finish(false)))
     }
 }
 
 impl Store {
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot { version: self.0.latest.lock().clone(), next_key: Some(Vec::new()) }
+        Snapshot { store: self.clone(), version: self.0.latest.lock().clone(), next_key: Some(Vec::new()) }
     }
 
     /// The checkpoint, and the committed entries after it.
     pub(crate) fn snapshot_and_log(&self) -> (Snapshot, Entries) {
         let (version, entries) =
             self.version_and_log(self.0.log.committed().max(self.0.confirmed.load(Relaxed)));
-        (Snapshot { version, next_key: Some(Vec::new()) }, entries)
+        (Snapshot { store: self.clone(), version, next_key: Some(Vec::new()) }, entries)
     }
 
     /// Starts to take in another store's [`Snapshot`], in place of any that was arriving. Until

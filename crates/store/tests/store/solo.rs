@@ -146,3 +146,22 @@ fn a_seal_that_cannot_be_looked_at_is_not_taken_for_a_broken_one() {
     std::os::unix::fs::symlink("seal", directory.path().join("seal")).unwrap();
     assert!(RealDisk::open(directory.path()).is_err());
 }
+
+#[test]
+fn a_backup_that_outlives_its_opening_of_the_store_fails_with_the_disks_error() {
+    let disk = SimDisk::new(1);
+    filled(&disk, 1, 200);
+    let node = Node::start(disk.clone());
+    let mut old = node.tenure();
+    let failure = Error::from(std::io::Error::other("a read failed"));
+    old.log.fail(failure.clone());
+    let mut new = node.tenure();
+    for number in 0..2000 {
+        assert!(node.confirms(new.log.append(put(
+            &key(number as u8 % 3, number % 200),
+            &[7; 50],
+            number % 50 == 0
+        ))));
+    }
+    assert_eq!(old.store.snapshot().next_chunk(1 << 20), Err(failure));
+}

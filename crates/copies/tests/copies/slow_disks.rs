@@ -1,0 +1,54 @@
+//! Disk work that holds a copy's core, and what must not wait for it.
+
+use vatkeep_copies::Output;
+
+use crate::world::World;
+
+#[test]
+fn an_election_ends_however_long_a_ballot_takes_to_save() {
+    for seed in 0..5 {
+        let mut world = World::with_seed(seed);
+        (1..=3).for_each(|copy| world.machine(copy).ballot_us = 5_200_000);
+        let term = world.status(2).term;
+        world.kill(1);
+        world.confirm_more();
+        assert_eq!(world.status(world.leader()).term, term + 1);
+    }
+}
+
+#[test]
+fn a_deposed_leader_stops_its_kernel_before_it_touches_its_disk() {
+    let mut world = World::with_seed(1);
+    world.machine(1).paused = true;
+    world.run_until("another led", |world| world.leader() != 1);
+    world.run_ms(200);
+    let operations = world.machine(1).disk.operations();
+    let has_stopped = world.take_inbox(1).iter().any(|bytes| {
+        let core = world.core(1);
+        core.receive(bytes);
+        std::iter::from_fn(|| core.next_output()).any(|output| matches!(output, Output::Stopped { .. }))
+    });
+    assert!(has_stopped && world.machine(1).disk.operations() == operations);
+}
+
+#[test]
+fn a_leader_reads_old_entries_only_in_a_job() {
+    let mut world = World::with_seed(2);
+    world.kept_log_bytes = 1 << 20;
+    (1..=3).for_each(|copy| world.kill(copy));
+    world.heal();
+    let (leader, [behind, _]) = (world.leader(), world.followers());
+    world.isolate(behind);
+    world.run_ms(3000);
+    (world.writing, world.reading) = (false, false);
+    world.run_ms(3000);
+    (world.cuts, world.machine(leader).disk_hangs) = (Vec::new(), true);
+    let reads = world.machine(leader).disk.reads();
+    world.run_ms(1000);
+    assert_eq!(world.machine(leader).disk.reads(), reads);
+    world.machine(leader).disk_hangs = false;
+    world.run_until("it had caught up", |world| {
+        world.status(behind).last_index == world.status(leader).last_index
+    });
+    assert_eq!(world.status(behind).checkpoints_received, 0);
+}
