@@ -149,8 +149,8 @@ fn peer_address(operator: &Operator, addresses: &[String], number: u64) -> Optio
 
 async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     wanted.sort_by_key(|copy| copy.number);
-    let (mut config, mut roster) = (operator.config.clone(), operator.roster()?);
-    let old_roster = roster.clone();
+    let seen = operator.history()?;
+    let (mut config, mut roster) = (operator.config.clone(), seen.in_force());
     let before = config.copies.take();
     let this = before.as_ref().map_or(1, |copies| copies.this);
     ensure!(
@@ -199,13 +199,16 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
         }
         (None, before) => before.expect("a copy that stays as it is was there before").listen,
     };
-    member.addresses = addresses;
+    let old_addresses = std::mem::replace(&mut member.addresses, addresses);
     config.copies = Some(Copies { this, listen, members });
     Copies::check_change(operator.config.copies.as_ref(), config.copies.as_ref())?;
     config.save(&operator.dir.config_path())?;
-    if let Err(refusal) = operator.save_roster(&roster).await {
+    if let Err(refusal) = operator.save_roster(&seen, &roster).await {
         operator.config.save(&operator.dir.config_path())?;
-        return operator.save_roster(&old_roster).await.and(Err(refusal));
+        let seen = operator.history()?;
+        let mut roster = seen.in_force();
+        own(operator, &mut roster)?.addresses = old_addresses;
+        return operator.save_roster(&seen, &roster).await.and(Err(refusal));
     }
     eprintln!(
         "Run this at every other copy that stays, make each new one with `vatkeep copies prepare`,\n\
@@ -218,7 +221,8 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
 }
 
 fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
-    let mut roster = operator.roster()?;
+    let history = operator.history()?;
+    let mut roster = history.in_force();
     let address = peer_address(operator, &own(operator, &mut roster)?.addresses, number);
     let place: Place =
         address.with_context(|| format!("name copy {number} in `vatkeep copies set` first"))?.parse()?;
@@ -243,7 +247,7 @@ fn prepare(operator: &Operator, number: u64, directory: &Path) -> Result<()> {
     let dir = Dir::init(directory, &config, &operator.dir.key()?)?;
     // It must take its history from the others, never begin one.
     dir.cancel_new_incarnation()?;
-    roster.save(&dir.roster_path(&config))?;
+    history.copy_to(&dir, &config)?;
     if tls {
         eprintln!("It needs its own certificate and key for clients, where kernel.toml says.");
     }

@@ -130,7 +130,7 @@ pub async fn backup(operator: &Operator, to: &Path, consent: Consent) -> Result<
         with_progress(copy, describe).await??;
     }
     eprintln!(
-        "A backup holds the kernel's secrets, but not its key: keep key.pem, kernel.toml and roster.toml as well."
+        "A backup holds the kernel's secrets, but not its key: keep key.pem, kernel.toml and roster.* as well."
     );
     operator.output.done(format_args!("Backed up {} to {}.", size(bytes_in(to)), to.display()))
 }

@@ -57,7 +57,8 @@ pub struct Change {
 
 impl MemberVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
-        let (mut roster, output) = (operator.roster()?, operator.output);
+        let seen = operator.history()?;
+        let (mut roster, output) = (seen.in_force(), operator.output);
         let done = match self {
             Self::List => {
                 let row = |it: &Member| cells![it.name, it.id, it.addresses.join(" "), keys(it)];
@@ -66,9 +67,19 @@ impl MemberVerb {
             Self::Card => return print_card(output, own(operator, &mut roster)?),
             Self::Reload => {
                 operator.reload().await?;
-                let history = History::read(&operator.dir, &operator.config)?;
+                let history = operator.history()?;
                 history.relapse.as_ref().map_or(Ok(()), |relapse| Err(anyhow::anyhow!("{relapse}")))?;
-                warn_of_withdrawn(&history, &Roster::load(&operator.dir.roster_path(&operator.config))?);
+                let file = Roster::load(&operator.dir.roster_path(&operator.config))?;
+                warn_of_withdrawn(&history, &file);
+                for member in history.in_force().members {
+                    let is_listed = |key| file.member(member.id).is_some_and(|it| it.keys.contains(key));
+                    for key in member.keys.iter().filter(|key| !is_listed(key)) {
+                        eprintln!(
+                            "The file lacks {}'s key {key}, which another copy added and is in force.",
+                            member.name
+                        );
+                    }
+                }
                 return finish(operator, "The roster is in force.").await;
             }
             Self::Add { file, consent } => {
@@ -90,18 +101,23 @@ impl MemberVerb {
                 format!("Removed {name}.")
             }
         };
-        operator.save_roster(&roster).await?;
+        operator.save_roster(&seen, &roster).await?;
         finish(operator, &done).await
     }
 }
 
 /// A change that a failover would undo is not done. At a stopped copy it is as done as it can be.
-async fn finish(operator: &Operator, done: &str) -> Result<()> {
+pub async fn finish(operator: &Operator, done: &str) -> Result<()> {
+    await_saved(operator).await?;
+    operator.output.done(done)
+}
+
+async fn await_saved(operator: &Operator) -> Result<()> {
     if let Some(shortfall) = operator.roster_shortfall().await {
         ensure!(!operator.is_running().await, "{shortfall}");
         eprintln!("Note: {shortfall}.");
     }
-    operator.output.done(done)
+    Ok(())
 }
 
 pub fn warn_of_withdrawn(history: &History, listed: &Roster) {
@@ -118,6 +134,8 @@ fn add(roster: &mut Roster, cards: Vec<Member>, consent: Consent) -> Result<Stri
         |it: &Member| printable(&format!("{} at {} with {}", it.name, it.addresses.join(" "), keys(it)));
     let (mut done, mut changes) = (Vec::new(), Vec::new());
     for card in cards {
+        let named = card.name.parse::<vatkeep_wire::KernelId>().ok().filter(|id| *id != card.id);
+        ensure!(named.is_none(), "the card of {} has another kernel's ID as its name", card.id);
         match roster.members.iter_mut().find(|member| member.id == card.id) {
             Some(member) if *member == card => done.push(format!("{} is up to date.", card.name)),
             Some(member) => {
@@ -176,15 +194,20 @@ impl KeyVerb {
                 operator.output.either(&json!({ "key": key, "next": next }), key)
             }
             Self::Prepare => {
-                let (mut roster, next) = (operator.roster()?, dir.prepare_key()?);
+                let (seen, next) = (operator.history()?, dir.prepare_key()?);
+                let mut roster = seen.in_force();
                 list_key(own(operator, &mut roster)?, next);
-                operator.save_roster(&roster).await?;
+                operator.save_roster(&seen, &roster).await?;
+                await_saved(operator).await?;
                 eprintln!("Have every other member run `vatkeep member set {name} --add-key KEY`.");
                 eprintln!("Then run `vatkeep key switch` here.");
                 operator.output.either(&json!({ "key": key, "next": next }), next)
             }
             Self::Switch(consent) => {
                 let next = next.context("there is no next key; run `vatkeep key prepare` first")?;
+                if let Some(shortfall) = operator.roster_shortfall().await {
+                    anyhow::bail!("the other copies may refuse the next key: {shortfall}");
+                }
                 consent.ask(format_args!(
                     "This deletes the present private key. A member that has not added {next}\n\
                      cannot connect until it does; its messages wait."

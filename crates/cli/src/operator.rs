@@ -76,7 +76,11 @@ impl Operator {
     }
 
     pub fn roster(&self) -> Result<Roster> {
-        Ok(History::read(&self.dir, &self.config)?.in_force())
+        Ok(self.history()?.in_force())
+    }
+
+    pub fn history(&self) -> Result<History> {
+        History::read(&self.dir, &self.config)
     }
 
     /// A member's name; the ID of a kernel that is not on the roster.
@@ -106,14 +110,15 @@ impl Operator {
 
     /// Has the kernel, if it is running, read its roster and key again.
     pub async fn reload(&self) -> Result<()> {
-        if self.is_running().await {
-            self.admin.node(NodeCommand::Reload).await?;
+        match self.admin.node(NodeCommand::Reload).await {
+            Err(error) if !Admin::found_no_kernel(&error) => Err(error.into()),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
-    pub async fn save_roster(&self, roster: &Roster) -> Result<()> {
-        History::change(&self.dir, &self.config, &self.roster()?, roster, Withdrawn::MayReturn)?;
+    /// Makes the changes by which `roster` differs from the one that was `seen`.
+    pub async fn save_roster(&self, seen: &History, roster: &Roster) -> Result<()> {
+        History::change(&self.dir, &self.config, Some(seen), roster, Withdrawn::MayReturn)?;
         self.reload().await
     }
 

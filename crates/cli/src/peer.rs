@@ -109,8 +109,8 @@ pub async fn peers(operator: &Operator) -> Result<Vec<Peer>> {
 
 /// The peer with this name or ID.
 pub async fn find(operator: &Operator, wanted: &str) -> Result<Peer> {
-    let found =
-        peers(operator).await?.into_iter().find(|it| it.name == wanted || wanted.parse() == Ok(it.id));
+    let is_wanted = |peer: &Peer| wanted.parse().map_or(peer.name == wanted, |id: KernelId| id == peer.id);
+    let found = peers(operator).await?.into_iter().find(is_wanted);
     found.with_context(|| format!("there is no peer named {wanted}; see `vatkeep peer list`"))
 }
 
@@ -174,9 +174,12 @@ impl PeerVerb {
                     peer.count(|it| it.exports),
                 ))?;
                 operator.admin.kernel(Command::RetirePeer { peer: peer.id }).await?;
+                // The store alone would forget it in a restore.
+                vatkeep_node::History::lock_out(&operator.dir, &operator.config, peer.id)?;
+                operator.reload().await?;
                 wait_until_cleared(operator).await?;
                 eprintln!("See `vatkeep dead-letter list` and `vatkeep broken list`.");
-                operator.output.done(format_args!("Retired {}.", peer.name))
+                crate::members::finish(operator, &format!("Retired {}.", peer.name)).await
             }
         }
     }

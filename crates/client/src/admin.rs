@@ -33,6 +33,8 @@ fn unexpected(answer: impl Debug) -> Error {
 }
 
 /// Awaits an answer and takes it apart.
+const NOT_RUNNING: &str = "the kernel is not running";
+
 macro_rules! expect {
     ($answer:expr, $kind:pat => $value:expr) => {
         match $answer.await? {
@@ -62,7 +64,7 @@ impl Admin {
         let connect = async { UnixStream::connect(&SocketName::of(&self.socket)?.path).await };
         let mut socket = connect.await.map_err(|error| {
             let why = match error.kind() {
-                ErrorKind::NotFound | ErrorKind::ConnectionRefused => "the kernel is not running".into(),
+                ErrorKind::NotFound | ErrorKind::ConnectionRefused => NOT_RUNNING.into(),
                 ErrorKind::PermissionDenied => "only the kernel's owner may use it".into(),
                 _ => error.to_string(),
             };
@@ -74,6 +76,11 @@ impl Admin {
             Ok(answer) => Ok(answer),
             Err(error) => Err(Error::interrupted(format!("no answer came on {path}: {error}"))),
         }
+    }
+
+    /// Whether nothing listened on the socket. After any other failure, a kernel may be running.
+    pub fn found_no_kernel(error: &Error) -> bool {
+        error.code == Code::Unavailable && error.message.ends_with(NOT_RUNNING)
     }
 
     /// Fails as [`Code::NotLeader`] or [`Code::Unavailable`] unless this copy runs the kernel, and as

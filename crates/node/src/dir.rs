@@ -3,7 +3,8 @@
 //! ```text
 //! kernel.toml       the [`Config`]
 //! roster.toml       the [`Roster`], unless the config names another file
-//! roster.history    with copies, the roster's [`History`]; `roster.lock` guards it
+//! roster.history    the roster's [`History`]; `roster.lock` guards it
+//! roster.restored   from a restore until the next boot, while the store's keys are in doubt
 //! key.pem           the private key
 //! key.next.pem      the key that will replace it, during a rotation
 //! store/            the log and checkpoints
@@ -91,6 +92,10 @@ impl Dir {
 
     pub fn roster_path(&self, config: &Config) -> PathBuf {
         self.0.join(&config.roster)
+    }
+
+    pub(crate) fn roster_restored_path(&self) -> PathBuf {
+        self.0.join("roster.restored")
     }
 
     pub(crate) fn roster_history_path(&self) -> PathBuf {

@@ -119,6 +119,8 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
         limits: config.clients,
     })?
     .with_public_address(config.client_url.as_deref());
+    // A command that found no admin socket has asked for no reload.
+    shared.reload()?;
 
     let event_loop = EventLoop::new(shared.clone(), gateway.port(), disk)?;
     tracing::info!(

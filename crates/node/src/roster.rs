@@ -103,10 +103,12 @@ impl Roster {
         changes
     }
 
-    /// Finds a member by its name or its ID.
+    /// Finds a member by its name or its ID. A member chooses its own name, so what reads as an ID is never a name.
     pub fn find(&self, name_or_id: &str) -> Option<&Member> {
-        let by_name = self.members.iter().find(|member| member.name == name_or_id);
-        by_name.or_else(|| self.member(name_or_id.parse().ok()?))
+        match name_or_id.parse() {
+            Ok(id) => self.member(id),
+            Err(_) => self.members.iter().find(|member| member.name == name_or_id),
+        }
     }
 
     pub fn check(&self) -> Result<(), Mistake> {

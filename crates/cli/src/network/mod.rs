@@ -161,17 +161,17 @@ impl Apply {
 
 /// Returns what it changed, in words.
 fn write_roster(operator: &Operator, mut roster: Roster) -> Result<Vec<String>> {
-    let history = History::read(&operator.dir, &operator.config).ok();
+    let history = operator.history().ok();
     if let Some(history) = &history {
         warn_of_withdrawn(history, &roster);
         let withdrawn: Vec<_> = history.withdrawn_in(&roster).into_iter().map(|(_, key)| key).collect();
         roster.members.iter_mut().for_each(|member| member.keys.retain(|key| !withdrawn.contains(key)));
     }
     let has_relapsed = history.as_ref().is_some_and(|history| history.relapse.is_some());
-    let before = history.map_or(Roster::new(Vec::new()), |history| history.in_force());
+    let before = history.as_ref().map_or(Roster::new(Vec::new()), History::in_force);
     let mut changes = roster.changes_since(&before);
     if !changes.is_empty() || has_relapsed {
-        History::change(&operator.dir, &operator.config, &before, &roster, Withdrawn::Stay)?;
+        History::change(&operator.dir, &operator.config, history.as_ref(), &roster, Withdrawn::Stay)?;
         changes.push(format!("Wrote the roster of {} members.", roster.members.len()));
     }
     Ok(changes)

@@ -149,3 +149,140 @@ async fn apply_names_what_it_changes_and_an_old_network_file_does_not_bring_back
     assert!(!north.ok("member list").await.contains(stolen));
     assert!(apply(None).await.out.contains("Removed member south"));
 }
+
+/// A stopped kernel that knows two others, and the key of the first.
+async fn north(shop: &mut Workshop) -> (At, String) {
+    let north = shop.init("north").await;
+    for name in ["south", "west"] {
+        north.put("card", shop.init(name).await.ok("member card").await);
+        north.ok("member add card").await;
+    }
+    (north, shop.home("south").ok("key show").await)
+}
+
+#[tokio::test]
+async fn a_command_that_waits_for_its_input_undoes_no_change_that_was_made_meanwhile() {
+    let mut shop = Workshop::new();
+    let (north, key) = north(&mut shop).await;
+    let card = shop.init("east").await.ok("member card").await;
+    let pipe = north.0.with_file_name("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+
+    let withdraw = async {
+        // It opens once the command has read the roster.
+        let mut input = tokio::fs::OpenOptions::new().write(true).open(&pipe).await.unwrap();
+        north.ok(format_args!("member set south --withdraw-key {key}")).await;
+        tokio::io::AsyncWriteExt::write_all(&mut input, card.as_bytes()).await.unwrap();
+    };
+    tokio::join!(north.ok("member add pipe"), withdraw);
+
+    let list = north.ok("member list").await;
+    assert!(list.contains("east") && !list.contains(&key), "{list}");
+}
+
+#[tokio::test]
+async fn with_one_copy_a_withdrawn_key_returns_by_no_file_and_a_new_copy_knows_of_it() {
+    let mut shop = Workshop::new();
+    let (north, key) = north(&mut shop).await;
+    let old = fs::read_to_string(north.0.join("roster.toml")).unwrap();
+    north.ok(format_args!("member set south --withdraw-key {key}")).await;
+    north.ok("copies set 1 2=127.0.0.2:7400 3=127.0.0.3:7400".replace(" 1 ", &own_place(&north).await)).await;
+    north.ok(format_args!("copies prepare 2 {}", shop.home("second").0.display())).await;
+
+    for at in [north, shop.home("second")] {
+        fs::write(at.0.join("roster.toml"), format!("# From a configuration tool.\n{old}")).unwrap();
+        assert!(!at.ok("member list").await.contains(&key));
+    }
+}
+
+async fn own_place(at: &At) -> String {
+    format!(" 1={} ", at.json("member card").await["addresses"][0].as_str().unwrap())
+}
+
+#[tokio::test]
+async fn a_key_that_is_withdrawn_while_the_kernel_starts_is_not_in_force() {
+    let mut shop = Workshop::new();
+    let (north, _) = north(&mut shop).await;
+    let south = shop.home("south");
+    south.put("card", north.ok("member card").await);
+    south.ok("member add card").await;
+    let running = shop.run(&north).await;
+    north.ok("vat deploy ledger example:ledger").await;
+    let shared = north.ok("ref share ledger").await;
+    north.ok("stop").await;
+    drop(running);
+    // The key's file is read just after the roster, and before there is an admin socket. A pipe holds the kernel there.
+    let (path, aside) = (north.0.join("key.pem"), north.0.join("key.aside"));
+    fs::rename(&path, &aside).unwrap();
+    assert!(std::process::Command::new("mkfifo").args(["-m", "600"]).arg(&path).status().unwrap().success());
+    let _north = shop.start(&north);
+    let mut pipe = tokio::fs::OpenOptions::new().write(true).open(&path).await.unwrap();
+    fs::rename(&aside, &path).unwrap();
+    north.ok(format_args!("member set south --withdraw-key {}", south.ok("key show").await)).await;
+    tokio::io::AsyncWriteExt::write_all(&mut pipe, &fs::read(&path).unwrap()).await.unwrap();
+    drop(pipe);
+
+    let _south = shop.run(&south).await;
+    south.ok(format_args!("ref import {shared}")).await;
+    south.until("peer show north", "our key is not on its roster").await;
+}
+
+#[tokio::test]
+async fn a_restore_admits_no_key_that_was_withdrawn_or_retired_after_the_backup() {
+    let mut shop = Workshop::new();
+    let (north, key) = north(&mut shop).await;
+    let retired = shop.home("west").ok("key show").await;
+    let _running = shop.run(&north).await;
+    north.ok("backup backup").await;
+    north.ok(format_args!("member set south --withdraw-key {key}")).await;
+    north.ok("peer retire west --yes").await;
+    north.ok("stop").await;
+
+    for (has_history, barred) in [(true, &retired), (false, &key)] {
+        if !has_history {
+            fs::remove_file(north.0.join("roster.history")).unwrap();
+        }
+        north.ok("restore backup --yes").await;
+        north.ok("incarnation new --yes").await;
+        let _running = shop.run(&north).await;
+        north.ok("vat list").await;
+        north.ok("member reload").await;
+        assert!(!north.ok("member list").await.contains(barred));
+        north.ok("stop").await;
+    }
+}
+
+#[tokio::test]
+async fn a_name_never_passes_for_an_id() {
+    let mut shop = Workshop::new();
+    let (north, _) = north(&mut shop).await;
+    let (own, id) = (north.ok("member card").await, north.json("member card").await["id"].to_string());
+    let card = shop.init("east").await.ok("member card").await.replace("\"east\"", &id);
+    north.put("card", &card);
+    north.refuses("member add card", "another kernel's ID as its name").await;
+
+    fs::write(north.0.join("roster.toml"), format!("{card}\n{own}")).unwrap();
+    assert_eq!(north.ok("member card").await, own);
+}
+
+#[tokio::test]
+async fn an_edit_that_leaves_a_member_no_key_withdraws_those_that_other_copies_added() {
+    let (world, slots) = world().await;
+    let [first, second] = [slots[0], slots[1]].map(|slot| world.at(slot));
+    let (old, new) = (world.at(ROBBED).ok("key show").await, Key::generate().public().to_string());
+    first.ok(format_args!("member set k{ROBBED} --add-key {new}")).await;
+    second.until("member list", &new).await;
+    let text = fs::read_to_string(second.0.join("roster.toml")).unwrap();
+    fs::write(second.0.join("roster.toml"), text.replace(&format!("\"{old}\""), "")).unwrap();
+    second.ok("member reload").await;
+    assert!(!second.ok("member list").await.contains(&new));
+}
+
+#[tokio::test]
+async fn a_stopped_copy_does_not_switch_to_a_key_that_the_others_may_refuse() {
+    let (world, slots) = world().await;
+    let stopped = world.at(slots[2]);
+    stopped.ok("stop").await;
+    stopped.ok("key prepare").await;
+    stopped.refuses("key switch --yes", "the other copies may refuse the next key").await;
+}

@@ -38,7 +38,11 @@ async fn a_withdrawn_key_is_cut_off_and_its_payment_waits_for_its_return() {
         until(async || bank.link(0).await.last_error, says("its key is not on our roster")).await;
         let alarms = bank.network.admin(1).info().await.unwrap().alarms;
         assert!(alarms[0].contains("does not list this kernel's key"), "{alarms:?}");
-        bank.edit_roster(|members| members[1].keys = vec![key]).await;
+        for dir in bank.network.slots().into_iter().map(|slot| bank.network.dir(slot)) {
+            let mut readmit = std::process::Command::new(env!("CARGO_BIN_EXE_vatkeep"));
+            readmit.arg("-d").arg(dir).args(["member", "set", "k1", "--add-key", &key.to_string()]);
+            assert!(readmit.output().unwrap().status.success());
+        }
     };
     tokio::join!(bank.pay(), restore);
     bank.check_balances().await;

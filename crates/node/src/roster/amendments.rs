@@ -2,6 +2,9 @@
 //!
 //! Each key, name and list of addresses keeps its latest change, with a version. A withdrawn key keeps a tombstone, so
 //! no file that still lists it can bring it back. Of two changes with one version, the one that admits less wins.
+//!
+//! A version cannot tell whether one change had seen another. So each barring of a key also has a random mark, and only
+//! an admission that lists every mark lets the key back in.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +19,12 @@ pub(crate) struct Amendments {
     names: Latest<KernelId, String>,
     addresses: Latest<KernelId, Move>,
     keys: Latest<PublicKey, Standing>,
+    /// Each time that a key was withdrawn, or left with its member.
+    #[serde(default)]
+    bars: BTreeSet<(PublicKey, u32)>,
+    /// The bars that an admission of their key had seen.
+    #[serde(default)]
+    lifted: BTreeSet<(PublicKey, u32)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
@@ -89,6 +98,53 @@ impl Amendments {
         self.names.merge(&other.names);
         self.addresses.merge(&other.addresses);
         self.keys.merge(&other.keys);
+        self.bars.extend(&other.bars);
+        self.lifted.extend(&other.lifted);
+        for &(key, _) in self.bars.difference(&self.lifted) {
+            if matches!(self.keys.get(key), Some(Standing::Of(_))) {
+                self.keys.set(key, Standing::Withdrawn);
+            }
+        }
+    }
+
+    /// Whether both have the same changes. Marks do not count, since a leader of release 0.4 logs none.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        (&self.members, &self.names, &self.addresses, &self.keys)
+            == (&other.members, &other.names, &other.addresses, &other.keys)
+    }
+
+    fn set_standing(&mut self, key: PublicKey, standing: Standing) {
+        if matches!(standing, Standing::Of(_)) {
+            self.lifted.extend(self.bars.range((key, 0)..=(key, u32::MAX)));
+        } else if self.keys.get(key) != Some(&standing) {
+            self.bars.insert((key, u32::from_le_bytes(crate::random())));
+        }
+        self.keys.set(key, standing);
+    }
+
+    /// Withdraws every key of a member, as `file` and these amendments give them.
+    pub fn lock_out(&mut self, file: &Roster, id: KernelId) {
+        let in_force = self.apply(file);
+        for &key in in_force.member(id).iter().flat_map(|member| &member.keys) {
+            self.set_standing(key, Standing::Withdrawn);
+        }
+    }
+
+    /// Adds the amendments of a backup, whose keys may have been withdrawn since. One that only the backup knows of is
+    /// barred until it is added again, and is returned.
+    pub fn merge_backup(&mut self, backup: &Self, file: &Roster) -> Vec<PublicKey> {
+        let listed = file.owners();
+        let is_unknown = |key: &PublicKey| self.keys.get(*key).is_none() && !listed.contains_key(key);
+        let admitted = backup.keys.0.iter().filter(|(_, (_, standing))| matches!(standing, Standing::Of(_)));
+        let unknown: Vec<_> = admitted.map(|(key, _)| *key).filter(is_unknown).collect();
+        self.merge(backup);
+        unknown.iter().for_each(|&key| self.set_standing(key, Standing::Left));
+        unknown
+    }
+
+    /// Whether `key` has been withdrawn by a change that `earlier` lacks.
+    pub fn is_withdrawn_since(&self, earlier: &Self, key: PublicKey) -> bool {
+        self.is_withdrawn(key) && self.keys.0.get(&key) != earlier.keys.0.get(&key)
     }
 
     /// Adds whatever differs between the two.
@@ -96,13 +152,13 @@ impl Amendments {
         let (owners_before, owners_after) = (before.owners(), after.owners());
         for (&key, &owner) in owners_before.iter().filter(|(key, _)| !owners_after.contains_key(key)) {
             let has_left = after.member(owner).is_none() && !self.is_withdrawn(key);
-            self.keys.set(key, if has_left { Standing::Left } else { Standing::Withdrawn });
+            self.set_standing(key, if has_left { Standing::Left } else { Standing::Withdrawn });
         }
         for (&key, &owner) in
             owners_after.iter().filter(|&(key, owner)| owners_before.get(key) != Some(owner))
         {
             if withdrawn == Withdrawn::MayReturn || !self.is_withdrawn(key) {
-                self.keys.set(key, Standing::Of(owner));
+                self.set_standing(key, Standing::Of(owner));
             }
         }
         for gone in before.members.iter().filter(|member| after.member(member.id).is_none()) {
@@ -209,6 +265,20 @@ mod tests {
         let history = history.each_ref();
         assert_eq!(amendments(&history, Withdrawn::Stay).apply(history[0]), *history[1]);
         assert_eq!(amendments(&history, Withdrawn::MayReturn).apply(history[0]), *history[0]);
+    }
+
+    #[test]
+    fn a_withdrawal_wins_over_any_number_of_changes_that_have_not_seen_it_and_no_others() {
+        let (with, without, gone) = (roster(&[(1, &[1, 2])]), roster(&[(1, &[1])]), roster(&[]));
+        let busy = amendments(&[&with, &gone, &with, &without, &with], Withdrawn::MayReturn);
+        let stale = amendments(&[&with, &without], Withdrawn::MayReturn);
+        for (mut ours, theirs) in [(busy.clone(), &stale), (stale.clone(), &busy)] {
+            ours.merge(theirs);
+            assert_eq!(ours.apply(&with), without);
+            ours.record(&without, &with, Withdrawn::MayReturn);
+            [&busy, &stale].into_iter().for_each(|late| ours.merge(late));
+            assert_eq!(ours.apply(&with), with);
+        }
     }
 
     #[test]

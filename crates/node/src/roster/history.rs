@@ -1,11 +1,12 @@
 //! What a directory remembers of its roster, which tells an edit of the file from an old file.
 //!
-//! It is kept from the time that a kernel has copies. The node and the operator's commands both change it, under a lock.
+//! The node and the operator's commands both change it, under a lock.
 
 use std::fs::File;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use vatkeep_wire::KernelId;
 
 use super::{Withdrawn, amendments::Amendments};
 use crate::{Config, Dir, PublicKey, Roster, files};
@@ -22,8 +23,6 @@ pub struct History {
     /// What to tell the operator, if the file has gone back to an earlier text.
     #[serde(skip)]
     pub relapse: Option<String>,
-    #[serde(skip)]
-    is_kept: bool,
 }
 
 impl History {
@@ -43,12 +42,20 @@ impl History {
         let (file, digest) =
             (Roster::parse(&path, &text)?, blake3::hash(text.as_bytes()).to_hex()[..16].to_owned());
         let Some(mut history) = saved else {
-            let (amendments, is_kept) = (Amendments::default(), config.copies.is_some());
-            return Ok(Self { digests: vec![digest], amendments, file, relapse: None, is_kept });
+            return Ok(Self {
+                digests: vec![digest],
+                amendments: Amendments::default(),
+                file,
+                relapse: None,
+            });
         };
-        history.is_kept = true;
         if !history.digests.contains(&digest) {
             history.amendments.record(&history.file, &file, Withdrawn::Stay);
+            // The file need not have listed the keys that other copies added.
+            let had_keys = |id| history.file.member(id).is_some_and(|was| !was.keys.is_empty());
+            for member in file.members.iter().filter(|member| member.keys.is_empty() && had_keys(member.id)) {
+                history.amendments.lock_out(&file, member.id);
+            }
             history.digests.push(digest);
             history.digests.drain(..history.digests.len().saturating_sub(REMEMBERED_FILES));
             history.file = file;
@@ -64,11 +71,10 @@ impl History {
 
     /// Reads it, adds `known`, and saves it.
     pub(crate) fn update(dir: &Dir, config: &Config, known: &Amendments) -> Result<Self> {
-        let _lock = lock(dir, config)?;
+        let _lock = lock(dir)?;
         let saved = Self::load(dir)?;
         let mut history = Self::read_after(dir, config, saved.clone())?;
         history.amendments.merge(known);
-        history.is_kept |= !known.is_empty();
         if saved.is_none_or(|saved| {
             (&saved.digests, &saved.amendments) != (&history.digests, &history.amendments)
         }) {
@@ -79,42 +85,64 @@ impl History {
 
     /// Adds `known` to what is saved, and leaves the roster's file unread: an edit of that waits for a reload.
     pub(crate) fn remember(dir: &Dir, config: &Config, known: &Amendments) -> Result<()> {
-        let _lock = lock(dir, config)?;
+        let _lock = lock(dir)?;
         let mut history = Self::load(dir)?.map_or_else(|| Self::read_after(dir, config, None), Ok)?;
         history.amendments.merge(known);
-        history.is_kept = true;
         history.save(dir)
     }
 
-    /// An operator's change from `before` to `after`, which a running kernel takes at its next reload.
+    /// An operator's change, from the roster that they had `seen` to `after`. Only that difference is recorded, so whatever
+    /// has changed meanwhile stands. A running kernel takes it at its next reload.
     pub fn change(
         dir: &Dir,
         config: &Config,
-        before: &Roster,
+        seen: Option<&Self>,
         after: &Roster,
         withdrawn: Withdrawn,
     ) -> Result<()> {
         after.check()?;
-        let _lock = lock(dir, config)?;
+        let _lock = lock(dir)?;
         let path = dir.roster_path(config);
         let saved = Self::load(dir)?;
-        if saved.is_none() && config.copies.is_none() {
-            return after.save(&path);
-        }
         // A file that is missing or has a mistake in it is about to be replaced.
         let mut history = match (Self::read_after(dir, config, saved.clone()), saved) {
             (Ok(history), _) | (Err(_), Some(history)) => history,
-            (Err(_), None) => return after.save(&path),
+            (Err(_), None) => return after.save(&path).and_then(|()| Self::read(dir, config)?.save(dir)),
         };
-        history.amendments.record(before, after, withdrawn);
-        history.is_kept = true;
+        let seen = seen.unwrap_or(&history).clone();
+        let before = seen.in_force();
+        let listed = before.owners();
+        for key in after.owners().into_keys().filter(|key| !listed.contains_key(key)) {
+            let is_barred = history.amendments.is_withdrawn_since(&seen.amendments, key);
+            ensure!(!is_barred, "{key} was withdrawn while this command ran, so nothing was changed");
+        }
+        history.amendments.record(&before, after, withdrawn);
+        let in_force = history.in_force();
+        in_force.check().map_err(|mistake| anyhow!("the roster cannot take this: {}", mistake.problem))?;
         history.save(dir)?;
-        history.in_force().save(&path)?;
+        in_force.save(&path)?;
+        // What was just written is no edit: it differs from the last text by changes that are recorded already.
+        history.file = in_force;
         Self::read_after(dir, config, Some(history))?.save(dir)
     }
 
+    /// Withdraws all of a member's keys. The roster's file is left as it is, since other kernels may share it.
+    pub fn lock_out(dir: &Dir, config: &Config, id: KernelId) -> Result<()> {
+        let _lock = lock(dir)?;
+        let mut history = Self::read(dir, config)?;
+        history.amendments.lock_out(&history.file, id);
+        history.save(dir)
+    }
+
+    /// Gives a new copy's directory all that this one knows.
+    pub fn copy_to(&self, dir: &Dir, config: &Config) -> Result<()> {
+        let file = self.in_force();
+        file.save(&dir.roster_path(config))?;
+        Self::read_after(dir, config, Some(Self { file, ..self.clone() }))?.save(dir)
+    }
+
     fn save(&self, dir: &Dir) -> Result<()> {
-        if self.is_kept { files::write_toml(&dir.roster_history_path(), self) } else { Ok(()) }
+        files::write_toml(&dir.roster_history_path(), self)
     }
 
     pub fn in_force(&self) -> Roster {
@@ -129,11 +157,9 @@ impl History {
     }
 }
 
-/// A kernel that has never had copies needs none, and gets no file for it.
-fn lock(dir: &Dir, config: &Config) -> Result<Option<File>> {
+fn lock(dir: &Dir) -> Result<File> {
     let path = dir.roster_history_path().with_extension("lock");
-    let take =
-        || File::open(&path).or_else(|_| File::create(&path)).and_then(|file| file.lock().map(|()| file));
-    let is_needed = config.copies.is_some() || dir.roster_history_path().exists();
-    is_needed.then(take).transpose().with_context(|| format!("cannot lock {}", path.display()))
+    let file = File::open(&path).or_else(|_| File::create(&path));
+    file.and_then(|file| file.lock().map(|()| file))
+        .with_context(|| format!("cannot lock {}", path.display()))
 }

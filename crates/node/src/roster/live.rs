@@ -38,7 +38,7 @@ impl State {
     }
 
     fn is_logged(&self) -> bool {
-        self.logged == self.history.amendments
+        self.logged.agrees_with(&self.history.amendments)
     }
 }
 
@@ -116,6 +116,21 @@ impl Shared {
         }
     }
 
+    /// What to believe of the amendments in the store.
+    fn vet_if_restored(&self, stored: &Amendments) -> Amendments {
+        let History { mut amendments, file, .. } = lock(&self.roster.0).history.clone();
+        // When unsure, admit less.
+        if !self.dir.roster_restored_path().try_exists().unwrap_or(true) {
+            return stored.clone();
+        }
+        for key in amendments.merge_backup(stored, &file) {
+            tracing::warn!(
+                "the backup admits the key {key}, which the roster lacks; it stays out until it is added"
+            );
+        }
+        amendments
+    }
+
     fn enforce(&self, state: &State) {
         let members = state.members();
         let changes = members.changes_since(&self.members());
@@ -158,7 +173,7 @@ impl Row {
         let stored = self.stored.get_or_insert_with(|| {
             let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
             let amendments = engine.kernel_mut().roster_amendments().map(read).unwrap_or_default();
-            shared.amend(Notice { is_logged: false, amendments: amendments.clone() });
+            shared.amend(Notice { is_logged: false, amendments: shared.vet_if_restored(&amendments) });
             // It may have come from the end of the log, which is committed along with the boot's record.
             self.unlogged = Some(0);
             amendments
@@ -176,6 +191,8 @@ impl Row {
     pub fn durable(&mut self, shared: &Arc<Shared>, number: u64) {
         if self.unlogged.take_if(|awaited| *awaited <= number).is_some() {
             shared.amend(Notice { is_logged: true, amendments: self.stored.clone().unwrap_or_default() });
+            let marker = shared.dir.roster_restored_path();
+            shared.side.spawn_blocking(move || std::fs::remove_file(marker));
         }
     }
 }
