@@ -61,7 +61,10 @@ groups:
           summary: "The clients' certificate of {{ $labels.instance }} is about to expire, or has."
 
       - alert: VatkeepNewDeadLetters
-        expr: delta(vatkeep_rows{kind="dead_letters"}[1h]) > 0
+        # Only the copy that leads has the series, so a failover begins a new one.
+        expr: >
+          max by (kernel) (vatkeep_rows{kind="dead_letters"})
+            > min by (kernel) (min_over_time(vatkeep_rows{kind="dead_letters"}[1h]))
         labels: { severity: critical }
         annotations:
           summary: "Messages from {{ $labels.kernel }} could not be delivered. Settlements may be in doubt."
@@ -79,7 +82,10 @@ groups:
           summary: "Vat {{ $labels.vat }} on {{ $labels.kernel }} has raised an alarm. `vatkeep check` shows it."
 
       - alert: VatkeepTablesDiffered
-        expr: increase(vatkeep_table_differences_total[1h]) > 0
+        # Tables are compared as soon as a kernel starts, so the count may be above zero at its first scrape.
+        expr: >
+          max by (kernel) (increase(vatkeep_table_differences_total[1h]) > 0
+            or (vatkeep_table_differences_total > 0 unless vatkeep_table_differences_total offset 1h))
         labels: { severity: critical }
         annotations:
           summary: "A table of {{ $labels.kernel }} differed from its peer's. Run `vatkeep audit`."

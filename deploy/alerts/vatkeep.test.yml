@@ -94,3 +94,26 @@ tests:
         exp_alerts:
           - exp_labels: { kernel: a, severity: critical }
             exp_annotations: { summary: "The outboxes of a are half full. When they are full, new calls are refused." }
+
+  - name: what a new leader finds before its first scrape is an alert for an hour, and what it inherits is none
+    input_series:
+      - { series: 'vatkeep_rows{kind="dead_letters",kernel="a",instance="a1"}', values: 2 2 stale }
+      - { series: 'vatkeep_rows{kind="dead_letters",kernel="a",instance="a2"}', values: _ _ 3x90 }
+      - { series: 'vatkeep_rows{kind="dead_letters",kernel="b",instance="b1"}', values: 2 2 stale }
+      - { series: 'vatkeep_rows{kind="dead_letters",kernel="b",instance="b2"}', values: _ _ 2x90 }
+      - { series: 'vatkeep_table_differences_total{kernel="a",instance="a1"}', values: 0 0 stale }
+      - { series: 'vatkeep_table_differences_total{kernel="a",instance="a2"}', values: _ _ 1x90 }
+      - { series: 'vatkeep_table_differences_total{kernel="b",instance="b2"}', values: _ _ 0x90 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: VatkeepNewDeadLetters
+        exp_alerts:
+          - exp_labels: { kernel: a, severity: critical }
+            exp_annotations: { summary: Messages from a could not be delivered. Settlements may be in doubt. }
+      - eval_time: 5m
+        alertname: VatkeepTablesDiffered
+        exp_alerts:
+          - exp_labels: { kernel: a, severity: critical }
+            exp_annotations: { summary: A table of a differed from its peer's. Run `vatkeep audit`. }
+      - { eval_time: 70m, alertname: VatkeepNewDeadLetters, exp_alerts: [] }
+      - { eval_time: 70m, alertname: VatkeepTablesDiffered, exp_alerts: [] }
