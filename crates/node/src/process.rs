@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     runtime::{Builder, Handle, LocalOptions},
-    signal::unix::{SignalKind, signal},
+    signal::unix::{Signal, SignalKind, signal},
     sync::watch,
 };
 use vatkeep_gateway::Gateway;
@@ -33,12 +33,22 @@ const KERNEL_STACK_BYTES: usize = vatkeep_sandbox::MAX_STACK_BYTES + (8 << 20);
 
 /// Runs the kernel until SIGTERM or SIGINT. SIGHUP reloads the roster and the key.
 pub fn run(dir: &Dir) -> Result<()> {
-    dir.config()?;
-    run_on(dir, Arc::new(RealDisk::open(dir.store_path())?))
+    run_with(dir, || {
+        dir.config()?;
+        Ok(Arc::new(RealDisk::open(dir.store_path())?))
+    })
 }
 
 /// Like [`run`], with the store on `disk`.
 pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
+    run_with(dir, || Ok(disk))
+}
+
+fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<()> {
+    // Every runtime's stream hears of a signal, so one that comes from now on waits for the side thread.
+    let hangups =
+        Builder::new_current_thread().enable_io().build()?.block_on(async { signal(SignalKind::hangup()) })?;
+    let disk = open()?;
     let _only_process = dir.lock()?;
     raise_file_limit();
     crate::avoid_interrupted_core();
@@ -51,7 +61,7 @@ pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
         .build()?;
     let ended = thread::scope(|scope| {
         let builder = thread::Builder::new().name("kernel".into()).stack_size(KERNEL_STACK_BYTES);
-        let kernel = builder.spawn_scoped(scope, || serve(dir, disk, side.handle().clone()))?;
+        let kernel = builder.spawn_scoped(scope, || serve(dir, disk, side.handle().clone(), hangups))?;
         kernel
             .join()
             .unwrap_or_else(|_| Err(anyhow!("the kernel stopped on a bug; nothing unsynced has left it")))
@@ -84,7 +94,7 @@ fn raise_file_limit() {
     }
 }
 
-fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
+fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Result<()> {
     let config = dir.config()?;
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     let roster = roster::Live::read(dir, &config)?;
@@ -111,7 +121,7 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
     });
     let config = &shared.config;
     shared.announce_roster();
-    start_side_tasks(&shared)?;
+    start_side_tasks(&shared, hangups)?;
     let gateway = Gateway::bind(vatkeep_gateway::Config {
         listen: config.client_listen,
         admin_socket: dir.admin_socket(),
@@ -136,14 +146,15 @@ fn serve(dir: &Dir, disk: Arc<dyn Disk>, side: Handle) -> Result<()> {
     runtime.block_on(event_loop).unwrap_or_else(|bug| std::panic::resume_unwind(bug.into_panic()))
 }
 
-fn start_side_tasks(shared: &Arc<Shared>) -> Result<()> {
+fn start_side_tasks(shared: &Arc<Shared>, hangups: Signal) -> Result<()> {
     let _side = shared.side.enter();
     shared.side.spawn_blocking(crate::meter::calibrate);
-    for kind in [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()] {
-        let (mut signals, shared) = (signal(kind)?, shared.clone());
+    let (terminations, interrupts) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    for (mut signals, reloads) in [(terminations, false), (interrupts, false), (hangups, true)] {
+        let shared = shared.clone();
         tokio::spawn(async move {
             while signals.recv().await.is_some() {
-                if kind == SignalKind::hangup() {
+                if reloads {
                     let shared = shared.clone();
                     // A failure has raised an alarm.
                     tokio::task::spawn_blocking(move || drop(shared.reload()));

@@ -199,3 +199,21 @@ async fn a_store_whose_modes_or_links_were_changed_serves_while_its_peer_is_away
     bank.network.ready(0).await.unwrap();
     assert_eq!(mode(&bank, 0).await, Mode::Running);
 }
+
+#[tokio::test]
+async fn a_sighup_while_it_reads_its_files_does_not_end_it() {
+    use rustix::process::{Pid, Signal, kill_process};
+    let network = vatkeep_local::Network::create(options(1)).unwrap();
+    let (roster, kept) = (network.root().join("roster.toml"), network.root().join("kept.toml"));
+    fs::rename(&roster, &kept).unwrap();
+    assert!(Command::new("mkfifo").arg(&roster).status().unwrap().success());
+    network.start(0).unwrap();
+
+    // Opening it waits until the kernel is reading it.
+    let mut pipe = fs::File::options().write(true).open(&roster).unwrap();
+    kill_process(Pid::from_raw(network.pid(0).unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    fs::rename(&kept, &roster).unwrap();
+    std::io::Write::write_all(&mut pipe, &fs::read(&roster).unwrap()).unwrap();
+    drop(pipe);
+    network.ready(0).await.unwrap();
+}
