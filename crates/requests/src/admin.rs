@@ -364,6 +364,11 @@ pub struct DeadLetter {
     pub error: Rejection,
     /// The CBOR of a call's arguments or a resolution's value, in hex.
     pub body: Option<String>,
+    /// With the body: what a call was sent to, and what `{"$ref": INDEX}` stands for, each in words.
+    #[serde(default)]
+    pub target: Option<String>,
+    #[serde(default)]
+    pub refs: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -155,3 +155,25 @@ async fn a_call_suspended_across_an_upgrade_and_a_crash_is_listed_and_finishes_o
     assert_eq!(suspended.await.unwrap(), committed("across"));
     assert_eq!(escrow.rows("vat calls").await.len(), 0);
 }
+
+#[tokio::test]
+async fn a_dead_letters_export_names_its_target_and_the_objects_among_its_arguments() {
+    let world = World::new().await;
+    let (near, far) = (world.at(0), world.at(2));
+    let (escrow, ledger) = (near.rows("vat list").await.remove(0), far.rows("vat list").await.remove(0));
+    let named = async |at: &crate::harness::At, vat: &Value| {
+        format!("object {} of kernel {}", vat["root"], at.json("member card").await["id"].as_str().unwrap())
+    };
+    let target = near.ok(format_args!("ref import {}", far.ok("ref share ledger").await)).await;
+    world.quiet().await;
+    world.network.kill(2);
+    let argument = serde_json::json!({ "$ref": near.ok("vat url escrow").await });
+    near.run(format_args!("call {target} take '{argument}' --timeout 1")).await;
+    near.until("outbox show k2", "take").await;
+    near.ok("peer retire k2 --yes").await;
+
+    let export = near.ok("dead-letter export").await;
+    let letter: Value = serde_json::from_str(export.lines().find(|line| line.contains("take")).unwrap()).unwrap();
+    assert_eq!(letter["target"], named(&far, &ledger).await);
+    assert_eq!(letter["refs"], serde_json::json!([named(&near, &escrow).await]));
+}

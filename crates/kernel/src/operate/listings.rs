@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use vatkeep_wire::{Entry, KernelId, record};
+use vatkeep_wire::{Entry, KernelId, Payload, Question, Reference, Target, record};
 
 use super::refuse;
 use crate::{
@@ -44,23 +44,35 @@ impl<T> Filling<T> {
     }
 }
 
-fn describe_entry(number: u64, bytes: &[u8]) -> (OutboxEntry, Option<&[u8]>) {
+fn describe_entry(number: u64, bytes: &[u8]) -> (OutboxEntry, Option<Target>, Option<Payload<'_>>) {
     let entry = Entry::decode(bytes).expect("we encoded it");
-    let (method, body) = match &entry {
-        Entry::Call { method, args, .. } => (Some(*method), Some(args.body)),
-        Entry::Failed { method, .. } => (Some(*method), None),
-        Entry::Resolve { outcome: Ok(value), .. } => (None, Some(value.body)),
-        _ => (None, None),
+    let kind = entry.kind().to_owned();
+    let (method, target, value) = match entry {
+        Entry::Call { target, method, args, .. } => (Some(method), Some(target), Some(args)),
+        Entry::Failed { method, .. } => (Some(method), None, None),
+        Entry::Resolve { outcome: Ok(value), .. } => (None, None, Some(value)),
+        _ => (None, None, None),
     };
-    (
-        OutboxEntry {
-            number,
-            kind: entry.kind().to_owned(),
-            method: method.map(str::to_owned),
-            bytes: bytes.len() as u64,
-        },
-        body,
-    )
+    (OutboxEntry { number, kind, method: method.map(str::to_owned), bytes: bytes.len() as u64 }, target, value)
+}
+
+/// It leaves out the tag, which is the authority to use the object.
+fn describe_reference(reference: &Reference, own: KernelId, peer: KernelId) -> String {
+    let (kind, number, home) = match reference {
+        Reference::Mine(export) => ("object", export.number, own),
+        Reference::Yours(export) => ("object", export.number, peer),
+        Reference::Third { name, .. } => ("object", name.number, name.home),
+        Reference::Promise(passed) => ("promise", passed.origin.number, passed.origin.home),
+    };
+    format!("{kind} {number} of kernel {home}")
+}
+
+fn describe_target(target: Target, own: KernelId, peer: KernelId) -> String {
+    match target {
+        Target::Object(export) => describe_reference(&Reference::Yours(export), own, peer),
+        Target::Promise(Question::Result(number)) => format!("promise {number} of kernel {own}"),
+        Target::Promise(Question::Passed(number)) => format!("promise {number} of kernel {peer}"),
+    }
 }
 
 /// A suspended call keeps its arguments as CBOR, so text is matched whole by matching its encoding.
@@ -263,18 +275,21 @@ impl Kernel {
     pub(super) fn list_dead_letters(&mut self, export: bool, paging: Paging) -> Page<DeadLetter> {
         let mut filling = Filling::new(paging);
         self.db.dead_letters.scan(&paging.from, |id, letter| {
-            let (row, (entry, body)) =
+            let (row, (entry, target, value)) =
                 (&self.peers[letter.pair].row, describe_entry(letter.number, &letter.entry));
             let going = filling.offer(*id, || {
-                let (error, body) = (row.loss(letter.number), body.filter(|_| export).map(hex::encode));
+                let (own, value) = (self.identity.id, value.filter(|_| export));
+                let refs = value.iter().flat_map(|value| &value.refs);
                 Some(DeadLetter {
                     id: *id,
                     at: letter.at,
                     peer: row.peer,
                     incarnation: row.incarnation,
                     entry,
-                    error,
-                    body,
+                    error: row.loss(letter.number),
+                    body: value.as_ref().map(|value| hex::encode(value.body)),
+                    target: target.filter(|_| export).map(|target| describe_target(target, own, row.peer)),
+                    refs: refs.map(|reference| describe_reference(reference, own, row.peer)).collect(),
                 })
             });
             filling.bytes += letter.entry.len();
