@@ -62,9 +62,14 @@ pub struct CopiesInfo {
     pub waiting_for: Vec<u64>,
     /// This one included.
     pub copies: Vec<CopyInfo>,
-    /// This copy knows of a change to the roster that two copies have not yet saved.
-    #[serde(default)]
+    /// This copy knows of a change to the roster that two copies have not yet saved. Release 0.3.0 does not say,
+    /// and saves none.
+    #[serde(default = "unless_told")]
     pub roster_unsaved: bool,
+}
+
+fn unless_told() -> bool {
+    true
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -115,4 +120,15 @@ pub struct LogLine {
     pub vat: String,
     pub level: Level,
     pub text: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_says_nothing_of_the_roster_has_not_saved_it() {
+        let of_0_3 = r#"{"this": 1, "role": "leader", "leader": 1, "term": 2, "waiting_for": [], "copies": []}"#;
+        assert!(serde_json::from_str::<CopiesInfo>(of_0_3).unwrap().roster_unsaved);
+    }
 }
