@@ -49,6 +49,20 @@ enum Standing {
 struct Move {
     to: Vec<String>,
     from: BTreeSet<Vec<String>>,
+    /// The latest move of each other way to the member. None of them has any of its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    others: Vec<Move>,
+}
+
+impl Move {
+    fn all(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(&self.others)
+    }
+
+    /// The move of the way that these addresses are an earlier form of.
+    fn of(&self, addresses: &[String]) -> Option<&Self> {
+        self.all().find(|it| it.from.contains(addresses))
+    }
 }
 
 /// Whether a change may admit a key that was withdrawn. A file that lists one may only be old.
@@ -180,12 +194,15 @@ impl Amendments {
     }
 
     fn record_move(&mut self, id: KernelId, before: &[String], after: &[String]) {
-        let last = self.addresses.get(id).filter(|last| last.to == before || last.from.contains(before));
+        let ways = self.addresses.get(id).into_iter().flat_map(Move::all);
+        let (last, others): (Vec<_>, Vec<_>) = ways
+            .map(|way| Move { others: Vec::new(), ..way.clone() })
+            .partition(|way| way.to == before || way.from.contains(before));
         let mut from: BTreeSet<_> =
             last.iter().flat_map(|last| last.from.iter().chain([&last.to])).cloned().collect();
         from.insert(before.to_vec());
         from.remove(after);
-        self.addresses.set(id, Move { to: after.to_vec(), from });
+        self.addresses.set(id, Move { to: after.to_vec(), from, others });
     }
 
     pub fn is_withdrawn(&self, key: PublicKey) -> bool {
@@ -201,10 +218,9 @@ impl Amendments {
         for member in &mut members {
             let (id, own) = (member.id, Standing::Of(member.id));
             self.names.get(id).inspect(|name| member.name.clone_from(name));
-            let moved = self
-                .addresses
-                .get(id)
-                .filter(|it| file.member(id).is_none() || it.from.contains(&member.addresses));
+            let moves = self.addresses.get(id);
+            let moved = moves.and_then(|it| it.of(&member.addresses));
+            let moved = moved.or(moves.filter(|_| file.member(id).is_none()));
             moved.inspect(|moved| member.addresses.clone_from(&moved.to));
             member.keys.retain(|&key| self.keys.get(key).is_none_or(|standing| *standing == own));
             for (key, _) in self.keys.0.iter().filter(|(_, (_, standing))| *standing == own) {
@@ -257,6 +273,10 @@ mod tests {
         assert_eq!([moves.apply(&at("a:1")), moves.apply(&at("proxy:1"))], [at("c:1"), at("proxy:1")]);
         moves.record(&at("proxy:1"), &at("proxy:2"), Withdrawn::Stay);
         assert_eq!(moves.apply(&at("c:1")), at("c:1"));
+        assert_eq!([moves.apply(&at("a:1")), moves.apply(&at("proxy:1"))], [at("c:1"), at("proxy:2")]);
+        moves.record(&at("c:1"), &at("d:1"), Withdrawn::Stay);
+        let moves: Amendments = toml::from_str(&toml::to_string(&moves).unwrap()).unwrap();
+        assert_eq!([moves.apply(&at("a:1")), moves.apply(&at("proxy:1"))], [at("d:1"), at("proxy:2")]);
     }
 
     #[test]
