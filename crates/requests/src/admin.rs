@@ -1,7 +1,7 @@
 //! Operators' commands and their answers. Listings come in pages and never hold a token, tag or message body.
 
 use serde::{Deserialize, Serialize};
-use vatkeep_abi::{Rejection, Time};
+use vatkeep_abi::{Code, Rejection, Time};
 use vatkeep_wire::{Incarnation, KernelId, Name, Token};
 
 pub use crate::waits::{WAIT_BOUNDS_US, WaitHistogram, Waits};
@@ -56,6 +56,11 @@ pub enum Command {
     Share { url: Token },
     /// [`Answer::Url`], pinned, for an object named by its home's operator. The same name gives the same URL.
     Import { name: Name },
+    /// [`Answer::Origin`]: what is recorded of a network file's reference, for comparison with the `call` that it is to
+    /// come from.
+    Origin { reference: String, call: ClientValue },
+    /// [`Answer::Done`].
+    SetOrigin { reference: String, origin: Origin },
     /// [`Answer::Peers`].
     Peers,
     /// [`Answer::Done`]: parts with a peer for good.
@@ -93,6 +98,7 @@ pub enum Answer {
     Done,
     Url(Token),
     Name(Name),
+    Origin(Box<OriginInfo>),
     Status(Box<Status>),
     Vats(Vec<VatInfo>),
     Calls(Page<CallInfo>),
@@ -149,6 +155,35 @@ pub struct Status {
     /// A backlog has most of the thread, so that its promises settle in time.
     #[serde(default)]
     pub late: bool,
+}
+
+impl Status {
+    pub fn is_of_an_earlier_release(&self) -> bool {
+        self.outbox_percent.is_none()
+    }
+}
+
+/// Identifies a call by its target, method and arguments. A reference counts by its object, whatever URL named it.
+pub type CallHash = [u8; 32];
+
+/// Where a network file's reference came from. It is a row of the store, so it fails over and goes back with the vat.
+#[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct Origin {
+    /// Pinned.
+    pub url: Option<Token>,
+    /// The call that returned it, unless a later one may have run.
+    pub made_by: Option<CallHash>,
+    /// A call whose outcome has not been seen, and its idempotency key.
+    pub calling: Option<(CallHash, String)>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct OriginInfo {
+    pub origin: Origin,
+    /// Of the call that was asked about.
+    pub call: CallHash,
+    /// The object behind the URL: its name in this incarnation, or how it broke.
+    pub object: Option<Result<Name, Code>>,
 }
 
 /// The time spent in each kind of turn since boot. A crank counts for the source that caused it.

@@ -5,23 +5,23 @@
 
 mod arguments;
 mod file;
+mod origin;
+mod part;
 
 use std::collections::BTreeMap;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use file::{Kernel, NetworkFile, Reference};
+use file::{Kernel, NetworkFile};
+use part::Part;
 use serde::Serialize;
-use vatkeep_client::{Client, Code, Options, Ref, Trust};
+use vatkeep_client::{Code, Trust};
 use vatkeep_node::{Config, History, Roster, Withdrawn};
-use vatkeep_wire::Name;
 
 use crate::members::warn_of_withdrawn;
 use crate::operator::Operator;
 use crate::output::printable;
-use crate::{Exit, files, vat};
+use crate::{Exit, vat};
 
 #[derive(clap::Args)]
 pub struct Apply {
@@ -35,6 +35,9 @@ pub struct Apply {
     /// The certificate authority of this kernel's client port, if it uses TLS
     #[arg(long, value_name = "FILE", env = "VATKEEP_CA")]
     ca: Option<PathBuf>,
+    /// Take each reference that an earlier release wrote as made from the file as it is now
+    #[arg(long)]
+    adopt: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -65,7 +68,7 @@ impl Apply {
                 let exchange =
                     self.references.clone().unwrap_or_else(|| operator.dir.path().join("references"));
                 let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
-                let mut part = Part { operator, exchange, trust, held: BTreeMap::new(), report: &mut report };
+                let mut part = Part { operator, exchange, trust, adopt: self.adopt, held: BTreeMap::new(), report: &mut report };
                 part.make(&file, &kernel.name, &modules).await?;
             }
             anyhow::Ok(())
@@ -141,6 +144,9 @@ impl Apply {
             Err(_) => format!("start the kernel with `vatkeep run {}`", operator.dir.path().display()),
             Ok(info) if moved || info.client_address != config.client_url() => "restart the kernel".into(),
             Ok(_) => match operator.admin.status().await {
+                Ok(status) if has_work && status.is_of_an_earlier_release() => {
+                    "restart the kernel, which runs an earlier release".into()
+                }
                 Ok(_) => return Ok(true),
                 Err(error) if error.code == Code::NotLeader => {
                     eprintln!("Vats and references are applied at the copy that leads: {}", error.message);
@@ -175,125 +181,4 @@ fn write_roster(operator: &Operator, mut roster: Roster) -> Result<Vec<String>> 
         changes.push(format!("Wrote the roster of {} members.", roster.members.len()));
     }
     Ok(changes)
-}
-
-/// One kernel's vats and references.
-struct Part<'a> {
-    operator: &'a Operator,
-    exchange: PathBuf,
-    trust: Option<Trust>,
-    /// Vats' roots and references, by name, as they are made.
-    held: BTreeMap<&'a str, Ref>,
-    report: &'a mut Report,
-}
-
-impl<'a> Part<'a> {
-    async fn make(
-        &mut self,
-        file: &'a NetworkFile,
-        kernel: &String,
-        vats: &[(&'a file::Vat, Vec<u8>)],
-    ) -> Result<()> {
-        for reference in file.references.iter().filter(|it| it.kernel != *kernel && it.to.contains(kernel)) {
-            self.take(file, reference).await.with_context(|| format!("reference {}", reference.name))?;
-        }
-        let running = self.operator.admin.vats().await?;
-        loop {
-            let before = self.held.len();
-            for (vat, module) in vats {
-                let name = vat.name.as_str();
-                let (false, Ok(args)) = (self.held.contains_key(name), vat.args.resolve(&self.held)) else {
-                    continue;
-                };
-                let root = self.operator.admin.deploy(name, module, &args).await;
-                self.held.insert(name, root.with_context(|| format!("vat {name}"))?);
-                if running.iter().all(|it| it.name != name) {
-                    self.report.changed.push(format!("Deployed {name}."));
-                }
-            }
-            for reference in file.references.iter().filter(|it| it.kernel == *kernel) {
-                self.give(reference).await.with_context(|| format!("reference {}", reference.name))?;
-            }
-            if self.held.len() == before {
-                break;
-            }
-        }
-        for (vat, _) in vats {
-            if let Err(name) = vat.args.resolve(&self.held) {
-                self.report.waiting.push(format!("the vat {} needs {name}.", vat.name));
-            }
-        }
-        Ok(())
-    }
-
-    fn path(&self, reference: &Reference) -> PathBuf {
-        self.exchange.join(format!("{}.ref", reference.name))
-    }
-
-    fn read(&self, reference: &Reference) -> Result<Option<Name>> {
-        let path = self.path(reference);
-        let read = || files::read_text(&path)?.parse().with_context(|| path.display().to_string());
-        path.try_exists()?.then(read).transpose()
-    }
-
-    async fn take(&mut self, file: &NetworkFile, reference: &'a Reference) -> Result<()> {
-        let (path, home) = (self.path(reference), &reference.kernel);
-        let Some(name) = self.read(reference)? else {
-            self.report
-                .waiting
-                .push(format!("ask {home}'s operator for {}, then apply again.", path.display()));
-            return Ok(());
-        };
-        let is_home = file.kernels.iter().any(|it| it.name == *home && it.id == name.home);
-        ensure!(is_home, "{} names an object that is not {home}'s", path.display());
-        let admin = &self.operator.admin;
-        let before = admin.status().await?.rows.imports;
-        self.held.insert(&reference.name, admin.import(name).await?);
-        if admin.status().await?.rows.imports > before {
-            self.report.changed.push(format!("Imported {} from {home}.", reference.name));
-        }
-        Ok(())
-    }
-
-    /// Does nothing if the reference is already held, or needs something that is not.
-    async fn give(&mut self, reference: &'a Reference) -> Result<()> {
-        let (None, Some(&root), Ok(args)) = (
-            self.held.get(&*reference.name),
-            self.held.get(&*reference.vat),
-            reference.args.resolve(&self.held),
-        ) else {
-            return Ok(());
-        };
-        let admin = &self.operator.admin;
-        let status = admin.status().await?;
-        let current = |name: &Name| (name.home, name.incarnation) == (status.id, status.incarnation);
-        let target = match (self.read(reference)?.filter(current), &reference.method) {
-            (Some(name), _) => admin.import(name).await?,
-            (None, method) => {
-                let target = match method {
-                    Some(method) => {
-                        let options = Options { trust: self.trust.clone(), ..Options::default() };
-                        let client =
-                            Client::with_options(&[admin.info().await?.client_address.parse()?], options);
-                        client
-                            .call_with_key(root, method, &args, &format!("apply {}", reference.name))
-                            .await?
-                    }
-                    None => root,
-                };
-                let (name, path) = (admin.share(target).await?, self.path(reference));
-                DirBuilder::new().recursive(true).mode(0o700).create(&self.exchange)?;
-                files::write_secret(&path, &format!("{name}\n"))?;
-                let send = if reference.to.is_empty() {
-                    String::new()
-                } else {
-                    format!(" Send it privately to {}.", reference.to.join(", "))
-                };
-                self.report.changed.push(format!("Wrote {}.{send}", path.display()));
-                admin.import(name).await?
-            }
-        };
-        self.held.insert(&reference.name, target);
-        Ok(())
-    }
 }

@@ -15,6 +15,7 @@ mod local;
 mod money;
 mod network_file;
 mod operators;
+mod reapply;
 mod roster;
 mod stuck;
 mod under_load;

@@ -5,12 +5,12 @@ use std::fs;
 use crate::harness::{At, Workshop};
 use crate::operators::pay;
 
-async fn entry(at: &At, rest: &str) -> String {
+pub async fn entry(at: &At, rest: &str) -> String {
     let card = at.json("member card").await;
     format!("[[kernel]]\nname = {}\nid = {}\nkeys = {}\n{rest}\n", card["name"], card["id"], card["keys"])
 }
 
-const PARTS: &str = r#"
+pub const PARTS: &str = r#"
 [[vat]]
 kernel = "alpha"
 name = "escrow"

@@ -90,7 +90,7 @@ impl Kernel {
     }
 
     /// A reference counts by its object, whatever URL named it.
-    fn hash_arguments(&mut self, args: &ClientValue) -> Result<[u8; 32], AdminError> {
+    pub(super) fn hash_arguments(&mut self, args: &ClientValue) -> Result<[u8; 32], AdminError> {
         let message = postcard::to_stdvec(&self.client_message(args.clone())?).expect("a message is a row");
         Ok(*blake3::hash(&message).as_bytes())
     }

@@ -6,20 +6,20 @@ mod audit;
 mod deploy;
 mod listings;
 mod needs;
+mod references;
 mod settled;
 mod status;
 mod walk;
 
 pub(crate) use audit::Audits;
 use vatkeep_abi::Effect;
-use vatkeep_wire::{Name, Token};
 
 use crate::{
     Kernel, Output, Reply, RequestId,
     admin::{Action, AdminError, Answer, Command},
     cold::Waiter,
     crank::{Cause, Obstacle},
-    state::{CallId, Kind, Slot, Stage, VatId},
+    state::{CallId, Stage, VatId},
 };
 
 type Answered = Result<Answer, AdminError>;
@@ -126,6 +126,11 @@ impl Kernel {
             Command::CancelCall { id } => self.cancel_call(CallId(id))?,
             Command::Share { url } => Answer::Name(self.share(url)?),
             Command::Import { name } => Answer::Url(self.introduce(name)?),
+            Command::Origin { ref reference, ref call } => Answer::Origin(Box::new(self.origin(reference, call)?)),
+            Command::SetOrigin { ref reference, ref origin } => {
+                self.set_origin(reference, origin.clone());
+                Answer::Done
+            }
             _ => unreachable!("the rest only read"),
         };
         Ok(Some(answer))
@@ -170,46 +175,5 @@ impl Kernel {
         self.take_suspended(id);
         self.record_action(format!("cancel call {}", id.0));
         Ok(Answer::Done)
-    }
-
-    fn share(&mut self, url: Token) -> Result<Name, AdminError> {
-        let Slot::Object(id) = self.url(url)? else {
-            return refuse("only an object can be shared, and this is a promise");
-        };
-        if let Some(code) = self.breakage(id) {
-            return refuse(crate::objects::broken(code).message);
-        }
-        self.pin(url)?;
-        let object = self.graph.object(id);
-        let (home, incarnation, export) = match (&object.kind, object.born) {
-            (&Kind::Import(import), _) => {
-                let row = &self.peers[import.pair].row;
-                (row.peer, row.incarnation, import.export)
-            }
-            (_, born) => (self.identity.id, self.identity.incarnation, self.export_name(id, born)),
-        };
-        self.record_action(format!("share object {}", id.0));
-        Ok(Name { home, incarnation, number: export.number, tag: export.tag })
-    }
-
-    fn introduce(&mut self, name: Name) -> Result<Token, AdminError> {
-        let id = self.take_handoff(name, None);
-        match self.breakage(id) {
-            Some(vatkeep_abi::Code::NoSuchObject) => {
-                return refuse(format!("kernel {} is not on the roster, or has no such object", name.home));
-            }
-            Some(code) => return refuse(crate::objects::broken(code).message),
-            None => {}
-        }
-        if let Some(token) = self.db.introductions.get(&id) {
-            return Ok(*token);
-        }
-        let token = self.new_url(id.into(), true);
-        self.db.introductions.create(id, token);
-        self.record_action(format!(
-            "import object {} of kernel {} as object {}",
-            name.number, name.home, id.0
-        ));
-        Ok(token)
     }
 }

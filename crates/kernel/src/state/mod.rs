@@ -193,4 +193,6 @@ tables! {
     56 open_calls: Token => OpenCalls, ordered false;
     /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
     57 installs: (VatId, u8) => [u8; 32], ordered false;
+    /// Where each reference of a network file came from, by the hash of its name.
+    58 origins: [u8; 32] => crate::admin::Origin, ordered false;
 }

@@ -1,0 +1,93 @@
+//! The call that a reference comes from. It is made once, and again whenever its vat, method or arguments change.
+//!
+//! The kernel records each call before it is made, so an apply that is cut short goes on under the same key.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use vatkeep_abi::Code;
+use vatkeep_client::{Admin, Client, Effect, Options, Ref, Trust, new_key};
+use vatkeep_kernel::admin::{Command, Origin, OriginInfo};
+use vatkeep_wire::Name;
+
+use super::file::Reference;
+use crate::operator::{Operator, ask};
+
+pub enum Standing {
+    /// By the call that the file gives.
+    Made(Name),
+    /// Another call made it, or its object has broken, or the call has yet to succeed.
+    Stale,
+    Revoked,
+    /// The kernel has no record.
+    Unknown,
+}
+
+pub struct Source<'a> {
+    admin: &'a Admin,
+    reference: &'a Reference,
+    root: Ref,
+    args: Value,
+    info: OriginInfo,
+}
+
+impl<'a> Source<'a> {
+    pub async fn find(operator: &'a Operator, reference: &'a Reference, root: Ref, args: Value) -> Result<Self> {
+        let call = Admin::arguments(&json!([root, reference.method, args]))?;
+        let info = ask!(operator, Command::Origin { reference: reference.name.clone(), call } => Origin)?;
+        Ok(Self { admin: &operator.admin, reference, root, args, info: *info })
+    }
+
+    pub fn standing(&self) -> Standing {
+        let OriginInfo { origin, call, object } = &self.info;
+        match object {
+            Some(Err(Code::Revoked)) => Standing::Revoked,
+            Some(Ok(name)) if origin.made_by == Some(*call) && origin.calling.is_none() => Standing::Made(*name),
+            _ if *origin == Origin::default() => Standing::Unknown,
+            _ => Standing::Stale,
+        }
+    }
+
+    pub async fn make(&mut self, trust: Option<Trust>) -> Result<Name> {
+        let target = match &self.reference.method {
+            Some(method) => self.call(method, trust).await?,
+            None => self.root,
+        };
+        let name = self.admin.share(target).await;
+        match name {
+            Ok(_) => self.adopt(target).await?,
+            // The same key would only give the same object again.
+            Err(_) => self.save(Origin { made_by: None, calling: None, ..self.info.origin }).await?,
+        }
+        Ok(name?)
+    }
+
+    /// `target` must be pinned.
+    pub async fn adopt(&mut self, target: Ref) -> Result<()> {
+        self.save(Origin { url: Some(target.0), made_by: Some(self.info.call), calling: None }).await
+    }
+
+    async fn call(&mut self, method: &str, trust: Option<Trust>) -> Result<Ref> {
+        let Origin { url, made_by, calling } = self.info.origin.clone();
+        let (key, made_by) = match calling {
+            Some((call, key)) if call == self.info.call => (key, made_by),
+            Some(_) => (new_key(), None),
+            None => (new_key(), made_by),
+        };
+        let address = self.admin.info().await?.client_address.parse()?;
+        self.save(Origin { url, made_by, calling: Some((self.info.call, key.clone())) }).await?;
+        let client = Client::with_options(&[address], Options { trust, ..Options::default() });
+        let outcome = client.call_with_key(self.root, method, &self.args, &key).await;
+        if let Some(error) = outcome.as_ref().err().filter(|error| error.is_outcome()) {
+            let made_by = made_by.filter(|_| error.effect == Effect::DidNotRun);
+            self.save(Origin { url, made_by, calling: None }).await?;
+        }
+        Ok(outcome?)
+    }
+
+    async fn save(&mut self, origin: Origin) -> Result<()> {
+        let reference = self.reference.name.clone();
+        self.admin.kernel(Command::SetOrigin { reference, origin: origin.clone() }).await?;
+        self.info.origin = origin;
+        Ok(())
+    }
+}

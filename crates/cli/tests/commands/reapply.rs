@@ -1,0 +1,140 @@
+//! `apply` after a mistake, a change to the file, a restore or an upgrade.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use vatkeep_local::Process;
+
+use crate::harness::{At, Workshop};
+use crate::network_file::{PARTS, entry};
+
+const APPLY: &str = "apply network.toml";
+const MANDATE: &str = "references/beta-mandate.ref";
+const TELLER: &str = r#"
+[[reference]]
+name = "beta-teller"
+kernel = "alpha"
+vat = "escrow"
+method = "connect"
+args = ["beta", { "$ref" = "beta-mandate" }]
+"#;
+
+/// Both kernels run, with their rosters and no vats.
+struct Pair {
+    shop: Workshop,
+    alpha: At,
+    beta: At,
+    file: String,
+    running: Vec<Process>,
+}
+
+impl Pair {
+    async fn new() -> Self {
+        let mut shop = Workshop::new();
+        let (alpha, beta) = (shop.init("alpha").await, shop.init("beta").await);
+        let mut file = "version = 1\n[machines]\nbox = \"127.0.0.1\"\n".to_owned();
+        for at in [&alpha, &beta] {
+            file += &entry(at, &format!("machines = [\"box\"]\nport = {}", shop.ports(3))).await;
+        }
+        file = file + PARTS + TELLER;
+        let mut running = Vec::new();
+        for at in [&alpha, &beta] {
+            at.put("network.toml", &file);
+            at.run(APPLY).await;
+            running.push(shop.run(at).await);
+        }
+        Self { shop, alpha, beta, file, running }
+    }
+
+    /// Gives beta the first file, with one change.
+    fn edit(&self, from: &str, to: &str) {
+        self.beta.put("network.toml", self.file.replace(from, to));
+    }
+
+    async fn join(&self) {
+        self.beta.ok(APPLY).await;
+        fs::create_dir_all(self.alpha.0.join("references")).unwrap();
+        fs::copy(self.beta.0.join(MANDATE), self.alpha.0.join(MANDATE)).unwrap();
+        self.alpha.ok(APPLY).await;
+    }
+
+    async fn renew_beta(&mut self) {
+        self.beta.ok("stop").await;
+        self.beta.ok("incarnation new --yes").await;
+        self.running.push(self.shop.run(&self.beta).await);
+        self.alpha.until("broken list", "import").await;
+    }
+
+    async fn mandate(&self) -> Value {
+        self.beta.call("ledger mandates").await["rows"][0].take()
+    }
+
+    async fn limit(&self) -> Value {
+        let mut mandate = self.mandate().await;
+        mandate["terms"]["limit"].take()
+    }
+}
+
+#[tokio::test]
+async fn a_reference_follows_the_file_through_mistakes_and_changes_and_is_otherwise_left_alone() {
+    let pair = Pair::new().await;
+    pair.edit("limit", "limt");
+    pair.beta.refuses(APPLY, "BadArguments").await;
+    for limit in [500, 7, 500] {
+        pair.edit("limit = 500", &format!("limit = {limit}"));
+        assert!(pair.beta.ok(APPLY).await.contains("Called ledger.mandate"));
+        assert_eq!(pair.limit().await, limit);
+    }
+
+    pair.beta.call(r#"ledger mandate '"alpha"' '{"debit": [[1, 1]], "limit": 3}'"#).await;
+    pair.edit("limit", "limt");
+    pair.beta.refuses(APPLY, "BadArguments").await;
+    pair.edit("", "");
+    assert_eq!(pair.beta.ok(APPLY).await, "Nothing to change.");
+    // As at a copy that has never led.
+    let name = fs::read(pair.beta.0.join(MANDATE)).unwrap();
+    fs::remove_file(pair.beta.0.join(MANDATE)).unwrap();
+    pair.beta.ok(APPLY).await;
+    assert_eq!((fs::read(pair.beta.0.join(MANDATE)).unwrap(), pair.limit().await), (name, json!(3)));
+}
+
+#[tokio::test]
+async fn a_new_incarnations_mandate_is_connected_and_a_revoked_one_is_never_renewed() {
+    let mut pair = Pair::new().await;
+    pair.join().await;
+    pair.beta.ok("call ledger open_accounts 1 2 500").await;
+    pair.renew_beta().await;
+    pair.beta.ok("call ledger reopen").await;
+    pair.join().await;
+
+    let teller = fs::read_to_string(pair.alpha.0.join("references/beta-teller.ref")).unwrap();
+    let teller = pair.alpha.ok(format_args!("ref import {teller}")).await;
+    let leg = |account, amount| json!({ "ledger": { "$ref": teller }, "account": account, "amount": amount });
+    let terms = json!({ "id": "after", "legs": [leg(1, -1), leg(2, 1)] });
+    assert_eq!(pair.alpha.call(format_args!("escrow settle '{terms}'")).await["outcome"], "committed");
+
+    pair.beta.call(r#"ledger revoke_mandate '"alpha"'"#).await;
+    pair.renew_beta().await;
+    pair.edit("limit = 500", "limit = 7");
+    let ran = pair.beta.run(APPLY).await;
+    assert!(ran.code == Some(3) && ran.out.contains("has been revoked"), "{ran:?}");
+    assert_eq!(pair.mandate().await["revoked"], true);
+}
+
+#[tokio::test]
+async fn what_an_earlier_release_made_is_named_and_neither_blocks_the_rest_nor_is_guessed_at() {
+    let pair = Pair::new().await;
+    // An empty custom section named "v2" makes it another module.
+    pair.beta.put("v2.wasm", [vatkeep_vats::LEDGER, b"\x00\x03\x02v2"].concat());
+    pair.beta.ok("vat deploy ledger v2.wasm").await;
+    let mandate = pair.beta.call(r#"ledger mandate '"alpha"' '{"debit": [[1, 1]], "limit": 3}'"#).await;
+    fs::create_dir(pair.beta.0.join("references")).unwrap();
+    fs::write(pair.beta.0.join(MANDATE), pair.beta.ok(format_args!("ref share '{mandate}'")).await).unwrap();
+
+    let ran = pair.beta.run(APPLY).await;
+    assert!(ran.code == Some(3) && ran.out.contains("other code") && ran.out.contains("--adopt"), "{ran:?}");
+    assert!(pair.beta.run(format_args!("{APPLY} --adopt")).await.out.contains("Adopted beta-mandate"));
+    pair.beta.ok("vat upgrade ledger example:ledger").await;
+    assert_eq!(pair.beta.ok(APPLY).await, "Nothing to change.");
+    assert_eq!(pair.limit().await, 3);
+}

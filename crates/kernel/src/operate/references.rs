@@ -1,0 +1,78 @@
+//! First references: sharing and importing them, and recording where those of a network file came from.
+
+use vatkeep_wire::{Name, Token};
+
+use super::refuse;
+use crate::{
+    ClientValue, Kernel,
+    admin::{AdminError, Origin, OriginInfo},
+    state::{Kind, ObjectId, Slot},
+};
+
+fn origin_key(reference: &str) -> [u8; 32] {
+    blake3::hash(reference.as_bytes()).into()
+}
+
+impl Kernel {
+    pub(super) fn share(&mut self, url: Token) -> Result<Name, AdminError> {
+        let Slot::Object(id) = self.url(url)? else {
+            return refuse("only an object can be shared, and this is a promise");
+        };
+        if let Some(code) = self.breakage(id) {
+            return refuse(crate::objects::broken(code).message);
+        }
+        self.pin(url)?;
+        self.record_action(format!("share object {}", id.0));
+        Ok(self.shared_name(id))
+    }
+
+    fn shared_name(&mut self, id: ObjectId) -> Name {
+        let object = self.graph.object(id);
+        let (home, incarnation, export) = match (&object.kind, object.born) {
+            (&Kind::Import(import), _) => {
+                let row = &self.peers[import.pair].row;
+                (row.peer, row.incarnation, import.export)
+            }
+            (_, born) => (self.identity.id, self.identity.incarnation, self.export_name(id, born)),
+        };
+        Name { home, incarnation, number: export.number, tag: export.tag }
+    }
+
+    pub(super) fn origin(&mut self, reference: &str, call: &ClientValue) -> Result<OriginInfo, AdminError> {
+        let call = self.hash_arguments(call)?;
+        let origin = self.db.origins.get(&origin_key(reference)).cloned().unwrap_or_default();
+        let object = match origin.url.map(|url| self.url(url)) {
+            Some(Ok(Slot::Object(id))) => Some(self.breakage(id).map_or_else(|| Ok(self.shared_name(id)), Err)),
+            _ => None,
+        };
+        Ok(OriginInfo { origin, call, object })
+    }
+
+    pub(super) fn set_origin(&mut self, reference: &str, origin: Origin) {
+        if origin.calling.is_some() {
+            self.record_action(format!("call for reference {reference}"));
+        }
+        self.db.origins.put(origin_key(reference), origin);
+    }
+
+    pub(super) fn introduce(&mut self, name: Name) -> Result<Token, AdminError> {
+        let id = self.take_handoff(name, None);
+        match self.breakage(id) {
+            Some(vatkeep_abi::Code::NoSuchObject) => {
+                return refuse(format!("kernel {} is not on the roster, or has no such object", name.home));
+            }
+            Some(code) => return refuse(crate::objects::broken(code).message),
+            None => {}
+        }
+        if let Some(token) = self.db.introductions.get(&id) {
+            return Ok(*token);
+        }
+        let token = self.new_url(id.into(), true);
+        self.db.introductions.create(id, token);
+        self.record_action(format!(
+            "import object {} of kernel {} as object {}",
+            name.number, name.home, id.0
+        ));
+        Ok(token)
+    }
+}
