@@ -1,5 +1,6 @@
 //! `copies`: going from one copy to three, replacing a copy and passing the lead, all while the kernel runs.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -173,7 +174,21 @@ async fn set(operator: &Operator, mut wanted: Vec<Wanted>) -> Result<()> {
     // The roster is shared, so it is in the new order already if this has been run at another copy.
     let is_listed =
         |(copy, listed): (&Wanted, &String)| copy.place.as_ref().is_none_or(|it| it.to_string() == *listed);
-    let is_reordered = wanted.iter().zip(&member.addresses).all(is_listed);
+    // The newcomer's address may have been mistyped there, so where the copies that stay are counts first.
+    let likeness = |order: Vec<u64>| -> usize {
+        let alike = |(number, listed): (&u64, &String)| {
+            let known = was.clone().find(|it| it.number == *number && Some(it.number) != leaving)?;
+            let place: Place = listed.parse().ok()?;
+            let has_host = known.address.rsplit_once(':')?.0 == place.host;
+            Some(usize::from(has_host) + usize::from(known.address == place.copy(*number, false).address))
+        };
+        order.iter().zip(&member.addresses).filter_map(alike).sum()
+    };
+    let by_new_order = likeness(wanted.iter().map(|it| it.number).collect());
+    let is_reordered = match by_new_order.cmp(&likeness(was.clone().map(|it| it.number).collect())) {
+        Ordering::Equal => wanted.iter().zip(&member.addresses).all(is_listed),
+        unequal => unequal.is_gt(),
+    };
     for (index, Wanted { number, place }) in wanted.iter().enumerate() {
         let listed = match is_reordered {
             true => member.addresses.get(index).cloned(),

@@ -1,6 +1,6 @@
 //! `init`, `run`, `backup`, `restore` and `incarnation`: the life of a kernel's directory.
 
-use std::fs::{self, DirBuilder};
+use std::fs::DirBuilder;
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -14,6 +14,7 @@ use vatkeep_node::{Config, Dir, DirLock, Key, LevelFilter, Log, Member, Roster, 
 use vatkeep_store::{RealDisk, Store};
 use vatkeep_wire::KernelId;
 
+use crate::aside::Aside;
 use crate::members::print_card;
 use crate::operator::{Global, Operator};
 use crate::output::{Consent, size, with_progress};
@@ -152,25 +153,23 @@ impl Restore {
         ensure!(self.backup.is_file(), "there is no backup file at {}", self.backup.display());
         let lock = stopped(operator)?;
         let store = operator.dir.store_path();
-        let aside = (1..).map(|n| store.with_extension(format!("replaced-{n}"))).find(|path| !path.exists());
         // A store that cannot be read may still be worth something.
-        let aside = aside.filter(|_| !is_empty(operator).unwrap_or(false));
+        let aside = (!is_empty(operator).unwrap_or(false)).then(|| Aside::of(&store)).transpose()?;
         if let Some(aside) = &aside {
             self.consent.ask(format_args!(
                 "This takes {} back to the backup, and undoes whatever it has done since.\n\
                  Its present store is kept as {}.",
                 operator.config.name,
-                aside.display(),
+                aside.path.display(),
             ))?;
-            fs::rename(&store, aside).with_context(|| format!("cannot move {} aside", store.display()))?;
+            aside.take().with_context(|| format!("cannot move {} aside", store.display()))?;
         }
         DirBuilder::new().recursive(true).mode(0o700).create(&store)?;
         drop(lock);
         if let Err(error) = vatkeep_node::restore(&operator.dir, &self.backup) {
             if let Some(aside) = aside {
                 let _stopped = stopped(operator)?;
-                fs::remove_dir_all(&store)?;
-                fs::rename(aside, &store)?;
+                aside.put_back()?;
             }
             return Err(error);
         }

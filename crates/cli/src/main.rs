@@ -1,5 +1,6 @@
 //! The `vatkeep` program: a kernel, and the commands of its operator.
 
+mod aside;
 mod call;
 mod check;
 mod copies;
@@ -150,7 +151,12 @@ impl From<()> for Exit {
 }
 
 fn main() -> ExitCode {
-    let Cli { global, command } = Cli::parse();
+    let Cli { global, command } = Cli::try_parse().unwrap_or_else(|error| {
+        if error.use_stderr() && std::env::args_os().any(|word| word == "--json") {
+            let _ = output::say!("{}", json!({ "error": { "message": error.to_string().trim_end() } }));
+        }
+        error.exit()
+    });
     let outcome = match command {
         // A kernel makes its own threads and runtime.
         Command::Run(run) => run.run(&global).map(Exit::from),

@@ -268,13 +268,15 @@ pub(crate) fn check_address(address: &str) -> Result<(), String> {
 }
 
 fn check_url(url: &str) -> Result<(), String> {
-    match url.strip_prefix("http://").or(url.strip_prefix("https://")) {
-        Some(rest)
-            if !rest.is_empty() && rest.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'"') =>
+    let host = url.strip_prefix("http://").or(url.strip_prefix("https://"));
+    // Client libraries keep only the host and port.
+    match host.map(|host| host.trim_end_matches('/')) {
+        Some(host)
+            if !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_graphic() && !b"\"/?#@".contains(&byte)) =>
         {
             Ok(())
         }
-        _ => Err(format!("{url:?} is not http://HOST:PORT or https://HOST:PORT")),
+        _ => Err(format!("{url:?} is not http://HOST:PORT or https://HOST:PORT, with no path")),
     }
 }
 

@@ -59,3 +59,20 @@ async fn one_copy_on_a_network_of_machines_must_be_asked_for_by_name() {
     at.ok("init --address alpha.example:7400 --one-copy").await;
     at.refuses("status", "not running").await;
 }
+
+#[tokio::test]
+async fn a_mistake_in_the_command_line_is_json_too() {
+    let shop = Workshop::new();
+    let ran = shop.home("alpha").run("--json statsu").await;
+    let printed: serde_json::Value = serde_json::from_str(&ran.out).unwrap();
+    assert!(ran.code == Some(2) && printed["error"]["message"].as_str().unwrap().contains("statsu"), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_client_url_with_a_path_is_refused() {
+    let mut shop = Workshop::new();
+    let at = shop.init("alpha").await;
+    let config = std::fs::read_to_string(at.0.join("kernel.toml")).unwrap();
+    at.put("alpha/kernel.toml", format!("client_url = 'http://localhost:8000/vatkeep'\n{config}"));
+    at.refuses("member list", "no path").await;
+}

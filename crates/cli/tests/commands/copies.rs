@@ -330,3 +330,23 @@ async fn a_statement_followed_across_a_failover_has_no_gap_and_adds_up() {
     let total: i64 = seen.iter().map(|entry| entry["amount"].as_i64().unwrap()).sum();
     assert_eq!(total, 10 * OPENING_BALANCE + world.account(1).await.0);
 }
+
+#[tokio::test]
+async fn a_newcomers_address_is_corrected_at_the_second_copy_that_is_told_of_it() {
+    let mut shop = Workshop::new();
+    let [one, two, three, wrong, right] = [(); 5].map(|()| format!("127.0.0.1:{}", shop.ports(3)));
+    let first = shop.home("first");
+    first.ok(format_args!("init --address {one}")).await;
+    let _running = shop.run(&first).await;
+    first.ok(format_args!("copies set 1={one} 2={two} 3={three}")).await;
+    first.ok("copies prepare 2 second").await;
+    first.ok("copies prepare 3 third").await;
+    let [second, third] = ["second", "third"].map(|name| At(first.0.with_file_name(name)));
+    let _running = (shop.start(&second), shop.start(&third));
+    first.ok("copies status --wait").await;
+
+    second.ok(format_args!("copies set 2 3 4={wrong}")).await;
+    third.until("member card", &wrong).await;
+    third.ok(format_args!("copies set 2 3 4={right}")).await;
+    assert_eq!(third.json("member card").await["addresses"], serde_json::json!([two, three, right]));
+}

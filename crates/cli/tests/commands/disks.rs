@@ -277,3 +277,28 @@ async fn a_commit_whose_ledger_lost_its_disk_is_in_doubt_and_is_never_refunded_o
     assert_eq!((world.account(0).await, world.account(1).await), ((-45, 0), (45, 0)));
     assert_eq!(escrow.call("escrow in_doubt").await["rows"], serde_json::json!([]));
 }
+
+#[tokio::test]
+async fn a_store_that_is_a_link_to_its_own_volume_is_restored_there() {
+    let mut shop = crate::harness::Workshop::new();
+    let at = shop.init("alpha").await;
+    let (store, volume) = (at.0.join("store"), at.0.with_file_name("volume"));
+    fs::rename(&store, &volume).unwrap();
+    std::os::unix::fs::symlink(&volume, &store).unwrap();
+    let _running = shop.run(&at).await;
+    at.ok("vat deploy first example:questions").await;
+    at.ok("backup saved").await;
+    at.ok("vat deploy second example:questions").await;
+    at.ok("stop").await;
+
+    at.put("damaged", "no backup");
+    at.refuses("restore damaged --yes", "cannot restore").await;
+    let _running = shop.run(&at).await;
+    assert_eq!(at.rows("vat list").await.len(), 2);
+    at.ok("stop").await;
+
+    at.ok("restore saved --yes").await;
+    assert!(store.is_symlink() && fs::read_dir(volume.join("replaced-1")).unwrap().count() > 1);
+    let _running = shop.run(&at).await;
+    assert_eq!(at.rows("vat list").await.len(), 1);
+}
