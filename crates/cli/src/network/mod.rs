@@ -47,6 +47,13 @@ struct Report {
     waiting: Vec<String>,
 }
 
+impl Report {
+    fn lines(&self) -> Vec<String> {
+        let waiting = self.waiting.iter().map(|what| format!("Waiting: {what}"));
+        self.changed.iter().cloned().chain(waiting).map(|line| printable(&line)).collect()
+    }
+}
+
 impl Apply {
     pub async fn run(self, operator: &Operator) -> Result<Exit> {
         let file = NetworkFile::load(&self.file)?;
@@ -74,12 +81,10 @@ impl Apply {
             anyhow::Ok(())
         };
         if let Err(error) = applied.await {
-            report.changed.iter().for_each(|change| eprintln!("{}", printable(change)));
+            report.lines().iter().for_each(|line| eprintln!("{line}"));
             return Err(error);
         }
-        let waiting = report.waiting.iter().map(|what| format!("Waiting: {what}"));
-        let lines: Vec<_> =
-            report.changed.iter().cloned().chain(waiting).map(|line| printable(&line)).collect();
+        let lines = report.lines();
         operator
             .output
             .either(&report, if lines.is_empty() { "Nothing to change.".into() } else { lines.join("\n") })?;
