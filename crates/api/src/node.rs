@@ -128,7 +128,8 @@ mod tests {
 
     #[test]
     fn a_copy_that_says_nothing_of_the_roster_has_not_saved_it() {
-        let of_0_3 = r#"{"this": 1, "role": "leader", "leader": 1, "term": 2, "waiting_for": [], "copies": []}"#;
+        let of_0_3 =
+            r#"{"this": 1, "role": "leader", "leader": 1, "term": 2, "waiting_for": [], "copies": []}"#;
         assert!(serde_json::from_str::<CopiesInfo>(of_0_3).unwrap().roster_unsaved);
     }
 }

@@ -18,8 +18,12 @@ impl Aside {
         let attributes = statx(CWD, store, AtFlags::empty(), StatxFlags::empty())?.stx_attributes;
         let stays = store.is_symlink() || attributes.contains(StatxAttributes::MOUNT_ROOT);
         let name = |number| format!("replaced-{number}");
-        let mut paths = (1..).map(name).map(|name| if stays { store.join(name) } else { store.with_extension(name) });
-        Ok(Self { path: paths.find(|path| !path.exists()).expect("the numbers never end"), store: store.into() })
+        let mut paths =
+            (1..).map(name).map(|name| if stays { store.join(name) } else { store.with_extension(name) });
+        Ok(Self {
+            path: paths.find(|path| !path.exists()).expect("the numbers never end"),
+            store: store.into(),
+        })
     }
 
     pub fn take(&self) -> Result<()> {

@@ -272,7 +272,8 @@ fn check_url(url: &str) -> Result<(), String> {
     // Client libraries keep only the host and port.
     match host.map(|host| host.trim_end_matches('/')) {
         Some(host)
-            if !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_graphic() && !b"\"/?#@".contains(&byte)) =>
+            if !host.is_empty()
+                && host.bytes().all(|byte| byte.is_ascii_graphic() && !b"\"/?#@".contains(&byte)) =>
         {
             Ok(())
         }

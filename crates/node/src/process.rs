@@ -46,8 +46,10 @@ pub fn run_on(dir: &Dir, disk: Arc<dyn Disk>) -> Result<()> {
 
 fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<()> {
     // Every runtime's stream hears of a signal, so one that comes from now on waits for the side thread.
-    let hangups =
-        Builder::new_current_thread().enable_io().build()?.block_on(async { signal(SignalKind::hangup()) })?;
+    let hangups = Builder::new_current_thread()
+        .enable_io()
+        .build()?
+        .block_on(async { signal(SignalKind::hangup()) })?;
     let disk = open()?;
     let _only_process = dir.lock()?;
     raise_file_limit();

@@ -75,7 +75,14 @@ impl Apply {
                 let exchange =
                     self.references.clone().unwrap_or_else(|| operator.dir.path().join("references"));
                 let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
-                let mut part = Part { operator, exchange, trust, adopt: self.adopt, held: BTreeMap::new(), report: &mut report };
+                let mut part = Part {
+                    operator,
+                    exchange,
+                    trust,
+                    adopt: self.adopt,
+                    held: BTreeMap::new(),
+                    report: &mut report,
+                };
                 part.make(&file, &kernel.name, &modules).await?;
             }
             anyhow::Ok(())

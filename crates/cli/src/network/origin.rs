@@ -31,7 +31,12 @@ pub struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    pub async fn find(operator: &'a Operator, reference: &'a Reference, root: Ref, args: Value) -> Result<Self> {
+    pub async fn find(
+        operator: &'a Operator,
+        reference: &'a Reference,
+        root: Ref,
+        args: Value,
+    ) -> Result<Self> {
         let call = Admin::arguments(&json!([root, reference.method, args]))?;
         let info = ask!(operator, Command::Origin { reference: reference.name.clone(), call } => Origin)?;
         Ok(Self { admin: &operator.admin, reference, root, args, info: *info })
@@ -41,7 +46,9 @@ impl<'a> Source<'a> {
         let OriginInfo { origin, call, object } = &self.info;
         match object {
             Some(Err(Code::Revoked)) => Standing::Revoked,
-            Some(Ok(name)) if origin.made_by == Some(*call) && origin.calling.is_none() => Standing::Made(*name),
+            Some(Ok(name)) if origin.made_by == Some(*call) && origin.calling.is_none() => {
+                Standing::Made(*name)
+            }
             _ if *origin == Origin::default() => Standing::Unknown,
             _ => Standing::Stale,
         }

@@ -46,7 +46,9 @@ impl<'a> Part<'a> {
                 let existing = running.iter().find(|it| it.name == name);
                 let root = if existing.is_some_and(|it| it.code != blake3::hash(module).to_hex().as_str()) {
                     let module = &vat.module;
-                    self.wait(format!("the vat {name} runs other code than {module}; see `vatkeep vat upgrade`."));
+                    self.wait(format!(
+                        "the vat {name} runs other code than {module}; see `vatkeep vat upgrade`."
+                    ));
                     self.operator.admin.root(name).await
                 } else {
                     self.operator.admin.deploy(name, module, &args).await
@@ -117,7 +119,9 @@ impl<'a> Part<'a> {
         let name = match (source.standing(), &reference.method) {
             (Standing::Made(name), _) => name,
             (Standing::Revoked, _) => {
-                self.wait(format!("{label} has been revoked; remove it from the file, or rename it to make another."));
+                self.wait(format!(
+                    "{label} has been revoked; remove it from the file, or rename it to make another."
+                ));
                 return Ok(());
             }
             // To call again could undo a revocation, or a change that was made by hand.
@@ -129,7 +133,8 @@ impl<'a> Part<'a> {
                         name
                     }
                     _ => {
-                        let adopt = current.map_or("", |_| " If the file has not changed since, apply with --adopt.");
+                        let adopt =
+                            current.map_or("", |_| " If the file has not changed since, apply with --adopt.");
                         let path = path.display();
                         self.wait(format!(
                             "the kernel has no record of what made {path}. Delete it to have `{method}` called again.{adopt}"
@@ -140,7 +145,8 @@ impl<'a> Part<'a> {
             }
             (Standing::Unknown | Standing::Stale, method) => {
                 let name = source.make(self.trust.clone()).await?;
-                let called = method.iter().map(|method| format!("Called {}.{method} for {label}.", reference.vat));
+                let called =
+                    method.iter().map(|method| format!("Called {}.{method} for {label}.", reference.vat));
                 self.report.changed.extend(called);
                 name
             }

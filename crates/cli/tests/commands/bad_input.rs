@@ -65,7 +65,10 @@ async fn a_mistake_in_the_command_line_is_json_too() {
     let shop = Workshop::new();
     let ran = shop.home("alpha").run("--json statsu").await;
     let printed: serde_json::Value = serde_json::from_str(&ran.out).unwrap();
-    assert!(ran.code == Some(2) && printed["error"]["message"].as_str().unwrap().contains("statsu"), "{ran:?}");
+    assert!(
+        ran.code == Some(2) && printed["error"]["message"].as_str().unwrap().contains("statsu"),
+        "{ran:?}"
+    );
 }
 
 #[tokio::test]

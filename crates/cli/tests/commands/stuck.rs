@@ -173,7 +173,8 @@ async fn a_dead_letters_export_names_its_target_and_the_objects_among_its_argume
     near.ok("peer retire k2 --yes").await;
 
     let export = near.ok("dead-letter export").await;
-    let letter: Value = serde_json::from_str(export.lines().find(|line| line.contains("take")).unwrap()).unwrap();
+    let letter: Value =
+        serde_json::from_str(export.lines().find(|line| line.contains("take")).unwrap()).unwrap();
     assert_eq!(letter["target"], named(&far, &ledger).await);
     assert_eq!(letter["refs"], serde_json::json!([named(&near, &escrow).await]));
 }

@@ -53,7 +53,11 @@ fn describe_entry(number: u64, bytes: &[u8]) -> (OutboxEntry, Option<Target>, Op
         Entry::Resolve { outcome: Ok(value), .. } => (None, None, Some(value)),
         _ => (None, None, None),
     };
-    (OutboxEntry { number, kind, method: method.map(str::to_owned), bytes: bytes.len() as u64 }, target, value)
+    (
+        OutboxEntry { number, kind, method: method.map(str::to_owned), bytes: bytes.len() as u64 },
+        target,
+        value,
+    )
 }
 
 /// It leaves out the tag, which is the authority to use the object.

@@ -42,7 +42,9 @@ impl Kernel {
         let call = self.hash_arguments(call)?;
         let origin = self.db.origins.get(&origin_key(reference)).cloned().unwrap_or_default();
         let object = match origin.url.map(|url| self.url(url)) {
-            Some(Ok(Slot::Object(id))) => Some(self.breakage(id).map_or_else(|| Ok(self.shared_name(id)), Err)),
+            Some(Ok(Slot::Object(id))) => {
+                Some(self.breakage(id).map_or_else(|| Ok(self.shared_name(id)), Err))
+            }
             _ => None,
         };
         Ok(OriginInfo { origin, call, object })
