@@ -82,6 +82,14 @@ impl Engine {
         self.touch(conn);
     }
 
+    /// Bytes have come from the peer that cannot be decrypted until more have.
+    pub fn stirred(&mut self, conn: ConnId) {
+        if let Some(session) = self.sessions.get_mut(&conn).filter(|session| session.refusal.is_none()) {
+            session.link.stir(self.now_us);
+            self.touch(conn);
+        }
+    }
+
     fn take_goodbye(&mut self, conn: ConnId, reason: String) {
         let is_routine = reason == Closing::Replaced.to_string();
         self.close(conn, if is_routine { Closing::Replaced } else { Closing::Goodbye(reason) });

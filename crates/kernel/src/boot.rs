@@ -159,6 +159,7 @@ impl Recovery {
         kernel.db.disputes.keep_resident(&Default::default());
         kernel.db.identity.keep_resident(&Default::default());
         kernel.db.anchor.keep_resident(&Default::default());
+        kernel.db.given.keep_resident(&Default::default());
         kernel.db.history.keep_resident(&Default::default());
         kernel.db.successor.keep_resident(&Default::default());
         kernel.db.roster.keep_resident(&Default::default());

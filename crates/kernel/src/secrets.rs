@@ -7,7 +7,7 @@ use vatkeep_wire::{Export, Incarnation, KernelId, Mark, Name, Receipt, Tag};
 
 use crate::{
     ClientValue, Kernel,
-    state::{Branch, Identity, Import, ObjectId, PairId, PromiseId, VatId},
+    state::{Branch, Given, Identity, Import, ObjectId, PairId, PromiseId, VatId},
 };
 
 /// The bits of a branch's number that vouch for its incarnation; the rest are random. Each peer has one guess a boot.
@@ -17,8 +17,12 @@ pub(crate) struct Secrets {
     /// Keyed by this boot's entropy, so that no two branches of history draw the same numbers.
     random: SipHasher24,
     drawn: u64,
+    /// The system's entropy, which differs after a machine is rolled back or cloned with its memory.
+    entropy: Option<fn() -> [u8; 16]>,
     /// Shared by every incarnation that runs with the same key.
     lasting_key: [u8; 32],
+    /// The position of the last record that a mark was made for, and its nonce.
+    nonce: Option<(u64, u32)>,
     /// Every boot so far. The last is this one.
     pub branches: Vec<Branch>,
 }
@@ -27,10 +31,13 @@ impl Secrets {
     pub fn new(entropy: &[u8; 32], lasting_key: [u8; 32]) -> Self {
         let key = blake3::derive_key("vatkeep random numbers", entropy);
         let random = SipHasher24::new_with_key(key.first_chunk().expect("32 bytes hold 16"));
-        Self { random, drawn: 0, lasting_key, branches: Vec::new() }
+        Self { random, drawn: 0, entropy: None, nonce: None, lasting_key, branches: Vec::new() }
     }
 
     pub fn random_bytes(&mut self) -> [u8; 16] {
+        if let Some(entropy) = self.entropy {
+            return entropy();
+        }
         self.drawn += 1;
         self.random.hash(&self.drawn.to_le_bytes()).as_bytes()
     }
@@ -52,10 +59,21 @@ impl Secrets {
             | u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes hold 8")) & VOUCHER
     }
 
+    /// What tells this history's record at `position` from another's.
+    pub fn nonce(&mut self, position: u64) -> u32 {
+        let drawn = self.nonce.filter(|(last, _)| *last == position);
+        let nonce = drawn.map_or_else(|| self.random() as u32, |(_, nonce)| nonce);
+        self.nonce.insert((position, nonce)).1
+    }
+
     /// The index of this boot's branch.
     pub fn branch(&self) -> u32 {
         self.branches.len() as u32 - 1
     }
+}
+
+fn nonce_of(mark: Mark) -> u32 {
+    u128::from_le_bytes(mark.proof.0) as u32
 }
 
 /// What a mark that a peer handed back says about our store.
@@ -73,9 +91,16 @@ enum Purpose {
     Promise,
     Receipt,
     Fingerprint,
+    MarkWithNonce,
 }
 
 impl Kernel {
+    /// From now on each secret and random number is drawn from `entropy` as it is made. Otherwise they follow from
+    /// [`crate::Boot::entropy`], so that a simulation repeats.
+    pub fn set_entropy(&mut self, entropy: fn() -> [u8; 16]) {
+        self.secrets.entropy = Some(entropy);
+    }
+
     fn signer(&self, purpose: Purpose) -> SipHasher24 {
         let mut hasher = SipHasher24::new_with_key(&self.identity.secret);
         hasher.write_u8(purpose as u8);
@@ -123,21 +148,47 @@ impl Kernel {
         hasher.finish()
     }
 
-    /// The mark of the last sealed record.
-    pub(crate) fn mark(&self) -> Mark {
+    /// The mark of the last sealed record, for `peer`.
+    pub(crate) fn mark(&self, peer: KernelId, nonce: u32) -> Mark {
         let (branch, position) =
             (self.secrets.branches[self.secrets.branch() as usize].id, self.meta.position);
-        Mark { branch, position, proof: self.sign(Purpose::Mark, branch, position) }
+        Mark {
+            branch,
+            position,
+            proof: self.prove(self.identity.incarnation, peer, (branch, position), nonce),
+        }
     }
 
-    /// Whether that incarnation made the mark, on this store or on one that began from a backup of it.
-    pub(crate) fn is_mark_of(&self, incarnation: Incarnation, mark: Mark) -> bool {
-        mark.proof == self.sign_as(incarnation, Purpose::Mark, mark.branch, mark.position)
+    /// The nonce, and then 96 bits of signature.
+    fn prove(
+        &self,
+        incarnation: Incarnation,
+        peer: KernelId,
+        (branch, position): (u64, u64),
+        nonce: u32,
+    ) -> Tag {
+        let mut hasher = self.signer(Purpose::MarkWithNonce);
+        hasher.write(&peer.0);
+        for part in [incarnation.0, branch, position, nonce.into()] {
+            hasher.write_u64(part.to_le());
+        }
+        Tag((hasher.finish128().as_u128() << 32 | u128::from(nonce)).to_le_bytes())
     }
 
-    pub(crate) fn check_mark(&self, mark: Mark) -> MarkCheck {
-        if !self.is_mark_of(self.identity.incarnation, mark) {
+    /// Whether that incarnation made the mark for `peer`, on this store or on one that began from a backup of it.
+    pub(crate) fn is_mark_of(&self, incarnation: Incarnation, peer: KernelId, mark: Mark) -> bool {
+        mark.proof == self.prove(incarnation, peer, (mark.branch, mark.position), nonce_of(mark))
+            // A peer keeps one that was made before release 0.5 until it is sent another.
+            || mark.proof == self.sign_as(incarnation, Purpose::Mark, mark.branch, mark.position)
+    }
+
+    /// `given` is what this history gave the peer on their last connection.
+    pub(crate) fn check_mark(&self, peer: KernelId, mark: Mark, given: Option<&Given>) -> MarkCheck {
+        if !self.is_mark_of(self.identity.incarnation, peer, mark) {
             return MarkCheck::Forged;
+        }
+        if given.is_some_and(|given| given.rules_out(mark.position, nonce_of(mark))) {
+            return MarkCheck::OutsideHistory;
         }
         let branches = &self.secrets.branches;
         let end = |index: usize| branches.get(index + 1).map_or(self.meta.position, |next| next.start);

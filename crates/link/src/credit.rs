@@ -126,6 +126,11 @@ impl Inflow {
         (self.taken_at_judging, self.least_waiting_bytes) = (self.taken, u64::MAX);
     }
 
+    /// Whether the peer holds credit from the pool, which only it or the end of the link can give back.
+    pub fn has_loan(&self) -> bool {
+        self.borrowed_bytes > 0
+    }
+
     /// Whether `grant` may have something to do though nothing has arrived.
     pub fn is_unsettled(&self) -> bool {
         self.counted_busy || self.needed_limit > self.limit

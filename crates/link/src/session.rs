@@ -16,6 +16,8 @@ use crate::{
 };
 
 const MAX_REASON_BYTES: usize = 400;
+/// How long parts of a frame go unanswered, at most.
+const PART_ANSWER_US: u64 = 100_000;
 /// A larger send buffer is freed when it empties at a tick.
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
 
@@ -35,6 +37,8 @@ pub struct Link {
     opened_at_us: u64,
     decoder: Decoder,
     pulse: Pulse,
+    /// Since when parts of a frame have been arriving with nothing written in return.
+    part_since_us: Option<u64>,
     round_trip: RoundTrip,
     inflow: Inflow,
     outflow: Outflow,
@@ -61,6 +65,7 @@ impl Link {
             opened_at_us: now_us,
             decoder: Decoder::default(),
             pulse: Pulse::new(now_us),
+            part_since_us: None,
             inflow: Inflow::new(&settings),
             outflow: Outflow::default(),
             is_greeted: false,
@@ -100,8 +105,26 @@ impl Link {
                 return Ok(Some(event));
             }
         }
-        self.pulse.owes_answer |= self.decoder.is_mid_frame();
+        if self.decoder.is_mid_frame() {
+            self.answer_part(now_us);
+        }
         Ok(None)
+    }
+
+    /// Bytes have come that cannot be read yet, as part of a TLS record does on a slow line.
+    pub fn stir(&mut self, now_us: u64) {
+        self.pulse.hear(now_us);
+        self.answer_part(now_us);
+    }
+
+    /// The sender's ping waits behind what it is sending, and its patience may be shorter than our tick.
+    fn answer_part(&mut self, now_us: u64) {
+        self.pulse.owes_answer = true;
+        let since_us = *self.part_since_us.get_or_insert(now_us);
+        if now_us >= since_us + PART_ANSWER_US && self.outbound().is_empty() {
+            self.write(&Frame::Pong);
+            self.part_since_us = Some(now_us);
+        }
     }
 
     fn take_frame(&mut self, now_us: u64, frame: Frame) -> Result<Option<Event>, Violation> {
@@ -221,7 +244,7 @@ impl Link {
         }
         self.write_ack();
         frame.encode(&mut self.outbound);
-        self.pulse.owes_answer = false;
+        (self.pulse.owes_answer, self.part_since_us) = (false, None);
     }
 
     fn write_ack(&mut self) {
@@ -285,6 +308,7 @@ impl Link {
             || self.last_sent > self.last_acknowledged
             || self.backlog > 0
             || !self.waiting.is_empty()
+            || self.inflow.has_loan()
     }
 
     /// Returns the link's borrowed credit to the pool, and gives the bytes that it had not written.

@@ -149,7 +149,13 @@ pub(crate) fn boot(
             Some(replayed) => replayed,
             None => replay(config, Runner::new(shared, has_copies), store, key)?,
         };
-        Ok((recovery.at(shared.now(), start).on_machine(machine_time()).boot(&roster)?, reader))
+        Ok((
+            recovery
+                .at(shared.now(), start)
+                .on_machine(machine_time(config.copies.as_ref().map(|it| it.this)))
+                .boot(&roster)?,
+            reader,
+        ))
     };
     let recovered = match start_as(start) {
         // Only a copy with a request founds an empty log, and another may be the first to boot from it.
@@ -167,6 +173,7 @@ pub(crate) fn boot(
     if start == afresh {
         kernel.greet_every_member();
     }
+    kernel.set_entropy(random);
     kernel.set_meter(Box::new(crate::meter::ThreadMeter::new()));
     kernel.set_row_cache_bytes(config.memory().row_cache_bytes());
     let incarnation = kernel.status().incarnation;
@@ -202,12 +209,14 @@ pub(crate) fn stored_incarnation(config: &Config, store: &Store) -> Result<Optio
 }
 
 /// The monotonic clock, which every process shares from one start of the operating system to the next, unless a time
-/// namespace shifts it.
-fn machine_time() -> Option<MachineTime> {
+/// namespace shifts it. Machines that were cloned with their memory have one boot ID and different clocks, so a clock is
+/// also named for the copy that reads it.
+fn machine_time(copy: Option<u64>) -> Option<MachineTime> {
     let read = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
     let us = Duration::try_from(read).ok()?.as_micros() as u64;
     let mut name = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
     name.extend(fs::read("/proc/self/timens_offsets").unwrap_or_default());
+    name.extend(copy.iter().flat_map(|copy| copy.to_le_bytes()));
     Some(MachineTime { clock: *blake3::hash(&name).as_bytes().first_chunk()?, us })
 }
 
@@ -229,4 +238,14 @@ fn replay(
         recovery.replay(&record.unwrap_or_else(unwind))?;
     }
     Ok((recovery, reader))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_steady_clock_belongs_to_one_copy() {
+        let clock = |copy| super::machine_time(Some(copy)).unwrap().clock;
+        assert_eq!(clock(1), clock(1));
+        assert_ne!(clock(1), clock(2));
+    }
 }

@@ -49,6 +49,8 @@ pub struct Connector {
     pub members: Arc<Members>,
     pub names: Arc<Names>,
     pub dial_from: Option<IpAddr>,
+    /// The links' `silence_ms`, which is above any round trip that they work over.
+    pub silence: Duration,
     /// The runtime that will poll the connection.
     pub home: Handle,
 }
@@ -65,13 +67,15 @@ impl Connector {
 
     async fn dial_name(self, member: KernelId, address: String) -> Result<Connection, String> {
         let Found { addresses, trouble } = self.names.find(&address).await;
-        let attempts =
-            addresses.into_iter().map(|target| {
-                let connector = self.clone();
-                async move {
-                    in_time(connector.dial_address(member, target)).await.map_err(|error| explain(&error))
-                }
-            });
+        let attempts = addresses.into_iter().map(|target| {
+            let connector = self.clone();
+            async move {
+                connector
+                    .in_time(connector.dial_address(member, target))
+                    .await
+                    .map_err(|error| explain(&error))
+            }
+        });
         first_connection(attempts.collect()).await.map_err(|failures| {
             format!("{address}: {}", Vec::from_iter(trouble.into_iter().chain(failures)).join(", and "))
         })
@@ -96,9 +100,15 @@ impl Connector {
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
         let acceptor = TlsAcceptor::from(self.members.server.clone());
-        let mut stream = in_time(acceptor.accept(self.adopt(socket)?)).await?;
+        let mut stream = self.in_time(acceptor.accept(self.adopt(socket)?)).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         self.identify(stream.into())
+    }
+
+    /// TCP and TLS take a round trip each.
+    async fn in_time<T>(&self, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let patience = HANDSHAKE_TIMEOUT.max(3 * self.silence);
+        timeout(patience, step).await.unwrap_or_else(|_| Err(ErrorKind::TimedOut.into()))
     }
 
     fn adopt(&self, socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
@@ -131,10 +141,6 @@ async fn first_connection(
     failures.sort();
     failures.dedup();
     Err(failures)
-}
-
-async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    timeout(HANDSHAKE_TIMEOUT, step).await.unwrap_or_else(|_| Err(ErrorKind::TimedOut.into()))
 }
 
 /// With `SO_REUSEADDR` on dialled sockets too, none of them can keep a restarting kernel from its port.

@@ -72,6 +72,12 @@ impl Pipe {
         Poll::Ready(Ok(()))
     }
 
+    /// Whether bytes have arrived that TLS has not seen. It gives none of a record until all of that has come.
+    pub fn is_stirred(&mut self) -> bool {
+        let socket = Pin::new(self.stream.get_mut().0);
+        matches!(socket.poll_fill_buf(&mut Context::from_waker(&self.waker)), Poll::Ready(Ok([_, ..])))
+    }
+
     /// Shows `take` the next bytes that have arrived, and says how many. The end of the stream is an error.
     pub fn read(&mut self, take: impl FnOnce(&[u8])) -> Poll<io::Result<usize>> {
         let mut context = Context::from_waker(&self.waker);

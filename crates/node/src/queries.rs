@@ -52,6 +52,14 @@ impl View<'_> {
             let cause = link.last_error.as_ref().map(|why| format!(" ({why})"));
             given_up(&link.name) + &cause.unwrap_or_default()
         }));
+        let dispute = self.running.and_then(|running| running.engine.kernel().dispute());
+        alarms.extend(dispute.map(|(peer, later)| {
+            format!(
+                "{} says, with no proof, that it knows a later incarnation of this kernel, {later}, and refuses this \
+                 one; if that was begun, stop this process, and if it never was, the member is faulty",
+                self.shared.members().describe(peer)
+            )
+        }));
         let failures = self.running.map(|running| running.engine.kernel().host_failures());
         alarms.extend(failures.iter().flatten().map(ToString::to_string));
         NodeInfo {

@@ -6,10 +6,10 @@ use std::{mem::take, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 
 use tokio::sync::oneshot;
-use vatkeep_engine::{Action, Closing, Committer, Engine, Side};
+use vatkeep_engine::{Action, Committer, Engine, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
-    LinkError, Reply, Request, RequestId,
+    Reply, Request, RequestId,
     admin::{AdminError, Command},
 };
 use vatkeep_store::{Append, Reader};
@@ -22,7 +22,7 @@ use crate::{
     logs::VatLogs,
     mailbox::KernelInput,
     roster,
-    shared::{Condition, Shared, lock},
+    shared::{Shared, lock},
     sockets::Sockets,
 };
 
@@ -50,7 +50,6 @@ pub(crate) struct Running {
     sockets: Sockets,
     unnoted: Option<Unnoted>,
     roster: roster::Row,
-    is_superseded: bool,
     /// A health check waits for the next sync, which must not hold this thread if the disk has hung.
     is_probing: bool,
     /// When the last turn ended, if it left work.
@@ -83,7 +82,6 @@ impl Running {
             sockets,
             unnoted: Some(unnoted),
             roster: Default::default(),
-            is_superseded: false,
             is_probing: false,
             busy_since_us: None,
             looks: 0,
@@ -107,9 +105,7 @@ impl Running {
                 if probe {
                     self.is_probing |= engine.kernel_mut().probe_store();
                 }
-                let superseded =
-                    self.is_superseded.then_some("a peer knows a later incarnation of this kernel");
-                drop(answerer.send(engine.kernel().hindrance().or(superseded).map(str::to_owned)));
+                drop(answerer.send(engine.kernel().hindrance().map(str::to_owned)));
             }
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
             KernelInput::Accepted(connection) => self.sockets.adopt(engine, connection, Side::Accepted),
@@ -274,14 +270,6 @@ impl Running {
                 Action::Dial(peer) => self.sockets.dial(peer),
                 Action::Connected(_, peer) => self.sockets.connected(peer),
                 Action::Close { conn, peer, why, last_bytes } => {
-                    if let Closing::Kernel(LinkError::Superseded(later)) = why {
-                        let text = format!(
-                            "a peer knows a later incarnation of this kernel, {later}; stop this process, or start a new incarnation"
-                        );
-                        self.is_superseded = true;
-                        self.shared.alarm(Condition::Superseded, Some(text));
-                    }
-
                     self.sockets.close(conn, peer, &why, last_bytes)
                 }
                 Action::Log { vat, level, text } => logs.push(self.shared.now().wall, vat, level, text),

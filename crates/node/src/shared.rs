@@ -65,7 +65,6 @@ pub(crate) enum Condition {
     Space,
     Damage,
     Roster,
-    Superseded,
     Certificate,
 }
 
@@ -142,6 +141,7 @@ impl Shared {
 
     pub fn connector(&self) -> Connector {
         Connector {
+            silence: Duration::from_millis(self.config.links.silence_ms),
             members: self.members(),
             names: Names::system(),
             dial_from: self.config.dial_from,

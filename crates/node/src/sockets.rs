@@ -129,6 +129,8 @@ impl Sockets {
         let news = socket.line.take(&mut self.received);
         if !self.received.is_empty() {
             engine.received(conn, &self.received);
+        } else if news.is_stirred {
+            engine.stirred(conn);
         }
         match news.failure {
             Some(failure) => engine.closed(conn, failure),

@@ -54,7 +54,8 @@ pub enum Reference {
     /// The receiver's object.
     Yours(Export),
     /// A third kernel's object, or any reference that has broken and left the sender's tables. The sender holds it
-    /// until the receiver sends [`Entry::Release`] with this pin.
+    /// until the receiver sends [`Entry::Release`] with this pin, which is odd if the sender has met the name's
+    /// incarnation itself.
     Third {
         name: Name,
         pin: u64,

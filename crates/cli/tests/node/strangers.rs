@@ -7,14 +7,20 @@ use tokio::{
 };
 use vatkeep_link::{Frame, Greeting, PREFACE, Serial};
 use vatkeep_node::{Key, Members, Names, connect::Connector};
-use vatkeep_wire::{Batch, Hello, Mark, Tag};
+use vatkeep_wire::{Batch, Hello, Incarnation, Mark, Tag};
 
 use crate::support::{Bank, until};
 
 /// Connects to kernel 0 with `key` and sends `bytes`. Gives what came back before it hung up, or the error.
 async fn say(bank: &Bank, key: &Key, bytes: &[u8]) -> std::io::Result<String> {
     let members = Arc::new(Members::new(bank.dir(0).roster().unwrap(), key));
-    let connector = Connector { members, names: Names::system(), dial_from: None, home: Handle::current() };
+    let connector = Connector {
+        members,
+        names: Names::system(),
+        dial_from: None,
+        silence: std::time::Duration::ZERO,
+        home: Handle::current(),
+    };
     let address = bank.network.addresses(0).peer.to_string();
     let mut stream = connector.dial(bank.network.id(0), &[address]).await.unwrap().stream;
     stream.write_all(bytes).await?;
@@ -92,4 +98,29 @@ async fn a_member_that_sends_nonsense_is_told_so_and_changes_nothing() {
     bank.network.start_all().await.unwrap();
     bank.pay().await;
     bank.check_balances().await;
+}
+
+#[tokio::test]
+async fn an_unproved_word_of_a_later_incarnation_raises_an_alarm_and_leaves_the_kernel_ready() {
+    let bank = Bank::open().await;
+    bank.network.kill(1);
+    let (ours, theirs) = (bank.network.status(0).await.unwrap().incarnation, Incarnation(u64::MAX));
+    let knows = Incarnation(ours.0 + 1);
+    let hello = Hello { incarnation: theirs, knows, received: 0, acknowledged: 0, mark: None, probe: false };
+    let mut bytes = PREFACE.to_vec();
+    Frame::Greeting(Greeting { hello, serial: Serial { boot: 1, number: 1 }, window_bytes: 0 })
+        .encode(&mut bytes);
+    let is_disputed = async || {
+        let alarms = bank.network.admin(0).info().await.unwrap().alarms;
+        alarms.iter().any(|alarm| alarm.contains("with no proof"))
+    };
+
+    drop(say(&bank, &bank.dir(1).key().unwrap(), &bytes).await);
+    until(is_disputed, |it| *it).await;
+
+    assert_eq!(bank.network.admin(0).hindrance().await.unwrap(), None);
+
+    bank.network.start_all().await.unwrap();
+    bank.pay().await;
+    assert!(!is_disputed().await);
 }

@@ -466,7 +466,9 @@ impl Kernel {
                     self.db.imports.get(&(pair, export));
                 }
                 highest = highest.max(export.number);
-                self.need_import(pair, export).map(Slot::from)
+                let has_strays = !self.db.strays.is_empty();
+                let known = self.need_import(pair, export).map(Slot::from);
+                known.or_else(|| has_strays.then(|| self.need_name(self.import_name(pair, export)))?)
             }
             Reference::Yours(Export { number, tag }) => {
                 let (home, incarnation) = (self.identity.id, self.identity.incarnation);

@@ -290,7 +290,7 @@ impl Kernel {
                     peer: row.peer,
                     incarnation: row.incarnation,
                     entry,
-                    error: row.loss(letter.number),
+                    error: letter.error(row),
                     body: value.as_ref().map(|value| hex::encode(value.body)),
                     target: target.filter(|_| export).map(|target| describe_target(target, own, row.peer)),
                     refs: refs.map(|reference| describe_reference(reference, own, row.peer)).collect(),

@@ -8,6 +8,17 @@ use vatkeep_wire::KernelId;
 
 use crate::{Kernel, admin::Mode};
 
+/// How long the first round of confirmations may take.
+const ROUND_MS: u64 = 2000;
+
+/// The store that this one was copied from may still be running, so a confirmation grows old. A round that takes too
+/// long is followed by another, which may take twice as long.
+#[derive(Default)]
+pub(super) struct Round {
+    first_answer_ms: Option<u64>,
+    number: u32,
+}
+
 impl Kernel {
     /// At a boot that waits already it begins again, since the roster may have grown.
     pub(crate) fn await_confirmation(&mut self) {
@@ -31,8 +42,16 @@ impl Kernel {
     }
 
     pub(super) fn note_confirmation(&mut self, peer: KernelId) {
-        if let Mode::Unconfirmed { waiting_for } = &self.identity.mode {
-            self.set_awaited(waiting_for.iter().copied().filter(|other| *other != peer).collect());
+        let Mode::Unconfirmed { waiting_for } = &mut self.identity.mode else { return };
+        let (round, now_ms) = (&mut self.peers.round, self.clock.uptime_ms());
+        let took_ms = now_ms - *round.first_answer_ms.get_or_insert(now_ms);
+        waiting_for.retain(|other| *other != peer);
+        if waiting_for.is_empty() && took_ms > ROUND_MS << round.number {
+            *round = Round { first_answer_ms: None, number: round.number + 1 };
+            self.await_confirmation();
+        } else {
+            let rest = std::mem::take(waiting_for);
+            self.set_awaited(rest);
         }
     }
 

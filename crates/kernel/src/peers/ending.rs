@@ -33,6 +33,19 @@ impl PairRow {
     }
 }
 
+impl Letter {
+    /// Why it was lost. The effect of an answer is that of the call which it answers.
+    pub(crate) fn error(&self, pair: &PairRow) -> Rejection {
+        let mut error = pair.loss(self.number);
+        error.effect = match Entry::decode(&self.entry) {
+            Some(Entry::Resolve { outcome: Ok(_), .. }) => Effect::Ran,
+            Some(Entry::Resolve { outcome: Err(error), .. } | Entry::Failed { error, .. }) => error.effect,
+            _ => error.effect,
+        };
+        error
+    }
+}
+
 impl Kernel {
     pub(super) fn end_pair(&mut self, id: PairId, code: Code) {
         let peer = self.peers[id].row.peer;

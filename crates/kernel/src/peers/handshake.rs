@@ -4,19 +4,22 @@
 //! us at once. Only our own mark is such evidence, so no one peer's lie can fence us.
 
 use vatkeep_abi::Code;
-use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Protocol, trace::Party};
+use vatkeep_wire::{Entry, Hello, Incarnation, KernelId, Mark, Protocol, trace::Party};
 
 use super::Link;
 use crate::{
     Kernel, LinkError, Output,
     admin::Mode,
     secrets::MarkCheck,
-    state::{PairId, PairRow, Standing},
+    state::{Given, PairId, PairRow, Standing},
 };
 
 const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
 /// How many unknown incarnations a peer may name in one boot, beyond a few for each member.
 const SPARE_RUMOURS: usize = 256;
+/// And how many of each home that it says it has met, until we meet one. Names that others invent, and it only passes
+/// on, cannot use these up.
+const MET_RUMOURS: usize = 4;
 
 impl Kernel {
     /// Our half of a handshake. It does not disturb a connection that is up.
@@ -65,12 +68,15 @@ impl Kernel {
         if ours.probe || theirs.probe {
             return Err(LinkError::Probe);
         }
+        self.drop_dispute(peer);
         self.disconnect(peer);
         let id = match self.peers.find(Party { id: peer, incarnation: theirs.incarnation }) {
             Some(id) if self.peers[id].row.standing == Standing::Live => id,
             rumoured => self.meet_incarnation(peer, theirs.incarnation, rumoured),
         };
         // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
+        self.db.given.remove(&peer);
+        let given = Given::since(self.meta.position + 1);
         let pair = self.pair_mut(id);
         pair.row.open = true;
         pair.link = Some(Link {
@@ -86,6 +92,7 @@ impl Kernel {
             is_catching_up: None,
             shortest_outbox: pair.outbox().entries,
             unread: Default::default(),
+            given,
         });
         self.reconcile_on_connect(id);
         self.retrace_waiters();
@@ -108,7 +115,8 @@ impl Kernel {
             return Err(self.hear_of_successor(peer, theirs));
         }
         let knows_us = theirs.knows == self.identity.incarnation;
-        match theirs.mark.filter(|_| knows_us).map(|mark| self.check_mark(mark)) {
+        let given = self.peers.link(peer).map(|link| &link.given).or(self.db.given.get(&peer)).cloned();
+        match theirs.mark.filter(|_| knows_us).map(|mark| self.check_mark(peer, mark, given.as_ref())) {
             Some(MarkCheck::Forged) => return violation("it handed back a mark that we never made"),
             Some(MarkCheck::OutsideHistory) => {
                 self.set_mode(Mode::Fenced { by: peer });
@@ -116,9 +124,6 @@ impl Kernel {
                 return Err(LinkError::Fenced);
             }
             Some(MarkCheck::InHistory) | None => {}
-        }
-        if knows_us {
-            self.drop_dispute(peer);
         }
         let known = self.latest_incarnation(peer);
         if theirs.incarnation < known {
@@ -158,6 +163,7 @@ impl Kernel {
         }
         let id = rumoured.unwrap_or_else(|| self.new_pair(peer, incarnation, Standing::Live));
         self.pair_mut(id).row.standing = Standing::Live;
+        self.peers.by_id.values_mut().for_each(|source| _ = source.met_rumours.remove(&peer));
         self.change_peer(peer, |row| row.latest = incarnation);
         let entry = self.peers.by_id.entry(peer).or_default();
         entry.live = Some(id);
@@ -175,6 +181,16 @@ impl Kernel {
     /// The pair for an incarnation that a third party has named, or why references to it are broken.
     /// `source` is the peer that named it, unless an operator did.
     pub(crate) fn pair_with(&mut self, party: Party, source: Option<PairId>) -> Result<PairId, Code> {
+        self.pair_on_word(party, source, false)
+    }
+
+    /// With `has_met`, the source says that it has met that incarnation itself.
+    pub(super) fn pair_on_word(
+        &mut self,
+        party: Party,
+        source: Option<PairId>,
+        has_met: bool,
+    ) -> Result<PairId, Code> {
         if let Some(pair) = self.peers.find(party) {
             return Ok(pair);
         }
@@ -189,10 +205,16 @@ impl Kernel {
         }
         // A pair's row lasts for ever, so there is a limit to how many one peer's word can make.
         if let Some(source) = source {
-            self.peers[source].rumours += 1;
-            if self.peers[source].rumours > SPARE_RUMOURS + 4 * self.peers.roster.len() {
+            let (most, source) = (SPARE_RUMOURS + 4 * self.peers.roster.len(), self.peers[source].row.peer);
+            let source = self.peers.by_id.entry(source).or_default();
+            let (count, most) = match source.met_rumours.entry(party.id).or_default() {
+                count if has_met && *count < MET_RUMOURS => (count, MET_RUMOURS),
+                _ => (&mut source.rumours, most),
+            };
+            if *count >= most {
                 return Err(Code::NoSuchObject);
             }
+            *count += 1;
         }
         let id = self.new_pair(party.id, party.incarnation, Standing::Rumoured { ping: None });
         self.peers.by_id.entry(party.id).or_default().rumoured.push(id);
@@ -226,6 +248,15 @@ impl Kernel {
         let link = pair.link.take().expect("it is connected");
         pair.row.left = pair.row.left.max(link.next - 1);
         pair.row.open = false;
+        self.db.given.put(peer, link.given);
+    }
+
+    /// The mark of the last sealed record, for a pair that is connected.
+    pub(super) fn give_mark(&mut self, id: PairId) -> Mark {
+        let nonce = self.secrets.nonce(self.meta.position);
+        let pair = &mut self.peers[id];
+        pair.link.as_mut().expect("it is connected").given.note(self.meta.position, nonce);
+        self.mark(self.peers[id].row.peer, nonce)
     }
 
     pub(crate) fn close_link(&mut self, peer: KernelId, error: LinkError) {

@@ -37,7 +37,7 @@ use crate::{
     Kernel, Output, Want,
     admin::Mode,
     schedule::Backlog,
-    state::{Load, PairId, PairRow, PeerRow, Standing},
+    state::{Given, Load, PairId, PairRow, PeerRow, Standing},
 };
 
 /// What lasts only as long as one connection.
@@ -61,6 +61,7 @@ pub(crate) struct Link {
     /// The fewest entries that the outbox has had during this connection.
     shortest_outbox: u64,
     unread: expiry::Unread,
+    given: Given,
 }
 
 pub(crate) struct Pair {
@@ -81,8 +82,6 @@ pub(crate) struct Pair {
     awaits_trim: bool,
     /// The size of the last send that found no room, unless the outbox has been emptied since.
     refused_bytes: std::cell::Cell<u64>,
-    /// How many unknown incarnations the peer has named since boot.
-    rumours: usize,
     pub checks: reconcile::Checks,
 }
 
@@ -106,7 +105,6 @@ impl Pair {
             heard: None,
             awaits_trim: false,
             refused_bytes: Default::default(),
-            rumours: 0,
             checks: Default::default(),
         }
     }
@@ -117,6 +115,10 @@ impl Pair {
 
     pub fn party(&self) -> Party {
         Party { id: self.row.peer, incarnation: self.row.incarnation }
+    }
+
+    fn is_live(&self) -> bool {
+        self.row.standing == Standing::Live
     }
 
     pub fn has_ended(&self) -> bool {
@@ -154,6 +156,9 @@ pub(crate) struct Peer {
     pub row: PeerRow,
     pub live: Option<PairId>,
     pub rumoured: Vec<PairId>,
+    /// How many unknown incarnations it has named since boot: of each home, those that it says it has met, and the rest.
+    met_rumours: crate::Lookup<KernelId, usize>,
+    rumours: usize,
 }
 
 impl Peer {
@@ -167,6 +172,7 @@ pub(crate) struct Peers {
     pub pairs: Vec<Pair>,
     pub by_id: IndexMap<KernelId, Peer, FixedState>,
     roster: IndexSet<KernelId, FixedState>,
+    round: confirmation::Round,
     pub succession: succession::Succession,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,
@@ -331,10 +337,12 @@ impl Kernel {
         peers.sort_unstable();
         peers.dedup();
         for peer in &peers {
-            let Some(pair) = self.peers.live(*peer).map(|pair| &mut self.peers[pair]) else { continue };
+            let Some(id) = self.peers.live(*peer) else { continue };
+            let pair = &mut self.peers[id];
             let received = pair.row.received;
             if pair.link.as_mut().is_some_and(|link| link.acknowledged.replace(received) != Some(received)) {
-                self.outputs.push(Output::Ack(*peer, Ack { received, mark: self.mark() }));
+                let mark = self.give_mark(id);
+                self.outputs.push(Output::Ack(*peer, Ack { received, mark }));
             }
         }
         peers

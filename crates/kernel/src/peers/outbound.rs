@@ -196,7 +196,9 @@ impl Kernel {
             sequel.gone.extend(self.breakage(id).map(|code| (name, code)));
             return Reference::Mine(name);
         };
-        let pin = self.next_id();
+        let has_met =
+            matches!(self.graph.object(id).kind, Kind::Import(import) if self.peers[import.pair].is_live());
+        let pin = 2 * self.next_id() + u64::from(has_met);
         self.db.pins.create((pair, pin), id);
         self.pair_mut(pair).row.held += 1;
         self.graph.hold(id, By::Root);

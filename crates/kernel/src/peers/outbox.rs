@@ -203,7 +203,7 @@ impl Kernel {
         link.next_chunk = Some(key);
         let count = (link.next - first) as u32;
         let entries = if parts.len() > 1 { parts.concat().into() } else { parts.pop()? };
-        Some(Batch { first, count, mark: self.mark(), entries })
+        Some(Batch { first, count, mark: self.give_mark(id), entries })
     }
 
     pub fn acknowledge(&mut self, peer: KernelId, ack: Ack) -> Result<(), LinkError> {

@@ -2,7 +2,8 @@
 //! member.
 //!
 //! A stray keeps its name, and is passed on by it. So a reference that has broken is still equal to itself by every
-//! route, and still finds the map entries that it is the key of.
+//! route, and still finds the map entries that it is the key of. One that broke because its home was not known or not
+//! believed becomes an import again, under the same ID, if its name comes again once the home is.
 
 use vatkeep_abi::Code;
 use vatkeep_wire::{Export, Name};
@@ -31,6 +32,16 @@ impl Kernel {
         Some((id, self.db.stray_names.get(&id).expect("a stray has both rows").is_refuted))
     }
 
+    /// Unlists the stray with this name, which is about to be imported. One that our own new incarnation broke stays so.
+    pub(super) fn take_back_stray(&mut self, name: Name) -> Option<ObjectId> {
+        if self.db.strays.is_empty() && self.peers.unswept.is_empty() {
+            return None;
+        }
+        let (id, _) = self.find_stray(name)?;
+        (self.breakage(id) == Some(Code::NoSuchObject)).then(|| self.forget_stray(id))?;
+        Some(id)
+    }
+
     /// The broken reference with this name, which is made if there is none.
     pub(super) fn stray(&mut self, name: Name, code: Code) -> ObjectId {
         self.find_stray(name).map(|(id, _)| id).unwrap_or_else(|| {
@@ -52,7 +63,7 @@ impl Kernel {
         self.fire_watches(id, code);
         self.list_stray(
             id,
-            Stray { name: self.import_name(pair, export), is_refuted: cause == Code::NoSuchObject },
+            Stray { name: self.import_name(pair, export), is_refuted: !self.peers[pair].has_ended() },
         );
         Some(id)
     }

@@ -27,6 +27,8 @@ const WITNESSES: u64 = 2;
 pub(crate) struct Succession {
     /// Peers that have said, since boot, that this incarnation has ended.
     has_spoken: BTreeSet<KernelId>,
+    /// One of the stored disputes.
+    dispute: Option<(KernelId, Incarnation)>,
     /// Members that are dialled until they have answered once.
     pub ungreeted: BTreeSet<KernelId>,
 }
@@ -59,9 +61,8 @@ impl Kernel {
     }
 
     /// A member that says, with no proof, that it knows a later incarnation of this kernel.
-    pub fn dispute(&mut self) -> Option<(KernelId, Incarnation)> {
-        let peer = self.db.disputes.keys(&KernelId::default(), 1, |_| true).pop()?;
-        Some((peer, *self.db.disputes.get(&peer)?))
+    pub fn dispute(&self) -> Option<(KernelId, Incarnation)> {
+        self.peers.succession.dispute
     }
 
     /// A peer says that our incarnation has ended. We stop for good if it shows a mark that the later one made with
@@ -69,7 +70,7 @@ impl Kernel {
     pub(super) fn hear_of_successor(&mut self, peer: KernelId, theirs: Hello) -> LinkError {
         let (later, is_news) = (theirs.knows, self.peers.succession.has_spoken.insert(peer));
         let is_proved = theirs.mark.is_some_and(|mark| {
-            self.is_mark_of(later, mark)
+            self.is_mark_of(later, peer, mark)
                 || is_news && mark.branch == self.secrets.vouched(mark.branch, self.identity.id, later)
         });
         if is_proved {
@@ -97,6 +98,8 @@ impl Kernel {
 
     /// Words fence a kernel only while they stand, so that retiring a liar undoes its lie.
     pub(crate) fn weigh_disputes(&mut self) {
+        let first = self.db.disputes.keys(&KernelId::default(), 1, |_| true).pop();
+        self.peers.succession.dispute = first.and_then(|peer| Some((peer, *self.db.disputes.get(&peer)?)));
         let saved = self.db.identity.get(&0).map(|Identity { mode, .. }| mode.clone());
         let mode = match (saved.expect("the first boot saves it"), self.dispute()) {
             (Mode::Running | Mode::Unconfirmed { .. }, Some((by, _)))

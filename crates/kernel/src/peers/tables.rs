@@ -5,7 +5,8 @@
 //! 3. A drop deletes the export exactly when its position is at or after that mention.
 //! 4. Deleting an import, stamping its drop and numbering that in the outbox are one step.
 //! 5. Each handoff pins the giver's import until the taker releases it.
-//! 6. The taker claims a new import in the step that receives it. If it has the row already, it releases at once.
+//! 6. The taker claims a new import in the step that receives it. If it has the row already, it releases at once,
+//!    unless a claim to that home is unanswered: then the row may rest on another giver's pin alone, and it claims again.
 //! 7. A claim makes a missing export with no mention, and leaves an existing one alone.
 //! 8. Once the home has answered the claim, the taker releases the pin, even if it has dropped the object since.
 
@@ -147,7 +148,14 @@ impl Kernel {
     }
 
     pub(crate) fn add_import(&mut self, pair: PairId, export: Export) -> ObjectId {
-        let id = self.new_object(Kind::Import(Import { pair, export, gone: None }));
+        let kind = Kind::Import(Import { pair, export, gone: None });
+        let id = match self.take_back_stray(self.import_name(pair, export)) {
+            Some(id) => {
+                self.graph.object_mut(id).kind = kind;
+                id
+            }
+            None => self.new_object(kind),
+        };
         self.list_import(pair, export, id);
         id
     }
@@ -184,9 +192,10 @@ impl Kernel {
     pub(crate) fn take_handoff(&mut self, name: Name, giver: Option<(PairId, u64)>) -> ObjectId {
         let export = Export { number: name.number, tag: name.tag };
         let home = if name.home != self.identity.id {
-            self.pair_with(
+            self.pair_on_word(
                 Party { id: name.home, incarnation: name.incarnation },
                 giver.map(|(pair, _)| pair),
+                giver.is_some_and(|(_, pin)| pin % 2 == 1),
             )
             .map(Some)
         } else if name.incarnation < self.identity.incarnation {
@@ -196,10 +205,14 @@ impl Kernel {
         };
         let id = match home {
             Ok(Some(pair)) => match self.find_import(pair, export) {
-                Some(id) => id,
+                Some(id) if self.peers[pair].row.claims == 0 => id,
+                Some(id) => return self.claim(pair, export, id, giver),
                 None => match self.find_stray(name) {
                     Some((id, true)) => id,
-                    _ => return self.claim(pair, export, giver),
+                    _ => {
+                        let id = self.add_import(pair, export);
+                        return self.claim(pair, export, id, giver);
+                    }
                 },
             },
             Ok(None) => self.own_or_broken(export),
@@ -209,12 +222,17 @@ impl Kernel {
         id
     }
 
-    fn claim(&mut self, pair: PairId, export: Export, giver: Option<(PairId, u64)>) -> ObjectId {
+    fn claim(
+        &mut self,
+        pair: PairId,
+        export: Export,
+        import: ObjectId,
+        giver: Option<(PairId, u64)>,
+    ) -> ObjectId {
         let (last_drop, dropped) = self.peers[pair].checks.last_drop;
         if dropped == export.number && last_drop > self.peers[pair].row.acknowledged {
             self.counters.claims_crossing_drops += 1;
         }
-        let import = self.add_import(pair, export);
         let number = self.send(pair, &Entry::Claim(export));
         self.db.claims.create((pair, number), Claim { import, giver });
         self.pair_mut(pair).row.claims += 1;

@@ -195,4 +195,6 @@ tables! {
     57 installs: (VatId, u8) => [u8; 32], ordered false;
     /// Where each reference of a network file came from, by the hash of its name.
     58 origins: [u8; 32] => crate::admin::Origin, ordered false;
+    /// The marks of a peer's last connection, from its end until the next begins. A crash leaves none.
+    59 given: KernelId => Given, ordered false;
 }

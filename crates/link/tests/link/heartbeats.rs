@@ -103,3 +103,36 @@ fn a_peer_that_answers_pings_but_never_greets_is_dropped() {
     });
     assert_eq!(ended, Some(Expired::Handshake));
 }
+
+#[test]
+fn a_peer_that_is_cut_off_with_a_loan_is_dropped_within_a_second() {
+    let (mut pair, mut pool) = (Pair::new(20), Pool::default());
+    (pair.near.entry_bytes, pair.near.backlog) = (2 << 20, 1);
+    while pool.lent_bytes() < 1 << 20 {
+        pair.step(&mut pool);
+    }
+
+    (pair.near.is_cut, pair.far.is_cut) = (true, true);
+    pair.run(1000, &mut pool);
+
+    assert_eq!(pair.far.expired.map(|(_, why)| why), Some(Expired::Silent));
+}
+
+#[test]
+fn part_of_a_frame_is_answered_as_it_arrives_however_long_the_tick() {
+    let settings = Settings { tick_ms: 60_000, ..Settings::default() };
+    let (mut link, mut bytes) = (Link::new(0, settings, Protocol::NEWEST), PREFACE.to_vec());
+    Frame::Greeting(greeting(1000)).encode(&mut bytes);
+    assert!(link.receive(0, &mut &bytes[..]).unwrap().is_some());
+    bytes.clear();
+    Frame::Batch { batch: batch(1, 1, 10_000), backlog: 0 }.encode(&mut bytes);
+
+    let mut answers = 0;
+    for (mut part, now_ms) in bytes.chunks(100).take(50).zip((10..).step_by(10)) {
+        link.wrote(link.outbound().len());
+        assert_eq!(link.receive(now_ms * 1000, &mut part), Ok(None));
+        answers += u32::from(!link.outbound().is_empty());
+    }
+
+    assert_eq!(answers, 4);
+}

@@ -48,6 +48,7 @@ fn pair(new: [bool; 2], names: impl FnOnce(SocketAddr) -> Arc<Names>) -> Pair {
             members: Arc::new(members),
             names: names.clone(),
             dial_from: None,
+            silence: Duration::ZERO,
             home: Handle::current(),
         }
     });
@@ -134,4 +135,14 @@ async fn a_name_that_moves_is_followed_past_an_address_that_never_answers() {
     let failure = "peer.test:1: the name could not be looked up: no such name";
     assert_eq!(pair.dial("peer.test:1").await, Err(failure.into()));
     pair.dial_until_connected("peer.test:1").await;
+}
+
+#[tokio::test]
+async fn a_handshake_has_as_long_as_the_links_round_trip_needs() {
+    let far = Connector { silence: Duration::from_secs(60), ..pair([true; 2], |_| Names::system()).dialler };
+    let slow = async {
+        tokio::time::sleep(HANDSHAKE_TIMEOUT + Duration::from_millis(100)).await;
+        Ok(())
+    };
+    far.in_time(slow).await.unwrap();
 }

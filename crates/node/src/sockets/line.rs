@@ -36,12 +36,15 @@ struct Buffers {
     /// The loop has bytes that there was no room for.
     has_more: bool,
     inbound: Vec<u8>,
+    is_stirred: bool,
     failure: Option<String>,
 }
 
 /// What the loop must do about a line, besides taking its bytes.
 pub(super) struct News {
     pub failure: Option<String>,
+    /// Something has arrived, though perhaps nothing that can be decrypted yet.
+    pub is_stirred: bool,
     /// It was too full to read on, or the loop has more to give it.
     pub wants_more: bool,
 }
@@ -73,7 +76,11 @@ impl Line {
         empty.append(&mut buffers.inbound);
         buffers.inbound.shrink_to(KEPT_BUFFER_BYTES);
         let wants_more = empty.len() >= WAITING_BYTES || buffers.has_more && buffers.piped_bytes == 0;
-        News { failure: buffers.failure.take(), wants_more }
+        News {
+            failure: buffers.failure.take(),
+            is_stirred: std::mem::take(&mut buffers.is_stirred),
+            wants_more,
+        }
     }
 
     /// Writes and reads as far as it can without blocking. Returns whether there is anything to take.
@@ -81,6 +88,7 @@ impl Line {
         let pipe = &mut *lock(&self.pipe);
         let mut room_bytes = self.fill(pipe);
         let mut result = if pipe.is_pending() { pipe.flush() } else { Poll::Pending }.map_ok(|()| 0);
+        let is_stirred = room_bytes > 0 && pipe.is_stirred();
         while room_bytes > 0 && !matches!(result, Poll::Ready(Err(_))) {
             result = pipe.read(|bytes| lock(&self.buffers).inbound.extend_from_slice(bytes));
             let Poll::Ready(Ok(bytes)) = result else { break };
@@ -94,7 +102,9 @@ impl Line {
             pipe.waker.wake_by_ref();
         }
         buffers.piped_bytes = pipe.queued_bytes();
+        buffers.is_stirred |= is_stirred;
         !buffers.inbound.is_empty()
+            || buffers.is_stirred
             || buffers.failure.is_some()
             || buffers.has_more && buffers.piped_bytes == 0
     }

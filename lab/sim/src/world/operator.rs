@@ -82,6 +82,13 @@ impl World {
         (0..=self.rogue()).filter(|&other| other != kernel).map(kernel_id).collect()
     }
 
+    /// Gives a running kernel a roster of everyone but `absent`.
+    pub fn leave_off_roster(&mut self, kernel: usize, absent: Option<usize>) {
+        let mut roster = self.roster(kernel);
+        roster.retain(|member| Some(*member) != absent.map(kernel_id));
+        self.with_engine(self.machine_of(kernel), |engine| engine.set_roster(&roster));
+    }
+
     pub(super) fn way_to_start(&self, kernel: usize, is_copied: bool) -> Start {
         match () {
             _ if self.operator.is_starting(kernel) => {

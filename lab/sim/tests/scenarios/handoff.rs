@@ -215,3 +215,54 @@ fn revoking_an_object_revoking_a_url_and_terminating_a_vat_give_distinct_errors(
     world.ask(a.kernel, Request::Revoke(url.token));
     assert!(matches!(world.call(url, &[], Task::Nothing).1, Reply::Refused(Refusal::UrlRevoked)));
 }
+
+#[test]
+fn an_object_has_one_identity_at_a_kernel_that_adds_its_home_between_two_arrivals() {
+    for is_from_home in [false, true] {
+        let (mut world, [a, b, c]) = World::of(1);
+        let (object, c_root) = (world.share_object(a, b), world.introduce(c, b));
+        world.leave_off_roster(c.kernel, Some(a.kernel));
+        give(&mut world, b, c_root, object);
+        world.run_for_ms(1000);
+
+        world.leave_off_roster(c.kernel, None);
+        let (giver, c_root) = if is_from_home { (a, world.introduce(c, a)) } else { (b, c_root) };
+        let compare = world.script(move |vat| {
+            assert!(vat.get(object).is(vat.args[0]), "it has a second identity");
+            Finish::DONE
+        });
+        if is_from_home {
+            let (a_root, keep) = (world.introduce(a, b), world.keeping());
+            world.send(b, a_root, "take", &[object], keep);
+            world.run_for_ms(1000);
+        }
+        let call = world.send(giver, c_root, "compare", &[object], compare);
+        world.run_for_ms(1000);
+
+        assert_eq!((world.outcome(call), ping(&mut world, c, object)), (FULFILLED, FULFILLED));
+    }
+}
+
+#[test]
+fn a_second_giver_holds_an_object_until_its_home_has_answered_the_taker() {
+    let (mut world, [home, lost, giver, taker]) = World::of(1);
+    let object = world.share_object(home, lost);
+    let giver_root = world.introduce(giver, lost);
+    give(&mut world, lost, giver_root, object);
+    world.run_until_settled();
+    world.run_for_ms(1000);
+
+    let roots = [lost, giver].map(|vat| (vat, world.introduce(taker, vat)));
+    world.cut(taker.kernel, home.kernel);
+    for (vat, root) in roots {
+        give(&mut world, vat, root, object);
+        world.forget(vat, object);
+        world.run_for_ms(1000);
+    }
+    world.wipe(lost.kernel);
+    world.start(lost.kernel);
+    world.run_for_ms(120_000);
+    world.heal();
+
+    assert_eq!(ping(&mut world, taker, object), FULFILLED);
+}

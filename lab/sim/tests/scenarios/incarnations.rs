@@ -272,6 +272,27 @@ fn a_peer_that_has_lost_its_own_disk_does_not_confirm_a_backup() {
 }
 
 #[test]
+fn a_backup_asks_again_if_its_first_confirmation_has_grown_old() {
+    let (mut world, [a, b, c]) = World::of(1);
+    let object = world.share_object(b, a);
+    world.share_object(b, c);
+    world.order_retirement(b.kernel, world.rogue());
+    world.run_for_ms(10_000);
+    let backup = world.back_up(b.kernel).expect("it is running");
+
+    world.kill(c.kernel);
+    world.cut(b.kernel, c.kernel);
+    let mode = world.with_twin(b.kernel, &backup, |world| {
+        world.run_for_ms(5000);
+        assert_eq!(ping(world, a, object), FULFILLED);
+        world.start(c.kernel);
+        world.run_for_ms(10_000);
+    });
+
+    assert_eq!(mode, Mode::Fenced { by: kernel_id(a.kernel) });
+}
+
+#[test]
 fn a_stale_copy_is_fenced_before_it_runs_a_crank() {
     let (mut world, [a, b]) = World::of(1);
     let object = world.share_object(b, a);
@@ -507,6 +528,21 @@ fn retiring_a_peer_reports_its_messages_and_refuses_it_for_good() {
     assert_eq!(dead_letters(&mut world, a.kernel).len(), 1);
     assert_eq!((world.deliveries(at_a), world.deliveries(at_b)), (vec![], vec![]));
     assert_eq!(world.rows(a.kernel).exports, 0);
+}
+
+#[test]
+fn the_dead_letter_of_an_answer_says_that_its_call_ran() {
+    let (mut world, [a, b]) = World::of(1);
+    let (_, promise) = await_open_promise(&mut world, a, b, Some(DAY_S));
+    world.kill(a.kernel);
+    world.run_for_ms(20_000);
+    fulfil(&mut world, b, promise, None);
+
+    world.order_retirement(b.kernel, a.kernel);
+    world.run_for_ms(1000);
+
+    let letters = dead_letters(&mut world, b.kernel).into_iter().filter(|it| it.entry.kind == "resolution");
+    assert_eq!(Vec::from_iter(letters.map(|letter| letter.error.effect)), [Effect::Ran]);
 }
 
 #[test]

@@ -213,6 +213,49 @@ fn a_member_that_invents_incarnations_makes_only_so_many_rows() {
 }
 
 #[test]
+fn names_that_a_member_invents_do_not_use_up_the_allowance_of_a_kernel_that_passes_them_on() {
+    let (mut world, [home, broker, taker]) = World::of(1);
+    let (object, taker_root) = (world.share_object(home, broker), world.introduce(taker, broker));
+    let ((_, real), (root, name)) = (name_of_root(&mut world, home), name_of_root(&mut world, broker));
+    let later = |step| Name { incarnation: Incarnation(real.incarnation.0 + step), ..real };
+    let pass_on = world.script(move |vat| {
+        let (taker, names) = (vat.get(taker_root), vat.args.clone());
+        vat.notify(taker, "take", &names, Task::Nothing);
+        Finish::DONE
+    });
+    world.cut(taker.kernel, home.kernel);
+    let (entry, _) = world.rogue_call(root, name, "pass on", &Vec::from_iter((1..400).map(later)), pass_on);
+    world.speak_as_rogue(broker.kernel, &[batch(1, &[entry])], &[]);
+    world.run_for_ms(1000);
+
+    give(&mut world, broker, taker_root, object);
+    world.run_for_ms(1000);
+    world.heal();
+
+    assert_eq!(ping(&mut world, taker, object), FULFILLED);
+}
+
+#[test]
+fn a_member_gets_no_new_allowance_by_greeting_as_a_new_incarnation() {
+    let (mut world, [a, c]) = World::of(1);
+    let ((_, real), (c_root, c_name)) = (name_of_root(&mut world, a), name_of_root(&mut world, c));
+    world.introduce(a, c);
+
+    let before = world.deliveries(c_root).len();
+    for life in 1..=4 {
+        let later = |step| Name { incarnation: Incarnation(real.incarnation.0 + 1000 * life + step), ..real };
+        let (entry, _) =
+            world.rogue_call(c_root, c_name, "take", &Vec::from_iter((1..300).map(later)), Task::Nothing);
+        let afresh = |hello| Hello { incarnation: Incarnation(life), received: 0, acknowledged: 0, ..hello };
+        world.greet_as_rogue(c.kernel, afresh, &[batch(1, &[entry])], &[]);
+        world.run_for_ms(1000);
+    }
+
+    assert_eq!(world.deliveries(c_root).len(), before + 4);
+    assert!((256..300).contains(&world.counters().get("incarnations ended")));
+}
+
+#[test]
 fn thousands_of_senseless_entries_harm_no_one_else_and_leave_nothing_once_their_sender_is_retired() {
     for seed in 0..5 {
         let mut setup = Setup::default();

@@ -1,5 +1,7 @@
 //! Peers, their streams and tables, and what broke when one ended.
 
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Code, Time};
 use vatkeep_wire::{Incarnation, KernelId, Mark, reconcile::Digest};
@@ -115,6 +117,37 @@ impl From<u64> for Answer {
 impl From<Answer> for u64 {
     fn from(answer: Answer) -> Self {
         answer.promise().map_or(answer.0.number() | Answer::OBJECT, |id| id.0)
+    }
+}
+
+/// The newest marks that a peer was given on one connection. A machine that is rolled back with its memory writes the
+/// same positions again, in the same branch, and only their nonces differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Given {
+    /// Every mark from this position on is listed.
+    since: u64,
+    marks: VecDeque<(u64, u32)>,
+}
+
+impl Given {
+    /// More than are sent down a dead connection before its silence or its credit stops them.
+    const MOST: usize = 1024;
+
+    pub fn since(since: u64) -> Self {
+        Self { since, marks: VecDeque::new() }
+    }
+
+    pub fn note(&mut self, position: u64, nonce: u32) {
+        if self.marks.back() != Some(&(position, nonce)) {
+            if self.marks.len() == Self::MOST {
+                self.since = self.marks.pop_front().map_or(self.since, |(oldest, _)| oldest + 1);
+            }
+            self.marks.push_back((position, nonce));
+        }
+    }
+
+    pub fn rules_out(&self, position: u64, nonce: u32) -> bool {
+        position >= self.since && !self.marks.contains(&(position, nonce))
     }
 }
 

@@ -25,6 +25,7 @@ async fn connect() -> [Connection; 2] {
         members: Arc::new(Members::new(Roster::new(members.to_vec()), key)),
         names: crate::Names::system(),
         dial_from: None,
+        silence: Duration::ZERO,
         home: Handle::current(),
     });
     let listener = listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
@@ -79,4 +80,23 @@ async fn lines_that_threads_watch_carry_floods_both_ways_in_order_and_report_the
     };
 
     assert_eq!((taken, &*failure), ([TOTAL_BYTES; 2], "it closed the connection"));
+}
+
+#[tokio::test]
+async fn a_line_reports_part_of_a_tls_record() {
+    let [mut near, far] = connect().await;
+    let line = Line::new(ConnId(0), far.stream, std::task::Waker::noop().clone());
+    let start_of_4_kib = [23, 3, 3, 16, 0, 1, 2, 3];
+    tokio::io::AsyncWriteExt::write_all(near.stream.get_mut().0, &start_of_4_kib).await.unwrap();
+
+    let pumped = async {
+        while !line.pump() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(10), pumped).await.expect("nothing was heard");
+
+    let mut bytes = Vec::new();
+    let news = line.take(&mut bytes);
+    assert!(news.is_stirred && news.failure.is_none() && bytes.is_empty());
 }

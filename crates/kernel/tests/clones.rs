@@ -1,0 +1,79 @@
+//! Two kernels with the same past and the same memory, as after a machine is rolled back to a snapshot. Only the
+//! system's entropy tells them apart.
+
+#[allow(dead_code)]
+mod leader;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use leader::{Leader, NULL};
+use vatkeep_abi::{CodeId, Delivery, End, Host, ValueBuf, Vm};
+use vatkeep_kernel::{LinkError, Request, RequestId, admin::Command};
+use vatkeep_wire::{Hello, Incarnation, KernelId, Mark, Name, Protocol, Tag};
+
+const PEER: KernelId = KernelId([2; 8]);
+
+struct Idle;
+
+impl Vm for Idle {
+    fn load(&mut self, _: CodeId, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn run(&mut self, _: CodeId, _: u64, _: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
+        (End::Return(ValueBuf::reference(host.create(0, NULL).unwrap())), 1)
+    }
+}
+
+fn entropy() -> [u8; 16] {
+    static DRAWN: AtomicU64 = AtomicU64::new(1);
+    u128::from(DRAWN.fetch_add(1, Ordering::Relaxed)).to_le_bytes()
+}
+
+fn greet(leader: &mut Leader, received: u64, mark: Option<Mark>) -> Result<(), LinkError> {
+    let ours = leader.kernel.greet(PEER);
+    let (incarnation, knows) = (Incarnation(1), ours.incarnation);
+    let theirs = Hello { incarnation, knows, received, acknowledged: 0, mark, probe: false };
+    leader.kernel.connect(PEER, ours, theirs, Protocol::NEWEST)
+}
+
+/// The kernel as it is in the snapshot, with a link up.
+fn snapshot() -> Leader {
+    let mut leader = Leader::new(Idle, |checkpoint| checkpoint);
+    leader.kernel.set_roster(&[PEER]);
+    greet(&mut leader, 0, None).unwrap();
+    leader.turn();
+    leader.kernel.outgoing(PEER, 1 << 16).expect("a link begins with a marker");
+    leader.kernel.set_entropy(entropy);
+    leader
+}
+
+/// Sends the peer one entry, and returns the mark that goes with it.
+fn claim(leader: &mut Leader, number: u64) -> Mark {
+    let name = Name { home: PEER, incarnation: Incarnation(1), number, tag: Tag([0; 16]) };
+    leader.kernel.request(RequestId(number), Request::Admin(Box::new(Command::Import { name })));
+    leader.turn();
+    leader.kernel.outgoing(PEER, 1 << 16).expect("it claims the object").mark
+}
+
+#[test]
+fn they_give_out_different_urls() {
+    assert_ne!(snapshot().deploy("vat"), snapshot().deploy("vat"));
+}
+
+#[test]
+fn each_is_fenced_by_a_peer_that_saw_the_other_however_many_entries_it_has_sent() {
+    for (sent, is_still_connected) in [(1, false), (1, true), (2, false), (5, false)] {
+        let (mut lost, mut present) = (snapshot(), snapshot());
+        let seen = [1, 2].map(|number| claim(&mut lost, number))[1];
+        (0..sent).for_each(|number| _ = claim(&mut present, 10 + number));
+        if !is_still_connected {
+            present.kernel.disconnect(PEER);
+        }
+        present.deploy("more");
+        lost.kernel.disconnect(PEER);
+
+        assert_eq!(greet(&mut present, 3, Some(seen)), Err(LinkError::Fenced));
+        assert_eq!(greet(&mut lost, 3, Some(seen)), Ok(()));
+    }
+}

@@ -1,0 +1,13 @@
+# A machine that was rolled back with its memory was not fenced, and money vanished
+- **Found by:** the independent test of assumptions (case assumptions/01; row 2.3).
+- **How it showed:** The kernel skipped a reserve of 1000 as delivered, and took the answer to a lost reserve of 1 for its
+  own.
+- **Cause:** A mark was a branch and a record number, and only a boot began a branch. Without one, the new history soon had
+  the same numbers as the lost.
+- **Fix:** Each mark holds a nonce that is drawn from the system's entropy for its record, and is signed for one peer. A
+  kernel keeps the last 1,024 marks of a connection, and saves them when it ends. A true mark in that span that is not among
+  them fences it. Peers treat a proof as opaque, so the protocol is unchanged. What is left: if the rolled-back kernel
+  crashes in the second before it finds its old connection dead, only record numbers are compared.
+- **Test:** `each_is_fenced_by_a_peer_that_saw_the_other_however_many_entries_it_has_sent` in crates/kernel/tests/clones.rs.
+- **Cost:** One read of the system's entropy for each record, and up to 16 KiB of memory for each peer, which is written when
+  its link closes.
