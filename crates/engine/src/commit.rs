@@ -1,4 +1,4 @@
-//! When to seal, when to sync, and on which thread.
+//! When to seal, and when to sync.
 //!
 //! A batch ends once the log is free, so batches are as small as one call on an idle kernel and grow by themselves under
 //! load. A kernel whose queues are long runs on for longer first. Records that no one waits for, such as a trimmed
@@ -26,12 +26,6 @@ const ROUNDS_IN_FLIGHT: u64 = 16;
 /// The gap between short rounds is doubled, by this much at most, since little of a wait is at stake.
 const MOST_EXTRA_GAP_US: u64 = 250;
 
-/// A kernel with nothing more to run syncs on its own thread. That saves two wake-ups, and one for each input that comes
-/// meanwhile. It does not if its recent batches have been larger than this, since they are then worth running during
-/// the sync, or if its disk has been slower, since the thread answers no one until the sync ends.
-const INLINE_BYTES: usize = 8 << 10;
-const INLINE_SYNC_TIME: Duration = Duration::from_millis(3);
-
 /// How long records are kept back while only acknowledgements wait for them, and while nothing does.
 const BOOKKEEPING_DELAY_US: u64 = 20_000;
 const UNWAITED_DELAY_US: u64 = 1_000_000;
@@ -45,8 +39,6 @@ pub enum Handover {
     /// Another follows at once, so begin no sync yet.
     Stage,
     Sync,
-    /// Sync on the kernel's own thread.
-    SyncHere,
 }
 
 pub struct Committer {
@@ -66,7 +58,6 @@ pub struct Committer {
     timed: Option<(u64, u64)>,
     /// From handing a record over until it is durable.
     round_us: Option<u64>,
-    recent_bytes: usize,
     recent_sync_time: Duration,
 }
 
@@ -84,7 +75,6 @@ impl Default for Committer {
             next_round_us: 0,
             timed: None,
             round_us: None,
-            recent_bytes: 0,
             recent_sync_time: Duration::ZERO,
         }
     }
@@ -139,12 +129,11 @@ impl Committer {
     }
 
     /// Gives `append` the records that should go to the log now. `waiting_for` says who waits for a record or a later
-    /// one; `is_idle`, that the kernel has nothing more to run.
+    /// one.
     pub fn append_due(
         &mut self,
         now_us: u64,
         waiting_for: impl Fn(u64) -> Waiting,
-        is_idle: bool,
         mut append: impl FnMut(Record, Handover),
     ) {
         let Some(first) = self.kept.first() else { return };
@@ -158,10 +147,7 @@ impl Committer {
         if self.append_by_us.take_if(|by_us| *by_us <= now_us).is_none() {
             return;
         }
-        self.recent_bytes = (self.recent_bytes * 7 + std::mem::take(&mut self.kept_bytes)) / 8;
-        let is_cheap = self.recent_bytes <= INLINE_BYTES && self.recent_sync_time <= INLINE_SYNC_TIME;
-        let is_inline = is_cheap && self.unwritten.is_none() && is_idle;
-        self.handed_us = now_us;
+        (self.kept_bytes, self.handed_us) = (0, now_us);
         let gap_us = self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
         self.next_round_us = now_us + gap_us + gap_us.min(MOST_EXTRA_GAP_US);
         self.timed.get_or_insert((first.number, now_us));
@@ -170,7 +156,6 @@ impl Committer {
             let handover = match record.bytes.is_empty() {
                 true => Handover::Barrier,
                 false if Some(index) != last => Handover::Stage,
-                false if is_inline => Handover::SyncHere,
                 false => Handover::Sync,
             };
             self.unwritten = Some(record.number);
@@ -216,9 +201,9 @@ mod tests {
             self
         }
 
-        fn turn(&mut self, now_us: u64, waiting: Waiting, is_idle: bool) -> Vec<Handover> {
+        fn turn(&mut self, now_us: u64, waiting: Waiting) -> Vec<Handover> {
             let mut handovers = Vec::new();
-            self.0.append_due(now_us, |_| waiting, is_idle, |_, handover| handovers.push(handover));
+            self.0.append_due(now_us, |_| waiting, |_, handover| handovers.push(handover));
             handovers
         }
     }
@@ -226,9 +211,9 @@ mod tests {
     #[test]
     fn records_that_no_one_waits_for_share_the_next_sync() {
         let mut rig = Rig::new();
-        assert!(rig.seal(10).turn(0, Waiting::NoOne, true).is_empty());
-        assert!(rig.seal(10).turn(1, Waiting::Bookkeeping, true).is_empty());
-        assert_eq!(rig.seal(10).turn(2, Waiting::Someone, true), [Stage, Stage, SyncHere]);
+        assert!(rig.seal(10).turn(0, Waiting::NoOne).is_empty());
+        assert!(rig.seal(10).turn(1, Waiting::Bookkeeping).is_empty());
+        assert_eq!(rig.seal(10).turn(2, Waiting::Someone), [Stage, Stage, Sync]);
         rig.0.written(2);
         assert!(!rig.0.ends_batch(3, None), "the log is still busy");
         rig.0.written(3);
@@ -239,26 +224,17 @@ mod tests {
     fn a_kept_record_goes_when_a_read_waits_for_it_or_its_time_is_up() {
         for (now_us, waiting) in [(1, Waiting::Someone), (UNWAITED_DELAY_US, Waiting::NoOne)] {
             let mut rig = Rig::new();
-            rig.seal(10).turn(0, Waiting::NoOne, true);
+            rig.seal(10).turn(0, Waiting::NoOne);
             assert_eq!(rig.0.wake_at(), Some(UNWAITED_DELAY_US));
-            assert_eq!(rig.turn(now_us, waiting, true), [SyncHere]);
+            assert_eq!(rig.turn(now_us, waiting), [Sync]);
         }
-    }
-
-    #[test]
-    fn the_kernel_thread_syncs_only_when_it_would_otherwise_sleep_and_the_disk_is_quick() {
-        assert_eq!(Rig::new().seal(10).turn(0, Waiting::Someone, false), [Sync]);
-        assert_eq!(Rig::new().seal(10 * INLINE_BYTES).turn(0, Waiting::NoOne, true), [Sync]);
-        let mut rig = Rig::new();
-        rig.0.note_sync_time(20 * INLINE_SYNC_TIME);
-        assert_eq!(rig.seal(10).turn(0, Waiting::Someone, true), [Sync]);
     }
 
     #[test]
     fn a_batch_grows_while_there_is_work_or_the_log_is_busy_but_not_for_ever() {
         let mut rig = Rig::new();
         assert!(!rig.0.ends_batch(1, Some(Pace::Soon)) && rig.0.ends_batch(2, None));
-        rig.seal(10).turn(2, Waiting::Someone, false);
+        rig.seal(10).turn(2, Waiting::Someone);
         rig.0.note_work(5);
         assert!(!rig.0.ends_batch(6, None) && rig.0.ends_batch(5 + LONGEST_BATCH_US, Some(Pace::Soon)));
     }
@@ -269,7 +245,7 @@ mod tests {
             let mut rig = Rig::new();
             rig.0.recent_sync_time = Duration::from_millis(1);
             rig.0.ends_batch(0, None);
-            rig.seal(10).turn(0, Waiting::Someone, true);
+            rig.seal(10).turn(0, Waiting::Someone);
             rig.0.note_work(began_us);
             assert!(!rig.0.expects_more(), "the log is still busy");
             rig.0.written(1);
@@ -288,9 +264,9 @@ mod tests {
     #[test]
     fn rounds_overlap_evenly_and_a_stall_does_not_space_them_out() {
         let (mut rig, round_us) = (Rig::new(), 1000 * ROUNDS_IN_FLIGHT);
-        rig.seal(10).turn(0, Waiting::Someone, true);
+        rig.seal(10).turn(0, Waiting::Someone);
         rig.0.durable(round_us, 1);
-        rig.seal(10).turn(round_us, Waiting::Someone, true);
+        rig.seal(10).turn(round_us, Waiting::Someone);
         rig.0.written(2);
         let next_us = round_us + 1000 + MOST_EXTRA_GAP_US;
         assert_eq!((rig.0.ends_batch(round_us + 300, None), rig.0.wake_at()), (false, Some(next_us)));
@@ -298,7 +274,7 @@ mod tests {
 
         let later_us = 100 * round_us;
         rig.0.durable(later_us, 2);
-        rig.seal(10).turn(later_us, Waiting::Someone, true);
+        rig.seal(10).turn(later_us, Waiting::Someone);
         rig.0.written(3);
         rig.0.note_work(later_us);
         assert!(rig.0.ends_batch(later_us + 1500 + MOST_EXTRA_GAP_US, None));
@@ -306,6 +282,6 @@ mod tests {
 
     #[test]
     fn a_read_barrier_follows_the_records_kept_before_it() {
-        assert_eq!(Rig::new().seal(10).seal(0).turn(0, Waiting::Someone, false), [Sync, Barrier]);
+        assert_eq!(Rig::new().seal(10).seal(0).turn(0, Waiting::Someone), [Sync, Barrier]);
     }
 }

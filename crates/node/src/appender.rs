@@ -1,6 +1,6 @@
 //! The engine's records on their way through the log, which knows them by tickets of its own.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Instant};
 
 use vatkeep_engine::{Handover, Record};
 use vatkeep_store::Append;
@@ -10,11 +10,13 @@ pub(crate) struct Appender {
     /// The log's ticket and the engine's number for each record that it has and that is not yet durable.
     unsynced: VecDeque<(u64, u64)>,
     durable_ticket: u64,
+    /// Since when the log has had records, and made none durable.
+    pub waiting_since: Option<Instant>,
 }
 
 impl Appender {
     pub fn new(log: Box<dyn Append>) -> Self {
-        Self { log, unsynced: VecDeque::new(), durable_ticket: 0 }
+        Self { log, unsynced: VecDeque::new(), durable_ticket: 0, waiting_since: None }
     }
 
     pub fn append(&mut self, Record { number, bytes }: Record, handover: Handover) {
@@ -22,9 +24,9 @@ impl Appender {
             Handover::Barrier => self.log.barrier(),
             Handover::Stage => self.log.stage(bytes),
             Handover::Sync => self.log.append(bytes),
-            Handover::SyncHere => self.log.append_here(bytes),
         };
         self.unsynced.push_back((ticket, number));
+        self.waiting_since.get_or_insert_with(Instant::now);
     }
 
     /// The newest record that this ticket covers, unless that is durable already.
@@ -39,7 +41,9 @@ impl Appender {
     /// The newest record that has become durable since the last call.
     pub fn take_durable(&mut self) -> Option<u64> {
         let durable = || self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.durable_ticket);
-        std::iter::from_fn(durable).last().map(|(_, number)| number)
+        let (_, number) = std::iter::from_fn(durable).last()?;
+        self.waiting_since = (!self.unsynced.is_empty()).then(Instant::now);
+        Some(number)
     }
 
     pub fn set_incarnation(&mut self, incarnation: u64) {

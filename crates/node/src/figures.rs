@@ -1,8 +1,8 @@
 //! The node's own metrics: its syncs, its store and its links.
 
-use std::{sync::Weak, time::Duration};
+use std::{sync::Weak, time::{Duration, Instant}};
 
-use vatkeep_copies::{Copies, Status, Trouble};
+use vatkeep_copies::{Copies, Trouble};
 use vatkeep_engine::Counters;
 use vatkeep_gateway::Metrics;
 use vatkeep_store::Store;
@@ -11,6 +11,8 @@ use crate::stalls::Stalls;
 
 const SYNC_BOUNDS_S: [f64; 13] =
     [0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 2.0, f64::INFINITY];
+/// A single copy's disk has hung if it finishes no sync for this long. Three copies judge their own.
+const HUNG: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Figures {
@@ -19,6 +21,7 @@ pub(crate) struct Figures {
     pub stalls: Stalls,
     pub boots: u64,
     pub disk_errors: u64,
+    waiting_since: Option<Instant>,
     /// Of the running kernel.
     pub links: Counters,
     pub store: Option<Store>,
@@ -30,6 +33,18 @@ impl Figures {
         self.sync_counts[SYNC_BOUNDS_S.partition_point(|&bound| bound < time.as_secs_f64())] += 1;
         self.sync_time += time;
         self.stalls.synced(time);
+    }
+
+    /// Since when the kernel has waited for a sync. A hang is counted as it ends.
+    pub fn note_wait(&mut self, since: Option<Instant>) {
+        if since != self.waiting_since {
+            self.disk_errors += u64::from(self.has_hung());
+            self.waiting_since = since;
+        }
+    }
+
+    fn has_hung(&self) -> bool {
+        self.copies.strong_count() == 0 && self.waiting_since.is_some_and(|since| since.elapsed() >= HUNG)
     }
 
     pub fn write(&self, to: &mut Metrics) {
@@ -68,7 +83,12 @@ impl Figures {
         for (name, help, value) in counters {
             to.counter(name, help, value);
         }
-        let is_failing = status.as_ref().and_then(Status::own_trouble).is_some_and(Trouble::is_of_disk);
+        let is_failing = match &status {
+            Some(status) => status.own_trouble().is_some_and(Trouble::is_of_disk),
+            // It has no store from a failure until it has opened one again.
+            None if self.store.is_none() => self.disk_errors > 0,
+            None => self.has_hung(),
+        };
         let is_failing = is_failing
             || self.store.as_ref().is_some_and(|store| store.is_space_low() || store.damage().is_some());
         to.gauge("disk_failing", "1 while the disk is full, failing, hung or damaged.", u8::from(is_failing));

@@ -50,8 +50,6 @@ pub(crate) struct Running {
     sockets: Sockets,
     unnoted: Option<Unnoted>,
     roster: roster::Row,
-    /// A health check waits for the next sync, which must not hold this thread if the disk has hung.
-    is_probing: bool,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
     /// How many turns in a row have put off the end of the batch, for a look at the sockets.
@@ -82,7 +80,6 @@ impl Running {
             sockets,
             unnoted: Some(unnoted),
             roster: Default::default(),
-            is_probing: false,
             busy_since_us: None,
             looks: 0,
             is_look_due: false,
@@ -103,7 +100,7 @@ impl Running {
             KernelInput::Shown(tokens, answerer) => self.judge_urls(tokens, answerer),
             KernelInput::Hindrance { probe, answerer } => {
                 if probe {
-                    self.is_probing |= engine.kernel_mut().probe_store();
+                    engine.kernel_mut().probe_store();
                 }
                 drop(answerer.send(engine.kernel().hindrance().map(str::to_owned)));
             }
@@ -170,7 +167,6 @@ impl Running {
 
     pub fn synced(&mut self, ticket: u64, time: Duration) -> Result<()> {
         lock(&self.shared.figures).synced(time);
-        self.is_probing = false;
         self.committer.note_sync_time(time);
         self.log.synced(ticket);
         self.open_gate()
@@ -198,8 +194,6 @@ impl Running {
         if may_work && (self.engine.is_ready() || self.engine.wake_at().is_some_and(|at| at <= now.steady_us))
         {
             self.engine.work(self.slice_us(now.steady_us));
-            // Before any sync on this thread.
-            self.start_errands();
             self.committer.note_work(now.steady_us);
             self.is_look_due = true;
         }
@@ -219,7 +213,6 @@ impl Running {
         self.committer.append_due(
             now.steady_us,
             |number| self.engine.waiting_for(number),
-            !self.engine.is_ready() && !self.is_probing,
             |record, handover| self.log.append(record, handover),
         );
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
@@ -280,6 +273,7 @@ impl Running {
             }
         }
         let figures = &mut *lock(&self.shared.figures);
+        figures.note_wait(self.log.waiting_since);
         figures.links = self.engine.counters();
         let is_behind = self.engine.kernel().is_stalled();
         figures.stalls.note(|| self.shared.now().steady_us, is_behind, self.reader.waited_us());

@@ -1,5 +1,7 @@
 // Preloaded into a kernel. Its wall clock is off by the seconds that the link at $CLOCK_SKEW names, and a look-up of
 // slow.test takes 1.2 s and gives the loopback address. While the file at $DISK_FULL exists, its store can write nothing.
+// While the one at $DISK_HUNG does, its syncs wait, and while the one at $DISK_DEAD does, they fail. While the one at
+// $DISK_SANDBOXED does, they take no time, and there is no `sync_file_range`.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -20,9 +22,32 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
+static int is_flagged(const char *variable) {
+    const char *flag = getenv(variable);
+    return flag && access(flag, F_OK) == 0;
+}
+
+int fdatasync(int file) {
+    while (is_flagged("DISK_HUNG")) {
+        usleep(10000);
+    }
+    if (is_flagged("DISK_DEAD")) {
+        errno = EIO;
+        return -1;
+    }
+    return is_flagged("DISK_SANDBOXED") ? 0 : syscall(SYS_fdatasync, file);
+}
+
+int sync_file_range(int file, off64_t offset, off64_t count, unsigned int flags) {
+    if (is_flagged("DISK_SANDBOXED")) {
+        errno = ENOSYS;
+        return -1;
+    }
+    return syscall(SYS_sync_file_range, file, offset, count, flags);
+}
+
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
-    const char *flag = getenv("DISK_FULL");
-    if (flag && access(flag, F_OK) == 0) {
+    if (is_flagged("DISK_FULL")) {
         errno = ENOSPC;
         return -1;
     }

@@ -1,4 +1,4 @@
-//! Kernels whose wall clocks jump, whose disks fill and whose name server is slow, by way of `odd_machine.c`.
+//! Kernels whose wall clocks jump, whose disks fill, hang or fail, and whose name server is slow, by way of `odd_machine.c`.
 
 use std::{
     fs,
@@ -9,9 +9,11 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use tokio::{io::{AsyncReadExt, AsyncWriteExt}, net::TcpStream};
 use vatkeep_client::Ref;
 use vatkeep_kernel::admin::Mode;
 use vatkeep_local::{Network, Options, Program, Slot};
+use vatkeep_vats::{BENCH, DRILL, PROBE, QUESTIONS};
 
 use crate::{
     copies::whole,
@@ -35,7 +37,8 @@ static LIBRARY: LazyLock<String> = LazyLock::new(|| {
 });
 
 fn odd_network(copies: usize) -> Network {
-    let script = r#"LD_PRELOAD="$0" CLOCK_SKEW="$2/skew" DISK_FULL="$2/full" exec "$1" run "$2""#;
+    let script = r#"LD_PRELOAD="$0" CLOCK_SKEW="$2/skew" DISK_FULL="$2/full" \
+        DISK_HUNG="$2/hung" DISK_DEAD="$2/dead" DISK_SANDBOXED="$2/sandboxed" exec "$1" run "$2""#;
     let program = Program::new("/bin/sh", &["-c", script, &LIBRARY, env!("CARGO_BIN_EXE_vatkeep")]);
     Network::create(Options { program, copies, ..options(2) }).unwrap()
 }
@@ -153,6 +156,49 @@ async fn check_is_critical_at_a_follower_whose_disk_is_full_until_it_has_space()
     fs::remove_file(flag).unwrap();
     until(&pay_and_check, |(code, _)| *code == Some(0)).await;
     bank.check_balances().await;
+}
+
+/// One of a kernel's metrics, which must be answered whatever its disk does.
+async fn metric(network: &Network, name: &str) -> f64 {
+    let (mut port, mut text) = (TcpStream::connect(network.addresses(0).client).await.unwrap(), String::new());
+    port.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    let read = tokio::time::timeout(Duration::from_secs(60), port.read_to_string(&mut text));
+    read.await.expect("the metrics were not answered").unwrap();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+}
+
+#[tokio::test]
+async fn the_metrics_of_a_single_copy_say_so_for_as_long_as_its_disk_hangs_or_fails() {
+    let bank = bank_on(odd_network(1)).await;
+    fs::write(bank.network.dir(0).join("sandboxed"), "").unwrap();
+    let read = async |name| metric(&bank.network, name).await;
+    for fault in ["hung", "dead"] {
+        for _ in 0..30 {
+            bank.pay().await;
+        }
+        until(async || read("vatkeep_disk_failing").await, |&failing| failing == 0.0).await;
+        let (flag, errors) = (bank.network.dir(0).join(fault), read("vatkeep_disk_errors_total").await);
+        fs::write(&flag, "").unwrap();
+        tokio::join!(bank.pay(), async {
+            until(async || read("vatkeep_disk_failing").await, |&failing| failing == 1.0).await;
+            fs::remove_file(flag).unwrap();
+        });
+        assert!(read("vatkeep_disk_errors_total").await > errors, "{fault}");
+    }
+    bank.check_balances().await;
+}
+
+#[tokio::test]
+async fn a_disk_that_cannot_pace_its_writes_has_not_failed() {
+    let bank = bank_on(odd_network(1)).await;
+    fs::write(bank.network.dir(0).join("sandboxed"), "").unwrap();
+    let written = async || metric(&bank.network, "vatkeep_checkpoint_written_bytes_total").await;
+    let before = written().await;
+    for (name, module) in [("probe", PROBE), ("bench", BENCH), ("drill", DRILL), ("questions", QUESTIONS)] {
+        bank.network.deploy(0, name, module, json!([])).await.unwrap();
+    }
+    until(written, |&bytes| bytes > before + 500_000.0).await;
+    assert_eq!(metric(&bank.network, "vatkeep_boots_total").await, 1.0);
 }
 
 #[tokio::test]

@@ -238,8 +238,12 @@ impl File for RealFile {
         if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
             return Ok(());
         }
-        // The call has consumed the error, so the next sync would not report it.
         let error = io::Error::last_os_error();
+        // Some sandboxes lack or forbid the call, which only paces.
+        if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EOPNOTSUPP | libc::EINVAL | libc::EPERM)) {
+            return Ok(());
+        }
+        // The call has consumed the error, so the next sync would not report it.
         self.forget_cache();
         Err(error)
     }

@@ -43,6 +43,7 @@ struct Contents {
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
     unsent_writes: u64,
+    is_unreadable: bool,
 }
 
 impl Contents {
@@ -139,6 +140,12 @@ impl SimDisk {
     /// Limits the sum of the files' sizes.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity = bytes;
+    }
+
+    /// Reads of the file fail until it is emptied, as on ext4 after a write to it has failed.
+    pub fn spoil(&self, name: &str) {
+        let state = &mut *self.0.lock();
+        state.files[state.names[name]].is_unreadable = true;
     }
 
     /// Flips one bit, anywhere, and returns the file and the byte's offset.
@@ -275,6 +282,9 @@ impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.begin(0)?;
         state.reads += 1;
+        if state.files[self.file].is_unreadable {
+            return Err(io::Error::other("the simulated read failed"));
+        }
         let bytes = state.files[self.file].seen.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -317,7 +327,9 @@ impl File for SimFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.begin(1)?.files[self.file].seen.truncate(size as usize);
+        let file = &mut self.begin(1)?.files[self.file];
+        file.seen.truncate(size as usize);
+        file.is_unreadable &= size > 0;
         Ok(())
     }
 

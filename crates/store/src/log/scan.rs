@@ -26,24 +26,7 @@ pub(super) struct Found {
 
 /// The log is known to have synced `reach` frames.
 pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor, reach: u64) -> Result<Found> {
-    let (mut segments, mut unused) = (Vec::new(), Vec::new());
-    for home in files {
-        // What a dead process left unsynced must not be acted on and then lost.
-        home.file.sync()?;
-        match home.segment()? {
-            Some(segment) if segment.serial >= start.serial => segments.push(Arc::new(segment)),
-            Some(_) => unused.push(home),
-            None if home.may_hold_frames()? => return Err(home.damaged(0, "has a bad label")),
-            None => unused.push(home),
-        }
-    }
-    segments.sort_by_key(|segment| segment.serial);
-    if segments.is_empty()
-        || !segments.iter().zip(start.serial..).all(|(segment, serial)| segment.serial == serial)
-    {
-        return Err(Error::Damaged("a segment of the log is missing".into()));
-    }
-
+    let Sorted { segments, unused, doubtful, unreadable } = sort(files, start)?;
     let mut index = Index::after(checkpoint, start.number);
     let (mut end, mut scraps) = (start, Vec::new());
     for segment in &segments {
@@ -59,6 +42,10 @@ pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor, rea
             scraps.push((segment, stop as u64, last as u64 + 1));
         }
     }
+    // Segments are begun in order, so only a spare shows that no file after it holds frames.
+    if let Some(error) = unreadable.filter(|_| segments.last().is_some_and(|last| last.serial == end.serial)) {
+        return Err(error);
+    }
     if end.number < reach {
         let lost = format!("has lost the {} synced entries that were", reach - end.number);
         return Err(segments[(end.serial - start.serial) as usize].damaged(end.offset, &lost));
@@ -68,8 +55,72 @@ pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor, rea
         segment.write(from, &mut vec![0; (to - from) as usize])?;
         segment.home.file.sync()?;
     }
+    // From the last back, so that a crash leaves no gap that nothing explains.
+    doubtful.iter().rev().try_for_each(LogFile::empty)?;
+    let unused = [unused, doubtful].concat();
     index.synced_number = end.number;
     Ok(Found { torn: !scraps.is_empty(), index, segments: segments.into(), end, unused })
+}
+
+#[derive(Default)]
+struct Sorted {
+    /// In order, from the checkpoint's on, with no gap.
+    segments: Vec<Arc<Segment>>,
+    unused: Vec<LogFile>,
+    /// Files that cannot be read, and spares after a gap. They must be emptied, or their serials might be given twice.
+    doubtful: Vec<LogFile>,
+    unreadable: Option<Error>,
+}
+
+enum Contents {
+    Segment(Segment),
+    /// Its label is bad, and its first frame would be zeros.
+    MislabelledSpare,
+    Nothing,
+}
+
+fn examine(home: &LogFile, start: Cursor) -> Result<Contents> {
+    // What a dead process left unsynced must not be acted on and then lost.
+    home.file.sync()?;
+    Ok(match home.segment()? {
+        Some(segment) if segment.serial >= start.serial => Contents::Segment(segment),
+        None if home.may_hold_frames()? => return Err(home.damaged(0, "has a bad label")),
+        None if home.has_label()? => Contents::MislabelledSpare,
+        _ => Contents::Nothing,
+    })
+}
+
+fn sort(files: Vec<LogFile>, start: Cursor) -> Result<Sorted> {
+    let (mut sorted, mut mislabelled) = (Sorted::default(), Vec::new());
+    for home in files {
+        match examine(&home, start) {
+            Ok(Contents::Segment(segment)) => sorted.segments.push(Arc::new(segment)),
+            Ok(Contents::MislabelledSpare) => mislabelled.push(home),
+            Ok(Contents::Nothing) => sorted.unused.push(home),
+            Err(Error::Io { kind, message }) => {
+                sorted.unreadable = Some(Error::Io { kind, message: format!("`{}`: {message}", home.name) });
+                sorted.doubtful.push(home);
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    sorted.segments.sort_by_key(|segment| segment.serial);
+    let in_order = sorted.segments.iter().zip(start.serial..).take_while(|(it, serial)| it.serial == *serial);
+    let beyond = sorted.segments.split_off(in_order.count());
+    let missing = beyond.last().map_or(0, |last| last.serial + 1 - start.serial)
+        .saturating_sub((sorted.segments.len() + beyond.len()) as u64);
+    let mut is_whole = !sorted.segments.is_empty() && missing <= (mislabelled.len() + sorted.doubtful.len()) as u64;
+    for spare in &beyond {
+        is_whole = is_whole && is_zero(&spare.read(LABEL_BYTES..spare.capacity())?);
+    }
+    if !is_whole {
+        let bad_label = mislabelled.first().map(|home| home.damaged(0, "has a bad label"));
+        let missing = || Error::Damaged("a segment of the log is missing".into());
+        return Err(sorted.unreadable.or(bad_label).unwrap_or_else(missing));
+    }
+    sorted.doubtful.extend(beyond.iter().map(|spare| spare.home.clone()));
+    sorted.unused.extend(mislabelled);
+    Ok(sorted)
 }
 
 /// Returns the offset of the first thing that is not a whole frame.

@@ -79,8 +79,22 @@ impl LogFile {
         Ok(is_zero(label) || !is_zero(rest))
     }
 
+    /// For a file with a bad label that holds no frames: whether it had a label at all, and so may have been a spare.
+    pub fn has_label(&self) -> Result<bool> {
+        Ok(!is_zero(&read_vec(&*self.file, &self.name, 0, self.file.size()?.min(LABEL_BYTES) as usize)?))
+    }
+
     /// On a full disk, a file that cannot grow to the usual size is used as it is.
-    pub fn prepare(&self, serial: u64, options: &Options, is_short: bool, mut pace: Pace) -> Result<Segment> {
+    pub fn prepare(&self, serial: u64, options: &Options, is_short: bool, pace: Pace) -> Result<Segment> {
+        self.zero_and_label(serial, options, is_short, pace).inspect_err(|error| {
+            // A file system may refuse to read what it failed to write, and only now is that known to be nothing.
+            if !error.is_disk_full() {
+                _ = self.empty();
+            }
+        })
+    }
+
+    fn zero_and_label(&self, serial: u64, options: &Options, is_short: bool, mut pace: Pace) -> Result<Segment> {
         let file = &*self.file;
         let doublings = if is_short { 0 } else { serial.min(20) };
         let wanted = (options.first_segment_bytes << doublings).min(options.segment_bytes);

@@ -181,3 +181,66 @@ fn a_log_that_has_lost_its_end_is_damaged_and_left_alone() {
         assert!(file.read_new(0, before.len()).unwrap() == before);
     }
 }
+
+#[test]
+fn a_flipped_bit_in_the_label_of_a_spare_segment_is_harmless_and_any_other_is_named() {
+    let original = SimDisk::new(1);
+    let (store, mut rows) = filled(&original, 1, 200);
+    // A long epoch leaves several spares once it is checkpointed.
+    for number in 0..40 {
+        let record = put(b"key", &[number; 1000], number == 39);
+        apply(&mut rows, &record);
+        store.append_record(record);
+        store.commit(store.sync().unwrap());
+        store.maintain().unwrap();
+    }
+    settle(&store).unwrap();
+    let (mut harmless, mut named) = (0, 0);
+    for name in original.names().unwrap().iter().filter(|name| name.starts_with("log.")) {
+        let disk = original.image();
+        disk.flip_bit_at(name, 3, 0);
+        match open(&disk) {
+            Ok(store) => {
+                assert!(recovered(&store).unwrap() == rows);
+                let (_, rows) = filled(&disk, 2, 200);
+                assert!(recovered(&open(&disk).unwrap()).unwrap() == rows);
+                harmless += 1;
+            }
+            Err(error) => {
+                assert!(error.to_string().contains(&format!("`{name}` has a bad label at byte 0")), "{error}");
+                named += 1;
+            }
+        }
+    }
+    assert!(harmless >= 3 && named == 1, "{harmless} and {named}");
+}
+
+#[test]
+fn a_segment_whose_making_failed_is_not_left_for_the_next_opening_to_read() {
+    for seed in 0..10 {
+        let disk = SimDisk::new(seed);
+        let store = open(&disk).unwrap();
+        disk.fail_next_sync();
+        assert!(store.maintain().is_err());
+        assert_eq!(disk.open("log.1").unwrap().size().unwrap(), 0);
+    }
+}
+
+#[test]
+fn a_log_file_that_cannot_be_read_keeps_the_store_closed_only_if_it_may_hold_entries() {
+    let disk = SimDisk::new(1);
+    let store = open(&disk).unwrap();
+    store.maintain().unwrap();
+    disk.open("log.2").unwrap().write_at(0, &[0; 2048]).unwrap();
+    disk.spoil("log.2");
+    drop(open(&disk).unwrap());
+
+    // The first segment is full, and the spare has been begun.
+    for number in 0..3 {
+        store.append_record(put(b"key", &[number; 1000], false));
+        store.sync().unwrap();
+    }
+    disk.spoil("log.1");
+    assert!(open(&disk).is_err_and(|error| !error.is_lasting() && error.to_string().contains("`log.1`")));
+    assert!(disk.open("log.1").unwrap().size().unwrap() > 0);
+}
