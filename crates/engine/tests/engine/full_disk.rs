@@ -8,7 +8,7 @@ use vatkeep_wire::{
     record::{self, Change},
 };
 
-use crate::support::World;
+use crate::support::{World, no_arguments, now};
 
 fn stow(target: Token, bytes: usize) -> Request {
     let args = ClientValue { body: vec![0x80; bytes], refs: Vec::new() };
@@ -60,7 +60,7 @@ fn each_epoch_tells_the_store_what_the_open_calls_may_yet_add() {
         // On a full disk, an epoch ends as soon as the kernel is quiet.
         world.fill_disk(0);
         let engine = &mut world.members[0].engine;
-        engine.set_time(crate::support::now(5000));
+        engine.set_time(now(5000));
         let bytes = engine.seal().unwrap().bytes;
         let owed = record::changes(&bytes).find_map(|change| match change.unwrap() {
             Change::Put { key: record::OWED_KEY, value } => postcard::from_bytes::<u64>(value).ok(),
@@ -69,4 +69,18 @@ fn each_epoch_tells_the_store_what_the_open_calls_may_yet_add() {
         owed.unwrap()
     };
     assert!(owed_bytes(100) > owed_bytes(0) + 100 * 200);
+}
+
+#[test]
+fn reading_a_promise_makes_no_urls_on_a_full_disk() {
+    let mut world = World::connected();
+    let (target, args) = (world.members[0].own_url, no_arguments());
+    let id = world.request(0, Request::Call { target, method: "promise".into(), args, key: None });
+    let Reply::Outcome(Ok(value)) = world.members[0].replies[&id].clone() else { panic!("no promise") };
+    let read = || Request::Promise { promise: value.refs[0], wait: false };
+    let before = world.request(0, read());
+    world.fill_disk(0);
+    let after = world.request(0, read());
+    assert!(world.is_fulfilled(0, before));
+    assert!(matches!(world.members[0].replies[&after], Reply::Refused(Refusal::Busy(_))));
 }

@@ -19,7 +19,7 @@ impl Storage for NoCheckpoint {
     fn scan(&mut self, _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {}
 }
 
-/// Its root answers `make` with a new object, keeps the arguments of the last `stow`, and answers every other call with `null`.
+/// Its root answers `make` with a new object and `promise` with a promise of one, keeps the arguments of the last `stow`, and answers every other call with `null`.
 struct Echo;
 
 impl Vm for Echo {
@@ -32,6 +32,12 @@ impl Vm for Echo {
         match delivery {
             Delivery::Start { .. } | Delivery::Call { method: "make", .. } => {
                 (End::Return(ValueBuf::reference(host.create(0, null).unwrap())), 1)
+            }
+            Delivery::Call { method: "promise", .. } => {
+                let (promise, resolver) = host.open(None).unwrap();
+                let object = host.create(0, null).unwrap();
+                host.fulfil(resolver, Value { refs: &[object], ..null }).unwrap();
+                (End::Return(Value { refs: &[promise], ..null }.to_buf()), 1)
             }
             Delivery::Call { target, method: "stow", args, .. } => {
                 let (map, key) = (MapId { owner: target, number: 0 }, Key { object: None, bytes: b"key" });

@@ -58,11 +58,13 @@ impl Kernel {
         is_due
     }
 
+    pub(super) fn admit_new_rows(&self) -> Result<(), Busy> {
+        if self.is_space_low() { Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full")) } else { Ok(()) }
+    }
+
     /// Judges a new call at the head of its line, so that those which have waited longest are the ones to go.
     pub(super) fn admit_new_call(&mut self, way: Way, load: Load, is_late: bool) -> Result<(), Busy> {
-        if self.is_space_low() {
-            return Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full"));
-        }
+        self.admit_new_rows()?;
         if is_late || self.would_pile_up(way) {
             return Err(Busy::new(
                 Shortage::Overload,

@@ -199,6 +199,7 @@ impl Kernel {
         if let Some(vat) = vat
             && self.vats[vat].parked.is_some()
             && !is_late
+            && !self.is_space_low()
             && self.holds_back(vat, Source::Clients)
         {
             return false;

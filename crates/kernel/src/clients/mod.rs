@@ -183,6 +183,9 @@ impl Kernel {
                     return Err(Refusal::Invalid("the URL is that of an object, not a promise".to_owned()));
                 };
                 let outcome = self.graph.outcome(promise).cloned();
+                if matches!(&outcome, Some(Ok(value)) if !value.slots.is_empty()) {
+                    self.admit_new_rows().map_err(Refusal::Busy)?;
+                }
                 Ok(outcome
                     .map_or(pending(promise, wait), |outcome| Verdict::Reply(self.with_new_urls(&outcome))))
             }

@@ -19,6 +19,7 @@ const BUSY_SHARE: u64 = 32;
 /// Merges that are behind hold a checkpoint up for at most this many times what the last one put in runs. That keeps
 /// up with as many generations, and the next gains a run in 6^6 checkpoints.
 const MOST_OWED_FACTOR: u64 = 6;
+const SLOW_SCAN_TOMBSTONES: u64 = 1 << 16;
 const MERGE_RETRY_US: u64 = 5_000_000;
 /// While space is low, a checkpoint may take this share of what is left before it is made frugally instead.
 const LAVISH_SHARE: u64 = 4;
@@ -118,9 +119,11 @@ impl Store {
         let (epochs, now_us) = (self.0.log.ready_epochs(), self.0.upkeep.lock().now_us);
         *arrears = tree.version().arrears().min(*arrears);
         let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
-        if !self.0.has_merges.load(Relaxed) || (epochs > 0 && *arrears == 0) || must_wait {
+        let is_wanted = self.0.has_merges.load(Relaxed) || self.have_scans_been_slow();
+        if !is_wanted || (epochs > 0 && *arrears == 0) || must_wait {
             return Ok(false);
         }
+        self.0.pages.passed_lately.store(0, Relaxed);
         let is_owed = *arrears > 0;
         *arrears -= usize::from(is_owed);
         self.0.merge_at_us.store(now_us + MERGE_RETRY_US, Relaxed);
@@ -136,6 +139,11 @@ impl Store {
         self.publish(tree, draft, position, log_start, members, || {})?;
         self.0.merge_at_us.store(0, Relaxed);
         Ok(true)
+    }
+
+    /// If so, a merge may have become worth beginning, though nothing has been written.
+    pub(super) fn have_scans_been_slow(&self) -> bool {
+        self.0.pages.passed_lately.load(Relaxed) >= SLOW_SCAN_TOMBSTONES
     }
 
     /// None is made while a checkpoint arrives, whose keys it would lack.

@@ -1,6 +1,6 @@
 //! Reads one version of the rows, its runs and then its tree, through a bounded cache of blocks that have passed their checksums.
 
-use std::{cell::RefCell, cmp::Ordering, collections::VecDeque, io, ops::ControlFlow, rc::Rc, sync::Arc};
+use std::{cell::RefCell, cmp::Ordering, collections::VecDeque, io, ops::ControlFlow, rc::Rc, sync::{Arc, atomic::Ordering::Relaxed}};
 
 use super::{
     Latest, Version,
@@ -109,7 +109,7 @@ impl Reader {
 
     /// How long `get` and `scan` have waited for the disk since the store was opened.
     pub fn waited_us(&self) -> u64 {
-        self.view.borrow().source.pages.waited_us.load(std::sync::atomic::Ordering::Relaxed)
+        self.view.borrow().source.pages.waited_us.load(Relaxed)
     }
 
     /// Moves to the newest checkpoint. Returns whether that is a move.
@@ -261,8 +261,13 @@ impl View {
     fn scan_table(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<Option<u8>> {
         let Self { version, source, fingers, starts } = self;
         let (root, runs, source) = (version.header.root, version.layout.runs(table(from)), &*source);
-        let mut show =
-            |key: &[u8], row: Row<'_>| Ok(source.value(row)?.is_none_or(|value| visit(key, &value)));
+        let mut show = |key: &[u8], row: Row<'_>| {
+            if row.is_tombstone() && source.mode != Mode::Bulk {
+                source.pages.passed[table(from)].fetch_add(1, Relaxed);
+                source.pages.passed_lately.fetch_add(1, Relaxed);
+            }
+            Ok(source.value(row)?.is_none_or(|value| visit(key, &value)))
+        };
         let end = if runs.is_empty() {
             scan_tree(fingers, source, root, from, show)?
         } else {

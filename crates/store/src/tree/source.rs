@@ -31,6 +31,10 @@ pub(crate) struct Pages {
     pub waited_us: AtomicU64,
     /// Reads in [`Mode::Fetch`].
     pub fetches: AtomicU64,
+    /// For each table, the tombstones that readers' scans have passed since it was last merged into the tree.
+    pub(super) passed: [AtomicU64; 256],
+    /// And for all, since that was last weighed.
+    pub passed_lately: AtomicU64,
 }
 
 impl Pages {
@@ -44,6 +48,8 @@ impl Pages {
             waits: 0.into(),
             waited_us: 0.into(),
             fetches: 0.into(),
+            passed: [const { AtomicU64::new(0) }; 256],
+            passed_lately: 0.into(),
         })
     }
 

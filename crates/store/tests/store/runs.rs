@@ -167,6 +167,26 @@ fn the_space_of_long_rows_under_random_keys_is_used_again() {
 }
 
 #[test]
+fn deleted_rows_that_scans_keep_passing_are_merged_away_though_most_of_their_table_lives() {
+    let store = roomy(&SimDisk::new(1));
+    let puts = (0..40_000).map(|number| key(1, number)).collect::<Vec<_>>();
+    store.append_record(record(puts.iter().map(|key| Change::Put { key, value: &[7; 40] }), true));
+    settle(&store).unwrap();
+    for first in 0..40 {
+        let keys = puts[first..2000].iter().step_by(40);
+        store.append_record(record(keys.map(|key| Change::Delete { key }), true));
+        settle(&store).unwrap();
+    }
+    assert!(store.stats().runs > 0);
+    let reader = store.recover().0;
+    for _ in 0..100 {
+        reader.scan(&key(1, 0), &mut |first, _| first != puts[2000]).unwrap();
+    }
+    settle(&store).unwrap();
+    assert_eq!((store.stats().runs, recovered(&store).unwrap().len()), (0, 38_000));
+}
+
+#[test]
 fn damage_anywhere_in_a_run_is_found_in_the_background() {
     let original = SimDisk::new(1);
     let store = roomy(&original);
