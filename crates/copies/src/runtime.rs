@@ -431,16 +431,6 @@ impl Append for LeaderLog {
         self.barrier()
     }
 
-    fn append_here(&mut self, record: Vec<u8>) -> u64 {
-        self.stage(record);
-        let staged = self.take_staged();
-        self.shared.inbox.lock().appends.push(staged);
-        if self.shared.within(Duration::ZERO, |_| {}).is_none() {
-            self.shared.change_inbox(|_| {});
-        }
-        self.last_ticket
-    }
-
     fn barrier(&mut self) -> u64 {
         let staged = self.take_staged();
         self.shared.change_inbox(|inbox| inbox.appends.push(staged));

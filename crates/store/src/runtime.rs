@@ -54,10 +54,6 @@ pub trait Append: Send {
     fn append(&mut self, record: Vec<u8>) -> u64;
     /// Like `append`, for when another record or a barrier follows at once and can carry this one with it.
     fn stage(&mut self, record: Vec<u8>) -> u64;
-    /// Like `append`, but may sync on the calling thread, which saves an idle kernel two hops between threads.
-    fn append_here(&mut self, record: Vec<u8>) -> u64 {
-        self.append(record)
-    }
     /// The ticket for outputs that have no record of their own. With one copy it is the last ticket, which may be
     /// durable already or zero. With three it also proves that this copy still leads.
     fn barrier(&mut self) -> u64;
@@ -284,15 +280,6 @@ impl Append for SoloLog {
     fn append(&mut self, record: Vec<u8>) -> u64 {
         self.stage(record);
         self.barrier()
-    }
-
-    fn append_here(&mut self, record: Vec<u8>) -> u64 {
-        let ticket = self.stage(record);
-        self.has_staged = false;
-        if let Err(error) = self.syncer.sync() {
-            self.fail(error);
-        }
-        ticket
     }
 
     fn barrier(&mut self) -> u64 {

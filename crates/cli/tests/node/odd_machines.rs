@@ -13,7 +13,7 @@ use tokio::{io::{AsyncReadExt, AsyncWriteExt}, net::TcpStream};
 use vatkeep_client::Ref;
 use vatkeep_kernel::admin::Mode;
 use vatkeep_local::{Network, Options, Program, Slot};
-use vatkeep_vats::{BENCH, DRILL, PROBE, QUESTIONS};
+use vatkeep_vats::{BENCH, PROBE, QUESTIONS};
 
 use crate::{
     copies::whole,
@@ -194,7 +194,7 @@ async fn a_disk_that_cannot_pace_its_writes_has_not_failed() {
     fs::write(bank.network.dir(0).join("sandboxed"), "").unwrap();
     let written = async || metric(&bank.network, "vatkeep_checkpoint_written_bytes_total").await;
     let before = written().await;
-    for (name, module) in [("probe", PROBE), ("bench", BENCH), ("drill", DRILL), ("questions", QUESTIONS)] {
+    for (name, module) in [("probe", PROBE), ("bench", BENCH), ("questions", QUESTIONS)] {
         bank.network.deploy(0, name, module, json!([])).await.unwrap();
     }
     until(written, |&bytes| bytes > before + 500_000.0).await;

@@ -62,7 +62,7 @@ fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
             Mail::Event(_, Event::Lead(mut tenure)) if stopped.is_none() => {
                 (0..97).for_each(|number| _ = tenure.log.stage(numbered(number, 7)));
                 tenure.log.append(numbered(97, 7));
-                tenure.log.append_here(numbered(98, 7));
+                tenure.log.append(numbered(98, 7));
                 assert_eq!(tenure.log.append(numbered(99, 7)), 100);
                 last_ticket = tenure.log.barrier();
             }

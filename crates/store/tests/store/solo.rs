@@ -56,12 +56,12 @@ fn a_failed_write_ends_the_tenure_unconfirmed_and_another_begins_unaided() {
     let disk = SimDisk::new(1);
     let node = Node::start(disk.clone());
     let mut old = node.tenure();
-    assert!(node.confirms(old.log.append_here(put(b"saved", b"", false))));
+    assert!(node.confirms(old.log.append(put(b"saved", b"", false))));
     disk.crash();
     assert!(!node.confirms(old.log.append(put(b"lost", b"", false))));
 
     let mut new = node.tenure();
-    old.log.append_here(put(b"too late", b"", false));
+    old.log.append(put(b"too late", b"", false));
     assert!(node.confirms(new.log.append(put(b"saved too", b"", false))));
     assert_eq!(recovered(&new.store).unwrap().into_keys().collect::<Vec<_>>(), [&b"saved"[..], b"saved too"]);
 }
