@@ -7,6 +7,7 @@
   a gap if the later segments are empty. An unreadable file is emptied if a spare shows that the log never reached it.
   Other errors name the file. An unreadable file that may be the newest segment still keeps the store closed, since it
   may hold confirmed entries.
-- **Test:** `a_flipped_bit_in_the_label_of_a_spare_segment_is_harmless_and_any_other_is_named` and the two tests after
+  The count of synced entries in `state` met the same fault, and is now dropped if it cannot be read.
+- **Test:** `a_flipped_bit_in_the_label_of_a_spare_segment_is_harmless_and_any_other_is_named` and the three tests after
   it in crates/store/tests/store/damage.rs.
 - **Cost:** None.

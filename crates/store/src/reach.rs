@@ -17,12 +17,15 @@ fn encode(frames: u64) -> Vec<u8> {
 }
 
 impl Reach {
-    /// A count that is missing or damaged claims nothing.
+    /// A count that is missing, damaged or unreadable claims nothing.
     pub fn read(&self) -> Result<u64> {
         if self.0.size()? < TWIN_BYTES + BYTES as u64 {
             return Ok(0);
         }
-        let bytes = self.0.read_new(TWIN_BYTES, BYTES)?;
+        // A file system may refuse to read what it failed to write back, and then to write part of it.
+        let Ok(bytes) = self.0.read_new(TWIN_BYTES, BYTES) else {
+            return Ok(self.0.truncate(TWIN_BYTES).map(|()| 0)?);
+        };
         let frames = bytes.first_chunk().map(|&frames| u64::from_le_bytes(frames));
         Ok(frames.filter(|&frames| bytes == encode(frames)).unwrap_or(0))
     }

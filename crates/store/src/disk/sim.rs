@@ -43,7 +43,7 @@ struct Contents {
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
     unsent_writes: u64,
-    is_unreadable: bool,
+    unreadable_from: Option<u64>,
 }
 
 impl Contents {
@@ -142,10 +142,10 @@ impl SimDisk {
         self.0.lock().capacity = bytes;
     }
 
-    /// Reads of the file fail until it is emptied, as on ext4 after a write to it has failed.
-    pub fn spoil(&self, name: &str) {
+    /// Reads of the file past `offset` fail until that part is cut off, as on ext4 after a write there has failed.
+    pub fn spoil(&self, name: &str, offset: u64) {
         let state = &mut *self.0.lock();
-        state.files[state.names[name]].is_unreadable = true;
+        state.files[state.names[name]].unreadable_from = Some(offset);
     }
 
     /// Flips one bit, anywhere, and returns the file and the byte's offset.
@@ -282,7 +282,7 @@ impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.begin(0)?;
         state.reads += 1;
-        if state.files[self.file].is_unreadable {
+        if state.files[self.file].unreadable_from.is_some_and(|from| offset + buffer.len() as u64 > from) {
             return Err(io::Error::other("the simulated read failed"));
         }
         let bytes = state.files[self.file].seen.get(offset as usize..offset as usize + buffer.len());
@@ -329,7 +329,7 @@ impl File for SimFile {
     fn truncate(&self, size: u64) -> io::Result<()> {
         let file = &mut self.begin(1)?.files[self.file];
         file.seen.truncate(size as usize);
-        file.is_unreadable &= size > 0;
+        file.unreadable_from.take_if(|from| size <= *from);
         Ok(())
     }
 

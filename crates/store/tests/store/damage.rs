@@ -232,7 +232,7 @@ fn a_log_file_that_cannot_be_read_keeps_the_store_closed_only_if_it_may_hold_ent
     let store = open(&disk).unwrap();
     store.maintain().unwrap();
     disk.open("log.2").unwrap().write_at(0, &[0; 2048]).unwrap();
-    disk.spoil("log.2");
+    disk.spoil("log.2", 0);
     drop(open(&disk).unwrap());
 
     // The first segment is full, and the spare has been begun.
@@ -240,7 +240,15 @@ fn a_log_file_that_cannot_be_read_keeps_the_store_closed_only_if_it_may_hold_ent
         store.append_record(put(b"key", &[number; 1000], false));
         store.sync().unwrap();
     }
-    disk.spoil("log.1");
+    disk.spoil("log.1", 0);
     assert!(open(&disk).is_err_and(|error| !error.is_lasting() && error.to_string().contains("`log.1`")));
     assert!(disk.open("log.1").unwrap().size().unwrap() > 0);
+}
+
+#[test]
+fn a_count_of_synced_entries_that_cannot_be_read_does_not_keep_the_store_closed() {
+    let disk = SimDisk::new(1);
+    let (_, rows) = filled(&disk, 1, 30);
+    disk.spoil("state", disk.open("state").unwrap().size().unwrap() - 16);
+    assert!(recovered(&open(&disk).unwrap()).unwrap() == rows);
 }
