@@ -1,6 +1,9 @@
 //! The node's own metrics: its syncs, its store and its links.
 
-use std::{sync::Weak, time::{Duration, Instant}};
+use std::{
+    sync::Weak,
+    time::{Duration, Instant},
+};
 
 use vatkeep_copies::{Copies, Trouble};
 use vatkeep_engine::Counters;

@@ -9,7 +9,10 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tokio::{io::{AsyncReadExt, AsyncWriteExt}, net::TcpStream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 use vatkeep_client::Ref;
 use vatkeep_kernel::admin::Mode;
 use vatkeep_local::{Network, Options, Program, Slot};
@@ -160,7 +163,8 @@ async fn check_is_critical_at_a_follower_whose_disk_is_full_until_it_has_space()
 
 /// One of a kernel's metrics, which must be answered whatever its disk does.
 async fn metric(network: &Network, name: &str) -> f64 {
-    let (mut port, mut text) = (TcpStream::connect(network.addresses(0).client).await.unwrap(), String::new());
+    let (mut port, mut text) =
+        (TcpStream::connect(network.addresses(0).client).await.unwrap(), String::new());
     port.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
     let read = tokio::time::timeout(Duration::from_secs(60), port.read_to_string(&mut text));
     read.await.expect("the metrics were not answered").unwrap();

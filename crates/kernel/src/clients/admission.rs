@@ -59,7 +59,11 @@ impl Kernel {
     }
 
     pub(super) fn admit_new_rows(&self) -> Result<(), Busy> {
-        if self.is_space_low() { Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full")) } else { Ok(()) }
+        if self.is_space_low() {
+            Err(Busy::new(Shortage::DiskFull, "the kernel's disk is full"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Judges a new call at the head of its line, so that those which have waited longest are the ones to go.

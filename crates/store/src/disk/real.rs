@@ -240,7 +240,8 @@ impl File for RealFile {
         }
         let error = io::Error::last_os_error();
         // Some sandboxes lack or forbid the call, which only paces.
-        if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EOPNOTSUPP | libc::EINVAL | libc::EPERM)) {
+        if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EOPNOTSUPP | libc::EINVAL | libc::EPERM))
+        {
             return Ok(());
         }
         // The call has consumed the error, so the next sync would not report it.

@@ -43,7 +43,8 @@ pub(super) fn scan(files: Vec<LogFile>, checkpoint: Position, start: Cursor, rea
         }
     }
     // Segments are begun in order, so only a spare shows that no file after it holds frames.
-    if let Some(error) = unreadable.filter(|_| segments.last().is_some_and(|last| last.serial == end.serial)) {
+    if let Some(error) = unreadable.filter(|_| segments.last().is_some_and(|last| last.serial == end.serial))
+    {
         return Err(error);
     }
     if end.number < reach {
@@ -107,9 +108,12 @@ fn sort(files: Vec<LogFile>, start: Cursor) -> Result<Sorted> {
     sorted.segments.sort_by_key(|segment| segment.serial);
     let in_order = sorted.segments.iter().zip(start.serial..).take_while(|(it, serial)| it.serial == *serial);
     let beyond = sorted.segments.split_off(in_order.count());
-    let missing = beyond.last().map_or(0, |last| last.serial + 1 - start.serial)
+    let missing = beyond
+        .last()
+        .map_or(0, |last| last.serial + 1 - start.serial)
         .saturating_sub((sorted.segments.len() + beyond.len()) as u64);
-    let mut is_whole = !sorted.segments.is_empty() && missing <= (mislabelled.len() + sorted.doubtful.len()) as u64;
+    let mut is_whole =
+        !sorted.segments.is_empty() && missing <= (mislabelled.len() + sorted.doubtful.len()) as u64;
     for spare in &beyond {
         is_whole = is_whole && is_zero(&spare.read(LABEL_BYTES..spare.capacity())?);
     }

@@ -94,7 +94,13 @@ impl LogFile {
         })
     }
 
-    fn zero_and_label(&self, serial: u64, options: &Options, is_short: bool, mut pace: Pace) -> Result<Segment> {
+    fn zero_and_label(
+        &self,
+        serial: u64,
+        options: &Options,
+        is_short: bool,
+        mut pace: Pace,
+    ) -> Result<Segment> {
         let file = &*self.file;
         let doublings = if is_short { 0 } else { serial.min(20) };
         let wanted = (options.first_segment_bytes << doublings).min(options.segment_bytes);

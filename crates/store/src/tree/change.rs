@@ -58,11 +58,14 @@ impl Draft {
 
     /// A tombstone weighs again each time that a scan passes it, so scans waste no more than the merge would cost.
     fn begin_merges(&mut self) -> Result<()> {
-        let (source, root, tombstone_bytes) = (&self.source, self.root, (self.page_bytes / TOMBSTONE_SHARE) as u64);
+        let (source, root, tombstone_bytes) =
+            (&self.source, self.root, (self.page_bytes / TOMBSTONE_SHARE) as u64);
         self.layout.tables.iter_mut().try_for_each(|(&tag, runs)| {
             let passed = &source.pages.passed[usize::from(tag)];
             let wasted_bytes = passed.load(Relaxed) * tombstone_bytes;
-            runs.begin_merge(|| root.map_or(Ok(0), |root| Ok(table_bytes(source, root, tag)?.saturating_sub(wasted_bytes))))?;
+            runs.begin_merge(|| {
+                root.map_or(Ok(0), |root| Ok(table_bytes(source, root, tag)?.saturating_sub(wasted_bytes)))
+            })?;
             if runs.draining > 0 {
                 passed.store(0, Relaxed);
             }

@@ -1,6 +1,14 @@
 //! Reads one version of the rows, its runs and then its tree, through a bounded cache of blocks that have passed their checksums.
 
-use std::{cell::RefCell, cmp::Ordering, collections::VecDeque, io, ops::ControlFlow, rc::Rc, sync::{Arc, atomic::Ordering::Relaxed}};
+use std::{
+    cell::RefCell,
+    cmp::Ordering,
+    collections::VecDeque,
+    io,
+    ops::ControlFlow,
+    rc::Rc,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use super::{
     Latest, Version,

@@ -207,7 +207,10 @@ fn a_flipped_bit_in_the_label_of_a_spare_segment_is_harmless_and_any_other_is_na
                 harmless += 1;
             }
             Err(error) => {
-                assert!(error.to_string().contains(&format!("`{name}` has a bad label at byte 0")), "{error}");
+                assert!(
+                    error.to_string().contains(&format!("`{name}` has a bad label at byte 0")),
+                    "{error}"
+                );
                 named += 1;
             }
         }

@@ -302,8 +302,7 @@ impl World {
         let (now_us, mut due) = (self.now_us, Vec::new());
         let Leader { engine, committer, born_us, tenure, .. } = self.leader(machine);
         let (waiting_for, tenure) = (|number| engine.waiting_for(number), *tenure);
-        committer
-            .append_due(now_us - *born_us, waiting_for, |record, _| due.push(record));
+        committer.append_due(now_us - *born_us, waiting_for, |record, _| due.push(record));
         for record in due {
             let ticket = match self.setup.copies {
                 1 => self.append_solo(machine, record.bytes),
