@@ -183,6 +183,9 @@ impl Kernel {
             // Never zero, and far above any incarnation's number.
             self.db.history.put(0, self.secrets.random() >> 2 | 1 << 62);
         }
+        if start == Start::Copied {
+            self.record_action("start on a backup or a copy of the store".to_owned());
+        }
         match start {
             Start::Resume if self.is_running() => {}
             Start::Resume | Start::Copied => self.await_confirmation(),

@@ -1,5 +1,7 @@
 //! Admin commands that the loop answers on the spot. None of them reads the kernel's state, so none needs the gate.
 
+use std::sync::Arc;
+
 use vatkeep_api::node::{LinkInfo, NodeAnswer, NodeCommand, NodeInfo};
 use vatkeep_copies::Copies;
 
@@ -13,7 +15,7 @@ use crate::{
 const MAX_LOG_LINES: usize = 10_000;
 
 pub(crate) struct View<'a> {
-    pub shared: &'a Shared,
+    pub shared: &'a Arc<Shared>,
     pub running: Option<&'a Running>,
     pub copies: Option<&'a Copies>,
     pub logs: &'a VatLogs,
@@ -28,10 +30,14 @@ impl View<'_> {
             NodeCommand::Logs { vat, from, limit } => {
                 NodeAnswer::Logs(self.logs.read(vat.as_deref(), from, MAX_LOG_LINES.min(limit as usize)))
             }
-            NodeCommand::HandOver { to } => NodeAnswer::HandingOver { to: copies()?.hand_over(to)? },
+            NodeCommand::HandOver { to } => {
+                let to = copies()?.hand_over(to)?;
+                self.shared.record_at_leader(&format!("began a hand-over to copy {to}"));
+                NodeAnswer::HandingOver { to }
+            }
             NodeCommand::JoinWithoutTheOthers => {
                 copies()?.join_without_the_others();
-                tracing::warn!("an operator let this copy rejoin without hearing from all the others");
+                self.shared.record_at_leader("forced a join without hearing from all the others");
                 NodeAnswer::Done
             }
             NodeCommand::Backup { .. } | NodeCommand::Reload | NodeCommand::Stop => {

@@ -105,7 +105,6 @@ impl Members {
         }
         let gone = before.roster.members.iter().filter(|member| self.roster.member(member.id).is_none());
         changes.extend(gone.map(|member| format!("removed member {}", before.describe(member.id))));
-        changes.extend((self.our_key != before.our_key).then(|| format!("switched to key {}", self.our_key)));
         changes
     }
 

@@ -140,6 +140,7 @@ async fn with_one_copy_dead_a_restarted_one_waits_for_the_operator() {
     world.at(restarted).ok("copies force-join --yes").await;
     world.settle("third", 9).await;
     assert_eq!(world.account(1).await, (21, 0));
+    world.at(world.network.ready(2).await.unwrap()).until("action export", "forced a join").await;
 }
 
 #[tokio::test]
@@ -289,6 +290,11 @@ async fn three_copies_rotate_their_key_one_after_another_under_load() {
     world.at(2).ok(format_args!("member set k2 --withdraw-key {old}")).await;
     spread_roster().await;
     world.at(2).ok("copies status --wait").await;
+    let leader = world.at(world.network.ready(2).await.unwrap());
+    eventually("each switch was recorded once", async || {
+        leader.run("action export").await.out.matches("switched to key").count() == 3
+    })
+    .await;
     load.finish(&world).await;
 }
 

@@ -81,3 +81,26 @@ async fn a_card_that_would_replace_a_members_key_needs_consent() {
     alpha.refuses("member add card.toml", "acts as that member").await;
     assert_eq!(alpha.ok("member list").await, before);
 }
+
+#[tokio::test]
+async fn what_is_done_to_a_stopped_kernel_is_recorded_once_at_its_next_start() {
+    let mut shop = Workshop::new();
+    let (alpha, beta) = (shop.init("alpha").await, shop.init("beta").await);
+    let _running = shop.run(&alpha).await;
+    alpha.ok("backup saved").await;
+    alpha.ok("stop").await;
+    alpha.put("beta.card", beta.ok("member card").await);
+    for line in ["restore saved --yes", "member add beta.card", "key prepare", "key switch --yes"] {
+        alpha.ok(line).await;
+    }
+
+    for _ in 0..2 {
+        let _running = shop.run(&alpha).await;
+        let record = alpha.ok("action export").await;
+        for what in ["added member", &beta.ok("key show").await, "switched to key"] {
+            assert_eq!(record.matches(what).count(), 1, "{what}: {record}");
+        }
+        assert!(record.contains("start on a backup"), "{record}");
+        alpha.ok("stop").await;
+    }
+}

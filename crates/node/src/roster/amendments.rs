@@ -6,12 +6,17 @@
 //! A version cannot tell whether one change had seen another. So each barring of a key also has a random mark, and only
 //! an admission that lists every mark lets the key back in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::SystemTime,
+};
 
 use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
-use crate::{Member, PublicKey, Roster};
+use crate::{Config, Member, PublicKey, Roster};
+
+const REMEMBERED_ACTIONS: usize = 100;
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Amendments {
@@ -25,6 +30,9 @@ pub(crate) struct Amendments {
     /// The bars that an admission of their key had seen.
     #[serde(default)]
     lifted: BTreeSet<(PublicKey, u32)>,
+    /// What operators last did to single copies, and when. Whichever leads adds these to the record of actions.
+    #[serde(default)]
+    actions: BTreeSet<(u64, String)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
@@ -93,6 +101,10 @@ impl<K: Ord + Copy, V: Ord + Clone> Latest<K, V> {
         }
     }
 
+    fn since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = (&'a K, &'a V)> {
+        self.0.iter().filter(|&(key, latest)| earlier.0.get(key) != Some(latest)).map(|(key, it)| (key, &it.1))
+    }
+
     fn merge(&mut self, other: &Self) {
         for (key, theirs) in &other.0 {
             if self.0.get(key) < Some(theirs) {
@@ -114,11 +126,48 @@ impl Amendments {
         self.keys.merge(&other.keys);
         self.bars.extend(&other.bars);
         self.lifted.extend(&other.lifted);
+        other.actions.iter().for_each(|action| self.add_action(action.clone()));
         for &(key, _) in self.bars.difference(&self.lifted) {
             if matches!(self.keys.get(key), Some(Standing::Of(_))) {
                 self.keys.set(key, Standing::Withdrawn);
             }
         }
+    }
+
+    pub fn note_action(&mut self, config: &Config, what: &str) {
+        let place = config.copies.as_ref().map(|copies| format!(" at copy {}", copies.this)).unwrap_or_default();
+        tracing::info!("{what}{place}");
+        // Later than any that is known, so that a clock which is behind does not have it forgotten first.
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let at_ms = self.actions.last().map_or(now_ms, |(last_ms, _)| now_ms.max(last_ms + 1));
+        self.add_action((at_ms, format!("{what}{place}")));
+    }
+
+    fn add_action(&mut self, action: (u64, String)) {
+        self.actions.insert(action);
+        if self.actions.len() > REMEMBERED_ACTIONS {
+            self.actions.pop_first();
+        }
+    }
+
+    pub fn actions_since(&self, earlier: &Self) -> Vec<String> {
+        self.actions.difference(&earlier.actions).map(|(_, what)| what.clone()).collect()
+    }
+
+    /// The changes to the roster that `earlier` lacks, in words.
+    pub fn changes_since(&self, earlier: &Self) -> Vec<String> {
+        let members = self.members.since(&earlier.members).map(|(id, presence)| match presence {
+            Presence::Added => format!("added member {id}"),
+            Presence::Removed => format!("removed member {id}"),
+        });
+        let names = self.names.since(&earlier.names).map(|(id, name)| format!("named member {id} {name}"));
+        let moves = self.addresses.since(&earlier.addresses);
+        let moves = moves.map(|(id, it)| format!("set the addresses of member {id} to {:?}", it.to));
+        let keys = self.keys.since(&earlier.keys).map(|(key, standing)| match standing {
+            Standing::Of(id) => format!("added key {key} to member {id}"),
+            Standing::Left | Standing::Withdrawn => format!("withdrew key {key}"),
+        });
+        members.chain(names).chain(moves).chain(keys).collect()
     }
 
     /// Whether both have the same changes. Marks do not count, since a leader of release 0.4 logs none.

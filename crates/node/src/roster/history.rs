@@ -20,6 +20,9 @@ pub struct History {
     pub(crate) amendments: Amendments,
     /// What the last of them said.
     pub(crate) file: Roster,
+    /// The key that this copy last ran with.
+    #[serde(default)]
+    key: Option<PublicKey>,
     /// What to tell the operator, if the file has gone back to an earlier text.
     #[serde(skip)]
     pub relapse: Option<String>,
@@ -46,6 +49,7 @@ impl History {
                 digests: vec![digest],
                 amendments: Amendments::default(),
                 file,
+                key: None,
                 relapse: None,
             });
         };
@@ -69,14 +73,17 @@ impl History {
         Ok(history)
     }
 
-    /// Reads it, adds `known`, and saves it.
-    pub(crate) fn update(dir: &Dir, config: &Config, known: &Amendments) -> Result<Self> {
+    /// Reads it, adds `known` and the `key` that this copy is to run with, and saves it.
+    pub(crate) fn update(dir: &Dir, config: &Config, known: &Amendments, key: PublicKey) -> Result<Self> {
         let _lock = lock(dir)?;
         let saved = Self::load(dir)?;
         let mut history = Self::read_after(dir, config, saved.clone())?;
         history.amendments.merge(known);
+        if history.key.replace(key).is_some_and(|before| before != key) {
+            history.amendments.note_action(config, &format!("switched to key {key}"));
+        }
         if saved.is_none_or(|saved| {
-            (&saved.digests, &saved.amendments) != (&history.digests, &history.amendments)
+            (&saved.digests, &saved.amendments, saved.key) != (&history.digests, &history.amendments, history.key)
         }) {
             history.save(dir)?;
         }

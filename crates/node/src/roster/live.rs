@@ -43,8 +43,8 @@ impl State {
 }
 
 /// A disk that is too full for the history must not keep a kernel from starting, or a key from being withdrawn.
-fn read_history(dir: &Dir, config: &Config, known: &Amendments) -> Result<History> {
-    History::update(dir, config, known).or_else(|error| {
+fn read_history(dir: &Dir, config: &Config, known: &Amendments, key: &Key) -> Result<History> {
+    History::update(dir, config, known, key.public()).or_else(|error| {
         let history = History::read(dir, config)?;
         tracing::warn!("{error:#}");
         Ok(history)
@@ -53,8 +53,9 @@ fn read_history(dir: &Dir, config: &Config, known: &Amendments) -> Result<Histor
 
 impl Live {
     pub fn read(dir: &Dir, config: &Config) -> Result<Self> {
-        let history = read_history(dir, config, &Amendments::default())?;
-        Ok(Self(Mutex::new(State { history, key: dir.key()?, logged: Amendments::default() })))
+        let key = dir.key()?;
+        let history = read_history(dir, config, &Amendments::default(), &key)?;
+        Ok(Self(Mutex::new(State { history, key, logged: Amendments::default() })))
     }
 
     pub fn members(&self) -> Members {
@@ -75,7 +76,7 @@ impl Shared {
     /// Reads the roster and the key again. This blocks.
     pub fn reload_roster(&self, config: &Config) -> Result<()> {
         let key = self.dir.key()?;
-        let mut history = read_history(&self.dir, config, &self.roster.amendments())?;
+        let mut history = read_history(&self.dir, config, &self.roster.amendments(), &key)?;
         let state = &mut *lock(&self.roster.0);
         history.amendments.merge(&state.history.amendments);
         (state.history, state.key) = (history, key);
@@ -92,6 +93,13 @@ impl Shared {
         if let Ok(notice) = toml::from_slice(bytes) {
             self.amend(notice);
         }
+    }
+
+    /// For the record of admin actions, whichever copy keeps that.
+    pub fn record_at_leader(self: &Arc<Self>, what: &str) {
+        let mut amendments = self.roster.amendments();
+        amendments.note_action(&self.config, what);
+        self.amend(Notice { is_logged: false, amendments });
     }
 
     fn amend(self: &Arc<Self>, Notice { is_logged, amendments }: Notice) {
@@ -170,6 +178,7 @@ pub(crate) struct Row {
 impl Row {
     /// Brings the row and the roster in force up to each other. Call it at the boot, and after each change.
     pub fn exchange(&mut self, shared: &Arc<Shared>, engine: &mut Engine, committer: &mut Committer) {
+        let is_boot = self.stored.is_none();
         let stored = self.stored.get_or_insert_with(|| {
             let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
             let amendments = engine.kernel_mut().roster_amendments().map(read).unwrap_or_default();
@@ -180,6 +189,11 @@ impl Row {
         });
         let amendments = shared.roster.amendments();
         if *stored != amendments {
+            // A running kernel records each change as it comes into force.
+            let unrecorded = if is_boot { amendments.changes_since(stored) } else { Vec::new() };
+            for what in unrecorded.into_iter().chain(amendments.actions_since(stored)) {
+                engine.kernel_mut().record_action(what);
+            }
             engine.kernel_mut().set_roster_amendments(encode(&amendments));
             let record = engine.seal().expect("a row has changed");
             (*stored, self.unlogged) = (amendments, Some(record.number));
