@@ -102,7 +102,10 @@ impl<K: Ord + Copy, V: Ord + Clone> Latest<K, V> {
     }
 
     fn since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = (&'a K, &'a V)> {
-        self.0.iter().filter(|&(key, latest)| earlier.0.get(key) != Some(latest)).map(|(key, it)| (key, &it.1))
+        self.0
+            .iter()
+            .filter(|&(key, latest)| earlier.0.get(key) != Some(latest))
+            .map(|(key, it)| (key, &it.1))
     }
 
     fn merge(&mut self, other: &Self) {
@@ -135,7 +138,8 @@ impl Amendments {
     }
 
     pub fn note_action(&mut self, config: &Config, what: &str) {
-        let place = config.copies.as_ref().map(|copies| format!(" at copy {}", copies.this)).unwrap_or_default();
+        let place =
+            config.copies.as_ref().map(|copies| format!(" at copy {}", copies.this)).unwrap_or_default();
         tracing::info!("{what}{place}");
         // Later than any that is known, so that a clock which is behind does not have it forgotten first.
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;

@@ -83,7 +83,8 @@ impl History {
             history.amendments.note_action(config, &format!("switched to key {key}"));
         }
         if saved.is_none_or(|saved| {
-            (&saved.digests, &saved.amendments, saved.key) != (&history.digests, &history.amendments, history.key)
+            (&saved.digests, &saved.amendments, saved.key)
+                != (&history.digests, &history.amendments, history.key)
         }) {
             history.save(dir)?;
         }
