@@ -22,6 +22,8 @@ pub(super) const QUEUE_BYTES: usize = 64 << 20;
 /// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come. A call that has
 /// waited less is never refused for the queue's delay.
 const SLOW_US: u64 = 20_000;
+/// A line is short below this share of the door's places.
+const SHORT_LINE_SHARE: u64 = 128;
 
 struct Waiting {
     /// The request's own, then those of its repeats.
@@ -151,7 +153,7 @@ impl Kernel {
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
                 return self.serve(&[id], request, now_us, false);
             }
-            if is_full && is_call && !is_known {
+            if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(&request)) {
                 return self.reply(
                     id,
                     Reply::Refused(Refusal::Busy(Busy::new(
@@ -175,6 +177,14 @@ impl Kernel {
         let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
         door.queue.insert(own_place, Waiting { ids, request, since_us: now_us, pin });
         self.scheduler.wake(Source::Clients);
+    }
+
+    /// Whether a call may join a full door, because others have filled it and its own line is short.
+    fn is_bystander(&mut self, request: &Request) -> bool {
+        let Line::Of(vat) = self.line_for(request) else { return false };
+        let (door, limit) = (&self.clients.door, self.limits.client_queue_entries);
+        let ahead = door.last_rounds.get(&vat).map_or(0, |last| last.saturating_sub(door.floor_round));
+        ahead < limit / SHORT_LINE_SHARE && door.len() / 2 < limit && door.queued_bytes < QUEUE_BYTES * 3 / 2
     }
 
     pub(super) fn line_for(&mut self, request: &Request) -> Line {

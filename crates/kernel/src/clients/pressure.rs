@@ -17,6 +17,8 @@ const LONGEST_US: u64 = 20_000_000;
 const USUAL_GAP_US: u64 = 25_000;
 /// A queue with a standing delay is kept to this much work, until there has been nothing to refuse for `TARGET_US`.
 const KEPT_US: u64 = 100_000;
+/// An entry that took longer than this met a cut or a queue.
+const LONGEST_ROUND_TRIP_US: u64 = 1_000_000;
 /// A queue this short is never overloaded.
 pub(super) const SHORT_ENTRIES: u64 = 256;
 
@@ -98,31 +100,39 @@ impl Pressure {
 
 /// The pressure on an outbox, whose entries also wait for a round trip that no refusal can shorten.
 ///
-/// Held to [`KEPT_US`] of work, it would pass only that much in each round trip. So while it is shed, an entry that joins
-/// within the limit is timed, and others may wait for twice what that took beyond `KEPT_US`.
+/// One entry at a time is timed, and nothing is refused until the oldest has waited two round trips beyond the quickest
+/// of those. A link may have slowed since, and held to [`KEPT_US`] of work it would pass only that much in each round trip. So
+/// while it is shed, others may also wait for twice what an entry within the limit took beyond `KEPT_US`.
 #[derive(Default)]
 pub(super) struct OutboxPressure {
     queue: Pressure,
     /// The entry that is being timed, and when it joined.
     timed: Option<(u64, u64)>,
     round_trip_us: u64,
+    quickest_us: Option<u64>,
+    was_shedding: bool,
 }
 
 impl OutboxPressure {
     /// Whether to refuse a call, given how long the pair's oldest entry has waited.
     pub fn refuses(&mut self, now_us: u64, pair: &Pair, waited_us: u64) -> bool {
         let is_long = self.queue.refuses(now_us, pair.outbox_growth(), pair.row.acknowledged);
-        if !self.queue.is_shedding(now_us) {
-            (self.timed, self.round_trip_us) = (None, 0);
-            return is_long;
-        }
         if let Some((_, joined_us)) = self.timed.take_if(|(entry, _)| *entry <= pair.row.acknowledged) {
-            self.round_trip_us = (now_us - joined_us).saturating_sub(KEPT_US);
+            let took_us = now_us - joined_us;
+            self.quickest_us = Some(took_us.min(self.quickest_us.unwrap_or(LONGEST_ROUND_TRIP_US)));
+            self.round_trip_us = took_us.saturating_sub(KEPT_US);
+        }
+        let is_shedding = self.queue.is_shedding(now_us);
+        if !is_shedding {
+            self.round_trip_us = 0;
+        }
+        if is_shedding != std::mem::replace(&mut self.was_shedding, is_shedding) {
+            self.timed = None;
         }
         if !is_long {
             self.timed.get_or_insert((pair.row.sent + 1, now_us));
         }
-        is_long && waited_us >= 2 * self.round_trip_us
+        is_long && waited_us >= (2 * self.round_trip_us).max(3 * self.quickest_us.unwrap_or(0))
     }
 }
 

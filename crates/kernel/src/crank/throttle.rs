@@ -3,13 +3,14 @@
 use super::draft::{Draft, Queue};
 use crate::{
     Kernel,
-    state::{Load, PairId, VatId},
+    state::{Load, PairId},
 };
 
 /// A queue longer than this is crowded, and vats that add to it may be throttled.
 const CROWDED_OUTBOX_ENTRIES: u64 = 65_536;
 const CROWDED_OUTBOX_BYTES: u64 = 64 << 20;
 const CROWDED_VAT_ENTRIES: u64 = 1024;
+const SEQUEL_ENTRIES: u64 = 16;
 /// The delay for each entry added to a crowded outbox: several times what it takes to drain one.
 const DELAY_PER_ENTRY_US: u64 = 20;
 const BYTES_PER_DELAY_US: u64 = 64;
@@ -27,7 +28,7 @@ impl Kernel {
                     if !self.outbox_has_room(pair, load, draft.queued_in_outboxes) {
                         self.overdraw(pair, draft.vat, load);
                     }
-                    self.delay_each_us(draft.vat, pair, load)
+                    self.delay_each_us(draft, pair, load)
                 }
                 Queue::Vat(vat)
                     if vat != draft.vat && self.vats[vat].queue().entries > CROWDED_VAT_ENTRIES =>
@@ -42,19 +43,21 @@ impl Kernel {
         }
     }
 
-    /// The delay for each entry of `load`, which a crank of `vat` adds to this outbox.
-    fn delay_each_us(&self, vat: VatId, pair: PairId, load: Load) -> u64 {
+    /// The delay for each entry of `load`, which the crank adds to this outbox.
+    fn delay_each_us(&self, draft: &Draft, pair: PairId, load: Load) -> u64 {
         let (pair, bytes_us) = (&self.peers[pair], load.bytes / load.entries.max(1) / BYTES_PER_DELAY_US);
         let is_crowded = !pair.outbox().fits(CROWDED_OUTBOX_ENTRIES, CROWDED_OUTBOX_BYTES);
         // Long messages can outrun the checkpoints, link or no link, and the whole kernel would then stall.
         let are_long = bytes_us > DELAY_PER_ENTRY_US;
         let could_stall = are_long && self.checkpoints_are_behind();
-        if !(could_stall || is_crowded && (are_long || pair.link.is_some())) {
+        // A few sends that finish a call are the backlog's own sequel. A delay would only queue its answers in the vat.
+        let is_sequel = draft.finishing && load.entries <= SEQUEL_ENTRIES;
+        if !(could_stall || is_crowded && (are_long || pair.link.is_some() && !is_sequel)) {
             return 0;
         }
         // Promises wait in the vat's queue, and must settle in time whatever becomes of this outbox.
         let each_us = bytes_us.max(DELAY_PER_ENTRY_US);
-        let queue_us = (each_us * load.entries).saturating_mul(self.vats[vat].queue().entries);
+        let queue_us = (each_us * load.entries).saturating_mul(self.vats[draft.vat].queue().entries);
         match queue_us {
             ..=LONGEST_QUEUE_DELAY_US => each_us,
             _ if could_stall => each_us / LONG_QUEUE_SHARE,

@@ -155,3 +155,67 @@ fn a_call_to_a_promise_keeps_its_order_with_calls_to_the_object_that_it_stands_f
 
     assert_eq!(order.take(), Vec::from_iter(0..12));
 }
+
+#[test]
+fn a_vat_that_answers_a_peers_backlog_keeps_its_other_callers_prompt() {
+    let (mut world, [a, b]) = two_kernels();
+    let ledger = world.share_object(b, a);
+    let commit = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        vat.notify(ledger, "commit", &[], Task::Nothing);
+        Finish::DONE
+    });
+    let pay = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        Finish::wait_for(&[vat.call(ledger, "reserve", &[], Task::Nothing)], commit)
+    });
+    world.cut(a.kernel, b.kernel);
+    for _ in 0..100 {
+        world.crank(a, move |vat| (0..1000).for_each(|_| _ = vat.notify(vat.root, "pay", &[], pay)));
+    }
+
+    world.heal();
+    let bystanders = Callers::default();
+    for _ in 0..300 {
+        bystanders.call(&mut world, a, Task::Nothing, 1);
+        world.run_for_ms(10);
+    }
+    world.run_until_settled();
+
+    bystanders.assert_prompt();
+}
+
+#[test]
+fn a_peer_that_keeps_up_refuses_nothing_however_long_its_round_trip() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 350_000, ..large(Limits::default()) });
+    let (ledger, payers) = (world.share_object(b, a), Callers::default());
+    let pay = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        let reserve = vat.call_expiring(ledger, "reserve", &[], Task::Nothing, 60_000);
+        if vat.outcome(reserve).is_some() { Finish::Fail(Code::Threw) } else { Finish::with(reserve) }
+    });
+
+    for _ in 0..1000 {
+        payers.call(&mut world, a, pay, 10);
+        world.run_for_ms(10);
+    }
+    world.run_until_settled();
+
+    assert_eq!(payers.fulfilled(), 10_000);
+}
+
+#[test]
+fn a_door_that_one_vats_calls_have_filled_takes_those_to_another() {
+    let (mut world, [flooded]) = World::with_setup(1, large(Limits { client_queue_entries: 1000, ..Limits::default() }));
+    let (other, work) = (world.deploy(flooded.kernel), burning(&mut world, FUEL));
+    let (flood, bystanders) = (Callers::default(), Callers::default());
+    for _ in 0..50 {
+        flood.call(&mut world, flooded, work, 300);
+        bystanders.call(&mut world, other, Task::Nothing, 1);
+        world.run_for_ms(10);
+    }
+    world.run_until_settled();
+
+    bystanders.assert_prompt();
+    assert!(flood.fulfilled() < 14_000, "the door was never full");
+}
