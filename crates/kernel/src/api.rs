@@ -137,14 +137,20 @@ pub struct Limits {
     /// How many nodes a batch of suspects may lead a trace to. It is no setting: only simulators lower it.
     #[serde(skip)]
     pub trace_nodes: usize,
+    /// How many plain calls the outboxes may cost to settle, unless `kernel_outbox_entries` is more. It is no setting either.
+    #[serde(skip)]
+    pub backlog_entries: u64,
 }
+
+/// As many plain calls as settle in a minute: those of 20 minutes at 5,000 a second, and room for what goes with them.
+const BACKLOG_ENTRIES: u64 = 6_100_000;
 
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            peer_outbox_entries: 5_000_000,
+            peer_outbox_entries: BACKLOG_ENTRIES,
             peer_outbox_bytes: 4 << 30,
-            kernel_outbox_entries: 5_000_000,
+            kernel_outbox_entries: BACKLOG_ENTRIES,
             kernel_outbox_bytes: 4 << 30,
             short_outbox_entries: 4096,
             vat_overdraft_entries: 1_000_000,
@@ -164,6 +170,7 @@ impl Default for Limits {
             slice_rows: 256,
             suspect_ms: 5000,
             trace_nodes: crate::cycles::BATCH_NODES,
+            backlog_entries: BACKLOG_ENTRIES,
         }
     }
 }

@@ -89,7 +89,7 @@ impl Kernel {
             EndStep::Promises if self.peers[pair].row.awaited == 0 => {}
             EndStep::Promises => {
                 let mut lost = Vec::new();
-                self.graph.promises().slice(&PromiseId(from), limit, |id, promise| {
+                self.graph.promises().slice(&self.peers.lost_from, limit, |id, promise| {
                     if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, .. }, .. }) =
                         promise.state
                     {

@@ -5,6 +5,7 @@
 
 mod apply;
 mod aside;
+mod backlog;
 mod draft;
 mod host;
 mod low_space;
@@ -46,6 +47,7 @@ pub(crate) struct Runner {
     pub codes: Vec<(CodeId, bool)>,
     pub parking: Parking,
     asides: aside::Asides,
+    surcharges: backlog::Surcharges,
 }
 
 /// What a delivery borrows. The tables may change while it does.
@@ -66,6 +68,7 @@ impl Runner {
             codes,
             parking: Parking::default(),
             asides: Default::default(),
+            surcharges: backlog::Surcharges::load(db),
         }
     }
 
@@ -249,9 +252,13 @@ impl Kernel {
                 Err(error)
             }
             Ok(ending) => {
+                let waits = matches!(end, End::Wait { .. });
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
                 self.write_log(&mut draft);
                 self.apply(&mut draft, code, ending, reply, cause.method());
+                if waits {
+                    self.add_surcharges(&draft, fuel);
+                }
                 Ok(())
             }
             Err(end) => {

@@ -134,13 +134,14 @@ impl Kernel {
         }
     }
 
-    /// Promises have no index by decider, so each slice serves every pair that has ended.
-    fn reject_lost_promises(&mut self, pair: PairId, from: u64) -> Option<u64> {
+    /// Promises have no index by decider, so all pairs that have ended share one scan, which goes round. `ends` counts how
+    /// often this pair's job has taken it to the end. By the second time it has seen every promise, whatever its count says.
+    fn reject_lost_promises(&mut self, pair: PairId, ends: u64) -> Option<u64> {
         if self.peers[pair].row.awaited == 0 {
             return None;
         }
         let (mut lost, limit) = (BTreeMap::<PairId, Vec<(PromiseId, u64)>>::new(), self.step_rows());
-        let next = self.graph.promises().slice(&PromiseId(from), limit, |id, promise| {
+        let next = self.graph.promises().slice(&self.peers.lost_from, limit, |id, promise| {
             if let PromiseState::Pending(Pending { decider: Decider::Peer { pair, entry, .. }, .. }) =
                 promise.state
                 && self.peers[pair].has_ended()
@@ -154,7 +155,8 @@ impl Kernel {
                 self.reject(id, self.peers[pair].row.loss(entry));
             }
         }
-        next.map(|next| next.0)
+        self.peers.lost_from = next.unwrap_or_default();
+        (next.is_some() || ends == 0).then_some(ends + u64::from(next.is_none()))
     }
 
     /// Empties the first chunk of the outbox.

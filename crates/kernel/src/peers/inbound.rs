@@ -18,13 +18,10 @@ use crate::{
     route::Way,
     schedule::Source,
     state::{
-        Answer, Call, Decider, Kind, Listener, Load, Message, ObjectId, PairId, Print, PromiseId, ReplyTo,
-        Slot, VatId,
+        Answer, Call, Decider, Kind, Listener, Message, ObjectId, PairId, Print, PromiseId, ReplyTo,
+        Slot,
     },
 };
-
-/// The account for calls that a peer pipelined here and that move on to another kernel.
-const FORWARDED: VatId = VatId(u32::MAX);
 
 /// A call that has been passed from promise to promise this often waits for its target to settle.
 const MAX_HOPS: u8 = 8;
@@ -309,16 +306,8 @@ impl Kernel {
         {
             way = Way::Behind(promise);
         }
-        let load = Load { entries: 1, bytes: call.args.size_bytes() };
-        if let Way::Peer(onward, ..) = way
-            && !self.outbox_has_room(onward, load, load)
-        {
-            // A flush has room whatever happens, since its answer must come after the calls ahead of it.
-            if method.is_empty() || self.overdraft_has_room(onward, FORWARDED, load) {
-                self.overdraw(onward, FORWARDED, load);
-            } else {
-                way = Way::Broken(Code::OutboxFull);
-            }
+        if !self.has_room_to_move_on(way, &call) {
+            way = Way::Broken(Code::OutboxFull);
         }
         match way {
             Way::Broken(Code::BadTarget) if let Ok(slot) = slot => self.refuse_target(slot, &call),

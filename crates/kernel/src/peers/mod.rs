@@ -176,6 +176,8 @@ pub(crate) struct Peers {
     pub succession: succession::Succession,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,
+    /// Where the scan for their promises has got to.
+    pub lost_from: crate::state::PromiseId,
     changed: Vec<PairId>,
     /// Peers to list in the next sealed batch.
     announced: Vec<KernelId>,

@@ -15,8 +15,15 @@ const RESET_US: u64 = 12_000_000;
 /// An entry that will have no answer, such as a drop, need only be sent. This many of them cost as much as one that is taken.
 const SENT_PER_TAKEN: u64 = 8;
 
+pub(super) fn has_lost_promises(pair: &Pair) -> bool {
+    pair.has_ended() && pair.row.awaited > 0
+}
+
 /// The work that a pair's backlog holds for this kernel.
 pub(super) fn entries_to_take(pair: &Pair) -> u64 {
+    if pair.has_ended() {
+        return pair.row.awaited;
+    }
     let calls = pair.outbox().entries.min(pair.row.awaited);
     pair.inbound_entries() + calls + (pair.outbox().entries - calls) / SENT_PER_TAKEN
 }
@@ -33,7 +40,7 @@ impl Lateness {
         now_us >= self.sampled_us + SAMPLE_US
     }
 
-    /// Whether the kernel is late, with this much work waiting in its vats and on the links that are up.
+    /// Whether the kernel is late, with this much work waiting in its vats, on the links that are up and at pairs that have ended.
     pub fn sample(&mut self, now_us: u64, waiting_us: u64) -> bool {
         self.sampled_us = now_us;
         if waiting_us < BACKLOG_US {

@@ -185,6 +185,8 @@ impl Kernel {
                 (Lane::Crowd, 0)
             }
             Source::Clients | Source::Timers | Source::Consequences => (Lane::Live, 0),
+            // The promises of a pair that has ended are a backlog like any other.
+            Source::Jobs if self.peers.pairs.iter().any(lateness::has_lost_promises) => (Lane::CatchingUp, 0),
             Source::Released | Source::Jobs | Source::Cycles | Source::Recount => (Lane::Background, 0),
         };
         Demand { lane, entries }
@@ -218,7 +220,7 @@ impl Kernel {
     fn check_lateness(&mut self) {
         let (scheduler, now_us) = (&mut self.scheduler, self.clock.now.steady_us);
         if scheduler.lateness.is_due(now_us) {
-            let linked = (0..).zip(&self.peers.pairs).filter(|(_, pair)| pair.link.is_some());
+            let linked = (0..).zip(&self.peers.pairs).filter(|(_, pair)| pair.link.is_some() || lateness::has_lost_promises(pair));
             let peers = linked.map(|(id, pair)| (Source::Peer(PairId(id)), lateness::entries_to_take(pair)));
             let vats =
                 (0..).zip(&self.vats.all).map(|(id, vat)| (Source::Vat(VatId(id)), vat.queue().entries));

@@ -197,4 +197,5 @@ tables! {
     58 origins: [u8; 32] => crate::admin::Origin, ordered false;
     /// The marks of a peer's last connection, from its end until the next begins. A crash leaves none.
     59 given: KernelId => Given, ordered false;
+    60 surcharges: PairId => Surcharge, ordered false;
 }

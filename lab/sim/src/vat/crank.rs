@@ -60,6 +60,8 @@ pub struct Crank<'a> {
     pub held: Vec<Ref>,
     /// How many bytes to add to each message, result and record.
     pub padding: u32,
+    /// What the kernel is told that the crank has burnt.
+    pub fuel: u64,
 }
 
 /// These vats never misuse the host. A cold row unwinds to the start of the crank.
@@ -87,6 +89,7 @@ impl<'a> Crank<'a> {
             args: vec![],
             held: vec![],
             padding: 0,
+            fuel: 2000,
         }
     }
 

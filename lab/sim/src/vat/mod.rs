@@ -185,7 +185,7 @@ impl NativeVm {
         } else if slow {
             Limits::default().crank_fuel / 2
         } else {
-            2000
+            crank.fuel
         };
         crank.stage.unmetered_fuel += used.min(fuel);
         if slow || matches!(end, End::OutOfFuel | End::OutOfMemory) {

@@ -1,6 +1,7 @@
 //! Short stories on real kernels. The oracle watches each of them, so a test also fails if a call runs twice or out
 //! of order, a mark is wrong, an object has two IDs, or anything leaves before it is durable.
 
+mod backlogs;
 mod backpressure;
 mod barrier;
 mod bystanders;

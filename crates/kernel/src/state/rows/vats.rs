@@ -129,3 +129,11 @@ pub(crate) struct VatRow {
     pub next_task: u64,
     pub queued_bytes: u64,
 }
+
+/// What the calls in an outbox will cost beyond their number, as of when it had `waiting` entries up to number `through`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Surcharge {
+    pub entries: u64,
+    pub waiting: u64,
+    pub through: u64,
+}

@@ -1,0 +1,86 @@
+//! What a kernel admits behind a cut, it can finish in time, however the cut ends.
+
+use vatkeep_abi::Until;
+use vatkeep_sim::Crank;
+
+use crate::*;
+
+/// Has a vat keep so many promises open.
+fn open_many(world: &mut World, vat: Vat, thousands: usize) {
+    let open = |vat: &mut Crank<'_>| {
+        let deadline = vat.in_s(DAY_S);
+        let (_, resolver) = vat.open(Some(deadline));
+        vat.keep(resolver);
+    };
+    (0..thousands).for_each(|_| world.crank(vat, move |vat| (0..1000).for_each(|_| open(vat))));
+}
+
+/// The time that a hub's jobs take to reject one call to each of these peers, after its new incarnation.
+fn time_to_reject_ns(peers: usize) -> u64 {
+    let (mut world, vats) = World::with_setup::<9>(1, large(Limits::default()));
+    let hub = vats[0];
+    open_many(&mut world, hub, 20);
+    let calls: Vec<_> = vats[1..=peers].iter().map(|peer| await_open_promise(&mut world, hub, *peer, Some(DAY_S)).0).collect();
+
+    world.kill(hub.kernel);
+    world.order_new_incarnation(hub.kernel);
+    world.start(hub.kernel);
+    assert!(world.run_until(60_000, |world| calls.iter().all(|call| world.outcome(*call).is_some())));
+    world.status(hub.kernel).unwrap().time.jobs_ns
+}
+
+#[test]
+fn one_pass_over_the_promises_serves_every_peer_that_has_ended() {
+    let [one_ns, eight_ns] = [1, 8].map(time_to_reject_ns);
+
+    assert!(eight_ns < 2 * one_ns, "{eight_ns} ns for eight peers, and {one_ns} ns for one");
+}
+
+/// Each payment times out behind the cut, and then owes a release. Returns how many were taken.
+fn payments_that_fit(fuel: u64) -> usize {
+    let (mut world, [a, b]) = with_limits(|limits| {
+        (limits.backlog_entries, limits.kernel_outbox_entries, limits.peer_outbox_entries) = (600, 600, 600);
+        (limits.short_outbox_entries, limits.vat_overdraft_entries) = (2, 1);
+    });
+    let ledger = world.share_object(b, a);
+    let release = world.script(move |vat| {
+        let ledger = vat.get(ledger);
+        vat.notify(ledger, "release", &[], Task::Nothing);
+        Finish::DONE
+    });
+    let pay = world.script(move |vat| {
+        let (ledger, deadline) = (vat.get(ledger), Some(vat.after_ms(30_000)));
+        let reserve = vat.call(ledger, "reserve", &[], Task::Nothing);
+        vat.fuel = fuel;
+        match vat.outcome(reserve) {
+            Some(_) => Finish::Fail(Code::Threw),
+            None => Finish::Wait { promises: vec![reserve], until: Until::All, deadline, keep: vec![], then: release },
+        }
+    });
+    let ask = |world: &mut World, count| {
+        world.crank(a, move |vat| (0..count).for_each(|_| _ = vat.notify(vat.root, "pay", &[], pay)));
+        world.run_for_ms(1000);
+    };
+
+    world.cut(a.kernel, b.kernel);
+    ask(&mut world, 40);
+    world.lose_power_and_recover(a.kernel);
+    ask(&mut world, 700);
+    world.run_for_ms(40_000);
+    world.heal();
+    world.run_until_settled();
+    ask(&mut world, 1);
+
+    let ran = |method| world.deliveries(ledger).into_iter().filter(|it| *it == method).count() - 1;
+    if fuel > 2000 {
+        assert_eq!(ran("release"), ran("reserve"), "every payment has room to finish");
+    }
+    ran("reserve")
+}
+
+#[test]
+fn costly_calls_are_admitted_only_as_far_as_they_can_be_finished_and_plain_ones_to_the_limit() {
+    let [plain, costly] = [2000, 40_000].map(payments_that_fit);
+
+    assert!(plain > 590 && (50..60).contains(&costly), "{plain} plain calls fit, and {costly} costly ones");
+}
