@@ -50,11 +50,13 @@ impl Kernel {
         let entries = (fuel.saturating_sub(PLAIN_FUEL) / FUEL_PER_ENTRY).min(MOST_PER_CRANK);
         for &(queue, load) in draft.queued.iter().filter(|(_, load)| entries > 0 && load.entries > 0) {
             let Queue::Outbox(id) = queue else { continue };
-            let (pair, added) = (&self.peers[id], (entries * load.entries).div_ceil(draft.queued_in_outboxes.entries));
+            let (pair, added) =
+                (&self.peers[id], (entries * load.entries).div_ceil(draft.queued_in_outboxes.entries));
             let waiting = pair.outbox().entries;
             // What a live link has in flight is no backlog.
             if waiting > if pair.link.is_some() { self.limits.short_outbox_entries } else { 0 } {
-                let surcharge = Surcharge { entries: self.surcharge(id) + added, waiting, through: pair.row.sent };
+                let surcharge =
+                    Surcharge { entries: self.surcharge(id) + added, waiting, through: pair.row.sent };
                 self.runner.surcharges.set(id, surcharge);
                 self.db.surcharges.put(id, surcharge);
             }
@@ -64,8 +66,12 @@ impl Kernel {
     /// Whether new work for this peer could not be settled in time. A short outbox is never refused because of others.
     pub(crate) fn is_overcommitted(&self, id: PairId) -> bool {
         let (limits, Surcharges(charged, at_most)) = (&self.limits, &self.runner.surcharges);
-        let room = limits.backlog_entries.max(limits.kernel_outbox_entries).saturating_sub(self.peers.outbox.entries);
-        if SCATTER_FACTOR * at_most <= room || self.peers[id].outbox().entries <= limits.short_outbox_entries {
+        let room = limits
+            .backlog_entries
+            .max(limits.kernel_outbox_entries)
+            .saturating_sub(self.peers.outbox.entries);
+        if SCATTER_FACTOR * at_most <= room || self.peers[id].outbox().entries <= limits.short_outbox_entries
+        {
             return false;
         }
         let each = || charged.keys().map(|pair| self.surcharge(*pair));

@@ -173,7 +173,9 @@ impl Crank<'_> {
             {
                 Some(Code::OutboxFull)
             }
-            Queue::Outbox(pair) if !draft.finishing && self.kernel.is_overcommitted(pair) => Some(Code::OutboxFull),
+            Queue::Outbox(pair) if !draft.finishing && self.kernel.is_overcommitted(pair) => {
+                Some(Code::OutboxFull)
+            }
             Queue::Outbox(pair) => {
                 let fits = self.kernel.outbox_has_room(pair, load, draft.queued_in_outboxes + one)
                     || draft.finishing && self.kernel.overdraft_has_room(pair, draft.vat, load);

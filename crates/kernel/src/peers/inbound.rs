@@ -18,8 +18,7 @@ use crate::{
     route::Way,
     schedule::Source,
     state::{
-        Answer, Call, Decider, Kind, Listener, Message, ObjectId, PairId, Print, PromiseId, ReplyTo,
-        Slot,
+        Answer, Call, Decider, Kind, Listener, Message, ObjectId, PairId, Print, PromiseId, ReplyTo, Slot,
     },
 };
 

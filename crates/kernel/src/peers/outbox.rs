@@ -98,7 +98,11 @@ impl Kernel {
         let (pair, limits) = (&self.peers[id], &self.limits);
         let next = Load { entries: 1, bytes: pair.refused_bytes.get() };
         let percent = pair.outbox().percent_of(limits.peer_outbox_entries, limits.peer_outbox_bytes);
-        if self.outbox_fits(id, next, next) && !self.is_overcommitted(id) { percent } else { percent.max(100) }
+        if self.outbox_fits(id, next, next) && !self.is_overcommitted(id) {
+            percent
+        } else {
+            percent.max(100)
+        }
     }
 
     fn outbox_fits(&self, id: PairId, load: Load, total: Load) -> bool {

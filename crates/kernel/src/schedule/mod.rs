@@ -220,7 +220,9 @@ impl Kernel {
     fn check_lateness(&mut self) {
         let (scheduler, now_us) = (&mut self.scheduler, self.clock.now.steady_us);
         if scheduler.lateness.is_due(now_us) {
-            let linked = (0..).zip(&self.peers.pairs).filter(|(_, pair)| pair.link.is_some() || lateness::has_lost_promises(pair));
+            let linked = (0..)
+                .zip(&self.peers.pairs)
+                .filter(|(_, pair)| pair.link.is_some() || lateness::has_lost_promises(pair));
             let peers = linked.map(|(id, pair)| (Source::Peer(PairId(id)), lateness::entries_to_take(pair)));
             let vats =
                 (0..).zip(&self.vats.all).map(|(id, vat)| (Source::Vat(VatId(id)), vat.queue().entries));

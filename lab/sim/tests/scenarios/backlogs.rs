@@ -20,7 +20,10 @@ fn time_to_reject_ns(peers: usize) -> u64 {
     let (mut world, vats) = World::with_setup::<9>(1, large(Limits::default()));
     let hub = vats[0];
     open_many(&mut world, hub, 20);
-    let calls: Vec<_> = vats[1..=peers].iter().map(|peer| await_open_promise(&mut world, hub, *peer, Some(DAY_S)).0).collect();
+    let calls: Vec<_> = vats[1..=peers]
+        .iter()
+        .map(|peer| await_open_promise(&mut world, hub, *peer, Some(DAY_S)).0)
+        .collect();
 
     world.kill(hub.kernel);
     world.order_new_incarnation(hub.kernel);
@@ -54,7 +57,13 @@ fn payments_that_fit(fuel: u64) -> usize {
         vat.fuel = fuel;
         match vat.outcome(reserve) {
             Some(_) => Finish::Fail(Code::Threw),
-            None => Finish::Wait { promises: vec![reserve], until: Until::All, deadline, keep: vec![], then: release },
+            None => Finish::Wait {
+                promises: vec![reserve],
+                until: Until::All,
+                deadline,
+                keep: vec![],
+                then: release,
+            },
         }
     });
     let ask = |world: &mut World, count| {

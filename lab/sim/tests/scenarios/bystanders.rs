@@ -206,7 +206,8 @@ fn a_peer_that_keeps_up_refuses_nothing_however_long_its_round_trip() {
 
 #[test]
 fn a_door_that_one_vats_calls_have_filled_takes_those_to_another() {
-    let (mut world, [flooded]) = World::with_setup(1, large(Limits { client_queue_entries: 1000, ..Limits::default() }));
+    let (mut world, [flooded]) =
+        World::with_setup(1, large(Limits { client_queue_entries: 1000, ..Limits::default() }));
     let (other, work) = (world.deploy(flooded.kernel), burning(&mut world, FUEL));
     let (flood, bystanders) = (Callers::default(), Callers::default());
     for _ in 0..50 {
