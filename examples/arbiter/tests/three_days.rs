@@ -143,7 +143,7 @@ fn a_deal_that_the_escrow_refuses_is_not_opened_and_may_be_tried_again() {
         world.run();
     }
     let refusal = sale.arbiter.open("bell", legs.clone()).wait().err().unwrap();
-    assert!(refusal.is_backpressure(), "{refusal:?}");
+    assert_eq!(refusal.code(), Some(vatkeep_sdk::Code::OutboxFull));
 
     world.heal();
     world.advance(Duration::from_secs(1));

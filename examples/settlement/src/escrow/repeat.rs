@@ -13,7 +13,7 @@ use super::{
     Escrow, Outcome, PATIENCE, Run, Status,
     book::Verdict,
     recall::{Findings, Inquiry},
-    run::{LONGEST_PAUSE_MS, Sent},
+    run::{LONGEST_PAUSE_MS, Sent, is_backpressure},
 };
 use crate::{Decision, ledger::Earlier};
 
@@ -100,7 +100,7 @@ impl Run {
 }
 
 fn is_refused<T>(answers: &[Result<T>]) -> bool {
-    answers.iter().any(|answer| answer.as_ref().is_err_and(Error::is_backpressure))
+    answers.iter().any(is_backpressure)
 }
 
 impl Escrow {

@@ -32,7 +32,7 @@ pub(super) struct Sent {
     pub hold: Promise<Ref<Hold>>,
 }
 
-/// A leg's place, and the latest sending of the decision to it.
+/// A leg's place, and the latest sending of the decision to it, or its reserve if that has yet to be answered.
 pub(super) type Attempt = (u32, Promise<()>);
 
 impl Sent {
@@ -44,6 +44,16 @@ impl Sent {
         }
     }
 
+    /// A reserve that is behind a cut will mostly be withdrawn. A decision for each would fill the room that is kept
+    /// for finishing calls, which the holds that do exist need.
+    fn attempt(&self, decision: Decision, note: &Option<Bytes>) -> Promise<()> {
+        if self.hold.settled().is_some() { self.end(decision, note) } else { self.hold.cast() }
+    }
+
+    fn is_unsent(&self, attempt: Promise<()>) -> bool {
+        attempt == self.hold.cast()
+    }
+
     pub fn refusal(&self) -> Option<Error> {
         self.hold.settled()?.err()
     }
@@ -52,6 +62,10 @@ impl Sent {
     pub fn declined(&self) -> bool {
         self.refusal().is_some_and(|refusal| made_no_hold(&refusal))
     }
+}
+
+pub(super) fn is_backpressure<T>(answer: &Result<T>) -> bool {
+    answer.as_ref().is_err_and(Error::is_backpressure)
 }
 
 fn made_no_hold(refusal: &Error) -> bool {
@@ -190,7 +204,7 @@ impl Run {
             let held =
                 (0..).zip(&self.legs).filter(|(_, leg)| decision == Decision::Commit || !leg.declined());
             let attempts: Vec<Attempt> =
-                held.map(|(place, leg)| (place, leg.end(decision, &self.note))).collect();
+                held.map(|(place, leg)| (place, leg.attempt(decision, &self.note))).collect();
             Some((decision == Decision::Commit, attempts))
         });
         let Some((commits, attempts)) = decided else { return Ok(this.update(|escrow| escrow.close(&self))) };
@@ -212,15 +226,35 @@ impl Run {
         pause_ms: u64,
     ) -> Result<Status> {
         let promises: Vec<_> = attempts.iter().map(|&(_, promise)| promise).collect();
-        // A release fails when its reserve was withdrawn. After a cut there are many of those, so they end at once.
+        let is_sent = attempts.iter().all(|&(place, attempt)| !self.legs[place as usize].is_unsent(attempt));
+        // After a cut many reserves have been withdrawn, so those end at once.
         let is_done = |&(place, attempt): &Attempt| match self.legs[place as usize].refusal() {
             Some(refusal) => made_no_hold(&refusal) && self.legs[place as usize].met_before().is_none(),
             None => matches!(attempt.settled(), Some(Ok(()))),
         };
-        if try_join_all(&promises).await.is_ok() || attempts.iter().all(is_done) {
+        let is_confirmed = if is_sent {
+            try_join_all(&promises).await.is_ok()
+        } else {
+            _ = first(&self.last_to_each_ledger(&attempts)).await;
+            false
+        };
+        if is_confirmed || attempts.iter().all(is_done) {
             return Ok(this.update(|escrow| escrow.close_with_receipts(&self)));
         }
         tail!(Escrow::insist(this, self, decision, attempts, pause_ms))
+    }
+
+    /// A ledger answers in order, so waiting for these wakes a large settlement once for each ledger, not each leg.
+    fn last_to_each_ledger(&self, attempts: &[Attempt]) -> Vec<Promise<()>> {
+        let (mut ledgers, mut last) = (Vec::new(), Vec::new());
+        for &(place, attempt) in attempts.iter().rev() {
+            let ledger = self.legs[place as usize].ledger;
+            if !ledgers.contains(&ledger) {
+                ledgers.push(ledger);
+                last.push(attempt);
+            }
+        }
+        last
     }
 
     /// Deals with the attempts that failed without waiting for the rest, so that a ledger that is cut off freezes
@@ -232,18 +266,29 @@ impl Run {
         attempts: Vec<Attempt>,
         pause_ms: u64,
     ) -> Result<Status> {
-        sleep(Duration::from_millis(pause_ms)).await;
+        let is_refused = |&(place, attempt): &Attempt| {
+            !self.legs[place as usize].declined()
+                && attempt.settled().is_some_and(|end| is_backpressure(&end))
+        };
+        let mut pause_ms = pause_ms;
+        if attempts.iter().any(is_refused) {
+            sleep(Duration::from_millis(pause_ms)).await;
+            pause_ms = LONGEST_PAUSE_MS.min(2 * pause_ms);
+        }
         let (mut open, mut doubts) = (Vec::new(), Vec::new());
         for (place, attempt) in attempts {
             let leg = &self.legs[place as usize];
             match attempt.settled() {
+                Some(_) if leg.is_unsent(attempt) && leg.refusal().is_none() => {
+                    open.push((place, leg.end(decision, &self.note)));
+                }
                 None => open.push((place, attempt)),
                 Some(Ok(())) => {}
                 Some(Err(_)) if leg.declined() => {
                     doubts.extend(leg.met_before().map(|(_, said)| (place, said.to_string())));
                 }
                 Some(Err(error)) if error.is_backpressure() || leg.hold.settled().is_none() => {
-                    open.push((place, leg.end(decision, &self.note)));
+                    open.push((place, leg.attempt(decision, &self.note)));
                 }
                 Some(Err(error)) => doubts.push((place, error.to_string())),
             }
@@ -251,6 +296,6 @@ impl Run {
         if !doubts.is_empty() {
             this.update(|escrow| escrow.doubt(&self, Some(decision), &doubts));
         }
-        self.confirm(this, decision, open, LONGEST_PAUSE_MS.min(2 * pause_ms)).await
+        self.confirm(this, decision, open, pause_ms).await
     }
 }

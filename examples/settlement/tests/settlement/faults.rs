@@ -77,6 +77,32 @@ fn a_full_outbox_refuses_new_settlements_whole_and_the_old_ones_still_end() {
 }
 
 #[test]
+fn settlements_that_time_out_behind_a_full_outbox_do_nothing_until_the_link_is_back() {
+    let tight = Limits { peer_outbox_entries: 8, vat_overdraft_entries: 2, ..Limits::default() };
+    for timeout_ms in [1000, u64::MAX] {
+        let world = World::with_limits(Limits { short_outbox_entries: 1, ..tight.clone() });
+        let market = Market::native(&world);
+        world.advance(Duration::from_secs(1));
+        world.cut(market.hub, market.banks[1]);
+        // With no timeout, the other ledger declines, and the reserves are not withdrawn.
+        let amount = if timeout_ms == 1000 { 1 } else { 5000 };
+        let settle = |id: u32| {
+            let terms = Settlement { timeout_ms: Some(timeout_ms), ..market.swap(&id.to_string(), amount) };
+            (market.escrow.settle(terms), world.run()).0
+        };
+        let calls: Vec<_> = (0..6).map(settle).collect();
+        world.advance(Duration::from_secs(5));
+        let cranks = world.status(market.hub).counters.cranks;
+        world.advance(Duration::from_secs(60));
+        assert_eq!((world.status(market.hub).counters.cranks, market.open_holds(0)), (cranks, 0));
+
+        world.heal();
+        calls.into_iter().for_each(|call| assert!(call.wait().unwrap().applied));
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
 fn a_cancelled_settlement_is_refunded_and_listed_until_an_operator_closes_it() {
     let world = World::new();
     let market = Market::native(&world);

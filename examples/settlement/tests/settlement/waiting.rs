@@ -100,3 +100,30 @@ fn a_settlement_may_be_repeated_from_another_kernel_after_its_condition_has_sett
     let other = Settlement { when: Some(keeper.open().wait().unwrap().0), ..settlement };
     assert_eq!(keeper.relay(desk, other).wait().unwrap_err().data(), Some(paid));
 }
+
+#[test]
+fn the_largest_settlement_fits_in_a_crank_whatever_becomes_of_its_holds() {
+    let world = sandboxed();
+    let market = Market::built(&world);
+    let backup = world.backup(market.hub);
+    let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+    let large = |id: &str| Settlement {
+        note: Some(vec![7; 4096].into()),
+        ..Settlement::new(id.repeat(128), vec![Leg::new(market.tellers[1], 1, 0); 1000])
+    };
+    let settle =
+        |id| market.escrow.settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..large(id) });
+    let paid = settle("p");
+    world.run();
+    market.connect(market.escrow);
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    assert_eq!(paid.wait().unwrap().outcome, Outcome::Committed);
+
+    let lost = settle("l");
+    world.run();
+    world.restore(market.banks[1], &world.backup(market.banks[1]));
+    assert_eq!(lost.wait().unwrap().in_doubt.len(), 1000);
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+    assert_eq!(market.escrow.settle(large("p")).wait().unwrap().outcome, Outcome::Committed);
+}
