@@ -24,20 +24,12 @@ fn archives() -> Vec<(usize, PathBuf)> {
     found
 }
 
-/// An upgrade finds a store where it was written, but an unpacked one is a copy, whose vats take it for a restore. A
-/// store that has saved a record is its own again, so each of the longest logs is given one that changes nothing.
+/// An upgrade finds a store where it was written, but an unpacked one is a copy, whose vats take it for a restore.
 fn put_in_place(network: &Network, kernel: usize) {
     let open =
         |slot| Store::open(Arc::new(RealDisk::open(network.store_dir(slot)).unwrap()), Default::default());
     let slots = network.slots().into_iter().filter(|slot| slot.kernel == kernel);
-    let stores = Vec::from_iter(slots.map(|slot| open(slot).unwrap()));
-    let end = |store: &Store| (store.last().term, store.last().index);
-    let longest = stores.iter().map(end).max().unwrap();
-    for store in stores.iter().filter(|store| end(store) == longest) {
-        store.append_record(vec![0]);
-        store.sync().unwrap();
-        assert!(!store.is_copied());
-    }
+    slots.for_each(|slot| open(slot).unwrap().set_copied(false).unwrap());
 }
 
 /// The archived network with new keys, not yet started.
