@@ -9,6 +9,8 @@ use vatkeep_kernel::admin::{PeerInfo, RowCounts};
 pub use vatkeep_witness_vat::{Deed, End, Errand, Failure, Line, Outcome, Plan};
 
 pub const VERSION: u32 = 3;
+/// The note with which a storm's operator releases a leg.
+pub const BY_HAND: &str = "undecided at a restore";
 /// Life `n` has the accounts from `n` times this, so a leg's account says which incarnation it was meant for.
 pub const ACCOUNTS: u64 = 10;
 pub const OPENING_BALANCE: i64 = 2000;
@@ -47,6 +49,9 @@ pub struct Fault {
     /// A moment at which no copy of the kernel was alive.
     pub dead_ms: Option<u64>,
     pub until_ms: u64,
+    /// When the operator had taken the manual's steps after a start on a backup or a copy.
+    #[serde(default)]
+    pub put_right_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::{
     Promise::Money,
     Verdict,
-    record::{ACCOUNTS, Answer, Ask, Leg, Life, OPENING_BALANCE, Record, Request, Status},
+    record::{ACCOUNTS, Answer, Ask, BY_HAND, Leg, Life, OPENING_BALANCE, Record, Request, Status},
 };
 
 /// What has become of each leg in the ledgers that still stand, by settlement and leg.
@@ -133,7 +133,29 @@ fn settlement<'a>(
         }
         (told, _) => told,
     };
-    if request.was_refused() {
+    let home = record.lives[request.life].kernel;
+    let met_restore = |kernel, from_ms| record.was_restored(kernel, from_ms, answered_ms(request));
+    let (is_restored, has_been_restored) = (met_restore(home, request.began_ms()), met_restore(home, 0));
+    let said = |text| matches!(answer, Some(Answer::Error(error)) if error.message.contains(text));
+    // What a restored escrow lists with no decision, the operator releases.
+    let is_listed = (is_restored || has_been_restored && asked.iter().any(is_lost))
+        && told.as_ref().is_some_and(|it| it.outcome == "pending" && it.in_doubt.len() == asked.len());
+    let told = if is_listed { None } else { told };
+    if is_listed {
+        let is_released = kept.is_some_and(|kept| {
+            (&*kept.outcome, kept.reason.as_deref(), kept.in_doubt.len()) == ("refunded", Some(BY_HAND), 0)
+        });
+        verdict.require(
+            Money,
+            "a ruling ends what a restored escrow lists",
+            is_released || escrow_lost,
+            example,
+        );
+    } else if is_restored && said("has not been connected again")
+        || has_been_restored && said("may have forgotten")
+    {
+        verdict.require(Money, "a restored escrow keeps nothing of what it refuses", kept.is_none(), example);
+    } else if request.was_refused() {
         verdict.require(Money, "a refused settlement leaves nothing", kept.is_none(), example);
     } else if !escrow_lost {
         let agrees = told.as_ref().is_some_and(|told| Some(told) == kept && told.outcome != "pending");
@@ -147,8 +169,15 @@ fn settlement<'a>(
             |kernel| asked.iter().any(|leg| record.lives[(leg.account / ACCOUNTS) as usize].kernel == kernel);
         let declined =
             reason.contains("disk") && record.was_full(has_leg_at, request.began_ms(), answered_ms(request));
-        let called_for =
-            reason == "timed out" || declined || reason.contains("insufficient") || asked.iter().any(is_lost);
+        let is_closed = reason.contains("`reopen`")
+            && (0..record.kernels)
+                .any(|kernel| has_leg_at(kernel) && met_restore(kernel, request.began_ms()));
+        let called_for = reason == "timed out"
+            || declined
+            || is_closed
+            || is_listed
+            || reason.contains("insufficient")
+            || asked.iter().any(is_lost);
         verdict.require(Money, "a refund has a cause", called_for, example);
     }
     if let Some(told) = &told {

@@ -70,11 +70,16 @@ pub async fn strike(storm: &Storm, dice: &mut Rng, kinds: &[FaultKind], count: u
         let first = draw(dice, kernel);
         let second = draw(dice, first.other);
         // A wipe's introductions need a home at every other kernel.
-        if first.kind == Wipe && second.kind == Wipe {
-            faults.extend([first.run(storm).await?, second.run(storm).await?]);
+        let mut both = if first.kind == Wipe && second.kind == Wipe {
+            [first.run(storm).await?, second.run(storm).await?]
         } else {
-            faults.extend(<[Fault; 2]>::from(try_join(first.run(storm), second.run(storm)).await?));
+            try_join(first.run(storm), second.run(storm)).await?.into()
+        };
+        for fault in both.iter_mut().filter(|fault| matches!(fault.kind, Move | Restore)) {
+            storm.put_right(fault.kernel).await?;
+            fault.put_right_ms = Some(now_ms());
         }
+        faults.extend(both);
         ensure!(storm.site.deaths().is_empty(), "a kernel ended by itself");
     }
     Ok(faults)
@@ -233,6 +238,6 @@ impl Strike {
             Cut | OneWayCut | Deaf | Isolate | Reset | Upgrade | Audit | Wipe | Churn | NewProgram => {}
         }
         until_whole(site, kernel).await?;
-        Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms: now_ms() })
+        Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms: now_ms(), put_right_ms: None })
     }
 }

@@ -136,6 +136,9 @@ impl Storm {
             Some(offices) => offices.await??,
             None => Vec::new(),
         };
+        for home in self.living() {
+            self.release_undecided(&home).await?;
+        }
         let tables = self.go_quiet().await?;
         load::ask_again(self, &mut asked).await;
 
@@ -191,10 +194,33 @@ impl Storm {
         let outward = others.iter().map(|other| (&home, other));
         for (taker, giver) in outward.chain(others.iter().map(|other| (other, &home))) {
             site.meet(&taker.actor, &giver.actor).await?;
-            let first = giver.life as u64 * ACCOUNTS;
-            let terms = json!({"debit": [[first, first + ACCOUNTS - 1]], "limit": u32::MAX});
-            let teller = site.connect(&taker.escrow, &giver.ledger, &terms).await?;
+            let teller = self.connect(taker, giver).await?;
             taker.tellers.lock()[giver.actor.kernel] = Some((giver.life, teller));
+        }
+        Ok(())
+    }
+
+    async fn connect(&self, taker: &Home, giver: &Home) -> Result<Url> {
+        let first = giver.life as u64 * ACCOUNTS;
+        let terms = json!({"debit": [[first, first + ACCOUNTS - 1]], "limit": u32::MAX});
+        self.site.connect(&taker.escrow, &giver.ledger, &terms).await
+    }
+
+    /// The manual's steps after a start on a backup or a copy that lacks nothing.
+    async fn put_right(&self, kernel: usize) -> Result<()> {
+        let homes = self.living();
+        let home = homes.iter().find(|home| home.actor.kernel == kernel).expect("it is alive");
+        try_join_all(homes.iter().map(|giver| self.connect(home, giver))).await?;
+        self.site.change(&home.escrow, "reconciled", json!([])).await?;
+        self.site.change(&home.ledger, "reopen", json!([])).await.map(drop)
+    }
+
+    /// Releases what a restored escrow had not decided. It has lost nothing, so no such leg was paid.
+    async fn release_undecided(&self, home: &Home) -> Result<()> {
+        let doubts: Vec<serde_json::Value> = self.site.listing(&home.escrow, "in_doubt").await?;
+        for doubt in doubts.iter().filter(|doubt| doubt["decision"].is_null()) {
+            let args = json!([doubt["id"], doubt["leg"], "release", crate::record::BY_HAND]);
+            self.site.change(&home.escrow, "resolve", args).await?;
         }
         Ok(())
     }

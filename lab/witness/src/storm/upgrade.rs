@@ -150,6 +150,6 @@ impl Upgrade {
             site.install(leader, &self.to)?;
             site.restart(leader).await?;
         }
-        Ok(Fault { kind: NewProgram, kernel, from_ms, dead_ms: None, until_ms: now_ms() })
+        Ok(Fault { kind: NewProgram, kernel, from_ms, dead_ms: None, until_ms: now_ms(), put_right_ms: None })
     }
 }
