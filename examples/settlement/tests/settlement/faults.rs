@@ -80,7 +80,7 @@ fn a_full_outbox_refuses_new_settlements_whole_and_the_old_ones_still_end() {
 fn settlements_that_time_out_behind_a_full_outbox_do_nothing_until_the_link_is_back() {
     let tight = Limits { peer_outbox_entries: 8, vat_overdraft_entries: 2, ..Limits::default() };
     for timeout_ms in [1000, u64::MAX] {
-        let world = World::with_limits(Limits { short_outbox_entries: 1, ..tight.clone() });
+        let world = World::with_limits(Limits { short_outbox_entries: 1, ..tight });
         let market = Market::native(&world);
         world.advance(Duration::from_secs(1));
         world.cut(market.hub, market.banks[1]);

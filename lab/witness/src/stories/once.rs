@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Promise::Money,
     follower::Follower,
-    record::{Answer, Decided, Entry, Status, now_ms, random_id},
+    record::{Answer, Decided, Entry, Status, random_id},
     site::until,
 };
 
@@ -173,21 +173,21 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
     };
     let lose_history = async {
         sleep(Duration::from_millis(300)).await;
-        let (since, backup) = (now_ms(), stage.back_up(B).await?);
+        let backup = stage.back_up(B).await?;
         ensure!(market.pay(site, "everything", 1, OPENING).await? == "committed", "nothing was lost");
         sleep(Duration::from_millis(300)).await;
         follower.read(site, "statement").await?;
         open.set(false);
-        stage.go_back(B, &backup).await.map(|()| since)
+        stage.go_back(B, &backup).await
     };
-    let (since, _) = tokio::try_join!(lose_history, try_join_all((2..=ACCOUNTS).map(client)))?;
+    tokio::try_join!(lose_history, try_join_all((2..=ACCOUNTS).map(client)))?;
     let restored: Vec<Entry> = site.listing(ledger, "statement").await?;
     let shared = restored.iter().zip(&follower.rows).take_while(|(one, other)| one == other).count();
 
     site.connect(&market.escrow, ledger, &wide_terms()).await?;
     let spent_early = market.pay(site, "everything too soon", 1, OPENING).await?;
     ensure!(spent_early == "refunded", "a client spent money twice, before the ledger was put right");
-    recover(stage, &market, since).await?;
+    recover(stage, &market).await?;
     let spent_again = market.pay(site, "everything again", 1, OPENING).await?;
     let refusal = site.ask(B, &follower.line("statement")).await?;
     let Answer::Error(crate::record::Error { data: Some(parted), .. }) = &refusal else {
@@ -229,7 +229,7 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
 }
 
 /// "After an in-doubt settlement" in `docs/operations.md`, for the payer's ledger.
-async fn recover(stage: &Stage, market: &Market, since: u64) -> Result<()> {
+async fn recover(stage: &Stage, market: &Market) -> Result<()> {
     let (site, escrow, ledger) = (&stage.site, &market.escrow, &market.ledgers[PAYER]);
     let decision = async |id: &Value| {
         let status: Value = site.get(escrow, "status", json!([id])).await?;
@@ -242,7 +242,7 @@ async fn recover(stage: &Stage, market: &Market, since: u64) -> Result<()> {
     }
     let name: Value = site.get(escrow, "name", json!([])).await?;
     let mut outcomes = Follower::<Decided>::new(escrow.clone());
-    outcomes.filter = Some(json!({"ledger": B.to_string(), "since": since}));
+    outcomes.filter = Some(json!({"ledger": B.to_string()}));
     outcomes.catch_up(site, "outcomes").await?;
     for Decided { id, legs, .. } in outcomes.rows.iter().filter(|it| it.outcome == "committed") {
         for leg in legs {
