@@ -43,7 +43,6 @@ pub fn restore(dir: &Dir, backup: &Path) -> Result<()> {
     let from = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
     let restore = || -> Result<()> {
-        files::write_file(&dir.roster_restored_path(), b"", 0o644)?;
         Store::restore(disk.clone(), Options::default(), BufReader::new(from))?;
         let usable = boot::check(&config, &Store::open(disk.clone(), Options::default())?);
         usable.or_else(|error| Store::erase(&*disk).map_err(Into::into).and(Err(error)))

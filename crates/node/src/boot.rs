@@ -141,6 +141,9 @@ pub(crate) fn boot(
         (false, true) => Start::Copied,
         (false, false) => Start::Resume,
     };
+    if is_asked || is_copied {
+        crate::files::write_file(&dir.roster_restored_path(), b"", 0o644)?;
+    }
     let key = shared.members().lasting_secret;
     let replayed = standby.as_ref().map_or(0, |it| it.through).max(store.snapshot().position().index);
     let behind = store.last().index.saturating_sub(replayed);

@@ -4,7 +4,7 @@
 //! kernel.toml       the [`Config`]
 //! roster.toml       the [`Roster`], unless the config names another file
 //! roster.history    the roster's [`History`]; `roster.lock` guards it
-//! roster.restored   from a restore until the next boot, while the store's keys are in doubt
+//! roster.restored   while a store that may be old boots, since the keys that it admits are in doubt
 //! key.pem           the private key
 //! key.next.pem      the key that will replace it, during a rotation
 //! store/            the log and checkpoints

@@ -286,3 +286,49 @@ async fn a_stopped_copy_does_not_switch_to_a_key_that_the_others_may_refuse() {
     stopped.ok("key prepare").await;
     stopped.refuses("key switch --yes", "the other copies may refuse the next key").await;
 }
+
+#[tokio::test]
+async fn an_old_image_of_the_store_admits_no_key_that_the_file_lacks() {
+    let mut shop = Workshop::new();
+    let (north, key) = north(&mut shop).await;
+    let _running = shop.run(&north).await;
+    north.ok("stop").await;
+    let image = north.0.with_file_name("image");
+    let copy = std::process::Command::new("cp").arg("-a").args([&north.0.join("store"), &image]).status();
+    assert!(copy.unwrap().success());
+    north.ok(format_args!("member set south --withdraw-key {key}")).await;
+
+    fs::remove_file(north.0.join("roster.history")).unwrap();
+    fs::remove_dir_all(north.0.join("store")).unwrap();
+    fs::rename(image, north.0.join("store")).unwrap();
+    north.ok("incarnation new --yes").await;
+    let _running = shop.run(&north).await;
+    north.ok("member reload").await;
+    assert!(!north.ok("member list").await.contains(&key));
+}
+
+#[tokio::test]
+async fn with_one_copy_an_edit_can_be_undone() {
+    let mut shop = Workshop::new();
+    let (north, _) = north(&mut shop).await;
+    let _running = shop.run(&north).await;
+    let path = north.0.join("roster.toml");
+    let old = fs::read_to_string(&path).unwrap();
+    let new = format!("{old}\n{}", shop.init("east").await.ok("member card").await);
+    for text in [&new, &old, &new] {
+        fs::write(&path, text).unwrap();
+        north.ok("member reload").await;
+        assert_eq!(north.ok("member list").await.contains("east"), *text == new);
+    }
+}
+
+#[tokio::test]
+async fn a_retirement_does_not_spread_through_a_shared_file() {
+    let mut shop = Workshop::new();
+    let (north, key) = north(&mut shop).await;
+    let _running = shop.run(&north).await;
+    north.ok("peer retire south --yes").await;
+    north.ok("member remove west --yes").await;
+    assert!(fs::read_to_string(north.0.join("roster.toml")).unwrap().contains(&key));
+    assert!(!north.ok("member list").await.contains(&key));
+}

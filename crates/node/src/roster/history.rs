@@ -2,14 +2,14 @@
 //!
 //! The node and the operator's commands both change it, under a lock.
 
-use std::fs::File;
+use std::{collections::BTreeSet, fs::File};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
 use super::{Withdrawn, amendments::Amendments};
-use crate::{Config, Dir, PublicKey, Roster, files};
+use crate::{Config, Dir, Member, PublicKey, Roster, files};
 
 const REMEMBERED_FILES: usize = 1000;
 
@@ -23,6 +23,9 @@ pub struct History {
     /// The key that this copy last ran with.
     #[serde(default)]
     key: Option<PublicKey>,
+    /// The members that were locked out without a change to the file.
+    #[serde(default)]
+    retired: BTreeSet<KernelId>,
     /// What to tell the operator, if the file has gone back to an earlier text.
     #[serde(skip)]
     pub relapse: Option<String>,
@@ -36,7 +39,7 @@ impl History {
 
     fn load(dir: &Dir) -> Result<Option<Self>> {
         let path = dir.roster_history_path();
-        path.exists().then(|| files::read_toml(&path)).transpose()
+        files::exists(&path)?.then(|| files::read_toml(&path)).transpose()
     }
 
     fn read_after(dir: &Dir, config: &Config, saved: Option<Self>) -> Result<Self> {
@@ -50,10 +53,13 @@ impl History {
                 amendments: Amendments::default(),
                 file,
                 key: None,
+                retired: BTreeSet::new(),
                 relapse: None,
             });
         };
-        if !history.digests.contains(&digest) {
+        // An only copy's file is rewritten with every change, so any other text of it is an edit.
+        let may_be_stale = if config.copies.is_some() { history.digests.len() } else { 1 };
+        if !history.digests.iter().rev().take(may_be_stale).any(|known| *known == digest) {
             history.amendments.record(&history.file, &file, Withdrawn::Stay);
             // The file need not have listed the keys that other copies added.
             let had_keys = |id| history.file.member(id).is_some_and(|was| !was.keys.is_empty());
@@ -125,7 +131,12 @@ impl History {
             ensure!(!is_barred, "{key} was withdrawn while this command ran, so nothing was changed");
         }
         history.amendments.record(&before, after, withdrawn);
-        let in_force = history.in_force();
+        let mut in_force = history.in_force();
+        // A retirement is this kernel's alone, and others may share the file.
+        let is_retired = |member: &&mut Member| member.keys.is_empty() && history.retired.contains(&member.id);
+        for member in in_force.members.iter_mut().filter(is_retired) {
+            member.keys.extend(history.file.member(member.id).iter().flat_map(|listed| &listed.keys));
+        }
         in_force.check().map_err(|mistake| anyhow!("the roster cannot take this: {}", mistake.problem))?;
         history.save(dir)?;
         in_force.save(&path)?;
@@ -139,6 +150,7 @@ impl History {
         let _lock = lock(dir)?;
         let mut history = Self::read(dir, config)?;
         history.amendments.lock_out(&history.file, id);
+        history.retired.insert(id);
         history.save(dir)
     }
 
