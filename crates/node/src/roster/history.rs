@@ -133,7 +133,8 @@ impl History {
         history.amendments.record(&before, after, withdrawn);
         let mut in_force = history.in_force();
         // A retirement is this kernel's alone, and others may share the file.
-        let is_retired = |member: &&mut Member| member.keys.is_empty() && history.retired.contains(&member.id);
+        let is_retired =
+            |member: &&mut Member| member.keys.is_empty() && history.retired.contains(&member.id);
         for member in in_force.members.iter_mut().filter(is_retired) {
             member.keys.extend(history.file.member(member.id).iter().flat_map(|listed| &listed.keys));
         }
