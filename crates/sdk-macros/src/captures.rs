@@ -1,8 +1,10 @@
 //! Has an `async` method add what its `read` and `update` closures capture to its trail.
 //!
 //! A closure is skipped on replay, so a variable that differed then would disagree, unseen, with the state that the
-//! closure had written.
+//! closure had written. So would one that the closure had changed.
 
+use proc_macro2::Span;
+use quote::quote;
 use syn::{
     Expr, ExprClosure, FnArg, Ident, ImplItemFn, Pat, PatIdent, Token, parse_quote,
     punctuated::Punctuated,
@@ -50,9 +52,21 @@ impl VisitMut for Method {
         self.visit_expr_mut(&mut call.receiver);
         let places = captured(closure, &self.variables);
         if !places.is_empty() {
+            let captures: Vec<_> =
+                places.iter().map(|place| quote!((&&&::vatkeep_sdk::__private::Capture(&#place)))).collect();
+            let [trail, guard, result] =
+                ["trail", "_guard", "result"].map(|name| Ident::new(name, Span::mixed_site()));
+            let body = &closure.body;
+            closure.body = parse_quote!({
+                let #guard = ::vatkeep_sdk::__private::Unchanged::new(|#trail| { #(#captures.add_to(#trail);)* });
+                #[allow(clippy::let_unit_value, clippy::diverging_sub_expression, unused_braces)]
+                let #result = #body;
+                #[allow(unreachable_code)]
+                #result
+            });
             call.args[0] = parse_quote!({
                 use ::vatkeep_sdk::__private::TraceCapture as _;
-                #((&&::vatkeep_sdk::__private::Capture(&#places)).trace();)*
+                #(#captures.trace();)*
                 #closure
             });
         }

@@ -71,3 +71,9 @@ pub fn tails(options: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(options as syn::parse::Nothing);
     expand(tails::tails(parse_macro_input!(item)))
 }
+
+#[doc(hidden)]
+#[proc_macro_derive(Describe, attributes(described, serde))]
+pub fn describe(item: TokenStream) -> TokenStream {
+    expand(state::describe(&parse_macro_input!(item)))
+}

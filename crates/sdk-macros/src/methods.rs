@@ -176,15 +176,16 @@ impl<'a> Method<'a> {
         let body = match self.kind {
             Kind::Read => reply(quote!(read)),
             Kind::Update => reply(quote!(update)),
-            Kind::Async => quote!(::vatkeep_sdk::__private::drive(#call, async move { #invoked })),
+            Kind::Async => quote!(::vatkeep_sdk::__private::drive(async move { #invoked })),
         };
+        let read_args = if matches!(self.kind, Kind::Async) { quote!(begin) } else { quote!(args) };
         let entry = format_ident!("__enter_{}", self.text());
         quote! {
             #[inline(never)]
             #[allow(clippy::unit_arg, clippy::used_underscore_binding)]
             fn #entry(#call: &::vatkeep_sdk::__private::Call<'_>) -> ::vatkeep_sdk::Result<::vatkeep_sdk::__private::Flow> {
                 #[allow(unused_mut)]
-                let mut #args = #call.args()?;
+                let mut #args = #call.#read_args()?;
                 #(let #names: #types = #args.take(#labels)?;)*
                 #args.finish()?;
                 #body

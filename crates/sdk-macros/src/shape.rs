@@ -107,7 +107,9 @@ fn of_variants(variants: &[Variant<'_>], whole: &Container<'_>) -> TokenStream {
         TagType::Adjacent { tag, content } => format!("an enum tagged by `{tag}` beside `{content}`"),
         TagType::None => "an untagged enum".to_owned(),
     };
-    quote!(|| __Shape::Of(#kind, ::std::vec![#(#parts),*]))
+    let meaning =
+        variants.iter().any(|variant| variant.attrs.untagged()).then(|| quote!(.meaning("partly untagged")));
+    quote!(|| __Shape::Of(#kind, ::std::vec![#(#parts),*]) #meaning)
 }
 
 /// Its fields' order is part of what it stores. Serde gives no field of a list a default that it does not declare.
@@ -153,6 +155,10 @@ pub fn of_item(item: &DeriveInput, compact: bool) -> Result<TokenStream> {
     Ok(match &whole.data {
         Data::Struct(_, fields) if let Some(only) = fields.iter().find(|field| field.attrs.transparent()) => {
             of_field(only)
+        }
+        Data::Struct(Style::Newtype, fields) => {
+            let only = of_fields(Style::Newtype, fields, &whole);
+            quote!(|| __Shape::Newtype(#only))
         }
         Data::Struct(style, fields) => of_fields(*style, fields, &whole),
         Data::Enum(variants) => of_variants(variants, &whole),

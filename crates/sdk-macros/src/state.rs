@@ -13,11 +13,13 @@ struct Options {
     from: Option<Type>,
     compact: bool,
     packed: bool,
+    /// All of them, as they were written.
+    tokens: TokenStream,
 }
 
 impl Options {
     fn parse(tokens: TokenStream) -> Result<Self> {
-        let mut options = Self::default();
+        let mut options = Self { tokens: tokens.clone(), ..Self::default() };
         syn::meta::parser(|meta| {
             match meta.path.require_ident()?.to_string().as_str() {
                 "name" => options.name = Some(meta.value()?.parse()?),
@@ -36,6 +38,13 @@ impl Options {
         .parse2(tokens)?;
         Ok(options)
     }
+
+    fn version(&self) -> Result<u8> {
+        match self.version.as_ref().map_or(Ok(1), LitInt::base10_parse)? {
+            0 => Err(Error::new_spanned(&self.version, "versions run from 1 to 255")),
+            version => Ok(version),
+        }
+    }
 }
 
 /// FNV-1a.
@@ -43,28 +52,52 @@ fn hash(name: &str) -> u32 {
     name.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
-/// The item with serde's codec, and an expression of type `Type`.
-fn derived(options: &Options, item: &DeriveInput) -> Result<(TokenStream, TokenStream)> {
+/// The item with serde's codec and its description. Both are derived, and so see it after `cfg` and `cfg_attr`.
+fn derived(options: &Options, item: &DeriveInput) -> TokenStream {
     let compact = options.compact.then(|| {
         let expecting = format!("struct {}", item.ident);
         quote!(#[serde(rename = "$compact", expecting = #expecting)])
     });
-    let codec = quote! {
-        #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize)]
+    let tokens = &options.tokens;
+    quote! {
+        #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize, ::vatkeep_sdk::__private::Describe)]
         #[serde(crate = "::vatkeep_sdk::serde")]
+        #[described(#tokens)]
         #compact
         #item
-    };
-    Ok((codec, shape::of_item(item, options.compact)?))
+    }
+}
+
+pub fn describe(item: &DeriveInput) -> Result<TokenStream> {
+    let ours = item.attrs.iter().find(|attribute| attribute.path().is_ident("described"));
+    let options = Options::parse(ours.expect("`derived` wrote it").meta.require_list()?.tokens.clone())?;
+    described(&options, item, &shape::of_item(item, options.compact)?)
+}
+
+/// `shape` is an expression of type `Type`.
+fn described(options: &Options, item: &DeriveInput, shape: &TokenStream) -> Result<TokenStream> {
+    let (name, version, imports) = (&item.ident, options.version()?, shape::imports());
+    let from = options.from.as_ref().map(shape::of_type).map_or(quote!(None), |from| quote!(Some(#from)));
+    let mut generics = item.generics.clone();
+    generics
+        .type_params_mut()
+        .for_each(|param| param.bounds.push(parse_quote!(::vatkeep_sdk::__private::Described)));
+    let (generics, arguments, bounds) = generics.split_for_impl();
+    Ok(quote! {
+        impl #generics ::vatkeep_sdk::__private::Described for #name #arguments #bounds {
+            #[allow(unused)]
+            fn shape() -> ::vatkeep_sdk::__private::Shape {
+                #imports
+                let type_name = ::core::any::type_name::<Self>();
+                __Shape::Record { type_name, version: #version, from: ::core::option::Option::#from, shape: #shape }
+            }
+        }
+    })
 }
 
 fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
     crate::methods::refuse_hashing(item.to_token_stream())?;
-    let name = &item.ident;
-    let version = options.version.as_ref().map_or(Ok(1), LitInt::base10_parse::<u8>)?;
-    if version == 0 {
-        return Err(Error::new_spanned(&options.version, "versions run from 1 to 255"));
-    }
+    let (name, version) = (&item.ident, options.version()?);
     let migrate = options.from.as_ref().map(|old| {
         let text = name.to_string();
         quote! {
@@ -77,14 +110,13 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
             }
         }
     });
-    let (codec, shape) = if options.packed { packed::expand(item) } else { derived(options, item) }?;
-    let imports = shape::imports();
-    let from = options.from.as_ref().map(shape::of_type).map_or(quote!(None), |from| quote!(Some(#from)));
-    let mut described = item.generics.clone();
-    described
-        .type_params_mut()
-        .for_each(|param| param.bounds.push(parse_quote!(::vatkeep_sdk::__private::Described)));
-    let (described, _, bounds) = described.split_for_impl();
+    let codec = if options.packed {
+        let (codec, shape) = packed::expand(item)?;
+        let described = described(options, item, &shape)?;
+        quote!(#codec #described)
+    } else {
+        derived(options, item)
+    };
     let (generics, arguments, _) = item.generics.split_for_impl();
     Ok(quote! {
         #codec
@@ -92,15 +124,6 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
         impl #generics ::vatkeep_sdk::Stored for #name #arguments where Self: ::vatkeep_sdk::Data {
             const VERSION: u8 = #version;
             #migrate
-        }
-
-        impl #described ::vatkeep_sdk::__private::Described for #name #arguments #bounds {
-            #[allow(unused)]
-            fn shape() -> ::vatkeep_sdk::__private::Shape {
-                #imports
-                let type_name = ::core::any::type_name::<Self>();
-                __Shape::Record { type_name, version: #version, from: ::core::option::Option::#from, shape: #shape }
-            }
         }
     })
 }

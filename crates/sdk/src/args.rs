@@ -1,9 +1,11 @@
 //! A call's arguments, which are a CBOR array. Those left off its end count as `null`.
 
+use std::cell::Cell;
+
 use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Handle, NULL_BODY, Value, ValueBuf};
 
-use crate::{Error, Result, cbor, crank};
+use crate::{Any, Error, Result, cbor, crank};
 
 /// Reads arguments in order.
 pub struct Args<'a> {
@@ -13,6 +15,8 @@ pub struct Args<'a> {
     left: Option<usize>,
     /// Rather than from the vat's own tail call.
     from_message: bool,
+    /// For a hook, which is given this and need not finish it.
+    taken: Option<&'a Cell<usize>>,
 }
 
 impl<'a> Args<'a> {
@@ -20,15 +24,25 @@ impl<'a> Args<'a> {
         Self::read(args, true)
     }
 
+    /// Gives the arguments to `hook`, and fails if it leaves any.
+    pub(crate) fn for_hook<R>(args: Value<'_>, hook: impl FnOnce(Args<'_>) -> Result<R>) -> Result<R> {
+        let taken = Cell::new(0);
+        let result = hook(Args { taken: Some(&taken), ..Args::new(args)? })?;
+        let mut rest = Args::new(args)?;
+        (0..taken.get()).try_for_each(|_| rest.take::<Any>("").map(drop))?;
+        rest.finish().map(|()| result)
+    }
+
     #[inline(always)]
     pub(crate) fn read(args: Value<'a>, from_message: bool) -> Result<Self> {
         let (left, body) = cbor::open_list(args.body).map_err(not_a_list)?;
-        Ok(Self { body, refs: args.refs, left, from_message })
+        Ok(Self { body, refs: args.refs, left, from_message, taken: None })
     }
 
     /// The next argument. `name` is for the caller's error message. An `Option` may be left out.
     #[inline]
     pub fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<T> {
+        self.taken.inspect(|taken| taken.update(|count| count + 1));
         let present = cbor::has_next(&mut self.body, &mut self.left);
         if !present {
             self.body = NULL_BODY;

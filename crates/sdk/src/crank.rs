@@ -8,13 +8,11 @@ use std::{
     ptr::NonNull,
 };
 
-use serde::Serialize;
-use vatkeep_abi::{Fault, Handle, Host, Level, Value};
+use vatkeep_abi::{Fault, Handle, Host, Level};
 use vatkeep_guest::AnyHost;
 
 use crate::{
-    Data,
-    cbor::{self, merge::Moves},
+    cbor::merge::Moves,
     history::{self, History},
     vat::Class,
 };
@@ -119,11 +117,9 @@ pub(crate) fn host<R>(act: impl FnOnce(&mut dyn Host) -> Result<R, Fault>) -> R 
     })
 }
 
-/// Traps unless `written`, the exact form of `value`, is read as a `T` that is the same.
+/// Drops a copy that the vat does not know of, and whose destructor must therefore not reach the host.
 #[inline(always)]
-pub(crate) fn check_written<T: Data>(value: &impl Serialize, written: Value<'_>) {
-    let copy = cbor::read_back::<T>(value, written);
-    // The vat does not know of the copy, so its destructor must not reach the host.
+pub(crate) fn discard<T>(copy: T) {
     host(|_| {
         drop(copy);
         Ok(())

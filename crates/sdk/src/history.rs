@@ -23,6 +23,7 @@ use crate::{
     buffer::{Buffer, Draft},
     cbor::{self, Form},
     crank,
+    hashing::Tables,
     trail::Trail,
 };
 
@@ -65,6 +66,7 @@ pub(crate) struct History {
     pub trail: Trail,
     /// The trail's digest at that wait.
     expected: u32,
+    pub tables: Tables,
     /// With the length that `steps` had then.
     stop: Option<(Stop, usize)>,
 }
@@ -78,6 +80,7 @@ impl History {
         timed_out: None,
         trail: Trail::EMPTY,
         expected: 0,
+        tables: Tables::NONE,
         stop: None,
     };
 
@@ -88,6 +91,8 @@ impl History {
             self.steps.body.clear();
             self.steps.refs.clear();
         }
+        self.tables = Tables::NONE;
+        self.tables.watch();
         self.trail.clear();
         self.trail.meet(head.args.refs);
         self.trail.meet(&[head.target]);
@@ -338,6 +343,7 @@ fn begin(kind: u8) -> Begin {
             Begin::Replay
         } else {
             crank.recording.set(false);
+            crank.history.borrow_mut().tables.look();
             Begin::Record
         }
     })
@@ -349,6 +355,12 @@ fn end(kind: u8, value: Value<'_>) {
         #[inline(always)]
         |history| history.record(kind, value),
     );
+    record_again();
+}
+
+#[inline(always)]
+fn record_again() {
+    with(|history| history.tables.watch());
     crank::with(|crank| crank.recording.set(true));
 }
 
@@ -391,7 +403,7 @@ pub(crate) fn number_step(act: impl FnOnce() -> usize) -> usize {
     let number = act();
     if matches!(begun, Begin::Record) {
         with(|history| history.record_number(number));
-        crank::with(|crank| crank.recording.set(true));
+        record_again();
     }
     number
 }
@@ -405,13 +417,19 @@ pub(crate) fn value_step<R: Data>(act: impl FnOnce() -> R) -> R {
         });
     }
     let result = act();
-    if matches!(begun, Begin::Record) {
-        cbor::with_encoded(Form::Exact, &result, |value| {
-            crank::check_written::<R>(&result, value);
-            end_with_value(value.body, value.refs);
-        });
+    if !matches!(begun, Begin::Record) {
+        return result;
     }
-    result
+    // The method gets what its replay will get, which lacks any field that serde skips.
+    with(|history| history.tables.watch());
+    let saved = cbor::with_encoded(Form::Exact, &result, |value| {
+        let saved = cbor::read_back(&result, value);
+        with(|history| history.tables.look());
+        end_with_value(value.body, value.refs);
+        saved
+    });
+    crank::discard(result);
+    saved
 }
 
 #[cold]

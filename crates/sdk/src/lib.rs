@@ -41,6 +41,7 @@ pub mod cbor;
 mod clock;
 mod crank;
 mod error;
+mod hashing;
 mod history;
 mod key;
 mod lending;
@@ -89,6 +90,7 @@ pub mod prelude {
 #[doc(hidden)]
 pub mod __private {
     pub use vatkeep_guest::{AnyHost, entry};
+    pub use vatkeep_sdk_macros::Describe;
 
     pub use crate::{
         crank::log,
@@ -97,7 +99,7 @@ pub mod __private {
         schema::{DescribeHeld, Described, Held, Part, Shape, Type, Usage},
         stored::unknown_version,
         tail::{Last, tail},
-        trail::{Capture, TraceCapture},
+        trail::{Capture, TraceCapture, Unchanged},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run},
     };
 }

@@ -7,7 +7,13 @@ use std::{borrow::Borrow, marker::PhantomData};
 
 use vatkeep_abi::{Handle, Key, MapId, Value, ValueBuf};
 
-use crate::{KeyBuf, KeyPart, KeyReader, MapKey, Stored, crank, key::with_key, stored};
+use crate::{
+    KeyBuf, KeyPart, KeyReader, MapKey, Stored,
+    buffer::{Draft, Room},
+    crank,
+    key::with_key,
+    stored,
+};
 
 /// How much of each of the root's maps an upgrade reads.
 const SAMPLED_ENTRIES: usize = 16;
@@ -69,7 +75,11 @@ impl<K: MapKey, V: Stored> Map<K, V> {
     }
 
     fn fetch(&self, key: Key<'_>) -> Option<V> {
-        crank::host(|host| Ok(host.map_get(self.id(), key)?.map(stored::load)))
+        // A default or a migration may use the host.
+        let mut room = Room::new();
+        let mut record = Draft::within(&mut room);
+        crank::host(|host| Ok(host.map_get(self.id(), key)?.map(|value| record.extend(value))))?;
+        Some(stored::load(record.as_value()))
     }
 
     fn set(&mut self, key: Key<'_>, value: &V) {
@@ -168,12 +178,13 @@ impl<K: MapKey, V: Stored> Iterator for Entries<'_, K, V> {
     type Item = (K, V);
 
     fn next(&mut self) -> Option<(K, V)> {
-        let map = self.map.id();
-        let (key, value) = crank::host(|host| {
+        let (map, mut room) = (self.map.id(), Room::new());
+        let mut record = Draft::within(&mut room);
+        let key = crank::host(|host| {
             let entry = host.map_next(map, self.from.as_key(), self.inclusive)?;
-            Ok(entry.map(|entry| (KeyBuf::copy(entry.key), stored::load(entry.value))))
+            Ok(entry.inspect(|entry| record.extend(entry.value)).map(|entry| KeyBuf::copy(entry.key)))
         })?;
         (self.from, self.inclusive) = (key, false);
-        Some((K::read(&mut KeyReader(self.from.as_key())), value))
+        Some((K::read(&mut KeyReader(self.from.as_key())), stored::load(record.as_value())))
     }
 }

@@ -6,7 +6,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatkeep_abi::{Deadline, Settled};
 
 use crate::{
-    Error, Moment, Ref, Result, cbor, clock, crank, history,
+    Error, Moment, Ref, Result,
+    buffer::{Draft, Room},
+    cbor, clock, crank, history,
     reference::{handle_type, trace_use},
 };
 
@@ -68,15 +70,20 @@ impl<T: DeserializeOwned> Promise<T> {
 
     /// Not a step: a settled promise never changes.
     pub(crate) fn outcome(&self) -> Result<T> {
+        // A default may use the host.
+        let mut room = Room::new();
+        let mut value = Draft::within(&mut room);
         crank::host(|host| {
             Ok(match host.outcome(self.0)?.expect(history::DIVERGED) {
-                Settled::Fulfilled(value) => {
-                    history::trace(|trail| trail.meet(value.refs));
-                    cbor::decode_or(value, Ok, |error| Err(Error::bad_result(error)))
+                Settled::Fulfilled(given) => {
+                    value.extend(given);
+                    Ok(())
                 }
-                Settled::Rejected(rejection) => Err(rejection.into()),
+                Settled::Rejected(rejection) => Err(Error::from(rejection)),
             })
-        })
+        })?;
+        history::trace(|trail| trail.meet(&value.refs));
+        cbor::decode_or(value.as_value(), Ok, |error| Err(Error::bad_result(error)))
     }
 }
 

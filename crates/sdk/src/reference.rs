@@ -72,7 +72,7 @@ macro_rules! handle_type {
         impl<T> serde::Serialize for $name<T> {
             #[inline(always)]
             fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-                crate::cbor::write_reference(self.0, to)
+                crate::cbor::write_reference(self.0, stringify!($name), to)
             }
         }
 

@@ -156,7 +156,7 @@ pub(crate) fn store<T: Stored, R>(
     } else {
         encoder.write(state);
         if replaces != Some(encoder.as_value()) {
-            crank::check_written::<T>(state, split_version(encoder.as_value()).1);
+            crank::discard(cbor::read_back::<T>(state, split_version(encoder.as_value()).1));
         }
     }
     keep(encoder.as_value())
@@ -166,7 +166,7 @@ pub(crate) fn store<T: Stored, R>(
 #[inline(never)]
 fn write_as_old_code<T: Stored>(encoder: &mut Encoder<'_>, state: &T, replaces: Option<Value<'_>>) {
     let record = cbor::encode_as(Form::Exact, state);
-    crank::check_written::<T>(state, record.as_value());
+    crank::discard(cbor::read_back::<T>(state, record.as_value()));
     let record = keep_new_fields(record, replaces.and_then(original::<T>));
     // A field that was kept may be one that this code knows by an alias, and has now written twice.
     decode::<T>(record.as_value());
@@ -242,7 +242,22 @@ fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
 
 #[inline(always)]
 pub(crate) fn read<T: Object, R>(object: Handle, record: Value<'_>, look: impl FnOnce(&T) -> R) -> R {
-    lend(object, false, |_| look(&open(object, record)))
+    lend(object, false, |_| {
+        let state = open::<T>(object, record);
+        // Serde stores a `Cell`, a `Mutex` or an atomic, and no bound on `T` keeps them all out.
+        let (mut room_before, mut room_after) = (Room::new(), Room::new());
+        let mut before = Encoder::within(&mut room_before, Form::Exact);
+        before.write_leniently(&state);
+        let result = look(&state);
+        let mut after = Encoder::within(&mut room_after, Form::Exact);
+        after.write_leniently(&state);
+        assert!(
+            before.as_value() == after.as_value(),
+            "a `{}` was changed while it was lent for reading; take `&mut self`, or use `update`",
+            T::NAME
+        );
+        result
+    })
 }
 
 #[inline(always)]

@@ -11,6 +11,8 @@
 //! struct Prices(std::collections::HashMap<String, u64>);
 //! ```
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use vatkeep_abi::{Handle, Value};
 
@@ -19,25 +21,63 @@ use crate::{
     history,
 };
 
-/// A variable that a step's closure captures. It goes into the trail if it is data; method lookup chooses.
+/// A variable that a step's closure captures. It counts if it is data, or shares some; method lookup chooses.
 pub struct Capture<'a, T: ?Sized>(pub &'a T);
 
 pub trait TraceCapture {
-    fn trace(&self) {}
+    fn add_to(&self, _trail: &mut Trail) {}
+
+    fn trace(&self) {
+        history::trace(|trail| self.add_to(trail));
+    }
 }
 
 impl<T: ?Sized> TraceCapture for Capture<'_, T> {}
 
-impl<T: Serialize + ?Sized> TraceCapture for &Capture<'_, T> {
-    fn trace(&self) {
-        history::trace(|trail| cbor::with_encoded(Form::Exact, self.0, |value| _ = trail.value(value)));
+impl<T: Serialize + ?Sized> TraceCapture for &Capture<'_, Arc<T>> {
+    fn add_to(&self, trail: &mut Trail) {
+        TraceCapture::add_to(&&&Capture(&**self.0), trail);
+    }
+}
+
+impl<T: Serialize + ?Sized> TraceCapture for &&Capture<'_, T> {
+    fn add_to(&self, trail: &mut Trail) {
+        cbor::with_encoded(Form::Exact, self.0, |value| _ = trail.value(value));
+    }
+}
+
+/// Lasts as long as a step's closure runs, and traps if that changes what it captures, as it can an atomic or a `Mutex`.
+/// The replay would not see the change.
+pub struct Unchanged<F: Fn(&mut Trail)> {
+    add_captures: F,
+    before: u64,
+}
+
+impl<F: Fn(&mut Trail)> Unchanged<F> {
+    pub fn new(add_captures: F) -> Self {
+        Self { before: Self::digest(&add_captures), add_captures }
+    }
+
+    fn digest(add_captures: &F) -> u64 {
+        let mut trail = Trail::EMPTY;
+        add_captures(&mut trail);
+        trail.digest
+    }
+}
+
+impl<F: Fn(&mut Trail)> Drop for Unchanged<F> {
+    fn drop(&mut self) {
+        assert!(
+            std::thread::panicking() || Self::digest(&self.add_captures) == self.before,
+            "a `read` or `update` closure changed a variable of its method; return what the method needs"
+        );
     }
 }
 
 /// Most cranks have no more handles than this.
 const FIRST_HANDLES: usize = 16;
 
-pub(crate) struct Trail {
+pub struct Trail {
     digest: u64,
     /// By handle. 0 for one that has not come to the call.
     first_places: [u32; FIRST_HANDLES],

@@ -29,8 +29,11 @@ pub trait Vat: Object {
     /// Places that may change beyond what older code can read although calls are open on it, since they never read
     /// them. A call that does read one traps, and is kept for [`Vat::cancel`].
     const DESPITE_OPEN_CALLS: &'static [&'static str] = &[];
+    /// Code built with SDK 0.3 or earlier did not save its types, so an upgrade from it is refused unless this says that
+    /// each type that it stored is unchanged, or has only had a change that the manual allows.
+    const TYPES_UNCHANGED_SINCE_SDK_3: bool = false;
 
-    /// Makes the root. `args` are those of the deploy.
+    /// Makes the root. `args` are those of the deploy, which fails if any is not taken.
     fn start(args: Args<'_>) -> Result<Ref<Self>>;
 
     /// The first crank on new code. If it fails, the vat keeps its old code and nothing has changed.
@@ -97,6 +100,15 @@ impl<'a> Call<'a> {
     #[inline(always)]
     pub fn args(&self) -> Result<Args<'a>> {
         Args::read(self.head.args, self.is_message())
+    }
+
+    /// The arguments of an `async` method. Its history begins first, since reading them may use the SDK.
+    pub fn begin(&self) -> Result<Args<'a>> {
+        crank::with(|crank| {
+            crank.recording.set(true);
+            crank.history.borrow_mut().begin(&self.head);
+        });
+        self.args()
     }
 
     fn record(&self) -> Value<'a> {
@@ -174,16 +186,8 @@ pub fn reply<T: Serialize>(value: &T) -> Flow {
     Flow::Returned(cbor::encode(value))
 }
 
-fn begin_recording(head: &Head<'_>) {
-    crank::with(|crank| {
-        crank.recording.set(true);
-        crank.history.borrow_mut().begin(head);
-    });
-}
-
 /// Runs an `async` method up to its first wait that is not in the history.
-pub fn drive<T: Serialize>(call: &Call<'_>, method: impl Future<Output = Result<T>>) -> Result<Flow> {
-    begin_recording(&call.head);
+pub fn drive<T: Serialize>(method: impl Future<Output = Result<T>>) -> Result<Flow> {
     let polled = pin!(method).poll(&mut Context::from_waker(Waker::noop()));
     crank::with(|crank| crank.recording.set(false));
     match polled {
@@ -265,14 +269,14 @@ fn hook<V: Vat>(delivery: Delivery<'_>) -> Result<ValueBuf> {
     match delivery {
         Delivery::Call { .. } | Delivery::Resume { .. } => unreachable!("these go to methods"),
         Delivery::Start { args } => {
-            let root = Args::new(args).and_then(V::start)?;
-            schema::adopt(root).map(|()| ValueBuf::reference(root.handle()))
+            let root = Args::for_hook(args, V::start)?;
+            schema::adopt(root, false).map(|()| ValueBuf::reference(root.handle()))
         }
         Delivery::Upgrade { root, args } => {
             let root = Ref::<V>::from_handle(root);
             assert!(root.is_own(), "the vat's root is not a `{}`; is this the right module?", V::NAME);
-            schema::adopt(root)?;
-            Args::new(args).and_then(|args| V::upgrade(root, args)).map(null)
+            schema::adopt(root, true)?;
+            Args::for_hook(args, |args| V::upgrade(root, args)).map(null)
         }
         Delivery::SendFailed { root, label, method, error } => {
             let failure = SendFailure { label, method: method.to_owned(), error: error.into() };

@@ -111,7 +111,10 @@ fn poll_wait(&Asked { promises, until, limit }: &Asked<'_>) -> Poll<usize> {
         Limit::At(deadline) => Some(deadline),
         Limit::After(span) => Some(clock::end_of(span).into()),
     };
-    history::with(|history| history.stop(Stop::Wait { promises: promises.to_vec(), until, deadline }));
+    history::with(|history| {
+        history.tables.assert_none();
+        history.stop(Stop::Wait { promises: promises.to_vec(), until, deadline });
+    });
     Poll::Pending
 }
 

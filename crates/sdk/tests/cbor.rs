@@ -128,3 +128,12 @@ fn numbers_and_lengths_are_written_in_their_shortest_form() {
         assert_eq!(encode(&value).body, theirs, "{number}");
     }
 }
+
+#[test]
+fn any_integer_is_read_as_a_float_and_a_wide_one_as_a_quoted_key() {
+    assert_eq!(plain(&encode(&10_u64.pow(19)).body), Ok(1e19));
+    assert_eq!(plain(&encode(&[10_i128.pow(20), -10_i128.pow(20), -1]).body), Ok([1e20, -1e20, -1.0]));
+    let quoted = |key: i128| encode(&BTreeMap::from([(key.to_string(), ())])).body;
+    assert_eq!(plain(&quoted(1 << 100)), Ok(BTreeMap::from([(1_u128 << 100, ())])));
+    assert_eq!(plain(&quoted(i128::MIN)), Ok(BTreeMap::from([(i128::MIN, ())])));
+}

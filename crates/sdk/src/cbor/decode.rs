@@ -191,8 +191,11 @@ impl<'de> Decoder<'de> {
             let top = if half & 0x7c00 == 0x7c00 { 0x7f80_0000 } else { 0 };
             let single = f32::from_bits((half & 0x8000) << 16 | top | (half & 0x7fff) << 13);
             Ok((single * f32::from_bits((127 + 112) << 23)).into())
-        } else if self.major() <= NEGATIVE {
-            Ok(self.signed()? as f64)
+        } else if self.major() <= NEGATIVE
+            || matches!(self.rest.first(), Some(&(BIG_UNSIGNED | BIG_NEGATIVE)))
+        {
+            let (negative, magnitude) = self.big()?;
+            Ok(if negative { -(magnitude.saturating_add(1) as f64) } else { magnitude as f64 })
         } else {
             Err(self.expected("a number"))
         }
@@ -307,6 +310,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_u128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        if self.major() == TEXT {
+            return visitor.visit_u128(self.integer_key("an integer of 0 or more")?);
+        }
         match self.big()? {
             (false, value) => visitor.visit_u128(value),
             (true, _) => Err(out_of_range()),
@@ -314,6 +320,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_i128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        if self.major() == TEXT {
+            return visitor.visit_i128(self.integer_key("an integer")?);
+        }
         let (negative, magnitude) = self.big()?;
         let magnitude = i128::try_from(magnitude).map_err(|_| out_of_range())?;
         visitor.visit_i128(if negative { !magnitude } else { magnitude })

@@ -15,6 +15,7 @@ pub(crate) struct Encoder<'room> {
     depth: u32,
     /// Where the body ended after the latest reference.
     after_reference: usize,
+    has_promise: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,13 +51,19 @@ impl<'room> Encoder<'room> {
 
     #[inline(always)]
     fn onto(to: Draft<'room>, form: Form) -> Self {
-        Self { to, form, depth: 0, after_reference: 0 }
+        Self { to, form, depth: 0, after_reference: 0, has_promise: false }
     }
 
     /// Panics if the value cannot be written.
     #[inline]
     pub(crate) fn write<T: Serialize + ?Sized>(&mut self, value: &T) {
         value.serialize(self).unwrap_or_else(|error| unwritable(error));
+    }
+
+    /// Writes as much of the value as can be written.
+    #[inline(never)]
+    pub(crate) fn write_leniently<T: Serialize + ?Sized>(&mut self, value: &T) {
+        _ = value.serialize(self);
     }
 
     #[inline(always)]
@@ -159,6 +166,16 @@ impl<'room> Encoder<'room> {
             None => self.raw(&[major | UNSTATED_LENGTH]),
         }
         Ok(Items { encoder: self, needs_break: len.is_none(), absent: None, outer_depth, key_at: 0 })
+    }
+
+    /// Ends a wrapper that has no form of its own. The kernel follows a result that is just a promise, byte for byte,
+    /// so a wrapped one has its place written the long way.
+    #[inline(always)]
+    fn end_wrapper(&mut self) {
+        if self.has_promise && self.form == Form::Plain && *self.to.body == *REF_BODY {
+            self.to.body[REF_PREFIX.len()] = UNSIGNED | 24;
+            self.to.body.push(0);
+        }
     }
 
     #[cold]
@@ -276,6 +293,7 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
         if self.form != Form::Plain && matches!(self.to.body.get(start), Some(&(NULL | SOME))) {
             self.mark_some(start);
         }
+        self.end_wrapper();
         Ok(())
     }
 
@@ -293,6 +311,7 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
     #[inline(always)]
     fn serialize_unit_variant(self, name: &str, number: u32, variant: &str) -> Result<(), Error> {
         if name == REF_STRUCT {
+            self.has_promise |= variant == "Promise";
             self.place(Handle(number))
         } else {
             self.name(variant)
@@ -302,7 +321,9 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
 
     #[inline(always)]
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: &str, value: &T) -> Result<(), Error> {
-        value.serialize(self)
+        value.serialize(&mut *self)?;
+        self.end_wrapper();
+        Ok(())
     }
 
     #[inline(always)]

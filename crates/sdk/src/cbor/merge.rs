@@ -4,6 +4,8 @@
 //! unknown field stays with its struct's place: a field, a map key, or a list item that can be told for certain.
 //! The merge never guesses. What it cannot place, it reports in [`Moves`].
 
+use std::collections::{BTreeMap, VecDeque};
+
 use super::*;
 
 /// What a call has done on old code, as hashes of field names. Deleting a struct that has new fields is in order,
@@ -57,9 +59,10 @@ impl Moves {
         tree.children().iter().for_each(|child| self.note_written(child));
     }
 
-    /// Finds the unknown fields of `whole` that were not kept. An absent field reads as `None`, so a `null` is no loss.
+    /// Finds the unknown fields of `whole` that were not kept.
     fn note_removed(&mut self, whole: &Tree<'_>) {
-        let is_lost = |tree: &Tree<'_>| matches!(tree, Tree::Unknown(value, kept) if !kept.get() && **value != Tree::Atom(&[NULL]));
+        let is_lost =
+            |tree: &Tree<'_>| matches!(tree, Tree::Unknown(_, kept) if !kept.get() && tree.has_new_data());
         if whole.children().iter().any(is_lost) {
             let mut known =
                 whole.children().chunks_exact(2).filter(|entry| !entry[1].is_unknown()).peekable();
@@ -72,7 +75,7 @@ impl Moves {
     }
 }
 
-#[derive(PartialEq)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Tree<'a> {
     Atom(&'a [u8]),
     Reference(Handle),
@@ -100,6 +103,14 @@ impl<'a> Tree<'a> {
 
     fn has_unknown(&self) -> bool {
         self.is_unknown() || self.children().iter().any(Self::has_unknown)
+    }
+
+    /// An absent field reads as `None`, so a `null` is no loss.
+    fn has_new_data(&self) -> bool {
+        match self {
+            Self::Unknown(value, _) => **value != Self::Atom(&[NULL]),
+            _ => self.children().iter().any(Self::has_new_data),
+        }
     }
 
     fn unmark(&mut self) {
@@ -180,21 +191,38 @@ impl<'t, 'a> Finder<'t, 'a> {
 }
 
 /// For each item of `changed`, its place in `known`. An item that is unchanged is found wherever it has moved. One
-/// that has changed is found only if it is the one change to the list.
-fn sources<'a>(known: &[Tree<'a>], changed: &[Tree<'a>]) -> Vec<Option<usize>> {
-    if known.len() == changed.len() && known.iter().zip(changed).filter(|(old, new)| old != new).count() <= 1
+/// that has changed is found only if it is the one change to the list. Traps if an item could be either of two that
+/// differ in `whole`.
+#[expect(clippy::mutable_key_type, reason = "only `whole` has unknown parts")]
+fn sources<'a>(whole: &[Tree<'a>], known: &[Tree<'a>], changed: &[Tree<'a>]) -> Vec<Option<usize>> {
+    let mut alike = BTreeMap::<&Tree<'a>, VecDeque<usize>>::new();
+    known.iter().enumerate().for_each(|(place, item)| alike.entry(item).or_default().push_back(place));
+    let mut differing = known.iter().zip(changed).filter(|(old, new)| old != new);
+    if known.len() == changed.len()
+        && let (Some((old, _)), None) = (differing.next(), differing.next())
+        && alike[old].len() == 1
     {
         return (0..known.len()).map(Some).collect();
     }
-    let (mut taken, mut next) = (vec![false; known.len()], 0);
-    let find = |item: &Tree<'a>| {
-        let place =
-            (next..known.len()).chain(0..next).find(|&place| !taken[place] && known[place] == *item)?;
-        (taken[place], next) = (true, place + 1);
-        Some(place)
+    // The first place of each kind of item that `changed` has.
+    let mut firsts = BTreeMap::<&Tree<'a>, usize>::new();
+    let find = |item| {
+        let places = alike.get_mut(item)?;
+        let first = &whole[*firsts.entry(item).or_insert_with(|| {
+            let first = &whole[places[0]];
+            let is_same =
+                |other: &Tree<'a>| other == first || !(other.has_new_data() || first.has_new_data());
+            assert!(places.iter().all(|&other| is_same(&whole[other])), "{CANNOT_PLACE}");
+            places[0]
+        })];
+        // If there are more than before, any of them may be the new one.
+        assert!(!places.is_empty() || !first.has_new_data(), "{CANNOT_PLACE}");
+        places.pop_front()
     };
     changed.iter().map(find).collect()
 }
+
+const CANNOT_PLACE: &str = "this old code cannot tell where a record's new fields belong; cancel the call";
 
 struct Writer<'m> {
     encoder: Encoder<'static>,
@@ -236,7 +264,7 @@ impl Writer<'_> {
                 if whole.iter().any(Tree::has_unknown) =>
             {
                 self.encoder.head(LIST, changed.len() as u64);
-                for (item, source) in changed.iter().zip(sources(known, changed)) {
+                for (item, source) in changed.iter().zip(sources(whole, known, changed)) {
                     match source {
                         Some(source) => self.merge(&whole[source], &known[source], item),
                         None => self.add(item),
@@ -284,10 +312,7 @@ impl Original {
     pub fn merge(&self, changed: Value<'_>, moves: &mut Moves) -> ValueBuf {
         let mut whole = Tree::of(self.whole.as_value(), &self.skipped);
         let [known, changed] = [self.known.as_value(), changed].map(|value| Tree::of(value, &[]));
-        assert!(
-            whole.align(&known) || known == changed || !whole.has_unknown(),
-            "this old code cannot tell where a record's new fields belong; cancel the call"
-        );
+        assert!(whole.align(&known) || known == changed || !whole.has_unknown(), "{CANNOT_PLACE}");
         let mut writer = Writer { encoder: Encoder::new(Form::Plain), moves };
         writer.merge(if whole.has_unknown() { &whole } else { &known }, &known, &changed);
         writer.moves.note_removed(&whole);

@@ -234,17 +234,22 @@ const COMPACT_STRUCT: &str = "$compact";
 /// The encoder and decoder know this name, and take a short cut.
 const REF_STRUCT: &str = REF_KEY;
 
+/// `kind` is the name of the reference's type.
 #[inline(always)]
-pub(crate) fn write_reference<S: Serializer>(handle: Handle, to: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn write_reference<S: Serializer>(
+    handle: Handle,
+    kind: &'static str,
+    to: S,
+) -> Result<S::Ok, S::Error> {
     /// The encoder takes the variant's number for a handle, and writes its place in the table.
-    struct Place(Handle);
+    struct Place(Handle, &'static str);
     impl Serialize for Place {
         #[inline(always)]
         fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-            to.serialize_unit_variant(REF_STRUCT, self.0.0, "")
+            to.serialize_unit_variant(REF_STRUCT, self.0.0, self.1)
         }
     }
-    to.serialize_newtype_variant(REF_STRUCT, 0, REF_KEY, &Place(handle))
+    to.serialize_newtype_variant(REF_STRUCT, 0, REF_KEY, &Place(handle, kind))
 }
 
 #[inline(always)]

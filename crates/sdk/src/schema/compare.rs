@@ -1,6 +1,10 @@
 //! Whether one code can read all that another may store.
 
-use super::places::{Place, Role};
+use super::{
+    is_within,
+    places::{Place, Role},
+    shape::SET,
+};
 
 const COMPACT: &str = "a compact struct of";
 
@@ -50,13 +54,13 @@ fn integer(kind: &str) -> Option<(u32, bool)> {
 }
 
 /// A compact struct reads the ordinary form, and a compact one whose fields are its own first ones, if the others
-/// have defaults. Its kind lists its fields, with a `?` after each that has one.
+/// have defaults. Its kind lists its fields, with a `?` after each that has one, which older records may lack.
 fn compact_can_read(read: &str, written: &str) -> bool {
     let Some(read) = read.strip_prefix(COMPACT) else { return false };
     let Some(written) = written.strip_prefix(COMPACT) else { return written.starts_with("a struct") };
     let mut read = read.split(' ');
     written.split(' ').all(|written| {
-        read.next().is_some_and(|read| read.trim_end_matches('?') == written.trim_end_matches('?'))
+        read.next().is_some_and(|read| read == written || read.strip_suffix('?') == Some(written))
     }) && read.all(|added| added.ends_with('?'))
 }
 
@@ -68,12 +72,18 @@ fn can_read(reader: &Place, writer: &Place) -> bool {
     };
     let is_struct = |kind: &str| kind.starts_with("a struct");
     // `null` would be read as `None`.
+    let may_be_null = matches!(written, "null" | "Any") || writer.is_untagged();
     let options_agree =
-        reader.options == writer.options || (reader.options, writer.options) == (1, 0) && written != "null";
+        reader.options == writer.options || (reader.options, writer.options) == (1, 0) && !may_be_null;
+    let meanings_agree = match (reader.meaning.as_deref(), writer.meaning.as_deref()) {
+        (Some(read), Some(written)) => read == written || (read, written) == ("", SET),
+        _ => true,
+    };
     read.is_empty()
         || written.is_empty()
         || read == "Any"
         || options_agree
+            && meanings_agree
             && (read == written
                 || is_struct(read) && is_struct(written)
                 || compact_can_read(read, written)
@@ -82,7 +92,9 @@ fn can_read(reader: &Place, writer: &Place) -> bool {
 
 fn describe(place: &Place) -> String {
     let around = |text: &str| text.repeat(place.options.into());
-    [around("Option<"), place.kind.clone(), around(">")].concat()
+    let meaning =
+        place.meaning.iter().filter(|it| !it.is_empty()).map(|it| [" (", it, ")"].concat()).collect();
+    [around("Option<"), place.kind.clone(), around(">"), meaning].concat()
 }
 
 /// What `reader` could not read of what `writer` has. `is_there` says whether a field is in all of its records.
@@ -135,4 +147,60 @@ pub(super) fn dropped(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
         Some((place.path.clone(), what.to_owned()))
     };
     old.places().filter(|place| new.reaches(place)).filter_map(complain).collect()
+}
+
+/// Each field that `writer` stores under a name that `reader` does not know for it. It would read as empty.
+pub(super) fn misnamed(reader: &Index<'_>, writer: &Index<'_>) -> Vec<Complaint> {
+    let complain = |written: &Place| {
+        let known = written.names.iter().filter_map(|name| reader.get(&[written.parent(), name].join(".")));
+        // The schema of SDK 0.3 does not say which names belong together.
+        let knows = |known: &&Place| match &known.names[..] {
+            [] => reader.get(&written.path).is_some(),
+            names => names.iter().any(|name| name == written.name()),
+        };
+        let what = format!("is a field that it would not find as `{}`", written.name());
+        known
+            .filter(|known| !knows(known))
+            .map(|known| (known.path.clone(), what.clone()))
+            .collect::<Vec<_>>()
+    };
+    writer.places().filter(|place| place.names.len() > 1).flat_map(complain).collect()
+}
+
+/// Each variant of the enum at `at`, with all that is in it. A schema lists a place's parts in order, just before it.
+fn variants(places: &[Place], at: usize) -> Vec<&[Place]> {
+    let path = &places[at].path;
+    let start =
+        places[..at].iter().rposition(|place| !is_within(&place.path, path)).map_or(0, |before| before + 1);
+    places[start..at].split_inclusive(|place| place.parent() == path).collect()
+}
+
+/// Each untagged enum in which a stored value might now fit an earlier variant than its own.
+pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
+    fn form(place: &Place) -> (&str, &str, u8, bool) {
+        (&place.path, &place.kind, place.options, place.is_required)
+    }
+    let complain = |(at, place): (usize, &Place)| {
+        let now = variants(new, new.iter().position(|new| new.path == place.path && new.is_untagged())?);
+        let before = variants(old, at);
+        let (last, others) = before.split_last()?;
+        let name = |variant: &[Place]| variant.last().map(|place| place.path.clone());
+        let is_kept = others.iter().zip(&now).all(|(old, new)| old.iter().map(form).eq(new.iter().map(form)))
+            && now.get(others.len()).is_none_or(|new| name(new) == name(last));
+        let what =
+            "is read by the order of its variants, of which only the last may change or be followed by more";
+        (!is_kept).then(|| (place.path.clone(), what.to_owned()))
+    };
+    old.iter()
+        .enumerate()
+        .filter(|(_, place)| place.is_untagged() && !place.is_retired)
+        .filter_map(complain)
+        .collect()
+}
+
+/// Each place that no value can be read from.
+pub(super) fn never_readable(places: &[Place]) -> Vec<Complaint> {
+    let what = "which serde cannot read within a tagged, untagged or flattened type";
+    let wide = places.iter().filter(|place| place.is_copied && matches!(&*place.kind, "u128" | "i128"));
+    wide.map(|place| (place.path.clone(), format!("is {}, {what}", place.kind))).collect()
 }

@@ -1,8 +1,8 @@
 //! The check that an upgrade strands nothing: no stored record, and no call that is still open on older code.
 //!
 //! Each deploy and upgrade saves its schema in a hidden map of the root, for the next upgrade to compare. Records are
-//! migrated only as they are read, so the saved schema also keeps the places that earlier code had. Reading is
-//! transitive, so it is enough for each code to be compared with the last.
+//! migrated only as they are read, so the saved schema also keeps the places that earlier code had. A call may
+//! outlast many upgrades, so for as long as any is open, the oldest form of each place is saved too.
 
 mod compare;
 mod names;
@@ -12,13 +12,15 @@ mod shape;
 use compare::{Complaint, Index};
 use places::Place;
 pub use shape::{DescribeHeld, Described, Held, Part, Shape, Type, Usage};
-use vatkeep_abi::{Handle, Key, MapId, Value, ValueBuf};
+use vatkeep_abi::{Handle, Key, MapId, Value};
 
-use crate::{Ref, Result, Vat, bail, crank};
+use crate::{Ref, Result, Vat, bail, crank, ensure};
 
 /// The hash of the empty name, which no map of a vat's own can have.
 const HIDDEN_MAP: u32 = 0x811c_9dc5;
 const SCHEMA: Key<'static> = Key { object: None, bytes: b"schema" };
+/// The schemas of the codes that calls may be open on, as one.
+const EARLIER: Key<'static> = Key { object: None, bytes: b"earlier" };
 /// See [`names`].
 const NAMES: Key<'static> = Key { object: None, bytes: &[] };
 
@@ -32,45 +34,56 @@ struct Excused {
     stored: &'static [&'static str],
     dropped: &'static [&'static str],
     open_calls: &'static [&'static str],
+    unsaved_types: bool,
 }
 
 fn is_among(path: &str, places: &[&str]) -> bool {
     places.iter().any(|outer| is_within(path, outer))
 }
 
-fn check(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
-    let first = |complaints: Vec<Complaint>, also: &[&str]| {
-        complaints.into_iter().find(|(path, _)| !is_among(path, excused.stored) && !is_among(path, also))
-    };
+fn first(complaints: &[Complaint], excused: Excused, also: &[&str]) -> Option<Complaint> {
+    complaints.iter().find(|(path, _)| !is_among(path, excused.stored) && !is_among(path, also)).cloned()
+}
+
+fn check_records(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
     let (stored, old_code) = (Index::of(old, |_| true), Index::of(old, |place| !place.is_retired));
-    let (new_code, written) = (Index::of(new, |_| true), Index::of(new, |place| place.is_written));
+    let new_code = Index::of(new, |_| true);
     let was_required = |required: &Place, stored: &Place| {
         stored.is_required && stored.names.iter().all(|name| required.names.contains(name))
     };
-    if let Some((path, what)) = first(compare::unreadable(&new_code, &stored, was_required), &[]) {
+    let mut unreadable = compare::unreadable(&new_code, &stored, was_required);
+    unreadable.extend(compare::reordered(old, new));
+    if let Some((path, what)) = first(&unreadable, excused, &[]) {
         bail!(
             "the new code cannot read what may be stored: `{path}` {what}. Make a new field an Option or give it \
              #[serde(default)]; for any other change, give the object or map value a `version` and a `from`. If no \
              record can be affected, list the place in `Vat::UNCHECKED`"
         );
     }
-    if let Some((path, what)) = first(compare::dropped(&old_code, &new_code), excused.dropped) {
+    if let Some((path, what)) = first(&compare::dropped(&old_code, &new_code), excused, excused.dropped) {
         bail!(
             "the new code {what} `{path}`. If that is a rename, keep the old name with #[serde(rename)], #[map(name)] \
              or #[object(name)]; if its data is to be lost, list the place in `Vat::DROPPED`"
         );
     }
-    let stranded = compare::unreadable(&old_code, &written, |_, written| !written.may_be_skipped);
-    if let Some((path, what)) = first(stranded, excused.open_calls)
-        && crank::host(|host| host.has_open_calls())
-    {
+    Ok(())
+}
+
+/// Checks calls that are open on `old`. Returns its places, but for those that the author has now passed over.
+fn check_calls(old: &[Place], new: &[Place], excused: Excused) -> Result<Vec<Place>> {
+    let (old_code, written) =
+        (Index::of(old, |place| !place.is_retired), Index::of(new, |place| place.is_written));
+    let mut stranded = compare::unreadable(&old_code, &written, |_, written| !written.may_be_skipped);
+    stranded.extend(compare::misnamed(&old_code, &written));
+    if let Some((path, what)) = first(&stranded, excused, excused.open_calls) {
         bail!(
             "calls are open on the old code, which cannot read what the new code stores: `{path}` {what}. Upgrade \
              once they have finished. If they never read that place, or you will cancel them, list it in \
              `Vat::DESPITE_OPEN_CALLS`"
         );
     }
-    Ok(())
+    let is_kept = |place: &&Place| !place.is_retired && !stranded.iter().any(|(path, _)| *path == place.path);
+    Ok(old.iter().filter(is_kept).cloned().collect())
 }
 
 /// What `old` has and `new` lacks.
@@ -87,31 +100,68 @@ fn retired(old: &[Place], new: &[Place], excused: Excused) -> Vec<Place> {
     gone.map(retire).collect()
 }
 
-fn check_and_save(root: Handle, excused: Excused) -> Result<()> {
+fn check_and_save(root: Handle, is_upgrade: bool, excused: Excused) -> Result<()> {
     let map = MapId { owner: root, number: HIDDEN_MAP };
-    let saved = |key| crank::host(|host| Ok(host.map_get(map, key)?.map(Value::to_buf)));
+    let saved = |key| crank::host(|host| Ok(host.map_get(map, key)?.map(|value| value.body.to_vec())));
+    let save = |key, places: &[Place]| {
+        let body = places::write(places);
+        crank::host(|host| {
+            host.map_set(map, key, (!body.is_empty()).then_some(Value { body: &body, refs: &[] }))
+        });
+    };
     let mut new = places::of_classes(crank::with(|crank| crank.classes.get()));
-    if let Some(ValueBuf { body, .. }) = saved(NAMES) {
-        let old = names::read(vatkeep_guest::text(&body).unwrap_or_default());
-        check(&old, &names::cut_down(&new, &old), excused)?;
-        crank::host(|host| host.map_set(map, NAMES, None));
+    if let Some((path, what)) = first(&compare::never_readable(&new), excused, &[]) {
+        bail!("`{path}` {what}");
     }
-    if let Some(old) = saved(SCHEMA) {
-        let old = places::read(&old.body);
-        check(&old, &new, excused)?;
-        new.extend(retired(&old, &new, excused));
+    if !is_upgrade {
+        save(SCHEMA, &new);
+        return Ok(());
     }
-    crank::host(|host| host.map_set(map, SCHEMA, Some(Value { body: &places::write(&new), refs: &[] })));
+    let (names, schema) = (saved(NAMES), saved(SCHEMA));
+    ensure!(
+        names.is_none() && schema.is_some() || excused.unsaved_types,
+        "the old code was built with SDK 0.3 or earlier, and did not save its types. Once you have checked that the \
+         new code reads all that it stored, set `Vat::TYPES_UNCHANGED_SINCE_SDK_3`"
+    );
+    let has_calls = crank::host(|host| host.has_open_calls());
+    if let Some(names) = names {
+        let old = names::read(vatkeep_guest::text(&names).unwrap_or_default());
+        let new = names::cut_down(&new, &old);
+        check_records(&old, &new, excused)?;
+        if has_calls {
+            check_calls(&old, &new, excused)?;
+        }
+        save(NAMES, &[]);
+    }
+    let old = places::read(&schema.unwrap_or_default());
+    check_records(&old, &new, excused)?;
+    let mut earlier = Vec::new();
+    if has_calls {
+        earlier = check_calls(&old, &new, excused)?;
+        if let Some(oldest) = saved(EARLIER) {
+            earlier = check_calls(&places::read(&oldest), &new, excused)?;
+        }
+        // What the new code only reads, such as an alias, has not been checked against older code.
+        let index = Index::of(&earlier, |_| true);
+        let added = new.iter().filter(|place| place.is_written && index.get(&place.path).is_none());
+        earlier.extend(added.cloned().collect::<Vec<_>>());
+    }
+    save(EARLIER, &earlier);
+    new.extend(retired(&old, &new, excused));
+    save(SCHEMA, &new);
     Ok(())
 }
 
 /// Saves this code's schema, unless it would strand something. A schema cannot tell everything, so this also reads the
 /// root and a sample of each of its maps, and traps if it cannot.
-pub(crate) fn adopt<V: Vat>(root: Ref<V>) -> Result<()> {
-    check_and_save(
-        root.handle(),
-        Excused { stored: V::UNCHECKED, dropped: V::DROPPED, open_calls: V::DESPITE_OPEN_CALLS },
-    )?;
+pub(crate) fn adopt<V: Vat>(root: Ref<V>, is_upgrade: bool) -> Result<()> {
+    let excused = Excused {
+        stored: V::UNCHECKED,
+        dropped: V::DROPPED,
+        open_calls: V::DESPITE_OPEN_CALLS,
+        unsaved_types: V::TYPES_UNCHANGED_SINCE_SDK_3,
+    };
+    check_and_save(root.handle(), is_upgrade, excused)?;
     root.read(|root| {
         root.sample_maps(|map| {
             let path = [V::NAME, ".maps.", map].concat();

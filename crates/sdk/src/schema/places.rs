@@ -27,6 +27,10 @@ pub(super) struct Place {
     pub role: Role,
     /// What is stored here, or for a map, its key. It is empty if that is not known.
     pub kind: String,
+    /// What tells it from others of its kind, such as being a set. SDK 0.4 did not say.
+    pub meaning: Option<String>,
+    /// Serde reads it from a copy, as it does all within a tagged, untagged or flattened type. This is not stored.
+    pub is_copied: bool,
     /// How many `Option`s are around it.
     pub options: u8,
     /// A field's names, this one among them.
@@ -56,6 +60,18 @@ impl Place {
         &self.path[..self.parent_bytes]
     }
 
+    /// Whether it is an enum whose variants are tried in turn.
+    pub fn is_untagged(&self) -> bool {
+        self.kind == "an untagged enum"
+            || self.meaning.as_ref().is_some_and(|it| it.contains("partly untagged"))
+    }
+
+    /// Whether serde copies what is in it before reading that.
+    fn copies(&self) -> bool {
+        let has_tag_inside = self.kind.starts_with("an enum tagged by") && !self.kind.contains("` beside `");
+        self.is_copied || has_tag_inside || self.is_untagged()
+    }
+
     pub fn name(&self) -> &str {
         let rest = &self.path[self.parent_bytes..];
         rest.strip_prefix('.').unwrap_or(rest)
@@ -67,13 +83,17 @@ const ROLES: [Role; 6] = [Role::Class, Role::Map, Role::Version, Role::Field, Ro
 const END_OF_PLACE: u8 = 0x1e;
 const END_OF_TEXT: u8 = 0x1f;
 
-/// Each place is its parent, the rest of its path, its kind, some digits, and its names. Later SDKs may add digits.
+/// Each place is its parent, the rest of its path, its kind, some digits with any `=` and meaning, and its names.
 pub(super) fn write(places: &[Place]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for place in places {
         let Place { options, is_required, is_written, may_be_skipped, is_retired, .. } = *place;
         let [a, b, c, d] = [is_required, is_written, may_be_skipped, is_retired].map(u8::from);
-        let digits = [place.role as u8, options, a, b, c, d].map(|number| b'0' + number);
+        let mut digits = [place.role as u8, options, a, b, c, d].map(|number| b'0' + number).to_vec();
+        if let Some(meaning) = &place.meaning {
+            digits.push(b'=');
+            digits.extend_from_slice(meaning.as_bytes());
+        }
         let (parent, rest) = place.path.as_bytes().split_at(place.parent_bytes);
         let names = place.names.iter().map(String::as_bytes);
         for text in [parent, rest, place.kind.as_bytes(), &digits].into_iter().chain(names) {
@@ -90,12 +110,15 @@ pub(super) fn read(bytes: &[u8]) -> Vec<Place> {
     let read_place = |line: &[u8]| {
         let mut texts = line.split(|byte| *byte == END_OF_TEXT).filter_map(vatkeep_guest::text);
         let (parent, rest, kind) = (texts.next()?, texts.next()?, texts.next()?);
-        let [role, options, a, b, c, d] = texts.next()?.as_bytes().first_chunk()?.map(|digit| digit - b'0');
+        let digits = texts.next()?;
+        let [role, options, a, b, c, d] = digits.as_bytes().first_chunk()?.map(|digit| digit - b'0');
         Some(Place {
             path: [parent, rest].concat(),
             parent_bytes: parent.len(),
             role: *ROLES.get(usize::from(role))?,
             kind: kind.to_owned(),
+            meaning: digits.split_once('=').map(|(_, meaning)| meaning.to_owned()),
+            is_copied: false,
             options,
             names: texts.map(str::to_owned).collect(),
             is_required: a == 1,
@@ -124,10 +147,10 @@ pub(super) fn of_classes(classes: &[Class]) -> Vec<Place> {
             let mut map = Place::new(&maps, name, Role::Map);
             match of() {
                 Shape::Map(key, value) => {
-                    map.kind = key_kind(key);
+                    (map.kind, map.meaning) = key_kind(key);
                     lister.add_versions(&map.path, value);
                 }
-                _ => map.kind = key_kind(*of),
+                _ => (map.kind, map.meaning) = key_kind(*of),
             }
             lister.places.push(map);
         }
@@ -137,12 +160,14 @@ pub(super) fn of_classes(classes: &[Class]) -> Vec<Place> {
     lister.places
 }
 
-/// A key's whole shape as one text, since no part of it may change.
-fn key_kind(key: Type) -> String {
+/// A key's whole shape and meaning, each as one text, since no part of it may change.
+fn key_kind(key: Type) -> (String, Option<String>) {
     let mut lister = Lister::default();
     lister.add(Place::default(), key);
-    let kinds = lister.places.iter().filter(|place| !place.kind.starts_with(TUPLE));
-    kinds.map(|place| place.kind.as_str()).collect::<Vec<_>>().join(", ")
+    let parts = lister.places.iter().filter(|place| !place.kind.starts_with(TUPLE));
+    let kind = parts.clone().map(|place| place.kind.as_str()).collect::<Vec<_>>().join(", ");
+    let meanings: Vec<_> = parts.map(|place| place.meaning.as_deref().unwrap_or_default()).collect();
+    (kind, Some(meanings.join(", ").trim_end_matches([',', ' ']).to_owned()))
 }
 
 /// `a::b::C<d::E>` as `C<E>`, so that a type may move.
@@ -175,19 +200,35 @@ impl Lister {
         }
     }
 
-    fn add(&mut self, mut place: Place, mut of: Type) {
-        let depth = self.within.len();
+    fn add(&mut self, mut place: Place, of: Type) {
+        let (depth, mut shape, mut meanings) = (self.within.len(), of(), Vec::new());
+        let (mut is_in_newtype, mut has_version) = (false, place.role == Role::Version);
         let (kind, parts) = loop {
-            match of() {
+            // Only the outermost record of what is stored directly is migrated.
+            let is_migrated = std::mem::take(&mut has_version);
+            shape = match shape {
                 Shape::Option(inner) => {
-                    (place.options, place.is_required, of) = (place.options + 1, false, inner);
+                    place.options += 1;
+                    place.is_required &= is_in_newtype;
+                    inner()
                 }
-                Shape::Record { type_name, shape, .. } => {
+                Shape::Newtype(inner) => {
+                    is_in_newtype = true;
+                    inner()
+                }
+                Shape::Meaning(meaning, inner) => {
+                    meanings.push(meaning.to_owned());
+                    *inner
+                }
+                Shape::Record { type_name, shape, version, .. } => {
                     if let Some((_, path)) = self.within.iter().find(|(name, _)| *name == type_name) {
                         break (format!("the same as {path}"), Vec::new());
                     }
+                    if version > 1 && !is_migrated {
+                        meanings.push(format!("version {version}"));
+                    }
                     self.within.push((type_name, place.path.clone()));
-                    of = shape;
+                    shape()
                 }
                 Shape::Of(TUPLE, parts) => break (format!("{TUPLE} of {}", parts.len()), parts),
                 Shape::Of(kind, parts) => break (kind.to_owned(), parts),
@@ -196,19 +237,20 @@ impl Lister {
                     break (format!("{name} ({bytes} bytes, and not a #[record])"), Vec::new());
                 }
                 Shape::Map(..) => break ("Map".to_owned(), Vec::new()),
-            }
+            };
         };
-        place.kind = kind;
-        self.add_parts(&place, &parts);
+        (place.kind, place.meaning) = (kind, Some(meanings.join(", ")));
+        self.add_parts(&place, &parts, place.copies());
         self.places.push(place);
         self.within.truncate(depth);
     }
 
-    fn add_parts(&mut self, whole: &Place, parts: &[Part]) {
+    fn add_parts(&mut self, whole: &Place, parts: &[Part], is_copied: bool) {
         for (nth, part) in parts.iter().enumerate() {
             for name in part.names {
                 let new = |name, role| Place {
                     is_written: whole.is_written && (role == Role::Item || name == part.written_as),
+                    is_copied: is_copied || matches!(part.usage, Usage::Flattened),
                     ..Place::new(&whole.path, name, role)
                 };
                 let number = nth.to_string();
@@ -220,7 +262,7 @@ impl Lister {
                         ..new(name, Role::Field)
                     },
                     Usage::Flattened if let Some(fields) = fields_of(part.of) => {
-                        self.add_parts(whole, &fields);
+                        self.add_parts(whole, &fields, true);
                         continue;
                     }
                     // Any other is checked as if it were a field.
@@ -238,7 +280,7 @@ impl Lister {
 
 fn fields_of(of: Type) -> Option<Vec<Part>> {
     match of() {
-        Shape::Record { shape, .. } => fields_of(shape),
+        Shape::Record { shape, .. } | Shape::Newtype(shape) => fields_of(shape),
         Shape::Of("a struct", fields) => Some(fields),
         _ => None,
     }

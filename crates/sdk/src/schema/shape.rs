@@ -14,6 +14,10 @@ pub enum Shape {
     /// A kind of value, and what is in it.
     Of(&'static str, Vec<Part>),
     Option(Type),
+    /// Stored as its field is. Serde requires it even if that is an `Option`.
+    Newtype(Type),
+    /// Stored as the other type is, but not to be taken for it.
+    Meaning(&'static str, Box<Shape>),
     /// A type that does not describe itself: its name and size, which is all that is known of it.
     Opaque(&'static str, usize),
     /// A [`Map`]'s key and value.
@@ -61,6 +65,10 @@ impl Shape {
         Self::Of(kind, Vec::new())
     }
 
+    pub fn meaning(self, meaning: &'static str) -> Self {
+        Self::Meaning(meaning, Box::new(self))
+    }
+
     /// A standard container, by its name in Rust.
     #[inline(never)]
     pub fn container(name: &str, of: &[Type]) -> Self {
@@ -72,6 +80,7 @@ impl Shape {
             "Map" => Self::Map(of[0], of[1]),
             "BTreeMap" => Self::Of("a map", vec![item(&["key"], 0), item(&["value"], 1)]),
             "Result" => Self::Of("an enum", vec![variant(&["Ok"], 0), variant(&["Err"], 1)]),
+            "BTreeSet" => Self::container("Vec", of).meaning(SET),
             _ => Self::Of("a list", vec![item(&[""], 0)]),
         }
     }
@@ -84,6 +93,7 @@ impl Shape {
 }
 
 pub(super) const TUPLE: &str = "a tuple";
+pub(super) const SET: &str = "a set";
 
 pub trait Described {
     fn shape() -> Shape;
@@ -129,7 +139,7 @@ described! {
     [] usize => u32::shape();
     [] isize => i32::shape();
     [] Time => u64::shape();
-    [] crate::Moment => u64::shape();
+    [] crate::Moment => u64::shape().meaning("a Moment");
     [] crate::Error => Shape::leaf("Error");
     [T] Ref<T> => Shape::leaf("Ref");
     [T] Promise<T> => Shape::leaf("Promise");
@@ -138,7 +148,7 @@ described! {
     [T: Described] Option<T> => Shape::Option(T::shape);
     [T: Described] Vec<T> => Shape::container("Vec", &[T::shape]);
     [T: Described] VecDeque<T> => Vec::<T>::shape();
-    [T: Described] BTreeSet<T> => Vec::<T>::shape();
+    [T: Described] BTreeSet<T> => Shape::container("BTreeSet", &[T::shape]);
     [T: Described, const N: usize] [T; N] => Shape::tuple(&[T::shape as Type; N]);
     [K: Described, V: Described] BTreeMap<K, V> => Shape::container("BTreeMap", &[K::shape, V::shape]);
     [T: Described, E: Described] Result<T, E> => Shape::container("Result", &[T::shape, E::shape]);

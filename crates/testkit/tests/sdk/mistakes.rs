@@ -1,5 +1,13 @@
 //! What the SDK cannot honour is never committed.
 
+use std::{
+    cell::Cell,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
 use vatkeep_sdk::prelude::*;
 use vatkeep_testkit::{Remote, World};
 
@@ -12,6 +20,8 @@ type Later = Promise<u64>;
 #[derive(Default)]
 pub struct Wallet {
     cash: u64,
+    spent: Cell<u64>,
+    notes: Vec<Mutex<u64>>,
     today: Map<u64, u64>,
     yesterday: Map<u64, u64>,
 }
@@ -25,7 +35,10 @@ impl Ticket {}
 impl Vat for Wallet {
     fn start(_: Args) -> Result<Ref<Self>> {
         let wallet = Ref::new(Self::default());
-        wallet.update(|wallet| wallet.today.insert(&1, &2));
+        wallet.update(|wallet| {
+            wallet.today.insert(&1, &2);
+            wallet.notes.push(Mutex::new(0));
+        });
         Ok(wallet)
     }
 }
@@ -36,6 +49,11 @@ impl Drop for Refund {
     fn drop(&mut self) {
         self.0.update(|wallet| wallet.cash += 60);
     }
+}
+
+/// Not in the method, whose own text is checked when it is compiled.
+fn any_payer() -> u64 {
+    *std::collections::HashSet::from([1, 2, 3]).iter().next().unwrap()
 }
 
 async fn count_and_go_on(this: Ref<Wallet>) -> u64 {
@@ -86,6 +104,22 @@ impl Wallet {
                 this.revoke();
             }
         }
+    }
+
+    pub fn spend(&self, from_note: bool) {
+        if from_note { *self.notes[0].lock().unwrap() += 1 } else { self.spent.set(60) }
+    }
+
+    pub async fn leak(this: Ref<Self>, how: String) -> u64 {
+        let (flag, shared) = (AtomicBool::new(false), Arc::new(Mutex::new(0)));
+        let payer = match how.as_str() {
+            "atomic" => this.update(|_| flag.swap(true, Relaxed)).into(),
+            "mutex" => this.read(|_| std::mem::replace(&mut *shared.lock().unwrap(), 1)),
+            "hashing" => any_payer(),
+            _ => this.read(|_| any_payer()),
+        };
+        sleep(Duration::ZERO).await;
+        payer
     }
 
     pub async fn guarded(this: Ref<Self>, by_tail: bool) -> u64 {
@@ -189,4 +223,39 @@ fn a_tail_call_never_skips_the_rest_of_a_caller() {
     for (how, result) in [("tail", 7), ("last", 7), ("returned", 7), ("no tail", 8)] {
         assert_eq!(wallet.nest(how).wait(), Ok(result), "{how}");
     }
+}
+
+#[test]
+fn an_object_that_is_lent_for_reading_cannot_be_changed() {
+    let world = World::new();
+    let wallet = wallet(&world);
+    for from_note in [false, true] {
+        assert_trapped(wallet.spend(from_note).wait(), "was changed while it was lent for reading");
+    }
+}
+
+#[test]
+fn a_closure_cannot_change_its_methods_variables() {
+    let world = World::new();
+    let wallet = wallet(&world);
+    for how in ["atomic", "mutex"] {
+        assert_trapped(wallet.leak(how).wait(), "changed a variable of its method");
+    }
+}
+
+#[test]
+fn a_hash_table_cannot_be_used_where_it_would_be_replayed() {
+    let world = World::new();
+    let wallet = wallet(&world);
+    assert_trapped(wallet.leak("hashing").wait(), "made a `HashMap` or a `HashSet`");
+    assert!((1..=3).contains(&wallet.leak("hashing within a step").wait().unwrap()));
+}
+
+#[test]
+fn arguments_that_a_hook_does_not_take_are_refused() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    let deploy = std::panic::AssertUnwindSafe(|| _ = world.deploy::<Wallet>(kernel, "wallet", run, (5,)));
+    let refusal = std::panic::catch_unwind(deploy).unwrap_err().downcast::<String>().unwrap();
+    assert!(refusal.contains("too many arguments"), "{refusal}");
 }

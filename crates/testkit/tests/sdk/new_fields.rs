@@ -34,12 +34,16 @@ macro_rules! shop {
             pub struct Shop {
                 takings: u64,
                 list: Vec<Order>,
+                /// They differ only in the new field.
+                twins: Vec<Order>,
                 tagged: Tagged,
                 open: Map<u64, Order>,
             }
 
             fn stocked() -> Shop {
-                Shop { takings: 0, list: vec![order(1), order(2)], tagged: Tagged::Order(order(3)), open: Map::new() }
+                let (list, mut twins) = (vec![order(1), order(2)], vec![order(5), order(6)]);
+                twins[1].paid = 5;
+                Shop { takings: 0, list, twins, tagged: Tagged::Order(order(3)), open: Map::new() }
             }
 
             impl Vat for Shop {
@@ -49,7 +53,7 @@ macro_rules! shop {
 
                 fn upgrade(this: Ref<Self>, _: Args) -> Result<()> {
                     this.update(|shop| {
-                        Shop { list: shop.list, tagged: shop.tagged, .. } = stocked();
+                        Shop { list: shop.list, twins: shop.twins, tagged: shop.tagged, .. } = stocked();
                         shop.open.insert(&1, &order(4));
                     });
                     Ok(())
@@ -79,6 +83,9 @@ macro_rules! shop {
                         "reverse" => self.list.reverse(),
                         "change and reverse" => self.list = vec![order(8), order(7)],
                         "change and shorten" => self.list = vec![order(8)],
+                        "remove a twin" => _ = self.twins.remove(0),
+                        "replace a twin" => self.twins = vec![order(5), order(7)],
+                        "make a twin" => self.list.insert(0, order(1)),
                         "change a tagged one" => tagged.paid = 7,
                         other => panic!("no such change as {other}"),
                     }
@@ -133,6 +140,13 @@ fn new_fields_stay_with_their_struct() {
 #[test]
 fn a_change_that_would_lose_or_misplace_new_fields_traps_and_is_kept() {
     for change in ["list an entry", "change and reverse", "change and shorten"] {
+        assert_eq!(on_old_code(&[change]), (false, UNTOUCHED.to_owned()), "{change}");
+    }
+}
+
+#[test]
+fn the_merge_does_not_guess_between_items_that_look_alike() {
+    for change in ["remove a twin", "replace a twin", "make a twin"] {
         assert_eq!(on_old_code(&[change]), (false, UNTOUCHED.to_owned()), "{change}");
     }
 }

@@ -1,6 +1,6 @@
 //! An upgrade is refused if stored records or open calls would not survive it, and otherwise they do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::{
     abi::{Delivery, End, Host, Key, MapId, Value},
@@ -30,6 +30,7 @@ macro_rules! vat_of {
             }
 
             impl Vat for Desk {
+                const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
                 $($($constant)*)?
 
                 fn start(_: Args) -> Result<Ref<Self>> {
@@ -279,7 +280,7 @@ fn the_names_that_an_older_sdk_saved_are_checked_too() {
 
 /// A root with a map of its own.
 macro_rules! shelf {
-    ($module:ident, $key:ty => $stored:ty = $value:expr) => {
+    ($module:ident, $vouched:literal, $key:ty => $stored:ty = $value:expr) => {
         mod $module {
             use super::*;
 
@@ -291,6 +292,8 @@ macro_rules! shelf {
             }
 
             impl Vat for Shelf {
+                const TYPES_UNCHANGED_SINCE_SDK_3: bool = $vouched;
+
                 fn start(_: Args) -> Result<Ref<Self>> {
                     let shelf = Ref::new(Self { things: Map::new() });
                     shelf.update(|shelf| shelf.things.insert(&<$key>::default(), &$value));
@@ -304,9 +307,10 @@ macro_rules! shelf {
     };
 }
 
-shelf!(numbers, (u64, u64) => first::Thing = first::Thing::default());
-shelf!(words, (u64, u64) => text::Thing = text::Thing::default());
-shelf!(shorter, u64 => first::Thing = first::Thing::default());
+shelf!(numbers, true, (u64, u64) => first::Thing = first::Thing::default());
+shelf!(unvouched, false, (u64, u64) => first::Thing = first::Thing::default());
+shelf!(words, true, (u64, u64) => text::Thing = text::Thing::default());
+shelf!(shorter, true, u64 => first::Thing = first::Thing::default());
 
 #[test]
 fn with_no_schema_to_go_by_the_roots_own_entries_are_tried() {
@@ -357,4 +361,98 @@ fn the_check_sees_through_generic_tagged_and_flattened_records() {
     assert_eq!(refusal(&[around::run, aliased::run], false), None);
     assert_refused(&[around::run, aliased::run], true, "One.a` is a field that it requires");
     assert_refused(&[around::run, aliased::run, unaliased::run], false, "One.z` is a field that it requires");
+}
+
+/// A record with these fields, which may be of the other items' types.
+macro_rules! vat_beside {
+    ($module:ident, { $($fields:tt)* } $(, $item:item)* $(; $($constant:tt)*)?) => {
+        vat_with!($module, [] { $($fields)* }, {}, {} $(, $item)* $(; $($constant)*)?);
+    };
+}
+
+vat_beside!(bare, {});
+vat_beside!(limit, { limit: Option<u64> });
+vat_beside!(knows_daily, { #[serde(alias = "daily")] limit: Option<u64> });
+vat_beside!(daily, { #[serde(alias = "limit")] daily: Option<u64> });
+vat_beside!(fee, { fee: u64 });
+vat_beside!(default_fee, { #[serde(default)] fee: u64 });
+vat_beside!(no_fee, {}; const DROPPED: &[&str] = &["Drawer.maps.things.v1.fee"];);
+vat_beside!(wide_fee, { fee: u128 }; const DESPITE_OPEN_CALLS: &[&str] = &["Drawer.maps.things.v1.fee"];);
+vat_beside!(still_wide_fee, { fee: u128 });
+vat_with!(one_more_state, [] {}, {}, { Lost }; const DESPITE_OPEN_CALLS: &[&str] = &["Drawer.maps.things.v1.state"];);
+vat_with!(same_states, [] {}, {}, { Lost });
+
+#[test]
+fn a_field_keeps_the_name_that_an_open_call_knows() {
+    assert_refused(&[limit::run, daily::run], true, "limit` is a field that it would not find as `daily`");
+    assert_eq!(refusal(&[limit::run, daily::run], false), None);
+    assert_eq!(refusal(&[knows_daily::run, daily::run], true), None);
+}
+
+#[test]
+fn a_call_counts_however_many_upgrades_ago_it_began() {
+    let codes: [Run; 4] = [fee::run, default_fee::run, default_fee::run, no_fee::run];
+    assert_refused(&codes, true, "fee` is a field that it requires");
+    assert_eq!(refusal(&codes, false), None);
+    assert_refused(&[limit::run, knows_daily::run, daily::run], true, "would not find as `daily`");
+    // What its author has passed over once is not held against later code.
+    assert_eq!(refusal(&[fee::run, wide_fee::run, still_wide_fee::run], true), None);
+    assert_eq!(refusal(&[bare::run, one_more_state::run, same_states::run], true), None);
+}
+
+macro_rules! vat_with_enum {
+    ($module:ident, [$($serde:tt)*] { $($variants:tt)* }) => {
+        vat_beside!($module, { entry: Option<Entry> }, #[record] #[serde($($serde)*)] pub enum Entry { $($variants)* });
+    };
+}
+
+vat_with_enum!(tagged, [tag = "type"] { Paid { sum: i64 } });
+vat_with_enum!(tagged_wide, [tag = "type"] { Paid { sum: i128 } });
+vat_with_enum!(payee, [untagged] { Short { bank: u8 }, Far { account: u8, code: u8 } });
+vat_with_enum!(payee_before, [untagged] { Short { bank: u8 }, Near { account: u8 }, Far { account: u8, code: u8 } });
+vat_with_enum!(payee_after, [untagged] { Short { bank: u8 }, Far { account: u16, code: u8 }, Near { account: u8 } });
+vat_with_enum!(payee_looser, [untagged] { Short { bank: Option<u8> }, Far { account: u8, code: u8 } });
+vat_beside!(nickname, { name: Name }, #[record] #[derive(Default)] pub struct Name(Option<String>););
+vat_beside!(gated, { #[cfg(not(test))] limit: u64 });
+vat_beside!(ungated, { #[cfg(test)] limit: u64 });
+vat_with!(compact_note, [compact] { paid: u32, #[serde(default)] tip: Option<u32> }, { size: u32 }, { Shut, Held { by: u64 } });
+
+#[test]
+fn what_serde_could_not_read_is_refused() {
+    assert_refused(&[tagged::run, tagged_wide::run], false, "Paid.sum` is i128, which serde cannot read");
+    assert_refused(&[bare::run, nickname::run], false, "name` is a field that it requires");
+    assert_refused(&[gated::run, ungated::run], false, "limit` is a field that it requires");
+    assert_refused(
+        &[compact::run, compact_note::run, compact_no_default::run],
+        false,
+        "is a compact struct of",
+    );
+}
+
+vat_beside!(list, { paid: Vec<u8>, at: Time });
+vat_beside!(set, { paid: BTreeSet<u8>, at: Time });
+vat_beside!(moment, { paid: Vec<u8>, at: Moment });
+vat_beside!(euros, { fee: Fee }, #[record] #[derive(Default)] pub struct Fee(u64););
+vat_beside!(cents, { fee: Fee }, #[record(version = 2)] #[derive(Default)] pub struct Fee(u64););
+
+#[test]
+fn what_would_be_read_as_another_value_is_refused() {
+    assert_refused(&[list::run, set::run], false, "paid` is a list, and would be read as a list (a set)");
+    assert_eq!(refusal(&[set::run, list::run], false), None);
+    assert_refused(&[list::run, moment::run], false, "at` is u64, and would be read as u64 (a Moment)");
+    assert_refused(&[euros::run, cents::run], false, "fee` is u64, and would be read as u64 (version 2)");
+    for code in [payee_before::run, payee_looser::run] {
+        assert_refused(&[payee::run, code], false, "entry` is read by the order of its variants");
+    }
+    assert_eq!(refusal(&[payee::run, payee_after::run], false), None);
+}
+
+#[test]
+fn types_that_an_older_sdk_did_not_save_need_their_authors_word() {
+    let world = World::new();
+    let (kernel, _) = desk(&world, |delivery: Delivery<'_>, host: &mut dyn Host| {
+        as_sdk_3(numbers::run, "", delivery, host)
+    });
+    let refusal = world.upgrade(kernel, "desk", unvouched::run, ()).unwrap_err().to_string();
+    assert!(refusal.contains("Vat::TYPES_UNCHANGED_SINCE_SDK_3"), "{refusal}");
 }

@@ -128,17 +128,39 @@ fn make(seed: u64, link: Ref<Safe>) -> (Node, bool) {
     (maker.node(), maker.may_be_refused)
 }
 
+#[record]
+pub struct Order {
+    #[serde(default = "random")]
+    id: u64,
+    #[serde(skip, default)]
+    scratch: u64,
+}
+
+/// Every read of it uses the host.
+#[record]
+pub struct Stamped {
+    #[serde(skip, default = "now")]
+    seen: Time,
+}
+
+#[record]
+pub struct Job(Promise<()>);
+
 #[object]
 pub struct Safe {
     /// Never given out, and first in the record's table.
     secret: Option<Ref<Safe>>,
     field: Option<Node>,
     entries: Map<u64, Node>,
+    orders: Map<u64, Stamped>,
 }
 
 impl Vat for Safe {
+    // `Tagged::Wide` is there to be refused.
+    const UNCHECKED: &[&str] = &["Safe"];
+
     fn start(_: Args) -> Result<Ref<Self>> {
-        let safe = |secret| Ref::new(Self { secret, field: None, entries: Map::new() });
+        let safe = |secret| Ref::new(Self { secret, field: None, entries: Map::new(), orders: Map::new() });
         Ok(safe(Some(safe(None))))
     }
 }
@@ -171,6 +193,42 @@ impl Safe {
     async fn compare(this: Ref<Self>, seed: u64, node: Node) -> bool {
         sleep(Duration::ZERO).await;
         node == make(seed, this).0
+    }
+
+    pub async fn order(this: Ref<Self>, order: Order) -> bool {
+        let id = order.id;
+        let before = this.read(move |_| Order { id, scratch: 1 });
+        let scratch = before.scratch;
+        let scratch_before = this.read(move |_| scratch);
+        sleep(Duration::ZERO).await;
+        (before.id, before.scratch) == (order.id, scratch_before)
+    }
+
+    pub fn stamp(&mut self) -> Stamped {
+        self.orders.insert(&1, &Stamped { seen: Time(0) });
+        assert!(self.orders.iter().all(|(_, order)| order.seen == now()));
+        self.orders.get(&1).unwrap()
+    }
+
+    pub async fn await_stamp(this: Ref<Self>) -> Result<bool> {
+        let (seen, then) = (this.stamp().await?.seen, now());
+        sleep(Duration::from_secs(1)).await;
+        Ok(seen == then)
+    }
+
+    pub fn maybe_job(&self, job: Promise<()>) -> Option<Promise<()>> {
+        Some(job)
+    }
+
+    pub fn job(&self, job: Promise<()>) -> Job {
+        Job(job)
+    }
+
+    pub async fn find_jobs(this: Ref<Self>) -> Result<bool> {
+        let (job, resolver) = Promise::open();
+        resolver.fulfil(());
+        let (maybe, wrapped) = (this.maybe_job(job).await?, this.job(job).await?);
+        Ok(maybe == Some(job) && wrapped.0 == job)
     }
 
     pub fn put_nested(&mut self, depth: u32) {
@@ -234,4 +292,23 @@ fn data_is_never_sent_as_a_reference() {
     let safe = safe(&world);
     safe.tally("$rex").wait().unwrap();
     assert!(is_refusal(&safe.tally("$ref").wait().unwrap_err()));
+}
+
+#[test]
+fn an_argument_and_a_steps_result_are_the_same_after_a_wait() {
+    let world = World::new();
+    let order = safe(&world).call::<bool>("order", (BTreeMap::<String, u64>::new(),));
+    assert_eq!(order.wait(), Ok(true));
+}
+
+#[test]
+fn a_default_may_use_the_host_wherever_a_value_is_read() {
+    let world = World::new();
+    assert_eq!(safe(&world).await_stamp().wait(), Ok(true));
+}
+
+#[test]
+fn a_promise_within_a_result_is_not_followed() {
+    let world = World::new();
+    assert_eq!(safe(&world).find_jobs().wait(), Ok(true));
 }

@@ -1,0 +1,17 @@
+# A replay saw other values than the first run, and did not trap
+
+- **Found by:** the independent tests of vats (cases leads/05, vats/71 and vats/72; row 2.6).
+- **How it showed:** A helper's `HashMap` picked another payer after the wait. A flag that a closure set in an atomic
+  was clear again. An argument whose default is `random` changed at each `await`.
+- **Cause:** The trail cannot see what a helper's closure captures; it looked at other captures only before the closure
+  ran; and arguments were read before the history began.
+- **Fix:** A call traps at its wait if its replayed part has made a standard hash table, which shows as a gap in the
+  keys that the standard library counts out. Trapping on every closure that the macro has not seen would have broken
+  most helpers. A closure written in place traps if it changes the data that it captures. The history begins before the
+  arguments are read, and a step gives its result as read back, so a skipped field is the same in every run. A helper's
+  closure that changes an atomic is still unseen.
+- **Test:** `a_hash_table_cannot_be_used_where_it_would_be_replayed` and `a_closure_cannot_change_its_methods_variables`
+  in crates/testkit/tests/sdk/mistakes.rs; `an_argument_and_a_steps_result_are_the_same_after_a_wait` in values.rs
+  beside it.
+- **Cost:** A helper cannot use a `HashMap` before a wait even for look-ups. The SDK relies on how `RandomState` is
+  keyed, which that test pins.
