@@ -91,6 +91,11 @@ pub trait Host {
         false
     }
 
+    /// Nor this: the crank gets so much more fuel for each byte of the largest value that it is lent.
+    fn fuel_per_lent_byte(&self) -> u64 {
+        0
+    }
+
     /// Fixed for the whole crank.
     fn now(&mut self) -> Time;
     /// Fixed for the whole crank.
@@ -99,7 +104,7 @@ pub trait Host {
     fn random(&mut self) -> u64;
     /// The mark of the vat's history. If it has changed, the vat's state came from a backup or a copied store.
     fn incarnation(&mut self) -> u64;
-    /// Whether any call of this vat is suspended, and has not trapped. Only the crank of an upgrade may ask.
+    /// Whether any call of this vat is suspended, or kept for a retry. Only the crank of an upgrade may ask.
     fn has_open_calls(&mut self) -> Result<bool, Fault>;
     /// Lines are shown to operators even if the crank is rolled back.
     fn log(&mut self, level: Level, text: &str);

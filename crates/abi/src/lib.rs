@@ -20,8 +20,10 @@ pub const MAX_REFS: usize = 16_384;
 pub const MAX_STATE_BYTES: usize = 8 << 20;
 /// The most references in the saved state of a suspended call.
 pub const MAX_STATE_REFS: usize = 65_536;
-/// The most bytes in a map key.
+/// The most bytes of text and byte strings in a map key.
 pub const MAX_KEY_BYTES: usize = 1024;
+/// The most bytes in a map key as the SDK encodes it, which may double each byte, and adds numbers and end marks.
+pub const MAX_ENCODED_KEY_BYTES: usize = 2 * MAX_KEY_BYTES + 64;
 /// The most bytes in a method name.
 pub const MAX_METHOD_BYTES: usize = 128;
 /// The most bytes kept of a rejection's message or of a log line. A rejection's data has the same limit.
@@ -30,6 +32,11 @@ pub const MAX_TEXT_BYTES: usize = 4096;
 pub const MAX_ALARM_BYTES: usize = 1024;
 /// The most names that one vat's alarms may have had.
 pub const MAX_ALARM_NAMES: usize = 64;
+
+/// The root's map in which code saves what types it stores. Its number is the hash of the empty name.
+pub const SCHEMA_MAP: u32 = 0x811c_9dc5;
+/// Once a vat has this entry, an upgrade must write it, and so show that the new code has checked it.
+pub const SCHEMA_KEY: &[u8] = b"schema";
 
 /// A body is CBOR. A reference in it is the one-entry map `{"$ref": n}`, where `n` indexes the value's references.
 pub const REF_KEY: &str = "$ref";

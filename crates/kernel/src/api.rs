@@ -117,7 +117,7 @@ pub struct Limits {
     pub client_queue_entries: u64,
     /// Clients' requests that wait for an outcome. Past it, the one that has waited longest is evicted.
     pub open_requests: usize,
-    /// Fuel for one crank, before `fuel_per_byte` for each byte delivered.
+    /// Fuel for one crank, before `fuel_per_byte` for each byte delivered, and of the largest value that it reads.
     pub crank_fuel: u64,
     pub fuel_per_byte: u64,
     /// What one crank may read, write and send.
@@ -161,7 +161,7 @@ impl Default for Limits {
             client_queue_entries: 32_768,
             open_requests: 200_000,
             crank_fuel: 50_000_000,
-            fuel_per_byte: 200,
+            fuel_per_byte: 500,
             crank_bytes: 32 << 20,
             open_promise_ms: 30_000,
             outcome_retention_ms: 24 * 3_600_000,

@@ -2,13 +2,47 @@
 //!
 //! A waiting call's row is not rewritten as its promises settle, and a join wakes its vat once.
 
+use smol_str::SmolStr;
 use vatkeep_abi::Until;
 
 use crate::{
-    Kernel,
+    Kernel, Lookup,
     graph::By,
     state::{CallId, Decider, Listener, PromiseId, ReplyTo, Stage, Suspended, Task, Timer},
 };
+
+/// Joins a call's label to the method that was sent, where they differ.
+const SENT_AS: &str = " from ";
+
+/// The method that began a one-way call with this label. The SDK's labels are `Type.method`.
+pub(crate) fn sent_method(label: &str) -> &str {
+    label.split_once(SENT_AS).or_else(|| label.split_once('.')).map_or(label, |(_, method)| method)
+}
+
+/// A tail call changes a call's label, but the sender of a one-way call knows it by its first method.
+pub(crate) fn one_way_label(label: SmolStr, sent: &str) -> SmolStr {
+    if sent_method(&label) == sent { label } else { [&label, SENT_AS, sent].concat().into() }
+}
+
+/// For each long join that is waiting, how many of its first promises are known to have settled. It only saves work.
+#[derive(Default)]
+pub(crate) struct Joins(Lookup<CallId, usize>);
+
+impl Joins {
+    /// A shorter one is looked through each time.
+    const LONG: usize = 8;
+
+    fn have_all_settled(
+        &mut self,
+        id: CallId,
+        promises: &[PromiseId],
+        is_settled: impl FnMut(&&PromiseId) -> bool,
+    ) -> bool {
+        let settled = if promises.len() < Self::LONG { &mut 0 } else { self.0.entry(id).or_default() };
+        *settled += promises[*settled..].iter().take_while(is_settled).count();
+        *settled == promises.len()
+    }
+}
 
 impl Kernel {
     /// `first_new_id` is the first ID that the suspending crank drew.
@@ -62,10 +96,8 @@ impl Kernel {
     /// One of the promises that the call waits for has settled.
     pub(crate) fn poke_call(&mut self, id: CallId, rejected: bool) {
         let Some(call) = self.db.suspended.get(&id) else { return };
-        let mut is_settled = |id: &PromiseId| self.graph.outcome(*id).is_some();
-        // Promises mostly settle in order or in reverse, so one of the ends is usually the one still pending.
-        let mut all_settled =
-            || call.promises.first().into_iter().chain(call.promises.iter().rev()).all(&mut is_settled);
+        let is_settled = |id: &&PromiseId| self.graph.outcome(**id).is_some();
+        let all_settled = || self.runner.joins.have_all_settled(id, &call.promises, is_settled);
         let ready = match call.until {
             Until::First => true,
             Until::AllOrRejection => rejected || all_settled(),
@@ -88,6 +120,7 @@ impl Kernel {
     fn stop_waiting(&mut self, id: CallId) {
         let call = self.db.suspended.get(&id).expect("the caller found it");
         let (promises, deadline) = (call.promises.clone(), call.deadline);
+        self.runner.joins.0.remove(&id);
         for promise in promises {
             self.unlisten(promise, Listener::Call(id));
         }
@@ -119,5 +152,29 @@ impl Kernel {
         self.hold_suspended(&call);
         self.meta.trapped_calls += 1;
         self.db.suspended.create(id, Suspended { reply: ReplyTo::Nobody, stage, ..call });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_join_looks_at_each_promise_about_twice_in_whatever_order_they_settle() {
+        const COUNT: u64 = 1000;
+        let promises: Vec<_> = (0..COUNT).map(PromiseId).collect();
+        let orders: [fn(u64) -> u64; 3] = [|nth| nth, |nth| COUNT - 1 - nth, |nth| (nth + COUNT / 2) % COUNT];
+        for order in orders {
+            let (mut joins, mut settled, mut looks) = (Joins::default(), [false; COUNT as usize], 0);
+            for nth in 0..COUNT {
+                settled[order(nth) as usize] = true;
+                let have_all = joins.have_all_settled(CallId(1), &promises, |promise| {
+                    looks += 1;
+                    settled[promise.0 as usize]
+                });
+                assert_eq!(have_all, nth == COUNT - 1);
+            }
+            assert!(looks <= 2 * COUNT, "{looks}");
+        }
     }
 }

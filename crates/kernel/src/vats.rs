@@ -367,7 +367,7 @@ impl Kernel {
         if let Some(call) = self.take_suspended(id) {
             let error =
                 Rejection::new(Code::VatTerminated, Effect::Ran, "the vat was terminated during the call");
-            self.fail(call.reply, &call.label, error);
+            self.fail(call.reply, crate::suspend::sent_method(&call.label), error);
         }
     }
 }

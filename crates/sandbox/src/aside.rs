@@ -106,6 +106,7 @@ impl Aside {
             exchange: exchange.clone(),
             now: host.now(),
             moment: host.moment(),
+            fuel_per_lent_byte: host.fuel_per_lent_byte(),
             lent: Lent::default(),
             walk: None,
             owed_bytes: 0,
@@ -231,6 +232,7 @@ struct Asker {
     exchange: Arc<Exchange>,
     now: Time,
     moment: Moment,
+    fuel_per_lent_byte: u64,
     lent: Lent,
     walk: Option<Walk>,
     /// For entries that were read ahead and then taken. It is paid with the next question.
@@ -283,6 +285,10 @@ macro_rules! ask {
 }
 
 impl Host for Asker {
+    fn fuel_per_lent_byte(&self) -> u64 {
+        self.fuel_per_lent_byte
+    }
+
     ask! {
         has_open_calls() -> bool;
         set_alarm(alarm: AlarmId<'_>, advice: &str, when: Raise) -> ();

@@ -13,7 +13,7 @@ use vatkeep_guest::layout::{CODES, Given, LEVELS, NONE, UNTILS, failure, place, 
 use wasmtime::{Caller, Engine, Linker, Result};
 
 use crate::check::IMPORT_MODULE;
-use crate::instance::{Crank, Spare, State, Stop, parts};
+use crate::instance::{Crank, Spare, State, Stop, parts, pay_for_reading};
 use crate::memory::mark;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
@@ -243,9 +243,9 @@ fn take(vat: &mut Vat<'_>, to: u32) -> Result<()> {
 pub fn linker(engine: &Engine) -> Result<Linker<State>> {
     let mut linker = Linker::new(engine);
     macro_rules! import {
-        ($($name:ident($($arg:ident: $type:ty),*) => $helper:ident($($rest:tt)*);)*) => {$(
+        ($($name:ident($($arg:ident: $type:ty),*) => $helper:ident($($rest:tt)*) $(.$then:ident($pay:ident))?;)*) => {$(
             linker.func_wrap(IMPORT_MODULE, stringify!($name), |mut vat: Vat<'_>, $($arg: $type),*| {
-                $helper(&mut vat, $($rest)*)
+                $helper(&mut vat, $($rest)*) $(.$then(|reply_bytes| $pay(&mut vat, reply_bytes)))?
             })?;
         )*};
     }
@@ -277,7 +277,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         class_of(handle: u32) => act(|_, host| Ok(host.class_of(Handle(handle))?.map_or(NONE, u64::from)));
         is_promise(handle: u32) => act(|_, host| host.is_promise(Handle(handle)).map(u32::from));
         fingerprint(handle: u32) => act(|_, host| host.fingerprint(Handle(handle)));
-        read(object: u32, to: u32, room: u32) => ask((to, room), |_, host| host.read(Handle(object)).map(Some));
+        read(object: u32, to: u32, room: u32) => ask((to, room), |_, host| host.read(Handle(object)).map(Some)).and_then(pay_for_reading);
         write(object: u32, state: u32) => act(|args, host| host.write(Handle(object), args.value(state)?));
         revoke(object: u32) => act(|_, host| host.revoke(Handle(object)));
         watch(target: u32, watcher: u32) => act(|_, host| host.watch(Handle(target), Handle(watcher)));
@@ -285,7 +285,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         map_get(key: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, key) = args.key(key)?;
             or_absent(host.map_get(map, key))
-        });
+        }).and_then(pay_for_reading);
         map_set(key: u32, value: u32) => act(|args, host| {
             let (map, key) = args.key(key)?;
             host.map_set(map, key, Some(args.value(value)?))
@@ -297,7 +297,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         map_next(from: u32, inclusive: u32, to: u32, room: u32) => ask((to, room), |args, host| {
             let (map, from) = args.key(from)?;
             or_absent(host.map_next(map, from, inclusive != 0))
-        });
+        }).and_then(pay_for_reading);
 
         call(target: u32, method: u32, value: u32) => act(|args, host| {
             Ok(host.call(Handle(target), args.text(method)?, args.value(value)?)?.0)
@@ -318,7 +318,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         reject(resolver: u32, message: u32, data: u32) => act(|args, host| {
             host.reject(Handle(resolver), args.text(message)?, args.bytes(data)?).map(u32::from)
         });
-        outcome(promise: u32, to: u32, room: u32) => ask((to, room), |_, host| host.outcome(Handle(promise)));
+        outcome(promise: u32, to: u32, room: u32) => ask((to, room), |_, host| host.outcome(Handle(promise))).and_then(pay_for_reading);
 
         end_return(value: u32) => end(|args, spare| {
             Ok(End::Return(refill_value(&mut spare.value, args.value(value)?)))

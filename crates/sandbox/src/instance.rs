@@ -18,8 +18,10 @@ use crate::compiler::Compiled;
 use crate::memory::Image;
 use crate::rewrite::{CARDS_EXPORT, CRANK_EXPORT, FUEL_EXPORT, MEMORY_EXPORT};
 
-/// Leaves the meter room for a refund.
-const MAX_FUEL: u64 = 1 << 62;
+/// Leaves the meter room for a refund, and for as much again to be earned.
+const MAX_FUEL: u64 = 1 << 61;
+/// A reply of up to this size earns no fuel.
+const SMALL_REPLY_BYTES: u32 = 1024;
 const MAX_TABLE_ELEMENTS: usize = 1 << 16;
 /// A reply buffer larger than this is not kept for the next crank.
 const KEPT_REPLY_BYTES: usize = 256 << 10;
@@ -34,6 +36,8 @@ pub struct State {
     crank: Option<CrankPointer>,
     /// The vat's memory and the cards.
     memories: Option<[Memory; 2]>,
+    /// What is left of the code's own fuel.
+    fuel: Option<Global>,
     /// Where they are, which is slow to ask wasmtime. `None` once the memory may have grown.
     places: Option<Places>,
     /// A reply that did not fit in the vat's buffer, for `take` to give.
@@ -47,6 +51,9 @@ pub struct Crank<'a> {
     pub delivery: Option<&'a Delivery<'a>>,
     /// What is left for calls to the host. They are counted apart from the code's own fuel.
     pub host_fuel: u64,
+    /// The size of the largest reply so far, and the fuel that the crank has been given for it.
+    lent_bytes: u32,
+    earned_fuel: u64,
     pub end: Option<End>,
     pub spare: &'a mut Spare,
 }
@@ -103,6 +110,25 @@ fn locate(store: &mut StoreContextMut<'_, State>) -> Places {
         |memory: Memory| ptr::slice_from_raw_parts_mut(memory.data_ptr(&store), memory.data_size(&store));
     let places = Places(memories.map(place));
     *store.data_mut().places.insert(places)
+}
+
+/// Gives the crank fuel to read a reply, if that is its largest yet. Passes on the reply's size.
+#[inline(always)]
+pub fn pay_for_reading(
+    store: &mut impl AsContextMut<Data = State>,
+    reply_bytes: u32,
+) -> wasmtime::Result<u32> {
+    let mut store = store.as_context_mut();
+    let (crank, _) = store.data_mut().crank();
+    if reply_bytes <= crank.lent_bytes {
+        return Ok(reply_bytes);
+    }
+    let earned = crank.host.fuel_per_lent_byte().saturating_mul(reply_bytes.into()).min(MAX_FUEL);
+    let more = earned - crank.earned_fuel;
+    (crank.lent_bytes, crank.earned_fuel, crank.host_fuel) = (reply_bytes, earned, crank.host_fuel + more);
+    let fuel = store.data().fuel.expect("the instance is complete");
+    let left = fuel.get(&mut store).unwrap_i64();
+    fuel.set(&mut store, (left + more as i64).into()).map(|()| reply_bytes)
 }
 
 impl State {
@@ -173,9 +199,11 @@ impl Instance {
         let (mut store, instance, memory) = instantiate(&compiled.linked)?;
         let cards = instance.get_memory(&mut store, CARDS_EXPORT).expect("it was added");
         store.data_mut().memories = Some([memory, cards]);
+        let fuel = instance.get_global(&mut store, FUEL_EXPORT).expect("it was added");
+        store.data_mut().fuel = Some(fuel);
         Ok(Box::new(Self {
             entry: instance.get_typed_func(&mut store, CRANK_EXPORT)?,
-            fuel: instance.get_global(&mut store, FUEL_EXPORT).expect("it was added"),
+            fuel,
             initial_bytes: memory.data_size(&store),
             image: compiled.image.clone(),
             store,
@@ -217,11 +245,20 @@ impl Instance {
         spare: &mut Spare,
     ) -> (End, u64) {
         let fuel = fuel.min(MAX_FUEL);
-        let mut crank = Crank { host, delivery, host_fuel: fuel, end: None, spare };
+        let mut crank = Crank {
+            host,
+            delivery,
+            host_fuel: fuel,
+            lent_bytes: SMALL_REPLY_BYTES,
+            earned_fuel: 0,
+            end: None,
+            spare,
+        };
         self.store.data_mut().crank = Some(CrankPointer(NonNull::from(&mut crank).cast()));
         let result = self.entry.call(&mut self.store, (bytes as u32, fuel as i64));
         self.store.data_mut().crank = None;
 
+        let fuel = fuel + crank.earned_fuel;
         let left = result.as_ref().copied().unwrap_or_else(|_| self.fuel.get(&mut self.store).unwrap_i64());
         let code_fuel = fuel.saturating_sub_signed(left);
         let grown_bytes = parts(&mut self.store).0.len() - self.initial_bytes;

@@ -3,13 +3,15 @@
 
 use std::mem::MaybeUninit;
 
-use vatkeep_abi::{Handle, Key};
+use vatkeep_abi::{Handle, Key, MAX_KEY_BYTES};
 
 use crate::{Bytes, Moment, Ref, Time, buffer::Buffer};
 
 pub struct KeyBuf<'room> {
     object: Option<Handle>,
     bytes: Buffer<'room, u8>,
+    /// Of the text and byte strings that have been written, before they were encoded.
+    string_bytes: usize,
 }
 
 impl KeyBuf<'static> {
@@ -20,7 +22,7 @@ impl KeyBuf<'static> {
     pub(crate) fn copy(key: Key<'_>) -> Self {
         let mut bytes = Buffer::with_capacity(key.bytes.len());
         bytes.extend(key.bytes);
-        Self { object: key.object, bytes }
+        Self { object: key.object, bytes, string_bytes: 0 }
     }
 }
 
@@ -35,7 +37,7 @@ impl KeyBuf<'_> {
 #[inline(always)]
 pub(crate) fn with_key<R>(key: &(impl KeyPart + ?Sized), look: impl FnOnce(Key<'_>) -> R) -> R {
     let mut room = [MaybeUninit::uninit(); 80];
-    let mut buf = KeyBuf { object: None, bytes: Buffer::within(&mut room) };
+    let mut buf = KeyBuf { object: None, bytes: Buffer::within(&mut room), string_bytes: 0 };
     key.write(&mut buf);
     look(buf.as_key())
 }
@@ -112,6 +114,12 @@ through_u64! {
 /// Ends with 0. Within it, 0 and 1 become 1 1 and 1 2.
 impl KeyPart for [u8] {
     fn write(&self, key: &mut KeyBuf<'_>) {
+        key.string_bytes += self.len();
+        assert!(
+            key.string_bytes <= MAX_KEY_BYTES,
+            "a map key has {} bytes; the limit is {MAX_KEY_BYTES}",
+            key.string_bytes
+        );
         const ONES: u64 = u64::MAX / 255;
         let all_over_one = |word: u64| word.wrapping_sub(2 * ONES) & !word & (128 * ONES) == 0;
         let (words, rest) = self.as_chunks();

@@ -13,6 +13,7 @@ use crate::{
     graph::By,
     objects::key_slot,
     state::{CodeNo, Decider, Kind, Local, Message, ObjectId, ReplyTo, Report, Slot, Stage, Suspended},
+    suspend::one_way_label,
 };
 
 impl Kernel {
@@ -80,6 +81,8 @@ impl Kernel {
             }
             (Ending::Wait { state, promises, until, deadline, label }, _) => {
                 let stage = Stage::Waiting;
+                let label =
+                    if let ReplyTo::OneWay { .. } = reply { one_way_label(label, method) } else { label };
                 let call =
                     Suspended { vat: draft.vat, code, label, reply, state, promises, until, deadline, stage };
                 self.suspend(call, if draft.is_aside { u64::MAX } else { draft.first_new_id });

@@ -110,6 +110,7 @@ pub(super) struct Draft {
     /// And how much longer it took than its own work explains, unless it waited for rows.
     pub starved_us: u64,
     pub delivered_bytes: u64,
+    pub fuel_per_lent_byte: u64,
     /// The result of the call that this crank begins, if it begins one.
     pub new_result: Option<PromiseId>,
     pub first_new_id: u64,

@@ -7,8 +7,8 @@ use std::ops::Bound;
 
 use vatkeep_abi::{
     AlarmId, Code, Deadline, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES,
-    MAX_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise, Rejection, Settled,
-    Time, Value,
+    MAX_ENCODED_KEY_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise, Rejection,
+    Settled, Time, Value,
 };
 
 use super::draft::{Act, Change, Draft, Queue, too_many_bytes};
@@ -78,8 +78,11 @@ impl Crank<'_> {
 
     #[inline(always)]
     fn map_key(&mut self, map: MapId, key: Key<'_>) -> Result<MapKey, Fault> {
-        if key.bytes.len() > MAX_KEY_BYTES {
-            return fault(format!("a map key has {} bytes; the limit is {MAX_KEY_BYTES}", key.bytes.len()));
+        if key.bytes.len() > MAX_ENCODED_KEY_BYTES {
+            return fault(format!(
+                "an encoded map key has {} bytes; the limit is {MAX_ENCODED_KEY_BYTES}",
+                key.bytes.len()
+            ));
         }
         self.charge(key.bytes.len())?;
         let object = key.object.map(|handle| self.draft.object(handle)).transpose()?;
@@ -265,6 +268,10 @@ impl Host for Crank<'_> {
 
     fn is_idle(&self) -> bool {
         self.kernel.clock.now.steady_us >= self.kernel.runner.asides.idle_from_us
+    }
+
+    fn fuel_per_lent_byte(&self) -> u64 {
+        self.draft.fuel_per_lent_byte
     }
 
     fn now(&mut self) -> Time {

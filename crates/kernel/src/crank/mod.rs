@@ -16,7 +16,8 @@ mod rehearsal;
 mod throttle;
 
 use vatkeep_abi::{
-    Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Progress, Rejection, Value, Vm,
+    Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Progress, Rejection, SCHEMA_KEY,
+    SCHEMA_MAP, Value, Vm,
 };
 
 pub(crate) use self::parking::{Obstacle, Parked};
@@ -31,11 +32,14 @@ use self::{
 use crate::{
     ErrandKind, Kernel, Output, clipped,
     objects::broken,
-    state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Suspended, Tables, Task, VatId},
+    state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Suspended, Tables, Tail, Task, VatId},
+    suspend::{Joins, sent_method},
 };
 
 /// A vat that runs out of fuel is throttled for this many times what that cost, so a loop takes a small share of the time.
 const DELAY_FACTOR: u64 = 20;
+/// Old code merges what it writes with what it could not read, and an upgrade compares schemas. Each reads a value many times.
+const COMPARING_FACTOR: u64 = 4;
 const KEPT_LENT_BYTES: u64 = 16 << 10;
 
 pub(crate) struct Runner {
@@ -46,6 +50,7 @@ pub(crate) struct Runner {
     /// Each module's hash, and whether the VM has it yet.
     pub codes: Vec<(CodeId, bool)>,
     pub parking: Parking,
+    pub joins: Joins,
     asides: aside::Asides,
     surcharges: backlog::Surcharges,
 }
@@ -67,6 +72,7 @@ impl Runner {
             lent: Lent::default(),
             codes,
             parking: Parking::default(),
+            joins: Joins::default(),
             asides: Default::default(),
             surcharges: backlog::Surcharges::load(db),
         }
@@ -112,6 +118,11 @@ impl<'a> Cause<'a> {
             Self::Call { method, .. } | Self::Resume { label: method, .. } => method,
             _ => "",
         }
+    }
+
+    /// What the sender calls it, if the crank is part of a one-way call.
+    fn sent_method(self) -> &'a str {
+        if let Self::Resume { label, .. } = self { sent_method(label) } else { self.method() }
     }
 
     /// Whether the crank finishes something already begun, so that its sends have room beyond the limits.
@@ -189,7 +200,7 @@ impl Kernel {
         let Err(error) = ran else { return Ok(()) };
         let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
             .then(|| error.message.clone());
-        self.fail(reply, &label, Rejection { effect: Effect::Ran, ..error });
+        self.fail(reply, sent_method(&label), Rejection { effect: Effect::Ran, ..error });
         if let Some(trap) = trap {
             self.keep_trapped(id, call.expect("a crank that trapped changed nothing"), timed_out, trap);
         }
@@ -221,6 +232,9 @@ impl Kernel {
         self.probe(|kernel| kernel.need_to_end(&mut draft, concluded.as_ref().ok(), reply));
         let concluded = match self.limits.crank_bytes {
             limit if draft.bytes > limit => Err(End::Trap(too_many_bytes(limit).0)),
+            _ if concluded.is_ok() && draft.is_upgrade && self.skips_schema(&mut draft) => Err(End::Trap(
+                "the new code does not check that it can read what this vat has stored; build it with SDK 0.4 or later".to_owned(),
+            )),
             _ => concluded,
         };
         let trial_fuel = trial_fuel(draft.delivered_bytes);
@@ -255,7 +269,7 @@ impl Kernel {
                 let waits = matches!(end, End::Wait { .. });
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
                 self.write_log(&mut draft);
-                self.apply(&mut draft, code, ending, reply, cause.method());
+                self.apply(&mut draft, code, ending, reply, cause.sent_method());
                 if waits {
                     self.add_surcharges(&draft, fuel);
                 }
@@ -268,6 +282,13 @@ impl Kernel {
         };
         self.keep_draft(draft);
         Ok(result)
+    }
+
+    /// Whether the vat has saved a schema, and this crank has not replaced it.
+    fn skips_schema(&mut self, draft: &mut Draft) -> bool {
+        let key =
+            (self.vats[draft.vat].row.root, SCHEMA_MAP, ObjectId::default(), Tail::from_slice(SCHEMA_KEY));
+        draft.maps.find(&key).is_none() && self.db.maps.get(&key).is_some()
     }
 
     fn new_draft(&mut self, vat: VatId, cause: Cause<'_>, reply: ReplyTo) -> Box<Draft> {
@@ -366,6 +387,14 @@ impl Kernel {
         };
         (draft.bytes, draft.delivered_bytes) = (draft.bytes.max(bytes as usize), bytes);
         let fuel = self.fuel_for(bytes);
+        draft.fuel_per_lent_byte = match (how, delivery) {
+            (How::Rehearsal, _) => 0,
+            (How::Trial, _) if trial_fuel(bytes) < fuel => 0,
+            (_, Delivery::Resume { old_code: true, .. } | Delivery::Upgrade { .. }) => {
+                self.limits.fuel_per_byte.saturating_mul(COMPARING_FACTOR)
+            }
+            _ => self.limits.fuel_per_byte,
+        };
         let mut vm = self.runner.vm.take().expect("cranks do not nest");
         let ran = self.probe(|kernel| {
             let (vat, host) = (draft.vat, &mut Crank { kernel, draft });

@@ -9,7 +9,7 @@ use crate::{
     admin::{AdminError, Answer},
     clients::check_size,
     crank::Cause,
-    state::{CallId, CodeNo, Message, ObjectId, ReplyTo, Stage, VatId, VatRow},
+    state::{CallId, CodeNo, Message, ObjectId, ReplyTo, VatId, VatRow},
     vats::Vat,
 };
 
@@ -119,7 +119,7 @@ impl Kernel {
     pub(crate) fn has_open_calls(&mut self, vat: VatId) -> bool {
         let mut found = false;
         self.db.suspended.scan(&CallId(0), |_, call| {
-            found = call.vat == vat && !matches!(call.stage, Stage::Trapped { .. });
+            found = call.vat == vat;
             !found
         });
         found

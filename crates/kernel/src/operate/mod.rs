@@ -168,7 +168,11 @@ impl Kernel {
             Ok(()) => {}
             // The handler's own error is a choice of outcome. Any other failure leaves the call as it was.
             Err(error) if error.code == vatkeep_abi::Code::Threw => {
-                self.fail(call.reply, &call.label, vatkeep_abi::Rejection { effect: Effect::Ran, ..error });
+                self.fail(
+                    call.reply,
+                    crate::suspend::sent_method(&call.label),
+                    vatkeep_abi::Rejection { effect: Effect::Ran, ..error },
+                );
             }
             Err(error) => {
                 return refuse(format!("the cancel handler failed, and the call still waits: {error}"));

@@ -12,13 +12,11 @@ mod shape;
 use compare::{Complaint, Index};
 use places::Place;
 pub use shape::{DescribeHeld, Described, Held, Part, Shape, Type, Usage};
-use vatkeep_abi::{Handle, Key, MapId, Value};
+use vatkeep_abi::{Handle, Key, MapId, SCHEMA_KEY, SCHEMA_MAP, Value};
 
 use crate::{Ref, Result, Vat, bail, crank, ensure};
 
-/// The hash of the empty name, which no map of a vat's own can have.
-const HIDDEN_MAP: u32 = 0x811c_9dc5;
-const SCHEMA: Key<'static> = Key { object: None, bytes: b"schema" };
+const SCHEMA: Key<'static> = Key { object: None, bytes: SCHEMA_KEY };
 /// The schemas of the codes that calls may be open on, as one.
 const EARLIER: Key<'static> = Key { object: None, bytes: b"earlier" };
 /// See [`names`].
@@ -101,7 +99,7 @@ fn retired(old: &[Place], new: &[Place], excused: Excused) -> Vec<Place> {
 }
 
 fn check_and_save(root: Handle, is_upgrade: bool, excused: Excused) -> Result<()> {
-    let map = MapId { owner: root, number: HIDDEN_MAP };
+    let map = MapId { owner: root, number: SCHEMA_MAP };
     let saved = |key| crank::host(|host| Ok(host.map_get(map, key)?.map(|value| value.body.to_vec())));
     let save = |key, places: &[Place]| {
         let body = places::write(places);

@@ -7,6 +7,7 @@ mod fingerprints;
 mod histories;
 mod mistakes;
 mod new_fields;
+mod notices;
 mod objects;
 mod renames;
 mod replay;

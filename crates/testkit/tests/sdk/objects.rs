@@ -184,3 +184,15 @@ fn a_bad_call_is_told_what_is_wrong() {
         ]
     );
 }
+
+#[test]
+fn a_key_may_have_1024_bytes_whatever_they_are() {
+    let world = World::new();
+    let (_, [shelf]) = shelves(&world);
+    for letter in ["x", "\0"] {
+        shelf.put(letter.repeat(1024), i64::MAX, 1).wait().unwrap();
+        assert_eq!(shelf.take(letter.repeat(1024), i64::MAX).wait(), Ok(Some(1)));
+        let error = shelf.put(letter.repeat(1025), 0, 1).wait().unwrap_err();
+        assert!(error.message().contains("a map key has 1025 bytes"), "{error}");
+    }
+}

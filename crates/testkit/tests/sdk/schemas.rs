@@ -456,3 +456,28 @@ fn types_that_an_older_sdk_did_not_save_need_their_authors_word() {
     let refusal = world.upgrade(kernel, "desk", unvouched::run, ()).unwrap_err().to_string();
     assert!(refusal.contains("Vat::TYPES_UNCHANGED_SINCE_SDK_3"), "{refusal}");
 }
+
+#[test]
+fn code_that_makes_no_check_cannot_follow_code_that_saved_a_schema() {
+    let unchecking: Run = |delivery, host| match delivery {
+        Delivery::Upgrade { .. } => End::Return(vatkeep_sdk::cbor::encode(&())),
+        _ => first::run(delivery, host),
+    };
+    assert_refused(&[first::run, unchecking], false, "does not check that it can read");
+}
+
+#[test]
+fn a_call_that_is_kept_for_a_retry_holds_back_an_upgrade_too() {
+    use first::DeskCalls as _;
+    let world = World::new();
+    let trapping: Run = |delivery, host| match delivery {
+        Delivery::Resume { .. } => End::Trap("for now".to_owned()),
+        _ => limit::run(delivery, host),
+    };
+    let (kernel, desk) = desk(&world, trapping);
+    let kept = desk.get_later();
+    world.advance(Duration::from_secs(3601));
+    kept.wait().unwrap_err();
+    let refusal = world.upgrade(kernel, "desk", daily::run, ()).unwrap_err().to_string();
+    assert!(refusal.contains("calls are open"), "{refusal}");
+}

@@ -319,6 +319,7 @@ impl Escrow {
 }
 
 impl Vat for Escrow {
+    const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
     /// An open settlement reads only its own record, which its own code wrote, and no ledger's.
     const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records", "Escrow.maps.ledgers"];
     const DROPPED: &[&str] = &["Desk.v1.tellers_only"];

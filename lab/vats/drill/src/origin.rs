@@ -57,6 +57,7 @@ fn take_payload(settlement: &mut Settlement, leg: usize) -> Option<Bytes> {
     std::mem::replace(&mut settlement.legs[leg].memo, settlement.note.clone())
 }
 
+#[tails]
 async fn settle(this: Ref<Origin>, settlement: Settlement) -> Result<Status> {
     Escrow::settle(this.read(|origin| origin.escrow), settlement).await
 }

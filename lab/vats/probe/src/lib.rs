@@ -15,6 +15,15 @@ pub struct Probe {
     kept: Option<Ref<Probe>>,
     visits: Map<Ref, u64>,
     resolver: Option<Resolver<String>>,
+    #[serde(default)]
+    rows: Vec<Row>,
+    texts: Map<u8, Vec<String>>,
+}
+
+#[record]
+pub struct Row {
+    a: u8,
+    b: u8,
 }
 
 /// One field for each kind of value whose JSON form could lose something.
@@ -36,7 +45,14 @@ impl Vat for Probe {
 }
 
 fn new_probe() -> Ref<Probe> {
-    Ref::new(Probe { count: 0, kept: None, visits: Map::new(), resolver: None })
+    Ref::new(Probe {
+        count: 0,
+        kept: None,
+        visits: Map::new(),
+        resolver: None,
+        rows: Vec::new(),
+        texts: Map::new(),
+    })
 }
 
 #[methods]
@@ -111,6 +127,27 @@ impl Probe {
         let visits = self.visits.get(&key).unwrap_or(0) + 1;
         self.visits.insert(&key, &visits);
         visits
+    }
+
+    pub fn put_texts(&mut self, texts: Vec<String>) {
+        self.texts.insert(&0, &texts);
+    }
+
+    /// Adds a text to those of `put_texts`, and returns how many there are.
+    pub fn add_text(&mut self, text: String) -> Option<usize> {
+        self.texts.update(&0, |texts| {
+            texts.push(text);
+            texts.len()
+        })
+    }
+
+    pub fn put_rows(&mut self, rows: Vec<Row>) {
+        self.rows = rows;
+    }
+
+    pub async fn add_later(this: Ref<Self>, amount: u64, after_ms: u64) -> u64 {
+        sleep(Duration::from_millis(after_ms)).await;
+        this.update(|probe| probe.add(amount))
     }
 
     /// Stays open, across restarts too, until `release`.

@@ -1,0 +1,61 @@
+//! What a vat is told of its one-way sends.
+
+use vatkeep_sdk::prelude::*;
+use vatkeep_testkit::World;
+
+vat!(Sender);
+
+#[object]
+pub struct Sender {
+    failed: Vec<String>,
+}
+
+impl Vat for Sender {
+    fn start(_: Args) -> Result<Ref<Self>> {
+        Ok(Ref::new(Self { failed: Vec::new() }))
+    }
+
+    fn send_failed(this: Ref<Self>, failure: SendFailure) -> Result<()> {
+        this.update(|sender| sender.failed.push(failure.method.clone()));
+        Ok(())
+    }
+}
+
+#[methods]
+impl Sender {
+    pub fn send(&self, to: Ref<Self>, method: String) -> Result<()> {
+        to.notify().call::<()>(&method, ())
+    }
+
+    pub fn take_failed(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.failed)
+    }
+
+    pub async fn fail_later(_this: Ref<Self>) -> Result<()> {
+        sleep(Duration::ZERO).await;
+        bail!("too late")
+    }
+
+    pub async fn hand_on(this: Ref<Self>) -> Result<()> {
+        sleep(Duration::ZERO).await;
+        tail!(Self::fail_later(this))
+    }
+
+    pub async fn reject_later(_this: Ref<Self>) -> Promise<()> {
+        sleep(Duration::ZERO).await;
+        Promise::rejected("too late")
+    }
+}
+
+#[test]
+fn a_failure_after_a_wait_names_the_method_that_was_sent() {
+    let world = World::new();
+    let [near, far] = world.kernels::<2>().map(|kernel| world.deploy::<Sender>(kernel, "sender", run, ()));
+    for method in ["fail_later", "hand_on", "reject_later"] {
+        for to in [near, far] {
+            near.send(to.reference(), method).wait().unwrap();
+            world.advance(Duration::from_secs(1));
+            assert_eq!(near.take_failed().wait().unwrap(), [method]);
+        }
+    }
+}
