@@ -17,7 +17,7 @@ const PLAIN_FUEL: u64 = 20_000;
 const FUEL_PER_ENTRY: u64 = 1500;
 const MOST_PER_CRANK: u64 = 10;
 /// Answers from several peers reach their calls out of order, and cost this many times as much.
-const SCATTER_FACTOR: u64 = 2;
+const SCATTER_FACTOR: u64 = 3;
 
 /// The stored rows, and the sum of their entries.
 #[derive(Default)]
