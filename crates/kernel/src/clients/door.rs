@@ -14,7 +14,7 @@ use super::{Verdict, callee, keys::Pin, outcome_key, pressure::SHORT_ENTRIES, wa
 use crate::{
     Busy, Kernel, Lookup, Refusal, Reply, Request, RequestId, Shortage,
     schedule::Source,
-    state::{OutcomeKey, Slot, VatId},
+    state::{Load, OutcomeKey, Slot, VatId},
 };
 
 /// The most bytes of arguments that may wait for their turn.
@@ -209,6 +209,7 @@ impl Kernel {
         if let Some(vat) = vat
             && self.vats[vat].parked.is_some()
             && !is_late
+            && !self.is_in_the_way(vat)
             && !self.is_space_low()
             && self.holds_back(vat, Source::Clients)
         {
@@ -220,6 +221,15 @@ impl Kernel {
         self.clients.door.is_serving_slowly = false;
         self.clients.pins.unpin(pin);
         true
+    }
+
+    /// Whether the call at the head should wait in its vat's queue instead, to let another line's be served.
+    fn is_in_the_way(&self, vat: VatId) -> bool {
+        let door = &self.clients.door;
+        let Some(&(round, _)) = door.queue.keys().next() else { return false };
+        // They are counted, so their order does not matter.
+        let waiting = door.last_rounds.iter().filter(|(line, last)| **line != Some(vat) && **last >= round);
+        waiting.count() > 0 && self.vat_has_room(vat, Load::default(), 2) && !self.is_held_up_by_checkpoints()
     }
 
     /// A new call that `is_late` is refused.

@@ -100,39 +100,49 @@ impl Pressure {
 
 /// The pressure on an outbox, whose entries also wait for a round trip that no refusal can shorten.
 ///
-/// One entry at a time is timed, and nothing is refused until the oldest has waited two round trips beyond the quickest
-/// of those. A link may have slowed since, and held to [`KEPT_US`] of work it would pass only that much in each round trip. So
-/// while it is shed, others may also wait for twice what an entry within the limit took beyond `KEPT_US`.
+/// So nothing is refused until the oldest has waited three times as long as the last entry that joined a short outbox.
+/// A link may have slowed since, and held to [`KEPT_US`] of work it would pass only that much in each round trip. So while
+/// it is shed, an entry that joins within the limit is timed, and others may wait for twice what that took beyond `KEPT_US`.
 #[derive(Default)]
 pub(super) struct OutboxPressure {
     queue: Pressure,
-    /// The entry that is being timed, and when it joined.
+    unqueued: Stopwatch,
+    within_limit: Stopwatch,
+}
+
+/// Times one entry at a time, until it is acknowledged.
+#[derive(Default)]
+struct Stopwatch {
+    /// The entry, and when it joined.
     timed: Option<(u64, u64)>,
-    round_trip_us: u64,
-    quickest_us: Option<u64>,
-    was_shedding: bool,
+    last_us: u64,
+}
+
+impl Stopwatch {
+    /// The pair's next entry is timed if `may_start`, unless another still is. Returns what the last took.
+    fn read(&mut self, now_us: u64, pair: &Pair, may_start: bool) -> u64 {
+        if let Some((_, joined_us)) = self.timed.take_if(|(entry, _)| *entry <= pair.row.acknowledged) {
+            self.last_us = now_us - joined_us;
+        }
+        if may_start {
+            self.timed.get_or_insert((pair.row.sent + 1, now_us));
+        }
+        self.last_us
+    }
 }
 
 impl OutboxPressure {
     /// Whether to refuse a call, given how long the pair's oldest entry has waited.
     pub fn refuses(&mut self, now_us: u64, pair: &Pair, waited_us: u64) -> bool {
         let is_long = self.queue.refuses(now_us, pair.outbox_growth(), pair.row.acknowledged);
-        if let Some((_, joined_us)) = self.timed.take_if(|(entry, _)| *entry <= pair.row.acknowledged) {
-            let took_us = now_us - joined_us;
-            self.quickest_us = Some(took_us.min(self.quickest_us.unwrap_or(LONGEST_ROUND_TRIP_US)));
-            self.round_trip_us = took_us.saturating_sub(KEPT_US);
+        let is_short = pair.link.is_some() && pair.outbox().entries <= SHORT_ENTRIES;
+        let mut allowed_us = 3 * self.unqueued.read(now_us, pair, is_short).min(LONGEST_ROUND_TRIP_US);
+        if self.queue.is_shedding(now_us) {
+            allowed_us = allowed_us.max(2 * self.within_limit.read(now_us, pair, !is_long).saturating_sub(KEPT_US));
+        } else {
+            self.within_limit = Stopwatch::default();
         }
-        let is_shedding = self.queue.is_shedding(now_us);
-        if !is_shedding {
-            self.round_trip_us = 0;
-        }
-        if is_shedding != std::mem::replace(&mut self.was_shedding, is_shedding) {
-            self.timed = None;
-        }
-        if !is_long {
-            self.timed.get_or_insert((pair.row.sent + 1, now_us));
-        }
-        is_long && waited_us >= (2 * self.round_trip_us).max(3 * self.quickest_us.unwrap_or(0))
+        is_long && waited_us >= allowed_us
     }
 }
 

@@ -186,8 +186,8 @@ fn a_vat_that_answers_a_peers_backlog_keeps_its_other_callers_prompt() {
 }
 
 #[test]
-fn a_peer_that_keeps_up_refuses_nothing_however_long_its_round_trip() {
-    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 350_000, ..large(Limits::default()) });
+fn a_peer_that_keeps_up_refuses_nothing_though_its_round_trip_has_grown_long() {
+    let (mut world, [a, b]) = two_kernels();
     let (ledger, payers) = (world.share_object(b, a), Callers::default());
     let pay = world.script(move |vat| {
         let ledger = vat.get(ledger);
@@ -195,7 +195,8 @@ fn a_peer_that_keeps_up_refuses_nothing_however_long_its_round_trip() {
         if vat.outcome(reserve).is_some() { Finish::Fail(Code::Threw) } else { Finish::with(reserve) }
     });
 
-    for _ in 0..1000 {
+    for tick in 0..1000 {
+        world.setup.latency_us = if tick < 10 { 1000 } else { 350_000 };
         payers.call(&mut world, a, pay, 10);
         world.run_for_ms(10);
     }

@@ -67,6 +67,32 @@ fn a_cold_entry_holds_up_its_own_vat_in_order_and_no_other() {
 }
 
 #[test]
+fn a_flood_of_clients_behind_a_cold_entry_holds_up_no_other_vats_clients() {
+    let (mut world, [cold]) = World::with_setup(1, Setup { cold_percent: 100, ..large(Limits::default()) });
+    let warm = world.deploy(cold.kernel);
+    let read = set_entry(&mut world, cold);
+    // Enough for a checkpoint.
+    world.crank(warm, |vat| {
+        vat.padding = 1 << 20;
+        vat.hold(vat.root, &[]);
+        vat.padding = 0;
+    });
+    chill(&mut world, cold);
+    [cold, warm].into_iter().for_each(|vat| world.crank(vat, |_| ()));
+
+    world.hold_errands(cold.kernel);
+    let flood = [(); 400].map(|()| submit(&mut world, cold, read, false));
+    world.run_for_ms(100);
+    let other = submit(&mut world, warm, Task::Nothing, false);
+    world.run_for_ms(100);
+    assert_eq!([other, flood[0]].map(|call| world.outcome(call)), [FULFILLED, None]);
+
+    world.release_errands(cold.kernel, false);
+    world.run_until_quiet();
+    assert!(flood.iter().all(|call| world.outcome(*call) == FULFILLED));
+}
+
+#[test]
 fn a_cold_key_holds_up_later_calls_to_its_object_and_no_other() {
     let (mut world, [cold]) = cold_world();
     let warm = world.deploy(cold.kernel);
