@@ -138,7 +138,8 @@ impl OutboxPressure {
         let is_short = pair.link.is_some() && pair.outbox().entries <= SHORT_ENTRIES;
         let mut allowed_us = 3 * self.unqueued.read(now_us, pair, is_short).min(LONGEST_ROUND_TRIP_US);
         if self.queue.is_shedding(now_us) {
-            allowed_us = allowed_us.max(2 * self.within_limit.read(now_us, pair, !is_long).saturating_sub(KEPT_US));
+            allowed_us =
+                allowed_us.max(2 * self.within_limit.read(now_us, pair, !is_long).saturating_sub(KEPT_US));
         } else {
             self.within_limit = Stopwatch::default();
         }
