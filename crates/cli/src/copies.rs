@@ -88,6 +88,19 @@ async fn info(operator: &Operator) -> Result<CopiesInfo> {
     operator.admin.info().await?.copies.context("this kernel has one copy; see `vatkeep copies set --help`")
 }
 
+/// Copies learn of new keys over links that need those keys, so one that misses a rotation is shut out for good.
+pub async fn ensure_none_is_stranded(operator: &Operator) -> Result<()> {
+    if operator.config.copies.is_some()
+        && let Some(away) = info(operator).await?.copies.iter().find(|copy| !copy.reachable)
+    {
+        bail!(
+            "copy {} is away, and may not know the next key; bring it back or replace it first",
+            away.number
+        );
+    }
+    Ok(())
+}
+
 /// What this copy is doing, in words.
 pub fn role(info: &CopiesInfo) -> String {
     let doing = match (info.role, info.leader) {

@@ -86,7 +86,7 @@ pub enum Output {
     Note(String),
     /// See [`Core::set_notice`].
     Notice(bytes::Bytes),
-    /// What the leader gave to [`Core::set_incarnation`].
+    /// What the leader gave to [`Core::set_incarnation`], or zero if its release does not say.
     Incarnation(u64),
 }
 

@@ -147,6 +147,10 @@ pub(crate) struct Report {
 pub(crate) struct Standing {
     /// See [`crate::Core::set_incarnation`].
     pub incarnation: Option<u64>,
+    /// The sender leads, and its kernel's boot is committed.
+    pub has_booted: bool,
+    /// It knows of too many stores that were copied or restored.
+    pub doubts_history: bool,
     /// See [`crate::Config::may_found`].
     pub may_found: bool,
     /// The sender has the pledge of the receiver's present process.

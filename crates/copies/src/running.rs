@@ -75,7 +75,7 @@ pub(crate) struct Running {
     /// The real store is damaged, and this one is a stand-in.
     damaged: bool,
     may_erase: bool,
-    /// Another copy vouches that this store's history is the live one.
+    /// A leader's kernel has committed its boot, so a mark on this store means nothing more.
     vouched_for: bool,
     /// It has begun a lineage on an empty store.
     has_founded: bool,

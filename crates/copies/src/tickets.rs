@@ -9,6 +9,8 @@ pub(crate) struct Tickets {
     pub space_low: bool,
     /// The index of the tenure's first record with content, which is its kernel's boot.
     pub first_record: Option<u64>,
+    /// That record is committed.
+    pub has_booted: bool,
     /// See [`crate::Core::set_incarnation`].
     pub incarnation: Option<u64>,
     last: u64,
@@ -30,6 +32,7 @@ impl Tickets {
             term,
             space_low: false,
             first_record: None,
+            has_booted: false,
             incarnation: None,
             last: 0,
             written: 0,

@@ -17,7 +17,6 @@
 
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
-    io::ErrorKind,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -224,11 +223,11 @@ impl Dir {
     /// From now on an empty store is refused. A directory made for a copy that joins a running kernel needs this.
     pub fn cancel_new_incarnation(&self) -> Result<()> {
         for marker in [self.marker_path(), self.first_run_path()] {
-            match fs::remove_file(&marker) {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                removed => removed.with_context(|| format!("cannot remove {}", marker.display()))?,
+            // A read-only file system refuses to remove even what is not there.
+            if files::exists(&marker)? {
+                fs::remove_file(&marker).with_context(|| format!("cannot remove {}", marker.display()))?;
+                files::sync_parent(&marker)?;
             }
-            files::sync_parent(&marker)?;
         }
         Ok(())
     }

@@ -107,3 +107,20 @@ async fn with_every_store_lost_a_request_at_any_copy_begins_an_incarnation() {
     network.start_all().await.unwrap();
     assert!(network.status(0).await.unwrap().incarnation > before);
 }
+
+#[tokio::test]
+async fn a_key_is_not_switched_while_a_copy_is_away() {
+    let options = Options { copies: 3, ..Options::new(Program::new(VATKEEP, &["run"]), 1) };
+    let network = Network::launch(options).await.unwrap();
+    let leader = network.ready(0).await.unwrap();
+    let (at, away) =
+        (At(network.dir(leader)), network.slots().into_iter().find(|slot| *slot != leader).unwrap());
+    at.ok("copies status --wait").await;
+    network.kill(away);
+    at.until("copies status", "out of reach").await;
+    at.ok("key prepare").await;
+    at.refuses("key switch --yes", "is away").await;
+    network.start(away).unwrap();
+    at.ok("copies status --wait").await;
+    at.ok("key switch --yes").await;
+}

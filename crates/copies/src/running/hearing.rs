@@ -135,11 +135,8 @@ impl Running {
         if from == self.node.raft.leader_id && lineage == self.lineage {
             self.store().keep_log_from(report.keep_from);
         }
-        if let Some(incarnation) = report.standing.and_then(|standing| standing.incarnation)
-            && lineage == self.lineage
-            && self.told_incarnation.replace((incarnation, report.term)) != self.told_incarnation
-        {
-            context.outputs.push_back(Output::Incarnation(incarnation));
+        if self.lineage.is_none_or(|ours| lineage == Some(ours)) {
+            self.hear_of_boot(context, from, &report);
         }
         // It waits to hear of a store that it can be filled from.
         if lineage.is_none() && self.has_joined() {
@@ -153,6 +150,21 @@ impl Running {
         (link.committed_index, link.report) = (report.committed.index, Some(report));
         self.review_lineage(context)?;
         self.try_to_finish_listening(context)
+    }
+
+    fn hear_of_boot(&mut self, context: &mut Context, from: u64, report: &Report) {
+        // An earlier release says only that it leads, and not as which incarnation.
+        let leads = from == self.node.raft.leader_id || report.vitals.as_ref().is_some_and(|it| it.leads);
+        let (has_booted, incarnation) = match report.standing {
+            Some(standing) => (standing.has_booted, standing.incarnation),
+            None => (leads && report.original, leads.then_some(0)),
+        };
+        self.vouched_for |= has_booted;
+        if let Some(incarnation) = incarnation
+            && self.told_incarnation.replace((incarnation, report.term)) != self.told_incarnation
+        {
+            context.outputs.push_back(Output::Incarnation(incarnation));
+        }
     }
 
     fn hear_vitals(&mut self, context: &mut Context, from: u64, term: u64, vitals: &Vitals) {
@@ -197,6 +209,10 @@ impl Running {
         }
         self.node.abstain_in(self.node.raft.term.max(findings.term));
         self.rejoin.catch_up(findings.floor, self.lineage);
+        if self.doubts_history(context) {
+            // Whoever it votes for must know.
+            self.report_to_all(context);
+        }
         Ok(())
     }
 

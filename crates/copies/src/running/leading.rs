@@ -77,7 +77,8 @@ impl Running {
         let config = &context.config;
         let is_founding =
             self.history.current.voters.len() == 1 && config.wanted.len() > 1 && !config.trusted;
-        let may_begin = self.tickets.is_some() || !is_founding || self.rejoin.overridden || self.is_backup();
+        let may_begin =
+            self.tickets.is_some() || !is_founding || self.rejoin.overridden || self.is_backup(context);
         let was_serving = self.tickets.is_some();
         let serves = leads && raft.lead_transferee.is_none() && may_begin;
         if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
@@ -98,7 +99,7 @@ impl Running {
             context.note(format!("leading in term {term}"));
             self.tickets = Some(Tickets::new(context.tenures, term));
             let (store, tenure) = (self.store().clone(), context.tenures);
-            context.outputs.push_back(Output::Lead { tenure, copied: self.is_backup(), store });
+            context.outputs.push_back(Output::Lead { tenure, copied: self.is_backup(context), store });
         }
         if let Some(ticket) =
             self.tickets.as_mut().and_then(|tickets| tickets.release(raft.raft_log.committed))
@@ -321,7 +322,7 @@ impl Running {
             return;
         }
         // Copies filled from a backup would not know it for one, so its kernel must record that first.
-        if self.is_backup() {
+        if self.is_backup(context) {
             return;
         }
         let reachable = |copy| self.links.get(&copy).is_some_and(|link| link.is_reachable(context.tick));

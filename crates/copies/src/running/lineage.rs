@@ -4,14 +4,16 @@
 //! alone since, is of another. Only entries bear a lineage out: an empty store takes one from a copy that has some, and
 //! gives it up if none has any more.
 //!
-//! Files that were copied or restored may be an old history. They, and any store that is filled from them, stay marked
-//! until a kernel that was told so has committed a record, or a copy without the mark shows the same lineage.
+//! Files that were copied or restored may be an old history. They, and any store that is filled from them, are marked
+//! until a leader's kernel has committed its boot. One marked store among three is a disk like any other that has gone
+//! back. Two may have confirmed what the third lacks, so that kernel is told that it starts on a backup.
 
 use vatkeep_store::{Position, Result, Store};
 
 use super::{Ballot, Running};
 use crate::{
     core::Context,
+    link::Link,
     message::Lineage,
     rejoin::{Phase, Rejoin},
 };
@@ -46,9 +48,21 @@ impl Running {
         self.store().is_empty() && !self.has_founded
     }
 
-    /// The store's files were restored or copied, and no other copy had files of its own.
-    pub(super) fn is_backup(&self) -> bool {
-        self.store().is_copied() && !self.vouched_for
+    /// Whether a kernel that booted now would have to be told that it starts on a backup.
+    pub(super) fn is_backup(&self, context: &Context) -> bool {
+        let heard = self.links.values().filter(|link| link.is_reachable(context.tick));
+        self.doubts_history(context) || heard.filter_map(Link::standing).any(|it| it.doubts_history)
+    }
+
+    /// By the marks that this copy knows of.
+    pub(super) fn doubts_history(&self, context: &Context) -> bool {
+        let is_marked = self.store().is_copied() && !self.vouched_for;
+        let others = self.history.possible_voters().into_iter().filter(|&copy| copy != context.config.this);
+        let stores =
+            others.filter_map(|copy| self.links.get(&copy)).filter(|link| link.holds == self.lineage);
+        let (originals, marked): (Vec<_>, Vec<_>) = stores.partition(|link| link.is_original);
+        self.lineage.is_some()
+            && (marked.len() + usize::from(is_marked) >= 2 || (is_marked && originals.is_empty()))
     }
 
     /// Whether it falls to this copy to begin a lineage, when every store is empty.
@@ -60,19 +74,14 @@ impl Running {
     /// For an empty store.
     pub(super) fn take_lineage(&mut self, context: &mut Context, theirs: Option<Lineage>) -> Result<()> {
         (self.lineage, self.has_founded) = (theirs.or_else(|| Some(draw(context))), theirs.is_none());
+        let is_marked = |link: &Link| link.holds == self.lineage && !link.is_original;
         self.vouched_for = false;
-        self.look_for_voucher();
-        self.store().set_copied(!self.has_founded && !self.vouched_for)?;
+        self.store().set_copied(self.links.values().any(is_marked))?;
         self.reload(context)
-    }
-
-    fn look_for_voucher(&mut self) {
-        self.vouched_for |= self.links.values().any(|link| link.is_original && link.holds == self.lineage);
     }
 
     /// After each report.
     pub(super) fn review_lineage(&mut self, context: &mut Context) -> Result<()> {
-        self.look_for_voucher();
         let is_borne_out = self.links.values().any(|link| link.holds == self.lineage);
         if self.rejoin.phase != Phase::Listening && self.awaits_filling() && !is_borne_out {
             context.note("the store that this copy was to be filled from has gone".into());
@@ -87,10 +96,17 @@ impl Running {
 
     /// After every step.
     pub(super) fn clear_mark_if_due(&mut self, context: &mut Context) -> Result<()> {
-        let first_record = self.tickets.as_ref().and_then(|tickets| tickets.first_record);
-        let is_recorded = first_record.is_some_and(|index| index <= self.node.raft.raft_log.committed);
-        if self.store().is_copied() && self.has_joined() && (self.vouched_for || is_recorded) {
+        let committed = self.node.raft.raft_log.committed;
+        let mut has_news = false;
+        if let Some(tickets) = self.tickets.as_mut().filter(|tickets| !tickets.has_booted) {
+            tickets.has_booted = tickets.first_record.is_some_and(|index| index <= committed);
+            (has_news, self.vouched_for) = (tickets.has_booted, self.vouched_for || tickets.has_booted);
+        }
+        if self.store().is_copied() && self.has_joined() && self.vouched_for {
             self.store().set_copied(false)?;
+            has_news = true;
+        }
+        if has_news {
             self.report_to_all(context);
         }
         Ok(())

@@ -60,6 +60,8 @@ impl Running {
             vitals: Some(vitals),
             standing: Some(Standing {
                 incarnation: self.tickets.as_ref().and_then(|tickets| tickets.incarnation),
+                has_booted: self.tickets.as_ref().is_some_and(|tickets| tickets.has_booted),
+                doubts_history: self.doubts_history(context),
                 may_found: context.config.may_found,
                 keeps_pledge: link.is_some_and(|link| link.parting.is_some()),
                 owed_index: self.commits.ago(LAG_TICKS),

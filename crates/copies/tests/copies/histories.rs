@@ -225,3 +225,47 @@ fn any_copies_that_are_asked_to_found_an_empty_kernel_found_one() {
         world.heal();
     }
 }
+
+#[test]
+fn a_copy_that_may_be_behind_does_not_vouch_for_two_whose_files_were_put_back() {
+    for seed in 0..12 {
+        let (is_emptied, is_restarted) = (seed % 2 == 0, seed % 4 < 2);
+        let mut world = World::with_seed(seed);
+        let old = [1, 2].map(|copy| world.machine(copy).disk.copy());
+        world.run_ms(100);
+        world.isolate(3);
+        world.run_ms(1000);
+        world.swap_disk(1, old[0].clone());
+        world.swap_disk(2, if is_emptied { SimDisk::new(1) } else { old[1].clone() });
+        if is_restarted {
+            world.kill(3);
+        }
+        world.begin_another_history();
+        world.told_copied.clear();
+        world.heal();
+        assert_eq!(world.told_copied, [true], "seed {seed}");
+        world.kill(world.leader());
+        world.heal();
+        assert_eq!(world.told_copied, [true, false], "seed {seed}");
+    }
+}
+
+#[test]
+fn stores_that_are_moved_one_at_a_time_are_no_backup() {
+    let mut world = World::with_seed(11);
+    for copy in [1, 2, 3, 1] {
+        world.stop(copy);
+        let moved = world.machine(copy).disk.copy();
+        world.swap_disk(copy, moved);
+        world.heal();
+    }
+    assert!(!world.told_copied.contains(&true));
+}
+
+#[test]
+fn a_leader_of_an_earlier_release_settles_the_incarnation_too() {
+    let mut world = World::with_seed(12);
+    world.machine(1).is_older = true;
+    world.run_ms(1000);
+    assert_eq!(world.incarnations, [(2, 0), (3, 0)]);
+}

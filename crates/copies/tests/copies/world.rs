@@ -75,7 +75,7 @@ pub struct Machine {
     held_until_us: u64,
     pub disk_hangs: bool,
     pub kernel_hangs: bool,
-    /// As a follower, it ends its reports where 0.4.0 did.
+    /// Unless it has been told an incarnation, it ends its reports where 0.4.0 did.
     pub is_older: bool,
     /// Added to each message that it sends or is sent.
     pub delay_us: u64,
@@ -138,9 +138,9 @@ fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
 fn without_standing(message: Bytes) -> Bytes {
     const REPORT: u8 = 1;
     let ((.., kind), _) = postcard::take_from_bytes::<([u64; 7], Option<[u64; 2]>, u8)>(&message).unwrap();
-    // It is four bytes and then a number, of which only the last byte is under 128.
+    // It is six bytes and then a number, of which only the last byte is under 128.
     let number_bytes = 1 + message.iter().rev().skip(1).take_while(|&&byte| byte >= 128).count();
-    if kind == REPORT { message.slice(..message.len() - number_bytes - 4) } else { message }
+    if kind == REPORT { message.slice(..message.len() - number_bytes - 6) } else { message }
 }
 
 impl World {
