@@ -4,7 +4,7 @@ use anyhow::Result;
 use vatkeep_kernel::admin::{Action, Break, Command, DeadLetter};
 
 use crate::operator::{Operator, ask};
-use crate::output::{cells, or_dash, time};
+use crate::output::{Consent, cells, or_dash, time};
 use crate::paging::{Pages, export};
 use crate::status::wait_until_cleared;
 
@@ -14,6 +14,14 @@ pub enum DeadLetterVerb {
     List(Pages),
     /// Print them all as JSON Lines, with their arguments
     Export,
+    /// Delete those that have been exported, to free their space
+    Delete {
+        /// The ID of the last one to delete
+        #[arg(long)]
+        through: u64,
+        #[command(flatten)]
+        consent: Consent,
+    },
 }
 
 impl DeadLetterVerb {
@@ -22,6 +30,14 @@ impl DeadLetterVerb {
         let fetch =
             async |export, paging| ask!(operator, Command::DeadLetters { export, paging } => DeadLetters);
         match self {
+            Self::Delete { through, consent } => {
+                consent.ask(format_args!(
+                    "This deletes dead letter {through} and all before it. Only an export will say what they were."
+                ))?;
+                operator.admin.kernel(Command::DeleteDeadLetters { through }).await?;
+                wait_until_cleared(operator).await?;
+                operator.output.done(format_args!("The dead letters through {through} were deleted."))
+            }
             Self::Export => export(async |paging| fetch(true, paging).await).await,
             Self::List(pages) => {
                 let heads = &["ID", "AT", "PEER", "INCARNATION", "KIND", "METHOD", "ERROR", "EFFECT"];

@@ -55,11 +55,12 @@ fn describe(status: &Status, peers: &[Peer]) -> Vec<(&'static str, String)> {
 
 /// The progress of each job that is clearing up after an ended incarnation or a retired peer.
 async fn clearing(operator: &Operator) -> Result<Vec<String>> {
+    const KINDS: [&str; 2] = ["clearing incarnation", "deleting dead letters"];
     let Status { jobs, mode, .. } = operator.admin.status().await?;
     // A kernel that is not running gets no further with them.
     Ok(jobs
         .iter()
-        .filter(|job| mode == Mode::Running && job.what.starts_with("clearing incarnation"))
+        .filter(|job| mode == Mode::Running && KINDS.iter().any(|kind| job.what.starts_with(kind)))
         .map(progress)
         .collect())
 }

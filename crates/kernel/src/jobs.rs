@@ -29,7 +29,7 @@ impl Kernel {
 
     fn job_rows(&self, work: Work) -> usize {
         match work {
-            Work::Maps { .. } | Work::Watchers(..) | Work::EndPair { .. } | Work::Reindex { .. } => {
+            Work::DeadLetters { .. } | Work::Maps { .. } | Work::Watchers(..) | Work::EndPair { .. } | Work::Reindex { .. } => {
                 self.step_rows()
             }
             Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
@@ -62,6 +62,11 @@ impl Kernel {
             Work::Restarted(before) => self.reject_restarted(before).then_some(work),
             Work::Terminate { vat, objects, from } => self.sweep_terminated(vat, objects, from),
             Work::EndPair { pair, step, from } => self.sweep_ended(pair, step, from),
+            Work::DeadLetters { through } => {
+                let ids = self.first_dead_letters(through, limit);
+                ids.iter().for_each(|id| self.db.dead_letters.remove_unread(id));
+                (ids.len() == limit).then_some(work)
+            }
             Work::Reindex { began, from } => self.reindex(began, from),
         };
         if let Some(work) = rest {
@@ -70,6 +75,10 @@ impl Kernel {
             self.db.jobs.create(id, Job { work, rows_done });
         }
         true
+    }
+
+    pub(crate) fn first_dead_letters(&mut self, through: u64, limit: usize) -> Vec<u64> {
+        self.db.dead_letters.keys(&0, limit, |id| *id <= through)
     }
 
     /// The first few jobs, in words.
@@ -86,6 +95,7 @@ impl Kernel {
                     let row = &self.peers[pair].row;
                     format!("clearing incarnation {} of peer {}: {step:?}", row.incarnation, row.peer)
                 }
+                Work::DeadLetters { through } => format!("deleting dead letters through {through}"),
                 Work::Reindex { .. } => "looking for the objects of missing imports".to_owned(),
             };
             jobs.push(JobInfo { what, rows_done: job.rows_done });

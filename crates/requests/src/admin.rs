@@ -80,6 +80,8 @@ pub enum Command {
     Waits,
     /// [`Answer::DeadLetters`]. Only with `export` do they carry their arguments.
     DeadLetters { export: bool, paging: Paging },
+    /// [`Answer::Done`]: begins a job that deletes the dead letters up to the one with this ID, which must exist.
+    DeleteDeadLetters { through: u64 },
     /// [`Answer::Breaks`]: references and promises that broke when an incarnation ended or a peer was retired.
     Breaks { paging: Paging },
     /// [`Answer::Actions`]: every command that changed something.

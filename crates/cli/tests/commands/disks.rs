@@ -44,6 +44,13 @@ async fn an_empty_store_is_refused_until_the_operator_starts_a_new_incarnation()
     assert_eq!(reserve["error"]["code"]["PeerRestarted"]["state_lost"], true);
     assert!(reserve["body"].is_string());
     escrow.until("broken list", "import").await;
+
+    let delete = |letter: &Value| format!("dead-letter delete --through {}", letter["id"]);
+    escrow.refuses(delete(&letters[0]), "--yes").await;
+    escrow.refuses("dead-letter delete --through 999999999 --yes", "no dead letter").await;
+    escrow.ok(delete(&letters[0]) + " --yes").await;
+    assert_eq!(escrow.rows("dead-letter list").await.len(), letters.len() - 1);
+    escrow.until("action list", "delete dead letters").await;
 }
 
 #[tokio::test]

@@ -27,6 +27,7 @@ impl Kernel {
                 self.need_to_sweep_terminated(vat, objects, from, limit)
             }
             Work::EndPair { pair, step, from } => self.need_to_sweep_ended(pair, step, from, limit),
+            Work::DeadLetters { through } => _ = self.first_dead_letters(through, limit),
             Work::Reindex { from, .. } => {
                 from.map(|from| self.graph.objects().slice(&from, 16 * limit, |_, _| {}));
             }

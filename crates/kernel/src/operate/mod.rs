@@ -121,6 +121,15 @@ impl Kernel {
                 self.record_action(format!("terminate vat {vat}"));
                 Answer::Done
             }
+            Command::DeleteDeadLetters { through } => {
+                // A number that was guessed or mistyped could take in letters that no one has seen.
+                if self.db.dead_letters.get(&through).is_none() {
+                    return refuse(format!("no dead letter has ID {through}"));
+                }
+                self.add_job(crate::state::Work::DeadLetters { through });
+                self.record_action(format!("delete dead letters through {through}"));
+                Answer::Done
+            }
             Command::Root { ref vat } => Answer::Url(self.root_url(self.vat_named(vat)?)),
             Command::RetryCall { id } => self.retry_call(CallId(id))?,
             Command::CancelCall { id } => self.cancel_call(CallId(id))?,

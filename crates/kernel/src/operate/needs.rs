@@ -19,6 +19,7 @@ impl Kernel {
                 self.need_to_wake(CallId(id));
                 self.need_suspended(CallId(id));
             }
+            Command::DeleteDeadLetters { through } => _ = self.db.dead_letters.get(&through),
             Command::Share { url } => self.need_to_end_url(url),
             Command::Import { name } => {
                 if let Some(Slot::Object(id)) = self.need_name(name) {

@@ -40,6 +40,10 @@ pub(crate) enum Work {
         began: u64,
         from: Option<ObjectId>,
     },
+    /// Delete the dead letters up to this one.
+    DeadLetters {
+        through: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
