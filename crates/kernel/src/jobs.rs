@@ -29,9 +29,11 @@ impl Kernel {
 
     fn job_rows(&self, work: Work) -> usize {
         match work {
-            Work::DeadLetters { .. } | Work::Maps { .. } | Work::Watchers(..) | Work::EndPair { .. } | Work::Reindex { .. } => {
-                self.step_rows()
-            }
+            Work::DeadLetters { .. }
+            | Work::Maps { .. }
+            | Work::Watchers(..)
+            | Work::EndPair { .. }
+            | Work::Reindex { .. } => self.step_rows(),
             Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
         }
     }
