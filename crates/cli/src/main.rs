@@ -151,6 +151,7 @@ impl From<()> for Exit {
 }
 
 fn main() -> ExitCode {
+    vatkeep_node::compile_in_children();
     let Cli { global, command } = Cli::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() && std::env::args_os().any(|word| word == "--json") {
             let _ = output::say!("{}", json!({ "error": { "message": error.to_string().trim_end() } }));

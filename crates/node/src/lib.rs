@@ -43,3 +43,4 @@ pub use names::Names;
 pub use process::{run, run_on};
 pub use roster::{History, Member, Roster, Withdrawn};
 pub use tls::Members;
+pub use vatkeep_sandbox::compile_in_children;

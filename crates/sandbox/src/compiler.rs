@@ -11,7 +11,7 @@ use crate::cache::Cache;
 use crate::instance::{State, initial_image};
 use crate::memory::Image;
 use crate::pages::Pages;
-use crate::{MAX_STACK_BYTES, check, imports, rewrite};
+use crate::{MAX_STACK_BYTES, check, child, imports, rewrite};
 
 #[derive(Clone)]
 pub(crate) struct Compiled {
@@ -30,25 +30,37 @@ struct Shared {
     ready: Mutex<HashMap<CodeId, Compiled>>,
 }
 
+fn config() -> Config {
+    let mut config = Config::new();
+    config
+        .max_wasm_stack(MAX_STACK_BYTES)
+        .cranelift_nan_canonicalization(true)
+        .memory_may_move(false)
+        .with_host_memory(Arc::new(Pages::default()))
+        // A vat's data is a few pages, which are cheaper to copy than to map.
+        .memory_init_cow(false)
+        .table_lazy_init(false)
+        .wasm_backtrace_max_frames(None)
+        .generate_address_map(false);
+    if std::env::var_os("VATKEEP_PERF_MAP").is_some() {
+        config.profiler(ProfilingStrategy::PerfMap);
+    }
+    config
+}
+
+/// An engine that has compiled keeps several MiB of buffers for as long as it lasts, so this has its own.
+pub(crate) fn native_code(module: &[u8]) -> Result<Vec<u8>, String> {
+    let rewritten = rewrite::instrument(module, check::check(module)?.as_ref())?;
+    Engine::new(&config())
+        .and_then(|compiler| compiler.precompile_module(&rewritten))
+        .map_err(|error| format!("the module does not compile: {error:#}"))
+}
+
 impl Compiler {
     /// Kernels that run as one user should share `cache_dir`. It is made if it is missing, and may be emptied at
     /// any time.
     pub fn new(cache_dir: Option<PathBuf>) -> Result<Self, String> {
-        let mut config = Config::new();
-        config
-            .max_wasm_stack(MAX_STACK_BYTES)
-            .cranelift_nan_canonicalization(true)
-            .memory_may_move(false)
-            .with_host_memory(Arc::new(Pages::default()))
-            // A vat's data is a few pages, which are cheaper to copy than to map.
-            .memory_init_cow(false)
-            .table_lazy_init(false)
-            .wasm_backtrace_max_frames(None)
-            .generate_address_map(false);
-        if std::env::var_os("VATKEEP_PERF_MAP").is_some() {
-            config.profiler(ProfilingStrategy::PerfMap);
-        }
-        let linker = Engine::new(&config)
+        let linker = Engine::new(&config())
             .and_then(|engine| imports::linker(&engine))
             .map_err(|error| format!("cannot start wasmtime: {error:#}"))?;
         let cache = cache_dir.map(Cache::open).transpose()?;
@@ -69,21 +81,15 @@ impl Compiler {
         if let Some(compiled) = self.ready().get(&code) {
             return Ok(compiled.clone());
         }
-        let types = check::check(module)?;
+        check::check(module)?;
         let Shared { linker, cache, .. } = &*self.0;
         let engine = linker.engine();
-        let compile = || {
-            let rewritten = rewrite::instrument(module, types.as_ref())?;
-            // An engine that has compiled keeps several MiB of buffers for as long as it lasts.
-            Engine::new(engine.config())
-                .and_then(|compiler| compiler.precompile_module(&rewritten))
-                .map_err(|error| format!("the module does not compile: {error:#}"))
-        };
+        let compile = || if child::is_in_use() { child::compile(module) } else { native_code(module) };
         let native = match cache {
             Some(cache) => cache.get_or_compile(engine, code, compile),
             None => compile(),
         }?;
-        // SAFETY: these are the bytes that `precompile_module` gave, here or, by their checksum, for the cache.
+        // SAFETY: these are the bytes that `precompile_module` gave: here, in a child, or by their checksum, for the cache.
         let native = unsafe { Module::deserialize(engine, native) }
             .map_err(|error| format!("the module's code cannot be loaded: {error:#}"))?;
         let linked = linker

@@ -10,6 +10,7 @@
 mod aside;
 mod cache;
 mod check;
+mod child;
 mod compiler;
 mod imports;
 mod instance;
@@ -17,6 +18,7 @@ mod memory;
 mod pages;
 mod rewrite;
 
+pub use child::compile_in_children;
 pub use compiler::Compiler;
 
 use std::sync::{Arc, OnceLock};

@@ -110,3 +110,17 @@ async fn arguments_for_code_that_a_vat_already_has_are_used_or_refused() {
     assert_eq!(at.call("plain summary").await["currency"], "JPY");
     assert_eq!(at.ok("action export").await.matches("upgrade vat plain").count(), 1);
 }
+
+#[tokio::test]
+async fn a_module_that_takes_too_much_memory_to_compile_is_refused_and_the_kernel_serves_on() {
+    // The compiler takes four bytes for each local and block.
+    let (locals, blocks) = (" i32".repeat(20_000), "(block)".repeat(25_000));
+    let stores: String =
+        (1..=20_000).map(|local| format!("(i32.store (local.get 0) (local.get {local}))")).collect();
+    let entry =
+        format!(r#"(func (export "vatkeep_crank_v1") (param i32) (local{locals}) {blocks} {stores})"#);
+    let world = World::new().await;
+    world.at(0).put("wide.wasm", wat::parse_str(format!("(module (memory 1) {entry})")).unwrap());
+    world.at(0).refuses("vat deploy wide wide.wasm", "may take 1024 MiB of memory").await;
+    world.settle("after", 1).await;
+}

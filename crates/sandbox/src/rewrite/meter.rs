@@ -1,4 +1,5 @@
-//! Counts fuel: one for each instruction that does something, and one for each byte of a bulk write.
+//! Counts fuel: one for each instruction that does something, one for each byte of a bulk write, and one for each
+//! value of a large frame, which a call must set or pass.
 //!
 //! Most instructions cost nothing to count. At each point in a function, the work done since the last payment is the
 //! same by every path, so it is known here and the code need not add it up. That is the *debt*. The first branch to
@@ -15,6 +16,8 @@ use super::{Effect, Outline, Scratch, Step};
 const MAX_DEBT: i64 = 4096;
 /// Each function on the stack may owe this much, which is not counted if the crank ends by a trap.
 const MAX_DEBT_AT_CALL: i64 = 256;
+/// The parameters, locals and results that a function has for nothing.
+const FREE_FRAME_VALUES: u32 = 64;
 const MAX_UNCHECKED_BULK_BYTES: u32 = 512;
 
 struct Label {
@@ -36,9 +39,10 @@ pub struct Meter<'a> {
 }
 
 impl<'a> Meter<'a> {
-    pub(super) fn new(outline: &'a Outline, scratch: Scratch, fuel: u32) -> Self {
+    pub(super) fn new(outline: &'a Outline, scratch: Scratch, fuel: u32, frame_values: u32) -> Self {
         let function = Label { debt: Some(0), is_loop: false, pays_if_taken: false };
-        Self { outline, scratch, fuel, debt: 0, labels: vec![function] }
+        let debt = frame_values.saturating_sub(FREE_FRAME_VALUES).into();
+        Self { outline, scratch, fuel, debt, labels: vec![function] }
     }
 
     /// Writes what goes before the instruction. Returns true if that takes its place.

@@ -201,7 +201,7 @@ impl Reencode for Rewriter<'_> {
         utils::parse_code_section(self, code, section)?;
         code.function(&self.crank);
         let copy = copy::function().into_raw_body();
-        code.function(&self.rewrite(&FunctionBody::new(BinaryReader::new(&copy, 0)), 3, None)?);
+        code.function(&self.rewrite(&FunctionBody::new(BinaryReader::new(&copy, 0)), 3, 0, None)?);
         Ok(())
     }
 
@@ -209,7 +209,12 @@ impl Reencode for Rewriter<'_> {
         let signature = self.types[self.types.core_function_at(self.next_function)].unwrap_func();
         self.next_function += 1;
         let copy = self.types.function_count() + 1;
-        code.function(&self.rewrite(&body, signature.params().len() as u32, Some(copy))?);
+        code.function(&self.rewrite(
+            &body,
+            signature.params().len() as u32,
+            signature.results().len() as u32,
+            Some(copy),
+        )?);
         Ok(())
     }
 }
@@ -220,6 +225,7 @@ impl Rewriter<'_> {
         &mut self,
         body: &FunctionBody<'_>,
         parameters: u32,
+        results: u32,
         copy: Option<u32>,
     ) -> Rewritten<Function> {
         let mut scratch = Scratch(parameters);
@@ -233,7 +239,7 @@ impl Rewriter<'_> {
 
         let outline = Outline::of(body)?;
         let mut barrier = Barrier::new(&outline, scratch);
-        let mut meter = Meter::new(&outline, scratch, self.types.global_count());
+        let mut meter = Meter::new(&outline, scratch, self.types.global_count(), scratch.0 + results);
         let mut function = Function::new(locals);
         let mut constant = None;
         for (place, operator) in body.get_operators_reader()?.into_iter().enumerate() {

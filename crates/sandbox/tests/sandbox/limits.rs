@@ -106,3 +106,15 @@ fn a_crank_aside_is_charged_once_for_a_question_that_met_cold_rows() {
     assert!(matches!(end, End::Return(_)), "{end:?}");
     assert_eq!(charged_bytes, 100);
 }
+
+#[test]
+fn a_call_pays_for_a_large_frame() {
+    let many = " i64".repeat(1000);
+    let fuel = |function: &str, call: &str| {
+        Vat::new(function, &format!("{call} (call $finish (i32.const 0) (i32.const 0))")).run(0).1
+    };
+    let (locals, passing) = (format!("(func $f (local{many}))"), format!("(func $f (param{many}))"));
+    let arguments = "(i64.const 0)".repeat(1000);
+    assert!(fuel(&locals, "(call $f)") > fuel(&locals, "") + 900);
+    assert!(fuel(&passing, &format!("{arguments} (call $f)")) > fuel(&passing, "") + 1900);
+}

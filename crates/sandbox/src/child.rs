@@ -1,0 +1,68 @@
+//! Compiling in a child process, with limits of its own.
+//!
+//! Some small, valid modules take Cranelift gigabytes or hours, and no look at a module tells them all. A failed allocation
+//! ends its process, so that must not be the kernel's. The child is the running program again: it reads a module, and
+//! writes its native code or what is wrong with it.
+
+use std::io::{self, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio, exit};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::compiler::native_code;
+
+const MAX_MEMORY_MIB: u64 = 1024;
+const MAX_CPU_S: u64 = 120;
+const NAME: &str = "vatkeep-compiler";
+/// The child's status after it has said what is wrong with the module.
+const REFUSED: i32 = 65;
+
+static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+
+/// Has this program compile each module in a child process. Call it first in `main`: in such a child it does not return.
+pub fn compile_in_children() {
+    if std::env::args_os().next().is_some_and(|name| name == NAME) {
+        let (status, said) = serve().map_or_else(|why| (REFUSED, why.into_bytes()), |code| (0, code));
+        let written = io::stdout().write_all(&said).and_then(|()| io::stdout().flush());
+        exit(if written.is_ok() { status } else { 1 });
+    }
+    IS_IN_USE.store(true, Relaxed);
+}
+
+pub(crate) fn is_in_use() -> bool {
+    IS_IN_USE.load(Relaxed)
+}
+
+fn serve() -> Result<Vec<u8>, String> {
+    let failed = |error: io::Error| format!("the compiler could not start: {error}");
+    for (resource, most) in
+        [(Resource::Data, MAX_MEMORY_MIB << 20), (Resource::Cpu, MAX_CPU_S), (Resource::Core, 0)]
+    {
+        let most = Some(getrlimit(resource).current.map_or(most, |current| current.min(most)));
+        setrlimit(resource, Rlimit { current: most, maximum: most }).map_err(|error| failed(error.into()))?;
+    }
+    let mut module = Vec::new();
+    io::stdin().read_to_end(&mut module).map_err(failed)?;
+    native_code(&module)
+}
+
+pub(crate) fn compile(module: &[u8]) -> Result<Vec<u8>, String> {
+    let failed = |error: io::Error| format!("cannot run the compiler: {error}");
+    // This is the running program even if its file has been replaced.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(NAME).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut child = command.spawn().map_err(failed)?;
+    // It writes nothing until it has read all. If it has ended, its status says why.
+    _ = child.stdin.take().expect("it was piped").write_all(module);
+    let output = child.wait_with_output().map_err(failed)?;
+    match output.status.code() {
+        Some(0) => Ok(output.stdout),
+        Some(REFUSED) => Err(String::from_utf8_lossy(&output.stdout).into_owned()),
+        _ => Err(format!(
+            "its compiler ended with {}; a module may take {MAX_MEMORY_MIB} MiB of memory and {MAX_CPU_S} s to compile",
+            output.status
+        )),
+    }
+}
