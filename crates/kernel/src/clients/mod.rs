@@ -104,12 +104,12 @@ impl Kernel {
         self.clients.waiters.close(id);
     }
 
-    /// Whether any of these is a live URL. The answer tells its holder nothing, so it need not wait for the gate. With
+    /// Whether any of these is a live URL, or has open calls. The answer tells its holder nothing, so it need not wait for the gate. With
     /// `None`, ask again each time that an errand is done.
     pub fn knows_any_url(&mut self, tokens: &[Token]) -> Option<bool> {
         for &token in tokens {
-            self.is_at_hand(Waiter::Url(token), |kernel| _ = kernel.knows_url(token)).then_some(())?;
-            if self.knows_url(token) {
+            self.is_at_hand(Waiter::Url(token), |kernel| _ = kernel.is_in_use(token)).then_some(())?;
+            if self.is_in_use(token) {
                 return Some(true);
             }
         }

@@ -67,6 +67,13 @@ impl Kernel {
         }
     }
 
+    pub(super) fn is_in_use(&mut self, token: Token) -> bool {
+        match self.url(token) {
+            Err(Refusal::UnknownUrl) => self.db.open_calls.get(&token).is_some(),
+            url => url.is_ok(),
+        }
+    }
+
     /// A call with a key has been admitted.
     pub(super) fn call_began_at(&mut self, token: Token, result: PromiseId) {
         match self.db.open_calls.get_mut(&token) {

@@ -136,6 +136,12 @@ impl World {
         })
     }
 
+    /// Whether naming this URL makes a connection a client's.
+    pub fn knows_url(&mut self, url: Url) -> bool {
+        let machine = self.machine_of(url.kernel);
+        self.with_engine(machine, |engine| engine.kernel_mut().knows_any_url(&[url.token])) == Some(Some(true))
+    }
+
     pub fn is_fenced(&mut self, kernel: usize) -> bool {
         self.status(kernel).is_some_and(|status| matches!(status.mode, Mode::Fenced { .. }))
     }

@@ -211,3 +211,18 @@ fn calls_to_one_vat_keep_their_order_while_the_first_waits_for_a_row() {
         assert_eq!([first.borrow().len(), second.borrow().len()], [1, 1]);
     }
 }
+
+#[test]
+fn whoever_waits_for_a_call_past_its_url_s_lease_is_no_stranger() {
+    let (mut world, [vat]) = with_limits(|limits| limits.lease_ms = 1000);
+    let (object, promise) = (create(&mut world, vat), open(&mut world, vat, None));
+    let target = url_of(&mut world, vat, object);
+    let follow = world.script(move |vat| Finish::with(vat.get(promise)));
+    let (_, call) = world.prepare_call(target, &[], follow, true);
+    submit(&mut world, vat.kernel, [call]);
+    world.run_for_ms(3000);
+    assert!(world.knows_url(target));
+
+    fulfil(&mut world, vat, promise, None);
+    assert!(!world.knows_url(target));
+}
