@@ -139,7 +139,8 @@ impl World {
     /// Whether naming this URL makes a connection a client's.
     pub fn knows_url(&mut self, url: Url) -> bool {
         let machine = self.machine_of(url.kernel);
-        self.with_engine(machine, |engine| engine.kernel_mut().knows_any_url(&[url.token])) == Some(Some(true))
+        self.with_engine(machine, |engine| engine.kernel_mut().knows_any_url(&[url.token]))
+            == Some(Some(true))
     }
 
     pub fn is_fenced(&mut self, kernel: usize) -> bool {
