@@ -185,3 +185,18 @@ fn damaged_text_is_accepted_exactly_when_a_library_accepts_it_and_damaged_cbor_n
     }
     assert!(accepted > 1000 && refused > 1000);
 }
+
+#[test]
+fn the_work_on_a_result_does_not_grow_with_its_depth() {
+    let quickest = |depth: usize| {
+        let zeros = [&[0x9a][..], &100_000u32.to_be_bytes(), &[0; 100_000]].concat();
+        let body = [b"\xa2\x61a".repeat(depth), zeros, b"\x61b\x00".repeat(depth)].concat();
+        let time = |_| {
+            let began = std::time::Instant::now();
+            vatkeep_api::transcode::write_json(&body, &[], "", &mut Vec::new()).unwrap();
+            began.elapsed()
+        };
+        (0..20).map(time).min().unwrap()
+    };
+    assert!(quickest(250) < 10 * quickest(1));
+}

@@ -1,7 +1,7 @@
 //! CBOR to JSON. A vat may return any bytes, so nothing here trusts a length, a depth or a reference's index.
 //! The output has no line breaks.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::HashSet};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use vatkeep_abi::Effect;
@@ -17,8 +17,8 @@ const BREAK: u8 = 0xff;
 /// Appends a value's JSON to `out`, or appends nothing. Each reference is written as `url_prefix` and its token.
 pub fn write_json(body: &[u8], refs: &[Token], url_prefix: &str, out: &mut Vec<u8>) -> Result<(), Error> {
     let start = out.len();
-    let mut writer = Writer { cbor: Cbor(body), refs, url_prefix, out };
-    let mut written = writer.value(0);
+    let mut writer = Writer { cbor: Cbor(body), odd_maps: HashSet::new(), refs, url_prefix, out };
+    let mut written = Cbor(body).survey(0, &mut writer.odd_maps).and_then(|()| writer.value(0));
     if written.is_ok() && !writer.cbor.0.is_empty() {
         written = Err("bytes follow it");
     }
@@ -97,21 +97,27 @@ impl<'a> Cbor<'a> {
         Ok(Cow::Owned(whole))
     }
 
-    fn skip(&mut self, depth: usize) -> Read {
-        check_depth(depth)?;
+    /// Passes over one value. Each map in it with a key that cannot be a JSON object's, which is text or an integer in
+    /// quotes, is added to `odd_maps` by how many bytes follow its head.
+    fn survey(&mut self, depth: usize, odd_maps: &mut HashSet<usize>) -> Read {
+        // The parts of a reference or a long integer are no level of the result.
+        check_depth(depth.saturating_sub(1))?;
         let head = self.head()?;
         match head.major {
             BYTES | TEXT => drop(self.bytes(head)?),
             ARRAY | MAP => {
-                let mut left = head.length();
+                let (place, mut left) = (self.0.len(), head.length());
                 while self.more(&mut left) {
-                    self.skip(depth + 1)?;
                     if head.major == MAP {
-                        self.skip(depth + 1)?;
+                        if !matches!({ *self }.head()?.major, TEXT | UNSIGNED | NEGATIVE | TAG) {
+                            odd_maps.insert(place);
+                        }
+                        self.survey(depth + 1, odd_maps)?;
                     }
+                    self.survey(depth + 1, odd_maps)?;
                 }
             }
-            TAG => self.skip(depth + 1)?,
+            TAG => self.survey(depth + 1, odd_maps)?,
             _ => {}
         }
         Ok(())
@@ -123,21 +129,6 @@ impl<'a> Cbor<'a> {
         self.0 = self.0.strip_prefix(b"\x64$ref")?;
         let index = self.head().ok().filter(|head| head.major == UNSIGNED)?.number;
         (!self.more(&mut left)).then_some((index, self))
-    }
-
-    /// Whether every key of the map that begins here can be a JSON object's: text, or an integer in quotes.
-    fn has_plain_keys(mut self, mut left: Option<u64>, depth: usize) -> Read<bool> {
-        while self.more(&mut left) {
-            if !matches!({ self }.head()?.major, TEXT | UNSIGNED | NEGATIVE | TAG) {
-                return Ok(false);
-            }
-            if left == Some(0) {
-                break;
-            }
-            self.skip(depth)?;
-            self.skip(depth)?;
-        }
-        Ok(true)
     }
 }
 
@@ -151,6 +142,8 @@ fn utf8(bytes: &[u8]) -> Read<&str> {
 
 struct Writer<'a> {
     cbor: Cbor<'a>,
+    /// See [`Cbor::survey`].
+    odd_maps: HashSet<usize>,
     refs: &'a [Token],
     url_prefix: &'a str,
     out: &'a mut Vec<u8>,
@@ -251,7 +244,7 @@ impl Writer<'_> {
             self.out.extend_from_slice(&digits);
             self.put("\"}");
             Ok(())
-        } else if self.cbor.has_plain_keys(head.length(), depth)? {
+        } else if !self.odd_maps.contains(&self.cbor.0.len()) {
             self.items(head, "{", "}", |writer| {
                 writer.key()?;
                 writer.put(":");

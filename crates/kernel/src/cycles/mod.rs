@@ -66,6 +66,8 @@ pub(crate) struct Cycles {
     /// The traces that we are running, one for each quarry, so that a long search for garbage holds up no promise.
     traces: [Option<tracer::Tracer>; 2],
     rounds: rounds::Rounds,
+    /// By the peer that it came from, and the pair that it went to.
+    relayed: crate::Lookup<(vatkeep_wire::KernelId, crate::state::PairId), relay::Relayed>,
     /// A suspect to try again, with a longer reach.
     retry: Option<(Slot, Reach)>,
     /// The most that we have described in one whole trace. No peer can raise it past what our own store holds, so it

@@ -3,6 +3,8 @@
 //! A cycle needs only the links that it runs along, so neither does its trace. [`super::members`] says how far a
 //! relayed answer is believed.
 
+use std::collections::VecDeque;
+
 use vatkeep_wire::{
     Entry,
     trace::{Party, Seed, Trace},
@@ -20,6 +22,11 @@ pub(super) const MAX_RELAYS: usize = 64;
 const MAX_RELAYED_SESSIONS: usize = 64;
 /// A peer with more entries than this waiting for it would not answer in time.
 const MAX_BACKLOG: u64 = 200_000;
+
+/// One peer's traces are passed on to another only while less than this of them is unacknowledged.
+const MAX_RELAYED_BYTES: u64 = 1 << 20;
+/// What each of them counts for besides its bytes.
+const RELAY_OVERHEAD_BYTES: u64 = 256;
 
 /// What is left of an entry beside the longest route.
 const MAX_TRACE_BYTES: usize = MAX_ENTRY_BYTES - 32 * (MAX_RELAYS + 2);
@@ -42,6 +49,17 @@ fn carried(trace: Trace) -> Trace {
 pub(super) struct Asker {
     pub pair: PairId,
     pub beyond: Vec<Party>,
+}
+
+/// The number and weight of each entry that was passed on from one peer to another, and may be unacknowledged.
+#[derive(Default)]
+pub(super) struct Relayed(VecDeque<(u64, u64)>);
+
+impl Relayed {
+    fn has_room(&mut self, acknowledged: u64) -> bool {
+        while self.0.pop_front_if(|(number, _)| *number <= acknowledged).is_some() {}
+        self.0.iter().map(|(_, bytes)| bytes).sum::<u64>() < MAX_RELAYED_BYTES
+    }
 }
 
 impl Kernel {
@@ -91,9 +109,17 @@ impl Kernel {
     fn relay(&mut self, pair: PairId, ahead: &[Party], mut behind: Vec<Party>, trace: Trace) {
         let load = Load { entries: 1, bytes: 0 };
         let is_open = |onward: &PairId| self.can_ask(*onward) && self.outbox_has_room(*onward, load, load);
-        if let Some(onward) = self.peers.find(ahead[0]).filter(is_open) {
+        let source = self.peers[pair].row.peer;
+        if let Some(onward) = self.peers.find(ahead[0]).filter(is_open)
+            && let row = &self.peers[onward].row
+            && self.cycles.relayed.entry((source, onward)).or_default().has_room(row.acknowledged)
+        {
+            let before_bytes = row.outbox_bytes;
             behind.push(self.peers[pair].party());
-            self.send(onward, &Entry::Relay { ahead: ahead[1..].to_vec(), behind, trace: carried(trace) });
+            let number = self
+                .send(onward, &Entry::Relay { ahead: ahead[1..].to_vec(), behind, trace: carried(trace) });
+            let bytes = self.peers[onward].row.outbox_bytes - before_bytes + RELAY_OVERHEAD_BYTES;
+            self.cycles.relayed.entry((source, onward)).or_default().0.push_back((number, bytes));
         } else if let Trace::Explore { id, .. } | Trace::Confirm { id } = trace {
             // Answered for the kernel that cannot be reached, so that the tracer does not wait for it.
             behind.reverse();

@@ -117,6 +117,8 @@ pub(crate) struct Checks {
     next_askers: Vec<Asker>,
     /// Our audits that wait for the peer's report.
     pub awaited_reports: Vec<u64>,
+    /// The entry that last listed our imports.
+    last_list: u64,
     pub reconciled: bool,
     pub fresh_exports: FreshDigest,
     pub fresh_imports: FreshDigest,
@@ -265,6 +267,8 @@ impl Kernel {
                 self.db.markers.put(pair, (id, from, upto));
                 self.scheduler.wake(Source::Recount);
             }
+            // A home asks for a list only after an echo that came behind the last one, and acknowledges before it asks.
+            Reconcile::Marker { scope: Scope::Range { .. }, .. } if self.has_unread_list(pair) => {}
             Reconcile::Marker { id, scope } => self.echo(pair, id, scope),
             Reconcile::Echo { id, upto, digest, rows } => match &mut self.peers[pair].checks.check {
                 Some(Check { marker, scope: Scope::Range { list: false, .. }, is_echoed, .. })
@@ -326,6 +330,11 @@ impl Kernel {
         true
     }
 
+    fn has_unread_list(&self, pair: PairId) -> bool {
+        let pair = &self.peers[pair];
+        pair.checks.last_list > pair.heard.map_or(pair.row.acknowledged, |ack| ack.received)
+    }
+
     fn next_marked_pair(&mut self) -> Option<PairId> {
         let starts = [PairId(self.audits.ranges.next_pair), PairId(0)];
         starts.iter().find_map(|start| self.db.markers.keys(start, 1, |_| true).pop())
@@ -343,6 +352,7 @@ impl Kernel {
         };
         let range = self.read_imports(pair, from, upto);
         self.echo_range(pair, id, from, range, list);
+        self.peers[pair].checks.last_list = self.peers[pair].row.sent;
     }
 
     /// One range's worth of the pair's imports in `from..=upto`, and how far they reach.

@@ -143,3 +143,41 @@ fn a_member_that_never_echoes_cannot_have_its_false_claims_remembered_without_en
 
     assert_eq!(world.markers_sent_to_rogue(a.kernel)[1].1, Scope::Total);
 }
+
+#[test]
+fn a_member_can_have_only_so_much_relayed_that_has_not_been_acknowledged() {
+    let (mut world, [a, b]) = wide();
+    let object = world.share_object(b, a);
+    let ahead = vec![Party {
+        id: kernel_id(b.kernel),
+        incarnation: world.status(b.kernel).expect("it runs").incarnation,
+    }];
+    let trace = Trace::Confirmed { id: 1, changed: vec![u64::MAX; 100_000], received: vec![] };
+    let megabyte = Entry::Relay { ahead, behind: vec![], trace };
+    let sent = |world: &mut World| world.peer(a.kernel, b.kernel).expect("they have met").sent;
+    world.run_for_ms(100);
+    let before = sent(&mut world);
+
+    say(&mut world, a, &[megabyte.clone(), megabyte.clone(), megabyte.clone(), megabyte.clone()]);
+    assert_eq!(sent(&mut world) - before, 2);
+
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
+    let before = sent(&mut world);
+    say(&mut world, a, &[megabyte]);
+    assert_eq!(sent(&mut world) - before, 1);
+}
+
+#[test]
+fn a_member_that_reads_nothing_gets_one_list_of_its_table() {
+    let (mut world, [a]) = wide();
+    let (_, name) = name_of_root(&mut world, a);
+    let refs = (0..1000).map(|number| Reference::Mine(forged(number, 0)));
+    let keep = Entry::Resolve { question: Question::Passed(0), outcome: Ok(value(refs)), keep: true };
+    say(&mut world, a, &[call(Target::Object(forged(0, 0)), "x", value([passed(0, name)]), 1), keep]);
+
+    let marker = Reconcile::Marker { id: 1, scope: Scope::Range { from: 0, upto: u64::MAX, list: true } };
+    say(&mut world, a, &vec![Entry::Reconcile(marker); 100]);
+
+    let outbox_bytes = world.peer(a.kernel, world.rogue()).expect("it has spoken").outbox_bytes;
+    assert!((17_000..34_000).contains(&outbox_bytes), "{outbox_bytes}");
+}
