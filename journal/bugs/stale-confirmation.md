@@ -3,8 +3,9 @@
 - **How it showed:** While the backup waited for its last peer, the original went on working with one that had already
   confirmed it.
 - **Cause:** A confirmation counted for ever.
-- **Fix:** A round of confirmations that takes over 2 s is followed by another, which may take twice as long, so that a large
-  roster still finishes. Two processes with one key that both go on running can still part within that time, since a probe
-  changes nothing at a peer; one is then fenced.
+- **Fix:** Once the last member has confirmed, all are asked again, until a round is done within a limit that starts at 1 s
+  and doubles, so that a large roster still finishes. That narrows the window and does not close it: two processes with one
+  key that both go on running can still part during the last round, since a probe changes nothing at a peer. One is then
+  fenced.
 - **Test:** `a_backup_asks_again_if_its_first_confirmation_has_grown_old` in lab/sim/tests/scenarios/incarnations.rs.
-- **Cost:** A restore that had to wait for one member greets the others again.
+- **Cost:** A restored or moved store greets each member at least twice.

@@ -8,11 +8,11 @@ use vatkeep_wire::KernelId;
 
 use crate::{Kernel, admin::Mode};
 
-/// How long the first round of confirmations may take.
-const ROUND_MS: u64 = 2000;
+/// How long the second round of confirmations may take.
+const ROUND_MS: u64 = 1000;
 
-/// The store that this one was copied from may still be running, so a confirmation grows old. A round that takes too
-/// long is followed by another, which may take twice as long.
+/// The store that this one was copied from may still be running, so a confirmation grows old. The first round shows
+/// that everyone can be reached, and suffices only if it took no time. Each later one may take twice as long as the last.
 #[derive(Default)]
 pub(super) struct Round {
     first_answer_ms: Option<u64>,
@@ -46,7 +46,7 @@ impl Kernel {
         let (round, now_ms) = (&mut self.peers.round, self.clock.uptime_ms());
         let took_ms = now_ms - *round.first_answer_ms.get_or_insert(now_ms);
         waiting_for.retain(|other| *other != peer);
-        if waiting_for.is_empty() && took_ms > ROUND_MS << round.number {
+        if waiting_for.is_empty() && took_ms > round.number.checked_sub(1).map_or(0, |doublings| ROUND_MS << doublings) {
             *round = Round { first_answer_ms: None, number: round.number + 1 };
             self.await_confirmation();
         } else {
