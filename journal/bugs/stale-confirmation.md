@@ -3,7 +3,7 @@
 - **How it showed:** While the backup waited for its last peer, the original went on working with one that had already
   confirmed it.
 - **Cause:** A confirmation counted for ever.
-- **Fix:** Once the last member has confirmed, all are asked again, until a round is done within a limit that starts at 1 s
+- **Fix:** Once the last member has confirmed, the others are asked again, until a round is done within a limit that starts at 1 s
   and doubles, so that a large roster still finishes. That narrows the window and does not close it: two processes with one
   key that both go on running can still part during the last round, since a probe changes nothing at a peer. One is then
   fenced.

@@ -89,6 +89,7 @@ async fn a_store_that_was_moved_by_copying_carries_on_once_its_peer_confirms_it(
     bank.network.ready(1).await.unwrap();
     assert!(matches!(mode(&bank, 1).await, Mode::Unconfirmed { .. }));
     bank.network.start_all().await.unwrap();
+    bank.network.client(1).call::<serde_json::Value>(bank.ledgers[1], "reopen", &()).await.unwrap();
     bank.pay().await;
     bank.check_balances().await;
 }

@@ -70,13 +70,13 @@ impl Kernel {
         }
         self.drop_dispute(peer);
         self.disconnect(peer);
+        self.db.given.remove(&peer);
+        let given = Given::since(self.meta.position + 1);
         let id = match self.peers.find(Party { id: peer, incarnation: theirs.incarnation }) {
             Some(id) if self.peers[id].row.standing == Standing::Live => id,
             rumoured => self.meet_incarnation(peer, theirs.incarnation, rumoured),
         };
         // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
-        self.db.given.remove(&peer);
-        let given = Given::since(self.meta.position + 1);
         let pair = self.pair_mut(id);
         pair.row.open = true;
         pair.link = Some(Link {
