@@ -46,7 +46,9 @@ impl Kernel {
         let (round, now_ms) = (&mut self.peers.round, self.clock.uptime_ms());
         let took_ms = now_ms - *round.first_answer_ms.get_or_insert(now_ms);
         waiting_for.retain(|other| *other != peer);
-        if waiting_for.is_empty() && took_ms > round.number.checked_sub(1).map_or(0, |doublings| ROUND_MS << doublings) {
+        if waiting_for.is_empty()
+            && took_ms > round.number.checked_sub(1).map_or(0, |doublings| ROUND_MS << doublings)
+        {
             // This answer begins the next round, since a member that we cannot dial may be long in coming again.
             *round = Round { first_answer_ms: None, number: round.number + 1 };
             self.await_confirmation();
