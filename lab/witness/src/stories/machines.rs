@@ -28,7 +28,8 @@ impl Stage {
     async fn fill_disk(&self, kernel: usize) -> Result<()> {
         self.site.disk(kernel.into()).set_room(Some(0)).await?;
         for id in 10_000..12_000 {
-            let mut call = sending(kernel, true, plan(id, End::Return));
+            // A message to its own vat may never be logged, and so would use up none of the log's spare segments.
+            let mut call = sending(if kernel == B { A } else { B }, true, plan(id, End::Return));
             call.errands[0].ballast_bytes = 20_000;
             let line = self.actors[kernel].call(
                 "act",
