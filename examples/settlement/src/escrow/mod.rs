@@ -3,7 +3,7 @@
 //! A settlement is decided once, in the crank that sends that decision to every ledger. From then on the escrow
 //! never changes its mind and never throws: it repeats the decision until each ledger confirms it, and lists a leg
 //! whose ledger cannot as in doubt. An escrow that is restored from a backup decides nothing that was undecided
-//! there, since it may have decided otherwise in the history that was lost.
+//! there, since it may have decided otherwise in the history that was lost, unless the ledgers show that it did not.
 
 mod book;
 mod closer;
@@ -212,15 +212,13 @@ impl Escrow {
         })?;
         let teller =
             this.update(|escrow| escrow.add_ledger(this, &ledger, mandate, currency.clone(), counts_legs));
-        tail!(Self::finish_connecting(this, teller))
+        tail!(Self::finish_connecting(this, teller, 0u64))
     }
 
-    async fn finish_connecting(this: Ref<Self>, teller: Ref<Teller>) -> Result<Ref<Teller>> {
-        if this.update(Self::wake_restored) {
-            return Ok(teller);
-        }
+    async fn finish_connecting(this: Ref<Self>, teller: Ref<Teller>, after: u64) -> Result<Ref<Teller>> {
+        let Some(after) = this.update(|escrow| escrow.wake_restored(after)) else { return Ok(teller) };
         sleep(Duration::ZERO).await;
-        tail!(Self::finish_connecting(this, teller))
+        tail!(Self::finish_connecting(this, teller, after))
     }
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.

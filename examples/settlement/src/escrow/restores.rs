@@ -7,7 +7,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, Run, Status, book::Verdict};
-use crate::HoldCalls;
+use crate::{HoldCalls, ledger::Standing};
 
 const UNRECONCILED: Alarm = Alarm::new(
     "unreconciled",
@@ -26,6 +26,8 @@ pub(super) struct Restores {
     connected_after: u64,
     /// The history in which the operator has checked the statements.
     reconciled_in: u64,
+    /// The history in which every settlement that waits has been woken.
+    pub woken_in: u64,
 }
 
 impl Escrow {
@@ -53,17 +55,36 @@ impl Escrow {
 
 #[tails]
 impl Run {
+    /// For a settlement that waited for its `when` in another history, as after a move of the store. If it was funded,
+    /// only the `when` could have decided it, and that decision went to every hold. So it carries on if all are open,
+    /// on the word of a ledger that did not go back with the escrow.
+    pub async fn resume(mut self, this: Ref<Escrow>, when: Promise, timeout_ms: u64) -> Result<Status> {
+        if this.read(|escrow| escrow.kept(self.number, &self.id).status().funded) {
+            let history = incarnation();
+            let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.standing()).collect();
+            let standings = try_join_all(&answers).await.unwrap_or_default();
+            let vouches = |standing: &Standing| standing.history.is_some_and(|other| other != history);
+            if standings.iter().all(|standing| standing.open) && standings.iter().any(vouches) {
+                self.incarnation = history;
+                tail!(Escrow::await_condition(this, self, when, timeout_ms));
+            }
+        }
+        self.refund(this, String::new()).await
+    }
+
     /// For a settlement that has all its holds, but cannot simply commit.
     pub async fn check_holds(self, this: Ref<Escrow>, timeout_ms: u64) -> Result<Status> {
         if self.incarnation != incarnation() {
             return self.conclude(this, Verdict::Commit).await;
         }
         let checked = this.read(Escrow::connections);
-        let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.is_open()).collect();
+        let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.standing()).collect();
         _ = timeout(CHECK_PATIENCE, join_all(&answers)).await;
         for (leg, answer) in answers.iter().enumerate() {
             let loss = match answer.settled() {
-                Some(Ok(false)) => "its ledger's operator has ended its hold".to_owned(),
+                Some(Ok(Standing { open: false, .. })) => {
+                    "its ledger's operator has ended its hold".to_owned()
+                }
                 Some(Err(error)) if is_broken(&error) => format!("its hold was lost: {error}"),
                 _ => continue,
             };
@@ -73,7 +94,7 @@ impl Run {
     }
 }
 
-/// A ledger of version 0.4 has no `is_open`, and shows that the hold is there by saying so.
+/// A ledger of version 0.4 has no `standing`, and shows that the hold is there by saying so.
 fn is_broken(error: &Error) -> bool {
     !error.is_backpressure() && error.code() != Some(Code::NoSuchMethod)
 }

@@ -67,15 +67,19 @@ impl Escrow {
         self.waiting.get(&number).is_some_and(|waiting| verdict(waiting.when).is_none())
     }
 
-    /// Wakes a slice of the calls that began in another history, which come first. Returns whether that was all.
-    pub(super) fn wake_restored(&mut self) -> bool {
-        let restored = self.waiting.iter().take_while(|(_, waiting)| waiting.history != incarnation());
-        let restored: Vec<_> = restored.take(SLICE_ROWS).collect();
-        for (number, Waiting { waker, .. }) in &restored {
-            waker.fulfil("the escrow was restored".to_owned());
-            self.waiting.remove(number);
+    /// Wakes the calls that began in another history, among a slice of those that wait. Returns where to go on from.
+    pub(super) fn wake_restored(&mut self, after: u64) -> Option<u64> {
+        if self.restores.woken_in == incarnation() {
+            return None;
         }
-        restored.len() < SLICE_ROWS
+        let slice: Vec<_> = self.waiting.iter_after(Some(&after)).take(SLICE_ROWS).collect();
+        for (_, waiting) in slice.iter().filter(|(_, waiting)| waiting.history != incarnation()) {
+            waiting.waker.fulfil("the escrow was restored".to_owned());
+        }
+        if slice.len() < SLICE_ROWS {
+            self.restores.woken_in = incarnation();
+        }
+        slice.get(SLICE_ROWS - 1).map(|(number, _)| *number)
     }
 }
 
@@ -83,6 +87,9 @@ impl Escrow {
 impl Run {
     /// Wakes for each answer, so that a leg that is declined frees the others however long the condition takes.
     pub async fn await_condition(self, this: Ref<Escrow>, when: Promise, timeout_ms: u64) -> Result<Status> {
+        if self.incarnation != incarnation() {
+            return self.resume(this, when, timeout_ms).await;
+        }
         let (mut open, mut holds) = (vec![when.cast::<Unread>()], Vec::new());
         for leg in &self.legs {
             match leg.hold.settled() {
@@ -94,7 +101,6 @@ impl Run {
         match verdict(when) {
             Some(Ok(())) => tail!(Escrow::decide(this, self, timeout_ms, None::<u64>)),
             Some(Err(error)) => return self.refund(this, format!("the condition failed: {error}")).await,
-            None if self.incarnation != incarnation() => return self.refund(this, String::new()).await,
             None => {}
         }
         let (woken, waker) = Promise::<String>::open_until(now() + WAKER_LIFE);
@@ -111,7 +117,9 @@ impl Run {
         open.push(woken.cast());
         _ = first(&open).await;
         this.update(|escrow| _ = escrow.waiting.remove(&self.number));
-        if let Some(Ok(reason)) = woken.settled() {
+        if let Some(Ok(reason)) = woken.settled()
+            && self.incarnation == incarnation()
+        {
             return self.refund(this, reason).await;
         }
         tail!(Escrow::await_condition(this, self, when, timeout_ms))

@@ -9,6 +9,12 @@ use crate::{
     id::{Id, check_id},
 };
 
+pub(super) const CLOSED: Alarm = Alarm::new(
+    "closed_ledger",
+    "The ledger started on a backup or a moved store, and declines every leg. Put back whatever it has lost, as \
+     docs/operations.md shows, and then call `reopen`.",
+);
+
 /// The arguments of a reserve, and the mandate through which it came.
 #[derive(Clone, Copy)]
 pub(super) struct Request<'a> {
@@ -100,6 +106,15 @@ pub struct HoldResolution {
     pub at: Time,
 }
 
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Standing {
+    /// The hold can still be ended either way.
+    pub open: bool,
+    /// The mark of its kernel's history, unless its ledger has been restored and not reopened.
+    pub history: Option<u64>,
+}
+
 #[object(compact)]
 pub struct Hold {
     ledger: Ref<Ledger>,
@@ -121,9 +136,11 @@ impl Hold {
         self.end(Decision::Release).map(|()| self.ended = Some(Decision::Release))
     }
 
-    /// Whether it can still be ended either way.
-    pub fn is_open(&self) -> bool {
-        self.ledger.read(|ledger| ledger.holds.contains(&self.number))
+    pub fn standing(&self) -> Standing {
+        self.ledger.read(|ledger| Standing {
+            open: ledger.holds.contains(&self.number),
+            history: ledger.is_open().then_some(ledger.counts.open_in),
+        })
     }
 
     fn end(&self, decision: Decision) -> Result<()> {
@@ -148,6 +165,9 @@ impl Ledger {
         if currency != self.currency.as_deref() {
             let [own, other] = [self.currency.as_deref(), currency].map(|it| it.unwrap_or("no currency"));
             bail!("the ledger is in {own}, and the leg in {other}");
+        }
+        if !self.is_open() {
+            return self.decline_while_closed(request);
         }
         self.counts.reserved += 1;
         let number = self.counts.reserved;
@@ -184,11 +204,22 @@ impl Ledger {
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
     }
 
+    pub(super) fn is_open(&self) -> bool {
+        self.counts.open_in == incarnation()
+    }
+
+    /// The refusal is a rejected promise in the hold's place, since an error would take the alarm back.
+    fn decline_while_closed(&self, request: Request<'_>) -> Result<Ref<Hold>> {
+        let Request { id, leg, account, amount, witness, escrow, .. } = request;
+        let escrow = escrow.and_then(|name| self.escrow_numbers.get(name)).unwrap_or(UNNAMED);
+        let (name, witness) = (LegName { escrow, id: &Id::of(id), leg }, self.escrows.get(&witness));
+        self.check_new(name, (account, amount), witness.map(|caller| caller.number))?;
+        CLOSED.raise("ledger");
+        let refusal = "the ledger was restored, and its operator has not called `reopen`";
+        Ok(Promise::<Ref<Hold>>::rejected(refusal).pipeline())
+    }
+
     fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<&str>) -> Result<()> {
-        ensure!(
-            self.counts.open_in == incarnation(),
-            "the ledger was restored, and its operator has not called `reopen`"
-        );
         if let Some(mandate) = mandate {
             self.reserve_within(mandate, account, amount)?;
         }

@@ -14,8 +14,8 @@ mod upkeep;
 
 use account::Account;
 pub use account::Balance;
-use hold::{Caller, Request, Reserved};
-pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold};
+use hold::{CLOSED, Caller, Request, Reserved};
+pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold, Standing};
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use once::{Earlier, Recalled, Trace};
@@ -224,6 +224,9 @@ impl Ledger {
 
     /// Notes an escrow's name, and returns the ledger's currency.
     pub fn greet(&mut self, escrow: String) -> Result<Option<String>> {
+        if !self.is_open() {
+            CLOSED.raise("ledger");
+        }
         self.meet_escrow(&escrow).map(|_| self.currency.clone())
     }
 
@@ -345,6 +348,7 @@ impl Ledger {
     /// one of them spent could until then be spent again.
     pub fn reopen(&mut self) {
         self.counts.open_in = incarnation();
+        CLOSED.clear("ledger");
     }
 
     /// The ledger calls this itself, after an upgrade or the loss of an escrow. Calling it again does no harm.

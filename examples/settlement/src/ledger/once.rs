@@ -224,17 +224,14 @@ impl Ledger {
         Some(Match { same_terms: false, ..self.compare(mark, terms) })
     }
 
-    /// Marks a leg as this hold's, unless it is already on hold or has been applied. Returns whether the mark has
-    /// its row to itself.
-    pub(super) fn mark_new(
-        &mut self,
+    /// Refuses a leg that is already on hold or has been applied. Returns whether its row has other marks.
+    pub(super) fn check_new(
+        &self,
         name: LegName<'_>,
         terms: (u64, i64),
-        hold: u64,
         witness: Option<u64>,
     ) -> Result<bool> {
-        let (key, mark) = (self.key(name), -hold.cast_signed());
-        let marks = self.marks.get(&key);
+        let marks = self.marks.get(&self.key(name));
         let named = marks.as_ref().filter(|_| name.escrow != UNNAMED);
         let mut found = named.and_then(|marks| self.repeated(marks, name.leg, terms, witness));
         if found.is_none() && self.has_unnamed {
@@ -243,15 +240,24 @@ impl Ledger {
             let earlier = marks.into_iter().filter(|&mark| !self.is_sibling(mark, name.leg, witness));
             found = earlier.map(|(_, mark)| self.compare(mark, terms)).find(|other| other.same_terms);
         }
-        if let Some(earlier) = found {
-            return Err(earlier.into_error(name));
-        }
-        if marks.is_some() {
+        found.map_or(Ok(marks.is_some()), |earlier| Err(earlier.into_error(name)))
+    }
+
+    /// Marks a new leg as this hold's. Returns whether the mark has its row to itself.
+    pub(super) fn mark_new(
+        &mut self,
+        name: LegName<'_>,
+        terms: (u64, i64),
+        hold: u64,
+        witness: Option<u64>,
+    ) -> Result<bool> {
+        let mark = -hold.cast_signed();
+        if self.check_new(name, terms, witness)? {
             self.mark(name, None, Some(mark));
             return Ok(false);
         }
         self.has_unnamed |= name.escrow == UNNAMED;
-        self.marks.insert(&key, &vec![(name.leg, mark)]);
+        self.marks.insert(&self.key(name), &vec![(name.leg, mark)]);
         Ok(true)
     }
 
@@ -266,8 +272,7 @@ impl Ledger {
 
     /// Adds to the refusal of a leg that has no mark that the ledger never met it, if it has all its marks.
     pub(super) fn decline_new(&self, refusal: Error) -> Error {
-        let is_whole = self.counts.open_in == incarnation() && self.unmarked == 0;
-        if is_whole { refusal.with_data(&Earlier::Never) } else { refusal }
+        if self.unmarked == 0 { refusal.with_data(&Earlier::Never) } else { refusal }
     }
 
     /// The statement entry that has already applied a leg which an operator wants applied, if there is one.

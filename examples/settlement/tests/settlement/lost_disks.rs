@@ -220,4 +220,7 @@ fn a_restore_that_keeps_the_incarnation_closes_a_ledger_too() {
     for settling in [market.settle("by a mandate", 1), roots.settle("by the root", 1)] {
         assert!(settling.wait().unwrap().reason.unwrap().ends_with("has not called `reopen`"));
     }
+    assert_eq!(market.alarms(market.banks[0]), [("closed_ledger".to_owned(), 1)]);
+    market.ledgers[0].reopen().wait().unwrap();
+    market.assert_nothing_frozen();
 }

@@ -127,3 +127,23 @@ fn the_largest_settlement_fits_in_a_crank_whatever_becomes_of_its_holds() {
     market.connect(market.escrow);
     assert_eq!(market.escrow.settle(large("p")).wait().unwrap().outcome, Outcome::Committed);
 }
+
+#[test]
+fn a_funded_settlement_carries_on_after_its_escrows_store_is_moved() {
+    for connects in [false, true] {
+        let world = World::new();
+        let market = Market::native(&world);
+        let (keeper, _) = market.fund(market.hub);
+        world.advance(Duration::from_secs(1));
+        world.resume_from(market.hub, &world.backup(market.hub));
+        world.advance(Duration::from_secs(1));
+        if connects {
+            market.connect(market.escrow);
+            world.run();
+            assert!(market.status().funded);
+        }
+        keeper.fulfil(Vec::new()).wait().unwrap();
+        market.assert_nothing_frozen();
+        assert_eq!((market.status().outcome, market.balances()), (Outcome::Committed, [750, 1250]));
+    }
+}
