@@ -188,23 +188,21 @@ async fn list<Row: DeserializeOwned>(client: &Client, target: Ref, method: &str)
     }
 }
 
-async fn entries(
-    site: &Site,
-    client: &Client,
-    target: Ref,
-    method: &str,
-    after: serde_json::Value,
-) -> Result<Vec<Entry>> {
+async fn entries(site: &Site, client: &Client, target: Ref, method: &str) -> Result<Vec<Entry>> {
     #[derive(Deserialize)]
     struct Row {
-        id: String,
+        /// An opening balance has none.
+        id: Option<String>,
+        #[serde(default)]
         leg: usize,
         account: u64,
         amount: i64,
     }
     let mut entries = Vec::new();
-    for_each_row(client, target, method, after, |row: Row| {
-        entries.push(Entry(site.operation(&row.id)?, row.leg, row.account, row.amount));
+    for_each_row(client, target, method, ().into(), |row: Row| {
+        if let Some(id) = &row.id {
+            entries.push(Entry(site.operation(id)?, row.leg, row.account, row.amount));
+        }
         Ok(())
     })
     .await?;
@@ -231,7 +229,7 @@ async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> 
     let mut record = EscrowRecord {
         kernel,
         escrow,
-        in_doubt: entries(site, client, program.example, "in_doubt", ().into()).await?,
+        in_doubt: entries(site, client, program.example, "in_doubt").await?,
         failed_sends: list(client, program.root, "failed_sends").await?,
         ..EscrowRecord::default()
     };
@@ -279,10 +277,10 @@ async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> 
         ledger,
         balances,
         held,
-        entries: entries(site, client, book, "statement", site.workload.accounts_per_ledger.into()).await?,
+        entries: entries(site, client, book, "statement").await?,
         receipts: read::<Summary>(client, book, "summary", &()).await?.receipts,
-        holds: entries(site, client, book, "holds", ().into()).await?,
-        in_doubt: entries(site, client, book, "in_doubt", ().into()).await?,
+        holds: entries(site, client, book, "holds").await?,
+        in_doubt: entries(site, client, book, "in_doubt").await?,
         notices: list(client, program.helper, "notices").await?,
     })));
     Ok(())
