@@ -5,7 +5,9 @@ use vatkeep_sdk::abi::{CodeId, Delivery, End, Host, Vm};
 use super::*;
 
 /// Adds up cranks and fuel.
-struct Counted(Sandbox, Rc<Cell<(u32, u64)>>);
+struct Counted(Sandbox, Counts);
+
+type Counts = Rc<Cell<(u32, u64)>>;
 
 impl Vm for Counted {
     fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
@@ -19,12 +21,15 @@ impl Vm for Counted {
     }
 }
 
+pub fn counted() -> (World, Counts) {
+    let (compiler, counts) = (Compiler::new(None).unwrap(), Counts::default());
+    let shared = counts.clone();
+    (World::new().with_vm(move || Box::new(Counted(Sandbox::new(compiler.clone()), shared.clone()))), counts)
+}
+
 #[test]
 fn a_swap_is_nine_cranks_and_under_250_000_fuel() {
-    let (compiler, counts) = (Compiler::new(None).unwrap(), Rc::new(Cell::default()));
-    let shared = counts.clone();
-    let world =
-        World::new().with_vm(move || Box::new(Counted(Sandbox::new(compiler.clone()), shared.clone())));
+    let (world, counts) = counted();
     let market = Market::built(&world);
     for id in ["introduces the escrow", "is counted"] {
         counts.take();

@@ -25,11 +25,14 @@ impl<'w> Market<'w> {
 
 #[test]
 fn the_value_of_a_condition_is_not_read_however_long() {
-    let world = sandboxed();
+    let (world, counts) = cost::counted();
     let market = Market::built(&world);
     let (keeper, settling) = market.fund(market.hub);
+    counts.take();
     assert_eq!(keeper.fulfil(vec![1; 2_000_000]).wait(), Ok(true));
     assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    // What a crank has without earning any. The value is only copied.
+    assert!(counts.get().1 < 50_000_000, "{} fuel", counts.get().1);
 }
 
 #[test]
