@@ -109,6 +109,11 @@ def test_a_try_is_given_the_time_that_it_needs(
     assert len(spent) == tries
 
 
+def test_a_read_has_all_of_its_time_limit_in_one_try(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Transport, "exchange", lambda *given: Answer(200, {"result": given[-1]}))
+    assert Client("127.0.0.1:1", timeout_s=500).read(Ref("0" * 32), "report") >= 500
+
+
 def test_an_idle_connection_is_probed_within_seconds() -> None:
     with socket.create_server(("127.0.0.1", 0)) as server:
         link = _Link(Address(False, *server.getsockname()), None)

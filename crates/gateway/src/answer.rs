@@ -32,7 +32,8 @@ impl Asked {
 
     /// What an error that is not the call's outcome may say of the call. Only backpressure comes from reading the key.
     fn qualify(self, error: Error) -> Error {
-        if self == Self::Change || error.is_backpressure() { error } else { error.in_doubt() }
+        let has_read_key = self != Self::PromiseLookUp && error.is_backpressure();
+        if self == Self::Change || has_read_key { error } else { error.in_doubt() }
     }
 }
 

@@ -22,8 +22,10 @@ from ._values import REFS_PATH, Ref, dumps
 _WAIT_S = 1.0
 # How much longer than its wait a first try is given. A try that runs out of time doubles it.
 _OVERRUN_S = 2.0
-# The gateway allows this long for a body. A read, which cannot be found again, is given as long.
+# The gateway allows this long for a body.
 _LONG_OVERRUN_S = 30.0
+# A call with no key cannot be found again, so it is waited for in one go.
+_LONGEST_READ_S = 3600.0
 _SMALL_BODY_BYTES = 64 << 10
 _FIRST_BACKOFF_S = 0.005
 _LAST_BACKOFF_S = 0.2
@@ -139,8 +141,9 @@ class Client:
             raise _unanswered(
                 "TooLarge", f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON", key, is_given
             )
-        is_long = len(body or b"") > _SMALL_BODY_BYTES or (verb == "POST" and key is None)
-        overrun_s = _LONG_OVERRUN_S if is_long else _OVERRUN_S
+        overrun_s = _LONG_OVERRUN_S if len(body or b"") > _SMALL_BODY_BYTES else _OVERRUN_S
+        if verb == "POST" and key is None:
+            overrun_s = _LONGEST_READ_S
         deadline = time.monotonic() + (math.inf if self.timeout_s is None else self.timeout_s)
         doubted = verb == "GET"
         may_be_forgotten = False

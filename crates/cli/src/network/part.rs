@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use vatkeep_client::{Ref, Trust};
+use vatkeep_client::{Code, Ref, Trust};
 use vatkeep_wire::Name;
 
 use super::Report;
@@ -51,7 +51,13 @@ impl<'a> Part<'a> {
                     ));
                     self.operator.admin.root(name).await
                 } else {
-                    self.operator.admin.deploy(name, module, &args).await
+                    match self.operator.admin.deploy(name, module, &args).await {
+                        Err(error) if existing.is_some() && error.code == Code::AdminRefused => {
+                            self.wait(format!("{}.", error.message));
+                            self.operator.admin.root(name).await
+                        }
+                        deployed => deployed,
+                    }
                 };
                 self.held.insert(name, root.with_context(|| format!("vat {name}"))?);
                 if existing.is_none() {

@@ -157,3 +157,23 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
     assert_eq!(new.ok("apply network.toml").await, "Nothing to change.");
     assert_eq!(new.call("ledger balance 1").await["balance"], 500);
 }
+
+#[tokio::test]
+async fn a_vat_with_other_arguments_is_reported_and_does_not_hold_up_the_references() {
+    let mut shop = Workshop::new();
+    let alpha = shop.init("alpha").await;
+    let kernel = entry(&alpha, &format!("machines = ['box']\nport = {}", shop.ports(3))).await;
+    let vat = "[[vat]]\nkernel = 'alpha'\nname = 'ledger'\nmodule = 'example:ledger'\nargs = ['EUR']";
+    let reference = "[[reference]]\nname = 'reader'\nkernel = 'alpha'\nvat = 'ledger'\nmethod = 'reader'";
+    alpha.put(
+        "network.toml",
+        format!("version = 1\n[machines]\nbox = '127.0.0.1'\n{kernel}{vat}\n{reference}"),
+    );
+    alpha.until("apply network.toml", "start the kernel").await;
+    let _running = shop.run(&alpha).await;
+    alpha.ok("vat deploy ledger example:ledger").await;
+
+    let ran = alpha.run("apply network.toml").await;
+    assert!(ran.code == Some(3) && ran.out.contains("deployed with other arguments"), "{ran:#?}");
+    assert!(alpha.0.join("references/reader.ref").exists());
+}

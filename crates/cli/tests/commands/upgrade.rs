@@ -107,6 +107,7 @@ async fn arguments_for_code_that_a_vat_already_has_are_used_or_refused() {
     for _ in 0..2 {
         at.ok(r#"vat upgrade plain example:ledger '"JPY"'"#).await;
     }
+    at.ok(r#"vat deploy plain example:ledger '"JPY"'"#).await;
     assert_eq!(at.call("plain summary").await["currency"], "JPY");
     assert_eq!(at.ok("action export").await.matches("upgrade vat plain").count(), 1);
 }

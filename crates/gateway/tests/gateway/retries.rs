@@ -137,6 +137,14 @@ async fn a_look_up_is_told_at_once_that_its_call_was_turned_back() {
 }
 
 #[tokio::test]
+async fn a_look_up_of_a_promise_that_finds_no_room_says_nothing_of_its_call() {
+    let mut stage = Stage::new();
+    let response = stage.http("GET URL", "", b"");
+    stage.answer(Reply::Refused(busy(Shortage::DiskFull))).await;
+    assert_eq!(response.await.unwrap().failure(), "429 Busy in_doubt");
+}
+
+#[tokio::test]
 async fn a_call_that_gave_up_its_place_stays_in_doubt_through_a_later_refusal() {
     let mut stage = Stage::new();
     let call = start_call(stage.client());

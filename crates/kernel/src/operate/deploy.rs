@@ -46,7 +46,9 @@ impl Kernel {
                 ));
             }
             // Before row format 4 they were not recorded.
-            if self.has_other_arguments(vat, DEPLOYED, args)? == Some(true) {
+            if self.has_other_arguments(vat, DEPLOYED, args)? == Some(true)
+                && self.has_other_arguments(vat, UPGRADED, args)? != Some(false)
+            {
                 return refuse(format!(
                     "vat {name:?} was deployed with other arguments, so these were not used; leave them out, \
                      upgrade it, or choose another name"
