@@ -220,7 +220,7 @@ impl Backlog<'_> {
         Ok(bytes as f64 / (pile.check().await? * load.entries()) as f64)
     }
 
-    /// Returns once the calls are all in outboxes, the releases of settlements that time out included.
+    /// Returns once the calls are all in outboxes, and the settlements that time out have done so.
     async fn fill(&self, load: Load, piles: &[Pile], calls: u64, per_s: Option<u64>) -> Result<()> {
         let (calls, per_s) =
             (calls.div_ceil(load.entries()), per_s.map(|per_s| per_s.div_ceil(load.entries())));

@@ -15,7 +15,7 @@ const ACCOUNTS: u64 = 10_000;
 
 #[derive(Clone, Copy, PartialEq, Debug, clap::ValueEnum)]
 pub enum Load {
-    /// Swaps of the shipped escrow with one ledger cut off. Each times out, and leaves a reserve and a release.
+    /// Swaps of the shipped escrow with one ledger cut off. Each times out, and leaves its reserve.
     Refunds,
     /// Swaps with both ledgers cut off, and timeouts so long that all commit. Each leaves two reserves.
     Commits,
@@ -28,7 +28,7 @@ pub enum Load {
 impl Load {
     /// The outbox entries that one piece of work leaves.
     pub fn entries(self) -> u64 {
-        if self == Self::Echo { 1 } else { 2 }
+        if matches!(self, Self::Echo | Self::Refunds) { 1 } else { 2 }
     }
 }
 
