@@ -123,7 +123,14 @@ impl Arbiter {
 
     /// Answers once the money has moved.
     pub fn outcome(&self, id: String) -> Result<Promise<Status>> {
-        Ok(self.find(&id)?.outcome)
+        let open = self.find(&id)?;
+        Ok(self.ask_again(&open).unwrap_or(open.outcome))
+    }
+
+    /// The escrow's answer is not its last word if it left the settlement to its operator.
+    fn ask_again(&self, open: &Open) -> Option<Promise<Status>> {
+        let status = open.outcome.settled()?.ok()?;
+        (status.outcome == Outcome::Pending).then(|| self.escrow.status(&status.id).cast())
     }
 
     fn find(&self, id: &str) -> Result<Open> {
@@ -151,6 +158,10 @@ impl Arbiter {
 }
 
 async fn carry_out(arbiter: Ref<Arbiter>, id: &str, ruling: Ruling, by: &str, reason: &str) -> Result<()> {
+    if let Some(outcome) = arbiter.update(|arbiter| arbiter.find(id).map(|open| arbiter.ask_again(&open)))? {
+        check(ruling, outcome.await)?;
+        arbiter.update(|arbiter| _ = arbiter.deals.update(id, |open| open.outcome = outcome));
+    }
     check(ruling, arbiter.update(|arbiter| arbiter.decide(id, ruling, by, reason))?.await)
 }
 

@@ -171,3 +171,28 @@ fn a_release_fails_if_the_escrow_has_refunded_the_deal() {
         assert_eq!(sale.arbiter.deal(id).wait().unwrap().verdict.is_none(), is_late);
     }
 }
+
+#[test]
+fn the_arbiter_learns_how_the_escrows_operator_resolved_a_deal() {
+    let world = World::new();
+    let Sale { kernels: [_, east, _], banks, escrow, .. } = Sale::open(&world);
+    let arbiter = world.deploy::<Arbiter>(east, "arbiter", run, (escrow.desk().wait().unwrap(),));
+    let connect = || {
+        let terms = Terms { debit: Accounts::all(), credit: None, limit: 500 };
+        escrow.connect("east", banks[0].mandate("escrow", terms).wait().unwrap()).wait().unwrap()
+    };
+    arbiter.open("bell", vec![Leg::new(connect(), 1, -50), Leg::new(connect(), 1, 50)]).wait().unwrap();
+    world.run();
+    world.restore(east, &world.backup(east));
+    connect();
+    let outcome = || arbiter.outcome("bell").wait().unwrap().outcome;
+    assert_eq!(outcome(), Outcome::Pending);
+
+    let id = arbiter.deal("bell").wait().unwrap().settlement;
+    for leg in [0, 1] {
+        escrow.resolve(&id, leg, vatkeep_settlement::Decision::Release, "-").wait().unwrap();
+    }
+    assert_eq!(outcome(), Outcome::Refunded);
+    arbiter.rule("bell", Ruling::Release, "-").wait().unwrap_err();
+    arbiter.rule("bell", Ruling::Refund, "-").wait().unwrap();
+}

@@ -4,7 +4,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, Label, Leg, Outcome, Posting, Settlement, Status,
+    Escrow, Label, Leg, Outcome, Record, Settlement, Status,
     book::Found,
     when::{Unread, fingerprint},
 };
@@ -36,7 +36,13 @@ impl Known {
 }
 
 impl Escrow {
-    pub(super) fn recognise(&self, this: Ref<Self>, settlement: &Settlement, found: Found) -> Result<Known> {
+    pub(super) fn recognise(
+        &self,
+        this: Ref<Self>,
+        settlement: &Settlement,
+        found: Found,
+        direct: bool,
+    ) -> Result<Known> {
         let id = &settlement.id;
         let (number, record) = match found {
             Found::Kept(number, record) => (number, record),
@@ -47,7 +53,7 @@ impl Escrow {
                 return Err(Error::new(message).with_data(&status));
             }
         };
-        let same_legs = are_same(this, &record.postings(), &settlement.legs);
+        let same_legs = self.are_same(this, &record, &settlement.legs, direct);
         // Version 0.3 kept no note of the `when`.
         let same_when = record.at.is_none() || record.when == settlement.when.map(fingerprint);
         let has_unknown_when = !same_when && record.when.is_some() && settlement.when.is_some();
@@ -61,25 +67,40 @@ impl Escrow {
         }
         Ok(Known { status, has_unknown_when })
     }
-}
 
-/// In any order. A leg's ledger counts only where it can still be compared with the one that was recorded.
-fn are_same(this: Ref<Escrow>, kept: &[Posting], given: &[Leg]) -> bool {
-    if kept.len() != given.len() {
-        return false;
+    /// In any order. A leg's ledger is passed over only if an upgrade or a revocation has left nothing to compare.
+    fn are_same(&self, this: Ref<Self>, record: &Record, given: &[Leg], direct: bool) -> bool {
+        let kept = record.postings();
+        if kept.len() != given.len() {
+            return false;
+        }
+        // A teller and the mandate that it leads to are the same ledger.
+        let by_mandate = |name: String| {
+            self.ledgers
+                .get(&name)
+                .map_or(Label::Connected(name), |it| Label::Direct(it.mandate.fingerprint()))
+        };
+        let was_direct = matches!(kept[0].ledger, Label::Direct(_));
+        let is_direct = direct && !given.iter().any(|leg| leg.ledger.is_own());
+        let label = |leg: &Leg| match Escrow::name_of(this, leg) {
+            // The upgrade from version 0.3 revoked what its settlements named.
+            Some(name) if was_direct => record.at.map(|_| by_mandate(name)),
+            Some(name) => Some(Label::Connected(name)),
+            None => (was_direct || is_direct).then(|| Label::Direct(leg.ledger.fingerprint())),
+        };
+        let kept_label = |ledger| match ledger {
+            Label::Connected(name) if is_direct => by_mandate(name),
+            ledger => ledger,
+        };
+        let mut given: Vec<_> = given.iter().map(|leg| ((leg.account, leg.amount), label(leg))).collect();
+        let mut kept: Vec<_> =
+            kept.into_iter().map(|leg| ((leg.account, leg.amount), kept_label(leg.ledger))).collect();
+        given.sort_unstable();
+        kept.sort_unstable();
+        let mut rest = kept.iter();
+        given.iter().map(|(terms, _)| terms).eq(kept.iter().map(|(terms, _)| terms))
+            && given.iter().all(|(terms, label)| {
+                label.as_ref().is_none_or(|label| rest.any(|kept| (&kept.0, &kept.1) == (terms, label)))
+            })
     }
-    let is_direct = matches!(kept[0].ledger, Label::Direct(_));
-    let label = |leg: &Leg| match Escrow::name_of(this, leg) {
-        Some(name) => (!is_direct).then_some(Label::Connected(name)),
-        None => is_direct.then(|| Label::Direct(leg.ledger.fingerprint())),
-    };
-    let mut given: Vec<_> = given.iter().map(|leg| ((leg.account, leg.amount), label(leg))).collect();
-    let mut kept: Vec<_> = kept.iter().map(|leg| ((leg.account, leg.amount), &leg.ledger)).collect();
-    given.sort_unstable();
-    kept.sort_unstable();
-    let mut rest = kept.iter();
-    given.iter().map(|(terms, _)| terms).eq(kept.iter().map(|(terms, _)| terms))
-        && given.iter().all(|(terms, label)| {
-            label.as_ref().is_none_or(|label| rest.any(|kept| *kept == (*terms, label)))
-        })
 }

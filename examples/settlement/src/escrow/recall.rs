@@ -1,12 +1,13 @@
 //! Asking the ledgers what they have of an ID, and matching that with a settlement's legs one for one.
 //!
-//! Every connected ledger is asked, since an earlier settlement under the ID may have had legs at others.
+//! Every connected ledger is asked, since an earlier settlement under the ID may have had legs at others. A leg
+//! whose ledger has no name here, or no longer that name, is looked for at all of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Posting};
+use super::{Escrow, Label, Posting};
 use crate::{Mandate, MandateCalls, Recalled, Trace, ledger::Earlier};
 
 #[record]
@@ -70,7 +71,8 @@ impl Escrow {
         let sources: Vec<_> = ledgers.iter().map(|ledger| ledger.map(&mut place_of)).collect();
         self.ledgers.iter().for_each(|(_, connected)| _ = place_of(connected.mandate));
         for (leg, source) in legs.iter().zip(&sources) {
-            source.inspect(|&source| asked[source].1.push((leg.account, leg.amount)));
+            let candidates = source.map_or(0..asked.len(), |source| source..source + 1);
+            asked[candidates].iter_mut().for_each(|(_, terms)| terms.push((leg.account, leg.amount)));
         }
         let answers = asked.iter().map(|(ledger, terms)| ledger.recall(id, &self.name, terms)).collect();
         Inquiry { answers, sources }
@@ -93,13 +95,13 @@ impl Inquiry {
                 known.terms = known.terms.or(trace.terms);
             }
         }
-        let mut unmatched = BTreeMap::<_, Vec<Trace>>::new();
+        let mut unmatched = Unmatched::new();
         for ((ledger, _), trace) in traces.into_iter().rev() {
             let is_pruned = matches!(trace.earlier, Earlier::Pruned(_));
             let terms = trace.terms.filter(|_| trace.legs.is_none_or(|count| count as usize == legs.len()));
             unmatched.entry((ledger, terms, is_pruned)).or_default().push(trace);
         }
-        let mut found = Findings::default();
+        let (mut found, mut matches) = (Findings::default(), Vec::new());
         for (leg, source) in legs.iter().zip(&self.sources) {
             let trace = match source.map(|source| &answers[source]) {
                 Some(Some(Ok(Recalled { ledger, .. }))) => {
@@ -114,6 +116,15 @@ impl Inquiry {
                 }
                 None => None,
             };
+            matches.push(trace);
+        }
+        for ((leg, source), mut trace) in legs.iter().zip(&self.sources).zip(matches) {
+            if source.is_none() {
+                trace = take_anywhere(&mut unmatched, leg);
+                if trace.is_none() {
+                    found.note_absence(leg, &answers);
+                }
+            }
             found.note(trace);
         }
         for other in unmatched.into_values().flatten() {
@@ -124,7 +135,32 @@ impl Inquiry {
     }
 }
 
+/// By ledger, account and amount, and whether they are pruned.
+type Unmatched = BTreeMap<(u64, Option<(u64, i64)>, bool), Vec<Trace>>;
+
+/// A hold comes first, since the like of it that was applied elsewhere is then another try's.
+fn take_anywhere(unmatched: &mut Unmatched, leg: &Posting) -> Option<Trace> {
+    let fits = unmatched.iter_mut().filter(|((_, terms, is_pruned), traces)| {
+        !traces.is_empty() && (*is_pruned || *terms == Some((leg.account, leg.amount)))
+    });
+    let is_held = |trace: &Trace| matches!(trace.earlier, Earlier::Held(_));
+    fits.min_by_key(|((.., is_pruned), traces)| (*is_pruned, !traces.iter().any(is_held)))?.1.pop()
+}
+
 impl Findings {
+    /// For a leg that was looked for at every connected ledger.
+    fn note_absence(&mut self, leg: &Posting, answers: &[Option<Result<Recalled>>]) {
+        for answer in answers.iter().filter(|answer| !matches!(answer, Some(Ok(_)))) {
+            self.note_silence(leg.leg, answer.as_ref().and_then(|answer| answer.as_ref().err()));
+        }
+        if matches!(leg.ledger, Label::Direct(_)) {
+            self.lacks_some = true;
+            if answers.is_empty() {
+                self.silence = Some(format!("leg {}: no ledger is connected", leg.leg));
+            }
+        }
+    }
+
     fn note(&mut self, trace: Option<Trace>) {
         self.places.push(trace.map(|trace| trace.leg));
         self.unnamed |= trace.is_some_and(|trace| !trace.named);

@@ -2,11 +2,15 @@
 //!
 //! A restored ledger is put right from `outcomes`, which is read after that `connect`. So a settlement that was open at
 //! a `connect` must not commit later on a hold that was lost, and checks its holds first. The escrow's kernel knows by
-//! then which have broken, so silence means that a hold stands.
+//! then which have broken, so silence means that a hold stands. Direct legs need no `connect`, so they also check
+//! whenever they have waited.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Run, Status, book::Verdict};
+use super::{
+    Escrow, Run, Status,
+    book::{EARLIER, Verdict},
+};
 use crate::{HoldCalls, ledger::Standing};
 
 const UNRECONCILED: Alarm = Alarm::new(
@@ -18,6 +22,9 @@ const UNRECONCILED: Alarm = Alarm::new(
 /// How long a commit waits for a ledger to say that its hold is still open.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
+/// Less time than it takes to restore a ledger and reopen it.
+pub(super) const FRESH: Duration = Duration::from_secs(1);
+
 #[record(packed)]
 #[derive(Default)]
 pub(super) struct Restores {
@@ -28,10 +35,15 @@ pub(super) struct Restores {
     reconciled_in: u64,
     /// The history in which every settlement that waits has been woken.
     pub woken_in: u64,
+    /// The first settlement since a ledger was last connected in place of one that may have been lost.
+    sound_from: u64,
 }
 
 impl Escrow {
-    pub(super) fn note_connection(&mut self) {
+    pub(super) fn note_connection(&mut self, is_replacement: bool) {
+        if is_replacement {
+            self.restores.sound_from = self.counts.admitted + 1;
+        }
         self.restores.connections += 1;
         self.restores.connected_after = self.counts.admitted;
         if self.may_have_forgotten() && self.restores.reconciled_in != incarnation() {
@@ -48,8 +60,17 @@ impl Escrow {
         self.restores.connections
     }
 
-    pub(super) fn must_check(&self, number: u64, checked: Option<u64>) -> bool {
-        number <= self.restores.connected_after && checked != Some(self.connections())
+    /// For a call of an earlier version, which neither watches its holds nor notes its history. Before `reconciled`,
+    /// the operator cancels those that were open at a restore.
+    pub(super) fn trusts_unwatched(&self, number: u64) -> bool {
+        let is_vouched_for = number != EARLIER && self.restores.reconciled_in == incarnation();
+        number >= self.restores.sound_from && (is_vouched_for || !self.may_have_forgotten())
+    }
+
+    pub(super) fn must_check(&self, run: &Run, checked: Option<u64>) -> bool {
+        let is_suspect =
+            run.number <= self.restores.connected_after || run.stale_at.is_some_and(|at| now() >= at);
+        is_suspect && checked != Some(self.connections())
     }
 }
 

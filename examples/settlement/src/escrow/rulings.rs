@@ -48,7 +48,7 @@ impl Findings {
                 "the ledgers have `{id}` with its legs in another order; put every leg right there first"
             );
         }
-        match &self.silence {
+        match self.silence.as_ref().or(self.too_old.as_ref()) {
             Some(silence) if !(is_begun && decision == Decision::Commit) => bail!(
                 "a ledger has not said what it has of `{id}` ({silence}); `connect` it again, or `disconnect` it if it \
                  is gone for good"

@@ -3,7 +3,8 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, Settlement, Status, WaitUntil, book::Verdict, known::Known, progress::Progress, tellers::Route,
+    Escrow, Settlement, Status, WaitUntil, book::Verdict, known::Known, progress::Progress, restores::FRESH,
+    tellers::Route,
 };
 use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default};
 
@@ -22,6 +23,9 @@ pub(super) struct Run {
     /// Its client is answered at the decision.
     #[serde(default, skip_serializing_if = "is_default")]
     pub early: bool,
+    /// For direct legs: from then on it checks its holds before it commits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale_at: Option<Time>,
 }
 
 /// A leg whose reserve has been sent.
@@ -30,6 +34,9 @@ pub(super) struct Run {
 pub(super) struct Sent {
     pub ledger: Ref<Mandate>,
     pub hold: Promise<Ref<Hold>>,
+    /// Unused, but a call of version 0.4 has it, and `cancel` must read that call's arguments.
+    #[serde(default, skip_serializing_if = "is_default")]
+    final_form: bool,
 }
 
 /// A leg's place, and the latest sending of the decision to it, or its reserve if that has yet to be answered.
@@ -78,9 +85,10 @@ pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bo
         Ok(begun) => begun,
         Err(known) => return known.answer(settlement.when).await,
     };
+    let stale_at = (direct && !settlement.legs[0].ledger.is_own()).then(|| now() + FRESH);
     let Settlement { id, timeout_ms, when, note, wait_until, .. } = settlement;
-    let run =
-        Run { id, legs, note, incarnation: incarnation(), number, early: wait_until == WaitUntil::Decided };
+    let early = wait_until == WaitUntil::Decided;
+    let run = Run { id, legs, note, incarnation: incarnation(), number, early, stale_at };
     let timeout_ms = timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
     match when {
         Some(when) => tail!(Escrow::await_condition(this, run, when, timeout_ms)),
@@ -107,7 +115,7 @@ impl Escrow {
         let Settlement { id, legs, timeout_ms, when, .. } = settlement;
         let key = self.key(id);
         if let Some(found) = self.find_by(id, &key) {
-            return self.recognise(this, settlement, found).map(Err);
+            return self.recognise(this, settlement, found, direct).map(Err);
         }
         settlement.check()?;
         let routes = self.route(this, legs, direct)?;
@@ -132,7 +140,7 @@ impl Escrow {
             {
                 return Err(refusal);
             }
-            sent.push(Sent { ledger: route.ledger, hold });
+            sent.push(Sent { ledger: route.ledger, hold, final_form: false });
         }
         Ok(Ok((number, sent)))
     }
@@ -165,7 +173,7 @@ impl Run {
     /// The usual way, on which nothing has to be read from the record.
     async fn commit(self, this: Ref<Escrow>, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
         let sent = this.update(|escrow| {
-            (self.incarnation == incarnation() && !escrow.must_check(self.number, checked)).then(|| {
+            (self.incarnation == incarnation() && !escrow.must_check(&self, checked)).then(|| {
                 escrow.commit(self.number);
                 self.legs.iter().map(|leg| leg.end(Decision::Commit, &self.note)).collect::<Vec<_>>()
             })

@@ -56,13 +56,16 @@ impl Escrow {
         currency: Option<String>,
         counts_legs: bool,
     ) -> Ref<Teller> {
-        let teller = match self.ledgers.get(name) {
+        let known = self.ledgers.get(name);
+        self.note_connection(
+            known.as_ref().is_some_and(|it| (it.mandate, it.incarnation) != (mandate, incarnation())),
+        );
+        let teller = match known {
             Some(known) if known.teller.is_own() => known.teller,
             _ => Ref::new(Teller { escrow: this, ledger: name.to_owned(), debit: None }),
         };
         self.ledgers
             .insert(name, &Connected { mandate, currency, teller, incarnation: incarnation(), counts_legs });
-        self.note_connection();
         teller
     }
 

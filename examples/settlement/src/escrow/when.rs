@@ -60,7 +60,9 @@ impl Lookout {
 impl Escrow {
     /// Whether a settlement's holds were made in this history. A call that version 0.4 began has left no note.
     pub(super) fn trusts_holds(&self, number: u64) -> bool {
-        self.waiting.get(&number).map_or(self.counts.born, |waiting| waiting.history) == incarnation()
+        self.waiting
+            .get(&number)
+            .map_or_else(|| self.trusts_unwatched(number), |it| it.history == incarnation())
     }
 
     pub(super) fn has_open_when(&self, number: u64) -> bool {

@@ -224,3 +224,45 @@ fn a_restore_that_keeps_the_incarnation_closes_a_ledger_too() {
     market.ledgers[0].reopen().wait().unwrap();
     market.assert_nothing_frozen();
 }
+
+/// The escrow is restored from before its decision on `x`, which was then paid.
+pub fn forget_the_decision(market: &Market<'_>) {
+    let world = market.world;
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.settle("x", 250);
+    world.run();
+    let undecided = world.backup(market.hub);
+    world.heal();
+    settling.wait().unwrap();
+    world.restore(market.hub, &undecided);
+    world.advance(std::time::Duration::from_secs(120));
+}
+
+#[test]
+fn a_ruling_on_direct_legs_goes_by_what_the_connected_ledgers_have() {
+    let world = World::new();
+    let market = Market::direct(&world, escrow::run, ledger::run);
+    forget_the_decision(&market);
+    let resolve = |leg: u32, decision: Decision| market.escrow.resolve("x", leg, decision, "-").wait();
+    assert!(resolve(0, Decision::Release).unwrap_err().message().contains("`connect`"));
+    market.connect(market.escrow);
+    for leg in [0, 1] {
+        resolve(leg, Decision::Release).unwrap_err();
+        resolve(leg, Decision::Commit).unwrap();
+    }
+}
+
+#[test]
+fn direct_legs_do_not_commit_on_a_lost_hold_though_nothing_was_connected() {
+    let world = World::new();
+    let market = Market::direct(&world, escrow::run, ledger::run);
+    let backup = world.backup(market.banks[0]);
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.settle("x", 250);
+    world.run();
+    world.restore(market.banks[0], &backup);
+    world.advance(std::time::Duration::from_secs(5));
+    world.heal();
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
+    assert_eq!(market.balances(), [1000, 1000]);
+}

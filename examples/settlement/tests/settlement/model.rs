@@ -38,6 +38,15 @@ impl Legs {
     fn add_up(&self) -> bool {
         self.0.iter().map(|line| line.3).sum::<i64>() == 0 && self.0.len() >= self.1.unwrap_or(0) as usize
     }
+
+    /// Step 3 of the manual, for these lines of an ID that `outcomes` lacks: the holds to commit, unless only its
+    /// client can say. `all` has its holds too.
+    fn to_commit(&self, all: &Self) -> Option<Vec<Line>> {
+        if self.0.is_empty() || self.1.is_some() && self.add_up() {
+            return Some(Vec::new());
+        }
+        (!self.add_up() && all.add_up()).then(|| all.0.clone())
+    }
 }
 
 struct Model<'w> {
@@ -262,9 +271,9 @@ impl<'w> Model<'w> {
             holds.iter().for_each(|&(_, line, count)| all.add(line, count));
             let whole = match committed.get(&id) {
                 Some(legs) => legs.clone(),
-                None if paid.add_up() => Vec::new(),
-                None if all.add_up() => all.0,
-                None => self.ask_the_client(&id, &paid, &all.0, restored),
+                None => {
+                    paid.to_commit(&all).unwrap_or_else(|| self.ask_the_client(&id, &paid, &all.0, restored))
+                }
             };
             for (hold, line, count) in holds {
                 let is_its = whole.contains(&line) && count == Some(whole.len() as u32);
@@ -368,4 +377,32 @@ fn after_any_restores_the_manual_conserves_money_or_lists_what_is_missing() {
             assert_eq!((world.status(kernel).alarms, world.suspended_calls(kernel)), (vec![], vec![]));
         }
     }
+}
+
+#[test]
+fn the_manual_does_not_take_half_of_an_exchange_with_direct_legs_for_the_whole() {
+    let world = World::new();
+    let market = Market::direct(&world, escrow::run, ledger::run);
+    let Market { hub, banks, ledgers, tellers, .. } = market;
+    let backup = world.backup(hub);
+    world.cut(hub, banks[0]);
+    let legs = tellers.into_iter().flat_map(|teller| [Leg::new(teller, 1, -5), Leg::new(teller, 2, 5)]);
+    market.escrow.settle(Settlement::new("x", legs.collect()));
+    world.run();
+    world.heal();
+    world.cut(hub, banks[1]);
+    world.advance(Duration::from_secs(2));
+    world.restore(hub, &backup);
+    world.heal();
+    world.run();
+
+    let mut paid = Legs::default();
+    for entry in statement(ledgers[0]).into_iter().filter(|entry| entry.id.is_some()) {
+        paid.add((entry.leg.unwrap(), 0, entry.account, entry.amount), entry.legs);
+    }
+    let mut all = paid.clone();
+    for hold in ledgers[1].in_doubt(None, None).wait().unwrap().rows {
+        all.add((hold.leg, 1, hold.account, hold.amount), hold.legs);
+    }
+    assert_eq!((paid.0.len(), all.0.len(), paid.to_commit(&all)), (2, 4, None));
 }

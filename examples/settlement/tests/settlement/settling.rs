@@ -242,3 +242,16 @@ fn a_page_of_large_settlements_ends_early() {
     assert!(first.next.is_some() && rest.next.is_none());
     assert_eq!(first.rows.len() + rest.rows.len(), 41);
 }
+
+#[test]
+fn a_repeat_that_names_its_ledgers_in_the_other_way_is_not_taken_on_trust() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let mandates = market.ledgers.map(|ledger| ledger.mandate("hub", any_terms()).wait().unwrap().cast());
+    for (id, one, other) in [("x", mandates, market.tellers), ("y", market.tellers, mandates)] {
+        let settle = |tellers| Market { tellers, ..market }.settle(id, 5).wait();
+        let paid = settle(one).unwrap();
+        assert_eq!(settle([other[1], other[0]]).unwrap_err().data(), Some(paid.clone()));
+        assert_eq!(settle(other), Ok(paid));
+    }
+}

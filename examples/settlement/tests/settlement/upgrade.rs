@@ -271,3 +271,52 @@ fn an_old_call_is_cancelled_into_the_new_code_and_old_doubts_raise_alarms() {
     world.advance(Duration::from_secs(5));
     market.assert_nothing_frozen();
 }
+
+#[test]
+fn no_ruling_is_taken_while_a_ledger_is_too_old_to_say_what_it_has() {
+    let world = sandboxed();
+    let market = Market::new(&world, ESCROW, LAST_LEDGER);
+    lost_disks::forget_the_decision(&market);
+    market.connect(market.escrow);
+    let resolve = |decision: Decision| market.escrow.resolve("x", 0, decision, "-").wait();
+    assert!(resolve(Decision::Release).unwrap_err().message().contains("must be upgraded"));
+    market.upgrade(2);
+    resolve(Decision::Commit).unwrap();
+}
+
+#[test]
+fn a_deal_of_the_last_version_in_a_currency_can_be_cancelled() {
+    let world = sandboxed();
+    let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+    let euros = world.deploy::<Ledger>(market.banks[0], "euros", LEDGER, ("EUR",));
+    euros.open_accounts(1, 2, OPENING, None).wait().unwrap();
+    let mandate = euros.mandate("hub", any_terms()).wait().unwrap();
+    let market = Market { tellers: [market.escrow.connect("euros", mandate).wait().unwrap(); 2], ..market };
+    let deal =
+        market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 5) });
+    world.run();
+    market.upgrade(0);
+    world.admin(market.hub, Command::CancelCall { id: world.suspended_calls(market.hub)[0].id }).unwrap();
+    assert_eq!(deal.wait().unwrap().outcome, Outcome::Refunded);
+    world.run();
+    assert_eq!(euros.summary().wait().unwrap().open_holds, 0);
+}
+
+#[test]
+fn a_deal_of_the_last_version_is_funded_on_the_operators_word_and_until_a_ledger_is_restored() {
+    let world = sandboxed();
+    let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
+    world.restore(market.hub, &world.backup(market.hub));
+    market.connect(market.escrow);
+    market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 5) });
+    world.run();
+    _ = [0, 1, 2].map(|part| market.upgrade(part));
+    let is_funded = || market.escrow.status("x").wait().unwrap().unwrap().funded;
+    market.connect(market.escrow);
+    market.escrow.reconciled().wait().unwrap();
+    assert!(is_funded());
+
+    world.restore(market.banks[0], &world.backup(market.banks[0]));
+    market.connect(market.escrow);
+    assert!(!is_funded());
+}
