@@ -96,8 +96,7 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         let (client, escrow) = (world.network.client(0), world.example.escrow);
         assert_eq!(client.await_outcome::<Value>(escrow, "stranded").await.unwrap(), committed("stranded"));
         // Before version 0.4 there were no mandates, and an upgraded ledger refuses the tellers of that time.
-        let has_mandates =
-            world.banks[1].call::<Value>(world.example.ledgers[1], "mandates", &()).await.is_ok();
+        let has_mandates = archive.file_name().unwrap().to_str().unwrap() >= "0.4";
         if !has_mandates {
             upgrade(&world, 2, "ledger").await;
             for (bank, name) in ["a", "b"].into_iter().enumerate() {

@@ -332,3 +332,20 @@ async fn a_retirement_does_not_spread_through_a_shared_file() {
     assert!(fs::read_to_string(north.0.join("roster.toml")).unwrap().contains(&key));
     assert!(!north.ok("member list").await.contains(&key));
 }
+
+#[tokio::test]
+async fn a_prepared_copy_may_be_given_its_own_way_to_a_peer() {
+    let mut shop = Workshop::new();
+    let (north, _) = north(&mut shop).await;
+    let second = shop.home("second");
+    north.ok(format_args!("copies set {} 2=127.0.0.2:7400 3=127.0.0.3:7400", own_place(&north).await)).await;
+    north.ok(format_args!("copies prepare 2 {}", second.0.display())).await;
+    let (path, south) = (second.0.join("roster.toml"), shop.home("south").json("member card").await);
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace(south["addresses"][0].as_str().unwrap(), "proxy:1")).unwrap();
+    second.ok("member remove west --yes").await;
+
+    assert!(second.ok("member list").await.contains("proxy:1"));
+    let history: toml::Table = fs::read_to_string(second.0.join("roster.history")).unwrap().parse().unwrap();
+    assert!(!history["amendments"].to_string().contains("proxy:1"));
+}

@@ -286,9 +286,12 @@ impl Kernel {
 
     /// Whether the vat has saved a schema, and this crank has not replaced it.
     fn skips_schema(&mut self, draft: &mut Draft) -> bool {
-        let key =
-            (self.vats[draft.vat].row.root, SCHEMA_MAP, ObjectId::default(), Tail::from_slice(SCHEMA_KEY));
+        let key = self.schema_key(draft.vat);
         draft.maps.find(&key).is_none() && self.db.maps.get(&key).is_some()
+    }
+
+    pub(crate) fn schema_key(&self, vat: VatId) -> crate::state::MapKey {
+        (self.vats[vat].row.root, SCHEMA_MAP, ObjectId::default(), Tail::from_slice(SCHEMA_KEY))
     }
 
     fn new_draft(&mut self, vat: VatId, cause: Cause<'_>, reply: ReplyTo) -> Box<Draft> {

@@ -37,6 +37,8 @@ impl Kernel {
         for which in [super::deploy::DEPLOYED, super::deploy::UPGRADED] {
             self.db.installs.get(&(vat, which));
         }
+        let schema = self.schema_key(vat);
+        self.db.maps.get(&schema);
         self.need(root);
         self.need_url(url);
     }

@@ -60,6 +60,10 @@ impl History {
         // An only copy's file is rewritten with every change, so any other text of it is an edit.
         let may_be_stale = if config.copies.is_some() { history.digests.len() } else { 1 };
         if !history.digests.iter().rev().take(may_be_stale).any(|known| *known == digest) {
+            // A prepared copy's first text may give it its own way to a peer, which is no move of that peer.
+            for was in history.file.members.iter_mut().filter(|_| history.digests.is_empty()) {
+                file.member(was.id).inspect(|member| was.addresses.clone_from(&member.addresses));
+            }
             history.amendments.record(&history.file, &file, Withdrawn::Stay);
             // The file need not have listed the keys that other copies added.
             let had_keys = |id| history.file.member(id).is_some_and(|was| !was.keys.is_empty());
@@ -159,7 +163,7 @@ impl History {
     pub fn copy_to(&self, dir: &Dir, config: &Config) -> Result<()> {
         let file = self.in_force();
         file.save(&dir.roster_path(config))?;
-        Self::read_after(dir, config, Some(Self { file, ..self.clone() }))?.save(dir)
+        Self { digests: Vec::new(), file, ..self.clone() }.save(dir)
     }
 
     fn save(&self, dir: &Dir) -> Result<()> {

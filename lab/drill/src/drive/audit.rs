@@ -193,15 +193,17 @@ async fn entries(site: &Site, client: &Client, target: Ref, method: &str) -> Res
     struct Row {
         /// An opening balance has none.
         id: Option<String>,
-        #[serde(default)]
-        leg: usize,
+        leg: Option<usize>,
         account: u64,
         amount: i64,
     }
     let mut entries = Vec::new();
+    let mut openings = if method == "statement" { site.workload.accounts_per_ledger } else { 0 };
     for_each_row(client, target, method, ().into(), |row: Row| {
-        if let Some(id) = &row.id {
-            entries.push(Entry(site.operation(id)?, row.leg, row.account, row.amount));
+        match (&row.id, row.leg) {
+            _ if openings > 0 => openings -= 1,
+            (Some(id), Some(leg)) => entries.push(Entry(site.operation(id)?, leg, row.account, row.amount)),
+            _ => anyhow::bail!("a row of `{method}` names no leg"),
         }
         Ok(())
     })

@@ -57,17 +57,19 @@ impl Oracle {
                 _ => {}
             }
         }
+        // A reference takes 32 bytes, and 64 in all are allowed for a count or a flag.
+        let mut growth = 0;
         for (cell, was) in before {
             let (was_stored, is_stored) = (was.is_some(), self.cells.contains_key(&cell));
             if let [Some(old), Some(new)] =
                 [was.as_ref(), self.cells.get(&cell)].map(|it| self.sizes.get(it?))
             {
-                adds |= new[0] > old[0] || new[1] > old[1];
+                growth += (new[0] + 32 * new[1]) as i64 - (old[0] + 32 * old[1]) as i64;
             }
             adds |= is_stored && (!was_stored || !self.is_modelled(cell));
             removes |= was_stored && !is_stored && self.is_modelled(cell);
         }
-        (adds, removes)
+        (adds || growth > 64, removes)
     }
 
     /// Whether backpressure may have refused any call at all.
