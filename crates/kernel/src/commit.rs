@@ -196,7 +196,7 @@ impl Kernel {
     }
 
     #[inline]
-    fn step_bytes(&self) -> u64 {
+    pub(crate) fn step_bytes(&self) -> u64 {
         (self.limits.checkpoint_bytes as u64 / STEPS_PER_EPOCH).clamp(STEP_BYTES.0, STEP_BYTES.1)
     }
 

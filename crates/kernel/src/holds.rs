@@ -124,7 +124,7 @@ impl Kernel {
     fn collect_promise(&mut self, id: PromiseId) {
         let promise = self.graph.remove_promise(id);
         self.graph.release_all(promise.slots(), By::Node(id.into()));
-        self.forget_relay(promise.relay);
+        self.forget_relay(id, promise.relay);
     }
 
     fn collect_object(&mut self, id: ObjectId, is_watched: bool) {

@@ -60,8 +60,6 @@ pub(super) struct Session {
     pub expires_us: u64,
     pub seen: Watch,
     anchored: Lookup<Slot, ()>,
-    /// The settled promises that it has described, any of which a verdict may condemn.
-    pub promises: Vec<PromiseId>,
     /// Nodes yet to be described. A batch takes the newest first, so that its limit cuts off few whole cycles. A
     /// suspect that is tried alone takes the nearest first, so that nothing large beside its cycle uses up the limit.
     frontier: VecDeque<Slot>,
@@ -181,7 +179,6 @@ impl Kernel {
             expires_us: self.clock.now.steady_us + SESSION_US,
             seen: self.graph.watch(quarry),
             anchored: Lookup::default(),
-            promises: Vec::new(),
             frontier: VecDeque::new(),
             entrances: BTreeSet::new(),
             maps: Vec::new(),
@@ -340,7 +337,6 @@ impl Kernel {
             }
             Slot::Promise(id) => {
                 let Some(promise) = self.graph.promises().peek(&id) else { return };
-                session.promises.push(id);
                 facts.push(Fact::Held { node: id.0, holds: counts.holds.all.into() });
                 promise.slots().iter().for_each(|held| session.edge(slot, *held, facts));
             }

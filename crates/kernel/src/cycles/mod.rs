@@ -15,11 +15,13 @@ mod rooted;
 mod rounds;
 mod tracer;
 
+use std::collections::BTreeSet;
+
 use crate::{
     Kernel,
     graph::{Quarry, Watch},
     schedule::Source,
-    state::Slot,
+    state::{PromiseId, Slot},
 };
 
 pub(crate) const BATCH_NODES: usize = 1 << 16;
@@ -75,11 +77,19 @@ pub(crate) struct Cycles {
     largest_part: usize,
     /// Our objects and promises that were found to be garbage, and have yet to be emptied.
     condemned: Vec<Slot>,
+    /// The promises among them whose rows do not say so yet. Nothing is emptied while there are any, so a restart that
+    /// forgets the verdict cannot let a mention bring back a promise that holds something emptied.
+    to_disown: BTreeSet<PromiseId>,
     /// Our suspects that were found alive and have yet to be cleared, and the watch that says if one changes first.
     acquitted: Option<(Vec<Slot>, Watch)>,
 }
 
 impl Cycles {
+    /// Whether it is garbage, although its row would still let a mention bring it back.
+    pub fn is_disowning(&self, id: PromiseId) -> bool {
+        self.to_disown.contains(&id)
+    }
+
     fn has_verdict(&self) -> bool {
         !self.condemned.is_empty() || self.acquitted.is_some()
     }
@@ -87,7 +97,7 @@ impl Cycles {
 
 impl Kernel {
     /// The promise has begun to wait for something older than itself. It stays a suspect until it settles.
-    pub(crate) fn suspect_waiter(&mut self, id: crate::state::PromiseId) {
+    pub(crate) fn suspect_waiter(&mut self, id: PromiseId) {
         self.graph.suspect_waiter(id, self.clock.uptime_ms());
         self.note_new_wait(id);
     }
@@ -122,11 +132,14 @@ impl Kernel {
                 return false;
             }
             self.begin_trace(pile);
+        } else if !self.cycles.to_disown.is_empty() {
+            return self.disown_condemned();
         } else if self.cycles.has_verdict() {
-            if !self.is_at_hand(Source::Cycles, Self::need_verdicts) {
+            let mut count = 0;
+            if !self.is_at_hand(Source::Cycles, |kernel| count = kernel.need_verdicts()) {
                 return false;
             }
-            self.empty_condemned();
+            self.empty_condemned(count);
             self.clear_acquitted();
         } else {
             return self.advance_tracer(Quarry::Garbage);
@@ -143,9 +156,26 @@ impl Kernel {
         self.cycles.acquitted.take_if(|(slots, _)| slots.is_empty());
     }
 
+    /// Each is logged again with its value, so a step takes only what it has room for. Returns false if they are cold.
+    fn disown_condemned(&mut self) -> bool {
+        let mut ids = Vec::from_iter(self.cycles.to_disown.iter().copied().take(self.step_rows()));
+        let needs = |kernel: &mut Self| ids.truncate(kernel.need_some(&ids, Self::need_to_disown));
+        if !self.is_at_hand(Source::Cycles, needs) {
+            return false;
+        }
+        for id in ids {
+            self.cycles.to_disown.remove(&id);
+            self.disown_promise(id);
+            if self.is_step_full() {
+                break;
+            }
+        }
+        true
+    }
+
     /// Breaks our own part of a garbage cycle. Ordinary counting and drops do the rest.
-    fn empty_condemned(&mut self) {
-        let from = self.cycles.condemned.len().saturating_sub(self.step_rows());
+    fn empty_condemned(&mut self, count: usize) {
+        let from = self.cycles.condemned.len() - count;
         for slot in self.cycles.condemned.split_off(from) {
             self.counters.cycle_objects_collected += u64::from(self.empty(slot).is_some());
         }

@@ -51,12 +51,22 @@ impl Kernel {
         });
     }
 
-    /// For the next slice of each verdict.
-    pub(super) fn need_verdicts(&mut self) {
+    /// Goes through `nodes` until it has read a step's worth of bytes, and returns how many that took. It takes at least one.
+    pub(super) fn need_some<T: Copy>(&mut self, nodes: &[T], need: fn(&mut Self, T)) -> usize {
+        let full_bytes = self.log.backing().loaded_bytes.get() + self.step_bytes() as usize;
+        let last = nodes.iter().position(|node| {
+            need(self, *node);
+            self.log.backing().loaded_bytes.get() >= full_bytes
+        });
+        last.map_or(nodes.len(), |last| last + 1)
+    }
+
+    /// For the next slice of each verdict. Returns how many of the condemned are in it.
+    pub(super) fn need_verdicts(&mut self) -> usize {
         let rows = self.step_rows();
-        let last = |slots: &[Slot]| slots[slots.len().saturating_sub(rows)..].to_vec();
+        let last = |slots: &[Slot]| Vec::from_iter(slots.iter().rev().take(rows).copied());
         let acquitted = self.cycles.acquitted.as_ref().map(|(slots, _)| last(slots));
         self.need_all(&acquitted.unwrap_or_default());
-        last(&self.cycles.condemned).into_iter().for_each(|slot| self.need_to_dismantle(slot));
+        self.need_some(&last(&self.cycles.condemned), Self::need_to_dismantle)
     }
 }

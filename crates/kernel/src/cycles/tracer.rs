@@ -263,7 +263,6 @@ impl Kernel {
         let sessions = std::mem::take(&mut self.cycles.sessions);
         if let Some(ours) = sessions.iter().find(|it| it.tracer.is_none() && it.id == trace.id) {
             self.changes(ours);
-            ours.promises.iter().for_each(|id| self.need_to_disown(*id));
         }
         self.cycles.sessions = sessions;
         if trace.pile.quarry() == Quarry::Deadlock {
@@ -322,7 +321,7 @@ impl Kernel {
         }
         for &(number, _) in fates.iter().filter(|(_, fate)| *fate == Fate::Garbage) {
             if ours.has_promise(PromiseId(number)) {
-                self.disown_promise(PromiseId(number));
+                self.cycles.to_disown.insert(PromiseId(number));
                 self.cycles.condemned.push(PromiseId(number).into());
             } else {
                 self.cycles.condemned.push(ObjectId(number).into());

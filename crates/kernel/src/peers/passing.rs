@@ -73,7 +73,9 @@ impl Kernel {
     /// Each number gets a promise, to take the peer's resolution, even if one that we have stands in for it.
     pub(super) fn take_passed(&mut self, pair: PairId, passed: Passed) -> PromiseId {
         let Passed { number, origin, hops, alias } = passed;
-        let known = self.own_promise(origin).or_else(|| self.db.relays.get(&(pair, alias.0)).copied());
+        let known = self.own_promise(origin).or_else(|| {
+            self.db.relays.get(&(pair, alias.0)).copied().filter(|id| !self.cycles.is_disowning(*id))
+        });
         if let Some(id) = self.db.passed.get(&(pair, number)) {
             return known.unwrap_or(*id);
         }
@@ -86,7 +88,8 @@ impl Kernel {
         if let Some(known) = known {
             return known;
         }
-        self.db.relays.create((pair, alias.0), id);
+        // It may take the place of one that is being disowned.
+        self.db.relays.put((pair, alias.0), id);
         self.promise_mut(id).relay = Some(Box::new(Relay { origin, hops, key: Some((pair, alias)) }));
         if hops > EXACT_HOPS || origin.home == self.identity.id {
             // It may be going round a ring in which no one keeps it.
@@ -103,20 +106,22 @@ impl Kernel {
     fn own_promise(&mut self, origin: Name) -> Option<PromiseId> {
         let id = PromiseId(origin.number);
         let is_ours = origin.home == self.identity.id && origin == self.promise_name(id);
-        let is_known = |promise: &Promise| promise.relay.is_none();
+        let is_known = |promise: &Promise| promise.relay.is_none() && !self.cycles.is_disowning(id);
         (is_ours && self.graph.promises().get(&id).is_some_and(is_known)).then_some(id)
     }
 
-    pub(crate) fn forget_relay(&mut self, relay: Option<Box<Relay>>) {
-        if let Some((pair, alias)) = relay.and_then(|relay| relay.key) {
+    pub(crate) fn forget_relay(&mut self, id: PromiseId, relay: Option<Box<Relay>>) {
+        if let Some((pair, alias)) = relay.and_then(|relay| relay.key)
+            && self.db.relays.get(&(pair, alias.0)) == Some(&id)
+        {
             self.db.relays.remove(&(pair, alias.0));
         }
     }
 
-    /// The promise is garbage and is about to be emptied, so no mention may bring it back.
+    /// The promise is garbage and is about to be emptied, so no mention may bring it back. Counting may have freed it.
     pub(crate) fn disown_promise(&mut self, id: PromiseId) {
         let unknown = Box::new(Relay { origin: self.promise_name(id), hops: 0, key: None });
-        let relay = self.promise_mut(id).relay.replace(unknown);
-        self.forget_relay(relay);
+        let relay = self.graph.promise_mut(id).and_then(|promise| promise.relay.replace(unknown));
+        self.forget_relay(id, relay);
     }
 }

@@ -17,6 +17,7 @@ mod floods;
 mod handoff;
 mod incarnations;
 mod keys;
+mod large_rows;
 mod large_steps;
 mod nonsense;
 mod one_way;
