@@ -5,4 +5,4 @@
 - **Fix:** the counts of a node of over 512 bytes change in a small row of their own, and go back when the node is next written.
   No stored row has to be rewritten for this. The fields are private, so nothing can read a count that is out of date.
 - **Test:** `one_crank_holds_exports_and_watches_many_large_objects` in lab/sim/tests/scenarios/large_steps.rs. The seeds' records are now padded too.
-- **Cost:** one more row, and perhaps one more read, for each large node that is passed around. Its own row is still read.
+- **Cost:** one more row, and perhaps one more read, for each large node that is passed around. Its own row is still read ([within the budget](listing-kept-every-object.md)).

@@ -266,6 +266,11 @@ impl Kernel {
         self.log.backing.budget.most_bytes.set(bytes);
     }
 
+    /// Roughly the memory that rows take now. It looks at every one, so it is for tests.
+    pub fn cached_row_bytes(&mut self) -> usize {
+        self.db.all(&mut self.graph).iter().map(|table| table.cached_bytes()).sum()
+    }
+
     /// The storage has moved to a later checkpoint, so cached rows can be let go.
     pub fn checkpointed(&mut self) {
         if self.is_stalled() {

@@ -53,8 +53,11 @@ pub(crate) struct Graph {
 /// Reading.
 impl Graph {
     pub fn new(backing: &Rc<Backing>) -> Self {
+        let mut db = GraphTables::new(backing);
+        db.objects.shed_heavy_rows();
+        db.promises.shed_heavy_rows();
         Self {
-            db: GraphTables::new(backing),
+            db,
             barrier: Barrier::default(),
             wait_barrier: Barrier::default(),
             keepers: Default::default(),

@@ -12,11 +12,15 @@ const REUSED_PASSES: u8 = 32;
 /// Recent reads are remembered as one bit each, until an eighth of the bits are set.
 const READ_BITS: u64 = 1 << 23;
 const DEFAULT_BYTES: usize = 64 << 20;
+/// As many smaller rows as one message can name take about the default budget.
+pub(super) const HEAVY_ROW_BYTES: usize = 4 << 10;
 
 pub(crate) struct Budget {
     pub most_bytes: Cell<usize>,
     /// What the pass in progress has kept, or else the last.
     kept_bytes: Cell<usize>,
+    /// The heavy nodes that have been read since it began.
+    pub(super) heavy_bytes: Cell<usize>,
     /// Unused rows must make room.
     is_tight: Cell<bool>,
     reads: RefCell<Vec<u64>>,
@@ -25,14 +29,19 @@ pub(crate) struct Budget {
 
 impl Default for Budget {
     fn default() -> Self {
-        let (kept_bytes, is_tight, reads, bits_set) = Default::default();
-        Self { most_bytes: DEFAULT_BYTES.into(), kept_bytes, is_tight, reads, bits_set }
+        let (kept_bytes, heavy_bytes, is_tight, reads, bits_set) = Default::default();
+        Self { most_bytes: DEFAULT_BYTES.into(), kept_bytes, heavy_bytes, is_tight, reads, bits_set }
     }
 }
 
 impl Budget {
     pub fn kept_bytes(&self) -> usize {
         self.kept_bytes.get()
+    }
+
+    /// Whether heavy nodes have filled the budget before an eviction pass could begin, as they can within one step.
+    pub(super) fn is_overrun(&self) -> bool {
+        self.heavy_bytes.get() > self.most_bytes.get()
     }
 
     /// Whether the row with this hash has been read lately.
@@ -51,6 +60,7 @@ impl Budget {
     /// `loaded_bytes` have been read since the last. A pass of `all` rows also forgets the reads.
     pub fn begin_eviction(&self, loaded_bytes: usize, all: bool) {
         self.is_tight.set(self.kept_bytes.take() + loaded_bytes > self.most_bytes.get());
+        self.heavy_bytes.set(0);
         if all {
             self.reads.take();
         }

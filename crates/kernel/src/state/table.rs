@@ -18,7 +18,7 @@ use vatkeep_wire::record::{self, Change};
 use super::{
     Family, Footprints, Key, Misses, Scope,
     absences::Absences,
-    budget::Budget,
+    budget::{Budget, HEAVY_ROW_BYTES},
     cache::{Cache, Place},
     tombstones::{Tombstone, Tombstones},
     unsorted::Unsorted,
@@ -173,6 +173,10 @@ pub(crate) struct Table<K, V> {
     is_numbered: bool,
     /// All of it stays in memory.
     is_resident: bool,
+    /// See [`Self::shed_heavy_rows`].
+    sheds: bool,
+    /// The last heavy row that was read while the budget was overrun.
+    passing: Option<K>,
     /// How many more eviction passes the index outlasts, unless there is another scan.
     pub(super) index_lease: u8,
     /// A range with no live row, so that a table used as a queue does not rescan its tombstones.
@@ -200,6 +204,8 @@ impl<K: Key, V: Row> Table<K, V> {
             ordered,
             is_numbered: false,
             is_resident: false,
+            sheds: false,
+            passing: None,
             index_lease: 0,
             gap: None,
             frozen: None,
@@ -228,6 +234,12 @@ impl<K: Key, V: Row> Table<K, V> {
     pub fn keep_resident(&mut self, first: &K) {
         self.is_resident = true;
         self.keys(first, usize::MAX, |_| true).iter().for_each(|key| _ = self.locate(key));
+    }
+
+    /// For a table of which one step may read any number of heavy rows. Once those overrun the budget, each takes the
+    /// place of the last. A [`Found`] would not outlast that, so the table must not be used with one.
+    pub fn shed_heavy_rows(&mut self) {
+        self.sheds = true;
     }
 
     pub fn len(&self) -> u64 {
@@ -416,7 +428,37 @@ impl<K: Key, V: Row> Table<K, V> {
                 Some(place)
             }
             None if self.cached_rows == self.rows => None,
+            None if self.sheds => self.load_within_budget(key),
             None => self.load(key),
+        }
+    }
+
+    #[inline(never)]
+    fn load_within_budget(&mut self, key: &K) -> Option<Place> {
+        let is_overrun = self.backing.budget.is_overrun();
+        // A row that the step has seen must not look absent later, and trying the step again would bring it no nearer.
+        let was_probing = self.backing.misses.is_probing.get();
+        self.backing.misses.is_probing.set(was_probing && !is_overrun);
+        let place = self.load(key);
+        self.backing.misses.is_probing.set(was_probing);
+        let weight = self.cache.row(place?).weight as usize;
+        if weight >= HEAVY_ROW_BYTES {
+            self.backing.budget.heavy_bytes.update(|heavy| heavy + weight);
+            if is_overrun && let Some(last) = self.passing.replace(key.clone()).filter(|last| last != key) {
+                self.shed(&last);
+            }
+        }
+        place
+    }
+
+    /// Lets go of a row, if it is still as it was read from the storage.
+    fn shed(&mut self, key: &K) {
+        let Some(place) = self.cache.search(key) else { return };
+        let row = self.cache.row(place);
+        if !row.changed && row.written == 0 && !row.indexed {
+            self.cache.remove(place);
+            self.absences.evicted(key);
+            self.cached_rows -= 1;
         }
     }
 
@@ -509,6 +551,8 @@ pub(crate) trait AnyTable {
     /// Roughly the memory that keeping it frozen takes.
     fn frozen_bytes(&self) -> usize;
     fn thaw(&mut self);
+    /// Roughly the memory of its cached rows. It looks at every one.
+    fn cached_bytes(&self) -> usize;
 }
 
 impl<K: Key, V: Row> AnyTable for Table<K, V> {
@@ -521,6 +565,11 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
         self.frozen
             .as_ref()
             .map_or(0, |it| it.weight + it.saved.len() * 2 * size_of::<(K, Option<(V, u32)>)>())
+    }
+
+    fn cached_bytes(&self) -> usize {
+        let rows = self.cache.range(0..usize::MAX).filter_map(|place| self.cache.at(place));
+        rows.map(|(_, row)| row.weight as usize).sum()
     }
 
     fn thaw(&mut self) {

@@ -207,6 +207,15 @@ impl World {
         seen
     }
 
+    /// Until the kernel next starts.
+    pub fn set_row_cache_bytes(&mut self, kernel: usize, bytes: usize) {
+        self.leader(self.machine_of(kernel)).engine.kernel_mut().set_row_cache_bytes(bytes);
+    }
+
+    pub fn cached_row_bytes(&mut self, kernel: usize) -> usize {
+        self.leader(self.machine_of(kernel)).engine.kernel_mut().cached_row_bytes()
+    }
+
     /// The table of each read that the running kernel's thread has waited for since it booted.
     pub fn reads_waited_for(&mut self, kernel: usize) -> Vec<u8> {
         self.leader(self.machine_of(kernel)).pages.waited()

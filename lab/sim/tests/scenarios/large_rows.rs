@@ -39,3 +39,37 @@ fn a_garbage_cycle_has_many_large_settled_promises() {
     let longest = world.longest_record_bytes();
     assert!(longest < 8 * EPOCH_BYTES, "a record has {longest} bytes");
 }
+
+#[test]
+fn one_crank_lists_objects_that_outweigh_the_row_cache() {
+    const CACHE_BYTES: usize = 4 * EPOCH_BYTES;
+    for cold_percent in [0, 100] {
+        let (mut world, [a, b]) = World::with_setup(1, Setup { cold_percent, ..setup() });
+        let root = world.introduce(a, b);
+        let objects = Vec::from_iter((0..COUNT).map(|_| {
+            world.crank(a, |vat| {
+                vat.padding = VALUE_BYTES;
+                let object = vat.create(&[]);
+                vat.padding = 0;
+                vat.keep(object)
+            })
+        }));
+        world.run_for_ms(10_000);
+        world.lose_power_and_recover(a.kernel);
+        world.set_row_cache_bytes(a.kernel, CACHE_BYTES);
+        let list = world.script(move |vat| {
+            Finish::Return(Answer::Value(objects.iter().map(|id| vat.get(*id)).collect()))
+        });
+
+        let (call, mut most) = (world.send(b, root, "list", &[], list), 0);
+        world.run_until(60_000, |world| {
+            most = world.cached_row_bytes(a.kernel).max(most);
+            world.outcome(call).is_some()
+        });
+
+        assert_eq!(world.outcome(call), FULFILLED);
+        assert!(most < 3 * CACHE_BYTES, "rows took {most} bytes");
+        world.assert_tables_agree();
+        world.assert_all_is_collected();
+    }
+}
