@@ -6,7 +6,8 @@
 //! 4. Deleting an import, stamping its drop and numbering that in the outbox are one step.
 //! 5. Each handoff pins the giver's import until the taker releases it.
 //! 6. The taker claims a new import in the step that receives it. If it has the row already, it releases at once,
-//!    unless a claim to that home is unanswered: then the row may rest on another giver's pin alone, and it claims again.
+//!    unless the import's first claim is unanswered: then the row rests on other givers' pins alone, and it claims again,
+//!    once for each giver.
 //! 7. A claim makes a missing export with no mention, and leaves an existing one alone.
 //! 8. Once the home has answered the claim, the taker releases the pin, even if it has dropped the object since.
 
@@ -17,7 +18,7 @@ use vatkeep_wire::{Entry, Export, Name, trace::Party};
 use crate::{
     Kernel,
     graph::By,
-    state::{Claim, ExportRow, Import, Kind, ObjectId, PairId},
+    state::{Claim, ExportRow, Import, Kind, ObjectId, PairId, Unconfirmed},
 };
 
 impl Kernel {
@@ -205,13 +206,21 @@ impl Kernel {
         };
         let id = match home {
             Ok(Some(pair)) => match self.find_import(pair, export) {
-                Some(id) if self.peers[pair].row.claims == 0 => id,
-                Some(id) => return self.claim(pair, export, id, giver),
+                Some(id) => match giver {
+                    Some((by, _)) if self.peers[pair].row.claims > 0 && self.add_giver(id, by) => {
+                        self.claim(pair, export, id, giver);
+                        return id;
+                    }
+                    _ => id,
+                },
                 None => match self.find_stray(name) {
                     Some((id, true)) => id,
                     _ => {
                         let id = self.add_import(pair, export);
-                        return self.claim(pair, export, id, giver);
+                        let claim = (pair, self.claim(pair, export, id, giver));
+                        let givers = Vec::from_iter(giver.map(|(by, _)| by));
+                        self.db.unconfirmed.put(id, Unconfirmed { claim, givers });
+                        return id;
                     }
                 },
             },
@@ -222,13 +231,17 @@ impl Kernel {
         id
     }
 
-    fn claim(
-        &mut self,
-        pair: PairId,
-        export: Export,
-        import: ObjectId,
-        giver: Option<(PairId, u64)>,
-    ) -> ObjectId {
+    /// Returns whether the import is unconfirmed, and this giver is a new one.
+    fn add_giver(&mut self, import: ObjectId, giver: PairId) -> bool {
+        let is_new = self.db.unconfirmed.get(&import).is_some_and(|row| !row.givers.contains(&giver));
+        if is_new {
+            self.db.unconfirmed.get_mut(&import).expect("it was just read").givers.push(giver);
+        }
+        is_new
+    }
+
+    /// Returns the claim's number.
+    fn claim(&mut self, pair: PairId, export: Export, import: ObjectId, giver: Option<(PairId, u64)>) -> u64 {
         let (last_drop, dropped) = self.peers[pair].checks.last_drop;
         if dropped == export.number && last_drop > self.peers[pair].row.acknowledged {
             self.counters.claims_crossing_drops += 1;
@@ -236,13 +249,16 @@ impl Kernel {
         let number = self.send(pair, &Entry::Claim(export));
         self.db.claims.create((pair, number), Claim { import, giver });
         self.pair_mut(pair).row.claims += 1;
-        import
+        number
     }
 
     /// Ends a claim that was answered, or whose pair has ended.
     pub(super) fn end_claim(&mut self, pair: PairId, number: u64, found: bool) {
         let Some(claim) = self.db.claims.remove(&(pair, number)) else { return };
         self.pair_mut(pair).row.claims -= 1;
+        if self.db.unconfirmed.get(&claim.import).is_some_and(|row| row.claim == (pair, number)) {
+            self.db.unconfirmed.remove(&claim.import);
+        }
         self.release_pin(claim.giver);
         if !found
             && let Some(&Kind::Import(import)) =

@@ -198,4 +198,6 @@ tables! {
     /// The marks of a peer's last connection, from its end until the next begins. A crash leaves none.
     59 given: KernelId => Given, ordered false;
     60 surcharges: PairId => Surcharge, ordered false;
+    /// Imports whose first claim is unanswered.
+    61 unconfirmed: ObjectId => Unconfirmed, ordered false, numbered();
 }

@@ -266,3 +266,24 @@ fn a_second_giver_holds_an_object_until_its_home_has_answered_the_taker() {
 
     assert_eq!(ping(&mut world, taker, object), FULFILLED);
 }
+
+#[test]
+fn repeated_handoffs_do_not_fill_the_outbox_to_a_home_that_is_away() {
+    let (mut world, [home, giver, taker]) = with_limits(|limits| limits.peer_outbox_entries = 20);
+    let [held, new] = [(); 2].map(|()| world.share_object(home, giver));
+    let root = world.introduce(taker, giver);
+    give(&mut world, giver, root, held);
+    world.run_until_settled();
+
+    world.cut(taker.kernel, home.kernel);
+    for object in [new, held].repeat(30) {
+        give(&mut world, giver, root, object);
+        world.run_for_ms(100);
+    }
+    let call = world.send(taker, new, "ping", &[], Task::Nothing);
+    world.heal();
+
+    world.run_until_settled();
+    assert_eq!(world.outcome(call), FULFILLED);
+    world.assert_all_is_collected();
+}

@@ -158,6 +158,14 @@ pub(crate) struct Claim {
     pub giver: Option<(PairId, u64)>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Unconfirmed {
+    /// The key of its first claim.
+    pub claim: (PairId, u64),
+    /// Each of these has a pin on it that waits for a claim.
+    pub givers: Vec<PairId>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Missing {
     /// The entry that reported it, which was its last mention.
