@@ -9,4 +9,4 @@
   Charging a crank for the values of the settled promises that it passes was rejected: its verdict would then depend on when they settled.
   They count against the outbox once they are sent, as results do.
 - **Test:** lab/sim/tests/scenarios/large_steps.rs. The simulator's seeds have steps of 2 to 15 kB.
-- **Cost:** a promise that a full step resolves may stay pending for a few more steps. Kernel rows have two more tables.
+- **Cost:** what a full step resolves may take a few more steps. Kernel rows have two more tables.

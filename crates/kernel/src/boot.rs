@@ -150,6 +150,7 @@ impl Recovery {
             cycles: Default::default(),
             audits: Default::default(),
             consequences: Default::default(),
+            vacant_place: None,
             outputs: Default::default(),
             counters: Default::default(),
         };

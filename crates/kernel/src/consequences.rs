@@ -1,14 +1,17 @@
 //! Carrying out what a step has set off, or leaving that to later steps.
 //!
 //! One small crank can settle any number of promises, each of which copies a value, moves a queue of calls or wakes a
-//! large saved call. A step does such things only until it is full. The rest are stored in order, and take turns like
-//! any other work. Until then each promise is simply still pending, and takes calls behind those that it has.
+//! large saved call. A step does such things only until it is full. The rest are stored in order, and nothing
+//! overtakes them: what the crank did afterwards is stored behind them, and the scheduler takes no other step until they
+//! are done.
+
+use vatkeep_abi::Code;
 
 use crate::{
     Kernel,
     graph::By,
     schedule::Source,
-    state::{Consequence, Decider, Pending, Slot, outcome_bytes},
+    state::{Consequence, Decider, Outcome, Pending, PromiseId, Slot, outcome_bytes},
 };
 
 impl Consequence {
@@ -19,32 +22,69 @@ impl Consequence {
                 outcome.iter().flat_map(|value| &value.slots).copied().for_each(visit)
             }
             Self::Tell(id) => visit((*id).into()),
+            Self::Send { target, call, .. } => {
+                call.args.slots.iter().chain([target]).copied().for_each(visit)
+            }
+            Self::Revoke(id) => visit((*id).into()),
             Self::Follow(_) | Self::Forward(_) | Self::Sequels(_) => {}
         }
     }
 }
 
+fn leader_in(outcome: &Outcome) -> Option<PromiseId> {
+    if let Slot::Promise(leader) = outcome.as_ref().ok()?.as_reference()? { Some(leader) } else { None }
+}
+
 impl Kernel {
     pub(crate) fn carry_out_consequences(&mut self) {
         while let Some(consequence) = self.consequences.pop_front() {
-            if self.is_step_full() { self.put_off(consequence) } else { self.carry_out(consequence) }
+            if self.must_put_off() { self.put_off(consequence) } else { self.carry_out(consequence) }
         }
+    }
+
+    #[inline]
+    pub(crate) fn has_put_off(&self) -> bool {
+        !self.db.consequences.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn must_put_off(&self) -> bool {
+        self.has_put_off() || self.is_step_full()
+    }
+
+    /// For what a crank did. Even a full step has room for what the crank was charged for.
+    pub(crate) fn carry_out_in_turn(&mut self, act: Consequence) {
+        let must_wait = self.has_put_off() || self.is_step_full() && self.moves_stored_values(&act);
+        if must_wait { self.put_off(act) } else { self.carry_out(act) }
+    }
+
+    fn moves_stored_values(&mut self, act: &Consequence) -> bool {
+        let Consequence::Settle(id, outcome) = act else { return false };
+        leader_in(outcome).is_some() || self.graph.pending(*id).is_some_and(|it| it.queued_calls > 0)
     }
 
     /// Leaves it to a later step, even after a restart.
     pub(crate) fn put_off(&mut self, consequence: Consequence) {
         consequence.each_slot(|slot| self.graph.hold(slot, By::Root));
-        if let Consequence::Settle(id, outcome) = &consequence {
-            // No one else may decide it meanwhile.
-            self.set_decider(*id, Decider::Queued);
-            self.log.count_written(outcome_bytes(outcome));
+        match &consequence {
+            Consequence::Settle(id, outcome) => {
+                // No one else may decide it meanwhile.
+                self.set_decider(*id, Decider::Queued);
+                self.log.count_written(outcome_bytes(outcome));
+            }
+            Consequence::Send { call, .. } => self.log.count_written(call.args.size_bytes()),
+            // Telling a promise's listeners is the rest of settling it, so it goes ahead of what was waiting for that.
+            Consequence::Tell(_) if let Some(place) = self.vacant_place.take() => {
+                return self.db.consequences.create(place, consequence);
+            }
+            _ => {}
         }
         let place = self.next_id();
         self.db.consequences.create_new(place, consequence);
     }
 
-    /// Carries out a step's worth of the stored ones. Returns false if none is at hand.
-    pub(crate) fn carry_out_stored(&mut self) -> bool {
+    /// Carries out a step's worth of the stored ones, if they are at hand.
+    pub(crate) fn carry_out_stored(&mut self) {
         let mut places = Vec::new();
         let is_at_hand = self.is_at_hand(Source::Consequences, |kernel| {
             places = kernel.db.consequences.keys(&0, kernel.step_rows(), |_| true);
@@ -55,17 +95,41 @@ impl Kernel {
         for place in places.iter().filter(|_| is_at_hand) {
             let consequence = self.db.consequences.remove(place).expect("it was just listed");
             consequence.each_slot(|slot| self.graph.release(slot, By::Root));
-            self.carry_out(consequence);
-            if self.is_step_full() {
+            self.vacant_place = Some(*place);
+            if let Consequence::Send { target, call, .. } = &consequence
+                && *place <= self.last_id_at_boot
+                && let way = self.way(*target)
+                && let Some(error) = self.doubt_old_call(way)
+            {
+                self.fail(call.reply, &call.method, error);
+            } else {
+                self.carry_out(consequence);
+            }
+            let is_unfinished = self.vacant_place.take().is_none();
+            if is_unfinished || self.is_step_full() {
                 break;
             }
         }
-        is_at_hand && !places.is_empty()
     }
 
     fn carry_out(&mut self, consequence: Consequence) {
         match consequence {
-            Consequence::Settle(id, outcome) => self.settle_now(id, outcome),
+            Consequence::Settle(id, outcome) => match leader_in(&outcome) {
+                Some(leader) => self.follow(id, leader),
+                None => self.settle_now(id, outcome),
+            },
+            Consequence::Send { target, call, expiry } => {
+                if let Some(expiry) = expiry {
+                    self.expire_next_call(target, expiry.0.saturating_sub(self.clock.moment().0));
+                }
+                self.route(target, call);
+            }
+            Consequence::Revoke(id) => {
+                // An operator may have terminated its vat meanwhile.
+                if self.breakage(id).is_none() {
+                    self.break_object(id, Code::Revoked);
+                }
+            }
             Consequence::Follow(id) => {
                 if let Some(outcome) = self.outcome_of_leader(id) {
                     self.settle_now(id, outcome);

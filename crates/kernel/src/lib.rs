@@ -70,6 +70,8 @@ pub struct Kernel {
     audits: operate::Audits,
     /// What this step must still do to promises. A queue, since chains of them can be any length.
     consequences: VecDeque<state::Consequence>,
+    /// The place of the stored one that is being carried out.
+    vacant_place: Option<u64>,
     outputs: Vec<Output>,
     counters: admin::Counters,
 }

@@ -12,8 +12,8 @@ use crate::{
     Kernel,
     graph::By,
     state::{
-        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, Report, Slot, Task,
-        Timer, VatId, outcome_bytes,
+        Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, Report, Task, Timer,
+        VatId, outcome_bytes,
     },
 };
 
@@ -148,12 +148,9 @@ impl Kernel {
         }
     }
 
-    /// Fulfils the promise, or makes it follow `value` if that is just another promise.
-    pub(crate) fn fulfil(&mut self, id: PromiseId, value: Message) {
-        match value.as_reference() {
-            Some(Slot::Promise(leader)) => self.follow(id, leader),
-            _ => self.settle(id, Rc::new(Ok(value))),
-        }
+    /// Settles the promise in its turn, or makes it follow the value if that is just another promise.
+    pub(crate) fn resolve(&mut self, id: PromiseId, outcome: Outcome) {
+        self.carry_out_in_turn(Consequence::Settle(id, Rc::new(outcome)));
     }
 
     pub(crate) fn reject(&mut self, id: PromiseId, error: Rejection) {
@@ -165,7 +162,7 @@ impl Kernel {
         self.consequences.push_back(Consequence::Settle(id, Rc::new(Err(error))));
     }
 
-    fn follow(&mut self, id: PromiseId, mut leader: PromiseId) {
+    pub(crate) fn follow(&mut self, id: PromiseId, mut leader: PromiseId) {
         if self.graph.pending(id).is_none() {
             return;
         }
@@ -180,18 +177,13 @@ impl Kernel {
         {
             leader = next;
         }
-        let outcome = self.graph.outcome(leader).map(followed);
-        if let Some(outcome) = outcome.as_ref().filter(|_| !self.is_step_full()) {
-            return self.settle(id, outcome.clone());
+        if let Some(outcome) = self.graph.outcome(leader).map(followed) {
+            return self.settle_now(id, outcome);
         }
         self.graph.hold(leader, By::Root);
         self.set_decider(id, Decider::Follows(leader));
-        if outcome.is_some() {
-            self.consequences.push_back(Consequence::Follow(id));
-        } else {
-            self.listen(leader, Listener::Follower(id));
-            self.suspect_waiter(id);
-        }
+        self.listen(leader, Listener::Follower(id));
+        self.suspect_waiter(id);
     }
 
     /// The outcome that is due to a promise whose leader has settled.

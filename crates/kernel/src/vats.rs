@@ -307,7 +307,7 @@ impl Kernel {
         {
             // Running only one would leave a queue as long as it ever was, and every task in it stored and reread.
             for _ in 0..2 {
-                if !self.is_batch_full() && self.run_next_task(id) {
+                if !self.is_batch_full() && !self.has_put_off() && self.run_next_task(id) {
                     self.finish_step();
                 }
             }

@@ -7,7 +7,7 @@ use crate::{
     Kernel,
     state::{
         CallId, Consequence, Decider, EndStep, Kind, Local, ObjectId, PairId, Pending, PromiseId,
-        PromiseState, VatId, Work,
+        PromiseState, ReplyTo, VatId, Work,
     },
 };
 
@@ -51,6 +51,17 @@ impl Kernel {
                 let value = self.need_value_of(id);
                 self.need_to_notify_more(id, &value, 2);
             }
+            Consequence::Send { target, ref call, .. } => {
+                self.need_way(target);
+                if let ReplyTo::Promise(result) = call.reply {
+                    self.need(result);
+                }
+                match self.pair_of(target) {
+                    Some(pair) => self.need_to_pass(pair, &call.args.slots),
+                    None => self.need_all(&call.args.slots),
+                }
+            }
+            Consequence::Revoke(id) => self.need_to_break(id),
             Consequence::Sequels(pair) => {
                 for key @ (_, _, id) in self.first_sequels(pair, self.step_rows()) {
                     let Some(&number) = self.db.sequels.get(&key) else { continue };
@@ -108,7 +119,7 @@ impl Kernel {
             }
             EndStep::Claims => {
                 for key in self.db.claims.keys(&(pair, 0), limit, |key| key.0 == pair) {
-                    self.db.claims.get(&key);
+                    self.db.claims.get(&key).inspect(|claim| _ = self.db.unconfirmed.get(&claim.import));
                 }
             }
             EndStep::Passed => {

@@ -188,7 +188,7 @@ impl Kernel {
     }
 
     /// The pair that calls to it go to, as far as its own row says.
-    fn pair_of(&mut self, target: Slot) -> Option<PairId> {
+    pub(super) fn pair_of(&mut self, target: Slot) -> Option<PairId> {
         match target {
             Slot::Object(id) if let Kind::Import(import) = self.graph.objects().get(&id)?.kind => {
                 Some(import.pair)
@@ -420,7 +420,9 @@ impl Kernel {
                 self.need(ObjectId(object.number));
             }
             Entry::Claimed { claim, .. } => {
-                self.db.claims.get(&(pair, claim)).copied().map(|claim| self.need(claim.import))?
+                let import = self.db.claims.get(&(pair, claim))?.import;
+                self.db.unconfirmed.get(&import);
+                self.need(import);
             }
             Entry::Gone { object, .. } => {
                 self.need_import(pair, object).map(|id| self.need_watches(id, self.limits.slice_rows))?
@@ -453,7 +455,10 @@ impl Kernel {
             home.and_then(|home| self.find_import(home, export))
         };
         let stray = || self.db.strays.get(&name).copied().inspect(|id| _ = self.db.stray_names.get(id));
-        known.or_else(stray).inspect(|id| self.need(*id)).map(Slot::from)
+        let id = known.or_else(stray)?;
+        self.db.unconfirmed.get(&id);
+        self.need(id);
+        Some(id.into())
     }
 
     /// Returns those that the kernel has already.

@@ -1,6 +1,6 @@
 //! Committing a crank's draft to the tables. The draft has been checked, so nothing here can fail.
 
-use vatkeep_abi::Code;
+use vatkeep_abi::Moment;
 use vatkeep_wire::Question;
 
 use super::{
@@ -12,7 +12,9 @@ use crate::{
     cold::Slots,
     graph::By,
     objects::key_slot,
-    state::{CodeNo, Decider, Kind, Local, Message, ObjectId, ReplyTo, Report, Slot, Stage, Suspended},
+    state::{
+        CodeNo, Consequence, Decider, Kind, Local, Message, ObjectId, ReplyTo, Report, Slot, Stage, Suspended,
+    },
     suspend::one_way_label,
 };
 
@@ -51,15 +53,18 @@ impl Kernel {
         // The crank has a limit of its own. The step's is for what that sets off.
         self.log.count_written(draft.bytes as u64);
         self.log.begin_step();
+        let mut expiry = None;
         for act in draft.acts.drain(..) {
-            self.act(act);
+            self.act(act, &mut expiry);
         }
         for id in revoked {
-            self.break_object(id, Code::Revoked);
+            self.carry_out_in_turn(Consequence::Revoke(id));
         }
         let is_final = matches!(&ending, Ending::Return(value) if !matches!(value.as_reference(), Some(Slot::Promise(_))));
         let reply = match reply {
-            ReplyTo::Asker(pair, number) if !is_final => ReplyTo::Promise(self.owe_result(pair, number)),
+            ReplyTo::Asker(pair, number) if !is_final || self.has_put_off() => {
+                ReplyTo::Promise(self.owe_result(pair, number))
+            }
             ReplyTo::OneWay { .. } if !is_final && matches!(ending, Ending::Return(_)) => {
                 let report = Report::Returned { reply, method: method.to_owned() };
                 ReplyTo::Promise(self.new_promise(Decider::Queued, Some(report)))
@@ -73,7 +78,7 @@ impl Kernel {
                 }
                 self.send_resolution(pair, Question::Result(number), &Ok(value))
             }
-            (Ending::Return(value), ReplyTo::Promise(result)) => self.fulfil(result, value),
+            (Ending::Return(value), ReplyTo::Promise(result)) => self.resolve(result, Ok(value)),
             (Ending::Return(_), _) => {}
             (Ending::Started(root), _) => {
                 self.graph.hold(root, By::Root);
@@ -177,17 +182,17 @@ impl Kernel {
         }
     }
 
-    fn act(&mut self, act: Act) {
+    /// `expiry` is that of the next send.
+    fn act(&mut self, act: Act, expiry: &mut Option<Moment>) {
         match act {
             Act::Send { target, mut call, report } => {
                 if report.is_some() {
                     call.reply = ReplyTo::Promise(self.new_promise(Decider::Queued, report));
                 }
-                self.route(target, call);
+                self.carry_out_in_turn(Consequence::Send { target, call, expiry: expiry.take() });
             }
-            Act::Expire { target, span_ms } => self.expire_next_call(target, span_ms),
-            Act::Resolve(promise, Ok(value)) => self.fulfil(promise, value),
-            Act::Resolve(promise, Err(error)) => self.reject(promise, error),
+            Act::Expire { span_ms } => *expiry = Some(Moment(self.clock.moment().0.saturating_add(span_ms))),
+            Act::Resolve(promise, outcome) => self.resolve(promise, outcome),
             Act::Watch { target, watcher } => self.watch(target, watcher),
             Act::Alarm(key, when) => self.set_alarm(key, when),
         }

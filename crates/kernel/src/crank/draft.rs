@@ -67,7 +67,6 @@ pub(super) enum Act {
     },
     /// The send that comes next expires after this long.
     Expire {
-        target: Slot,
         span_ms: u64,
     },
     Resolve(PromiseId, Outcome),

@@ -479,10 +479,10 @@ impl Host for Crank<'_> {
             let result = PromiseId(self.kernel.next_id());
             return Ok(self.draft.add(result.into(), Change::Refused(Box::new(refusal))));
         }
-        let (place, slot) = (self.draft.acts.len(), self.draft.slot(target)?);
+        let place = self.draft.acts.len();
         let result = self.call(target, method, args)?;
         if self.draft.acts.len() > place {
-            self.draft.acts.insert(place, Act::Expire { target: slot, span_ms });
+            self.draft.acts.insert(place, Act::Expire { span_ms });
         }
         Ok(result)
     }

@@ -147,7 +147,7 @@ impl Kernel {
                 let ran = match (self.breakage(target), call.reply) {
                     (Some(code), _) => Err(broken(code)),
                     (None, ReplyTo::Promise(flush)) if call.method.is_empty() => {
-                        self.fulfil(flush, Message::null());
+                        self.resolve(flush, Ok(Message::null()));
                         Ok(())
                     }
                     (None, _) => {

@@ -104,7 +104,7 @@ impl Kernel {
     fn send_sequel(&mut self, pair: PairId, mut sequel: Sequel) {
         let mut next = 0;
         while let Some(&(number, id)) = sequel.settled.get(next)
-            && !self.is_step_full()
+            && !self.must_put_off()
         {
             self.send_settled(pair, number, id, &mut sequel);
             next += 1;

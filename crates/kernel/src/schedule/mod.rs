@@ -32,6 +32,7 @@ pub(crate) enum Source {
     Vat(VatId),
     Clients,
     Timers,
+    /// It waits for rows like the others, but takes no turns: see [`Kernel::catch_up`].
     Consequences,
     Released,
     Jobs,
@@ -134,7 +135,7 @@ impl Kernel {
         self.wake_sources();
         self.line_up();
         while self.scheduler.clock_ns < until_ns
-            && !self.is_batch_full()
+            && self.catch_up(until_ns)
             && let Some((source, demand)) = self.scheduler.lanes.next()
         {
             self.take_turn(source, demand, until_ns);
@@ -146,7 +147,28 @@ impl Kernel {
                 break;
             }
         }
-        !self.scheduler.is_idle() || self.eviction_is_due()
+        self.is_ready() || self.eviction_is_due()
+    }
+
+    /// Carries out what was put off. Returns whether other steps may follow now.
+    fn catch_up(&mut self, until_ns: u64) -> bool {
+        while self.has_put_off() {
+            if self.scheduler.clock_ns >= until_ns || self.is_batch_full() || !self.is_ready() {
+                return false;
+            }
+            self.carry_out_stored();
+            self.finish_step();
+            self.log.footprints().end_step();
+            let spent_ns = self.scheduler.lap_ns();
+            self.scheduler.time.jobs_ns += spent_ns;
+            self.scheduler.since_eviction_ns += spent_ns;
+            self.line_up();
+        }
+        !self.is_batch_full()
+    }
+
+    fn is_ready(&self) -> bool {
+        if self.has_put_off() { !self.is_waiting(Source::Consequences) } else { !self.scheduler.is_idle() }
     }
 
     /// It is in no lane, since it must go on while the kernel is stalled or fenced, and need not delay a seal.
@@ -206,7 +228,6 @@ impl Kernel {
         }
         for (source, ready) in [
             (Source::Timers, timers_us.is_some_and(|due| due <= now)),
-            (Source::Consequences, self.may_carry_out_stored()),
             (Source::Released, may_sweep && self.may_collect()),
             (Source::Jobs, may_sweep && self.may_advance_job()),
             (Source::Cycles, self.next_trace_us().is_some_and(|due| due <= now)),
@@ -249,10 +270,6 @@ impl Kernel {
             && !self.must_wait_for_checkpoint(self.log.spare_job_steps)
     }
 
-    fn may_carry_out_stored(&self) -> bool {
-        !self.db.consequences.is_empty() && !self.is_waiting(Source::Consequences)
-    }
-
     fn may_collect(&self) -> bool {
         self.graph.deferred_count() > 0
             && !self.is_waiting(Source::Released)
@@ -265,7 +282,7 @@ impl Kernel {
         self.log.footprints().begin_turn(demand.entries);
         let (mut has_more, mut steps) = (true, 0);
         self.scheduler.pacers.running = Some(source);
-        while has_more && self.scheduler.clock_ns < until_ns && !self.is_batch_full() {
+        while has_more && self.scheduler.clock_ns < until_ns && !self.is_batch_full() && !self.has_put_off() {
             let held_until_us = self.scheduler.pacers.of(source).map_or(0, |pacer| pacer.held_until_us());
             has_more = held_until_us <= self.clock.now.steady_us && self.step(source);
             steps += u64::from(has_more);
@@ -288,7 +305,6 @@ impl Kernel {
             Source::Vat(vat) => self.run_next_task(vat),
             Source::Clients => self.take_request(),
             Source::Timers => self.fire_timers(),
-            Source::Consequences => self.may_carry_out_stored() && self.carry_out_stored(),
             Source::Released if self.may_collect() => {
                 self.log.spare_collection_steps = self.log.spare_collection_steps.saturating_sub(1);
                 self.collect_stored()
@@ -297,7 +313,7 @@ impl Kernel {
                 self.log.spare_job_steps = self.log.spare_job_steps.saturating_sub(1);
                 self.advance_job()
             }
-            Source::Released | Source::Jobs => false,
+            Source::Consequences | Source::Released | Source::Jobs => false,
             Source::Cycles => self.advance_trace(),
             Source::Recount => self.advance_recount(),
         }
@@ -307,13 +323,9 @@ impl Kernel {
     pub fn wake_at(&self) -> Option<u64> {
         let now = self.clock.now.steady_us;
         let upkeep = [self.eviction_is_due().then_some(now), self.idle_epoch_end_at(), self.peers.trim_at];
-        let ready = if self.scheduler.is_idle() && !self.may_carry_out_stored() {
-            self.sweeping_at()
-        } else {
-            Some(now)
-        };
+        let ready = if self.is_ready() { Some(now) } else { self.sweeping_at() };
         let work = [ready, self.timers_at(), self.next_trace_us(), self.vats.next_throttle_end_us()];
-        let can_work = self.is_running() && !self.is_stalled();
+        let can_work = self.is_running() && !self.is_stalled() && (self.is_ready() || !self.has_put_off());
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()
     }
 }

@@ -1,5 +1,7 @@
 //! Small cranks with vast consequences. Each story would log 8 MB or more at once, if a step did all that it sets off.
 
+use std::{cell::RefCell, rc::Rc};
+
 use vatkeep_sim::{Crank, Ref};
 
 use crate::*;
@@ -161,5 +163,61 @@ fn one_crank_holds_exports_and_watches_many_large_objects() {
         objects.into_iter().for_each(|object| vat.watch(object));
     });
 
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+#[test]
+fn no_send_overtakes_the_resolutions_of_a_full_step() {
+    let (mut world, [a, b]) = world();
+    let (root, promises) = (world.introduce(b, a), open_many(&mut world, a, COUNT / 8));
+    promises.iter().for_each(|promise| give(&mut world, a, root, *promise));
+    world.run_until_quiet();
+    let (given, pending) = (promises.clone(), Rc::new(RefCell::new(Vec::new())));
+    let seen = pending.clone();
+    let count_pending = world.script(move |vat| {
+        let promises = Vec::from_iter(given.iter().map(|id| vat.get(*id)));
+        seen.borrow_mut().push(promises.into_iter().filter(|it| vat.outcome(*it).is_none()).count());
+        Finish::Return(Answer::Value(vec![]))
+    });
+
+    world.crank(a, move |vat| {
+        for &promise in &promises {
+            let resolver = vat.resolver(promise);
+            fulfil_with_much(vat, resolver, &[]);
+        }
+        let root = vat.get(root);
+        vat.notify(root, "closed", &[], count_pending);
+    });
+    world.send(a, root, "later", &[], count_pending);
+
+    world.run_until_quiet();
+    assert_eq!(*pending.borrow(), [0, 0]);
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+#[test]
+fn no_call_overtakes_the_queues_that_a_full_step_sends_on() {
+    let (mut world, [a, b]) = world();
+    let (root, promises) = (world.introduce(b, a), open_many(&mut world, a, COUNT / 8));
+    for &promise in &promises {
+        world.crank(a, move |vat| {
+            let promise = vat.get(promise);
+            vat.padding = VALUE_BYTES;
+            vat.notify(promise, "deposit", &[], Task::Nothing);
+            vat.padding = 0;
+        });
+    }
+    let earlier = world.deliveries(root).len();
+
+    world.crank(a, move |vat| {
+        for &promise in &promises {
+            let (root, resolver) = (vat.get(root), vat.resolver(promise));
+            vat.resolve(resolver, Some(Answer::Just(root)));
+            vat.notify(root, "withdraw", &[], Task::Nothing);
+        }
+    });
+
+    world.run_until_quiet();
+    assert_eq!(world.deliveries(root)[earlier..], ["deposit", "withdraw"].repeat(COUNT / 8));
     assert_ends_in_short_records(world, a.kernel);
 }

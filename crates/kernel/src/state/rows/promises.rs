@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use vatkeep_abi::{Deadline, Moment, Time};
 use vatkeep_wire::{Name, Question, Tag};
 
-use super::{Counts, Holds, LARGE_BYTES, Node, Outcome, ReplyTo, outcome_bytes};
-use crate::state::{CallId, ObjectId, OutcomeKey, PairId, PromiseId, VatId, key_via};
+use super::{Call, Counts, Holds, LARGE_BYTES, Node, Outcome, ReplyTo, outcome_bytes};
+use crate::state::{CallId, ObjectId, OutcomeKey, PairId, PromiseId, Slot, VatId, key_via};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Promise {
@@ -39,9 +39,10 @@ impl Node for Promise {
     }
 }
 
-/// Something that a step has yet to do to a promise.
+/// Something that a step has yet to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Consequence {
+    /// If the value is just another promise, it follows that one.
     Settle(PromiseId, Rc<Outcome>),
     /// The promise that it follows has settled.
     Follow(PromiseId),
@@ -51,6 +52,13 @@ pub(crate) enum Consequence {
     Tell(PromiseId),
     /// The pair has rows among the sequels.
     Sequels(PairId),
+    /// A crank's send, and when it expires.
+    Send {
+        target: Slot,
+        call: Call,
+        expiry: Option<Moment>,
+    },
+    Revoke(ObjectId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
