@@ -75,6 +75,10 @@ pub async fn a_restored_escrow(stage: &mut Stage) -> Result<()> {
     stage.expect(Money, "a restored escrow decides nothing", got, ("pending".into(), false, vec![0, 1, 2]));
     let got = bank.balance(stage, A).await?;
     stage.expect(Money, "the leg beside it stays on hold", got, (json!(100), json!(10)));
+    // The manual's first step: a ruling is checked against the connected ledgers.
+    for ledger in &bank.ledgers {
+        stage.site.connect(&bank.escrow, ledger, &json!({"debit": [[1, 1]], "limit": 100})).await?;
+    }
     stage
         .site
         .get::<Value>(&bank.escrow, "resolve", json!(["s", 0, "commit", "the others committed"]))
