@@ -49,7 +49,8 @@ fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<(
     let hangups = Builder::new_current_thread()
         .enable_io()
         .build()?
-        .block_on(async { signal(SignalKind::hangup()) })?;
+        // An inherited wish to ignore SIGCHLD would lose the compiler's exit status. A handler replaces it for good.
+        .block_on(async { signal(SignalKind::child()).and_then(|_| signal(SignalKind::hangup())) })?;
     let disk = open()?;
     let _only_process = dir.lock()?;
     raise_file_limit();

@@ -125,3 +125,14 @@ async fn a_module_that_takes_too_much_memory_to_compile_is_refused_and_the_kerne
     world.at(0).refuses("vat deploy wide wide.wasm", "may take 1024 MiB of memory").await;
     world.settle("after", 1).await;
 }
+
+#[tokio::test]
+async fn a_kernel_that_inherits_an_ignored_sigchld_compiles_modules() {
+    let mut shop = crate::harness::Workshop::new();
+    let at = shop.init("north").await;
+    let mut command = std::process::Command::new("env");
+    command.args(["--ignore-signal=CHLD", crate::harness::VATKEEP, "run"]).arg(&at.0);
+    let _running = shop.spawn(&mut command, &at.0.join("kernel.log"));
+    at.until("status", "incarnation").await;
+    at.ok("vat deploy ledger example:ledger").await;
+}
