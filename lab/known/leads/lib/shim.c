@@ -1,0 +1,1 @@
+../../clients/lib/shim.c
