@@ -154,7 +154,7 @@ impl Findings {
             self.note_silence(leg.leg, answer.as_ref().and_then(|answer| answer.as_ref().err()));
         }
         if matches!(leg.ledger, Label::Direct(_)) {
-            self.lacks_some = true;
+            self.lacks_some |= !answers.is_empty() && self.silence.is_none() && self.too_old.is_none();
             if answers.is_empty() {
                 self.silence = Some(format!("leg {}: no ledger is connected", leg.leg));
             }

@@ -244,7 +244,9 @@ fn a_ruling_on_direct_legs_goes_by_what_the_connected_ledgers_have() {
     let market = Market::direct(&world, escrow::run, ledger::run);
     forget_the_decision(&market);
     let resolve = |leg: u32, decision: Decision| market.escrow.resolve("x", leg, decision, "-").wait();
-    assert!(resolve(0, Decision::Release).unwrap_err().message().contains("`connect`"));
+    for decision in [Decision::Commit, Decision::Release] {
+        assert!(resolve(0, decision).unwrap_err().message().contains("`connect`"));
+    }
     market.connect(market.escrow);
     for leg in [0, 1] {
         resolve(leg, Decision::Release).unwrap_err();
