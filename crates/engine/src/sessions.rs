@@ -66,7 +66,10 @@ impl Engine {
                 Ok(None) => break,
                 Ok(Some(Event::Goodbye(reason))) => return self.take_goodbye(conn, reason),
                 Ok(Some(Event::Greeting(greeting))) => self.take_greeting(conn, greeting),
-                Ok(Some(Event::Ack(ack))) => self.kernel.acknowledge(peer, ack).map_err(Closing::Kernel),
+                Ok(Some(Event::Ack(ack))) => {
+                    session.link.most_bytes_per_s().inspect(|rate| self.kernel.hear_link_rate(peer, *rate));
+                    self.kernel.acknowledge(peer, ack).map_err(Closing::Kernel)
+                }
                 Ok(Some(Event::Batch { batch, backlog })) => {
                     self.kernel.hear_backlog(peer, backlog);
                     self.kernel.receive(peer, batch).map_err(Closing::Kernel)

@@ -9,6 +9,7 @@ const ECHO_GAP_US: u64 = TIMING_GAP_US / 10;
 #[derive(Debug, Default)]
 pub(crate) struct RoundTrip {
     pub last_us: Option<u64>,
+    pub least_us: Option<u64>,
     asked_at_us: Option<u64>,
     echoed_at_us: Option<u64>,
 }
@@ -32,5 +33,6 @@ impl RoundTrip {
 
     pub fn hear_echo(&mut self, now_us: u64, at_us: u64) {
         self.last_us = now_us.checked_sub(at_us).or(self.last_us);
+        self.least_us = self.least_us.into_iter().chain(self.last_us).min();
     }
 }

@@ -90,6 +90,13 @@ impl Link {
         self.round_trip.last_us
     }
 
+    /// The most that it can carry in a second, at a full window in each round trip. The peer's widest window is not
+    /// known, and is taken for the default, unless ours is wider.
+    pub fn most_bytes_per_s(&self) -> Option<u64> {
+        let window_bytes = self.settings.max_window_bytes.max(Settings::default().max_window_bytes);
+        Some(window_bytes * 1_000_000 / self.round_trip.least_us?.max(1))
+    }
+
     /// What our greeting must offer.
     pub fn base_window_bytes(&self) -> u64 {
         self.settings.base_window_bytes

@@ -356,11 +356,12 @@ impl Kernel {
         for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
             let wait = waits.get(&id.0).copied().unwrap_or(Wait::Unknown);
             if wait != Wait::Stuck {
-                // A cycle that has a way out, or that changed as we looked, can become stuck with no new wait.
-                if wait == Wait::OnCycle || is_incomplete && trace.pile != Pile::Waiters {
-                    self.note_new_wait(id);
-                } else if wait == Wait::Unknown && trace.truncated && trace.reach == Reach::Batch {
+                if wait != Wait::OnNoCycle && trace.truncated && trace.reach == Reach::Batch {
+                    // What seems a way out of a cycle may lead back to it, past the limit.
                     self.note_cut_wait(id);
+                } else if wait == Wait::OnCycle || is_incomplete && trace.pile != Pile::Waiters {
+                    // A cycle that has a way out, or that changed as we looked, can become stuck with no new wait.
+                    self.note_new_wait(id);
                 }
                 continue;
             }

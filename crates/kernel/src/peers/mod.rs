@@ -5,6 +5,7 @@
 
 mod confirmation;
 mod doubt;
+mod drainable;
 mod ending;
 mod expiry;
 mod fetching;
@@ -82,6 +83,7 @@ pub(crate) struct Pair {
     awaits_trim: bool,
     /// The size of the last send that found no room, unless the outbox has been emptied since.
     refused_bytes: std::cell::Cell<u64>,
+    drainable_bytes: u64,
     pub checks: reconcile::Checks,
 }
 
@@ -105,6 +107,7 @@ impl Pair {
             heard: None,
             awaits_trim: false,
             refused_bytes: Default::default(),
+            drainable_bytes: u64::MAX,
             checks: Default::default(),
         }
     }
@@ -260,6 +263,7 @@ impl Kernel {
                 self.trim_soon(id);
             }
         }
+        self.load_drainable();
         self.peers.roster = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
         self.peers.announced.extend(self.peers.by_id.keys());
     }

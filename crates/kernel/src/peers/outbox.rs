@@ -97,7 +97,7 @@ impl Kernel {
     pub(crate) fn outbox_percent(&self, id: PairId) -> u64 {
         let (pair, limits) = (&self.peers[id], &self.limits);
         let next = Load { entries: 1, bytes: pair.refused_bytes.get() };
-        let percent = pair.outbox().percent_of(limits.peer_outbox_entries, limits.peer_outbox_bytes);
+        let percent = pair.outbox().percent_of(limits.peer_outbox_entries, self.most_outbox_bytes(id));
         if self.outbox_fits(id, next, next) && !self.is_overcommitted(id) {
             percent
         } else {
@@ -109,7 +109,7 @@ impl Kernel {
         let (limits, outbox) = (&self.limits, self.peers[id].outbox() + load);
         let short = outbox.fits(limits.short_outbox_entries, limits.short_outbox_entries * SHORT_ENTRY_BYTES);
         outbox.entries == 1
-            || outbox.fits(limits.peer_outbox_entries, limits.peer_outbox_bytes)
+            || outbox.fits(limits.peer_outbox_entries, self.most_outbox_bytes(id))
                 && (short
                     || (self.peers.outbox + total)
                         .fits(limits.kernel_outbox_entries, limits.kernel_outbox_bytes))

@@ -200,4 +200,6 @@ tables! {
     60 surcharges: PairId => Surcharge, ordered false;
     /// Imports whose first claim is unanswered.
     61 unconfirmed: ObjectId => Unconfirmed, ordered false, numbered();
+    /// The bytes that a long link can drain in time, where that is less than an outbox may hold.
+    62 drainable: PairId => u64, ordered false;
 }

@@ -93,3 +93,26 @@ fn costly_calls_are_admitted_only_as_far_as_they_can_be_finished_and_plain_ones_
 
     assert!(plain > 590 && (50..60).contains(&costly), "{plain} plain calls fit, and {costly} costly ones");
 }
+
+/// Two seconds away, a link carries 2 MiB a second.
+#[test]
+fn a_long_link_is_given_no_more_than_it_can_drain_in_time() {
+    let limits = Limits { peer_outbox_bytes: 1 << 30, ..Limits::default() };
+    let mut setup = Setup { latency_us: 1_000_000, socket_bytes: 16 << 20, ..large(limits) };
+    setup.engine.links.silence_ms = 5000;
+    let (mut world, [a, b]) = World::with_setup(1, setup);
+    let far = world.share_object(b, a);
+    assert_eq!(ping(&mut world, a, far), FULFILLED);
+
+    world.cut(a.kernel, b.kernel);
+    world.lose_power_and_recover(a.kernel);
+    let send = move |vat: &mut Crank<'_>| {
+        let far = vat.get(far);
+        vat.padding = 1 << 20;
+        vat.notify(far, "large", &[], Task::Nothing);
+    };
+    (0..130).for_each(|_| world.crank(a, send));
+
+    let taken = world.status(a.kernel).unwrap().outbox_entries;
+    assert!((80..=90).contains(&taken), "{taken} MiB were taken");
+}

@@ -1,5 +1,6 @@
 //! Promises that wait on themselves are found whatever else is going on.
 
+use vatkeep_abi::Until;
 use vatkeep_sim::Crank;
 
 use crate::*;
@@ -50,6 +51,28 @@ fn a_cycle_that_is_longer_than_any_bounded_trace_is_rejected() {
     world.run_for_ms(60_000);
 
     assert!(world.outcome(last).is_some() && world.counters().get("promise cycles") > 0);
+}
+
+/// Each trace sees some ways round, and takes the rest for ways out.
+#[test]
+fn a_race_between_more_cycles_than_a_bounded_trace_holds_is_rejected() {
+    let (mut world, [a]) = with_limits(|limits| limits.trace_nodes = 16);
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+    let race = world.script(move |vat| {
+        let own = vat.args[0];
+        let promises = (0..40).map(|_| vat.call(vat.root, "wait", &[own], wait)).collect();
+        Finish::Wait { promises, until: Until::First, deadline: None, keep: vec![], then: Task::Nothing }
+    });
+    let result = world.crank(a, move |vat| {
+        let (own, resolver) = vat.open(None);
+        let result = vat.call(vat.root, "race", &[own], race);
+        vat.resolve(resolver, Some(Answer::Just(result)));
+        vat.follow(result)
+    });
+
+    world.run_for_ms(60_000);
+
+    assert!(world.outcome(result).is_some() && world.counters().get("promise cycles") > 0);
 }
 
 /// A's promise follows a call to B, which waits for that promise. Returns the promise.
