@@ -12,4 +12,4 @@
   `a_settlement_does_not_commit_on_a_hold_that_was_lost_while_it_waited_for_another` in
   examples/settlement/tests/settlement/lost_disks.rs.
 - **Cost:** A settlement with a `when` has a row, a promise, and a watcher for each leg. One that is open at a `connect`
-  takes one more round trip, or 1 s if a ledger is cut off. Calls that 0.4 began finish on its code, without the check.
+  takes one more round trip, or 1 s if a ledger is cut off.

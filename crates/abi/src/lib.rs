@@ -37,6 +37,8 @@ pub const MAX_ALARM_NAMES: usize = 64;
 pub const SCHEMA_MAP: u32 = 0x811c_9dc5;
 /// Once a vat has this entry, an upgrade must write it, and so show that the new code has checked it.
 pub const SCHEMA_KEY: &[u8] = b"schema";
+/// A vat that has this entry beside that one is sent [`Delivery::TakeOver`]. An upgrade must then write or remove it.
+pub const TAKE_OVER_KEY: &[u8] = b"take over";
 
 /// A body is CBOR. A reference in it is the one-entry map `{"$ref": n}`, where `n` indexes the value's references.
 pub const REF_KEY: &str = "$ref";
@@ -118,6 +120,9 @@ pub enum Delivery<'a> {
     Upgrade { root: Handle, args: Value<'a> },
     /// An operator cancelled a suspended call. Runs on the vat's current code, and its end settles that call.
     Cancel { root: Handle, state: Value<'a> },
+    /// Offers the current code a call that is suspended on other code. [`End::NoSuchMethod`] leaves the call as it is;
+    /// otherwise this crank takes the place of its next.
+    TakeOver { state: Value<'a> },
 }
 
 /// When a suspended call wakes.

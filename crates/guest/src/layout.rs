@@ -64,6 +64,7 @@ mod tag {
     pub const BROKEN: u32 = 4;
     pub const UPGRADE: u32 = 5;
     pub const CANCEL: u32 = 6;
+    pub const TAKE_OVER: u32 = 7;
 }
 
 /// The place of `item` in one of the lists above.
@@ -207,6 +208,7 @@ impl<S: Sink> Writer<S> {
             }
             Delivery::Upgrade { root, args } => self.word(tag::UPGRADE).word(root.0).value(args),
             Delivery::Cancel { root, state } => self.word(tag::CANCEL).word(root.0).value(state),
+            Delivery::TakeOver { state } => self.word(tag::TAKE_OVER).value(state),
         }
     }
 }
@@ -312,6 +314,7 @@ impl<'a> Reader<'a> {
             },
             tag::UPGRADE => Delivery::Upgrade { root: self.handle(), args: self.value() },
             tag::CANCEL => Delivery::Cancel { root: self.handle(), state: self.value() },
+            tag::TAKE_OVER => Delivery::TakeOver { state: self.value() },
             _ => unreachable!("an unknown kind of delivery"),
         }
     }
@@ -343,6 +346,7 @@ mod tests {
             Delivery::Broken { watcher: root, class: 1, target: Handle(2), error },
             Delivery::Upgrade { root, args: VALUE },
             Delivery::Cancel { root, state: VALUE },
+            Delivery::TakeOver { state: VALUE },
         ] {
             let words = written(delivery);
             assert_eq!(format!("{:?}", Reader(&words).delivery(&mut None)), format!("{delivery:?}"));

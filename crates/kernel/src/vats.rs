@@ -142,7 +142,7 @@ impl Task {
             Self::Broken { watcher, target, .. } => {
                 [watcher, target].into_iter().for_each(|id| visit((*id).into()))
             }
-            Self::Resume(_) | Self::SendFailed { .. } => {}
+            Self::Resume(_) | Self::Offer(_) | Self::SendFailed { .. } => {}
         }
     }
 }

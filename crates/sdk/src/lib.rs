@@ -69,7 +69,7 @@ pub use serde;
 /// Bytes, which JSON shows as `{"$bytes": "base64"}`. A `Vec<u8>` would be a list of numbers.
 pub use serde_bytes::ByteBuf as Bytes;
 pub use stored::{Data, Object, Stored};
-pub use vat::{Cancelled, Reply, SendFailure, Vat};
+pub use vat::{Cancelled, Reply, Restart, SendFailure, TakeOver, Vat};
 pub use vatkeep_abi::{self as abi, Code, Effect};
 pub use vatkeep_sdk_macros::{methods, object, record, tail, tails};
 pub use wait::{Elapsed, Wait, first, join, join_all, sleep, sleep_until, timeout, timeout_at, try_join_all};
@@ -80,7 +80,7 @@ pub mod prelude {
 
     pub use crate::{
         Alarm, Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Moment, Promise, Ref, Reply, Resolver,
-        Result, SendFailure, Target, Time, Vat, bail, debug, ensure, error, export, first, incarnation, info,
+        Restart, Result, SendFailure, TakeOver, Target, Time, Vat, bail, debug, ensure, error, export, first, incarnation, info,
         join, join_all, methods, now, object, random, record, sleep, sleep_until, tail, tails, timeout,
         timeout_at, try_join_all, vat, warn,
     };

@@ -13,7 +13,7 @@ use vatkeep_abi::{Delivery, End, Handle, Value, ValueBuf};
 use vatkeep_guest::AnyHost;
 
 use crate::{
-    Args, Error, Object, Ref, Result, cbor, crank,
+    Args, Arguments, Error, Object, Ref, Result, cbor, crank,
     history::{self, Head, History, Stop},
     schema::{self, Type},
     stored,
@@ -32,6 +32,10 @@ pub trait Vat: Object {
     /// Code built with SDK 0.3 or earlier did not save its types, so an upgrade from it is refused unless this says that
     /// each type that it stored is unchanged, or has only had a change that the manual allows.
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = false;
+
+    /// Is offered each call that is open on earlier code: soon after the upgrade, and before that call resumes. It leaves
+    /// the call there with `None`, and what it wrote is then taken back. An error counts as a trap.
+    const TAKE_OVER: Option<TakeOver> = None;
 
     /// Makes the root. `args` are those of the deploy, which fails if any is not taken.
     fn start(args: Args<'_>) -> Result<Ref<Self>>;
@@ -66,6 +70,20 @@ pub struct Cancelled<'a> {
     pub target: Ref,
     pub method: &'a str,
     pub args: Args<'a>,
+}
+
+pub type TakeOver = fn(Cancelled<'_>) -> Result<Option<Restart>>;
+
+/// What replaces a call that is taken over: a tail call to an `async` method of the same object.
+pub struct Restart {
+    method: &'static str,
+    args: ValueBuf,
+}
+
+impl Restart {
+    pub fn new(method: &'static str, args: impl Arguments) -> Self {
+        Self { method, args: cbor::encode_as(cbor::Form::Exact, args.as_list()) }
+    }
 }
 
 /// A result of any type.
@@ -257,9 +275,27 @@ pub fn run<V: Vat>(classes: &'static [Class], delivery: Delivery<'_>, host: &mut
                 history::with(|history| unsafe { history.resume(rest, timed_out) });
                 Call { head, record: None }
             }
+            Delivery::TakeOver { state } if let Some(offer) = V::TAKE_OVER => return take_over(offer, state),
             _ => return hook::<V>(delivery).map_or_else(Error::into_end, End::Return),
         })
     })
+}
+
+fn suspended<'a>(head: &Head<'a>) -> Result<Cancelled<'a>> {
+    Ok(Cancelled { target: Ref::from_handle(head.target), method: head.method, args: Args::new(head.args)? })
+}
+
+#[cold]
+#[inline(never)]
+fn take_over(offer: TakeOver, state: Value<'_>) -> End {
+    let (head, _) = history::open(state);
+    match suspended(&head).and_then(offer) {
+        Ok(Some(Restart { method, args })) => {
+            call(&Call { head: Head { method, args: args.as_value(), ..head }, record: None })
+        }
+        Ok(None) => End::NoSuchMethod(String::new()),
+        Err(error) => End::Trap(format!("`{}` could not be taken over: {error}", head.method)),
+    }
 }
 
 #[cold]
@@ -268,6 +304,7 @@ fn hook<V: Vat>(delivery: Delivery<'_>) -> Result<ValueBuf> {
     let null = |()| cbor::encode(&());
     match delivery {
         Delivery::Call { .. } | Delivery::Resume { .. } => unreachable!("these go to methods"),
+        Delivery::TakeOver { .. } => unreachable!("this code did not ask for it"),
         Delivery::Start { args } => {
             let root = Args::for_hook(args, V::start)?;
             schema::adopt(root, false).map(|()| ValueBuf::reference(root.handle()))
@@ -286,9 +323,7 @@ fn hook<V: Vat>(delivery: Delivery<'_>) -> Result<ValueBuf> {
             (find(class).expect(REMOVED).broken)(watcher, Ref::from_handle(target), error.into()).map(null)
         }
         Delivery::Cancel { root, state } => {
-            let (Head { target, method, args, .. }, _) = history::open(state);
-            let call =
-                Args::new(args).map(|args| Cancelled { target: Ref::from_handle(target), method, args });
+            let call = suspended(&history::open(state).0);
             call.and_then(|call| V::cancel(Ref::from_handle(root), call)).map(|reply| reply.0)
         }
     }

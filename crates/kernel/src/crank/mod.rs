@@ -13,11 +13,12 @@ mod map_writes;
 mod needs;
 mod parking;
 mod rehearsal;
+mod takeover;
 mod throttle;
 
 use vatkeep_abi::{
     Code, CodeId, Delivery, Effect, End, Handle, Level, MAX_TEXT_BYTES, Progress, Rejection, SCHEMA_KEY,
-    SCHEMA_MAP, Value, Vm,
+    SCHEMA_MAP, TAKE_OVER_KEY, Value, Vm,
 };
 
 pub(crate) use self::parking::{Obstacle, Parked};
@@ -52,6 +53,7 @@ pub(crate) struct Runner {
     pub parking: Parking,
     pub joins: Joins,
     asides: aside::Asides,
+    declined: takeover::Declined,
     surcharges: backlog::Surcharges,
 }
 
@@ -74,6 +76,7 @@ impl Runner {
             parking: Parking::default(),
             joins: Joins::default(),
             asides: Default::default(),
+            declined: Default::default(),
             surcharges: backlog::Surcharges::load(db),
         }
     }
@@ -101,13 +104,14 @@ pub(crate) enum Cause<'a> {
     Broken { watcher: ObjectId, target: ObjectId, error: &'a Rejection },
     Upgrade { args: &'a Message },
     Cancel { state: &'a Message },
+    TakeOver { state: &'a Message, label: &'a str },
 }
 
 impl<'a> Cause<'a> {
     fn message(self) -> Option<&'a Message> {
         match self {
             Self::Start { args } | Self::Call { args, .. } | Self::Upgrade { args } => Some(args),
-            Self::Resume { state, .. } | Self::Cancel { state } => Some(state),
+            Self::Resume { state, .. } | Self::Cancel { state } | Self::TakeOver { state, .. } => Some(state),
             Self::SendFailed { .. } | Self::Broken { .. } => None,
         }
     }
@@ -115,14 +119,14 @@ impl<'a> Cause<'a> {
     /// What cranks that are alike have in common.
     fn method(self) -> &'a str {
         match self {
-            Self::Call { method, .. } | Self::Resume { label: method, .. } => method,
+            Self::Call { method, .. } | Self::Resume { label: method, .. } | Self::TakeOver { label: method, .. } => method,
             _ => "",
         }
     }
 
     /// What the sender calls it, if the crank is part of a one-way call.
     fn sent_method(self) -> &'a str {
-        if let Self::Resume { label, .. } = self { sent_method(label) } else { self.method() }
+        if let Self::Resume { label, .. } | Self::TakeOver { label, .. } = self { sent_method(label) } else { self.method() }
     }
 
     /// Whether the crank finishes something already begun, so that its sends have room beyond the limits.
@@ -160,6 +164,7 @@ impl Kernel {
             Task::Resume(id) if terminated => self.end_terminated_call(id),
             Task::Resume(id) => self.resume(id)?,
             _ if terminated => {}
+            Task::Offer(id) => self.offer_in_turn(id, vat)?,
             // No one is left to tell if these fail, so the vat's log gets both the notice and the failure.
             Task::SendFailed { label, ref method, ref error } => {
                 if let Err(failure) =
@@ -195,7 +200,11 @@ impl Kernel {
         };
         let Suspended { vat, code, reply, .. } = *call;
         let (state, label) = (call.state.clone(), call.label.clone());
-        let ran = self.crank(vat, code, Cause::Resume { state: &state, timed_out, label: &label }, reply)?;
+        let taken_over = if code == self.vats[vat].row.code { None } else { self.offer_to_resume(id, vat)? };
+        let ran = match taken_over {
+            Some(ran) => ran,
+            None => self.crank(vat, code, Cause::Resume { state: &state, timed_out, label: &label }, reply)?,
+        };
         let call = self.take_suspended(id);
         let Err(error) = ran else { return Ok(()) };
         let trap = matches!(error.code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory)
@@ -232,8 +241,11 @@ impl Kernel {
         self.probe(|kernel| kernel.need_to_end(&mut draft, concluded.as_ref().ok(), reply));
         let concluded = match self.limits.crank_bytes {
             limit if draft.bytes > limit => Err(End::Trap(too_many_bytes(limit).0)),
-            _ if concluded.is_ok() && draft.is_upgrade && self.skips_schema(&mut draft) => Err(End::Trap(
+            _ if concluded.is_ok() && draft.is_upgrade && self.skips(&mut draft, SCHEMA_KEY) => Err(End::Trap(
                 "the new code does not check that it can read what this vat has stored; build it with SDK 0.4 or later".to_owned(),
+            )),
+            _ if concluded.is_ok() && draft.is_upgrade && self.skips(&mut draft, TAKE_OVER_KEY) => Err(End::Trap(
+                "this vat takes over open calls, which the new code cannot; build it with SDK 0.5 or later".to_owned(),
             )),
             _ => concluded,
         };
@@ -284,14 +296,14 @@ impl Kernel {
         Ok(result)
     }
 
-    /// Whether the vat has saved a schema, and this crank has not replaced it.
-    fn skips_schema(&mut self, draft: &mut Draft) -> bool {
-        let key = self.schema_key(draft.vat);
+    /// Whether the vat has saved this entry, and this crank has not replaced it.
+    fn skips(&mut self, draft: &mut Draft, name: &[u8]) -> bool {
+        let key = self.hidden_key(draft.vat, name);
         draft.maps.find(&key).is_none() && self.db.maps.get(&key).is_some()
     }
 
-    pub(crate) fn schema_key(&self, vat: VatId) -> crate::state::MapKey {
-        (self.vats[vat].row.root, SCHEMA_MAP, ObjectId::default(), Tail::from_slice(SCHEMA_KEY))
+    pub(crate) fn hidden_key(&self, vat: VatId, name: &[u8]) -> crate::state::MapKey {
+        (self.vats[vat].row.root, SCHEMA_MAP, ObjectId::default(), Tail::from_slice(name))
     }
 
     fn new_draft(&mut self, vat: VatId, cause: Cause<'_>, reply: ReplyTo) -> Box<Draft> {
@@ -387,6 +399,7 @@ impl Kernel {
             }
             Cause::Upgrade { .. } => Delivery::Upgrade { root: handle(root), args: value },
             Cause::Cancel { .. } => Delivery::Cancel { root: handle(root), state: value },
+            Cause::TakeOver { .. } => Delivery::TakeOver { state: value },
         };
         (draft.bytes, draft.delivered_bytes) = (draft.bytes.max(bytes as usize), bytes);
         let fuel = self.fuel_for(bytes);

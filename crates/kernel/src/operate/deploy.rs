@@ -9,7 +9,7 @@ use crate::{
     admin::{AdminError, Answer},
     clients::check_size,
     crank::Cause,
-    state::{CallId, CodeNo, Message, ObjectId, ReplyTo, VatId, VatRow},
+    state::{CallId, CodeNo, Message, ObjectId, ReplyTo, Task, VatId, VatRow},
     vats::Vat,
 };
 
@@ -86,6 +86,9 @@ impl Kernel {
         {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;
             self.note_arguments(vat, UPGRADED, args)?;
+            if self.takes_over(vat) {
+                self.enqueue(vat, Task::Offer(CallId(0)));
+            }
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
         }
         Ok(Answer::Done)

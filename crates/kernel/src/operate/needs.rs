@@ -37,8 +37,9 @@ impl Kernel {
         for which in [super::deploy::DEPLOYED, super::deploy::UPGRADED] {
             self.db.installs.get(&(vat, which));
         }
-        let schema = self.schema_key(vat);
+        let schema = self.hidden_key(vat, vatkeep_abi::SCHEMA_KEY);
         self.db.maps.get(&schema);
+        self.takes_over(vat);
         self.need(root);
         self.need_url(url);
     }

@@ -12,7 +12,7 @@ mod shape;
 use compare::{Complaint, Index};
 use places::Place;
 pub use shape::{DescribeHeld, Described, Held, Part, Shape, Type, Usage};
-use vatkeep_abi::{Handle, Key, MapId, SCHEMA_KEY, SCHEMA_MAP, Value};
+use vatkeep_abi::{Handle, Key, MapId, NULL_BODY, SCHEMA_KEY, SCHEMA_MAP, TAKE_OVER_KEY, Value};
 
 use crate::{Ref, Result, Vat, bail, crank, ensure};
 
@@ -160,6 +160,11 @@ pub(crate) fn adopt<V: Vat>(root: Ref<V>, is_upgrade: bool) -> Result<()> {
         unsaved_types: V::TYPES_UNCHANGED_SINCE_SDK_3,
     };
     check_and_save(root.handle(), is_upgrade, excused)?;
+    if is_upgrade {
+        let (map, key) = (MapId { owner: root.handle(), number: SCHEMA_MAP }, Key { object: None, bytes: TAKE_OVER_KEY });
+        let mark = V::TAKE_OVER.map(|_| Value { body: NULL_BODY, refs: &[] });
+        crank::host(|host| host.map_set(map, key, mark));
+    }
     root.read(|root| {
         root.sample_maps(|map| {
             let path = [V::NAME, ".maps.", map].concat();

@@ -260,9 +260,14 @@ impl Escrow {
             at: Some(now()),
             when: settlement.when.map(fingerprint),
         };
+        let number = self.number_anew(key);
+        self.records.insert(&number, &record);
+        number
+    }
+
+    pub(super) fn number_anew(&mut self, key: &IdKey) -> u64 {
         self.counts.admitted += 1;
         self.numbers.insert(key, &self.counts.admitted);
-        self.records.insert(&self.counts.admitted, &record);
         self.counts.admitted
     }
 

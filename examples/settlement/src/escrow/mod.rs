@@ -15,6 +15,7 @@ mod repeat;
 mod restores;
 mod rulings;
 mod run;
+mod takeover;
 mod tellers;
 mod terms;
 mod upkeep;
@@ -321,6 +322,7 @@ impl Vat for Escrow {
     /// An open settlement reads only its own record, which its own code wrote, and no ledger's.
     const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records", "Escrow.maps.ledgers"];
     const DROPPED: &[&str] = &["Desk.v1.tellers_only"];
+    const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let name: Option<String> = args.take("name")?;

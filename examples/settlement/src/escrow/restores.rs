@@ -7,10 +7,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{
-    Escrow, Run, Status,
-    book::{EARLIER, Verdict},
-};
+use super::{Escrow, Run, Status, book::Verdict};
 use crate::{HoldCalls, ledger::Standing};
 
 const UNRECONCILED: Alarm = Alarm::new(
@@ -29,7 +26,7 @@ pub(super) const FRESH: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Restores {
     connections: u64,
-    /// The newest settlement at the last of them.
+    /// The newest settlement at the last of them, or that was taken over from earlier code.
     connected_after: u64,
     /// The history in which the operator has checked the statements.
     reconciled_in: u64,
@@ -60,11 +57,14 @@ impl Escrow {
         self.restores.connections
     }
 
-    /// For a call of an earlier version, which neither watches its holds nor notes its history. Before `reconciled`,
-    /// the operator cancels those that were open at a restore.
+    /// For a call of an earlier version that has yet to be taken over.
     pub(super) fn trusts_unwatched(&self, number: u64) -> bool {
-        let is_vouched_for = number != EARLIER && self.restores.reconciled_in == incarnation();
-        number >= self.restores.sound_from && (is_vouched_for || !self.may_have_forgotten())
+        number >= self.restores.sound_from && !self.may_have_forgotten()
+    }
+
+    /// Makes the settlements up to this one check their holds, as a `connect` does.
+    pub(super) fn suspect_holds_through(&mut self, number: u64) {
+        self.restores.connected_after = self.restores.connected_after.max(number);
     }
 
     pub(super) fn must_check(&self, run: &Run, checked: Option<u64>) -> bool {

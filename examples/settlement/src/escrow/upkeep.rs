@@ -49,11 +49,7 @@ impl Escrow {
     fn adopt(&mut self, id: &str, record: &Record) {
         let key = self.key(id);
         let copied = self.numbers.get(&key);
-        let number = copied.unwrap_or_else(|| {
-            self.counts.admitted += 1;
-            self.numbers.insert(&key, &self.counts.admitted);
-            self.counts.admitted
-        });
+        let number = copied.unwrap_or_else(|| self.number_anew(&key));
         if record.closed {
             self.settlements.remove(id);
         }

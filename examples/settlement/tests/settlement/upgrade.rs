@@ -303,20 +303,93 @@ fn a_deal_of_the_last_version_in_a_currency_can_be_cancelled() {
 }
 
 #[test]
-fn a_deal_of_the_last_version_is_funded_on_the_operators_word_and_until_a_ledger_is_restored() {
+fn a_sound_deal_of_the_last_version_stays_funded_though_its_escrow_was_once_restored() {
     let world = sandboxed();
     let market = Market::new(&world, LAST_ESCROW, LAST_LEDGER);
     world.restore(market.hub, &world.backup(market.hub));
     market.connect(market.escrow);
     market.escrow.settle(Settlement { when: Some(market.condition("when")), ..market.swap("x", 5) });
     world.run();
-    _ = [0, 1, 2].map(|part| market.upgrade(part));
-    let is_funded = || market.escrow.status("x").wait().unwrap().unwrap().funded;
-    market.connect(market.escrow);
-    market.escrow.reconciled().wait().unwrap();
-    assert!(is_funded());
+    market.upgrade(0);
+    world.run();
+    assert!(market.escrow.status("x").wait().unwrap().unwrap().funded);
+}
 
-    world.restore(market.banks[0], &world.backup(market.banks[0]));
-    market.connect(market.escrow);
-    assert!(!is_funded());
+/// The markets of versions 0.3 and 0.4.
+const EARLIER: [for<'w> fn(&'w World) -> Market<'w>; 2] =
+    [|world| Market::old(world), |world| Market::new(world, LAST_ESCROW, LAST_LEDGER)];
+
+#[test]
+fn deals_of_earlier_versions_are_taken_over_and_refunded_once_a_hold_is_lost() {
+    for (begin, is_lost_first) in EARLIER.into_iter().flat_map(|begin| [(begin, false), (begin, true)]) {
+        let world = sandboxed();
+        let market = begin(&world);
+        let backup = world.backup(market.banks[0]);
+        let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
+        let [lost, paid] = ["lost", "paid"].map(|id| {
+            let mut deal = Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap(id, 5) };
+            deal.legs[0].ledger = market.tellers[usize::from(id == "paid")];
+            market.escrow.settle(deal)
+        });
+        world.run();
+        if !is_lost_first {
+            market.upgrade(0);
+        }
+        world.restore(market.banks[0], &backup);
+        world.advance(Duration::from_secs(1));
+        if is_lost_first {
+            market.upgrade(0);
+        }
+        world.advance(Duration::from_secs(1));
+        assert_eq!(lost.poll().unwrap().unwrap().outcome, Outcome::Refunded);
+        assert!(market.escrow.status("paid").wait().unwrap().unwrap().funded);
+        keeper.fulfil(Vec::new()).wait().unwrap();
+        assert_eq!(paid.wait().unwrap().outcome, Outcome::Committed);
+        world.advance(Duration::from_secs(5));
+        let outcomes = market.escrow.outcomes(None, None, None).wait().unwrap().rows;
+        assert_eq!((outcomes.len(), market.balances(), market.open_holds(1)), (3, [1000, 1005], 0));
+    }
+}
+
+#[test]
+fn a_settlement_of_an_earlier_version_does_not_commit_on_a_hold_that_was_lost_while_it_waited_for_another() {
+    for begin in EARLIER {
+        let world = sandboxed();
+        let market = begin(&world);
+        let backup = world.backup(market.banks[0]);
+        world.cut(market.hub, market.banks[1]);
+        let settling = market.settle("x", 250);
+        world.run();
+        market.upgrade(0);
+        world.restore(market.banks[0], &backup);
+        world.advance(Duration::from_secs(5));
+        world.heal();
+        assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
+        assert_eq!((market.balances(), market.open_holds(1)), ([1000, 1000], 0));
+    }
+}
+
+#[test]
+fn undecided_settlements_of_0_3_end_rightly_through_the_upgrade_in_the_manuals_order() {
+    for has_tellers in [false, true] {
+        let world = sandboxed();
+        let market =
+            if has_tellers { Market::old(&world) } else { Market::direct(&world, OLD_ESCROW, OLD_LEDGER) };
+        world.cut(market.hub, market.banks[1]);
+        let open = [10, 5000].map(|amount| market.settle(&format!("open {amount}"), amount));
+        world.run();
+        _ = [1, 2, 0].map(|part| market.upgrade(part));
+        world.advance(Duration::from_secs(5));
+        world.heal();
+        let [in_flight, short] = open.map(|it| it.wait().unwrap());
+        assert_eq!((short.outcome, short.applied, in_flight.applied), (Outcome::Refunded, true, true));
+        let ended = (in_flight.outcome, in_flight.reason.as_deref(), market.balances());
+        if has_tellers {
+            assert_eq!(ended, (Outcome::Refunded, Some("leg 1: the mandate `0.3` has been revoked"), [1000, 1000]));
+        } else {
+            assert_eq!(ended, (Outcome::Committed, None, [990, 1010]));
+        }
+        world.advance(Duration::from_secs(5));
+        market.assert_nothing_frozen();
+    }
 }

@@ -170,6 +170,7 @@ impl NativeVm {
                 crank.hear_of_break(watcher, target, error.code)
             }
             Delivery::Upgrade { .. } => nothing(),
+            Delivery::TakeOver { .. } => unreachable!("this vat asks for none"),
         };
         // It fails last, so that the kernel has all of the crank to drop.
         if crank.stage.sick.contains(&self.kernel) {

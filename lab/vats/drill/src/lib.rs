@@ -77,6 +77,8 @@ impl Program {
 }
 
 impl Vat for Program {
+    const TAKE_OVER: Option<TakeOver> = Some(Escrow::take_over);
+
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let (role, kernel, place): (String, u64, u64) =
             (args.take("role")?, args.take("kernel")?, args.take("place")?);

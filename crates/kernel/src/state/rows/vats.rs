@@ -67,6 +67,8 @@ pub(crate) enum Task {
     Resume(CallId),
     SendFailed { label: u64, method: String, error: Rejection },
     Broken { watcher: ObjectId, target: ObjectId, code: Code },
+    /// Offer the vat's code this call, and then each later one, that is open on other code.
+    Offer(CallId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
