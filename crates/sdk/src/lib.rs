@@ -80,9 +80,9 @@ pub mod prelude {
 
     pub use crate::{
         Alarm, Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Moment, Promise, Ref, Reply, Resolver,
-        Restart, Result, SendFailure, TakeOver, Target, Time, Vat, bail, debug, ensure, error, export, first, incarnation, info,
-        join, join_all, methods, now, object, random, record, sleep, sleep_until, tail, tails, timeout,
-        timeout_at, try_join_all, vat, warn,
+        Restart, Result, SendFailure, TakeOver, Target, Time, Vat, bail, debug, ensure, error, export, first,
+        incarnation, info, join, join_all, methods, now, object, random, record, sleep, sleep_until, tail,
+        tails, timeout, timeout_at, try_join_all, vat, warn,
     };
 }
 

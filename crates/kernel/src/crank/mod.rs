@@ -119,14 +119,20 @@ impl<'a> Cause<'a> {
     /// What cranks that are alike have in common.
     fn method(self) -> &'a str {
         match self {
-            Self::Call { method, .. } | Self::Resume { label: method, .. } | Self::TakeOver { label: method, .. } => method,
+            Self::Call { method, .. }
+            | Self::Resume { label: method, .. }
+            | Self::TakeOver { label: method, .. } => method,
             _ => "",
         }
     }
 
     /// What the sender calls it, if the crank is part of a one-way call.
     fn sent_method(self) -> &'a str {
-        if let Self::Resume { label, .. } | Self::TakeOver { label, .. } = self { sent_method(label) } else { self.method() }
+        if let Self::Resume { label, .. } | Self::TakeOver { label, .. } = self {
+            sent_method(label)
+        } else {
+            self.method()
+        }
     }
 
     /// Whether the crank finishes something already begun, so that its sends have room beyond the limits.
@@ -203,7 +209,9 @@ impl Kernel {
         let taken_over = if code == self.vats[vat].row.code { None } else { self.offer_to_resume(id, vat)? };
         let ran = match taken_over {
             Some(ran) => ran,
-            None => self.crank(vat, code, Cause::Resume { state: &state, timed_out, label: &label }, reply)?,
+            None => {
+                self.crank(vat, code, Cause::Resume { state: &state, timed_out, label: &label }, reply)?
+            }
         };
         let call = self.take_suspended(id);
         let Err(error) = ran else { return Ok(()) };

@@ -161,7 +161,8 @@ pub(crate) fn adopt<V: Vat>(root: Ref<V>, is_upgrade: bool) -> Result<()> {
     };
     check_and_save(root.handle(), is_upgrade, excused)?;
     if is_upgrade {
-        let (map, key) = (MapId { owner: root.handle(), number: SCHEMA_MAP }, Key { object: None, bytes: TAKE_OVER_KEY });
+        let (map, key) =
+            (MapId { owner: root.handle(), number: SCHEMA_MAP }, Key { object: None, bytes: TAKE_OVER_KEY });
         let mark = V::TAKE_OVER.map(|_| Value { body: NULL_BODY, refs: &[] });
         crank::host(|host| host.map_set(map, key, mark));
     }

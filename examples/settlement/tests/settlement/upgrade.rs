@@ -385,7 +385,10 @@ fn undecided_settlements_of_0_3_end_rightly_through_the_upgrade_in_the_manuals_o
         assert_eq!((short.outcome, short.applied, in_flight.applied), (Outcome::Refunded, true, true));
         let ended = (in_flight.outcome, in_flight.reason.as_deref(), market.balances());
         if has_tellers {
-            assert_eq!(ended, (Outcome::Refunded, Some("leg 1: the mandate `0.3` has been revoked"), [1000, 1000]));
+            assert_eq!(
+                ended,
+                (Outcome::Refunded, Some("leg 1: the mandate `0.3` has been revoked"), [1000, 1000])
+            );
         } else {
             assert_eq!(ended, (Outcome::Committed, None, [990, 1010]));
         }

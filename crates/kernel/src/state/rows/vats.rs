@@ -63,10 +63,21 @@ pub(crate) struct Call {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Task {
-    Call { target: ObjectId, call: Call },
+    Call {
+        target: ObjectId,
+        call: Call,
+    },
     Resume(CallId),
-    SendFailed { label: u64, method: String, error: Rejection },
-    Broken { watcher: ObjectId, target: ObjectId, code: Code },
+    SendFailed {
+        label: u64,
+        method: String,
+        error: Rejection,
+    },
+    Broken {
+        watcher: ObjectId,
+        target: ObjectId,
+        code: Code,
+    },
     /// Offer the vat's code this call, and then each later one, that is open on other code.
     Offer(CallId),
 }
