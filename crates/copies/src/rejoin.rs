@@ -77,6 +77,8 @@ pub(crate) struct Findings {
     /// Of the copies that have entries.
     pub lineages: Vec<Lineage>,
     pub floor: (u64, u64),
+    /// This copy may vote, and so may another whose store is empty or marked.
+    pub has_doubtful_partner: bool,
 }
 
 impl Rejoin {
@@ -183,7 +185,10 @@ impl Rejoin {
         let others = self.others(own);
         self.heard.retain(|copy, _| others.contains(copy));
         let terms = self.heard.values().map(|heard| heard.latest.term);
+        let is_voter = |copy| self.voters().is_none_or(|voters| voters.contains(copy));
         Some(Findings {
+            has_doubtful_partner: is_voter(&own.config.this)
+                && self.heard.iter().any(|(copy, heard)| is_voter(copy) && !heard.latest.original),
             term: terms.chain(pledges.iter().map(|pledge| pledge.term)).max().unwrap_or(0),
             lineages: (self.heard.values().filter(|heard| heard.latest.last.index > 0))
                 .filter_map(|heard| heard.lineage)

@@ -146,7 +146,7 @@ impl Running {
             self.hear_vitals(context, from, report.term, vitals);
         }
         let link = self.links.get_mut(&from).expect("it was just admitted");
-        (link.holds, link.is_original) = (holds, report.original);
+        (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
         (link.committed_index, link.report) = (report.committed.index, Some(report));
         self.review_lineage(context)?;
         self.try_to_finish_listening(context)
@@ -159,7 +159,7 @@ impl Running {
             Some(standing) => (standing.has_booted, standing.incarnation),
             None => (leads && report.original, leads.then_some(0)),
         };
-        self.vouched_for |= has_booted;
+        self.vouched_for |= has_booted && report.term >= self.node.raft.term;
         if let Some(incarnation) = incarnation
             && self.told_incarnation.replace((incarnation, report.term)) != self.told_incarnation
         {
@@ -207,7 +207,9 @@ impl Running {
         if self.lineage.is_none() {
             self.take_lineage(context, lineage)?;
         }
-        self.node.abstain_in(self.node.raft.term.max(findings.term));
+        let deposes = self.store().is_copied() && findings.has_doubtful_partner;
+        self.vouched_for &= !deposes;
+        self.node.abstain_in(self.node.raft.term.max(findings.term) + u64::from(deposes));
         self.rejoin.catch_up(findings.floor, self.lineage);
         if self.doubts_history(context) {
             // Whoever it votes for must know.

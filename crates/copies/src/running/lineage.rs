@@ -6,7 +6,8 @@
 //!
 //! Files that were copied or restored may be an old history. They, and any store that is filled from them, are marked
 //! until a leader's kernel has committed its boot. One marked store among three is a disk like any other that has gone
-//! back. Two may have confirmed what the third lacks, so that kernel is told that it starts on a backup.
+//! back. Two, or one and an empty one, may have confirmed what the third lacks, so that kernel is told that it starts on a
+//! backup. A kernel that is running already was not told, so such a store rejoins in a new term, which ends that tenure.
 
 use vatkeep_store::{Position, Result, Store};
 
@@ -57,12 +58,14 @@ impl Running {
     /// By the marks that this copy knows of.
     pub(super) fn doubts_history(&self, context: &Context) -> bool {
         let is_marked = self.store().is_copied() && !self.vouched_for;
-        let others = self.history.possible_voters().into_iter().filter(|&copy| copy != context.config.this);
-        let stores =
-            others.filter_map(|copy| self.links.get(&copy)).filter(|link| link.holds == self.lineage);
-        let (originals, marked): (Vec<_>, Vec<_>) = stores.partition(|link| link.is_original);
-        self.lineage.is_some()
-            && (marked.len() + usize::from(is_marked) >= 2 || (is_marked && originals.is_empty()))
+        let voters = self.history.possible_voters();
+        let others = voters.iter().filter(|&&copy| copy != context.config.this);
+        let links = others.filter_map(|copy| self.links.get(copy));
+        let empty = links.clone().filter(|link| link.is_empty).count();
+        let (originals, marked): (Vec<_>, Vec<_>) =
+            links.filter(|link| link.holds == self.lineage).partition(|link| link.is_original);
+        let marks = marked.len() + usize::from(is_marked);
+        self.lineage.is_some() && marks > 0 && (marks + empty >= 2 || (is_marked && originals.is_empty()))
     }
 
     /// Whether it falls to this copy to begin a lineage, when every store is empty.

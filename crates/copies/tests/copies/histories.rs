@@ -269,3 +269,44 @@ fn a_leader_of_an_earlier_release_settles_the_incarnation_too() {
     world.run_ms(1000);
     assert_eq!(world.incarnations, [(2, 0), (3, 0)]);
 }
+
+#[test]
+fn a_leader_that_was_paused_does_not_go_on_beside_two_stores_that_were_put_back() {
+    for seed in 0..16 {
+        let mut world = World::with_seed(seed);
+        let (paused, others) = (world.leader(), world.followers());
+        let old = others.map(|copy| world.machine(copy).disk.copy());
+        world.machine(paused).paused = true;
+        world.run_ms(2000);
+        world.confirm_more();
+        for (nth, (copy, old)) in (0..).zip(others.into_iter().zip(old)) {
+            world.swap_disk(copy, if seed % 4 == nth { SimDisk::new(1) } else { old });
+            // Either may be the first to rejoin, and make a majority with the leader.
+            world.machine(copy).delay_us = if seed / 4 % 2 == nth { 20_000 } else { 0 };
+            world.start(copy);
+        }
+        world.take_inbox(paused);
+        world.begin_another_history();
+        world.told_copied.clear();
+        world.machine(paused).paused = false;
+        world.run_until("more was confirmed", |world| !world.confirmed.is_empty());
+        assert_eq!(world.told_copied, [true], "seed {seed}");
+        world.heal();
+    }
+}
+
+#[test]
+fn a_copy_whose_files_were_put_back_doubts_the_history_as_soon_as_it_hears_of_an_empty_one() {
+    let mut world = World::with_seed(13);
+    let old = world.machine(2).disk.copy();
+    world.isolate(3);
+    world.run_ms(1000);
+    world.swap_disk(1, SimDisk::new(1));
+    world.swap_disk(2, old);
+    world.cuts = vec![(1, 3), (3, 1)];
+    world.begin_another_history();
+    world.told_copied.clear();
+    (1..=2).for_each(|copy| world.start(copy));
+    world.confirm_more();
+    assert_eq!(world.told_copied, [true]);
+}
