@@ -39,6 +39,8 @@ pub struct Config {
     pub wanted: Vec<u64>,
     /// This copy may begin from an empty store, if all the others are empty too. Of several, the lowest number does.
     pub may_found: bool,
+    /// An operator has asked at this copy for an end to the incarnations up to this one. Any leader may carry that out.
+    pub incarnation_to_end: Option<u64>,
     /// This process has served from the store until now, as the kernel's only copy.
     pub trusted: bool,
     /// The leader sends a heartbeat every two ticks, and a follower stands after 11 without one. Under traffic they count
@@ -50,7 +52,15 @@ pub struct Config {
 
 impl Config {
     pub fn new(this: u64, wanted: Vec<u64>) -> Self {
-        Self { this, wanted, may_found: false, trusted: false, tick_us: 50_000, message_bytes: 256 << 10 }
+        Self {
+            this,
+            wanted,
+            may_found: false,
+            incarnation_to_end: None,
+            trusted: false,
+            tick_us: 50_000,
+            message_bytes: 256 << 10,
+        }
     }
 }
 

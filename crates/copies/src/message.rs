@@ -155,6 +155,8 @@ pub(crate) struct Standing {
     pub may_found: bool,
     /// The sender has the pledge of the receiver's present process.
     pub keeps_pledge: bool,
+    /// See [`crate::Config::incarnation_to_end`].
+    pub incarnation_to_end: Option<u64>,
     /// A copy that lacks this entry has not caught up.
     pub owed_index: u64,
 }

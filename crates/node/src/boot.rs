@@ -124,15 +124,17 @@ pub(crate) fn boot(
     shared: &Shared,
     store: &Store,
     is_copied: bool,
-    has_copies: bool,
+    copies: Option<vatkeep_copies::Status>,
     mut standby: Option<Standby>,
 ) -> Result<Booted> {
     let began = Instant::now();
     let (config, dir) = (&shared.config, &shared.dir);
     let roster = shared.members().others(config.id);
     let (is_pending, last) = (dir.has_pending_incarnation()?, dir.last_incarnation()?);
-    let afresh = Start::NewIncarnation { after: last };
-    let is_asked = match dir.incarnation_to_end()? {
+    let has_copies = copies.is_some();
+    let asked_elsewhere = copies.and_then(|copies| copies.incarnation_to_end).map(Incarnation);
+    let afresh = Start::NewIncarnation { after: last.max(asked_elsewhere.unwrap_or_default()) };
+    let is_asked = match dir.incarnation_to_end()?.max(asked_elsewhere) {
         Some(ended) if has_copies => stored_incarnation(config, store)?.is_none_or(|stored| stored <= ended),
         asked => asked.is_some(),
     };

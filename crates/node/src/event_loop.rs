@@ -232,8 +232,8 @@ impl EventLoop {
     /// Inlined, its large stack frame would be probed page by page at every turn of the loop.
     #[inline(never)]
     fn lead(&mut self, Tenure { store, copied, mut log }: Tenure) -> Result<()> {
-        let (has_copies, standby) = (self.copies().is_some(), self.standby.take());
-        let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, has_copies, standby)) {
+        let (copies, standby) = (self.copies().map(Copies::status), self.standby.take());
+        let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, copies, standby)) {
             Ok(booted) => booted?,
             Err(error) => {
                 log.fail(error);

@@ -77,11 +77,14 @@ impl Keeper {
             });
         };
         let numbers = config.numbers();
+        let asked = shared.dir.incarnation_to_end()?;
         // `init` leaves a request in every new directory, even one that is to be filled by the others.
-        let may_found = shared.dir.incarnation_to_end()?.is_some()
+        let may_found = asked.is_some()
             || (numbers.iter().min() == Some(&config.this) && shared.dir.has_pending_incarnation()?);
         let settings = vatkeep_copies::Config {
             may_found,
+            // A request that names no incarnation would also end the one that it had begun.
+            incarnation_to_end: asked.map(|ended| ended.0).filter(|&ended| ended < u64::MAX),
             trusted: was_alone,
             ..vatkeep_copies::Config::new(config.this, numbers)
         };

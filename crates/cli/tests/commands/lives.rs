@@ -58,6 +58,23 @@ async fn every_copy_notes_a_new_incarnation_and_a_request_that_outlives_it_ends_
 }
 
 #[tokio::test]
+async fn a_request_for_a_new_incarnation_is_carried_out_by_a_copy_that_had_none() {
+    let options = Options { copies: 3, ..Options::new(Program::new(VATKEEP, &["run"]), 1) };
+    let network = Network::launch(options).await.unwrap();
+    let leader = network.ready(0).await.unwrap();
+    At(network.dir(leader)).ok("copies status --wait").await;
+    let ended = network.status(0).await.unwrap().incarnation;
+    // It misses a record, and so cannot be elected.
+    let asked = network.slots().into_iter().find(|&slot| slot != leader).unwrap();
+    network.stop(asked).await.unwrap();
+    network.deploy(0, "ledger", vatkeep_vats::LEDGER, serde_json::json!([])).await.unwrap();
+    network.stop_all().await.unwrap();
+    network.new_incarnation(asked).unwrap();
+    network.start_all().await.unwrap();
+    assert!(network.status(0).await.unwrap().incarnation > ended);
+}
+
+#[tokio::test]
 async fn check_is_critical_while_only_one_copy_votes() {
     let mut shop = Workshop::new();
     let [first, second, third] = [(); 3].map(|()| shop.ports(3));

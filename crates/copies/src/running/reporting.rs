@@ -64,6 +64,7 @@ impl Running {
                 doubts_history: self.doubts_history(context),
                 may_found: context.config.may_found,
                 keeps_pledge: link.is_some_and(|link| link.parting.is_some()),
+                incarnation_to_end: context.config.incarnation_to_end,
                 owed_index: self.commits.ago(LAG_TICKS),
             }),
         };
@@ -126,6 +127,7 @@ impl Running {
             committed_index: committed,
             copies: numbers.into_iter().map(describe).collect(),
             waiting_for: self.rejoin.unheard(&self.own(context)),
+            incarnation_to_end: self.links.values().filter_map(|link| link.incarnation_to_end).max(),
             ..Status::default()
         };
         status.alarm = self.alarm(context, &status);

@@ -138,9 +138,9 @@ fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
 fn without_standing(message: Bytes) -> Bytes {
     const REPORT: u8 = 1;
     let ((.., kind), _) = postcard::take_from_bytes::<([u64; 7], Option<[u64; 2]>, u8)>(&message).unwrap();
-    // It is six bytes and then a number, of which only the last byte is under 128.
+    // It is seven bytes and then a number, of which only the last byte is under 128.
     let number_bytes = 1 + message.iter().rev().skip(1).take_while(|&&byte| byte >= 128).count();
-    if kind == REPORT { message.slice(..message.len() - number_bytes - 6) } else { message }
+    if kind == REPORT { message.slice(..message.len() - number_bytes - 7) } else { message }
 }
 
 impl World {
