@@ -60,6 +60,8 @@ struct Ballot {
     lineage: Option<Lineage>,
     term: u64,
     vote: u64,
+    /// A kernel of this release has led, so one of an earlier release could not run from the log.
+    is_upgraded: bool,
 }
 
 pub(crate) struct Running {
@@ -140,9 +142,9 @@ impl Running {
     pub fn new(store: Store, damaged: bool, context: &mut Context) -> Result<Self> {
         let saved = match &store.ballot()[..] {
             [] => Ballot::default(),
-            bytes => {
-                postcard::from_bytes(bytes).map_err(|_| Error::Damaged("its ballot is malformed".into()))?
-            }
+            // 0.4.0 wrote no last field.
+            bytes => postcard::from_bytes(&[bytes, &[0]].concat())
+                .map_err(|_| Error::Damaged("its ballot is malformed".into()))?,
         };
         context.config.trusted &=
             !store.is_empty() && context.held.is_none_or(|held| held.is_in(&store, saved));
@@ -310,8 +312,15 @@ impl Running {
         Ok(())
     }
 
+    fn ballot(&self) -> Ballot {
+        let raft = &self.node.raft;
+        let leader = self.links.get(&raft.leader_id);
+        let is_upgraded = self.saved.is_upgraded || self.leads() || leader.and_then(Link::standing).is_some();
+        Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote, is_upgraded }
+    }
+
     fn save_ballot(&mut self, context: &Context) -> Result<()> {
-        let ballot = Ballot { lineage: self.lineage, term: self.node.raft.term, vote: self.node.raft.vote };
+        let ballot = self.ballot();
         if ballot != self.saved {
             self.store().save_ballot(encode(&ballot))?;
             self.saved = ballot;
@@ -430,8 +439,7 @@ impl Running {
 
     /// Starts Raft again from the store, with the same term and vote.
     fn reload(&mut self, context: &mut Context) -> Result<()> {
-        let (store, raft) = (self.store().clone(), &self.node.raft);
-        let ballot = Ballot { lineage: self.lineage, term: raft.term, vote: raft.vote };
+        let (store, ballot) = (self.store().clone(), self.ballot());
         self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder))?;
         self.node = new_node(store, ballot, &self.history, context);
         self.unsynced.clear();

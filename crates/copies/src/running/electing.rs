@@ -259,6 +259,24 @@ impl Running {
         }
     }
 
+    /// Whether that copy is of an earlier release, and would exit if it were elected.
+    pub(super) fn is_too_old(&self, copy: u64) -> bool {
+        let report = self.links.get(&copy).and_then(|link| link.report.as_ref());
+        self.saved.is_upgraded && report.is_some_and(|report| report.standing.is_none())
+    }
+
+    /// Such a rival may [outrank](Self::outranks) this copy, and withhold its pre-vote for ever. Its asking shows as well
+    /// as a pre-vote would that it has lost the leader.
+    pub(super) fn stand_instead(&mut self, rival: &Message) {
+        let theirs = recency(Position { index: rival.index, term: rival.log_term });
+        if rival.term == self.node.raft.term + 1 && recency(self.store().last()) >= theirs {
+            let (from, to, term) = (rival.from, rival.to, rival.term);
+            let msg_type = MessageType::MsgRequestPreVoteResponse;
+            // Only a copy that is asking for pre-votes heeds it.
+            let _ = self.node.step(Message { msg_type, from, to, term, ..Default::default() });
+        }
+    }
+
     /// Of two copies that ask for pre-votes at once, only one may get the other's, or they would split the vote. That
     /// one asks again at once, since the other has evidently given up the leader too.
     pub(super) fn outranks(&mut self, context: &Context, rival: &Message) -> bool {

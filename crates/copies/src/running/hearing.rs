@@ -94,6 +94,10 @@ impl Running {
                 }
                 false
             }
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote if self.is_too_old(from) => {
+                self.stand_instead(&message);
+                false
+            }
             MessageType::MsgRequestPreVote if self.outranks(context, &message) => false,
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.rejoin.may_vote_for(Position { index: message.index, term: message.log_term })

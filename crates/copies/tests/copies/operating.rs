@@ -399,3 +399,19 @@ fn the_lead_is_not_handed_to_a_copy_of_an_earlier_release() {
         assert_eq!(world.core(1).hand_over(None), Ok(5 - older));
     }
 }
+
+#[test]
+fn a_copy_of_an_earlier_release_is_not_elected_once_this_one_has_led() {
+    for seed in 0..12 {
+        let (mut world, older) = (World::with_seed(seed), 2 + seed % 2);
+        (world.machine(older).is_older, world.writing) = (true, false);
+        if seed % 4 < 2 {
+            world.kill(5 - older);
+            world.start(5 - older);
+        }
+        world.run_ms(1000);
+        world.kill(1);
+        world.run_until("one was elected", |world| world.leader() != 0);
+        assert_eq!(world.leader(), 5 - older, "seed {seed}");
+    }
+}
