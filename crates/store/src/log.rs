@@ -90,6 +90,7 @@ struct State {
 
 struct Writer {
     end: Cursor,
+    /// Between syncs it is empty, unless its write failed.
     buffer: Vec<u8>,
     reach: Reach,
 }
@@ -213,6 +214,23 @@ impl Log {
         state.index.synced_number = end.number;
         drop(state);
         Ok((group_bytes, group.iter().any(|entry| entry.kind == Kind::Record && !entry.data.is_empty())))
+    }
+
+    /// The size of the group that could not be written, if there was one.
+    pub fn refused_bytes(&self) -> u64 {
+        self.writer.lock().buffer.len() as u64
+    }
+
+    /// Takes the space for a few short groups and one of `bytes`, so that no other program can.
+    pub fn make_room(&self, bytes: u64) -> Result<()> {
+        let (end, state) = (self.end(), self.state.lock());
+        let (current, spare) = (state.current().clone(), state.spares.front().cloned());
+        drop(state);
+        let bytes = bytes + self.options.first_segment_bytes / 2;
+        match spare {
+            Some(spare) if end.offset + bytes > current.capacity() => spare.grow(LABEL_BYTES + bytes),
+            _ => current.grow(end.offset + bytes),
+        }
     }
 
     pub fn commit(&self, index: u64) {

@@ -161,13 +161,21 @@ impl Solo {
         let bell = Arc::new(Bell::default());
         let its_bell = bell.clone();
         let thread = spawn("sync", move || {
-            let (mut reported, mut reached) = (None, Position::default());
+            let (mut reported, mut reached, mut wanted_bytes) = (None, Position::default(), None);
             loop {
                 let result = opened.and_then(|store| {
                     refuse_if_behind(&store, reached)?;
+                    store.commit(store.last().index);
+                    if !wanted_bytes.map_or(Ok(true), |bytes| await_room(&store, bytes, &its_bell))? {
+                        return Ok(());
+                    }
                     reported = None;
+                    let was_low = store.is_space_low();
                     let served = serve(store.clone(), &its_bell, &events);
                     reached = store.durable();
+                    // A kernel that did not know of the shortage may do without the records that failed.
+                    let bytes = if was_low { store.refused_bytes() } else { 0 };
+                    wanted_bytes = served.as_ref().is_err_and(Error::is_disk_full).then_some(bytes);
                     store.close(
                         served.clone().err().unwrap_or(std::io::Error::other("the store was closed").into()),
                     );
@@ -204,10 +212,22 @@ fn refuse_if_behind(store: &Store, reached: Position) -> Result<()> {
     Err(std::io::Error::other(why).into())
 }
 
+/// A kernel that booted without room for its records would only fail again. Returns whether to go on.
+fn await_room(store: &Store, bytes: u64, bell: &Bell) -> Result<bool> {
+    loop {
+        match store.make_room(bytes) {
+            Err(error) if error.is_disk_full() && !store.has_failed() => {}
+            made => return made.map(|()| true),
+        }
+        if !bell.pause(RETRY) {
+            return Ok(false);
+        }
+    }
+}
+
 /// Runs one tenure.
 fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
     let base = store.last().index;
-    store.commit(base);
     bell.state.lock().failure = None;
     let syncer = Arc::new(Syncer {
         store: store.clone(),
@@ -219,6 +239,9 @@ fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
     });
     let log = Box::new(SoloLog { syncer: syncer.clone(), last_ticket: 0, has_staged: false });
     events(Event::Lead(Tenure { copied: store.is_copied(), store, log }));
+    if syncer.store.is_space_low() {
+        events(Event::SpaceLow(true));
+    }
     let its_syncer = syncer.clone();
     let mut maintainer = Some(spawn("checkpoint", move || {
         if let Err(error) = maintain(&its_syncer.store, &its_syncer.maintainer, &*its_syncer.events) {

@@ -231,6 +231,10 @@ impl Store {
         self.0.failure.get_or_init(|| why);
     }
 
+    pub(crate) fn has_failed(&self) -> bool {
+        self.0.failure.get().is_some()
+    }
+
     /// Runs a step whose failure leaves the disk's contents unknown.
     fn guard<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {
         if let Some(failure) = self.0.failure.get() {

@@ -32,15 +32,15 @@ impl RealDisk {
     /// Makes the directory if it is missing. Fails with `WouldBlock` if the store is already open.
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
-        if !directory.try_exists()? {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-            fs::File::open(directory.join(".."))?.sync_all()?;
-        }
         Ok(Self { lock: lock_and_seal(&directory)?.into(), directory })
     }
 }
 
 fn lock_and_seal(directory: &Path) -> io::Result<Arc<fs::File>> {
+    if !directory.try_exists()? {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        fs::File::open(directory.join(".."))?.sync_all()?;
+    }
     let lock = open_private(&directory.join(LOCK))?;
     // Its time of change is part of the disk's identity, so that must survive power loss.
     lock.sync_all()?;

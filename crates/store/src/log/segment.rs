@@ -166,6 +166,16 @@ impl Segment {
         if self.is_stamped { stamp::place(offset) } else { offset }
     }
 
+    /// Lengthens the file to hold `offset`, or leaves it as it was.
+    pub fn grow(&self, offset: u64) -> Result<()> {
+        let (file, wanted) = (&self.home.file, self.place(offset).next_multiple_of(SECTOR_BYTES as u64));
+        let size = file.size()?;
+        if size >= wanted {
+            return Ok(());
+        }
+        Ok(file.allocate(wanted).or_else(|error| file.truncate(size).and(Err(error)))?)
+    }
+
     /// Nothing in the same sector may follow `bytes`, which are left as they were written.
     pub fn write(&self, offset: u64, bytes: &mut Vec<u8>) -> Result<()> {
         if self.is_stamped {

@@ -109,6 +109,20 @@ impl Store {
         })
     }
 
+    /// For a store that has been opened after a write found the disk full. Frees what it can, and fails unless the log
+    /// then has room for a boot's records and `bytes` more. Space counts as low until the next round.
+    pub(crate) fn make_room(&self, bytes: u64) -> Result<()> {
+        self.0.space_low.store(true, Relaxed);
+        self.maintain()?;
+        self.0.space_low.store(true, Relaxed);
+        self.0.reserve.release()?;
+        self.0.log.make_room(bytes)
+    }
+
+    pub(crate) fn refused_bytes(&self) -> u64 {
+        self.0.log.refused_bytes()
+    }
+
     /// The disk has filled, and the reserve has been given up to let the kernel drain. Refuse new work.
     pub fn is_space_low(&self) -> bool {
         self.0.space_low.load(Relaxed)

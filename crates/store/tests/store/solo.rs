@@ -1,4 +1,7 @@
-use std::sync::{Arc, mpsc};
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use vatkeep_store::{Disk, Error, Event, Options, RealDisk, SimDisk, Solo, Store, Tenure};
 
@@ -64,6 +67,31 @@ fn a_failed_write_ends_the_tenure_unconfirmed_and_another_begins_unaided() {
     old.log.append(put(b"too late", b"", false));
     assert!(node.confirms(new.log.append(put(b"saved too", b"", false))));
     assert_eq!(recovered(&new.store).unwrap().into_keys().collect::<Vec<_>>(), [&b"saved"[..], b"saved too"]);
+}
+
+#[test]
+fn no_kernel_boots_while_another_program_leaves_the_log_no_room() {
+    let disk = SimDisk::new(1);
+    let node = Node::start(disk.clone());
+    let mut tenure = node.tenure();
+    assert!(node.confirms(tenure.log.append(put(b"saved", b"", false))));
+    disk.set_full(true);
+    let long = put(b"long", &[1; 20_000], false);
+    assert!(!node.confirms(tenure.log.append(long.clone())));
+
+    // A kernel that knows of the shortage may do without that record, so one is tried if a short one would fit.
+    let mut boots = 0;
+    while let Ok(event) = node.events.recv_timeout(Duration::from_secs(1)) {
+        if let Event::Lead(mut tenure) = event {
+            boots += 1;
+            assert_eq!((boots, tenure.store.is_space_low()), (1, true));
+            tenure.log.append(long.clone());
+        }
+    }
+    disk.set_full(false);
+    let mut tenure = node.tenure();
+    assert!(node.confirms(tenure.log.append(long)));
+    assert_eq!(recovered(&tenure.store).unwrap().len(), 2);
 }
 
 #[test]
@@ -137,6 +165,14 @@ fn a_directory_that_was_emptied_under_its_process_is_locked_and_opened_afresh() 
         .for_each(|it| std::fs::remove_file(it.unwrap().path()).unwrap());
     assert!(Store::open(disk.clone(), Options::tiny()).unwrap().is_empty());
     assert!(RealDisk::open(directory.path()).is_err());
+}
+
+#[test]
+fn a_directory_that_was_removed_under_its_process_is_made_again() {
+    let home = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::open(home.path().join("store")).unwrap());
+    std::fs::remove_dir_all(home.path().join("store")).unwrap();
+    assert!(Store::open(disk, Options::tiny()).unwrap().is_empty());
 }
 
 #[test]
