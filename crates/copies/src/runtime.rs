@@ -287,7 +287,12 @@ impl Shared {
                 Output::Lead { tenure, store, copied } => {
                     *self.last_status.lock() = (Instant::now(), core.status());
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
-                    (self.events)(Event::Lead(Tenure { store, copied, log: Box::new(log) }));
+                    (self.events)(Event::Lead(Tenure {
+                        store,
+                        copied,
+                        is_space_low: false,
+                        log: Box::new(log),
+                    }));
                 }
                 Output::Written { ticket } => (self.events)(Event::Written { ticket }),
                 Output::Durable { ticket } => {

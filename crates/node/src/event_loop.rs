@@ -190,15 +190,8 @@ impl EventLoop {
             (Event::Written { ticket }, Some(running)) => running.written(ticket),
             (Event::Durable { ticket, sync_time }, Some(running)) => running.synced(ticket, sync_time)?,
             (Event::Checkpointed, Some(running)) => running.checkpointed(),
-            (Event::SpaceLow(is_low), Some(running)) => {
-                running.engine.kernel_mut().set_space_low(is_low);
-                let text = "the disk is full; new calls are refused until there is space";
-                self.shared.alarm(Condition::Space, is_low.then(|| text.into()));
-            }
-            (
-                Event::Written { .. } | Event::Durable { .. } | Event::Checkpointed | Event::SpaceLow(_),
-                None,
-            ) => {}
+            (Event::Written { .. } | Event::Durable { .. } | Event::Checkpointed, None) => {}
+            (Event::SpaceLow(is_low), _) => self.set_space_low(is_low),
             (Event::Damage(error), _) => {
                 let text = |error| {
                     let next = match error {
@@ -231,7 +224,7 @@ impl EventLoop {
 
     /// Inlined, its large stack frame would be probed page by page at every turn of the loop.
     #[inline(never)]
-    fn lead(&mut self, Tenure { store, copied, mut log }: Tenure) -> Result<()> {
+    fn lead(&mut self, Tenure { store, copied, is_space_low, mut log }: Tenure) -> Result<()> {
         let (copies, standby) = (self.copies().map(Copies::status), self.standby.take());
         let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, copies, standby)) {
             Ok(booted) => booted?,
@@ -249,10 +242,19 @@ impl EventLoop {
         self.running.insert(running).turn(false)?;
         self.running.iter_mut().for_each(Running::reload);
         self.shared.alarm(Condition::Store, None);
+        self.set_space_low(is_space_low);
         self.shared.is_serving.store(true, Relaxed);
         self.port.set_term(self.copies().map_or(0, |copies| copies.status().term));
         self.port.set_role(Role::Serving);
         Ok(())
+    }
+
+    fn set_space_low(&mut self, is_low: bool) {
+        if let Some(running) = &mut self.running {
+            running.engine.kernel_mut().set_space_low(is_low);
+            let text = "the disk is full; new calls are refused until there is space";
+            self.shared.alarm(Condition::Space, is_low.then(|| text.into()));
+        }
     }
 
     fn follow(&mut self, leader: Option<u64>) {

@@ -25,7 +25,7 @@ pub enum Event {
     Durable { ticket: u64, sync_time: Duration },
     /// Call [`crate::Reader::advance`], then tell the kernel.
     Checkpointed,
-    /// While true, refuse new work. Each tenure starts with it false.
+    /// While true, refuse new work.
     SpaceLow(bool),
     /// See [`Store::damage`].
     Damage(Option<Error>),
@@ -46,6 +46,8 @@ pub struct Tenure {
     pub store: Store,
     /// The store is a backup or a copy.
     pub copied: bool,
+    /// Until an [`Event::SpaceLow`] says otherwise.
+    pub is_space_low: bool,
     pub log: Box<dyn Append>,
 }
 
@@ -166,8 +168,10 @@ impl Solo {
                 let result = opened.and_then(|store| {
                     refuse_if_behind(&store, reached)?;
                     store.commit(store.last().index);
-                    if !wanted_bytes.map_or(Ok(true), |bytes| await_room(&store, bytes, &its_bell))? {
-                        return Ok(());
+                    match wanted_bytes {
+                        Some(bytes) if !await_room(&store, bytes, &its_bell)? => return Ok(()),
+                        Some(_) => {}
+                        None => store.look_for_space()?,
                     }
                     reported = None;
                     let was_low = store.is_space_low();
@@ -238,10 +242,7 @@ fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
         maintainer: Bell::default(),
     });
     let log = Box::new(SoloLog { syncer: syncer.clone(), last_ticket: 0, has_staged: false });
-    events(Event::Lead(Tenure { copied: store.is_copied(), store, log }));
-    if syncer.store.is_space_low() {
-        events(Event::SpaceLow(true));
-    }
+    events(Event::Lead(Tenure { copied: store.is_copied(), is_space_low: store.is_space_low(), store, log }));
     let its_syncer = syncer.clone();
     let mut maintainer = Some(spawn("checkpoint", move || {
         if let Err(error) = maintain(&its_syncer.store, &its_syncer.maintainer, &*its_syncer.events) {

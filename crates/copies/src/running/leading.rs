@@ -101,11 +101,11 @@ impl Running {
             self.tickets = Some(Tickets::new(context.tenures, term));
             let (store, tenure) = (self.store().clone(), context.tenures);
             context.outputs.push_back(Output::Lead { tenure, copied: self.is_backup(context), store });
+            self.tell_of_space(context);
         }
-        if let Some(ticket) =
-            self.tickets.as_mut().and_then(|tickets| tickets.release(raft.raft_log.committed))
-        {
-            self.store().confirm(raft.raft_log.committed);
+        let committed = self.node.raft.raft_log.committed;
+        if let Some(ticket) = self.tickets.as_mut().and_then(|tickets| tickets.release(committed)) {
+            self.store().confirm(committed);
             context.outputs.push_back(Output::Durable { ticket });
         }
         if self.unsynced.is_empty()
@@ -127,12 +127,16 @@ impl Running {
     pub fn maintained(&mut self, context: &mut Context, moved: bool) {
         self.check_health(context);
         self.stand_down(context, false);
+        if moved && self.tickets.is_some() {
+            context.outputs.push_back(Output::Checkpointed);
+        }
+        self.tell_of_space(context);
+    }
+
+    fn tell_of_space(&mut self, context: &mut Context) {
         // A kernel that is handing over should redirect its clients, and not refuse them.
         let low = self.store().is_space_low() && self.node.raft.lead_transferee.is_none();
         let Some(tickets) = &mut self.tickets else { return };
-        if moved {
-            context.outputs.push_back(Output::Checkpointed);
-        }
         if std::mem::replace(&mut tickets.space_low, low) != low {
             context.outputs.push_back(Output::SpaceLow(low));
         }

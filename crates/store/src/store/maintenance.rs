@@ -109,13 +109,25 @@ impl Store {
         })
     }
 
+    /// Finds out whether space is low without waiting for a round, which a kernel that boots could outrun.
+    pub(crate) fn look_for_space(&self) -> Result<()> {
+        match self.0.reserve.fill(&self.needs()?, false) {
+            Err(error) if error.is_disk_full() => self.give_up_reserve(),
+            filled => filled,
+        }
+    }
+
+    fn give_up_reserve(&self) -> Result<()> {
+        self.0.space_low.store(true, Relaxed);
+        self.0.reserve.release()
+    }
+
     /// For a store that has been opened after a write found the disk full. Frees what it can, and fails unless the log
     /// then has room for a boot's records and `bytes` more. Space counts as low until the next round.
     pub(crate) fn make_room(&self, bytes: u64) -> Result<()> {
-        self.0.space_low.store(true, Relaxed);
+        self.give_up_reserve()?;
         self.maintain()?;
-        self.0.space_low.store(true, Relaxed);
-        self.0.reserve.release()?;
+        self.give_up_reserve()?;
         self.0.log.make_room(bytes)
     }
 

@@ -84,7 +84,7 @@ fn no_kernel_boots_while_another_program_leaves_the_log_no_room() {
     while let Ok(event) = node.events.recv_timeout(Duration::from_secs(1)) {
         if let Event::Lead(mut tenure) = event {
             boots += 1;
-            assert_eq!((boots, tenure.store.is_space_low()), (1, true));
+            assert_eq!((boots, tenure.is_space_low), (1, true));
             tenure.log.append(long.clone());
         }
     }
@@ -92,6 +92,15 @@ fn no_kernel_boots_while_another_program_leaves_the_log_no_room() {
     let mut tenure = node.tenure();
     assert!(node.confirms(tenure.log.append(long)));
     assert_eq!(recovered(&tenure.store).unwrap().len(), 2);
+}
+
+#[test]
+fn a_kernel_that_starts_on_a_full_disk_knows_it_from_the_first() {
+    let disk = SimDisk::new(1);
+    assert!(!Node::start(disk.clone()).tenure().is_space_low);
+    disk.open("reserve").unwrap().truncate(0).unwrap();
+    disk.set_full(true);
+    assert!(Node::start(disk).tenure().is_space_low);
 }
 
 #[test]
