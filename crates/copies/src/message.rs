@@ -69,7 +69,7 @@ pub(crate) enum Body {
     /// Answers a message with a stale echo, and says nothing but its envelope.
     Knock,
     /// Sent every few ticks, and at once to a session that has just been met.
-    Report(Report),
+    Report(Box<Report>),
     Raft(RaftMessage),
     Piece(Piece),
     /// Every piece before `next` has been taken.

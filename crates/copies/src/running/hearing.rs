@@ -38,7 +38,7 @@ impl Running {
         }
         self.note_alive(context, from);
         match envelope.body {
-            Body::Report(report) => self.hear_report(context, from, report, envelope.lineage),
+            Body::Report(report) => self.hear_report(context, from, *report, envelope.lineage),
             Body::Notice { number, bytes } => {
                 self.hear_notice(context, from, number, bytes);
                 Ok(())

@@ -68,7 +68,7 @@ impl Running {
                 owed_index: self.commits.ago(LAG_TICKS),
             }),
         };
-        self.send(context, copy, Body::Report(report));
+        self.send(context, copy, Body::Report(Box::new(report)));
     }
 
     /// At each tick.
