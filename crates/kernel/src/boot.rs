@@ -105,7 +105,7 @@ impl Recovery {
     pub fn boot(self, roster: &[KernelId]) -> Result<Kernel, BootError> {
         let Self { mut db, mut graph, log, vm, limits, boot, machine, mut secrets, meta } = self;
         let mut meta = meta?;
-        meta.format = FORMAT;
+        let stored_format = std::mem::replace(&mut meta.format, FORMAT);
         meta.rows.resize(Tables::COUNT, 0);
         for (table, rows) in db.all(&mut graph).into_iter().zip(&meta.rows) {
             *table.rows_mut() = *rows;
@@ -165,11 +165,15 @@ impl Recovery {
         kernel.db.successor.keep_resident(&Default::default());
         kernel.db.roster.keep_resident(&Default::default());
         kernel.db.markers.keep_resident(&Default::default());
+        kernel.db.uncounted.keep_resident(&Default::default());
         kernel.load_turned_away();
         kernel.db.alarm_kinds.keep_resident(&Default::default());
         kernel.load_vats();
         kernel.load_peers(roster);
         kernel.start(boot.start);
+        if stored_format < 4 {
+            kernel.begin_to_count_calls();
+        }
         Ok(kernel)
     }
 }

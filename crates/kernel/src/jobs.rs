@@ -33,6 +33,7 @@ impl Kernel {
             | Work::Maps { .. }
             | Work::Watchers(..)
             | Work::EndPair { .. }
+            | Work::CountCalls
             | Work::Reindex { .. } => self.step_rows(),
             Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
         }
@@ -70,6 +71,7 @@ impl Kernel {
                 (ids.len() == limit).then_some(work)
             }
             Work::Reindex { began, from } => self.reindex(began, from),
+            Work::CountCalls => self.count_calls(limit).then_some(work),
         };
         if let Some(work) = rest {
             let (rows_done, turn_rows) = (rows_done + limit as u64, STEPS_IN_A_ROW * self.step_rows() as u64);
@@ -99,6 +101,7 @@ impl Kernel {
                 }
                 Work::DeadLetters { through } => format!("deleting dead letters through {through}"),
                 Work::Reindex { .. } => "looking for the objects of missing imports".to_owned(),
+                Work::CountCalls => "counting the open calls of an earlier version".to_owned(),
             };
             jobs.push(JobInfo { what, rows_done: job.rows_done });
         });

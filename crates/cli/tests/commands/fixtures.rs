@@ -138,3 +138,23 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         assert_eq!(world.account(0).await, (-5, 0), "{}", archive.display());
     }
 }
+
+#[tokio::test]
+async fn a_revocation_lasts_while_a_stored_call_is_open() {
+    for (copies, archive) in archives().into_iter().filter(|(copies, _)| *copies == 1) {
+        let (world, _scratch) = unpack(&archive, copies);
+        let shorten = |config: &mut vatkeep_node::Config| {
+            (config.limits.lease_ms, config.limits.outcome_retention_ms) = (100, 100);
+        };
+        world.network.configure(0, shorten).unwrap();
+        world.network.start(0).unwrap();
+        world.network.ready(0).await.unwrap();
+        let (client, escrow) = (world.network.client(0), world.example.escrow);
+        assert_eq!(client.outcome::<Value>(escrow, "stranded").await.unwrap(), None);
+
+        client.revoke(escrow).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(600)).await;
+        let refusal = client.outcome::<Value>(escrow, "stranded").await.unwrap_err();
+        assert_eq!(refusal.code, vatkeep_client::Code::UrlRevoked, "{}", archive.display());
+    }
+}

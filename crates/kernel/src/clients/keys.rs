@@ -90,6 +90,7 @@ impl Kernel {
     /// A probe for what a request with this key will read.
     pub(super) fn need_key(&mut self, key: &OutcomeKey) {
         self.db.open_calls.get(&key.0);
+        self.db.url_keys.get(&key.0);
         let open = match self.db.keys.get(&hash(key)) {
             Some(KeyRow::Ended(timer)) => {
                 self.db.expiries.get(timer);
@@ -131,7 +132,7 @@ impl Kernel {
         } else {
             self.db.keys.create(hash, KeyRow::Open { call, result });
         }
-        self.call_began_at(key.0, result);
+        self.call_began_at(key.0);
     }
 
     /// The open call with this key has ended, and no one can ask after it.

@@ -11,6 +11,7 @@ mod keys;
 mod lanes;
 mod pressure;
 mod reads;
+mod url_keys;
 mod urls;
 mod waiters;
 mod waits;

@@ -1,14 +1,15 @@
 //! Capability URLs: their leases, pins and revocations.
 //!
 //! An unknown token is taken for one whose lease has ended, and its keys are served. So a revoked token is remembered
-//! until no call under it is open and no outcome is kept, and a call that ends after the revocation keeps none.
+//! until no call under it is open and no outcome is kept, and a call that ends after the revocation keeps none. For
+//! the same reason a URL whose lease has ended can be revoked for as long as its keys may give anything.
 
 use vatkeep_wire::Token;
 
 use crate::{
     Kernel, Refusal, Reply,
     graph::By,
-    state::{OpenCalls, PromiseId, Slot, Timer, Url},
+    state::{Slot, Timer, Url},
 };
 
 impl Kernel {
@@ -33,9 +34,12 @@ impl Kernel {
     }
 
     pub(crate) fn revoke_url(&mut self, token: Token) -> Result<(), Refusal> {
-        let target = self.pin(token)?;
+        match self.pin(token) {
+            Ok(target) => self.release_url(token, target),
+            Err(Refusal::UnknownUrl) => self.take_lapsed(token)?,
+            Err(refusal) => return Err(refusal),
+        }
         self.remember_revoked(token);
-        self.release_url(token, target);
         for (id, is_call) in self.clients.waiters.waiting_at(token) {
             // Libraries take `UrlRevoked` to mean that this try changed nothing.
             let doubt = || Refusal::InDoubt("this URL was revoked while its call was open".into());
@@ -52,10 +56,11 @@ impl Kernel {
 
     pub(crate) fn end_lease(&mut self, token: Token) {
         match self.db.urls.remove(&token).map(|url| url.target) {
+            Some(None) if self.keys_last_ms(token).is_some() => return self.remember_revoked(token),
             Some(Some(target)) => self.release_url(token, target),
-            Some(None) if self.db.open_calls.get(&token).is_some() => self.remember_revoked(token),
             _ => {}
         }
+        self.lapse(token);
     }
 
     fn release_url(&mut self, token: Token, target: Slot) {
@@ -69,28 +74,9 @@ impl Kernel {
 
     pub(super) fn is_in_use(&mut self, token: Token) -> bool {
         match self.url(token) {
-            Err(Refusal::UnknownUrl) => self.db.open_calls.get(&token).is_some(),
+            Err(Refusal::UnknownUrl) => self.may_have_open_calls(token),
             url => url.is_ok(),
         }
-    }
-
-    /// A call with a key has been admitted.
-    pub(super) fn call_began_at(&mut self, token: Token, result: PromiseId) {
-        match self.db.open_calls.get_mut(&token) {
-            Some(open) => open.count += 1,
-            None => self.db.open_calls.create(token, OpenCalls { count: 1, since: result }),
-        }
-    }
-
-    /// A call with a key has ended. Fails if its URL was revoked meanwhile.
-    pub(super) fn call_ended_at(&mut self, token: Token, result: PromiseId) -> Result<(), Refusal> {
-        if let Some(open) = self.db.open_calls.get_mut(&token).filter(|open| open.since <= result) {
-            open.count -= 1;
-            if open.count == 0 {
-                self.db.open_calls.remove(&token);
-            }
-        }
-        self.check_not_revoked(token)
     }
 
     /// An outcome outlasts its URL's lease, but not its revocation.

@@ -28,6 +28,7 @@ impl Kernel {
             }
             Work::EndPair { pair, step, from } => self.need_to_sweep_ended(pair, step, from, limit),
             Work::DeadLetters { through } => _ = self.first_dead_letters(through, limit),
+            Work::CountCalls => self.need_to_count_calls(limit),
             Work::Reindex { from, .. } => {
                 from.map(|from| self.graph.objects().slice(&from, 16 * limit, |_, _| {}));
             }

@@ -142,6 +142,7 @@ impl Kernel {
         let Some(pending) = self.graph.pending(id).filter(|_| depth > 0) else { return };
         if let Some(Report::Client(key)) = pending.report.as_deref() {
             self.db.urls.get(&key.0);
+            self.db.url_keys.get(&key.0);
             if !self.log.backing().is_young(id.0) {
                 self.db.has_key(key);
                 self.db.open_calls.get(&key.0);
@@ -297,9 +298,10 @@ impl Kernel {
     }
 
     pub(crate) fn need_to_end_url(&mut self, token: Token) {
-        if let Some(lease) = self.db.urls.get(&token).and_then(|url| url.lease) {
-            self.db.expiries.get(&lease);
-            self.db.open_calls.get(&token);
+        self.db.open_calls.get(&token);
+        let lapse = self.db.url_keys.get(&token).and_then(|keys| keys.lapse);
+        if let Some(timer) = self.db.urls.get(&token).and_then(|url| url.lease).or(lapse) {
+            self.db.expiries.get(&timer);
         }
         if let Some(Slot::Object(id)) = self.need_url(token) {
             self.db.introductions.get(&id);

@@ -190,7 +190,8 @@ tables! {
     54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
     /// The latest promises of peers that were rejected for want of room, and which room that was.
     55 turned_away: (PairId, Question) => vatkeep_abi::Code, ordered false;
-    56 open_calls: Token => OpenCalls, ordered false;
+    /// How many calls with keys are open at each URL.
+    56 open_calls: Token => u64, ordered false;
     /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
     57 installs: (VatId, u8) => [u8; 32], ordered false;
     /// Where each reference of a network file came from, by the hash of its name.
@@ -202,4 +203,7 @@ tables! {
     61 unconfirmed: ObjectId => Unconfirmed, ordered false, numbered();
     /// The bytes that a long link can drain in time, where that is less than an outbox may hold.
     62 drainable: PairId => u64, ordered false;
+    /// At 0, the promises from before format 4 that `open_calls` has yet to count.
+    63 uncounted: u8 => std::ops::Range<PromiseId>, ordered false;
+    64 url_keys: Token => UrlKeys, ordered false;
 }

@@ -47,7 +47,7 @@ pub(crate) struct Backing {
     /// The last local ID that had been drawn by then.
     pub last_stored_id: Cell<u64>,
     /// A bit for each tag that has changes which are not logged yet.
-    pub changed: Cell<u64>,
+    pub changed: Cell<u128>,
     /// Memory read from the storage since the last eviction pass began.
     pub loaded_bytes: Cell<usize>,
     /// Memory that this epoch's writes keep from being let go.

@@ -16,12 +16,13 @@ pub(crate) struct Url {
     pub lease: Option<(u64, u64)>,
 }
 
-/// How many calls with keys are open at one URL.
+/// What the idempotency keys of one URL may still give.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct OpenCalls {
-    pub count: u64,
-    /// The result of the first that was counted. Calls from before row format 4 are earlier.
-    pub since: PromiseId,
+pub(crate) struct UrlKeys {
+    /// An uptime by which all their outcomes have expired.
+    pub kept_until_ms: u64,
+    /// The timer among the expiries that comes back to this row, while the URL has no row of its own.
+    pub lapse: Option<TimerKey>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -44,6 +44,8 @@ pub(crate) enum Work {
     DeadLetters {
         through: u64,
     },
+    /// Count the open calls that were admitted before format 4.
+    CountCalls,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -226,3 +226,57 @@ fn whoever_waits_for_a_call_past_its_url_s_lease_is_no_stranger() {
     fulfil(&mut world, vat, promise, None);
     assert!(!world.knows_url(target));
 }
+
+#[test]
+fn a_url_can_be_revoked_past_its_lease_while_its_keys_give_anything() {
+    for (has_ended, is_revoked) in [(false, true), (true, true), (true, false)] {
+        let (mut world, [vat]) =
+            with_limits(|limits| (limits.lease_ms, limits.outcome_retention_ms) = (1000, 3000));
+        let (object, promise) = (create(&mut world, vat), open(&mut world, vat, None));
+        let target = url_of(&mut world, vat, object);
+        let follow = world.script(move |vat| Finish::with(vat.get(promise)));
+        let (_, call) = world.prepare_call(target, &[], follow, true);
+        submit(&mut world, vat.kernel, [call.clone()]);
+        world.run_for_ms(6000);
+        if has_ended {
+            fulfil(&mut world, vat, promise, Some(object));
+            world.run_for_ms(2000);
+            assert!(outcome(world.ask(vat.kernel, look_up(&call))).is_ok());
+        }
+
+        let revoke = Request::Revoke(target.token);
+        if is_revoked {
+            assert!(matches!(world.ask(vat.kernel, revoke.clone()), Reply::Done));
+            for _ in 0..if has_ended { 20 } else { 100 } {
+                let reply = world.ask(vat.kernel, look_up(&call));
+                assert!(matches!(reply, Reply::Refused(Refusal::UrlRevoked)), "{reply:?}");
+                world.run_for_ms(100);
+            }
+        }
+        if !has_ended {
+            fulfil(&mut world, vat, promise, Some(object));
+        }
+        world.run_for_ms(7000);
+        for request in [look_up(&call), revoke] {
+            assert!(matches!(world.ask(vat.kernel, request), Reply::Refused(Refusal::UnknownUrl)));
+        }
+    }
+}
+
+#[test]
+fn a_revocation_outlasts_outcomes_that_were_kept_under_longer_limits() {
+    let (mut world, [vat]) = with_limits(|limits| limits.outcome_retention_ms = 20_000);
+    let object = create(&mut world, vat);
+    let target = url_of(&mut world, vat, object);
+    let (_, call) = world.prepare_call(target, &[], Task::Nothing, true);
+    assert!(outcome(world.ask(vat.kernel, call.clone())).is_ok());
+    (world.setup.limits.lease_ms, world.setup.limits.outcome_retention_ms) = (1000, 1000);
+    world.lose_power_and_recover(vat.kernel);
+
+    world.ask(vat.kernel, Request::Revoke(target.token));
+    for _ in 0..100 {
+        world.run_for_ms(300);
+        let reply = world.ask(vat.kernel, look_up(&call));
+        assert!(matches!(reply, Reply::Refused(Refusal::UrlRevoked | Refusal::UnknownUrl)), "{reply:?}");
+    }
+}
