@@ -13,6 +13,11 @@ use vatkeep_wire::Token;
 
 use crate::{Code, Error, REFS_PATH};
 
+/// Serde's traits do not say what type they are used for.
+fn is<T: ?Sized, Other: 'static>() -> bool {
+    typeid::of::<T>() == std::any::TypeId::of::<Other>()
+}
+
 /// A reference to an object or promise: the secret part of its capability URL. It is good at every copy of the
 /// kernel that gave it. In JSON it is `{"$ref": "URL or token"}`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]

@@ -53,3 +53,35 @@ fn a_value_is_json_already() {
     assert_eq!(Json::of(&value).unwrap().as_str(), value.to_string());
     assert_eq!(echo::<Value>(&value), value);
 }
+
+type Texts = BTreeMap<String, String>;
+
+#[derive(Serialize, Deserialize, Debug)]
+struct Flattened<T> {
+    id: u8,
+    #[serde(flatten)]
+    rest: T,
+}
+
+#[derive(Serialize, Deserialize, Debug)]
+#[serde(untagged)]
+enum Untagged<T> {
+    Only(T),
+}
+
+#[test]
+fn no_type_changes_a_key() {
+    for key in ["$bytes", "$$bytes", "$$$map"] {
+        let texts = Texts::from([(key.to_owned(), "AAAA".to_owned())]);
+        let object = serde_json::Map::from_iter([(key.to_owned(), "AAAA".into())]);
+        assert_echoes(Flattened { id: 1, rest: texts.clone() });
+        assert_echoes(Flattened { id: 1, rest: object.clone() });
+        assert_echoes(BTreeMap::from([(key.to_owned(), Value::from(object.clone()))]));
+        assert_echoes(object);
+
+        let sent = Json::of(&Untagged::Only(&texts)).unwrap();
+        assert_eq!(sent.decode::<Texts>().unwrap(), texts);
+        assert_eq!(sent.decode::<Untagged<Texts>>().unwrap_err().data, Some(sent));
+    }
+    assert_echoes(Untagged::Only((Bytes(vec![1]), Texts::from([("$price".into(), "x".into())]))));
+}

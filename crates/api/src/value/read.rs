@@ -6,7 +6,9 @@ use serde::{
     Deserializer,
     de::{DeserializeSeed, EnumAccess, Error, MapAccess, SeqAccess, Unexpected, VariantAccess, Visitor},
 };
+use serde_json::{Map, Value};
 
+use super::is;
 use crate::transcode::looks_special;
 
 /// What the type that is being read has asked for.
@@ -16,6 +18,9 @@ pub(super) enum Want {
     Float,
     Collection,
     CollectionKey,
+    /// Whatever there is. Serde reads like this into a buffer, and chooses the type afterwards.
+    Buffer,
+    BufferKey,
 }
 
 /// Wraps a deserializer, and in turn everything that it is given or gives.
@@ -36,7 +41,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     type Error = D::Error;
 
     requests! {
-        deserialize_any() deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
+        deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit() deserialize_seq()
@@ -44,6 +49,10 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
         deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
         deserialize_tuple_struct(name: Name, length: usize) deserialize_struct(name: Name, fields: Names)
         deserialize_enum(name: Name, variants: Names)
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        self.0.deserialize_any(Exact(visitor, if self.1 == Want::Any { Want::Buffer } else { self.1 }))
     }
 
     fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
@@ -60,12 +69,19 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
 }
 
 impl Want {
-    /// In a collection, a key with one `$` is a special form, which the collection cannot hold.
+    /// In a collection, a key with one `$` is a special form, which the collection cannot hold. A buffer may become a
+    /// collection, which must lose the extra `$`, or a [`Value`], which must keep it.
     fn unescape<E: Error>(self, text: &str) -> Result<&str, E> {
-        match text {
-            _ if self != Self::CollectionKey || !looks_special(text) => Ok(text),
-            _ if text.starts_with("$$") => Ok(&text[1..]),
-            _ => Err(E::invalid_type(Unexpected::Other(text), &"a map with text or integer keys")),
+        match self {
+            Self::CollectionKey if looks_special(text) && text.starts_with("$$") => Ok(&text[1..]),
+            Self::CollectionKey if looks_special(text) => {
+                Err(E::invalid_type(Unexpected::Other(text), &"a map with text or integer keys"))
+            }
+            Self::BufferKey if looks_special(text) && text.starts_with("$$") => Err(E::custom(format_args!(
+                "the key `{}` cannot be read within an untagged or internally tagged enum, or a flattened field's value",
+                &text[1..]
+            ))),
+            _ => Ok(text),
         }
     }
 }
@@ -120,6 +136,8 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Exact<V> {
                 Some(("$float", text)) => self.0.visit_f64(text.parse().map_err(A::Error::custom)?),
                 _ => Err(A::Error::invalid_type(Unexpected::Map, &self)),
             },
+            _ if is::<V::Value, Value>() || is::<V::Value, Map<String, Value>>() => self.0.visit_map(entries),
+            Want::Buffer => self.0.visit_map(Exact(entries, Want::BufferKey)),
             Want::Collection => self.0.visit_map(Exact(entries, Want::CollectionKey)),
             _ => self.0.visit_map(Exact(entries, Want::Any)),
         }

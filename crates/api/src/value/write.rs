@@ -1,7 +1,7 @@
 //! Writes Rust values in the gateway's JSON, where plain `serde_json` would change them.
 //!
-//! A float that is not finite becomes `$float`, and a collection's key that looks special gains a `$`. A
-//! `serde_json::Value` is JSON already, and is left as it is: unlike a collection, it does not use `collect_map`.
+//! A float that is not finite becomes `$float`, and a map's key that looks special gains a `$`. A `serde_json::Value` or
+//! `Map` is JSON already, and is left as it is.
 
 use serde::{
     Serialize, Serializer,
@@ -12,6 +12,7 @@ use serde::{
 };
 use serde_json::Value;
 
+use super::is;
 use crate::transcode::looks_special;
 
 /// Wraps a value, and in turn the serializer of each of its parts.
@@ -62,6 +63,7 @@ macro_rules! compounds {
 impl<S: Serializer> Serializer for Exact<S> {
     type Ok = S::Ok;
     type Error = S::Error;
+    type SerializeMap = Entries<S::SerializeMap>;
 
     plain! {
         serialize_bool(v: bool) serialize_char(v: char) serialize_str(v: &str) serialize_bytes(v: &[u8])
@@ -80,25 +82,51 @@ impl<S: Serializer> Serializer for Exact<S> {
         SerializeTuple = serialize_tuple(length: usize)
         SerializeTupleStruct = serialize_tuple_struct(name: Name, length: usize)
         SerializeTupleVariant = serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize)
-        SerializeMap = serialize_map(length: Option<usize>)
         SerializeStruct = serialize_struct(name: Name, length: usize)
         SerializeStructVariant = serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize)
     }
 
-    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
-        self,
-        entries: I,
-    ) -> Result<S::Ok, S::Error> {
-        let mut map = self.serialize_map(None)?;
-        for (key, value) in entries {
-            match serde_json::to_value(&key) {
-                Ok(Value::String(text)) if looks_special(&text) => {
-                    map.serialize_entry(&format!("${text}"), &value)?
-                }
-                _ => map.serialize_entry(&key, &value)?,
-            }
+    fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
+        Ok(Entries { map: self.0.serialize_map(length)?, has_length: length.is_some() })
+    }
+}
+
+pub(super) struct Entries<S> {
+    map: S,
+    /// A struct with a flattened field has none.
+    has_length: bool,
+}
+
+impl<S: SerializeMap> SerializeMap for Entries<S> {
+    type Ok = S::Ok;
+    type Error = S::Error;
+
+    /// A `serde_json::Map` gives its own types here, and a collection gives references to its.
+    fn serialize_entry<K, V>(&mut self, key: &K, value: &V) -> Result<(), S::Error>
+    where
+        K: Serialize + ?Sized,
+        V: Serialize + ?Sized,
+    {
+        if self.has_length && is::<K, String>() && is::<V, Value>() {
+            return self.map.serialize_entry(key, value);
         }
-        map.end()
+        self.serialize_key(key)?;
+        self.serialize_value(value)
+    }
+
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), S::Error> {
+        match serde_json::to_value(key) {
+            Ok(Value::String(text)) if looks_special(&text) => self.map.serialize_key(&format!("${text}")),
+            _ => self.map.serialize_key(&Exact(key)),
+        }
+    }
+
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), S::Error> {
+        self.map.serialize_value(&Exact(value))
+    }
+
+    fn end(self) -> Result<S::Ok, S::Error> {
+        self.map.end()
     }
 }
 
@@ -124,7 +152,6 @@ parts! {
     SerializeTuple { serialize_element() }
     SerializeTupleStruct { serialize_field() }
     SerializeTupleVariant { serialize_field() }
-    SerializeMap { serialize_key() serialize_value() }
     SerializeStruct { serialize_field(name: Name) }
     SerializeStructVariant { serialize_field(name: Name) }
 }
