@@ -151,3 +151,12 @@ def test_a_bad_certificate_at_one_copy_fails_no_call_and_is_forgiven(copies: Cop
     copies.untrusted = set()
     copies.leader, copies.term = 1, 12
     assert served_by(client) == 1
+
+
+def test_a_leader_that_keeps_failing_is_not_asked_without_a_pause(copies: Copies, client: Client) -> None:
+    assert served_by(client) == 1
+    copies.await_standbys()
+    copies.calls_to_reset, began = 8, time.monotonic()
+    assert served_by(client) == 1
+    # The least that eight pauses come to.
+    assert time.monotonic() - began > 0.35

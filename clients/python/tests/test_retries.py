@@ -1,6 +1,7 @@
 """How the client retries, against scripted answers and a clock that only sleeping moves."""
 
 import socket
+import sys
 import time
 from collections.abc import Iterable
 from itertools import chain, repeat
@@ -120,4 +121,16 @@ def test_an_idle_connection_is_probed_within_seconds() -> None:
         link.connect()
         assert link.sock.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
         assert link.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == 1
+        link.close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has this option")
+def test_what_is_not_acknowledged_is_given_up_within_seconds() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        link = _Link(Address(False, *server.getsockname()), None)
+        link.connect()
+        with server.accept()[0] as far:
+            far.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+            assert link.exchange("POST", "/", b"[]", 30).status == 200
+            assert link.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 10_000
         link.close()

@@ -15,18 +15,15 @@ from typing import Any, Final
 from urllib.parse import quote, urlencode
 
 from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
-from ._transport import Transport
+from ._transport import LARGE_BODY_S, SMALL_BODY_BYTES, Transport
 from ._values import REFS_PATH, Ref, dumps
 
 # Each wait is short, so that a connection that has died unnoticed is soon replaced.
 _WAIT_S = 1.0
 # How much longer than its wait a first try is given. A try that runs out of time doubles it.
 _OVERRUN_S = 2.0
-# The gateway allows this long for a body.
-_LONG_OVERRUN_S = 30.0
 # A call with no key cannot be found again, so it is waited for in one go.
 _LONGEST_READ_S = 3600.0
-_SMALL_BODY_BYTES = 64 << 10
 _FIRST_BACKOFF_S = 0.005
 _LAST_BACKOFF_S = 0.2
 # Calls pile up while a kernel refuses them, and refusing quick retries would take nearly all of its time.
@@ -141,7 +138,7 @@ class Client:
             raise _unanswered(
                 "TooLarge", f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON", key, is_given
             )
-        overrun_s = _LONG_OVERRUN_S if len(body or b"") > _SMALL_BODY_BYTES else _OVERRUN_S
+        overrun_s = LARGE_BODY_S if len(body or b"") > SMALL_BODY_BYTES else _OVERRUN_S
         if verb == "POST" and key is None:
             overrun_s = _LONGEST_READ_S
         deadline = time.monotonic() + (math.inf if self.timeout_s is None else self.timeout_s)

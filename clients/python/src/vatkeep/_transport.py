@@ -31,6 +31,11 @@ _STANDBY_TIMEOUT_S = 25.0
 _STANDBY_GAP_S = 0.2
 # A probe draws a reset from a machine that has rebooted. Systems differ in which options they have.
 _KEEPALIVE = {"TCP_KEEPIDLE": 1, "TCP_KEEPALIVE": 1, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 10}
+# There are no probes while something is unacknowledged, and the system resends that ever more seldom.
+_UNACKNOWLEDGED_S = 10
+# A larger body may have to wait for room, for as long as the gateway allows for one.
+SMALL_BODY_BYTES = 64 << 10
+LARGE_BODY_S = 30.0
 
 
 class Address(NamedTuple):
@@ -113,6 +118,9 @@ class _Link(HTTPConnection):
             return _failure("Unavailable", Effect.DID_NOT_RUN, f"cannot reach {where}: {error}")
         try:
             self.sock.settimeout(timeout_s)
+            if sys.platform == "linux":
+                limit_s = LARGE_BODY_S if len(body or b"") > SMALL_BODY_BYTES else _UNACKNOWLEDGED_S
+                self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * limit_s))
             self.request(verb, path, body, {"Content-Type": "application/json"})
             response = self.getresponse()
             answer = loads(response.read())
@@ -137,6 +145,8 @@ class Transport:
         self._untrusted: set[Address] = set()
         # How often a leader has been found.
         self._finds = 0
+        # The last leader that failed, and its term.
+        self._lost: tuple[Address, int] | None = None
         self._standbys: dict[Address, _Link] = {}
         self._begin()
         weakref.finalize(self, _dismiss, self._standbys)
@@ -185,11 +195,14 @@ class Transport:
         return answer
 
     def await_leader(self, seconds: float) -> None:
-        """Pauses between two tries, but no longer than until a copy says that it serves."""
+        """Pauses between two tries, but no longer than until another leader says that it serves."""
         if not self._standbys:
             return time.sleep(seconds)
         with self._changed:
-            self._changed.wait_for(lambda: self._term is not None, seconds)
+            self._changed.wait_for(self._has_new_leader, seconds)
+
+    def _has_new_leader(self) -> bool:
+        return self._term is not None and (self._current, self._term) != self._lost
 
     def _link(self, address: Address) -> _Link:
         if address.tls and self._tls is None:
@@ -235,7 +248,7 @@ class Transport:
     def _lose_leader(self) -> None:
         """Asks every copy afresh, so that one which still leads says so at once."""
         if self._term is not None:
-            self._term = None
+            self._lost, self._term = (self._current, self._term), None
             _dismiss(self._standbys)
             self._post_standbys()
 
