@@ -14,7 +14,10 @@ use hyper::{
     http::request::Parts,
 };
 use hyper_util::rt::TokioIo;
-use tokio::{sync::OwnedSemaphorePermit, time::timeout};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::timeout,
+};
 use vatkeep_api::{
     Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
     stream::{PROTOCOL, TERM_HEADER},
@@ -28,9 +31,10 @@ use crate::{
     patience::{LINGER, PATIENCE},
     places::Place,
     port::Charge,
-    requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
+    requests::{self, bad, too_large},
     session::Session,
     stream,
+    uploads::{PART_BYTES, Upload},
 };
 
 pub(crate) type Response = hyper::Response<Full<Bytes>>;
@@ -45,7 +49,31 @@ pub(crate) struct Http {
 }
 
 impl Http {
-    pub async fn respond(self: Arc<Self>, mut request: hyper::Request<Incoming>) -> Response {
+    /// Hyper drops what this returns when the client hangs up. A change that came whole must still reach the kernel, so
+    /// each request has a task, which is given up only then.
+    pub fn start(self: Arc<Self>, request: hyper::Request<Incoming>) -> oneshot::Receiver<Response> {
+        let (mut answerer, answer) = oneshot::channel();
+        tokio::spawn(async move {
+            let (staged, is_change) = (Notify::new(), !request.method().is_safe());
+            let serve = async {
+                let given_up = async {
+                    if is_change {
+                        staged.notified().await;
+                    }
+                    answerer.closed().await;
+                };
+                tokio::select! {
+                    biased;
+                    response = self.clone().respond(request, &staged) => drop(answerer.send(response)),
+                    () = given_up => {}
+                }
+            };
+            self.place.hold(serve).await;
+        });
+        answer
+    }
+
+    async fn respond(self: Arc<Self>, mut request: hyper::Request<Incoming>, staged: &Notify) -> Response {
         if request.method() == Method::GET && request.uri().path() == vatkeep_api::stream::PATH {
             match self.clone().upgrade(&mut request).await {
                 Ok(response) => return response,
@@ -76,8 +104,10 @@ impl Http {
             _ => {
                 let target = split_path(&head).and_then(|(token, _)| token.parse().ok());
                 self.place.note_use(true);
-                let (outcome, ()) =
-                    tokio::join!(self.use_url(&head, target, body), self.place.show(target.as_slice()));
+                let (outcome, ()) = tokio::join!(
+                    self.use_url(&head, target, body, staged),
+                    self.place.show(target.as_slice())
+                );
                 self.place.note_use(false);
                 outcome
             }
@@ -120,7 +150,13 @@ impl Http {
         Ok(response.header(TERM_HEADER, term).body(Full::default()).expect("the headers are well formed"))
     }
 
-    async fn use_url(&self, head: &Parts, target: Option<Token>, body: Incoming) -> Result<Outcome, Error> {
+    async fn use_url(
+        &self,
+        head: &Parts,
+        target: Option<Token>,
+        body: Incoming,
+        staged: &Notify,
+    ) -> Result<Outcome, Error> {
         let shared = &self.place.context.shared;
         // The body comes first: closing a socket with unread bytes resets it, and the refusal would be lost.
         let (body, room) = self.read_body(head, target, body).await?;
@@ -156,6 +192,7 @@ impl Http {
         let waits = matches!(head.method, Method::POST | Method::GET);
         let mut session = Session::new(self.place.context.clone());
         session.stage(0, request)?;
+        staged.notify_one();
         if let Some(wait) = wait.filter(|_| waits) {
             if let Ok((_, outcome)) = timeout(wait, session.next()).await {
                 return Ok(outcome);
@@ -180,7 +217,7 @@ impl Http {
         head: &Parts,
         target: Option<Token>,
         mut body: Incoming,
-    ) -> Result<(Vec<u8>, Option<OwnedSemaphorePermit>), Error> {
+    ) -> Result<(Vec<u8>, Option<Upload>), Error> {
         let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         // Reading this body, even to discard it, would invite the client to send it.
         if announced > MAX_REQUEST_BYTES && head.headers.contains_key(header::EXPECT) {
@@ -189,30 +226,31 @@ impl Http {
         if body.is_end_stream() {
             return Ok((Vec::new(), None));
         }
-        let (mut bytes, mut room) = (Vec::new(), None);
+        let (mut bytes, mut room) = (Vec::new(), None::<Upload>);
+        let slow = || Error::refused(Code::Unavailable, "the body came too slowly, or found no room in time");
         let read = async {
             if announced > MAX_REQUEST_BYTES {
                 return Err(too_large());
             }
-            while let Some(frame) = body.frame().await {
+            while let Some(frame) = match &mut room {
+                Some(upload) => upload.attend(body.frame()).await.ok_or_else(slow)?,
+                None => body.frame().await,
+            } {
                 let frame = frame.map_err(|error| bad(format!("the body could not be read: {error}")))?;
                 let Some(data) = frame.data_ref() else { continue };
-                let length = announced.max(bytes.len() + data.len());
+                let length = bytes.len() + data.len();
                 if length > MAX_REQUEST_BYTES {
                     return Err(too_large());
                 }
-                if length > SMALL_REQUEST_BYTES && room.is_none() {
-                    room = Some(self.place.room_for_large(target).await);
+                if length > PART_BYTES && room.is_none() {
+                    room = Some(self.place.begin_upload(target).await);
+                }
+                if let Some(upload) = &mut room {
+                    upload.cover(length).await;
                 }
                 bytes.extend_from_slice(data);
             }
             Ok(())
-        };
-        let slow = || {
-            Error::refused(
-                Code::Unavailable,
-                format!("the body was not read within {} s", PATIENCE.as_secs()),
-            )
         };
         if let Err(error) = timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(slow())) {
             tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = body.frame().await {} }));

@@ -21,6 +21,7 @@ mod server;
 mod session;
 mod stream;
 mod throttle;
+mod uploads;
 
 pub use backend::{Backend, Batch, BoxFuture, Input, Role};
 pub use metrics::{Family, Metrics};

@@ -1,10 +1,12 @@
 //! Places for connections to the client port, and which is evicted when a new one needs a place.
 //!
-//! A connection is a stranger until it names a live URL. Strangers have a quarter of the places, and beyond those only
-//! displace each other, so no number of them shuts out a client or a health check.
+//! A connection is a stranger until it names a live URL. Anyone may have a free place. With none free, strangers give one
+//! up if they have a quarter, and clients otherwise. Among those, the address that holds most does.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
+    net::{IpAddr, Ipv6Addr},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -12,10 +14,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use vatkeep_wire::Token;
 
-use crate::session::Context;
+use crate::{
+    session::Context,
+    uploads::{Room, Upload},
+};
 
 const STRANGERS_SHARE: usize = 4;
 
@@ -24,17 +29,25 @@ pub(crate) struct Places {
     table: Mutex<Table>,
     /// Counts uses, to order them.
     clock: AtomicU64,
-    large_requests: Arc<Semaphore>,
+    large_requests: Arc<Room>,
     /// A stranger's large request may be the repeat of a call whose URL's lease has ended, so it is still read.
-    strangers_large_request: Arc<Semaphore>,
+    strangers_large_requests: Arc<Room>,
     pub evictions: AtomicU64,
 }
 
-/// Each is in order of arrival.
 #[derive(Default)]
 struct Table {
-    strangers: BTreeMap<u64, Arc<Seat>>,
-    clients: BTreeMap<u64, Arc<Seat>>,
+    strangers: Group,
+    clients: Group,
+}
+
+/// Each address's are in order of arrival.
+type Seats = BTreeMap<u64, Arc<Seat>>;
+
+#[derive(Default)]
+struct Group {
+    by_source: BTreeMap<IpAddr, Seats>,
+    count: usize,
 }
 
 struct Seat {
@@ -48,6 +61,7 @@ struct Seat {
 /// One connection's place, given back on drop.
 pub(crate) struct Place {
     pub context: Context,
+    source: IpAddr,
     number: u64,
     seat: Arc<Seat>,
 }
@@ -58,35 +72,64 @@ impl Places {
             limit,
             table: Mutex::default(),
             clock: AtomicU64::new(0),
-            large_requests: Semaphore::new(large_requests).into(),
-            strangers_large_request: Semaphore::new(1).into(),
+            large_requests: Room::new(large_requests),
+            strangers_large_requests: Room::new(1),
             evictions: AtomicU64::new(0),
         }
     }
 
     pub fn taken(&self) -> usize {
         let table = self.table.lock();
-        table.strangers.len() + table.clients.len()
+        table.strangers.count + table.clients.count
+    }
+}
+
+impl Group {
+    fn insert(&mut self, source: IpAddr, number: u64, seat: Arc<Seat>) {
+        self.by_source.entry(source).or_default().insert(number, seat);
+        self.count += 1;
+    }
+
+    fn remove(&mut self, source: IpAddr, number: u64) -> Option<Arc<Seat>> {
+        let seats = self.by_source.get_mut(&source)?;
+        let seat = seats.remove(&number)?;
+        if seats.is_empty() {
+            self.by_source.remove(&source);
+        }
+        self.count -= 1;
+        Some(seat)
+    }
+
+    /// `weakest` gives an address's least claim to a place, and the number of the connection that has it.
+    fn evict<C: Ord>(&mut self, weakest: impl Fn(&Seats) -> Option<(C, u64)>) -> Option<Arc<Seat>> {
+        let claims =
+            self.by_source.iter().map(|(source, seats)| (Reverse(seats.len()), weakest(seats), *source));
+        let (_, claim, source) = claims.min()?;
+        self.remove(source, claim?.1)
     }
 }
 
 impl Table {
-    /// Among clients, an idle one goes before one that waits for an answer.
+    /// The oldest stranger goes first. Among clients, an idle one goes before one that waits for an answer.
     fn make_room(&mut self, limit: usize) -> Option<Arc<Seat>> {
-        if self.strangers.len() >= limit.div_ceil(STRANGERS_SHARE) {
-            return self.strangers.pop_first().map(|(_, seat)| seat);
-        }
-        if self.strangers.len() + self.clients.len() < limit {
+        if self.strangers.count + self.clients.count < limit {
             return None;
         }
+        if self.strangers.count >= limit.div_ceil(STRANGERS_SHARE) {
+            return self.strangers.evict(|seats| Some(((), *seats.first_key_value()?.0)));
+        }
         let claim = |seat: &Seat| (seat.is_waiting.load(Relaxed), seat.used_at.load(Relaxed));
-        let (&number, _) = self.clients.iter().min_by_key(|(_, seat)| claim(seat))?;
-        self.clients.remove(&number)
+        self.clients.evict(|seats| seats.iter().map(|(number, seat)| (claim(seat), *number)).min())
     }
 }
 
 impl Place {
-    pub fn take(context: Context) -> Self {
+    pub fn take(context: Context, address: IpAddr) -> Self {
+        let source = match address.to_canonical() {
+            // One machine may have every address in its network.
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
         let places = &context.shared.places;
         let number = places.clock.fetch_add(1, Relaxed);
         let seat = Arc::new(Seat {
@@ -100,9 +143,9 @@ impl Place {
             evicted.tenancy.close();
             places.evictions.fetch_add(1, Relaxed);
         }
-        table.strangers.insert(number, seat.clone());
+        table.strangers.insert(source, number, seat.clone());
         drop(table);
-        Self { context, number, seat }
+        Self { context, source, number, seat }
     }
 
     /// Serves the connection until it ends or is evicted.
@@ -123,8 +166,8 @@ impl Place {
         if self.is_stranger() && !tokens.is_empty() && self.context.backend.knows_any(tokens.to_vec()).await {
             self.seat.is_client.store(true, Relaxed);
             let mut table = self.context.shared.places.table.lock();
-            if let Some(seat) = table.strangers.remove(&self.number) {
-                table.clients.insert(self.number, seat);
+            if let Some(seat) = table.strangers.remove(self.source, self.number) {
+                table.clients.insert(self.source, self.number, seat);
             }
         }
     }
@@ -134,19 +177,19 @@ impl Place {
         self.seat.used_at.store(self.context.shared.places.clock.fetch_add(1, Relaxed), Relaxed);
     }
 
-    /// Waits for leave to read a large request, to `target` if that is known yet.
-    pub async fn room_for_large(&self, target: Option<Token>) -> OwnedSemaphorePermit {
+    /// The request that is being read has turned out large. It is to `target`, if that is known yet.
+    pub async fn begin_upload(&self, target: Option<Token>) -> Upload {
         self.show(target.as_slice()).await;
         let places = &self.context.shared.places;
-        let room = if self.is_stranger() { &places.strangers_large_request } else { &places.large_requests };
-        room.clone().acquire_owned().await.expect("it is never closed")
+        let room = if self.is_stranger() { &places.strangers_large_requests } else { &places.large_requests };
+        room.begin(self.source)
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         let mut table = self.context.shared.places.table.lock();
-        table.strangers.remove(&self.number);
-        table.clients.remove(&self.number);
+        table.strangers.remove(self.source, self.number);
+        table.clients.remove(self.source, self.number);
     }
 }

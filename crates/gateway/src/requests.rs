@@ -5,9 +5,6 @@ use vatkeep_api::{Code, Error, MAX_REQUEST_BYTES, transcode};
 use vatkeep_kernel::{MAX_IDEMPOTENCY_KEY_BYTES, Request};
 use vatkeep_wire::Token;
 
-/// A request past this size must hold one of [`crate::Limits::large_requests`] while it is read.
-pub(crate) const SMALL_REQUEST_BYTES: usize = 64 << 10;
-
 pub(crate) fn bad(message: impl Into<String>) -> Error {
     Error::refused(Code::BadRequest, message)
 }

@@ -2,7 +2,13 @@
 //!
 //! URLs are secrets, so without TLS the client port is on loopback or is not opened.
 
-use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io, mem,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -29,6 +35,9 @@ use crate::{
 /// The most bytes in a request's head, and in one read of its body.
 const HTTP_BUFFER_BYTES: usize = 32 << 10;
 const ACCEPTS_AT_ONCE: u64 = 16;
+/// The pause after that many, if any was at another's expense. However fast the evicted dial again, a newcomer then
+/// has half a second among 4,096 to name a URL, and has waited about as long to be accepted.
+const EVICTION_GAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -41,7 +50,7 @@ pub struct Limits {
     pub untaken_bytes: usize,
     /// Results that their clients have not yet read.
     pub reply_bytes: usize,
-    /// How many requests over 64 KiB are read at once. The rest wait their turn.
+    /// How many requests over 64 KiB are read at once, besides those that fit in a pool of as much room again.
     pub large_requests: usize,
 }
 
@@ -136,12 +145,12 @@ impl Gateway {
         let listener = TcpListener::from_std(self.listener).expect("the runtime has I/O enabled");
         let admin = self.admin.listen();
         let mut connections = JoinSet::new();
-        let mut turns = 0;
+        let (mut turns, mut evictions) = (0, 0);
         loop {
             let accepted = tokio::select! {
-                accepted = listener.accept() => accepted.map(|(socket, _)| {
+                accepted = listener.accept() => accepted.map(|(socket, from)| {
                     let http = Http {
-                        place: Place::take(context.clone()),
+                        place: Place::take(context.clone(), from.ip()),
                         scheme: if self.tls.is_some() { "https" } else { "http" },
                         public_address: self.public_address.clone(),
                         own_host: socket.local_addr().unwrap_or(self.address).to_string(),
@@ -149,7 +158,7 @@ impl Gateway {
                     connections.spawn(serve_client(http.into(), socket, self.tls.clone()));
                 }),
                 accepted = admin.accept(&context) => accepted.map(|task| drop(connections.spawn(task))),
-                Some(_) = connections.join_next() => Ok(()),
+                Some(_) = connections.join_next() => continue,
             };
             if let Err(error) = accepted {
                 // Most likely the process is out of file descriptors, and trying again at once would spin.
@@ -159,7 +168,8 @@ impl Gateway {
             // Connections that have been evicted close, and new ones are read, before many more are accepted.
             turns += 1;
             if turns % ACCEPTS_AT_ONCE == 0 {
-                tokio::task::yield_now().await;
+                let before = mem::replace(&mut evictions, context.shared.places.evictions.load(Relaxed));
+                if evictions > before { sleep(EVICTION_GAP).await } else { tokio::task::yield_now().await }
             }
         }
     }
@@ -204,10 +214,7 @@ async fn serve_client(http: Arc<Http>, socket: TcpStream, tls: Option<TlsAccepto
 }
 
 async fn serve_http(http: Arc<Http>, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-    let service = service_fn(move |request| {
-        let response = http.clone().respond(request);
-        async move { Ok::<_, Infallible>(response.await) }
-    });
+    let service = service_fn(move |request| http.clone().start(request));
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(HTTP_BUFFER_BYTES);
     // A failure here is the client's: it has gone, or hyper has already told it what was wrong.

@@ -9,8 +9,8 @@ use std::io;
 use serde::Deserialize;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::{OwnedSemaphorePermit, watch},
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use vatkeep_api::{
     Error, MAX_REQUEST_BYTES, Ref,
@@ -21,12 +21,13 @@ use vatkeep_wire::Token;
 
 use crate::{
     answer::{Asked, Outcome},
-    patience::{LINGER, PATIENCE},
+    patience::LINGER,
     places::Place,
     port::Charge,
-    requests::{self, SMALL_REQUEST_BYTES, bad, too_large},
+    requests::{self, bad, too_large},
     session::Session,
     throttle::{Account, EVICTION_WEIGHT},
+    uploads::{PART_BYTES, Upload},
 };
 
 const READ_BYTES: usize = 32 << 10;
@@ -64,7 +65,7 @@ pub(crate) async fn serve(
                 stream.answer_ready();
             }
             () = async { sleep(LINGER).await }, if !has_room => {
-                if context.shared.has_too_many_unread() {
+                if context.shared.has_too_many_unread() || input.long.as_ref().is_some_and(Upload::is_wanted) {
                     return;
                 }
             }
@@ -88,7 +89,8 @@ pub(crate) async fn serve(
     };
     stream.answer_ready();
     if let Some(error) = last_word {
-        stream.answer(None, Outcome::of(Err(error), Asked::Change));
+        // The line may have repeated a call that ran.
+        stream.answer(None, Outcome::of(Err(error), Asked::KeyedCall));
     }
     let Stream { session, output, .. } = stream;
     drop((session, input));
@@ -103,8 +105,8 @@ pub(crate) async fn serve(
 #[derive(Default)]
 struct Input {
     bytes: Vec<u8>,
-    /// While a long line is being read: its place, and when it must end.
-    long: Option<(OwnedSemaphorePermit, Instant)>,
+    /// While a long line is being read.
+    long: Option<Upload>,
     filled_read: bool,
 }
 
@@ -121,15 +123,20 @@ impl Input {
         }
         let shared = &place.context.shared;
         shared.untaken_bytes.has_room(shared.limits.untaken_bytes).await;
-        if self.bytes.len() > SMALL_REQUEST_BYTES && self.long.is_none() {
-            self.long = Some((place.room_for_large(self.first_ref()).await, Instant::now() + PATIENCE));
+        if self.bytes.len() > PART_BYTES && self.long.is_none() {
+            self.long = Some(place.begin_upload(self.first_ref()).await);
+        }
+        if let Some(upload) = &mut self.long {
+            upload.cover(self.bytes.len()).await;
         }
         let was_paused = not_before.is_some_and(|at| at.elapsed() < LINGER);
         let most_bytes = if place.is_stranger() || was_paused { STRANGERS_READ_BYTES } else { READ_BYTES };
         self.bytes.reserve(most_bytes);
         let mut socket = socket.take(most_bytes as u64);
-        match self.long {
-            Some((_, deadline)) => timeout_at(deadline, socket.read_buf(&mut self.bytes)).await?,
+        match &mut self.long {
+            Some(upload) => {
+                upload.attend(socket.read_buf(&mut self.bytes)).await.ok_or(io::ErrorKind::TimedOut)?
+            }
             None => socket.read_buf(&mut self.bytes).await,
         }
     }

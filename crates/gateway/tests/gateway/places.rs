@@ -48,7 +48,7 @@ async fn strangers_displace_only_each_other() {
         assert_eq!(stage.http("GET /health/live", "", b"").await.unwrap().status, 200);
         used_connection(&mut stage).await;
         assert!(!idle_client.is_closed());
-        for mut socket in strangers.drain(..58) {
+        for mut socket in strangers.drain(..54) {
             assert!(matches!(socket.read(&mut [0]).await, Ok(0) | Err(_)));
         }
     };
@@ -99,4 +99,94 @@ async fn a_stranger_has_few_requests_open_at_once() {
         open += 1;
     }
     assert!(open < 200, "{open}");
+}
+
+async fn is_served(socket: &mut TcpStream) -> bool {
+    let mut answer = [0; 12];
+    socket.write_all(b"GET /health/live HTTP/1.1\r\n\r\n").await.is_ok()
+        && socket.read_exact(&mut answer).await.is_ok()
+        && answer.ends_with(b"200")
+}
+
+#[tokio::test]
+async fn no_one_is_evicted_while_a_place_is_free() {
+    let stage = Stage::with(|config| config.limits.connections = 16);
+    let mut strangers = Vec::new();
+    for _ in 0..16 {
+        strangers.push(stranger(&stage, "").await);
+    }
+    for socket in strangers.iter_mut().rev() {
+        assert!(is_served(socket).await);
+    }
+}
+
+async fn from_elsewhere(stage: &Stage) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    socket.connect(stage.address).await.unwrap()
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_address_that_holds_most_gives_up_a_place() {
+    let stage = Stage::with(|config| config.limits.connections = 8);
+    let mut slow = from_elsewhere(&stage).await;
+    let mut flood = Vec::new();
+    for _ in 0..40 {
+        flood.push(stranger(&stage, "").await);
+    }
+    assert!(is_served(flood.last_mut().unwrap()).await);
+    assert!(is_served(&mut slow).await);
+}
+
+fn post(length: usize, body: &str) -> String {
+    format!("POST {}/m HTTP/1.1\r\nContent-Length: {length}\r\n\r\n{body}", TARGET.url(""))
+}
+
+#[tokio::test]
+async fn stalled_uploads_do_not_hold_up_another() {
+    // The small ones leave room. The large ones take it all, and are ended.
+    for (count, bytes) in [(8, 70_000), (3, 4_000_000)] {
+        let mut stage = Stage::with(|config| config.limits.large_requests = 1);
+        let mut stalled = tokio::task::JoinSet::new();
+        for _ in 0..count {
+            let mut socket = stranger(&stage, "").await;
+            stalled.spawn(async move {
+                drop(socket.write_all(post(4_100_000, &"x".repeat(bytes)).as_bytes()).await);
+                std::future::pending::<()>().await
+            });
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+
+        let response = stage.http("POST URL/m", "", format!("[\"{}\"]", "x".repeat(1 << 20)).as_bytes());
+        timeout(Duration::from_secs(20), stage.echo()).await.expect("it was held up");
+        assert_eq!(response.await.unwrap().status, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_does_not_hold_up_a_long_line_whose_ref_comes_last() {
+    let mut stage = Stage::new();
+    let start = format!("{{\"args\":[\"{}", "x".repeat(200_000));
+    let mut stalled = stranger(&stage, UPGRADE).await;
+    stalled.write_all(start.as_bytes()).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(50)).await;
+
+    let mut socket = stranger(&stage, UPGRADE).await;
+    let line = format!("{start}\"],\"id\":1,\"method\":\"m\",\"op\":\"call\",\"ref\":\"{}\"}}\n", TARGET.0);
+    let call = async { tokio::join!(socket.write_all(line.as_bytes()), stage.echo()) };
+    timeout(Duration::from_secs(20), call).await.expect("it was held up").0.unwrap();
+}
+
+#[tokio::test]
+async fn a_call_that_came_whole_runs_though_its_client_hangs_up() {
+    let mut stage = Stage::new();
+    drop(stranger(&stage, &post(100, "[\"cut short\"]")).await);
+    for body in [String::new(), format!("[\"{}\"]", "x".repeat(200_000))].iter().cycle().take(20) {
+        drop(stranger(&stage, &post(body.len(), body)).await);
+        let (id, call) = timeout(Duration::from_secs(20), stage.request()).await.expect("it was dropped");
+        let vatkeep_kernel::Request::Call { args, .. } = call else { panic!("expected a call") };
+        assert_eq!(args.body.len(), if body.is_empty() { 1 } else { 200_006 });
+        assert!(matches!(stage.input().await, vatkeep_gateway::Input::Cancel(gone) if gone == id));
+    }
 }

@@ -79,6 +79,16 @@ async fn a_bad_line_with_an_id_fails_alone_and_one_without_ends_the_stream() {
 }
 
 #[tokio::test]
+async fn the_repeat_of_an_open_line_is_in_doubt() {
+    let stage = Stage::new();
+    let mut raw = Raw::open(&stage).await;
+    raw.send(&"{\"id\":1,\"op\":\"call\",\"ref\":\"TOKEN\",\"method\":\"m\",\"key\":\"k\"}\n".repeat(2))
+        .await;
+    let answer: Value = serde_json::from_str(&raw.line().await).unwrap();
+    assert_eq!(answer["error"]["effect"], "in_doubt");
+}
+
+#[tokio::test]
 async fn a_line_that_never_ends_is_cut_off_at_the_limit() {
     let mut raw = Raw::open(&Stage::new()).await;
     raw.send(&" ".repeat(2 * MAX_REQUEST_BYTES)).await;
