@@ -15,6 +15,8 @@ use crate::compiler::native_code;
 
 const MAX_MEMORY_MIB: u64 = 1024;
 const MAX_CPU_S: u64 = 120;
+/// This is the running program even if its file has been replaced.
+const PROGRAM: &str = "/proc/self/exe";
 const NAME: &str = "vatkeep-compiler";
 /// The child's status after it has said what is wrong with the module.
 const REFUSED: i32 = 65;
@@ -35,6 +37,12 @@ pub(crate) fn is_in_use() -> bool {
     IS_IN_USE.load(Relaxed)
 }
 
+/// Fails if no child could ever be started.
+pub(crate) fn check() -> Result<(), String> {
+    let failed = |error| format!("a kernel needs /proc, to start its compiler as {PROGRAM}: {error}");
+    std::fs::read_link(PROGRAM).map(drop).map_err(failed)
+}
+
 fn serve() -> Result<Vec<u8>, String> {
     let failed = |error: io::Error| format!("the compiler could not start: {error}");
     for (resource, most) in
@@ -50,8 +58,7 @@ fn serve() -> Result<Vec<u8>, String> {
 
 pub(crate) fn compile(module: &[u8]) -> Result<Vec<u8>, String> {
     let failed = |error: io::Error| format!("cannot run the compiler: {error}");
-    // This is the running program even if its file has been replaced.
-    let mut command = Command::new("/proc/self/exe");
+    let mut command = Command::new(PROGRAM);
     command.arg0(NAME).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     let mut child = command.spawn().map_err(failed)?;
     // It writes nothing until it has read all. If it has ended, its status says why.

@@ -60,6 +60,9 @@ impl Compiler {
     /// Kernels that run as one user should share `cache_dir`. It is made if it is missing, and may be emptied at
     /// any time.
     pub fn new(cache_dir: Option<PathBuf>) -> Result<Self, String> {
+        if child::is_in_use() {
+            child::check()?;
+        }
         let linker = Engine::new(&config())
             .and_then(|engine| imports::linker(&engine))
             .map_err(|error| format!("cannot start wasmtime: {error:#}"))?;

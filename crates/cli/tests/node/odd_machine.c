@@ -1,10 +1,11 @@
 // Preloaded into a kernel. Its wall clock is off by the seconds that the link at $CLOCK_SKEW names, and a look-up of
 // slow.test takes 1.2 s and gives the loopback address. While the file at $DISK_FULL exists, its store can write nothing.
 // While the one at $DISK_HUNG does, its syncs wait, and while the one at $DISK_DEAD does, they fail. While the one at
-// $DISK_SANDBOXED does, they take no time, and there is no `sync_file_range`.
+// $DISK_SANDBOXED does, they take no time, and there is no `sync_file_range`. With $NO_PROC set, /proc has no links.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <netdb.h>
 #include <stdlib.h>
 #include <string.h>
@@ -52,6 +53,14 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
         return -1;
     }
     return syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+
+ssize_t readlink(const char *path, char *target, size_t room) {
+    if (getenv("NO_PROC") && strncmp(path, "/proc/", 6) == 0) {
+        errno = ENOENT;
+        return -1;
+    }
+    return syscall(SYS_readlinkat, AT_FDCWD, path, target, room);
 }
 
 typedef int LookUp(const char *, const char *, const struct addrinfo *, struct addrinfo **);

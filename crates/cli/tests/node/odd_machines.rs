@@ -230,3 +230,18 @@ async fn copies_and_peers_find_each_other_through_a_slow_name_server() {
     whole(&bank, 1).await;
     bank.pay().await;
 }
+
+#[tokio::test]
+async fn a_kernel_that_could_never_compile_does_not_start() {
+    let network = Network::create(options(1)).unwrap();
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_vatkeep"));
+    command
+        .arg("run")
+        .arg(network.dir(0))
+        .env("LD_PRELOAD", &*LIBRARY)
+        .env("NO_PROC", "1")
+        .kill_on_drop(true);
+    let output =
+        tokio::time::timeout(Duration::from_secs(60), command.output()).await.expect("it started").unwrap();
+    assert!(!output.status.success() && String::from_utf8(output.stderr).unwrap().contains("needs /proc"));
+}
