@@ -1,5 +1,5 @@
 //! Counts fuel: one for each instruction that does something, one for each byte of a bulk write, and one for each
-//! value of a large frame, which a call must set or pass.
+//! value of a large frame, which a call must set or pass, and a branch may have to move.
 //!
 //! Most instructions cost nothing to count. At each point in a function, the work done since the last payment is the
 //! same by every path, so it is known here and the code need not add it up. That is the *debt*. The first branch to
@@ -18,6 +18,8 @@ const MAX_DEBT: i64 = 4096;
 const MAX_DEBT_AT_CALL: i64 = 256;
 /// The parameters, locals and results that a function has for nothing.
 const FREE_FRAME_VALUES: u32 = 64;
+/// The values that a branch may move for nothing. It is more than a compiler's functions have.
+const FREE_BRANCH_VALUES: u32 = 256;
 const MAX_UNCHECKED_BULK_BYTES: u32 = 512;
 
 struct Label {
@@ -35,14 +37,23 @@ pub struct Meter<'a> {
     /// The global that holds what is left.
     fuel: u32,
     debt: i64,
+    branch_cost: i64,
     labels: Vec<Label>,
 }
 
 impl<'a> Meter<'a> {
-    pub(super) fn new(outline: &'a Outline, scratch: Scratch, fuel: u32, frame_values: u32) -> Self {
+    /// `block_values` is the most that any block can take or give.
+    pub(super) fn new(
+        outline: &'a Outline,
+        scratch: Scratch,
+        fuel: u32,
+        frame_values: u32,
+        block_values: u32,
+    ) -> Self {
         let function = Label { debt: Some(0), is_loop: false, pays_if_taken: false };
         let debt = frame_values.saturating_sub(FREE_FRAME_VALUES).into();
-        Self { outline, scratch, fuel, debt, labels: vec![function] }
+        let branch_cost = (frame_values + block_values).saturating_sub(FREE_BRANCH_VALUES).into();
+        Self { outline, scratch, fuel, debt, branch_cost, labels: vec![function] }
     }
 
     /// Writes what goes before the instruction. Returns true if that takes its place.
@@ -53,6 +64,12 @@ impl<'a> Meter<'a> {
             Nop | Drop | Block { .. } | Loop { .. } | Else | End | Return | Unreachable
         );
         self.debt += i64::from(!is_free);
+        if matches!(
+            step.operator,
+            Br { .. } | BrIf { .. } | BrTable { .. } | If { .. } | Loop { .. } | Else | End
+        ) {
+            self.debt += self.branch_cost;
+        }
         match step.effect {
             Effect::Bulk(Some(length @ ..=MAX_UNCHECKED_BULK_BYTES)) => self.debt += i64::from(length),
             Effect::Bulk(_) => {

@@ -54,7 +54,11 @@ const CARDS: u32 = 1;
 
 pub fn instrument(module: &[u8], types: TypesRef<'_>) -> Result<Vec<u8>, String> {
     let mut output = Module::new();
-    let mut rewriter = Rewriter { types, next_function: 0, crank: Function::new([]) };
+    let signatures = (0..types.core_type_count_in_module())
+        .map(|index| types[types.core_type_at_in_module(index)].unwrap_func());
+    let widest_type =
+        signatures.map(|it| it.params().len().max(it.results().len()) as u32).max().unwrap_or(0);
+    let mut rewriter = Rewriter { types, widest_type, next_function: 0, crank: Function::new([]) };
     match rewriter.parse_core_module(&mut output, Parser::new(0), module) {
         Ok(()) => Ok(output.finish()),
         Err(Error::UserError(what)) => Err(format!("the module has {what}, which a vat may not")),
@@ -64,6 +68,8 @@ pub fn instrument(module: &[u8], types: TypesRef<'_>) -> Result<Vec<u8>, String>
 
 struct Rewriter<'a> {
     types: TypesRef<'a>,
+    /// The most parameters or results that a function or block has.
+    widest_type: u32,
     next_function: u32,
     /// The new entry point, as far as it is known.
     crank: Function,
@@ -239,7 +245,8 @@ impl Rewriter<'_> {
 
         let outline = Outline::of(body)?;
         let mut barrier = Barrier::new(&outline, scratch);
-        let mut meter = Meter::new(&outline, scratch, self.types.global_count(), scratch.0 + results);
+        let mut meter =
+            Meter::new(&outline, scratch, self.types.global_count(), scratch.0 + results, self.widest_type);
         let mut function = Function::new(locals);
         let mut constant = None;
         for (place, operator) in body.get_operators_reader()?.into_iter().enumerate() {

@@ -118,3 +118,17 @@ fn a_call_pays_for_a_large_frame() {
     assert!(fuel(&locals, "(call $f)") > fuel(&locals, "") + 900);
     assert!(fuel(&passing, &format!("{arguments} (call $f)")) > fuel(&passing, "") + 1900);
 }
+
+#[test]
+fn a_branch_pays_for_the_values_that_it_may_move() {
+    let (many, values) = (" i64".repeat(1000), "(i64.const 0)".repeat(1000));
+    let fuel = |function: String| {
+        Vat::new(&function, "(call $f) (call $finish (i32.const 0) (i32.const 0))").run(0).1
+    };
+    let in_locals = |branch: &str| fuel(format!("(func $f (local{many}) {branch})"));
+    let on_the_stack =
+        |branch: &str| fuel(format!("(func $f (block (result{many}) {values} {branch}) return)"));
+    let branch = "(br_if 0 (i32.const 0))";
+    assert!(in_locals(branch) > in_locals("") + 700);
+    assert!(on_the_stack(branch) > on_the_stack("") + 700);
+}
