@@ -91,7 +91,7 @@ pub trait Host {
         false
     }
 
-    /// Nor this: the crank gets so much more fuel for each byte of the largest value that it is lent.
+    /// Nor this: the crank gets so much more fuel for each byte that it reads, writes or sends, up to a bound.
     fn fuel_per_lent_byte(&self) -> u64 {
         0
     }

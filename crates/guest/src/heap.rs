@@ -1,11 +1,13 @@
 //! An allocator for a heap that lasts one crank.
 //!
 //! Blocks are powers of two, cut from the top of the heap and never merged. A freed block goes on the list for its
-//! size, so a loop that allocates and frees stays in place, which also leaves the sandbox little to reset.
+//! size, so a loop that allocates and frees stays in place, which also leaves the sandbox little to reset. A crank has
+//! no room for a power of two above 64 MiB, so a larger block is cut to its size.
 
 use std::alloc::Layout;
 
 const SMALLEST_BLOCK: usize = 16;
+const LARGEST_ROUNDED_BLOCK: usize = 64 << 20;
 
 /// Addresses are exposed pointers, and 0 is none.
 struct Heap {
@@ -18,6 +20,11 @@ struct Heap {
 #[inline]
 fn class(size: usize) -> usize {
     (usize::BITS - (size.max(SMALLEST_BLOCK) - 1).leading_zeros()) as usize % usize::BITS as usize
+}
+
+#[inline]
+fn block_bytes(size: usize) -> usize {
+    if size > LARGEST_ROUNDED_BLOCK { size.next_multiple_of(SMALLEST_BLOCK) } else { 1 << class(size) }
 }
 
 impl Heap {
@@ -34,7 +41,7 @@ impl Heap {
             return block;
         }
         let padding = self.top.wrapping_neg() & (layout.align().max(SMALLEST_BLOCK) - 1);
-        let needed = padding.saturating_add(1 << class);
+        let needed = padding.saturating_add(block_bytes(layout.size()));
         if needed > self.end.wrapping_sub(self.top) {
             return 0;
         }
@@ -47,7 +54,11 @@ impl Heap {
     /// `block` came from `take` with a size of this class, and is no longer in use.
     #[inline]
     unsafe fn give(&mut self, block: usize, size: usize) {
-        let head = &mut self.free[class(size)];
+        if size > LARGEST_ROUNDED_BLOCK && block.wrapping_add(block_bytes(size)) == self.top {
+            self.top = block;
+            return;
+        }
+        let head = &mut self.free[class(size.min(LARGEST_ROUNDED_BLOCK))];
         // SAFETY: every block is large and aligned enough for a link.
         unsafe { *(block as *mut usize) = *head };
         *head = block;
@@ -56,7 +67,7 @@ impl Heap {
     /// Whether the block can take its new size where it is.
     #[inline]
     fn resize(&mut self, block: usize, old_size: usize, new_size: usize) -> bool {
-        let (old, new) = (1 << class(old_size), 1 << class(new_size));
+        let (old, new) = (block_bytes(old_size), block_bytes(new_size));
         if block.wrapping_add(old) == self.top && new <= self.end.wrapping_sub(block) {
             self.top = block.wrapping_add(new);
             return true;
@@ -74,7 +85,7 @@ mod wasm {
     use std::arch::wasm32::{memory_grow, memory_size};
     use std::cell::UnsafeCell;
 
-    use super::{Heap, class};
+    use super::{Heap, block_bytes};
 
     const PAGE_BYTES: usize = 1 << 16;
     const LEAST_GROWTH_PAGES: usize = 16;
@@ -119,7 +130,7 @@ mod wasm {
     #[cold]
     fn extend(heap: &mut Heap, layout: Layout) -> usize {
         if !find(heap) {
-            let pages = (1 << class(layout.size())) / PAGE_BYTES + layout.align() / PAGE_BYTES + 1;
+            let pages = block_bytes(layout.size()) / PAGE_BYTES + layout.align() / PAGE_BYTES + 1;
             if memory_grow(0, pages.max(LEAST_GROWTH_PAGES)) == usize::MAX {
                 return 0;
             }

@@ -117,7 +117,7 @@ pub struct Limits {
     pub client_queue_entries: u64,
     /// Clients' requests that wait for an outcome. Past it, the one that has waited longest is evicted.
     pub open_requests: usize,
-    /// Fuel for one crank, before `fuel_per_byte` for each byte delivered, and of the largest value that it reads.
+    /// Fuel for one crank, before `fuel_per_byte` for each byte that it is delivered, reads, writes or sends.
     pub crank_fuel: u64,
     pub fuel_per_byte: u64,
     /// What one crank may read, write and send.

@@ -13,11 +13,13 @@ use vatkeep_guest::layout::{CODES, Given, LEVELS, NONE, UNTILS, failure, place, 
 use wasmtime::{Caller, Engine, Linker, Result};
 
 use crate::check::IMPORT_MODULE;
-use crate::instance::{Crank, Spare, State, Stop, parts, pay_for_reading};
+use crate::instance::{Crank, Spare, State, Stop, earn, parts};
 use crate::memory::mark;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
 const CALL_FUEL: u64 = 100;
+/// What a call counts for among the bytes that earn fuel, since an `async` method checks even a step that moves none.
+const CALL_BYTES: u64 = 2;
 
 /// Checked reads of the vat's memory, which count what they read.
 struct Args<'a> {
@@ -169,8 +171,10 @@ fn serve<T>(
     let (memory, _, state) = parts(vat);
     let (mut args, (crank, _)) = (Args { memory, bytes_read: 0 }, state.crank());
     let result = body(&mut args, crank).map_err(trap)?;
-    charge(&mut crank.host_fuel, args.bytes_read)?;
-    Ok(result)
+    let bytes = args.bytes_read;
+    charge(&mut crank.host_fuel, bytes)?;
+    crank.crossed_bytes += CALL_BYTES + bytes;
+    earn(vat, bytes).map(|()| result)
 }
 
 #[inline(always)]
@@ -210,6 +214,13 @@ fn ask<'a, G: Given>(
         None => {}
     }
     Ok(reply_bytes as u32)
+}
+
+/// Passes on the size of a reply.
+#[inline(always)]
+fn pay_for_reading(vat: &mut Vat<'_>, reply_bytes: u32) -> Result<u32> {
+    vat.data_mut().crank().0.crossed_bytes += CALL_BYTES + u64::from(reply_bytes);
+    earn(vat, reply_bytes.into()).map(|()| reply_bytes)
 }
 
 #[cold]

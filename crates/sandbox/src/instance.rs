@@ -20,8 +20,10 @@ use crate::rewrite::{CARDS_EXPORT, CRANK_EXPORT, FUEL_EXPORT, MEMORY_EXPORT};
 
 /// Leaves the meter room for a refund, and for as much again to be earned.
 const MAX_FUEL: u64 = 1 << 61;
-/// A reply of up to this size earns no fuel.
-const SMALL_REPLY_BYTES: u32 = 1024;
+/// What crosses to and from the host earns fuel in lots of this size, of which the first earns none.
+const LOT_BYTES: u64 = 1024;
+/// The most that a crank earns by many small values, which bounds a loop over them.
+const MAX_FUEL_FOR_MANY: u64 = 1_000_000_000;
 const MAX_TABLE_ELEMENTS: usize = 1 << 16;
 /// A reply buffer larger than this is not kept for the next crank.
 const KEPT_REPLY_BYTES: usize = 256 << 10;
@@ -51,8 +53,9 @@ pub struct Crank<'a> {
     pub delivery: Option<&'a Delivery<'a>>,
     /// What is left for calls to the host. They are counted apart from the code's own fuel.
     pub host_fuel: u64,
-    /// The size of the largest reply so far, and the fuel that the crank has been given for it.
-    lent_bytes: u32,
+    /// What has crossed to and from the host, how much of that has earned fuel, and the fuel.
+    pub crossed_bytes: u64,
+    paid_bytes: u64,
     earned_fuel: u64,
     pub end: Option<End>,
     pub spare: &'a mut Spare,
@@ -112,23 +115,22 @@ fn locate(store: &mut StoreContextMut<'_, State>) -> Places {
     *store.data_mut().places.insert(places)
 }
 
-/// Gives the crank fuel to read a reply, if that is its largest yet. Passes on the reply's size.
+/// Gives the crank fuel to read and check what has crossed, of which the latest call moved `bytes`.
 #[inline(always)]
-pub fn pay_for_reading(
-    store: &mut impl AsContextMut<Data = State>,
-    reply_bytes: u32,
-) -> wasmtime::Result<u32> {
+pub fn earn(store: &mut impl AsContextMut<Data = State>, bytes: u64) -> wasmtime::Result<()> {
     let mut store = store.as_context_mut();
     let (crank, _) = store.data_mut().crank();
-    if reply_bytes <= crank.lent_bytes {
-        return Ok(reply_bytes);
+    if crank.crossed_bytes <= crank.paid_bytes {
+        return Ok(());
     }
-    let earned = crank.host.fuel_per_lent_byte().saturating_mul(reply_bytes.into()).min(MAX_FUEL);
-    let more = earned - crank.earned_fuel;
-    (crank.lent_bytes, crank.earned_fuel, crank.host_fuel) = (reply_bytes, earned, crank.host_fuel + more);
+    crank.paid_bytes = crank.crossed_bytes.next_multiple_of(LOT_BYTES);
+    let fuel_for = |bytes| crank.host.fuel_per_lent_byte().saturating_mul(bytes);
+    let earned = fuel_for(crank.paid_bytes).min(MAX_FUEL_FOR_MANY).max(fuel_for(bytes).min(MAX_FUEL));
+    let more = earned.saturating_sub(crank.earned_fuel);
+    crank.earned_fuel += more;
     let fuel = store.data().fuel.expect("the instance is complete");
     let left = fuel.get(&mut store).unwrap_i64();
-    fuel.set(&mut store, (left + more as i64).into()).map(|()| reply_bytes)
+    fuel.set(&mut store, (left + more as i64).into())
 }
 
 impl State {
@@ -249,7 +251,8 @@ impl Instance {
             host,
             delivery,
             host_fuel: fuel,
-            lent_bytes: SMALL_REPLY_BYTES,
+            crossed_bytes: 0,
+            paid_bytes: LOT_BYTES,
             earned_fuel: 0,
             end: None,
             spare,
@@ -258,11 +261,11 @@ impl Instance {
         let result = self.entry.call(&mut self.store, (bytes as u32, fuel as i64));
         self.store.data_mut().crank = None;
 
-        let fuel = fuel + crank.earned_fuel;
+        let (host_fuel, fuel) = (fuel - crank.host_fuel, fuel + crank.earned_fuel);
         let left = result.as_ref().copied().unwrap_or_else(|_| self.fuel.get(&mut self.store).unwrap_i64());
         let code_fuel = fuel.saturating_sub_signed(left);
         let grown_bytes = parts(&mut self.store).0.len() - self.initial_bytes;
-        let used = code_fuel.saturating_add(fuel - crank.host_fuel);
+        let used = code_fuel.saturating_add(host_fuel);
         let charged = fuel.min(used.saturating_add((grown_bytes / GROWN_BYTES_PER_FUEL) as u64));
         match (result, crank.end) {
             _ if left < 0 => (End::OutOfFuel, fuel),

@@ -1,15 +1,19 @@
-//! With the default limits, a built module has fuel for a value of any size that it may store.
+//! With the default limits, a built module has fuel and memory for what it may store.
 
 use std::collections::BTreeMap;
 
 use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_sdk::{abi::MAX_BODY_BYTES, prelude::*};
-use vatkeep_testkit::World;
+use vatkeep_testkit::{Limits, World};
 use vatkeep_vats::PROBE;
 
 fn world() -> World {
+    world_with(Limits::default())
+}
+
+fn world_with(limits: Limits) -> World {
     let compiler = Compiler::new(None).unwrap();
-    World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())))
+    World::with_limits(limits).with_vm(move || Box::new(Sandbox::new(compiler.clone())))
 }
 
 #[test]
@@ -34,4 +38,37 @@ fn an_open_call_changes_a_large_object_after_an_upgrade() {
     let with_an_empty_section = [PROBE, &[0, 1, 0]].concat();
     world.upgrade(kernel, "probe", &with_an_empty_section[..], ()).unwrap();
     assert_eq!(added.wait(), Ok(5));
+}
+
+#[test]
+fn reading_writes_back_leaves_room_for_as_many_as_there_would_be_without() {
+    let world = world();
+    let [kernel] = world.kernels();
+    let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
+    let put = |times: u32| probe.call::<()>("put_texts_often", (vec!["ab"; 100], times)).wait();
+    put(4000).unwrap();
+    assert_eq!(put(u32::MAX).unwrap_err().code(), Some(Code::OutOfFuel));
+}
+
+#[test]
+fn a_loop_that_ends_at_the_limit_on_bytes_is_throttled_too() {
+    let world = world_with(Limits { crank_bytes: 1 << 16, ..Limits::default() });
+    let [kernel] = world.kernels();
+    let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
+    let began = world.now();
+    for _ in 0..100 {
+        let looped = probe.call::<()>("put_texts_often", (["x".repeat(1000)], u32::MAX)).wait();
+        assert_eq!(looped.unwrap_err().code(), Some(Code::Trapped));
+    }
+    assert!(world.now() > began);
+}
+
+#[test]
+fn one_allocation_may_take_most_of_the_memory() {
+    let world = world();
+    let [kernel] = world.kernels();
+    let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
+    let allocate = |mib: u32| probe.call::<u64>("add_with_memory", (mib << 20,)).wait();
+    assert_eq!([allocate(65), allocate(120)], [Ok(1), Ok(2)]);
+    assert_eq!(allocate(128).unwrap_err().code(), Some(Code::OutOfMemory));
 }

@@ -37,7 +37,7 @@ use crate::{
     suspend::{Joins, sent_method},
 };
 
-/// A vat that runs out of fuel is throttled for this many times what that cost, so a loop takes a small share of the time.
+/// A vat that passes a crank's limits is throttled for this many times what that cost, so a loop takes a small share of the time.
 const DELAY_FACTOR: u64 = 20;
 /// Old code merges what it writes with what it could not read, and an upgrade compares schemas. Each reads a value many times.
 const COMPARING_FACTOR: u64 = 4;
@@ -274,8 +274,9 @@ impl Kernel {
             return Err(obstacle);
         }
         self.counters.cranks += 1;
-        let delay_ns =
-            if matches!(end, End::OutOfFuel | End::OutOfMemory) { DELAY_FACTOR * cost_ns } else { 0 };
+        let ran_away =
+            matches!(end, End::OutOfFuel | End::OutOfMemory) || draft.bytes > self.limits.crank_bytes;
+        let delay_ns = if ran_away { DELAY_FACTOR * cost_ns } else { 0 };
         self.throttle(vat, delay_ns / 1000);
         self.vats[vat].note_crank(cost_ns + delay_ns);
 

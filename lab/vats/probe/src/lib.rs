@@ -133,6 +133,10 @@ impl Probe {
         self.texts.insert(&0, &texts);
     }
 
+    pub fn put_texts_often(&mut self, texts: Vec<String>, times: u32) {
+        (0..times).for_each(|_| self.texts.insert(&0, &texts));
+    }
+
     /// Adds a text to those of `put_texts`, and returns how many there are.
     pub fn add_text(&mut self, text: String) -> Option<usize> {
         self.texts.update(&0, |texts| {
