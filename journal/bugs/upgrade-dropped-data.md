@@ -5,9 +5,8 @@
   field that moved into another struct, or was renamed over two upgrades.
 - **Cause:** The check guessed at renames: it complained only of a name lost beside one gained, under one parent and in
   one upgrade.
-- **Fix:** Every lost object type, map or field is refused unless `Vat::DROPPED` lists it. One path of leads/06 has no
-  fix: code that renames `balances` to `last_year` and begins a new `balances` has the very types of code that adds
-  `last_year`, which must be accepted. Nothing is lost there: the entries stay under their name.
+- **Fix:** Every lost object type, map or field is refused unless `Vat::DROPPED` lists it. For a name that is used again, see
+  [map-name-reused](map-name-reused.md).
 - **Test:** `a_field_does_not_silently_become_an_empty_map` and `a_field_is_dropped_only_on_its_authors_word` in
   crates/testkit/tests/sdk/renames.rs.
 - **Cost:** An upgrade that removes something must say so.

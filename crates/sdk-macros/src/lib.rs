@@ -6,6 +6,7 @@ mod packed;
 mod shape;
 mod state;
 mod tails;
+mod untagged;
 
 use proc_macro::TokenStream;
 use syn::parse_macro_input;
@@ -33,7 +34,8 @@ pub fn record(options: TokenStream, item: TokenStream) -> TokenStream {
 /// Makes a struct the state of an object. Its `Map` fields are stored entry by entry, and the rest as one record.
 ///
 /// It takes `version`, `from` and `compact` like [`macro@record`]. Stored objects know their type by its name, and maps by
-/// their field's, so after a rename give the old one: `#[object(name = "Old")]`, `#[map(name = "old")]`.
+/// their field's, so after a rename give the old one: `#[object(name = "Old")]`, `#[map(name = "old")]`. A map that
+/// is added beside one of the same types needs its own name there, or it may be that one renamed.
 #[proc_macro_attribute]
 pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(state::object(options.into(), parse_macro_input!(item)))
@@ -73,7 +75,7 @@ pub fn tails(options: TokenStream, item: TokenStream) -> TokenStream {
 }
 
 #[doc(hidden)]
-#[proc_macro_derive(Describe, attributes(described, serde))]
+#[proc_macro_derive(Describe, attributes(described, for_tests, serde))]
 pub fn describe(item: TokenStream) -> TokenStream {
     expand(state::describe(&parse_macro_input!(item)))
 }

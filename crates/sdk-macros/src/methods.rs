@@ -45,13 +45,15 @@ fn replace_self(tokens: TokenStream, object: &Type) -> TokenStream {
 /// A hash table's order would differ on replay. The SDK traps when that changes a call's steps, but the compiler
 /// can say so much sooner.
 pub fn refuse_hashing(tokens: TokenStream) -> Result<()> {
-    tokens.into_iter().try_for_each(|tree| match tree {
-        TokenTree::Ident(word) if word == "HashMap" || word == "HashSet" => Err(Error::new(
-            word.span(),
-            "its order changes when a call is replayed; use `BTreeMap` or `BTreeSet`",
-        )),
-        TokenTree::Group(group) => refuse_hashing(group.stream()),
-        _ => Ok(()),
+    let advice = "its order changes when a call is replayed; use `BTreeMap` or `BTreeSet`";
+    find_word(tokens, &["HashMap", "HashSet"]).map_or(Ok(()), |word| Err(Error::new(word.span(), advice)))
+}
+
+pub fn find_word(tokens: TokenStream, words: &[&str]) -> Option<Ident> {
+    tokens.into_iter().find_map(|tree| match tree {
+        TokenTree::Ident(word) if words.iter().any(|wanted| word == wanted) => Some(word),
+        TokenTree::Group(group) => find_word(group.stream(), words),
+        _ => None,
     })
 }
 

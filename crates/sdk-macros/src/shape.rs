@@ -7,7 +7,7 @@ use serde_derive_internals::{
     ast::{Container, Data, Field, Style, Variant},
     attr::TagType,
 };
-use syn::{DeriveInput, ExprPath, GenericArgument, PathArguments, Result, Type};
+use syn::{Attribute, DeriveInput, ExprPath, GenericArgument, PathArguments, Result, Type};
 
 /// Each with its number of arguments. They are taken apart here, so that an opaque argument leaves the rest described.
 const CONTAINERS: &[(&str, usize)] = &[
@@ -163,4 +163,34 @@ pub fn of_item(item: &DeriveInput, compact: bool) -> Result<TokenStream> {
         Data::Struct(style, fields) => of_fields(*style, fields, &whole),
         Data::Enum(variants) => of_variants(variants, &whole),
     })
+}
+
+/// The paths of the fields and variants that are under `#[cfg(test)]`, in an item that still has them.
+pub fn for_tests(item: &DeriveInput) -> Vec<String> {
+    let errors = Ctxt::new();
+    let whole = Container::from_ast(&errors, item, Derive::Deserialize);
+    // Serde's own derivation reports them.
+    _ = errors.check();
+    let is_for_tests = |attributes: &[Attribute]| {
+        let mut lists = attributes.iter().filter_map(|attribute| attribute.meta.require_list().ok());
+        lists.any(|list| list.path.is_ident("cfg") && list.tokens.to_string() == "test")
+    };
+    let among = |fields: &[Field<'_>], within: &str| -> Vec<String> {
+        let fields = fields.iter().filter(|field| is_for_tests(&field.original.attrs));
+        fields.flat_map(|field| field.attrs.aliases()).map(|name| format!("{within}{name}")).collect()
+    };
+    let of_variant = |variant: &Variant<'_>, name: String| match is_for_tests(&variant.original.attrs) {
+        true => vec![name],
+        false => among(&variant.fields, &(name + ".")),
+    };
+    match whole.map(|whole| whole.data) {
+        Some(Data::Struct(_, fields)) => among(&fields, ""),
+        Some(Data::Enum(variants)) => variants
+            .iter()
+            .flat_map(|variant| {
+                variant.attrs.aliases().iter().flat_map(|name| of_variant(variant, name.to_string()))
+            })
+            .collect(),
+        None => Vec::new(),
+    }
 }

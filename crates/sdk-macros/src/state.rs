@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
 
-use crate::{packed, shape};
+use crate::{packed, shape, untagged};
 
 #[derive(Default)]
 struct Options {
@@ -58,24 +58,36 @@ fn derived(options: &Options, item: &DeriveInput) -> TokenStream {
         let expecting = format!("struct {}", item.ident);
         quote!(#[serde(rename = "$compact", expecting = #expecting)])
     });
-    let tokens = &options.tokens;
+    let (tokens, for_tests) = (&options.tokens, shape::for_tests(item));
+    let (own_codec, codec) = untagged::codec(item).unzip();
     quote! {
         #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize, ::vatkeep_sdk::__private::Describe)]
         #[serde(crate = "::vatkeep_sdk::serde")]
         #[described(#tokens)]
+        #[for_tests(#(#for_tests),*)]
         #compact
+        #own_codec
         #item
+        #codec
     }
 }
 
 pub fn describe(item: &DeriveInput) -> Result<TokenStream> {
-    let ours = item.attrs.iter().find(|attribute| attribute.path().is_ident("described"));
-    let options = Options::parse(ours.expect("`derived` wrote it").meta.require_list()?.tokens.clone())?;
-    described(&options, item, &shape::of_item(item, options.compact)?)
+    let ours = |name| {
+        let attribute = item.attrs.iter().find(|attribute| attribute.path().is_ident(name));
+        attribute.expect("`derived` wrote it").meta.require_list().map(|list| &list.tokens)
+    };
+    let options = Options::parse(ours("described")?.clone())?;
+    described(&options, item, &shape::of_item(item, options.compact)?, ours("for_tests")?)
 }
 
 /// `shape` is an expression of type `Type`.
-fn described(options: &Options, item: &DeriveInput, shape: &TokenStream) -> Result<TokenStream> {
+fn described(
+    options: &Options,
+    item: &DeriveInput,
+    shape: &TokenStream,
+    for_tests: &TokenStream,
+) -> Result<TokenStream> {
     let (name, version, imports) = (&item.ident, options.version()?, shape::imports());
     let from = options.from.as_ref().map(shape::of_type).map_or(quote!(None), |from| quote!(Some(#from)));
     let mut generics = item.generics.clone();
@@ -89,13 +101,15 @@ fn described(options: &Options, item: &DeriveInput, shape: &TokenStream) -> Resu
             fn shape() -> ::vatkeep_sdk::__private::Shape {
                 #imports
                 let type_name = ::core::any::type_name::<Self>();
-                __Shape::Record { type_name, version: #version, from: ::core::option::Option::#from, shape: #shape }
+                let from: ::core::option::Option<::vatkeep_sdk::__private::Type> = ::core::option::Option::#from;
+                __Shape::Record { type_name, version: #version, from, shape: #shape, for_tests: &[#for_tests] }
             }
         }
     })
 }
 
-fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
+/// `maps` is the part of `Stored` that only an object has.
+fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<TokenStream> {
     crate::methods::refuse_hashing(item.to_token_stream())?;
     let (name, version) = (&item.ident, options.version()?);
     let migrate = options.from.as_ref().map(|old| {
@@ -106,13 +120,13 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
                 if version > #version {
                     ::vatkeep_sdk::__private::unknown_version(#text, version);
                 }
-                <#old as ::vatkeep_sdk::Stored>::load(version, record).into()
+                ::vatkeep_sdk::__private::migrate::<#old, Self>(version, record)
             }
         }
     });
     let codec = if options.packed {
         let (codec, shape) = packed::expand(item)?;
-        let described = described(options, item, &shape)?;
+        let described = described(options, item, &shape, &quote!())?;
         quote!(#codec #described)
     } else {
         derived(options, item)
@@ -124,6 +138,7 @@ fn stored(options: &Options, item: &DeriveInput) -> Result<TokenStream> {
         impl #generics ::vatkeep_sdk::Stored for #name #arguments where Self: ::vatkeep_sdk::Data {
             const VERSION: u8 = #version;
             #migrate
+            #maps
         }
     })
 }
@@ -132,12 +147,12 @@ pub fn record(options: TokenStream, item: DeriveInput) -> Result<TokenStream> {
     let options = Options::parse(options)?;
     match &options.name {
         Some(name) => Err(Error::new_spanned(name, "a record's name is not stored")),
-        None => stored(&options, &item),
+        None => stored(&options, &item, &quote!()),
     }
 }
 
-/// The stored name of a field that is a map.
-fn map_name(field: &mut Field) -> Result<Option<String>> {
+/// The stored name of a field that is a map, and whether that is stated.
+fn map_name(field: &mut Field) -> Result<Option<(String, bool)>> {
     let marked = field.attrs.iter().position(|attribute| attribute.path().is_ident("map"));
     let named = match marked.map(|place| field.attrs.remove(place).meta) {
         Some(syn::Meta::List(list)) => Options::parse(list.tokens)?.name,
@@ -146,7 +161,7 @@ fn map_name(field: &mut Field) -> Result<Option<String>> {
     let is_map =
         marked.is_some() || crate::methods::last_segment(&field.ty).is_some_and(|last| last.ident == "Map");
     let own = field.ident.as_ref().map(ToString::to_string);
-    Ok(named.map(|name| name.value()).or(own).filter(|_| is_map))
+    Ok(named.map(|name| (name.value(), true)).or(own.zip(Some(false))).filter(|_| is_map))
 }
 
 pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream> {
@@ -164,7 +179,7 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
     };
     let (mut maps, mut numbers, mut names, mut shapes) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for field in fields {
-        let Some(stored_name) = map_name(field)? else { continue };
+        let Some((stored_name, is_stated)) = map_name(field)? else { continue };
         let number = hash(&stored_name);
         if stored_name.is_empty() {
             return Err(Error::new_spanned(field, "a map's name cannot be empty"));
@@ -175,12 +190,26 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
         field.attrs.push(parse_quote!(#[serde(skip)]));
         maps.push(field.ident.clone());
         numbers.push(number);
+        let of = shape::of_type(&field.ty);
+        shapes.push(
+            quote!(::vatkeep_sdk::__private::MapField { name: #stored_name, is_stated: #is_stated, of: #of }),
+        );
         names.push(stored_name);
-        shapes.push(shape::of_type(&field.ty));
     }
     let text = options.name.as_ref().map_or_else(|| name.to_string(), LitStr::value);
     let class = hash(&text);
-    let (stored, imports) = (stored(&options, &item)?, shape::imports());
+    let binding = quote! {
+        const MAP_NUMBERS: &'static [u32] = &[#(#numbers),*];
+
+        fn bind(&mut self, _owner: ::vatkeep_sdk::abi::Handle) {
+            #(self.#maps.bind(_owner, #numbers);)*
+        }
+
+        fn assert_bound(&self, _owner_of: impl ::core::ops::Fn(u32) -> ::core::option::Option<::vatkeep_sdk::abi::Handle>) {
+            #(self.#maps.assert_bound(_owner_of(#numbers), #numbers, #names);)*
+        }
+    };
+    let (stored, imports) = (stored(&options, &item, &binding)?, shape::imports());
     Ok(quote! {
         #stored
 
@@ -188,18 +217,10 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
             const NAME: &'static str = #text;
             const CLASS: u32 = #class;
             #[allow(unused)]
-            const MAPS: &'static [(&'static str, ::vatkeep_sdk::__private::Type)] = {
+            const MAPS: &'static [::vatkeep_sdk::__private::MapField] = {
                 #imports
-                &[#((#names, #shapes)),*]
+                &[#(#shapes),*]
             };
-
-            fn bind(&mut self, _owner: ::vatkeep_sdk::abi::Handle) {
-                #(self.#maps.bind(_owner, #numbers);)*
-            }
-
-            fn assert_bound(&self, _owner: ::core::option::Option<::vatkeep_sdk::abi::Handle>) {
-                #(self.#maps.assert_bound(_owner, #numbers, #names);)*
-            }
 
             fn sample_maps(&self, _is_wanted: fn(&str) -> bool) {
                 #(if _is_wanted(#names) { self.#maps.sample(#names) })*

@@ -39,3 +39,11 @@ impl Tables {
         );
     }
 }
+
+pub(crate) fn makes_tables(act: impl FnOnce()) -> bool {
+    let mut tables = Tables::NONE;
+    tables.watch();
+    act();
+    tables.look();
+    tables.were_made
+}

@@ -93,11 +93,12 @@ pub mod __private {
     pub use vatkeep_sdk_macros::Describe;
 
     pub use crate::{
+        cbor::note_variant,
         crank::log,
         packed::{Packed, read_packed},
         returns::{Kind, OtherKind, Returns},
-        schema::{DescribeHeld, Described, Held, Part, Shape, Type, Usage},
-        stored::unknown_version,
+        schema::{DescribeHeld, Described, Held, MapField, Part, Shape, Type, Usage},
+        stored::{migrate, unknown_version},
         tail::{Last, tail},
         trail::{Capture, TraceCapture, Unchanged},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run},

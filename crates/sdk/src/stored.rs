@@ -21,7 +21,7 @@ use crate::{
     },
     crank,
     lending::lend,
-    schema::{Described, Type},
+    schema::{Described, MapField},
 };
 
 /// Anything that can be an argument, a result or a field.
@@ -34,6 +34,18 @@ impl<T: Serialize + DeserializeOwned> Data for T {}
 pub trait Stored: Data {
     #[doc(hidden)]
     const VERSION: u8 = 1;
+
+    /// The numbers of an object's maps.
+    #[doc(hidden)]
+    const MAP_NUMBERS: &'static [u32] = &[];
+
+    /// Tells an object's maps whose they are.
+    #[doc(hidden)]
+    fn bind(&mut self, _owner: Handle) {}
+
+    /// Traps unless each map is the one that `bind` gave to the owner of its number, or with `None`, a new one.
+    #[doc(hidden)]
+    fn assert_bound(&self, _owner_of: impl Fn(u32) -> Option<Handle>) {}
 
     /// Reads a record of any other version.
     #[doc(hidden)]
@@ -68,15 +80,8 @@ pub trait Object: Stored + Described {
     const NAME: &'static str;
     #[doc(hidden)]
     const CLASS: u32;
-    /// Each map's stored name and type.
     #[doc(hidden)]
-    const MAPS: &'static [(&'static str, Type)];
-    /// Tells the object's maps whose they are.
-    #[doc(hidden)]
-    fn bind(&mut self, owner: Handle);
-    /// Traps unless each map is the one that `bind` gave to `owner`, or with `None`, a new one.
-    #[doc(hidden)]
-    fn assert_bound(&self, owner: Option<Handle>);
+    const MAPS: &'static [MapField];
     /// Reads a little of each map whose stored name is wanted.
     #[doc(hidden)]
     fn sample_maps(&self, is_wanted: fn(&str) -> bool);
@@ -85,6 +90,17 @@ pub trait Object: Stored + Described {
 #[cold]
 pub fn unknown_version(name: &str, version: u8) -> ! {
     panic!("this code cannot read version {version} of `{name}`; if it is old code, cancel the call")
+}
+
+/// Reads a record of an earlier version, and converts it. A map's entries stay under its name, so the conversion must
+/// leave each map there.
+pub fn migrate<Old: Stored + Into<New>, New: Stored>(version: u8, record: Value<'_>) -> New {
+    const NO_OBJECT: Handle = Handle(u32::MAX);
+    let mut old = Old::load(version, record);
+    old.bind(NO_OBJECT);
+    let new: New = old.into();
+    new.assert_bound(|number| Old::MAP_NUMBERS.contains(&number).then_some(NO_OBJECT));
+    new
 }
 
 /// The first two bytes of a CBOR tag whose third is a version.
@@ -155,11 +171,13 @@ pub(crate) fn store<T: Stored, R>(
         write_as_old_code(&mut encoder, state, replaces);
     } else {
         encoder.write(state);
-        if replaces != Some(encoder.as_value()) {
-            crank::discard(cbor::read_back::<T>(state, split_version(encoder.as_value()).1));
-        }
     }
-    keep(encoder.as_value())
+    // Writing earns the crank the fuel for reading back, and a trap undoes it.
+    let kept = keep(encoder.as_value());
+    if !is_old_code() && replaces != Some(encoder.as_value()) {
+        crank::discard(cbor::read_back::<T>(state, split_version(encoder.as_value()).1));
+    }
+    kept
 }
 
 #[cold]
@@ -232,7 +250,7 @@ fn open<T: Object>(object: Handle, record: Value<'_>) -> T {
 
 #[inline(never)]
 fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
-    state.assert_bound(Some(object));
+    state.assert_bound(|_| Some(object));
     store(state, Some(record), |changed| {
         if changed != record {
             crank::host(|host| host.write(object, changed));

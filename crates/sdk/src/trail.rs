@@ -11,7 +11,7 @@
 //! struct Prices(std::collections::HashMap<String, u64>);
 //! ```
 
-use std::sync::Arc;
+use std::{hash::Hasher, sync::Arc};
 
 use serde::Serialize;
 use vatkeep_abi::{Handle, Value};
@@ -157,6 +157,16 @@ impl Trail {
 
     pub fn digest(&self) -> u32 {
         (self.digest >> 32) as u32
+    }
+}
+
+impl Hasher for Trail {
+    fn write(&mut self, bytes: &[u8]) {
+        self.bytes(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        self.digest
     }
 }
 

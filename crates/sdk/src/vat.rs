@@ -15,7 +15,7 @@ use vatkeep_guest::AnyHost;
 use crate::{
     Args, Arguments, Error, Object, Ref, Result, cbor, crank,
     history::{self, Head, History, Stop},
-    schema::{self, Type},
+    schema::{self, MapField, Type},
     stored,
 };
 
@@ -166,7 +166,7 @@ pub struct Class {
     id: u32,
     pub(crate) name: &'static str,
     pub(crate) shape: Type,
-    pub(crate) maps: &'static [(&'static str, Type)],
+    pub(crate) maps: &'static [MapField],
     methods: &'static str,
     dispatch: fn(&Call<'_>) -> Result<Flow>,
     broken: fn(Handle, Ref, Error) -> Result<()>,

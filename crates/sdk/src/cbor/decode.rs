@@ -234,6 +234,18 @@ impl<'de> Decoder<'de> {
         self.unsigned()
     }
 
+    /// Passes over text or bytes that only spell a reference's key. A visitor must not be lent those, since its copy
+    /// would then be read as a reference.
+    fn eat_false_key(&mut self) -> bool {
+        let ([0x44, b'$', b'r', b'e', b'f', rest @ ..] | [0x78, 4, b'$', b'r', b'e', b'f', rest @ ..]) =
+            self.rest
+        else {
+            return false;
+        };
+        self.rest = rest;
+        true
+    }
+
     pub(super) fn skip(&mut self) -> Result<(), Error> {
         while self.eat(SOME) {}
         match self.major() {
@@ -282,6 +294,8 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
             }
             (_, UNSIGNED) => self.deserialize_u64(visitor),
             (_, NEGATIVE) => self.deserialize_i64(visitor),
+            (_, BYTES) if self.eat_false_key() => visitor.visit_bytes(REF_KEY.as_bytes()),
+            (_, TEXT) if self.eat_false_key() => visitor.visit_str(REF_KEY),
             (_, BYTES) => self.deserialize_bytes(visitor),
             (_, TEXT) => self.deserialize_str(visitor),
             (_, LIST) => self.deserialize_seq(visitor),
@@ -389,6 +403,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     #[inline]
     fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        if self.major() == TEXT && self.eat_false_key() {
+            return visitor.visit_bytes(REF_KEY.as_bytes());
+        }
         visitor.visit_borrowed_bytes(self.string(TEXT, "a name")?)
     }
 

@@ -1,5 +1,5 @@
-//! Writes CBOR in its shortest form, so equal values have equal bytes. It refuses what is too deep to be read,
-//! and data that would be read as a reference.
+//! Writes CBOR in its shortest form, so equal values have equal bytes. It refuses what is too deep to be read.
+//! Only what would be taken for a reference, or for a promise to follow, is written longer.
 
 use std::mem::MaybeUninit;
 
@@ -127,17 +127,15 @@ impl<'room> Encoder<'room> {
         self.after_reference = self.to.body.len();
     }
 
-    /// Refuses the entry that has just been written if it looks like a reference and is none. Serde takes a key of
-    /// bytes for text, and spreads a flattened reference among other entries.
+    /// Lengthens the key of the entry that has just been written, if that looks like a reference and is none. Serde
+    /// spreads a flattened reference among other entries.
     #[inline(always)]
-    fn check_entry(&self, key_at: usize) -> Result<(), Error> {
-        match self.to.body.get(key_at..) {
-            Some([0x44 | 0x64, b'$', b'r', b'e', b'f', UNSIGNED..NEGATIVE, ..])
-                if self.after_reference != self.to.body.len() =>
-            {
-                Err(Error::new(format_args!("a number under the key `$ref` would be read as a reference")))
-            }
-            _ => Ok(()),
+    fn end_entry(&mut self, key_at: usize) {
+        if let Some([0x64, b'$', b'r', b'e', b'f', UNSIGNED..NEGATIVE, ..]) = self.to.body.get(key_at..)
+            && self.after_reference != self.to.body.len()
+        {
+            self.insert(key_at, TEXT | 24);
+            self.to.body[key_at + 1] = REF_KEY.len() as u8;
         }
     }
 
@@ -179,11 +177,11 @@ impl<'room> Encoder<'room> {
     }
 
     #[cold]
-    fn mark_some(&mut self, start: usize) {
+    fn insert(&mut self, at: usize, byte: u8) {
         let end = self.to.body.len();
-        self.to.body.push(SOME);
-        self.to.body.copy_within(start..end, start + 1);
-        self.to.body[start] = SOME;
+        self.to.body.push(byte);
+        self.to.body.copy_within(at..end, at + 1);
+        self.to.body[at] = byte;
     }
 
     #[inline(always)]
@@ -291,7 +289,7 @@ impl<'a, 'room> Serializer for &'a mut Encoder<'room> {
         let start = self.to.body.len();
         value.serialize(&mut *self)?;
         if self.form != Form::Plain && matches!(self.to.body.get(start), Some(&(NULL | SOME))) {
-            self.mark_some(start);
+            self.insert(start, SOME);
         }
         self.end_wrapper();
         Ok(())
@@ -414,7 +412,10 @@ impl Items<'_, '_> {
             Some(fields) => leave_out(self.encoder, fields),
         }
         self.item(value)?;
-        if name == REF_KEY { self.encoder.check_entry(key_at) } else { Ok(()) }
+        if name == REF_KEY && self.absent.is_none() {
+            self.encoder.end_entry(key_at);
+        }
+        Ok(())
     }
 
     #[inline(always)]
@@ -431,7 +432,8 @@ impl Items<'_, '_> {
     #[inline(always)]
     fn value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
         self.item(value)?;
-        self.encoder.check_entry(self.key_at)
+        self.encoder.end_entry(self.key_at);
+        Ok(())
     }
 
     #[inline(always)]

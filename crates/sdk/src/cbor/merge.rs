@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::*;
+use crate::trail::Trail;
 
 /// What a call has done on old code, as hashes of field names. Deleting a struct that has new fields is in order,
 /// and so is writing any struct. But a call that does both, to fields of one name, may have moved the struct and left
@@ -28,7 +29,7 @@ impl Moves {
     fn note(&mut self, name: &[u8], removed: bool) {
         let (ours, others) =
             if removed { (&mut self.removed, &self.written) } else { (&mut self.written, &self.removed) };
-        let mut trail = crate::trail::Trail::EMPTY;
+        let mut trail = Trail::EMPTY;
         let hash = trail.bytes(name).digest();
         if others.binary_search(&hash).is_ok() {
             let name: Box<str> = decode(Value { body: name, refs: &[] }).unwrap_or_default();
@@ -103,6 +104,22 @@ impl<'a> Tree<'a> {
 
     fn has_unknown(&self) -> bool {
         self.is_unknown() || self.children().iter().any(Self::has_unknown)
+    }
+
+    fn digest_in_any_order(&self) -> u64 {
+        let in_order = |trees: &[Self]| {
+            let mut trail = Trail::EMPTY;
+            trees.iter().for_each(|tree| _ = trail.number(tree.digest_in_any_order()));
+            u64::from(trail.digest())
+        };
+        let mut trail = Trail::EMPTY;
+        match self {
+            Self::Atom(bytes) => trail.bytes(bytes),
+            Self::Reference(handle) => trail.number(handle.0.into()),
+            Self::Map(entries) => trail.number(entries.chunks(2).map(in_order).sum()).number(MAP.into()),
+            _ => trail.number(self.children().chunks(1).map(in_order).sum()).number(LIST.into()),
+        };
+        trail.digest().into()
     }
 
     /// An absent field reads as `None`, so a `null` is no loss.
@@ -310,6 +327,9 @@ pub(crate) struct Original {
 impl Original {
     /// `changed`, with the fields that the code did not know.
     pub fn merge(&self, changed: Value<'_>, moves: &mut Moves) -> ValueBuf {
+        if changed == self.known.as_value() {
+            return self.whole.clone();
+        }
         let mut whole = Tree::of(self.whole.as_value(), &self.skipped);
         let [known, changed] = [self.known.as_value(), changed].map(|value| Tree::of(value, &[]));
         assert!(whole.align(&known) || known == changed || !whole.has_unknown(), "{CANNOT_PLACE}");
@@ -329,4 +349,9 @@ impl Original {
 /// Old code stores a record where there was none.
 pub(crate) fn add(record: Value<'_>, moves: &mut Moves) {
     moves.note_written(&Tree::of(record, &[]));
+}
+
+/// A digest of a value that does not depend on the order of any list or map in it.
+pub(super) fn digest_in_any_order(value: Value<'_>) -> u64 {
+    Tree::of(value, &[]).digest_in_any_order()
 }

@@ -2,7 +2,8 @@
 //!
 //! The shapes match JSON one to one: a struct is a map with field names, an enum is externally tagged, and `()` and
 //! `None` are `null`. A reference is `{"$ref": n}`, and `n` is always looked up in the table of the value being
-//! read, so no body can name a reference that did not come with it.
+//! read, so no body can name a reference that did not come with it. Data of that shape has the length of its key
+//! written the long way, and no reader takes that for a reference.
 
 /// The methods of a deserializer that read the same form as another.
 macro_rules! alike {
@@ -29,16 +30,20 @@ mod decode;
 mod encode;
 pub(crate) mod merge;
 mod quick;
+mod read_back;
 
 use std::{cell::Cell, fmt};
 
 pub(crate) use decode::Decoder;
 pub(crate) use encode::{Encoder, Form};
+#[doc(hidden)]
+pub use read_back::note_variant;
+pub(crate) use read_back::read_back;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
 use vatkeep_guest::text;
 
-use crate::{Data, buffer::Room};
+use crate::buffer::Room;
 
 /// The deepest nesting of lists and maps that is read or written.
 pub const MAX_DEPTH: u32 = 64;
@@ -69,7 +74,7 @@ const BREAK: u8 = 0xff;
 /// A reference, up to its number.
 const REF_PREFIX: &[u8; 6] = REF_BODY.first_chunk().unwrap();
 
-/// Panics if the value's own `Serialize` fails, if it is nested too deep, or if data in it would be read as a reference.
+/// Panics if the value's own `Serialize` fails, or if it is nested too deep.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> ValueBuf {
     encode_as(Form::Plain, value)
 }
@@ -102,28 +107,6 @@ fn unwritable(why: impl fmt::Display) -> ! {
 #[cold]
 fn too_deep() -> Error {
     Error::new(format_args!("nested more than {MAX_DEPTH} deep"))
-}
-
-/// Panics unless `written`, the exact form of `value`, is read as a `T` that is the same. Serde's attributes allow
-/// types that lose or confuse what they write, and only reading can tell. Returns the copy.
-#[inline(never)]
-pub(crate) fn read_back<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
-    #[cold]
-    #[inline(never)]
-    fn compare<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
-        let name = std::any::type_name::<T>();
-        let copy = take_carefully::<T>(&mut &*written.body, written.refs, 0).unwrap_or_else(|error| {
-            unwritable(format_args!("this `{name}` could not be read back: {error}"))
-        });
-        if encode_as(Form::Named, &copy) != encode_as(Form::Named, value) {
-            unwritable(format_args!(
-                "this `{name}` would be read back as another value, as when an untagged enum has an earlier variant \
-                 that fits"
-            ));
-        }
-        copy
-    }
-    reading(written.refs, || quick::read_literally(written.body)).unwrap_or_else(|| compare(value, written))
 }
 
 pub fn decode<T: de::DeserializeOwned>(value: Value<'_>) -> Result<T, Error> {
@@ -266,10 +249,11 @@ pub(crate) fn read_reference<'de, D: Deserializer<'de>>(from: D) -> Result<Handl
             Ok(place)
         }
 
-        // Serde's untagged and flattened types copy a value first, and show the copy as the map that it is.
+        // Serde's untagged and flattened types copy a value first, and show the copy as the map that it is. The
+        // decoder lends them a reference's key, and only shows them any other that is spelt so.
         fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<u64, A::Error> {
-            match map.next_entry::<String, u64>()? {
-                Some((key, place)) if key == REF_KEY => Ok(place),
+            match map.next_entry::<&[u8], u64>()? {
+                Some((key, place)) if key == REF_KEY.as_bytes() => Ok(place),
                 _ => Err(de::Error::custom("expected a reference")),
             }
         }

@@ -14,15 +14,6 @@ use super::*;
 thread_local! {
     /// Counted here, since a type's own `Deserialize` may swallow an error.
     static MISSES: Cell<u32> = const { Cell::new(0) };
-    /// A type has asked for a value of any kind.
-    static GUESSED: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Reads all of `body`, provided that every type in it asks for just the kind of value that is there.
-#[inline(always)]
-pub(super) fn read_literally<T: DeserializeOwned>(mut body: &[u8]) -> Option<T> {
-    GUESSED.set(false);
-    read(&mut body, 0).filter(|_| body.is_empty() && !GUESSED.get())
 }
 
 /// Reads one value, which is `depth` deep, off the front of `body`. After `None`, `body` is of no use.
@@ -155,7 +146,6 @@ impl<'de> Deserializer<'de> for Quick<'_, 'de> {
 
     #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Miss> {
-        GUESSED.set(true);
         match self.rest.first().map(|first| first & SIMPLE) {
             Some(BYTES) => self.deserialize_bytes(visitor),
             Some(TEXT) => self.deserialize_str(visitor),

@@ -97,6 +97,11 @@ fn describe(place: &Place) -> String {
     [around("Option<"), place.kind.clone(), around(">"), meaning].concat()
 }
 
+/// Whether a field that is `required` is in every record that may be `stored`.
+pub(super) fn was_required(required: &Place, stored: &Place) -> bool {
+    stored.is_required && stored.names.iter().all(|name| required.names.contains(name))
+}
+
 /// What `reader` could not read of what `writer` has. `is_there` says whether a field is in all of its records.
 pub(super) fn unreadable(
     reader: &Index<'_>,
@@ -147,6 +152,34 @@ pub(super) fn dropped(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
         Some((place.path.clone(), what.to_owned()))
     };
     old.places().filter(|place| new.reaches(place)).filter_map(complain).collect()
+}
+
+/// Each new map that could have been another of its object's, with that one's name. Code that renames a map and
+/// begins another under the old name has just the types of code that adds one, so only its author can tell.
+pub(super) fn maybe_renamed(old: &[Place], new: &[Place]) -> Vec<Complaint> {
+    let (old_index, new_index) = (Index::of(old, |_| true), Index::of(new, |_| true));
+    let could_be = |added: &Place, kept: &Place| {
+        let rename = |place: &Place| Place {
+            path: [&added.path, &place.path[kept.path.len()..]].concat(),
+            parent_bytes: match place.role {
+                Role::Map => place.parent_bytes,
+                _ => place.parent_bytes - kept.path.len() + added.path.len(),
+            },
+            kind: place.kind.replace(&kept.path, &added.path),
+            ..place.clone()
+        };
+        let renamed: Vec<_> =
+            old.iter().filter(|place| is_within(&place.path, &kept.path)).map(rename).collect();
+        unreadable(&new_index, &Index::of(&renamed, |_| true), was_required).is_empty()
+            && dropped(&Index::of(&renamed, |place| !place.is_retired), &new_index).is_empty()
+    };
+    let maps = || new.iter().filter(|place| place.role == Role::Map);
+    let complain = |added: &Place| {
+        let mut kept =
+            maps().filter(|map| map.parent() == added.parent()).filter_map(|map| old_index.get(&map.path));
+        Some((added.path.clone(), kept.find(|kept| could_be(added, kept))?.name().to_owned()))
+    };
+    maps().filter(|map| !map.is_stated && old_index.get(&map.path).is_none()).filter_map(complain).collect()
 }
 
 /// Each field that `writer` stores under a name that `reader` does not know for it. It would read as empty.

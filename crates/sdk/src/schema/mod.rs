@@ -7,11 +7,12 @@
 mod compare;
 mod names;
 mod places;
+mod sdk4;
 mod shape;
 
 use compare::{Complaint, Index};
 use places::Place;
-pub use shape::{DescribeHeld, Described, Held, Part, Shape, Type, Usage};
+pub use shape::{DescribeHeld, Described, Held, MapField, Part, Shape, Type, Usage};
 use vatkeep_abi::{Handle, Key, MapId, NULL_BODY, SCHEMA_KEY, SCHEMA_MAP, TAKE_OVER_KEY, Value};
 
 use crate::{Ref, Result, Vat, bail, crank, ensure};
@@ -46,10 +47,7 @@ fn first(complaints: &[Complaint], excused: Excused, also: &[&str]) -> Option<Co
 fn check_records(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
     let (stored, old_code) = (Index::of(old, |_| true), Index::of(old, |place| !place.is_retired));
     let new_code = Index::of(new, |_| true);
-    let was_required = |required: &Place, stored: &Place| {
-        stored.is_required && stored.names.iter().all(|name| required.names.contains(name))
-    };
-    let mut unreadable = compare::unreadable(&new_code, &stored, was_required);
+    let mut unreadable = compare::unreadable(&new_code, &stored, compare::was_required);
     unreadable.extend(compare::reordered(old, new));
     if let Some((path, what)) = first(&unreadable, excused, &[]) {
         bail!(
@@ -131,8 +129,15 @@ fn check_and_save(root: Handle, is_upgrade: bool, excused: Excused) -> Result<()
         }
         save(NAMES, &[]);
     }
-    let old = places::read(&schema.unwrap_or_default());
+    let mut old = places::read(&schema.unwrap_or_default());
+    sdk4::correct(&mut old, &new);
     check_records(&old, &new, excused)?;
+    if let Some((path, other)) = first(&compare::maybe_renamed(&old, &new), excused, &[]) {
+        bail!(
+            "`{path}` is a new map of the same types as `{other}`, and may be that one renamed. Say which with \
+             #[map(name = \"..\")]: its own name if it is to begin empty, or `{other}` if it is to have those entries"
+        );
+    }
     let mut earlier = Vec::new();
     if has_calls {
         earlier = check_calls(&old, &new, excused)?;

@@ -5,7 +5,7 @@
 //!
 //! Every module has this code, so it is kept small: a place is stored as one line of text, not through serde.
 
-use super::shape::{Part, Shape, TUPLE, Type, Usage};
+use super::shape::{MapField, Part, Shape, TUPLE, Type, Usage};
 use crate::vat::Class;
 
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
@@ -31,6 +31,10 @@ pub(super) struct Place {
     pub meaning: Option<String>,
     /// Serde reads it from a copy, as it does all within a tagged, untagged or flattened type. This is not stored.
     pub is_copied: bool,
+    /// A map whose author has stated its name. This is not stored.
+    pub is_stated: bool,
+    /// The paths, from this, of parts that only tests have. This is not stored.
+    pub for_tests: &'static [&'static str],
     /// How many `Option`s are around it.
     pub options: u8,
     /// A field's names, this one among them.
@@ -118,13 +122,13 @@ pub(super) fn read(bytes: &[u8]) -> Vec<Place> {
             role: *ROLES.get(usize::from(role))?,
             kind: kind.to_owned(),
             meaning: digits.split_once('=').map(|(_, meaning)| meaning.to_owned()),
-            is_copied: false,
             options,
             names: texts.map(str::to_owned).collect(),
             is_required: a == 1,
             is_written: b == 1,
             may_be_skipped: c == 1,
             is_retired: d == 1,
+            ..Place::default()
         })
     };
     bytes.split(|byte| *byte == END_OF_PLACE).filter_map(read_place).collect()
@@ -143,14 +147,14 @@ pub(super) fn of_classes(classes: &[Class]) -> Vec<Place> {
         let place = Place::new("", class.name, Role::Class);
         lister.add_versions(&place.path, class.shape);
         let maps = [class.name, ".maps"].concat();
-        for (name, of) in class.maps {
-            let mut map = Place::new(&maps, name, Role::Map);
+        for &MapField { name, is_stated, of } in class.maps {
+            let mut map = Place { is_stated, ..Place::new(&maps, name, Role::Map) };
             match of() {
                 Shape::Map(key, value) => {
                     (map.kind, map.meaning) = key_kind(key);
                     lister.add_versions(&map.path, value);
                 }
-                _ => (map.kind, map.meaning) = key_kind(*of),
+                _ => (map.kind, map.meaning) = key_kind(of),
             }
             lister.places.push(map);
         }
@@ -220,7 +224,7 @@ impl Lister {
                     meanings.push(meaning.to_owned());
                     *inner
                 }
-                Shape::Record { type_name, shape, version, .. } => {
+                Shape::Record { type_name, shape, version, for_tests, .. } => {
                     if let Some((_, path)) = self.within.iter().find(|(name, _)| *name == type_name) {
                         break (format!("the same as {path}"), Vec::new());
                     }
@@ -228,6 +232,7 @@ impl Lister {
                         meanings.push(format!("version {version}"));
                     }
                     self.within.push((type_name, place.path.clone()));
+                    place.for_tests = for_tests;
                     shape()
                 }
                 Shape::Of(TUPLE, parts) => break (format!("{TUPLE} of {}", parts.len()), parts),

@@ -27,7 +27,17 @@ pub enum Shape {
         version: u8,
         from: Option<Type>,
         shape: Type,
+        /// The paths, from this, of its fields and variants that are under `#[cfg(test)]`.
+        for_tests: &'static [&'static str],
     },
+}
+
+/// One of an object's maps.
+pub struct MapField {
+    pub name: &'static str,
+    /// Its author has written that name in `#[map(name)]`.
+    pub is_stated: bool,
+    pub of: Type,
 }
 
 pub struct Part {

@@ -55,6 +55,17 @@ bank!(
     { limit: Option<u64> },
     "Bank.v1.owner"
 );
+bank!(reused, { owner: Option<String>, last_year: Map<u64, Vec<Account>>, accounts: Map<u64, Vec<Account>> }, { limit: Option<u64> });
+bank!(
+    added,
+    { owner: Option<String>, #[map(name = "last_year")] last_year: Map<u64, Vec<Account>>, accounts: Map<u64, Vec<Account>> },
+    { limit: Option<u64> }
+);
+bank!(
+    unlike,
+    { owner: Option<String>, names: Map<String, Vec<Account>>, sums: Map<u64, u64>, accounts: Map<u64, Vec<Account>> },
+    { limit: Option<u64> }
+);
 bank!(small, { accounts: BTreeMap<u64, Vec<Account>> }, {});
 bank!(grown, { accounts: Map<u64, Vec<Account>> }, {});
 
@@ -108,4 +119,96 @@ fn a_field_does_not_silently_become_an_empty_map() {
 
     let refusal = world.upgrade(kernel, "bank", grown::run, ()).unwrap_err().to_string();
     assert!(refusal.contains("lacks the field `Bank.v1.accounts`"), "{refusal}");
+}
+
+#[test]
+fn a_new_map_that_may_be_an_old_one_renamed_must_state_its_name() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    world.deploy::<first::Bank>(kernel, "bank", first::run, ());
+    world.deploy::<first::Bank>(kernel, "other", first::run, ());
+
+    let refusal = world.upgrade(kernel, "bank", reused::run, ()).unwrap_err().to_string();
+    assert!(refusal.contains("`Bank.maps.last_year`") && refusal.contains("`accounts`"), "{refusal}");
+    world.upgrade(kernel, "bank", added::run, ()).unwrap();
+    // The word is needed once.
+    world.upgrade(kernel, "bank", reused::run, ()).unwrap();
+    world.upgrade(kernel, "other", unlike::run, ()).unwrap();
+}
+
+/// A version of some books that follows `First`, with these fields for a `From` of `$old`.
+macro_rules! books {
+    ($module:ident, |$old:ident| { $($fields:tt)* }) => {
+        mod $module {
+            use super::*;
+
+            vat!(Books);
+
+            #[object(version = 2, from = First)]
+            pub struct Books {
+                debts: Map<u64, u64>,
+                credits: Map<u64, u64>,
+                notes: Map<u64, String>,
+            }
+
+            impl From<First> for Books {
+                fn from($old: First) -> Self {
+                    Self { $($fields)*, notes: Map::new() }
+                }
+            }
+
+            impl Vat for Books {
+                fn start(_: Args) -> Result<Ref<Self>> {
+                    bail!("only an upgrade leads here")
+                }
+            }
+
+            #[methods]
+            impl Books {
+                pub fn debt(&mut self) -> Option<u64> {
+                    self.debts.get(&1)
+                }
+            }
+        }
+    };
+}
+
+vat!(First);
+
+#[object(name = "Books")]
+#[derive(Default)]
+pub struct First {
+    debts: Map<u64, u64>,
+    credits: Map<u64, u64>,
+}
+
+impl Vat for First {
+    fn start(_: Args) -> Result<Ref<Self>> {
+        let books = Ref::new(Self::default());
+        books.update(|books| books.debts.insert(&1, &70));
+        Ok(books)
+    }
+}
+
+#[methods]
+impl First {}
+
+books!(passed_on, |old| { debts: old.debts, credits: old.credits });
+books!(swapped, |old| { debts: old.credits, credits: old.debts });
+books!(emptied, |old| { debts: Map::new(), credits: old.credits });
+
+#[test]
+fn a_migration_cannot_move_or_replace_a_map() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    let books = world.deploy::<First>(kernel, "books", run, ());
+
+    for refusal in
+        [world.upgrade(kernel, "books", swapped::run, ()), world.upgrade(kernel, "books", emptied::run, ())]
+    {
+        let refusal = refusal.unwrap_err().to_string();
+        assert!(refusal.contains("the map `debts` was moved or replaced"), "{refusal}");
+    }
+    world.upgrade(kernel, "books", passed_on::run, ()).unwrap();
+    assert_eq!(books.call("debt", ()).wait(), Ok(Some(70)));
 }

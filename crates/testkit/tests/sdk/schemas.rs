@@ -481,3 +481,59 @@ fn a_call_that_is_kept_for_a_retry_holds_back_an_upgrade_too() {
     let refusal = world.upgrade(kernel, "desk", daily::run, ()).unwrap_err().to_string();
     assert!(refusal.contains("calls are open"), "{refusal}");
 }
+
+/// Runs `code`, and leaves its schema as SDK 0.4 would have saved it: with no meanings, and no `Option` required.
+fn as_sdk_4(code: Run, delivery: Delivery<'_>, host: &mut dyn Host) -> End {
+    let end = code(delivery, host);
+    if let (Delivery::Start { .. }, End::Return(root)) = (delivery, &end) {
+        let map = MapId { owner: root.refs[0], number: 0x811c_9dc5 };
+        let key = Key { object: None, bytes: b"schema" };
+        let saved = String::from_utf8(host.map_get(map, key).unwrap().unwrap().body.to_vec()).unwrap();
+        let restate = |place: &str| {
+            let mut texts: Vec<_> = place.split('\x1f').map(str::to_owned).collect();
+            texts[3].truncate(6);
+            if &texts[3][1..2] != "0" {
+                texts[3].replace_range(2..3, "0");
+            }
+            texts.join("\x1f") + "\x1e"
+        };
+        let schema: String = saved.split_terminator('\x1e').map(restate).collect();
+        host.map_set(map, key, Some(Value { body: schema.as_bytes(), refs: &[] })).unwrap();
+    }
+    end
+}
+
+#[test]
+fn a_newtype_of_an_option_outlasts_the_upgrade_from_sdk_4() {
+    let old: Run = |delivery, host| as_sdk_4(nickname::run, delivery, host);
+    assert_eq!(refusal(&[old, nickname::run, nickname::run], true), None);
+    let old: Run = |delivery, host| as_sdk_4(bare::run, delivery, host);
+    assert_refused(&[old, nickname::run], false, "name` is a field that it requires");
+}
+
+/// `$cfg` stands for SDK 0.4, which described what only tests have, or for a module, which lacks it.
+macro_rules! vat_with_probes {
+    ($module:ident, [$($options:tt)*], $cfg:meta) => {
+        vat_with!(
+            $module,
+            [$($options)*] { paid: u32, #[cfg(test)] #[cfg($cfg)] #[serde(default)] probes: Vec<u8> },
+            {},
+            { #[cfg(test)] #[cfg($cfg)] Probed }
+        );
+    };
+}
+
+vat_with_probes!(probed, [], all());
+vat_with_probes!(unprobed, [], any());
+vat_with_probes!(compact_probed, [compact], all());
+vat_with_probes!(compact_unprobed, [compact], any());
+
+#[test]
+fn what_only_tests_have_is_not_missed_in_the_upgrade_from_sdk_4() {
+    let old: Run = |delivery, host| as_sdk_4(probed::run, delivery, host);
+    assert_eq!(refusal(&[old, unprobed::run, unprobed::run], true), None);
+    assert_refused(&[probed::run, unprobed::run], false, "Probed` is a variant");
+    let world = World::new();
+    let old: Run = |delivery, host| as_sdk_4(compact_probed::run, delivery, host);
+    world.upgrade(desk(&world, old).0, "desk", compact_unprobed::run, ()).unwrap();
+}

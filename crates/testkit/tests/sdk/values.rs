@@ -1,9 +1,12 @@
 //! Whatever a vat stores, saves or sends comes back equal, or is refused when it is written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use fastrand::Rng;
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{
+    prelude::*,
+    serde::{Deserialize, Deserializer},
+};
 use vatkeep_testkit::{Remote, World};
 
 vat!(Safe);
@@ -20,6 +23,12 @@ records! {
     (compact) struct Debit { debit: u64 }
     (compact) struct Party { #[serde(default, skip_serializing_if = "Option::is_none")] name: Option<String>, account: u64 }
     () struct Flat { first: u8, #[serde(flatten)] rest: BTreeMap<String, Node> }
+
+    () struct Terms { #[serde(default = "usual_limit", skip_serializing_if = "Option::is_none")] limit: Option<u64> }
+    () struct Payee { #[serde(deserialize_with = "in_ascii")] name: String }
+
+    #[serde(untagged)]
+    () enum Price { Euros(u8), Cents(Either<u32, u64>), Free, Unknown, Agreed { sum: u64 }, Offered { sum: u64 } }
 
     #[serde(untagged)]
     () enum Loose {
@@ -49,7 +58,26 @@ records! {
         Loose(Loose),
         Tagged(Tagged),
         Flat(Flat),
+        Terms(Terms),
+        Payee(Payee),
+        Price(Price),
     }
+}
+
+#[record]
+#[derive(Clone, PartialEq, Debug)]
+#[serde(untagged)]
+pub enum Either<L, R> {
+    Left(L),
+    Right(R),
+}
+
+fn usual_limit() -> Option<u64> {
+    Some(500)
+}
+
+fn in_ascii<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    Ok(String::deserialize(from)?.replace('é', "e"))
 }
 
 /// Makes the value of a seed.
@@ -66,9 +94,7 @@ impl Maker {
     }
 
     fn word(&mut self) -> String {
-        let word = self.rng.choice(["$ref", "$rex", "", "é", "a", "b", "first", "type"]).unwrap();
-        self.may_be_refused |= word == "$ref";
-        word.to_owned()
+        self.rng.choice(["$ref", "$rex", "", "é", "a", "b", "first", "type"]).unwrap().to_owned()
     }
 
     fn some<T, C: FromIterator<T>>(&mut self, item: impl Fn(&mut Self) -> T) -> C {
@@ -93,8 +119,24 @@ impl Maker {
         }
     }
 
+    fn price(&mut self) -> Price {
+        use Price::*;
+        let sum = self.number();
+        self.rng
+            .choice([
+                Euros(sum as u8),
+                Cents(Either::Left(sum as u32)),
+                Cents(Either::Right(sum)),
+                Free,
+                Unknown,
+                Agreed { sum },
+                Offered { sum },
+            ])
+            .unwrap()
+    }
+
     fn node(&mut self) -> Node {
-        let choice = self.rng.u8(..16);
+        let choice = self.rng.u8(..19);
         self.may_be_refused |= choice >= 10;
         let wide = self.rng.u128(..) >> self.rng.u32(..128);
         match choice {
@@ -114,6 +156,9 @@ impl Maker {
             11 => Node::Tagged(Tagged::Paid { to: self.party() }),
             12 => Node::Tagged(Tagged::Wide { sum: wide as i128 }),
             13 => Node::Flat(Flat { first: 1, rest: self.some(|maker| (maker.word(), maker.node())) }),
+            14 => Node::Terms(Terms { limit: self.rng.bool().then(|| self.number()) }),
+            15 => Node::Payee(Payee { name: self.word() }),
+            16 => Node::Price(self.price()),
             _ => Node::Loose(self.loose()),
         }
     }
@@ -146,13 +191,17 @@ pub struct Stamped {
 #[record]
 pub struct Job(Promise<()>);
 
+type Index = HashMap<u64, HashSet<u64>>;
+
 #[object]
+#[derive(Default)]
 pub struct Safe {
     /// Never given out, and first in the record's table.
     secret: Option<Ref<Safe>>,
     field: Option<Node>,
     entries: Map<u64, Node>,
     orders: Map<u64, Stamped>,
+    indexes: Map<u64, Vec<Index>>,
 }
 
 impl Vat for Safe {
@@ -160,7 +209,7 @@ impl Vat for Safe {
     const UNCHECKED: &[&str] = &["Safe"];
 
     fn start(_: Args) -> Result<Ref<Self>> {
-        let safe = |secret| Ref::new(Self { secret, field: None, entries: Map::new(), orders: Map::new() });
+        let safe = |secret| Ref::new(Self { secret, ..Self::default() });
         Ok(safe(Some(safe(None))))
     }
 }
@@ -242,6 +291,11 @@ impl Safe {
     pub fn tally(&self, this: Ref<Self>, word: String) -> (Ref<Self>, BTreeMap<String, u64>) {
         (this, [(word, 0)].into())
     }
+
+    pub fn index(&mut self, count: u64) -> usize {
+        self.indexes.insert(&0, &vec![(0..count).map(|key| (key, (0..key).collect())).collect()]);
+        self.indexes.get(&0).unwrap()[0].len()
+    }
 }
 
 fn safe(world: &World) -> Remote<'_, Safe> {
@@ -290,8 +344,16 @@ fn the_limit_on_depth_holds_for_the_writer() {
 fn data_is_never_sent_as_a_reference() {
     let world = World::new();
     let safe = safe(&world);
-    safe.tally("$rex").wait().unwrap();
-    assert!(is_refusal(&safe.tally("$ref").wait().unwrap_err()));
+    let tally = BTreeMap::from([("$ref".to_owned(), 0)]);
+    assert_eq!(safe.tally("$ref").wait().unwrap().1, tally);
+    let (_, loose) = safe.call::<(Ref, Loose)>("tally", ("$ref",)).wait().unwrap();
+    assert_eq!(loose, Loose::Names([("$ref".to_owned(), Loose::Number(0))].into()));
+}
+
+#[test]
+fn a_hash_table_is_the_same_in_any_order() {
+    let world = World::new();
+    assert_eq!(safe(&world).index(20).wait(), Ok(20));
 }
 
 #[test]

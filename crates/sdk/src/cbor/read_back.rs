@@ -1,0 +1,68 @@
+//! Whatever is kept must read back equal. Serde's attributes allow types that lose or confuse what they write, and only
+//! reading can tell. Two values are equal if they are written alike, and have the same variants of untagged enums.
+
+use std::{any::type_name, hash::Hash, mem::discriminant};
+
+use super::*;
+use crate::{Data, crank, hashing, trail::Trail};
+
+thread_local! {
+    /// While a value is being described, the sum of the digests of its untagged variants.
+    static VARIANTS: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// `#[record]` has an untagged enum call this as it is written, since nothing that it writes tells its variant.
+pub fn note_variant<T>(value: &T) {
+    if let Some(sum) = VARIANTS.get() {
+        let mut trail = Trail::EMPTY;
+        discriminant(value).hash(trail.bytes(type_name::<T>().as_bytes()));
+        VARIANTS.set(Some(sum.wrapping_add(trail.digest().into())));
+    }
+}
+
+fn describe(value: &impl Serialize) -> (ValueBuf, Option<u64>) {
+    VARIANTS.set(Some(0));
+    (encode_as(Form::Named, value), VARIANTS.take())
+}
+
+/// Panics unless `written`, the exact form of `value`, is read as an equal `T`. Returns the copy.
+#[inline(never)]
+pub(crate) fn read_back<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
+    // The quick way shows no list to a type that takes any value, so it cannot take one compact struct for another.
+    let is_written_alike = |copy: &T| {
+        VARIANTS.set(Some(0));
+        with_encoded(Form::Exact, copy, |again| again == written) & (VARIANTS.take() == Some(0))
+    };
+    let mut rest = written.body;
+    match take_quickly(&mut rest, written.refs, 0) {
+        Some(copy) if rest.is_empty() && is_written_alike(&copy) => copy,
+        other => {
+            crank::discard(other);
+            compare(value, written)
+        }
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn compare<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
+    let name = type_name::<T>();
+    let read = || {
+        take_carefully::<T>(&mut &*written.body, written.refs, 0)
+            .unwrap_or_else(|error| unwritable(format_args!("this `{name}` could not be read back: {error}")))
+    };
+    let copy = read();
+    let ((ours, our_variants), (theirs, their_variants)) = (describe(value), describe(&copy));
+    // No two hash tables have the same order.
+    let is_reordered = || {
+        hashing::makes_tables(|| crank::discard(read()))
+            && merge::digest_in_any_order(ours.as_value()) == merge::digest_in_any_order(theirs.as_value())
+    };
+    if our_variants != their_variants || ours != theirs && !is_reordered() {
+        unwritable(format_args!(
+            "this `{name}` would be read back as another value, as when an untagged enum has an earlier variant that \
+             fits, or a field that is skipped has another default"
+        ));
+    }
+    copy
+}
