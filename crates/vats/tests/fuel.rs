@@ -52,11 +52,12 @@ fn reading_writes_back_leaves_room_for_as_many_as_there_would_be_without() {
 
 #[test]
 fn a_loop_that_ends_at_the_limit_on_bytes_is_throttled_too() {
-    let world = world_with(Limits { crank_bytes: 1 << 16, ..Limits::default() });
+    let world = world_with(Limits { crank_bytes: 1 << 13, ..Limits::default() });
     let [kernel] = world.kernels();
     let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
     let began = world.now();
-    for _ in 0..100 {
+    // Every crank takes the kit 1 µs, and a vat is spared a short delay.
+    for _ in 0..1100 {
         let looped = probe.call::<()>("put_texts_often", (["x".repeat(1000)], u32::MAX)).wait();
         assert_eq!(looped.unwrap_err().code(), Some(Code::Trapped));
     }
