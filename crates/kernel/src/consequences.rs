@@ -11,7 +11,7 @@ use crate::{
     Kernel,
     graph::By,
     schedule::Source,
-    state::{Consequence, Decider, Outcome, Pending, PromiseId, Slot, outcome_bytes},
+    state::{Consequence, Decider, Outcome, Pending, PromiseId, SequelStage, Slot, outcome_bytes},
 };
 
 impl Consequence {
@@ -26,7 +26,7 @@ impl Consequence {
                 call.args.slots.iter().chain([target]).copied().for_each(visit)
             }
             Self::Revoke(id) => visit((*id).into()),
-            Self::Follow(_) | Self::Forward(_) | Self::Sequels(_) => {}
+            Self::Follow(_) | Self::Forward(_) | Self::Sequels => {}
         }
     }
 }
@@ -85,13 +85,20 @@ impl Kernel {
 
     /// Carries out a step's worth of the stored ones, if they are at hand.
     pub(crate) fn carry_out_stored(&mut self) {
-        let mut places = Vec::new();
+        let (mut places, mut owes_values) = (Vec::new(), false);
         let is_at_hand = self.is_at_hand(Source::Consequences, |kernel| {
+            owes_values = kernel.need_sequels(SequelStage::Owed);
+            if owes_values {
+                return;
+            }
             places = kernel.db.consequences.keys(&0, kernel.step_rows(), |_| true);
             for place in &places {
                 kernel.db.consequences.get(place).cloned().inspect(|it| kernel.need_consequence(it));
             }
         });
+        if is_at_hand && owes_values {
+            return self.send_stored_sequels(SequelStage::Owed);
+        }
         for place in places.iter().filter(|_| is_at_hand) {
             let consequence = self.db.consequences.remove(place).expect("it was just listed");
             consequence.each_slot(|slot| self.graph.release(slot, By::Root));
@@ -106,7 +113,7 @@ impl Kernel {
                 self.carry_out(consequence);
             }
             let is_unfinished = self.vacant_place.take().is_none();
-            if is_unfinished || self.is_step_full() {
+            if is_unfinished || self.is_step_full() || !self.first_sequels(SequelStage::Owed, 1).is_empty() {
                 break;
             }
         }
@@ -149,8 +156,9 @@ impl Kernel {
                     self.put_off(consequence);
                 }
             }
-            Consequence::Sequels(pair) => {
-                if self.send_stored_sequels(pair) {
+            Consequence::Sequels => {
+                self.send_stored_sequels(SequelStage::Sent);
+                if !self.db.sequels.is_empty() {
                     self.put_off(consequence);
                 }
             }

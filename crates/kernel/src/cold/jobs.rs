@@ -5,7 +5,7 @@ use vatkeep_wire::{Export, Question, Tag};
 use super::needs::Slots;
 use crate::{
     Kernel,
-    state::{
+    state::{SequelStage, 
         CallId, Consequence, Decider, EndStep, Kind, Local, ObjectId, PairId, Pending, PromiseId,
         PromiseState, ReplyTo, VatId, Work,
     },
@@ -63,15 +63,20 @@ impl Kernel {
                 }
             }
             Consequence::Revoke(id) => self.need_to_break(id),
-            Consequence::Sequels(pair) => {
-                for key @ (_, _, id) in self.first_sequels(pair, self.step_rows()) {
-                    let Some(&number) = self.db.sequels.get(&key) else { continue };
-                    if self.db.answers.get(&(pair, Question::Passed(number))).is_some() {
-                        self.need_to_pass(pair, &[id.into()]);
-                    }
-                }
+            Consequence::Sequels => _ = self.need_sequels(SequelStage::Sent),
+        }
+    }
+
+    /// Returns whether there are any.
+    pub(crate) fn need_sequels(&mut self, stage: SequelStage) -> bool {
+        let keys = self.first_sequels(stage, self.step_rows());
+        for key @ &(_, pair, id) in &keys {
+            let Some(&number) = self.db.sequels.get(key) else { continue };
+            if self.db.answers.get(&(pair, Question::Passed(number))).is_some() {
+                self.need_to_pass(pair, &[id.into()]);
             }
         }
+        !keys.is_empty()
     }
 
     fn need_to_sweep_terminated(&mut self, vat: VatId, objects: bool, from: u64, limit: usize) {

@@ -1,8 +1,8 @@
 //! Turning calls and resolutions into entries: local references become names, pins and promise numbers.
 //!
 //! The value of each settled promise that an entry mentions follows it, as do the values of those in that value. What a
-//! step has no room for is stored among the pair's sequels, and sent by later steps. Each of those promises keeps its
-//! number until none is owed, so it is sent once however often it is mentioned, and a ring of them comes to an end.
+//! step has no room for is stored among the sequels, and sent before anything else that was put off. Each of those promises
+//! keeps its number until all of that is done, so it is sent once however often it is mentioned, and a ring of them comes to an end.
 
 use smallvec::SmallVec;
 use vatkeep_abi::Code;
@@ -13,7 +13,7 @@ use crate::{
     graph::By,
     state::{
         Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo,
-        SequelStage, Slot,
+        SequelKey, SequelStage, Slot,
     },
 };
 
@@ -125,33 +125,32 @@ impl Kernel {
         for (object, code) in sequel.gone {
             self.send(pair, &Entry::Gone { object, code });
         }
-        if !sequel.settled.is_empty() && self.first_sequels(pair, 1).is_empty() {
-            self.put_off(Consequence::Sequels(pair));
+        if !sequel.settled.is_empty() && self.db.sequels.is_empty() {
+            self.put_off(Consequence::Sequels);
         }
         for (number, id) in sequel.settled {
-            self.db.sequels.create((pair, SequelStage::Owed, id), number);
+            self.db.sequels.create((SequelStage::Owed, pair, id), number);
         }
     }
 
-    pub(crate) fn first_sequels(
-        &mut self,
-        pair: PairId,
-        limit: usize,
-    ) -> Vec<(PairId, SequelStage, PromiseId)> {
-        self.db.sequels.keys(&(pair, SequelStage::Owed, PromiseId(0)), limit, |key| key.0 == pair)
+    pub(crate) fn first_sequels(&mut self, stage: SequelStage, limit: usize) -> Vec<SequelKey> {
+        if self.db.sequels.is_empty() {
+            return Vec::new();
+        }
+        self.db.sequels.keys(&(stage, PairId(0), PromiseId(0)), limit, |key| key.0 == stage)
     }
 
     /// The number that a settled promise has among the pair's stored sequels.
     pub(crate) fn number_in_sequels(&mut self, pair: PairId, id: PromiseId) -> Option<u64> {
         [SequelStage::Owed, SequelStage::Sent]
             .into_iter()
-            .find_map(|stage| self.db.sequels.get(&(pair, stage, id)).copied())
+            .find_map(|stage| self.db.sequels.get(&(stage, pair, id)).copied())
     }
 
-    /// Goes on with the pair's stored sequels. Returns whether there may be more.
-    pub(crate) fn send_stored_sequels(&mut self, pair: PairId) -> bool {
+    /// Goes on with the stored sequels of one stage.
+    pub(crate) fn send_stored_sequels(&mut self, stage: SequelStage) {
         for _ in 0..self.step_rows() {
-            let Some(key @ (_, stage, id)) = self.first_sequels(pair, 1).pop() else { return false };
+            let Some(key @ (_, pair, id)) = self.first_sequels(stage, 1).pop() else { return };
             let number = *self.db.sequels.get(&key).expect("it was just listed");
             // The answer holds the promise. A faulty peer can let go of it early.
             let is_held =
@@ -162,14 +161,13 @@ impl Kernel {
                 let mut sequel = Sequel::default();
                 self.send_settled(pair, number, id, &mut sequel);
                 self.end_sequel(pair, sequel);
-                self.db.sequels.create((pair, SequelStage::Sent, id), number);
+                self.db.sequels.create((SequelStage::Sent, pair, id), number);
             }
             self.db.sequels.remove(&key);
             if self.is_step_full() {
                 break;
             }
         }
-        !self.first_sequels(pair, 1).is_empty()
     }
 
     /// The payload must go into the pair's very next entry.

@@ -50,6 +50,8 @@ pub(crate) type MapKey = (ObjectId, u32, ObjectId, Tail);
 pub(crate) type TimerKey = (u64, u64);
 /// A URL and an idempotency key.
 pub(crate) type OutcomeKey = (Token, Tail);
+/// Those that are owed come first.
+pub(crate) type SequelKey = (SequelStage, PairId, PromiseId);
 /// A hash of an [`OutcomeKey`].
 pub(crate) type KeyHash = [u8; 16];
 /// A vat, the place of a name among those of its alarms, and a subject.
@@ -185,7 +187,7 @@ tables! {
     /// What earlier steps had no room for, oldest first.
     52 consequences: u64 => Consequence, ordered true;
     /// Settled promises that were passed by a step with no room for their values, and the numbers that they have.
-    53 sequels: (PairId, SequelStage, PromiseId) => u64, ordered true;
+    53 sequels: SequelKey => u64, ordered true;
     /// The later incarnation of this kernel that each member says, with no proof, that it knows.
     54 disputes: KernelId => vatkeep_wire::Incarnation, ordered true;
     /// The latest promises of peers that were rejected for want of room, and which room that was.

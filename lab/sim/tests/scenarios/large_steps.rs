@@ -196,6 +196,33 @@ fn no_send_overtakes_the_resolutions_of_a_full_step() {
 }
 
 #[test]
+fn no_send_overtakes_the_values_of_promises_that_a_full_step_passed() {
+    let (mut world, [a, b]) = world();
+    let (root, promises) = (world.introduce(b, a), open_many(&mut world, a, COUNT / 8));
+    let (keeping, pending) = (world.keeping(), Rc::new(RefCell::new(Vec::new())));
+    let (given, seen) = (promises.clone(), pending.clone());
+    let count_pending = world.script(move |vat| {
+        let promises = Vec::from_iter(given.iter().map(|id| vat.get(*id)));
+        seen.borrow_mut().push(promises.into_iter().filter(|it| vat.outcome(*it).is_none()).count());
+        Finish::DONE
+    });
+
+    world.crank(a, move |vat| {
+        let root = vat.get(root);
+        for &id in &promises {
+            let (promise, resolver) = (vat.get(id), vat.resolver(id));
+            fulfil_with_much(vat, resolver, &[]);
+            vat.notify(root, "ticket", &[promise], keeping);
+        }
+        vat.notify(root, "closed", &[], count_pending);
+    });
+
+    world.run_until_quiet();
+    assert_eq!(*pending.borrow(), [0]);
+    assert_ends_in_short_records(world, a.kernel);
+}
+
+#[test]
 fn no_call_overtakes_the_queues_that_a_full_step_sends_on() {
     let (mut world, [a, b]) = world();
     let (root, promises) = (world.introduce(b, a), open_many(&mut world, a, COUNT / 8));

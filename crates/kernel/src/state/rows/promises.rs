@@ -50,8 +50,8 @@ pub(crate) enum Consequence {
     Forward(PromiseId),
     /// The promise has settled, and has stored listeners.
     Tell(PromiseId),
-    /// The pair has rows among the sequels.
-    Sequels(PairId),
+    /// Peers are to forget the sequels that they have been sent.
+    Sequels,
     /// A crank's send, and when it expires.
     Send {
         target: Slot,
