@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use leader::{Leader, NULL};
 use vatkeep_abi::{CodeId, Delivery, End, Host, ValueBuf, Vm};
 use vatkeep_kernel::{LinkError, Request, RequestId, admin::Command};
-use vatkeep_wire::{Hello, Incarnation, KernelId, Mark, Name, Protocol, Tag};
+use vatkeep_wire::{Ack, Hello, Incarnation, KernelId, Mark, Name, Protocol, Tag};
 
 const PEER: KernelId = KernelId([2; 8]);
 
@@ -32,6 +32,10 @@ fn entropy() -> [u8; 16] {
 
 fn greet(leader: &mut Leader, received: u64, mark: Option<Mark>) -> Result<(), LinkError> {
     let ours = leader.kernel.greet(PEER);
+    answer(leader, ours, received, mark)
+}
+
+fn answer(leader: &mut Leader, ours: Hello, received: u64, mark: Option<Mark>) -> Result<(), LinkError> {
     let (incarnation, knows) = (Incarnation(1), ours.incarnation);
     let theirs = Hello { incarnation, knows, received, acknowledged: 0, mark, probe: false };
     leader.kernel.connect(PEER, ours, theirs, Protocol::NEWEST)
@@ -76,4 +80,16 @@ fn each_is_fenced_by_a_peer_that_saw_the_other_however_many_entries_it_has_sent(
         assert_eq!(greet(&mut present, 3, Some(seen)), Err(LinkError::Fenced));
         assert_eq!(greet(&mut lost, 3, Some(seen)), Ok(()));
     }
+}
+
+/// The peer checks only the mark in our greeting. If it was rolled back to between the two, it would not learn so.
+#[test]
+fn a_greeting_that_lacks_the_peers_newest_mark_makes_no_link() {
+    let mut leader = snapshot();
+    let ours = leader.kernel.greet(PEER);
+    let mark = claim(&mut leader, 1);
+    leader.kernel.acknowledge(PEER, Ack { received: 2, mark }).unwrap();
+
+    assert_eq!(answer(&mut leader, ours, 2, None), Err(LinkError::Stale));
+    assert_eq!(greet(&mut leader, 2, None), Ok(()));
 }

@@ -78,8 +78,11 @@ impl Running {
         let config = &context.config;
         let is_founding =
             self.history.current.voters.len() == 1 && config.wanted.len() > 1 && !config.trusted;
-        let may_begin =
-            self.tickets.is_some() || !is_founding || self.rejoin.overridden || self.is_backup(context);
+        // Until its log is committed, another leader could drop the end of it, so no kernel boots on that.
+        let is_committed =
+            raft.commit_to_current_term() && raft.raft_log.committed == raft.raft_log.last_index();
+        let may_begin = self.tickets.is_some()
+            || is_committed && (!is_founding || self.rejoin.overridden || self.is_backup(context));
         let was_serving = self.tickets.is_some();
         let serves = leads && raft.lead_transferee.is_none() && may_begin;
         if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
@@ -94,9 +97,11 @@ impl Running {
         if std::mem::replace(&mut self.told_leader, leader) != leader {
             context.outputs.push_back(Output::Follow { leader });
         }
+        if leads {
+            context.elections_won += u64::from(std::mem::replace(&mut self.last_term_led, term) != term);
+        }
         if serves && self.tickets.is_none() {
             context.tenures += 1;
-            context.elections_won += u64::from(std::mem::replace(&mut self.last_term_led, term) != term);
             context.note(format!("leading in term {term}"));
             self.tickets = Some(Tickets::new(context.tenures, term));
             let (store, tenure) = (self.store().clone(), context.tenures);

@@ -5,9 +5,9 @@ use vatkeep_wire::{Export, Question, Tag};
 use super::needs::Slots;
 use crate::{
     Kernel,
-    state::{SequelStage, 
+    state::{
         CallId, Consequence, Decider, EndStep, Kind, Local, ObjectId, PairId, Pending, PromiseId,
-        PromiseState, ReplyTo, VatId, Work,
+        PromiseState, ReplyTo, SequelStage, VatId, Work,
     },
 };
 

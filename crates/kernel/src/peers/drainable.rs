@@ -9,6 +9,8 @@ use crate::{Kernel, state::PairId};
 
 /// How much of the 60 s a backlog may spend on the wire.
 const DRAIN_S: u64 = 45;
+/// A link that has never been timed is taken for one of 150 ms, which has room for six million short calls.
+pub(super) const UNTIMED_BYTES: u64 = 1200 << 20;
 
 impl Kernel {
     pub(super) fn load_drainable(&mut self) {
@@ -23,12 +25,11 @@ impl Kernel {
     /// The link to this peer can carry at most so much.
     pub fn hear_link_rate(&mut self, peer: KernelId, bytes_per_s: u64) {
         let Some(id) = self.peers.live(peer) else { return };
-        let (bytes, before) = (bytes_per_s.saturating_mul(DRAIN_S), self.most_outbox_bytes(id));
-        if bytes >= self.limits.peer_outbox_bytes {
-            if std::mem::replace(&mut self.peers[id].drainable_bytes, u64::MAX) != u64::MAX {
-                self.db.drainable.remove(&id);
-            }
-        } else if bytes.abs_diff(before) > before / 16 {
+        let bytes = match bytes_per_s.saturating_mul(DRAIN_S) {
+            bytes if bytes < self.limits.peer_outbox_bytes => bytes,
+            _ => u64::MAX,
+        };
+        if bytes.abs_diff(self.peers[id].drainable_bytes) > bytes / 16 {
             self.peers[id].drainable_bytes = bytes;
             self.db.drainable.put(id, bytes);
         }

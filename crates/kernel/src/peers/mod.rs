@@ -107,7 +107,7 @@ impl Pair {
             heard: None,
             awaits_trim: false,
             refused_bytes: Default::default(),
-            drainable_bytes: u64::MAX,
+            drainable_bytes: drainable::UNTIMED_BYTES,
             checks: Default::default(),
         }
     }

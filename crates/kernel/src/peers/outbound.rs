@@ -12,8 +12,8 @@ use crate::{
     Kernel, Lookup,
     graph::By,
     state::{
-        Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo,
-        SequelKey, SequelStage, Slot,
+        Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, SequelKey,
+        SequelStage, Slot,
     },
 };
 

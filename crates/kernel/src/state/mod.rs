@@ -203,7 +203,7 @@ tables! {
     60 surcharges: PairId => Surcharge, ordered false;
     /// Imports whose first claim is unanswered.
     61 unconfirmed: ObjectId => Unconfirmed, ordered false, numbered();
-    /// The bytes that a long link can drain in time, where that is less than an outbox may hold.
+    /// The bytes that the pair's link can drain in time, once it has been timed.
     62 drainable: PairId => u64, ordered false;
     /// At 0, the promises from before format 4 that `open_calls` has yet to count.
     63 uncounted: u8 => std::ops::Range<PromiseId>, ordered false;

@@ -25,6 +25,7 @@ use crate::waits::{pieces, s_since, seconds, together, until, until_within};
 
 /// With `--inbound`, the first peer's backlog is this much smaller than the others'.
 const SMALL_SHARE: u64 = 100;
+const PROMISED_S: f64 = 60.0;
 const DRAIN_PATIENCE: Duration = Duration::from_secs(900);
 /// Calls that may be open for the bystanders and the new calls, when the backlog has ended.
 const OTHERS_CALLS: u64 = 10_000;
@@ -58,7 +59,7 @@ pub struct Args {
     /// Resets of the links during the drain.
     #[arg(long, default_value_t = 10)]
     cuts: u64,
-    /// The outboxes' limits. Without it they are the defaults, or `--calls` if that is more.
+    /// The outboxes' limits. Without it they are the defaults.
     #[arg(long)]
     outbox_entries: Option<u64>,
     #[command(flatten)]
@@ -75,7 +76,7 @@ struct Backlog<'a> {
 pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
     let peers = 1..1 + usize::from(args.peers);
     let mut limits = Limits::default();
-    let entries = args.outbox_entries.unwrap_or(limits.kernel_outbox_entries.max(args.calls));
+    let entries = args.outbox_entries.unwrap_or(limits.kernel_outbox_entries);
     (limits.peer_outbox_entries, limits.kernel_outbox_entries) = (entries, entries);
     let plan = Plan::new(rig, peers.end + 1 + bystanders::KERNELS, limits)?;
     let rig = plan.proxy(0, peers.clone())?.start().await?;
@@ -285,11 +286,15 @@ impl Backlog<'_> {
         // Any other shape of backlog is held to the promise, not to the target for the standard one.
         let standard = self.rig.network.copies() == 1 && piles.len() == 1 && self.args.calls <= 6_000_000;
         if self.args.load == Load::Commits {
-            report.at_most("reserves_answered_s", answered_s, 60.0);
-            report.figure("settle_s", s_since(start));
-        } else {
-            report.at_most("settle_s", s_since(start), if standard { 20.0 } else { 60.0 });
+            report.at_most("reserves_answered_s", answered_s, PROMISED_S);
         }
+        let settle_s = s_since(start);
+        report.at_most(
+            "settle_s",
+            settle_s,
+            if standard && self.args.load != Load::Commits { 20.0 } else { PROMISED_S },
+        );
+        ensure!(settle_s <= PROMISED_S, "the backlog took {settle_s:.0} s to settle");
         // New calls wait behind what the backlog's answers have left in the outbox: a drop for each hold, for one.
         until_within(DRAIN_PATIENCE, "new calls have caught up", async || self.has_caught_up().await).await?;
         report.figure("caught_up_s", s_since(start));

@@ -12,6 +12,8 @@ use crate::{
 };
 
 const SECOND: Micros = 1_000_000;
+/// With no fault on its way, a message has arrived by then.
+const DELIVERY: Micros = 5 * SECOND;
 const NEVER: Micros = Micros::MAX / 2;
 
 pub struct Window {
@@ -181,9 +183,16 @@ impl Faults {
         })
     }
 
-    /// Like [`Faults::excuses`], for a one-way message, which may be on its way long after its operation has ended.
+    /// Like [`Faults::excuses`], for a one-way message. It may be on its way after its operation has ended, and for
+    /// long if a fault held it up. A receiver that keeps nothing loses the record of its arrival too.
     pub fn excuses_message(&self, track: &Track, kernel: usize) -> bool {
-        self.state_loss && self.lost.get(&kernel).is_some_and(|loss| track.op.at <= loss.whole_from)
+        let Some(loss) = self.lost.get(&kernel).filter(|_| self.state_loss) else { return false };
+        let holds_up =
+            |window: &Window| window.from <= loss.touches_from && track.op.at <= window.until + self.recovery;
+        let was_on_its_way = track.ended().is_none_or(|ended| ended + DELIVERY > loss.touches_from)
+            || self.on_path(&track.op).any(holds_up);
+        let has_no_record = kernel == track.op.legs[0].kernel && loss.intact_until == -NEVER;
+        track.op.at <= loss.whole_from && (was_on_its_way || has_no_record)
     }
 
     /// Whether `kernel` may have lost what was durable on it at `t`, in a workload that allows that.

@@ -98,12 +98,27 @@ impl Oracle {
             Effect::DidNotRun => !ran || self.may_run_twice(id) || self.ran_on_old_disk(id, call, code),
             Effect::Ran => ran || call.ran_in_lost_history,
             Effect::InDoubt => {
-                self.has_lost_state()
+                self.may_meet_lost_state(id)
+                    || self.may_lead_to_lost_state(call.target)
                     || self.severance.may_cross_a_retirement(id)
                     || self.led_to_a_forged_loss(call, code)
             }
         };
         assert!(right, "marks: {id:?} was rejected as {code:?} ({effect}), but the truth is {call:?}");
+    }
+
+    /// A kernel that has yet to hear of a loss still sends to what was lost.
+    fn may_lead_to_lost_state(&self, target: Label) -> bool {
+        let is_old = |end| matches!(end, Decision::Object(id) if self.may_meet_lost_state(id));
+        match target.kind {
+            Kind::Object => self.may_meet_lost_state(target.id),
+            _ => self.chain(target.id, ALL_SEEING).into_iter().any(|link| {
+                self.may_meet_lost_state(link)
+                    || self.decisions(link, ALL_SEEING).any(is_old)
+                    || matches!(&self.promise(link).origin, Origin::Call(call)
+                        if call.target.id < target.id && self.may_lead_to_lost_state(call.target))
+            }),
+        }
     }
 
     /// A forged name of an earlier incarnation looks just like one that was lost.
@@ -172,7 +187,7 @@ impl Oracle {
             (Code::Overdue, None) => self.now_us + 1000 >= opened_us + self.open_promise_ms * 1000,
             (Code::PeerRestarted { state_lost: false }, None) => kernel.boots > boot,
             (Code::VatTerminated, _) => self.doomed.contains(&vat),
-            // This is checked if the resolver ever turns up again.
+            // It is checked if the resolver turns up again, and at the end each vat uses all that it can still reach.
             (Code::Abandoned, _) => true,
             _ => false,
         }

@@ -10,6 +10,9 @@ use super::{
     model::*,
 };
 
+/// A slow vat may shed a call that has waited this long.
+const SHED_US: u64 = 30_000_000;
+
 impl Oracle {
     pub fn set_space_low(&mut self, kernel: usize, is_low: bool) {
         self.kernels[kernel].is_space_low = is_low;
@@ -87,7 +90,8 @@ impl Oracle {
         match code {
             Code::OutboxFull => self.tight_limits || call.failed_at_once,
             Code::QueueFull => {
-                self.tight_limits || call.declined.is_some_and(is_declined) || self.may_be_shed(call.target)
+                let is_shed = self.now_us >= call.made_us + SHED_US && self.may_be_shed(call.target);
+                self.tight_limits || call.declined.is_some_and(is_declined) || is_shed
             }
             Code::Overdue => self.may_be_withdrawn(id, call),
             _ => false,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vatkeep_copies::{Config, Core, Done, Job, Lane, Output, Trouble};
-use vatkeep_store::{Error, Options, Store};
+use vatkeep_store::{Error, Options};
 
 use super::{
     World,
@@ -12,15 +12,6 @@ use super::{
 
 /// Half the shipped tick, so that a short run holds several elections.
 const TICK_US: u64 = 25_000;
-
-/// A copy that leads, and whose kernel boots once this ticket shows that its log is committed. Until then another
-/// leader could still drop the end of that log or bring back what it lacks, and the oracle follows only one history.
-pub struct Elected {
-    tenure: u64,
-    store: Store,
-    copied: bool,
-    ticket: u64,
-}
 
 pub enum CopyChore {
     Tick,
@@ -167,8 +158,10 @@ impl World {
             }
             Output::Lead { tenure, store, copied } => {
                 self.count("leaders elected");
-                let ticket = self.append_to_copies(machine, tenure, vec![]);
-                self.machines[machine].elected = Some(Elected { tenure, store, copied, ticket });
+                if let Err(error) = self.boot(machine, &store, copied, tenure) {
+                    self.core(machine).expect("it has just spoken").fail(tenure, error.clone());
+                    self.fail(machine, error);
+                }
             }
             Output::Written { ticket } => {
                 if self.machines[machine].leader.as_ref().is_some_and(|leader| leader.awaits(ticket)) {
@@ -177,13 +170,6 @@ impl World {
                 self.free_log(machine, ticket)
             }
             Output::Durable { ticket } => {
-                let elected = self.machines[machine].elected.take_if(|elected| elected.ticket <= ticket);
-                if let Some(Elected { tenure, store, copied, .. }) = elected
-                    && let Err(error) = self.boot(machine, &store, copied, tenure)
-                {
-                    self.core(machine).expect("it has just spoken").fail(tenure, error.clone());
-                    return self.fail(machine, error);
-                }
                 self.tell_oracle_of_sync(machine, ticket);
                 if let Err(error) = self.release(machine, ticket) {
                     self.fail(machine, error);

@@ -196,7 +196,6 @@ impl World {
     }
 
     pub(super) fn end_tenure(&mut self, machine: usize, silently: bool) {
-        self.machines[machine].elected = None;
         let Some(mut leader) = self.machines[machine].leader.take() else { return };
         leader.add_counters(&mut self.stage.borrow_mut().counters);
         for end in leader.ends.into_values() {

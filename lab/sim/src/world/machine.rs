@@ -11,7 +11,7 @@ use vatkeep_wire::Protocol;
 
 use super::{
     Event, World,
-    copies::{CopyChore, Elected},
+    copies::CopyChore,
     leader::Leader,
     solo::{Solo, SoloChore},
 };
@@ -58,7 +58,6 @@ pub struct Machine {
     /// The newest that its program speaks.
     pub protocol: Protocol,
     pub process: Option<Process>,
-    pub elected: Option<Elected>,
     pub leader: Option<Box<Leader>>,
     /// Chores that fell due while it was paused.
     pub put_off: Vec<Chore>,
@@ -81,7 +80,6 @@ impl Machine {
             powered_us: 0,
             protocol: Protocol::NEWEST,
             process: None,
-            elected: None,
             leader: None,
             put_off: vec![],
             generation: 0,

@@ -163,8 +163,13 @@ fn settlement<'a>(
     }
     // A lost escrow's books were read a moment before its last answers.
     let status = told.as_ref().or(kept);
-    if let Some(status) = status.filter(|status| status.outcome == "refunded") {
-        let reason = status.reason.as_deref().unwrap_or_default();
+    let refund = status.filter(|status| status.outcome == "refunded");
+    // A restored escrow gives the reason for which it would otherwise have refunded.
+    let doubt = match answer {
+        Some(Answer::Error(error)) if said("may have forgotten") => Some(&*error.message),
+        _ => None,
+    };
+    if let Some(reason) = refund.map(|status| status.reason.as_deref().unwrap_or_default()).or(doubt) {
         let has_leg_at =
             |kernel| asked.iter().any(|leg| record.lives[(leg.account / ACCOUNTS) as usize].kernel == kernel);
         let declined =
@@ -173,6 +178,7 @@ fn settlement<'a>(
             && (0..record.kernels)
                 .any(|kernel| has_leg_at(kernel) && met_restore(kernel, request.began_ms()));
         let called_for = reason == "timed out"
+            || reason.ends_with("(timed out)")
             || declined
             || is_closed
             || is_listed
@@ -180,17 +186,18 @@ fn settlement<'a>(
             || asked.iter().any(is_lost);
         verdict.require(Money, "a refund has a cause", called_for, example);
     }
+    let outcome = if is_listed { Some("refunded") } else { told.as_ref().map(|told| &*told.outcome) };
+    if let Some(outcome) = outcome.filter(|_| !escrow_lost) {
+        // A pruned ID's status is its error's data.
+        let again = request.repeat.as_ref().and_then(|answer| match answer {
+            Answer::Error(error) => error.data.as_ref(),
+            other => other.result(),
+        });
+        let same = again.is_some_and(|again| again["outcome"] == outcome);
+        let example = || format!("{:?}; {}", request.repeat, example());
+        verdict.require(Money, "an ID that is repeated under a new key has its outcome", same, example);
+    }
     if let Some(told) = &told {
-        if !escrow_lost {
-            // A pruned ID's status is its error's data.
-            let again = request.repeat.as_ref().and_then(|answer| match answer {
-                Answer::Error(error) => error.data.as_ref(),
-                other => other.result(),
-            });
-            let same = again.is_some_and(|again| again["outcome"] == told.outcome);
-            let example = || format!("{:?}; {}", request.repeat, example());
-            verdict.require(Money, "an ID that is repeated under a new key has its outcome", same, example);
-        }
         let explained = told.in_doubt.iter().all(|leg| asked.get(*leg).is_some_and(is_lost));
         let complete = explained && told.applied == told.in_doubt.is_empty() || is_early && escrow_lost;
         verdict.require(

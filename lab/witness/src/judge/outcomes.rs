@@ -17,6 +17,8 @@ const RESTARTED: Code = Code::PeerRestarted { state_lost: false };
 const STATE_LOST: Code = Code::PeerRestarted { state_lost: true };
 /// The default deadline runs on a steady clock, and a diary's times come from the wall clock.
 const CLOCKS_DIFFER_MS: u64 = 50;
+/// A slow vat may shed a call that has waited this long.
+const SHED_MS: u64 = 30_000;
 
 pub fn judge(facts: &Facts, verdict: &mut Verdict) {
     for call in facts.calls.values() {
@@ -133,8 +135,12 @@ fn rejected(facts: &Facts, call: &Call, code: Code, effect: Effect, at_ms: u64, 
     let unresolved = resolved(facts, call).is_none_or(|(in_time, _)| !in_time);
     let (claim, has_cause) = match (&call.plan.end, code, effect) {
         (_, STATE_LOST, _) | (_, Code::NoSuchObject, DidNotRun) => ("only a lost disk breaks a call", lost),
-        // A vat whose cranks are slow sheds its queue, and a diary cannot tell that from a full disk.
-        (_, Code::QueueFull, DidNotRun) => ("backpressure rejects only what it may", true),
+        (_, Code::QueueFull, DidNotRun) => {
+            let mut way = via.iter().chain([&call.kernel]);
+            let has_waited = at_ms + CLOCKS_DIFFER_MS >= call.request.began_ms() + SHED_MS;
+            let has_cause = has_waited || way.any(|it| facts.full_during(call, *it, at_ms));
+            ("only a full disk or a long wait turns a call away", has_cause)
+        }
         (End::Knot(path), Code::QueueFull, Ran) => {
             let mut path = path.iter().chain([&call.kernel]);
             ("only a full disk declines a call", path.any(|it| facts.full_during(call, *it, at_ms)))

@@ -131,6 +131,10 @@ pub const ANY_RECORD: &[Doctoring] = &[
         it.lives[0].followed.as_mut().unwrap().1[0].legs[0].amount += 1
     }),
     ("a mandate's position is the sum of its legs", |it| it.lives[0].mandates[0].net += 1),
+    ("only a full disk or a long wait turns a call away", |it| {
+        replace(it, heard(Code::Threw, Effect::DidNotRun), heard(Code::QueueFull, Effect::DidNotRun));
+        it.faults.retain(|fault| fault.kind != FaultKind::FullDisk);
+    }),
     ("only a full disk declines a call", |it| {
         replace(it, heard(Code::Cycle, Effect::Ran), heard(Code::QueueFull, Effect::Ran));
         it.faults.retain(|fault| fault.kind != FaultKind::FullDisk);
