@@ -126,6 +126,11 @@ impl Log {
         self.backing.count_written(bytes);
     }
 
+    /// For a value that was counted in this batch, and that no record will have after all.
+    pub fn uncount_written(&self, bytes: u64) {
+        self.backing.written_bytes.update(|written| written.saturating_sub(bytes));
+    }
+
     #[inline]
     pub fn begin_step(&mut self) {
         self.before_step_bytes = self.backing.written_bytes.get();
@@ -168,6 +173,7 @@ impl Log {
             }
             (left, from) = (left - places.saturating_sub(from), 0);
         }
+        self.backing.budget.end_eviction();
     }
 }
 
@@ -203,12 +209,12 @@ impl Kernel {
     #[inline]
     pub(crate) fn is_step_full(&self) -> bool {
         let written_bytes = self.log.backing.written_bytes.get();
-        written_bytes - self.log.before_step_bytes >= self.step_bytes() || self.is_batch_full()
+        written_bytes.saturating_sub(self.log.before_step_bytes) >= self.step_bytes() || self.is_batch_full()
     }
 
     #[inline]
     pub(crate) fn is_batch_full(&self) -> bool {
-        self.log.backing.written_bytes.get() - self.log.before_batch_bytes
+        self.log.backing.written_bytes.get().saturating_sub(self.log.before_batch_bytes)
             >= FULL_STEPS_PER_BATCH * self.step_bytes()
     }
 

@@ -7,7 +7,10 @@ use crate::{
     Kernel,
     graph::By,
     schedule::Source,
-    state::{Counts, Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId},
+    state::{
+        Counts, Kind, Local, Message, Object, ObjectId, Promise, PromiseId, PromiseState, Slot, VatId,
+        outcome_bytes,
+    },
     vats::Vats,
 };
 
@@ -122,6 +125,9 @@ impl Kernel {
     }
 
     fn collect_promise(&mut self, id: PromiseId) {
+        if let Some(outcome) = self.graph.unlogged_outcome(id) {
+            self.log.uncount_written(outcome_bytes(outcome));
+        }
         let promise = self.graph.remove_promise(id);
         self.graph.release_all(promise.slots(), By::Node(id.into()));
         self.forget_relay(id, promise.relay);

@@ -257,11 +257,11 @@ impl Kernel {
     }
 
     /// Whether a call from a peer or client would be refused.
-    pub(crate) fn refuses_outsider(&self, way: Way, call_bytes: u64) -> Option<Code> {
+    pub(crate) fn refuses_outsider(&mut self, way: Way, call_bytes: u64) -> Option<Code> {
         let load = Load { entries: 1, bytes: call_bytes };
         match way {
             Way::Vat(id, _) if !self.is_brisk(id) && !self.vat_has_room(id, load, 1) => Some(Code::QueueFull),
-            _ => None,
+            _ => self.lacks_space_to_wait(way, call_bytes).then_some(Code::QueueFull),
         }
     }
 

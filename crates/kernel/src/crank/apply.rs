@@ -155,7 +155,7 @@ impl Kernel {
         revoked
     }
 
-    fn write_map_entry(&mut self, MapWrite { key, value, stored }: MapWrite) {
+    fn write_map_entry(&mut self, MapWrite { key, value, is_stored }: MapWrite) {
         let (owner, key_slot) = (key.0, key_slot(&key));
         let Kind::Local(local) = &self.graph.object(owner).kind else { unreachable!("the host checked it") };
         let (vat, by, flags) = (local.vat, By::object(owner, local.root), (local.has_maps, local.maps_hold));
@@ -170,7 +170,7 @@ impl Kernel {
                 slots.extend_from_slice(&value.slots);
             }
         }
-        let old = self.db.maps.set(stored, key, value);
+        let old = self.db.maps.set(is_stored, key, value);
         match (key_slot, old.is_some(), is_put) {
             (Some(slot), false, true) => self.graph.hold(slot, by),
             (Some(slot), true, false) => self.graph.release(slot, by),

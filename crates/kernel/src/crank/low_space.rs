@@ -15,15 +15,31 @@ use super::{
 };
 use crate::{
     Kernel,
-    state::{Found, Kind, Listener, Message, ReplyTo, Slot},
+    route::Way,
+    state::{Kind, Listener, Message, ReplyTo, Slot},
 };
 
 /// How much a crank may add to what it replaces: enough for a count or a flag, or if it finishes something, for a record
 /// of that.
 const GROWTH_BYTES: u64 = 64;
 const FINISHING_GROWTH_BYTES: u64 = 16 << 10;
+/// How much may wait for a vat, where nothing has yet seen what it would do.
+const WAITING_BYTES: u64 = 1 << 20;
 
 impl Kernel {
+    /// Whether there is no room to store a call until it can run. A promise's queue may hold what finishes something.
+    pub(crate) fn lacks_space_to_wait(&mut self, way: Way, call_bytes: u64) -> bool {
+        self.is_space_low()
+            && match way {
+                Way::Vat(vat, _) => self.vats[vat].queue().bytes + call_bytes > WAITING_BYTES,
+                Way::Behind(id) => {
+                    let queued_bytes = self.graph.pending(id).map_or(0, |pending| pending.queued_bytes);
+                    u64::from(queued_bytes) + call_bytes > FINISHING_GROWTH_BYTES
+                }
+                Way::Peer(..) | Way::Broken(_) => false,
+            }
+    }
+
     /// The rejection for a crank that has run to `end`, if there is no room for it.
     pub(super) fn want_of_space(
         &mut self,
@@ -42,8 +58,8 @@ impl Kernel {
         let mut removes = changes().any(|change| matches!(change, Change::Revoked))
             || draft.acts.iter().any(|act| matches!(act, Act::Resolve(..)));
         for write in &draft.maps.all {
-            adds |= write.value.is_some() && write.stored == Found::ABSENT;
-            removes |= write.value.is_none() && write.stored != Found::ABSENT;
+            adds |= write.value.is_some() && !write.is_stored;
+            removes |= write.value.is_none() && write.is_stored;
         }
         let grows =
             self.growth_bytes(draft, end) > if removes { FINISHING_GROWTH_BYTES } else { GROWTH_BYTES };
@@ -68,7 +84,7 @@ impl Kernel {
         for write in &draft.maps.all {
             let entry_bytes = |value: &Message| write.key.3.len() as u64 + value.size_bytes();
             added += write.value.as_ref().map_or(0, entry_bytes);
-            if write.stored != Found::ABSENT {
+            if write.is_stored {
                 freed += self.db.maps.get(&write.key).map_or(0, entry_bytes);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Bound};
 
-use crate::state::{Found, MapKey, Message};
+use crate::state::{MapKey, Message};
 
 /// Up to this many are searched in place.
 const SEARCHED_WRITES: usize = 16;
@@ -11,8 +11,8 @@ pub(super) struct MapWrite {
     pub key: MapKey,
     /// `None` deletes.
     pub value: Option<Message>,
-    /// What it replaces. That is looked up once the crank has ended.
-    pub stored: Found,
+    /// Whether it replaces an entry. That is looked up once the crank has ended.
+    pub is_stored: bool,
 }
 
 #[derive(Default)]
@@ -55,7 +55,7 @@ impl MapWrites {
     pub fn set(&mut self, key: MapKey, value: Option<Message>) {
         match self.find(&key) {
             Some(place) => self.all[place].value = value,
-            None => self.all.push(MapWrite { key, value, stored: Found::ABSENT }),
+            None => self.all.push(MapWrite { key, value, is_stored: false }),
         }
     }
 

@@ -74,8 +74,8 @@ impl Kernel {
     fn need_to_write(&mut self, draft: &mut Draft, place: usize) {
         let (write, mut old) = (&mut draft.maps.all[place], Slots::new());
         if write.key.0.0 < draft.first_new_id {
-            let (found, stored) = self.db.maps.find(&write.key);
-            write.stored = found;
+            let stored = self.db.maps.get(&write.key);
+            write.is_stored = stored.is_some();
             if let Some(stored) = stored.filter(|stored| !stored.slots.is_empty()) {
                 old.extend_from_slice(&stored.slots);
             }

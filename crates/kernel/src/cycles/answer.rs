@@ -4,6 +4,8 @@
 //! turn, a few rows at a time. A short one therefore never waits for long ones, however many peers ask. One that is
 //! taking long is answered with what there is so far, so that its tracer does not give up and waste the work.
 
+use std::collections::BTreeMap;
+
 use vatkeep_wire::trace::{Fact, MAX_SEEDS, Seed, Trace};
 
 use super::{
@@ -11,10 +13,10 @@ use super::{
     relay::Asker,
     tracer::ANSWER_US,
 };
-use crate::{Kernel, schedule::Source};
+use crate::{Kernel, schedule::Source, state::PairId};
 
-/// The most nodes that all traces together may explore in one kernel, whole ones apart.
-const MAX_NODES_IN_ALL: usize = 1 << 19;
+/// How many batches' nodes all peers' traces together may explore in one kernel, whole ones apart.
+const BATCHES_IN_ALL: usize = 8;
 /// How many facts one answer holds for each row of a job's slice, besides those about its seeds.
 const FACTS_PER_ROW: usize = 8;
 
@@ -32,8 +34,18 @@ pub(super) struct Slice {
 }
 
 impl Kernel {
+    /// Once the room is used up, only those that have had their share of it go without.
+    fn has_room_to_explore(&self, pair: PairId) -> bool {
+        let mut loads = BTreeMap::from([(pair, 0)]);
+        for session in &self.cycles.sessions {
+            session.tracer.as_ref().inspect(|asker| *loads.entry(asker.pair).or_default() += session.load());
+        }
+        let room = BATCHES_IN_ALL * self.limits.trace_nodes;
+        loads.values().sum::<usize>() < room || loads[&pair] < room / loads.len()
+    }
+
     pub(super) fn ask_to_explore(&mut self, tracer: Option<&Asker>, id: u64, seeds: Vec<Seed>) {
-        let room = self.cycles.sessions.iter().map(Session::load).sum::<usize>() < MAX_NODES_IN_ALL;
+        let room = tracer.is_none_or(|asker| self.has_room_to_explore(asker.pair));
         let session = self.take_session(tracer, id).filter(|_| room && seeds.len() <= MAX_SEEDS);
         // A tracer that does not wait for its answers gets them unfinished.
         let Some(mut session) = session.and_then(|session| self.answer_now(session)) else {

@@ -96,6 +96,11 @@ impl Kernel {
         }
     }
 
+    /// Whether the pile only repeats what the list of new waits has covered.
+    pub(super) fn is_slow_round(&self, pile: Pile) -> bool {
+        pile == Pile::Waiters && self.cycles.rounds.fast_rounds == 0
+    }
+
     /// A peer has connected.
     pub(crate) fn retrace_waiters(&mut self) {
         if std::mem::take(&mut self.cycles.rounds.has_missed_a_peer) {

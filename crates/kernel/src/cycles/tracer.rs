@@ -348,9 +348,10 @@ impl Kernel {
     /// Only a promise's decider settles it, and every cycle has a suspect that some kernel decides.
     fn break_deadlocks(&mut self, trace: &Tracer, waits: &BTreeMap<u64, Wait>) -> bool {
         let (before, mut is_incomplete) = (self.counters.promise_cycles, false);
-        for member in trace.members.all.iter().filter(|member| member.part == Part::Silent) {
-            // One that was asked may answer next time, or be reached another way.
-            is_incomplete |= member.pair.is_some() && member.route.len() == 1;
+        for (place, member) in trace.members.all.iter().enumerate().filter(|(_, it)| it.part == Part::Silent)
+        {
+            // One that was asked may answer next time, and no link of ours need come up to say so.
+            is_incomplete |= member.pair.is_some() || place == US;
             self.cycles.rounds.has_missed_a_peer = true;
         }
         for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
@@ -359,7 +360,9 @@ impl Kernel {
                 if wait != Wait::OnNoCycle && trace.truncated && trace.reach == Reach::Batch {
                     // What seems a way out of a cycle may lead back to it, past the limit.
                     self.note_cut_wait(id);
-                } else if wait == Wait::OnCycle || is_incomplete && trace.pile != Pile::Waiters {
+                } else if wait == Wait::OnCycle
+                    || is_incomplete && wait == Wait::Unknown && !self.is_slow_round(trace.pile)
+                {
                     // A cycle that has a way out, or that changed as we looked, can become stuck with no new wait.
                     self.note_new_wait(id);
                 }

@@ -53,11 +53,8 @@ pub(crate) struct Graph {
 /// Reading.
 impl Graph {
     pub fn new(backing: &Rc<Backing>) -> Self {
-        let mut db = GraphTables::new(backing);
-        db.objects.shed_heavy_rows();
-        db.promises.shed_heavy_rows();
         Self {
-            db,
+            db: GraphTables::new(backing),
             barrier: Barrier::default(),
             wait_barrier: Barrier::default(),
             keepers: Default::default(),
@@ -179,6 +176,14 @@ impl Graph {
     pub fn remove_object(&mut self, id: ObjectId) -> Object {
         self.before_removal(id.into());
         self.db.objects.remove(&id).expect("only what exists is removed")
+    }
+
+    /// Its outcome, if the next record is to have that.
+    pub fn unlogged_outcome(&mut self, id: PromiseId) -> Option<&Outcome> {
+        match self.db.promises.get_with_change(&id)? {
+            (Promise { state: PromiseState::Settled(outcome), .. }, true) => Some(outcome),
+            _ => None,
+        }
     }
 
     /// Nothing may hold it.

@@ -19,8 +19,9 @@ pub(crate) struct Budget {
     pub most_bytes: Cell<usize>,
     /// What the pass in progress has kept, or else the last.
     kept_bytes: Cell<usize>,
-    /// The heavy nodes that have been read since it began.
+    /// The heavy rows that have been read since the last whole pass began, and how many of them before this one did.
     pub(super) heavy_bytes: Cell<usize>,
+    earlier_heavy_bytes: Cell<usize>,
     /// Unused rows must make room.
     is_tight: Cell<bool>,
     reads: RefCell<Vec<u64>>,
@@ -29,8 +30,16 @@ pub(crate) struct Budget {
 
 impl Default for Budget {
     fn default() -> Self {
-        let (kept_bytes, heavy_bytes, is_tight, reads, bits_set) = Default::default();
-        Self { most_bytes: DEFAULT_BYTES.into(), kept_bytes, heavy_bytes, is_tight, reads, bits_set }
+        let (kept_bytes, heavy_bytes, earlier_heavy_bytes, is_tight, reads, bits_set) = Default::default();
+        Self {
+            most_bytes: DEFAULT_BYTES.into(),
+            kept_bytes,
+            heavy_bytes,
+            earlier_heavy_bytes,
+            is_tight,
+            reads,
+            bits_set,
+        }
     }
 }
 
@@ -39,7 +48,7 @@ impl Budget {
         self.kept_bytes.get()
     }
 
-    /// Whether heavy nodes have filled the budget before an eviction pass could begin, as they can within one step.
+    /// Whether heavy rows have filled the budget before an eviction pass could judge them, as they can within one step.
     pub(super) fn is_overrun(&self) -> bool {
         self.heavy_bytes.get() > self.most_bytes.get()
     }
@@ -60,10 +69,14 @@ impl Budget {
     /// `loaded_bytes` have been read since the last. A pass of `all` rows also forgets the reads.
     pub fn begin_eviction(&self, loaded_bytes: usize, all: bool) {
         self.is_tight.set(self.kept_bytes.take() + loaded_bytes > self.most_bytes.get());
-        self.heavy_bytes.set(0);
+        self.earlier_heavy_bytes.set(self.heavy_bytes.get());
         if all {
             self.reads.take();
         }
+    }
+
+    pub fn end_eviction(&self) {
+        self.heavy_bytes.update(|heavy| heavy - self.earlier_heavy_bytes.take());
     }
 
     /// Whether a row stays. `life` is zero unless it is of the working set, and then counts its passes down.

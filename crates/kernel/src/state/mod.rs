@@ -31,7 +31,7 @@ pub(crate) use misses::Misses;
 pub(crate) use reader::Reader;
 pub(crate) use rows::*;
 pub(crate) use small::Body;
-pub(crate) use table::{AnyTable, Backing, Found, Row, Table};
+pub(crate) use table::{AnyTable, Backing, Row, Table};
 pub(crate) use tail::Tail;
 pub(crate) use unsorted::Scope;
 use vatkeep_abi::CodeId;

@@ -135,14 +135,6 @@ impl<V> Cached<V> {
     }
 }
 
-/// Where a look-up found its row, if there is one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Found(Option<Place>);
-
-impl Found {
-    pub const ABSENT: Self = Self(None);
-}
-
 /// The table as it was at one moment, for a reader that goes through it in slices.
 pub(super) struct Frozen<K, V> {
     /// Rows before this have been read.
@@ -173,8 +165,6 @@ pub(crate) struct Table<K, V> {
     is_numbered: bool,
     /// All of it stays in memory.
     is_resident: bool,
-    /// See [`Self::shed_heavy_rows`].
-    sheds: bool,
     /// The last heavy row that was read while the budget was overrun.
     passing: Option<K>,
     /// How many more eviction passes the index outlasts, unless there is another scan.
@@ -204,7 +194,6 @@ impl<K: Key, V: Row> Table<K, V> {
             ordered,
             is_numbered: false,
             is_resident: false,
-            sheds: false,
             passing: None,
             index_lease: 0,
             gap: None,
@@ -234,12 +223,6 @@ impl<K: Key, V: Row> Table<K, V> {
     pub fn keep_resident(&mut self, first: &K) {
         self.is_resident = true;
         self.keys(first, usize::MAX, |_| true).iter().for_each(|key| _ = self.locate(key));
-    }
-
-    /// For a table of which one step may read any number of heavy rows. Once those overrun the budget, each takes the
-    /// place of the last. A [`Found`] would not outlast that, so the table must not be used with one.
-    pub fn shed_heavy_rows(&mut self) {
-        self.sheds = true;
     }
 
     pub fn len(&self) -> u64 {
@@ -355,25 +338,17 @@ impl<K: Key, V: Row> Table<K, V> {
         None
     }
 
-    /// Like [`Self::get`], for a caller that goes on to [`Self::set`].
+    /// Puts or removes a row, and returns the old one. The caller knows whether there is one, which saves a read.
     #[inline]
-    pub fn find(&mut self, key: &K) -> (Found, Option<&V>) {
-        let place = self.locate(key);
-        (Found(place), place.map(|place| &self.cache.row(place).value))
-    }
-
-    /// Puts or removes a row without looking for it again, and returns the old one. `found` must be from this step.
-    #[inline]
-    pub fn set(&mut self, found: Found, key: K, value: Option<V>) -> Option<V> {
-        debug_assert!(self.cache.search(&key) == found.0);
-        match (found.0, value) {
-            (Some(place), Some(value)) => Some(std::mem::replace(self.change(place), value)),
-            (Some(place), None) => Some(self.remove_at(place, &key)),
-            (None, Some(value)) => {
+    pub fn set(&mut self, is_stored: bool, key: K, value: Option<V>) -> Option<V> {
+        match (is_stored, value) {
+            (true, Some(value)) => self.put(key, value),
+            (true, None) => self.remove(&key),
+            (false, Some(value)) => {
                 self.create_absent(key, value);
                 None
             }
-            (None, None) => None,
+            (false, None) => None,
         }
     }
 
@@ -428,11 +403,12 @@ impl<K: Key, V: Row> Table<K, V> {
                 Some(place)
             }
             None if self.cached_rows == self.rows => None,
-            None if self.sheds => self.load_within_budget(key),
-            None => self.load(key),
+            None if self.is_resident => self.load(key),
+            None => self.load_within_budget(key),
         }
     }
 
+    /// One step may read any number of heavy rows. Once those overrun the budget, each takes the place of the last.
     #[inline(never)]
     fn load_within_budget(&mut self, key: &K) -> Option<Place> {
         let is_overrun = self.backing.budget.is_overrun();

@@ -98,8 +98,7 @@ impl Oracle {
             Effect::DidNotRun => !ran || self.may_run_twice(id) || self.ran_on_old_disk(id, call, code),
             Effect::Ran => ran || call.ran_in_lost_history,
             Effect::InDoubt => {
-                self.may_meet_lost_state(id)
-                    || self.may_lead_to_lost_state(call.target)
+                self.may_lead_to_lost_state(id, Id(u32::MAX))
                     || self.severance.may_cross_a_retirement(id)
                     || self.led_to_a_forged_loss(call, code)
             }
@@ -107,18 +106,22 @@ impl Oracle {
         assert!(right, "marks: {id:?} was rejected as {code:?} ({effect}), but the truth is {call:?}");
     }
 
-    /// A kernel that has yet to hear of a loss still sends to what was lost.
-    fn may_lead_to_lost_state(&self, target: Label) -> bool {
+    /// A kernel that has yet to hear of a loss still sends to what was lost, and a promise shares the doubt of one that it
+    /// follows. Only promises made `before` are asked about as targets, so that a ring of them ends.
+    fn may_lead_to_lost_state(&self, id: Id, before: Id) -> bool {
         let is_old = |end| matches!(end, Decision::Object(id) if self.may_meet_lost_state(id));
-        match target.kind {
-            Kind::Object => self.may_meet_lost_state(target.id),
-            _ => self.chain(target.id, ALL_SEEING).into_iter().any(|link| {
-                self.may_meet_lost_state(link)
-                    || self.decisions(link, ALL_SEEING).any(is_old)
-                    || matches!(&self.promise(link).origin, Origin::Call(call)
-                        if call.target.id < target.id && self.may_lead_to_lost_state(call.target))
-            }),
-        }
+        let is_sent_there = |link: Id| {
+            let Origin::Call(call) = &self.promise(link).origin else { return false };
+            match call.target {
+                Label { id, kind: Kind::Object, .. } => self.may_meet_lost_state(id),
+                Label { id, .. } => {
+                    self.may_end(id, ALL_SEEING, is_old) || id < before && self.may_lead_to_lost_state(id, id)
+                }
+            }
+        };
+        self.chain(id, ALL_SEEING)
+            .into_iter()
+            .any(|link| self.may_meet_lost_state(link) || is_sent_there(link))
     }
 
     /// A forged name of an earlier incarnation looks just like one that was lost.

@@ -447,6 +447,29 @@ fn a_promise_cycle_is_rejected_when_only_the_links_that_it_runs_along_are_up() {
 }
 
 #[test]
+fn a_promise_cycle_is_rejected_in_time_though_a_relayed_kernel_was_away_at_first() {
+    let (mut world, [a, b, c]) = World::with_setup(1, large(Limits::default()));
+    let release = open(&mut world, a, Some(DAY_S));
+    let hold = world.script(move |vat| Finish::with(vat.get(release)));
+    for _ in 0..30 {
+        world.crank(a, move |vat| (0..10_000).for_each(|_| _ = vat.call(vat.root, "hold", &[], hold)));
+        world.run_until_quiet();
+    }
+    world.cut(a.kernel, c.kernel);
+    world.run_for_ms(300_000);
+
+    for _ in 0..3 {
+        let call = knot(&mut world, &[a, b, c, b, a], None);
+        world.run_for_ms(1000);
+        world.cut(b.kernel, c.kernel);
+        world.run_for_ms(30_000);
+        world.join(b.kernel, c.kernel);
+
+        assert!(world.run_until(60_000, |world| world.outcome(call).is_some()));
+    }
+}
+
+#[test]
 fn a_promise_cycle_that_enters_an_unreachable_kernel_from_two_neighbours_is_rejected() {
     for is_retired in [false, true] {
         let (mut world, [a, b, c, d]) = World::of(1);

@@ -2,7 +2,7 @@
 
 use vatkeep_sim::{batch, kernel_id};
 use vatkeep_wire::{
-    Batch, Entry, Incarnation, KernelId, Name,
+    Batch, Entry, Incarnation, KernelId, Name, Question, ReplyTo,
     trace::{Fact, Party, Seed, Trace},
 };
 
@@ -192,4 +192,39 @@ fn a_long_question_holds_up_nothing_that_comes_after_it() {
         other => panic!("it answered {other:?}"),
     });
     assert_eq!(Vec::from_iter(answered), [2, 1]);
+}
+
+#[test]
+fn a_member_that_keeps_many_traces_open_leaves_a_kernel_room_for_its_own() {
+    let (mut world, [a, _]) = with_limits(|limits| limits.trace_nodes = 4);
+    let root = world.root(a);
+    let Reply::Name(name) = world.admin(a.kernel, Command::Share { url: root.token }) else {
+        panic!("no name")
+    };
+    let release = open(&mut world, a, Some(DAY_S));
+    let hold = world.script(move |vat| Finish::with(vat.get(release)));
+    let entry = world.rogue_call_with(root.label.id, name, "hold", &[], hold);
+    let Some(Entry::Call { target, method, args, hops, .. }) = Entry::decode(&entry) else {
+        panic!("no call")
+    };
+    let call = Entry::Call { target, method, args, reply: ReplyTo::Result(1), hops };
+    world.speak_as_rogue(0, &[batch(1, &[postcard::to_stdvec(&call).unwrap()])], &[]);
+    world.run_for_ms(100);
+    let asker = Party { id: kernel_id(world.rogue()), incarnation: Incarnation(1) };
+    let ask = |id| {
+        let seeds = vec![Seed::Promise { asker, question: Question::Result(1) }];
+        let trace = Trace::Explore { id, first: true, limit: 1, seeds };
+        Entry::Relay { ahead: vec![], behind: vec![invented(id)], trace }
+    };
+    (0..32).for_each(|id| say(&mut world, [ask(id)]));
+
+    let wait = world.script(|vat| Finish::wait_for(&vat.args, Task::Nothing));
+    let tied = world.crank(a, move |vat| {
+        let (own, resolver) = vat.open(None);
+        let call = vat.call(vat.root, "wait", &[own], wait);
+        vat.resolve(resolver, Some(Answer::Just(call)));
+        vat.follow(call)
+    });
+
+    assert!(world.run_until(15_000, |world| world.outcome(tied).is_some()));
 }

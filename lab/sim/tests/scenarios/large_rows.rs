@@ -41,6 +41,44 @@ fn a_garbage_cycle_has_many_large_settled_promises() {
 }
 
 #[test]
+fn one_crank_settles_promises_whose_queues_outweigh_the_row_cache() {
+    for cold_percent in [0, 100] {
+        let (mut world, [a]) = World::with_setup(1, Setup { cold_percent, ..setup() });
+        let own = world.introduce(a, a);
+        let promises = Vec::from_iter((0..COUNT).map(|_| {
+            world.crank(a, |vat| {
+                let deadline = vat.in_s(DAY_S);
+                let (promise, resolver) = vat.open(Some(deadline));
+                vat.padding = VALUE_BYTES;
+                vat.call(promise, "deposit", &[], Task::Nothing);
+                vat.padding = 0;
+                vat.keep(resolver)
+            })
+        }));
+        world.run_for_ms(10_000);
+        world.lose_power_and_recover(a.kernel);
+        world.set_row_cache_bytes(a.kernel, 4 * EPOCH_BYTES);
+        let reject = world.script(move |vat| {
+            for &promise in &promises {
+                let resolver = vat.resolver(promise);
+                vat.resolve(resolver, None);
+            }
+            Finish::DONE
+        });
+
+        let (call, mut most) = (world.send(a, own, "reject", &[], reject), 0);
+        world.run_until(60_000, |world| {
+            most = world.cached_row_bytes(a.kernel).max(most);
+            world.outcome(call).is_some()
+        });
+
+        assert_eq!(world.outcome(call), FULFILLED);
+        assert!(most < COUNT * VALUE_BYTES as usize / 2, "rows took {most} bytes");
+        world.assert_all_is_collected();
+    }
+}
+
+#[test]
 fn one_crank_lists_objects_that_outweigh_the_row_cache() {
     const CACHE_BYTES: usize = 4 * EPOCH_BYTES;
     for cold_percent in [0, 100] {

@@ -248,3 +248,23 @@ fn no_call_overtakes_the_queues_that_a_full_step_sends_on() {
     assert_eq!(world.deliveries(root)[earlier..], ["deposit", "withdraw"].repeat(COUNT / 8));
     assert_ends_in_short_records(world, a.kernel);
 }
+
+/// Only the ends of the chain outlast their batch.
+#[test]
+fn a_long_chain_of_returned_promises_does_not_log_its_value_again_and_again() {
+    let (mut world, [a]) = world();
+    let (own, last) = (world.introduce(a, a), open(&mut world, a, Some(DAY_S)));
+    let first = (0..COUNT).fold(world.script(move |vat| Finish::with(vat.get(last))), |next, _| {
+        world.script(move |vat| Finish::with(vat.call(vat.root, "again", &[], next)))
+    });
+    let call = world.send(a, own, "again", &[], first);
+    world.run_until_quiet();
+    let before = world.status(a.kernel).unwrap().counters.record_bytes;
+
+    settle_with_much(&mut world, a, last, vec![]);
+    world.run_until_settled();
+
+    let logged = world.status(a.kernel).unwrap().counters.record_bytes - before;
+    assert_eq!(world.outcome(call), FULFILLED);
+    assert!(logged < 10 * u64::from(VALUE_BYTES), "{logged} bytes were logged");
+}
