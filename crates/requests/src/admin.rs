@@ -58,7 +58,9 @@ pub enum Command {
     Import { name: Name },
     /// [`Answer::Origin`]: what is recorded of a network file's reference, for comparison with the `call` that it is to
     /// come from.
-    Origin { reference: String, call: ClientValue },
+    Origin { reference: String, vat: String, call: ClientValue },
+    /// [`Answer::Done`]: takes these for the arguments that a vat was deployed with, if none are recorded.
+    AdoptArguments { vat: String, args: ClientValue },
     /// [`Answer::Done`].
     SetOrigin { reference: String, origin: Origin },
     /// [`Answer::Peers`].
@@ -186,6 +188,8 @@ pub struct OriginInfo {
     pub call: CallHash,
     /// The object behind the URL: its name in this incarnation, or how it broke.
     pub object: Option<Result<Name, Code>>,
+    /// An earlier release deployed the vat, and may have made the call without a record.
+    pub is_vat_older: bool,
 }
 
 /// The time spent in each kind of turn since boot. A crank counts for the source that caused it.

@@ -35,9 +35,12 @@ pub struct Apply {
     /// The certificate authority of this kernel's client port, if it uses TLS
     #[arg(long, value_name = "FILE", env = "VATKEEP_CA")]
     ca: Option<PathBuf>,
-    /// Take each reference that an earlier release wrote as made from the file as it is now
+    /// Take each vat that an earlier release deployed, and each reference that it wrote, as made from the file as it is now
     #[arg(long)]
     adopt: bool,
+    /// Make this reference, though it may have been made before without a record, and revoked since
+    #[arg(long, value_name = "NAME")]
+    make: Vec<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -80,6 +83,7 @@ impl Apply {
                     exchange,
                     trust,
                     adopt: self.adopt,
+                    to_make: &self.make,
                     held: BTreeMap::new(),
                     report: &mut report,
                 };

@@ -38,12 +38,13 @@ impl<'a> Source<'a> {
         args: Value,
     ) -> Result<Self> {
         let call = Admin::arguments(&json!([root, reference.method, args]))?;
-        let info = ask!(operator, Command::Origin { reference: reference.name.clone(), call } => Origin)?;
+        let command = Command::Origin { reference: reference.name.clone(), vat: reference.vat.clone(), call };
+        let info = ask!(operator, command => Origin)?;
         Ok(Self { admin: &operator.admin, reference, root, args, info: *info })
     }
 
     pub fn standing(&self) -> Standing {
-        let OriginInfo { origin, call, object } = &self.info;
+        let OriginInfo { origin, call, object, .. } = &self.info;
         match object {
             Some(Err(Code::Revoked)) => Standing::Revoked,
             Some(Ok(name)) if origin.made_by == Some(*call) && origin.calling.is_none() => {
@@ -52,6 +53,10 @@ impl<'a> Source<'a> {
             _ if *origin == Origin::default() => Standing::Unknown,
             _ => Standing::Stale,
         }
+    }
+
+    pub fn is_vat_older(&self) -> bool {
+        self.info.is_vat_older
     }
 
     pub async fn make(&mut self, trust: Option<Trust>) -> Result<Name> {

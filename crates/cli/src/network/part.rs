@@ -6,7 +6,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use vatkeep_client::{Code, Ref, Trust};
+use vatkeep_client::{Admin, Code, Ref, Trust};
+use vatkeep_kernel::admin::Command;
 use vatkeep_wire::Name;
 
 use super::Report;
@@ -20,6 +21,7 @@ pub struct Part<'a> {
     pub exchange: PathBuf,
     pub trust: Option<Trust>,
     pub adopt: bool,
+    pub to_make: &'a [String],
     /// Vats' roots and references, by name, as they are made.
     pub held: BTreeMap<&'a str, Ref>,
     pub report: &'a mut Report,
@@ -44,6 +46,11 @@ impl<'a> Part<'a> {
                     continue;
                 };
                 let existing = running.iter().find(|it| it.name == name);
+                if self.adopt && existing.is_some() {
+                    let command =
+                        Command::AdoptArguments { vat: name.into(), args: Admin::arguments(&args)? };
+                    self.operator.admin.kernel(command).await?;
+                }
                 let root = if existing.is_some_and(|it| it.code != blake3::hash(module).to_hex().as_str()) {
                     let module = &vat.module;
                     self.wait(format!(
@@ -122,6 +129,7 @@ impl<'a> Part<'a> {
         let current = written.filter(|name| (name.home, name.incarnation) == (status.id, status.incarnation));
         let mut source = Source::find(self.operator, reference, root, args).await?;
         let (label, path) = (&reference.name, self.path(reference));
+        let may_exist = source.is_vat_older() || (written.is_some() && !self.has_deployed(&reference.vat));
         let name = match (source.standing(), &reference.method) {
             (Standing::Made(name), _) => name,
             (Standing::Revoked, _) => {
@@ -131,7 +139,7 @@ impl<'a> Part<'a> {
                 return Ok(());
             }
             // To call again could undo a revocation, or a change that was made by hand.
-            (Standing::Unknown, Some(method)) if written.is_some() && !self.has_deployed(&reference.vat) => {
+            (Standing::Unknown, Some(method)) if may_exist && !self.to_make.contains(label) => {
                 match current {
                     Some(name) if self.adopt => {
                         source.adopt(admin.import(name).await?).await?;
@@ -139,11 +147,18 @@ impl<'a> Part<'a> {
                         name
                     }
                     _ => {
-                        let adopt =
-                            current.map_or("", |_| " If the file has not changed since, apply with --adopt.");
-                        let path = path.display();
+                        let keep = match (current, written) {
+                            (Some(_), _) => {
+                                " To keep it, if the file has not changed since, apply with --adopt.".into()
+                            }
+                            (None, Some(_)) => String::new(),
+                            (None, None) => {
+                                format!(" To keep it, put it in {} and apply with --adopt.", path.display())
+                            }
+                        };
                         self.wait(format!(
-                            "the kernel has no record of what made {path}. Delete it to have `{method}` called again.{adopt}"
+                            "{label} may have been made before, but the kernel has no record of that.{keep} To have \
+                             `{method}` called, which could undo a revocation, apply with --make {label}."
                         ));
                         return Ok(());
                     }

@@ -13,6 +13,7 @@ use vatkeep_store::{RealDisk, Store};
 
 use crate::example::Example;
 use crate::harness::{World, committed, eventually};
+use crate::network_file::entry;
 
 /// Each archive, and how many copies its kernels have.
 fn archives() -> Vec<(usize, PathBuf)> {
@@ -79,6 +80,34 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
             assert_eq!(report.differences, [] as [String; 0]);
         }
     }
+}
+
+#[tokio::test]
+async fn what_a_stored_vat_was_given_is_not_guessed_at() {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0-copies-1.tar.gz");
+    let (world, _scratch) = unpack(&archive, 1);
+    world.network.start_all().await.unwrap();
+    let at = world.at(1);
+    at.ok("vat upgrade ledger example:ledger").await;
+    at.refuses(r#"vat deploy ledger example:ledger '"JPY"'"#, "did not record its arguments").await;
+    at.ok("vat deploy ledger example:ledger").await;
+
+    let terms = r#"["north", { debit = [[1, 1]], limit = 500 }]"#;
+    let port = world.network.addresses(1).peer.port();
+    let parts = format!(
+        "vat = [{{ kernel = 'k1', name = 'ledger', module = 'example:ledger', args = ['EUR'] }}]\n\
+         reference = [{{ name = 'north', kernel = 'k1', vat = 'ledger', method = 'mandate', args = {terms} }}]"
+    );
+    let kernel = entry(&at, &format!("machines = ['box']\nport = {port}")).await;
+    at.put("network.toml", format!("version = 1\n{parts}\n[machines]\nbox = '127.0.0.1'\n{kernel}"));
+    let mandates = at.call("ledger mandates").await;
+    let ran = at.run("apply network.toml").await;
+    assert!(ran.out.contains("did not record its arguments") && ran.out.contains("--make north"), "{ran:?}");
+    assert_eq!(at.run("apply network.toml --adopt").await.code, Some(3));
+    assert_eq!(at.call("ledger mandates").await, mandates);
+    assert!(at.ok("apply network.toml --make north").await.contains("Called ledger.mandate"));
+    assert_eq!(at.ok("apply network.toml").await, "Nothing to change.");
+    at.refuses(r#"vat deploy ledger example:ledger '"JPY"'"#, "deployed with other arguments").await;
 }
 
 /// The open settlement races the upgrades. The example's own tests hold one open through each order of upgrades.

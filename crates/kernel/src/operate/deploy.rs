@@ -16,9 +16,10 @@ use crate::{
 const MAX_MODULE_BYTES: usize = 8 << 20;
 const MAX_NAME_BYTES: usize = 64;
 
-/// The two rows of a vat's `installs`.
+/// The rows of a vat's `installs`. One that was deployed before row format 4 never has the first.
 pub(super) const DEPLOYED: u8 = 0;
 pub(super) const UPGRADED: u8 = 1;
+pub(super) const ADOPTED: u8 = 2;
 /// An empty CBOR array.
 const NO_ARGUMENTS: &[u8] = &[0x80];
 
@@ -45,16 +46,21 @@ impl Kernel {
                     "vat {name:?} exists with other code; upgrade it, or choose another name"
                 ));
             }
-            // Before row format 4 they were not recorded.
-            if self.has_other_arguments(vat, DEPLOYED, args)? == Some(true)
-                && self.has_other_arguments(vat, UPGRADED, args)? != Some(false)
-            {
-                return refuse(format!(
+            let first = if self.is_of_an_earlier_release(vat) { ADOPTED } else { DEPLOYED };
+            return match (
+                self.has_other_arguments(vat, first, args)?,
+                self.has_other_arguments(vat, UPGRADED, args)?,
+            ) {
+                (Some(false), _) | (_, Some(false)) => Ok(self.root_url(vat)),
+                (Some(true), _) => refuse(format!(
                     "vat {name:?} was deployed with other arguments, so these were not used; leave them out, \
                      upgrade it, or choose another name"
-                ));
-            }
-            return Ok(self.root_url(vat));
+                )),
+                (None, _) => refuse(format!(
+                    "vat {name:?} was deployed by a release that did not record its arguments, so these were not \
+                     used; leave them out or, if a network file has always given them, apply it with --adopt"
+                )),
+            };
         }
         let vat = VatId(self.vats.all.len() as u32);
         let (code, root, url) = (CodeNo(0), ObjectId(0), Token::default());
@@ -90,6 +96,19 @@ impl Kernel {
                 self.enqueue(vat, Task::Offer(CallId(0)));
             }
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
+        }
+        Ok(Answer::Done)
+    }
+
+    pub(super) fn is_of_an_earlier_release(&mut self, vat: VatId) -> bool {
+        self.db.installs.get(&(vat, DEPLOYED)).is_none()
+    }
+
+    pub(super) fn adopt_arguments(&mut self, name: &str, args: &ClientValue) -> Answered {
+        let vat = self.vat_named(name)?;
+        if self.is_of_an_earlier_release(vat) && self.db.installs.get(&(vat, ADOPTED)).is_none() {
+            self.note_arguments(vat, ADOPTED, args)?;
+            self.record_action(format!("adopt the arguments of vat {name}"));
         }
         Ok(Answer::Done)
     }

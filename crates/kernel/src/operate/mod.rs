@@ -135,8 +135,9 @@ impl Kernel {
             Command::CancelCall { id } => self.cancel_call(CallId(id))?,
             Command::Share { url } => Answer::Name(self.share(url)?),
             Command::Import { name } => Answer::Url(self.introduce(name)?),
-            Command::Origin { ref reference, ref call } => {
-                Answer::Origin(Box::new(self.origin(reference, call)?))
+            Command::AdoptArguments { ref vat, ref args } => self.adopt_arguments(vat, args)?,
+            Command::Origin { ref reference, ref vat, ref call } => {
+                Answer::Origin(Box::new(self.origin(reference, vat, call)?))
             }
             Command::SetOrigin { ref reference, ref origin } => {
                 self.set_origin(reference, origin.clone());

@@ -10,7 +10,9 @@ impl Kernel {
     /// The crank that it may run probes for itself.
     pub(super) fn need_command(&mut self, command: &Command) {
         match *command {
-            Command::Deploy { ref vat, ref args, .. } | Command::Upgrade { ref vat, ref args, .. } => {
+            Command::Deploy { ref vat, ref args, .. }
+            | Command::Upgrade { ref vat, ref args, .. }
+            | Command::AdoptArguments { ref vat, ref args } => {
                 self.need_vat(vat);
                 args.refs.iter().for_each(|token| _ = self.need_url(*token));
             }
@@ -34,7 +36,7 @@ impl Kernel {
     fn need_vat(&mut self, name: &str) {
         let Some(&vat) = self.vats.by_name.get(name) else { return };
         let (root, url) = (self.vats[vat].row.root, self.vats[vat].row.url);
-        for which in [super::deploy::DEPLOYED, super::deploy::UPGRADED] {
+        for which in [super::deploy::DEPLOYED, super::deploy::UPGRADED, super::deploy::ADOPTED] {
             self.db.installs.get(&(vat, which));
         }
         let schema = self.hidden_key(vat, vatkeep_abi::SCHEMA_KEY);

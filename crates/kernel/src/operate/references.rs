@@ -38,7 +38,13 @@ impl Kernel {
         Name { home, incarnation, number: export.number, tag: export.tag }
     }
 
-    pub(super) fn origin(&mut self, reference: &str, call: &ClientValue) -> Result<OriginInfo, AdminError> {
+    pub(super) fn origin(
+        &mut self,
+        reference: &str,
+        vat: &str,
+        call: &ClientValue,
+    ) -> Result<OriginInfo, AdminError> {
+        let is_vat_older = self.is_of_an_earlier_release(self.vat_named(vat)?);
         let call = self.hash_arguments(call)?;
         let origin = self.db.origins.get(&origin_key(reference)).cloned().unwrap_or_default();
         let object = match origin.url.map(|url| self.url(url)) {
@@ -47,7 +53,7 @@ impl Kernel {
             }
             _ => None,
         };
-        Ok(OriginInfo { origin, call, object })
+        Ok(OriginInfo { origin, call, object, is_vat_older })
     }
 
     pub(super) fn set_origin(&mut self, reference: &str, origin: Origin) {
