@@ -4,6 +4,9 @@ use std::{io, sync::Arc};
 
 use crate::{Disk, Error, File, Options, Result};
 
+/// This share of the slack must suit values of any length.
+const UNSCATTERED_SHARE: u64 = 4;
+
 pub(crate) struct Reserve {
     file: Arc<dyn File>,
     most_slack_bytes: u64,
@@ -22,6 +25,8 @@ pub(crate) struct Needs {
     /// For the log's next segments.
     pub log_bytes: u64,
     pub free_in_rows_bytes: u64,
+    /// Free too, but of no use to a long value, so it stands only for slack.
+    pub scattered_in_rows_bytes: u64,
     pub free_in_log_bytes: u64,
 }
 
@@ -41,6 +46,7 @@ impl Reserve {
         // The log cannot use the free pages of `rows`.
         let least = needs.log_bytes.min(slack).saturating_sub(needs.free_in_log_bytes);
         let with = |slack: u64| {
+            let slack = slack.saturating_sub(needs.scattered_in_rows_bytes).max(slack / UNSCATTERED_SHARE);
             let bytes =
                 (needs.owed_bytes + needs.uncovered_bytes + slack).saturating_sub(needs.free_in_rows_bytes);
             bytes.max(least).next_multiple_of(self.most_slack_bytes.div_ceil(64).max(1))

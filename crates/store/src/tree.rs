@@ -109,6 +109,11 @@ impl Version {
         self.layout.arrears()
     }
 
+    /// Dead rows would pile up without bound if merges went on waiting for a gap between checkpoints.
+    pub fn is_overdue(&self) -> bool {
+        self.layout.is_overdue()
+    }
+
     pub fn runs(&self) -> usize {
         self.layout.all_runs().count()
     }
@@ -166,6 +171,12 @@ impl Tree {
         let version = self.version();
         let within = self.space.free_in_lots_of(USABLE_PAGES) * u64::from(version.header.page_bytes);
         Ok(within + version.pages.file.size()?.saturating_sub(self.file_bytes()))
+    }
+
+    /// What else a draft could write without lengthening the file, if its values are short.
+    pub fn scattered_free_bytes(&self) -> u64 {
+        let pages = self.space.free_while_sparse().saturating_sub(self.space.free_in_lots_of(USABLE_PAGES));
+        pages * u64::from(self.version().header.page_bytes)
     }
 
     pub fn has_old_versions(&self) -> bool {

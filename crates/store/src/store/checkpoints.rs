@@ -19,6 +19,8 @@ const BUSY_SHARE: u64 = 32;
 /// Merges that are behind hold a checkpoint up for at most this many times what the last one put in runs. That keeps
 /// up with as many generations, and the next gains a run in 6^6 checkpoints.
 const MOST_OWED_FACTOR: u64 = 6;
+/// Those that are overdue may take this many times the weight of those runs, which counts the rows that they hide.
+const MOST_OVERDUE_FACTOR: u64 = 2;
 const SLOW_SCAN_TOMBSTONES: u64 = 1 << 16;
 const MERGE_RETRY_US: u64 = 5_000_000;
 /// While space is low, a checkpoint may take this share of what is left before it is made frugally instead.
@@ -100,12 +102,17 @@ impl Store {
         if self.is_space_low() && !is_frugal {
             self.ration(&mut draft, |free_bytes| free_bytes / LAVISH_SHARE)?;
         }
-        let run_bytes = draft.checkpoint(&mut net, &self.0.options, is_frugal)?;
+        let (run_bytes, run_weight) = draft.checkpoint(&mut net, &self.0.options, is_frugal)?;
         let most_kept_bytes = self.most_kept_log_bytes(tree);
         let trim = || self.0.log.trim(position.index, log_start, most_kept_bytes);
         self.publish(tree, draft, position, log_start, members, trim)?;
-        let most_steps = (MOST_OWED_FACTOR * run_bytes).div_ceil(self.0.options.merge_bytes as u64);
-        *arrears = tree.version().arrears().min(most_steps as usize);
+        let steps = |bytes: u64| bytes.div_ceil(self.0.options.merge_bytes as u64) as usize;
+        *arrears = match (tree.version(), MOST_OWED_FACTOR * run_bytes) {
+            (version, most_bytes) if version.is_overdue() => {
+                steps(most_bytes.max(MOST_OVERDUE_FACTOR * run_weight))
+            }
+            (version, most_bytes) => version.arrears().min(steps(most_bytes)),
+        };
         if self.0.log.bytes_after(position.index) > self.0.options.net_bytes / BUSY_SHARE {
             net.clear();
             *spare = net;
@@ -117,7 +124,9 @@ impl Store {
     fn try_merge(&self, rows: &mut Rows) -> Result<bool> {
         let Rows { tree, arriving: None, arrears, .. } = rows else { return Ok(false) };
         let (epochs, now_us) = (self.0.log.ready_epochs(), self.0.upkeep.lock().now_us);
-        *arrears = tree.version().arrears().min(*arrears);
+        if !tree.version().is_overdue() {
+            *arrears = tree.version().arrears().min(*arrears);
+        }
         let must_wait = self.is_space_low() && now_us < self.0.merge_at_us.load(Relaxed);
         let is_wanted = self.0.has_merges.load(Relaxed) || self.have_scans_been_slow();
         if !is_wanted || (epochs > 0 && *arrears == 0) || must_wait {

@@ -180,6 +180,7 @@ impl Store {
             rows_bytes: tree.file_bytes(),
             log_bytes: log.bytes_to_drain(),
             free_in_rows_bytes: tree.free_bytes()?,
+            scattered_in_rows_bytes: tree.scattered_free_bytes(),
             free_in_log_bytes: log.spare_bytes(),
         })
     }

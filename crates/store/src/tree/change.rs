@@ -26,8 +26,10 @@ const MOST_SAMPLES: usize = 128;
 const DRAINED_SHARE: usize = 32;
 
 impl Draft {
-    /// Applies a sorted net. Returns how many bytes went into runs, which take more of them if it `is_frugal`.
-    pub fn checkpoint(&mut self, net: &mut Net, options: &Options, is_frugal: bool) -> Result<u64> {
+    /// Applies a sorted net. Returns how many bytes went into runs, which take more of them if it `is_frugal`, and what
+    /// those runs weigh.
+    pub fn checkpoint(&mut self, net: &mut Net, options: &Options, is_frugal: bool) -> Result<(u64, u64)> {
+        let mut weight = 0;
         self.source.pages.zones.add(net.sorted(), &mut self.pace);
         for (tag, table) in net.tables_mut() {
             let (source, root, page_bytes) = (&self.source, self.root, self.page_bytes);
@@ -36,13 +38,14 @@ impl Draft {
             if table.aside().first.is_some() {
                 let mut run = Run::default();
                 self.append(&mut run, table.aside())?;
+                weight += run.weight();
                 self.layout.tables.entry(tag).or_default().runs.insert(0, run);
             }
         }
         self.flush()?;
         let run_bytes = self.written_bytes;
         self.apply(net.sorted())?;
-        self.begin_merges().map(|()| run_bytes)
+        self.begin_merges().map(|()| (run_bytes, weight))
     }
 
     /// Does about [`Options::merge_bytes`] of whatever is most pressing. Unless that `is_owed`, it does less if

@@ -21,6 +21,8 @@ use crate::{File, Result, keys::compare};
 
 /// So many runs of one generation are merged into one of the next.
 const FAN_IN: usize = 6;
+/// Runs are overdue once they weigh this many times what would bring on a merge into the tree.
+const OVERDUE_FACTOR: u64 = 2;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layout {
@@ -34,6 +36,12 @@ pub(super) struct Runs {
     pub runs: Vec<Run>,
     /// How many of the oldest are being merged into the tree.
     pub draining: usize,
+    /// What the table weighed in the tree when no merge was last under way, or when the store was opened.
+    #[serde(skip)]
+    tree_bytes: Option<u64>,
+    /// They have since come to weigh far more than that.
+    #[serde(skip)]
+    is_overdue: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -95,7 +103,7 @@ impl Layout {
 
     /// The shortest goes first, so that new runs do not pile up behind a long one.
     pub fn next_merge(&self) -> Option<Merge> {
-        let merges = self.tables.iter().filter_map(|(&table, Runs { runs, draining })| {
+        let merges = self.tables.iter().filter_map(|(&table, Runs { runs, draining, .. })| {
             Some(match runs.iter().position(|run| run.sources > 0) {
                 Some(at) => (
                     runs[at].generation,
@@ -110,13 +118,17 @@ impl Layout {
         merges.min_by_key(|(generation, _)| *generation).map(|(_, merge)| merge)
     }
 
-    /// How far merges have fallen behind, in runs. Only a merge into another run is ever late.
+    pub fn is_overdue(&self) -> bool {
+        self.tables.values().any(|table| table.is_overdue)
+    }
+
+    /// How far merges into other runs have fallen behind, in runs.
     pub fn arrears(&self) -> usize {
         if self.next_merge().is_none_or(|merge| merge.into_tree) {
             return 0;
         }
         let mut counts = BTreeMap::<_, usize>::new();
-        for (table, Runs { runs, draining }) in &self.tables {
+        for (table, Runs { runs, draining, .. }) in &self.tables {
             runs[..runs.len() - draining]
                 .iter()
                 .for_each(|run| *counts.entry((table, run.generation)).or_default() += 1);
@@ -133,8 +145,12 @@ impl Runs {
             Some(at) => at - self.runs[at].sources,
             None => self.runs.len() - self.draining,
         };
-        let weight = || self.runs.iter().flat_map(Run::live).map(|piece| piece.weight).sum::<u64>();
-        if idle == self.runs.len() && weight() >= tree_bytes()? {
+        if idle == self.runs.len() || self.tree_bytes.is_none() {
+            (self.tree_bytes, self.is_overdue) = (Some(tree_bytes()?), false);
+        }
+        let weight = self.runs.iter().map(Run::weight).sum::<u64>();
+        self.is_overdue |= Some(weight / OVERDUE_FACTOR) > self.tree_bytes;
+        if idle == self.runs.len() && Some(weight) >= self.tree_bytes {
             self.draining = idle;
             return Ok(());
         }
@@ -155,6 +171,10 @@ impl Runs {
 impl Run {
     pub fn live(&self) -> &[Piece] {
         &self.pieces[self.freed..]
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.live().iter().map(|piece| piece.weight).sum()
     }
 
     #[inline]

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+const SPARSE_SHARE: u64 = 8;
+
 /// A run of pages: the first, and how many.
 pub(super) type Extent = (u64, u64);
 
@@ -30,6 +32,11 @@ impl Space {
     /// The free pages before the end that lie together in lots of `pages`.
     pub fn free_in_lots_of(&self, pages: u64) -> u64 {
         self.free.iter().map(|(_, count)| count - count % pages).sum()
+    }
+
+    /// The free pages beyond the share at which [`Space::take_stretch`] begins to use any that it finds.
+    pub fn free_while_sparse(&self) -> u64 {
+        self.free_in_lots_of(1).saturating_sub(self.end / SPARSE_SHARE)
     }
 
     pub fn take(&mut self, pages: u64) -> u64 {
@@ -89,7 +96,7 @@ impl Space {
             self.end = first;
         }
         self.searched = [0; 32];
-        self.is_sparse = 8 * self.free.iter().map(|(_, count)| count).sum::<u64>() > self.end;
+        self.is_sparse = self.free_while_sparse() > 0;
     }
 
     /// Splits `extents` into the parts that are free here, and those that are not.

@@ -167,6 +167,24 @@ fn the_space_of_long_rows_under_random_keys_is_used_again() {
 }
 
 #[test]
+fn the_space_of_deleted_rows_is_used_again_though_a_checkpoint_is_always_waiting() {
+    let disk = SimDisk::new(1);
+    let (store, value) = (roomy(&disk), [7; 400]);
+    write(&store, 0..500, Some(&value));
+    for first in (0..12_000).step_by(30) {
+        store.append_record(change(first..first + 30, None));
+        store.append_record(change(first + 500..first + 530, Some(&value)));
+        store.commit(store.sync().unwrap());
+        let checkpoints = store.stats().checkpoints;
+        while store.stats().checkpoints == checkpoints {
+            store.maintain().unwrap();
+        }
+    }
+    let (used, live) = (disk.used_bytes(), 500 * value.len() as u64);
+    assert!(used < 6 * live, "{used} bytes for {live}");
+}
+
+#[test]
 fn deleted_rows_that_scans_keep_passing_are_merged_away_though_most_of_their_table_lives() {
     let store = roomy(&SimDisk::new(1));
     let puts = (0..40_000).map(|number| key(1, number)).collect::<Vec<_>>();
