@@ -25,8 +25,8 @@ use crate::Source;
 const PERIOD: Duration = Duration::from_secs(2);
 /// Half an hour.
 const HISTORY_POINTS: usize = 900;
-/// Well under the usual limit of 1,024 open files.
-const ASKED_AT_ONCE: usize = 128;
+/// Each takes up to 15 sockets, and the usual limit is 1,024 open files.
+const ASKED_AT_ONCE: usize = 56;
 pub(crate) const OLDEST_PROMISES: usize = 10;
 /// The kernel remembers the settled promises that it has passed, so the next search gets further.
 const PROMISE_SEARCH: Duration = Duration::from_millis(500);
@@ -154,12 +154,14 @@ async fn ask_copies(source: Source, needs_names: bool, long_polls: Arc<[String]>
 }
 
 async fn ask(admin: Admin, needs_names: bool, long_polls: Arc<[String]>) -> Result<Sample, Error> {
-    let status = admin.status().await?;
-    let peers = admin.peers().await?;
-    let alarms = admin.info().await?.alarms;
+    let began = Instant::now();
+    // Each answer waits for a sync or two, so they are asked for together.
+    let first_page = admin.promises(Paging { from: 0, limit: OLDEST_PROMISES as u32 });
+    let (status, peers, info, first_page, histograms) =
+        tokio::join!(admin.status(), admin.peers(), admin.info(), first_page, admin.waits());
+    let (status, peers, alarms, first_page) = (status?, peers?, info?.alarms, first_page?);
     let links = if needs_names || peers.iter().any(is_cut) { admin.links().await? } else { Vec::new() };
-    let mut promises = Vec::new();
-    let (mut next, began) = (Some(0), Instant::now());
+    let (mut promises, mut next) = (first_page.rows, first_page.next);
     let wanted = OLDEST_PROMISES.min(status.rows.open_promises as usize);
     while let Some(from) = next.filter(|_| promises.len() < wanted && began.elapsed() < PROMISE_SEARCH) {
         let page = admin.promises(Paging { from, limit: (OLDEST_PROMISES - promises.len()) as u32 }).await?;
@@ -168,7 +170,24 @@ async fn ask(admin: Admin, needs_names: bool, long_polls: Arc<[String]>) -> Resu
     }
     let mut waits = Waits::default();
     // A kernel that has yet to be upgraded keeps none.
-    let histograms = admin.waits().await.unwrap_or_default();
+    let histograms = histograms.unwrap_or_default();
     histograms.iter().filter(|it| !long_polls.contains(&it.method)).for_each(|it| waits += &it.waits);
     Ok(Sample { status, alarms, peers, links, promises, waits })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn no_question_of_a_sample_waits_for_the_answer_to_another() {
+        let directory = tempfile::tempdir().unwrap();
+        let socket = directory.path().join("admin.sock");
+        let silent = tokio::net::UnixListener::bind(&socket).unwrap();
+        tokio::spawn(ask(Admin::new(socket), false, Arc::default()));
+        let mut questions = Vec::new();
+        while questions.len() < 5 {
+            questions.push(timeout(10 * PERIOD, silent.accept()).await.expect("it is waiting for an answer"));
+        }
+    }
 }
