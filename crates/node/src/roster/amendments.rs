@@ -4,7 +4,8 @@
 //! no file that still lists it can bring it back. Of two changes with one version, the one that admits less wins.
 //!
 //! A version cannot tell whether one change had seen another. So each barring of a key also has a random mark, and only
-//! an admission that lists every mark lets the key back in.
+//! an admission that lists every mark lets the key back in. Release 0.4 lists none, so the mark is the barring's own
+//! version, which leaps ahead at random: only a copy that had seen it can give the next.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,6 +18,8 @@ use vatkeep_wire::KernelId;
 use crate::{Config, Member, PublicKey, Roster};
 
 const REMEMBERED_ACTIONS: usize = 100;
+/// A barring's version leaps by this much, and up to as much again. A key can be barred 16,000 times.
+const LEAP: u32 = 1 << 17;
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Amendments {
@@ -96,9 +99,12 @@ impl<K: Ord + Copy, V: Ord + Clone> Latest<K, V> {
 
     fn set(&mut self, key: K, value: V) {
         if self.get(key) != Some(&value) {
-            let version = self.0.get(&key).map_or(0, |(version, _)| *version);
-            self.0.insert(key, (version + 1, value));
+            self.0.insert(key, (self.version(key) + 1, value));
         }
+    }
+
+    fn version(&self, key: K) -> u32 {
+        self.0.get(&key).map_or(0, |(version, _)| *version)
     }
 
     fn since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = (&'a K, &'a V)> {
@@ -130,6 +136,8 @@ impl Amendments {
         self.bars.extend(&other.bars);
         self.lifted.extend(&other.lifted);
         other.actions.iter().for_each(|action| self.add_action(action.clone()));
+        let admitted = self.keys.0.iter().filter(|(_, (_, standing))| matches!(standing, Standing::Of(_)));
+        self.lifted.extend(admitted.filter_map(|(&key, (version, _))| self.bars.get(&(key, version - 1))));
         for &(key, _) in self.bars.difference(&self.lifted) {
             if matches!(self.keys.get(key), Some(Standing::Of(_))) {
                 self.keys.set(key, Standing::Withdrawn);
@@ -183,10 +191,12 @@ impl Amendments {
     fn set_standing(&mut self, key: PublicKey, standing: Standing) {
         if matches!(standing, Standing::Of(_)) {
             self.lifted.extend(self.bars.range((key, 0)..=(key, u32::MAX)));
+            self.keys.set(key, standing);
         } else if self.keys.get(key) != Some(&standing) {
-            self.bars.insert((key, u32::from_le_bytes(crate::random())));
+            let mark = self.keys.version(key) + LEAP + u32::from_le_bytes(crate::random()) % LEAP;
+            self.bars.insert((key, mark));
+            self.keys.0.insert(key, (mark, standing));
         }
-        self.keys.set(key, standing);
     }
 
     /// Withdraws every key of a member, as `file` and these amendments give them.
@@ -351,6 +361,24 @@ mod tests {
             ours.record(&without, &with, Withdrawn::MayReturn);
             [&busy, &stale].into_iter().for_each(|late| ours.merge(late));
             assert_eq!(ours.apply(&with), with);
+        }
+    }
+
+    #[test]
+    fn a_copy_of_release_0_4_brings_a_key_back_only_if_it_had_seen_the_withdrawal() {
+        let (with, without) = (roster(&[(1, &[1, 2])]), roster(&[(1, &[1])]));
+        let (key, owner) = (with.members[0].keys[1], Standing::Of(with.members[0].id));
+        let withdrawal = amendments(&[&with, &without], Withdrawn::MayReturn);
+        // It keeps no marks, and counts each change as one.
+        let mut seeing = Amendments { keys: withdrawal.keys.clone(), ..Amendments::default() };
+        seeing.keys.set(key, owner);
+        let mut unseeing = Amendments::default();
+        [Standing::Withdrawn, owner].into_iter().for_each(|standing| unseeing.keys.set(key, standing));
+        for (older, in_force) in [(seeing, &with), (unseeing, &without)] {
+            for (mut ours, theirs) in [(withdrawal.clone(), &older), (older.clone(), &withdrawal)] {
+                ours.merge(theirs);
+                assert_eq!(ours.apply(&with), *in_force);
+            }
         }
     }
 

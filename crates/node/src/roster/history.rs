@@ -26,6 +26,9 @@ pub struct History {
     /// The members that were locked out without a change to the file.
     #[serde(default)]
     retired: BTreeSet<KernelId>,
+    /// The directory was prepared by another copy, whose texts those are, and has had none of its own.
+    #[serde(default)]
+    is_prepared: bool,
     /// What to tell the operator, if the file has gone back to an earlier text.
     #[serde(skip)]
     pub relapse: Option<String>,
@@ -54,14 +57,17 @@ impl History {
                 file,
                 key: None,
                 retired: BTreeSet::new(),
+                is_prepared: false,
                 relapse: None,
             });
         };
         // An only copy's file is rewritten with every change, so any other text of it is an edit.
         let may_be_stale = if config.copies.is_some() { history.digests.len() } else { 1 };
-        if !history.digests.iter().rev().take(may_be_stale).any(|known| *known == digest) {
+        let is_known = history.digests.iter().rev().take(may_be_stale).any(|known| *known == digest);
+        if !is_known || (history.is_prepared && history.file == file) {
+            let is_first = std::mem::take(&mut history.is_prepared);
             // A prepared copy's first text may give it its own way to a peer, which is no move of that peer.
-            for was in history.file.members.iter_mut().filter(|_| history.digests.is_empty()) {
+            for was in history.file.members.iter_mut().filter(|_| is_first) {
                 file.member(was.id).inspect(|member| was.addresses.clone_from(&member.addresses));
             }
             history.amendments.record(&history.file, &file, Withdrawn::Stay);
@@ -73,7 +79,7 @@ impl History {
             history.digests.push(digest);
             history.digests.drain(..history.digests.len().saturating_sub(REMEMBERED_FILES));
             history.file = file;
-        } else if history.digests.last() != Some(&digest) && history.file != file {
+        } else if (history.is_prepared || history.digests.last() != Some(&digest)) && history.file != file {
             history.relapse = Some(format!(
                 "{} has gone back to an earlier version, which is not in force; put the newer one back, or, to go \
                  back on purpose, add a comment to it and run `vatkeep member reload`",
@@ -163,7 +169,7 @@ impl History {
     pub fn copy_to(&self, dir: &Dir, config: &Config) -> Result<()> {
         let file = self.in_force();
         file.save(&dir.roster_path(config))?;
-        Self { digests: Vec::new(), file, ..self.clone() }.save(dir)
+        Self { is_prepared: true, file, ..self.clone() }.save(dir)
     }
 
     fn save(&self, dir: &Dir) -> Result<()> {
