@@ -90,13 +90,17 @@ async fn info(operator: &Operator) -> Result<CopiesInfo> {
 
 /// Copies learn of new keys over links that need those keys, so one that misses a rotation is shut out for good.
 pub async fn ensure_none_is_stranded(operator: &Operator) -> Result<()> {
-    if operator.config.copies.is_some()
-        && let Some(away) = info(operator).await?.copies.iter().find(|copy| !copy.reachable)
-    {
-        bail!(
-            "copy {} is away, and may not know the next key; bring it back or replace it first",
-            away.number
+    if operator.config.copies.is_none() {
+        return Ok(());
+    }
+    for CopyInfo { number, reachable, trouble, .. } in info(operator).await?.copies {
+        ensure!(
+            reachable,
+            "copy {number} is away, and may not know the next key; bring it back or replace it first"
         );
+        if let Some(trouble) = trouble {
+            bail!("copy {number} may not have saved the next key, since {trouble}; put that right first");
+        }
     }
     Ok(())
 }

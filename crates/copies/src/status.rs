@@ -56,7 +56,7 @@ impl fmt::Display for Trouble {
             Self::Damaged => "its store is damaged",
             Self::Stuck => "its kernel is stuck",
             Self::Unfit => "its machine could not run a vat",
-            Self::Expired => "its certificate for clients has expired",
+            Self::Expired => "its certificate for clients has expired, or is not valid yet",
         })
     }
 }

@@ -29,8 +29,8 @@ impl vatkeep_gateway::Backend for Backend {
     }
 
     fn hindrance(&self, probe: bool) -> BoxFuture<Option<String>> {
-        if self.0.has_certificate_expired() {
-            return Box::pin(async { Some("the clients' certificate has expired".into()) });
+        if let Some(fault) = self.0.certificate_fault() {
+            return Box::pin(async move { Some(format!("the clients' certificate {fault}")) });
         }
         let (answerer, answer) = oneshot::channel();
         self.0.mailbox.tell(KernelInput::Hindrance { probe, answerer });

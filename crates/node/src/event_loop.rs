@@ -49,6 +49,8 @@ pub(crate) struct EventLoop {
     stop_by_us: Option<u64>,
     is_handing_over: bool,
     step_aside_at_us: u64,
+    /// The other copy that leads.
+    leader: Option<u64>,
 }
 
 impl EventLoop {
@@ -66,6 +68,7 @@ impl EventLoop {
             stop_by_us: None,
             is_handing_over: false,
             step_aside_at_us: 0,
+            leader: None,
         })
     }
 
@@ -260,7 +263,10 @@ impl EventLoop {
     fn follow(&mut self, leader: Option<u64>) {
         let members = lock(&self.shared.copies).clone().map(|copies| copies.members).unwrap_or_default();
         let leading = members.into_iter().find(|member| Some(member.number) == leader);
-        self.drop_kernel(Role::Follower { leader: leading.map(|member| member.client_url) });
+        self.leader = leader;
+        self.drop_kernel(Role::Follower {
+            leader: leading.map(|member| self.shared.roster.client_url(member)),
+        });
     }
 
     /// The leader has settled which incarnation this is. A request kept until this copy led would end that one.
@@ -278,6 +284,8 @@ impl EventLoop {
         self.standby = None;
         if let Some(running) = &mut self.running {
             running.reload();
+        } else if self.leader.is_some() {
+            self.follow(self.leader);
         }
         let Some(config) = lock(&self.shared.copies).clone() else { return Ok(()) };
         match &self.keeper {

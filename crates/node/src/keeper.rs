@@ -54,7 +54,7 @@ impl vatkeep_copies::Post for Post {
     }
 
     fn has_certificate_expired(&self) -> bool {
-        self.shared.has_certificate_expired()
+        self.shared.certificate_fault().is_some()
     }
 
     fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {

@@ -65,6 +65,7 @@ pub(crate) enum Condition {
     Space,
     Damage,
     Roster,
+    RosterUnsaved,
     Certificate,
 }
 
@@ -131,8 +132,8 @@ impl Shared {
         self.is_serving.load(Relaxed)
     }
 
-    pub fn has_certificate_expired(&self) -> bool {
-        self.certificate.as_ref().is_some_and(|certificate| certificate.has_expired(self.now().wall))
+    pub fn certificate_fault(&self) -> Option<&'static str> {
+        self.certificate.as_ref()?.fault(self.now().wall)
     }
 
     pub fn members(&self) -> Arc<Members> {

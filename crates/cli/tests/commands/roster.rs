@@ -6,7 +6,7 @@ use std::time::Duration;
 use vatkeep_local::{Network, Options, Slot};
 use vatkeep_node::Key;
 
-use crate::harness::{At, Workshop, World, committed};
+use crate::harness::{At, Workshop, World, committed, eventually};
 
 /// The second bank, whose key the escrow's kernel withdraws.
 const ROBBED: usize = 2;
@@ -288,6 +288,20 @@ async fn a_stopped_copy_does_not_switch_to_a_key_that_the_others_may_refuse() {
 }
 
 #[tokio::test]
+async fn a_copy_that_could_not_save_a_change_says_so_and_saves_it_once_it_can() {
+    let (world, slots) = world().await;
+    let stuck = world.at(slots[2]);
+    let lock = stuck.0.join("roster.lock");
+    fs::remove_file(&lock).unwrap();
+    std::os::unix::fs::symlink("no/such/file", &lock).unwrap();
+    let key = world.at(ROBBED).ok("key show").await;
+    world.at(slots[0]).ok(format_args!("member set k{ROBBED} --withdraw-key {key}")).await;
+    stuck.until("check", "not saved at this copy").await;
+    fs::remove_file(&lock).unwrap();
+    eventually("it was saved", async || !stuck.ok("member list").await.contains(&key)).await;
+}
+
+#[tokio::test]
 async fn an_old_image_of_the_store_admits_no_key_that_the_file_lacks() {
     let mut shop = Workshop::new();
     let (north, key) = north(&mut shop).await;
@@ -348,4 +362,16 @@ async fn a_prepared_copy_may_be_given_its_own_way_to_a_peer() {
     assert!(second.ok("member list").await.contains("proxy:1"));
     let history: toml::Table = fs::read_to_string(second.0.join("roster.history")).unwrap().parse().unwrap();
     assert!(!history["amendments"].to_string().contains("proxy:1"));
+}
+
+#[tokio::test]
+async fn a_prepared_copy_knows_an_earlier_text_of_the_roster_for_what_it_is() {
+    let mut shop = Workshop::new();
+    let (north, _) = north(&mut shop).await;
+    let (second, earlier) = (shop.home("second"), fs::read(north.0.join("roster.toml")).unwrap());
+    north.ok(format_args!("copies set {} 2=127.0.0.2:7400 3=127.0.0.3:7400", own_place(&north).await)).await;
+    north.ok("member remove west --yes").await;
+    north.ok(format_args!("copies prepare 2 {}", second.0.display())).await;
+    fs::write(second.0.join("roster.toml"), earlier).unwrap();
+    assert!(!second.ok("member list").await.contains("west"));
 }

@@ -9,7 +9,7 @@ use std::{
 
 use rcgen::{CertificateParams, KeyPair};
 use vatkeep_client::{Address, Connection, Trust, node::NodeCommand};
-use vatkeep_local::Network;
+use vatkeep_local::{Network, Options};
 use vatkeep_node::ClientTls;
 
 use crate::support::{options, until};
@@ -50,7 +50,38 @@ async fn a_certificate_is_warned_of_before_it_expires_and_its_renewal_is_loaded_
     assert!(alarms().await.contains("old certificate is still in use"));
     Connection::open(&address, Some(&new)).await.unwrap();
 
-    issue(&dir, now - DAY);
-    admin.node(NodeCommand::Reload).await.unwrap();
-    assert_eq!(admin.hindrance().await, Ok(Some("the clients' certificate has expired".into())));
+    for (ends, fault) in [(now - DAY, "has expired"), (now + 91 * DAY, "is not valid yet")] {
+        let good = issue(&dir, now + 89 * DAY);
+        admin.node(NodeCommand::Reload).await.unwrap();
+        issue(&dir, ends);
+        admin.node(NodeCommand::Reload).await.unwrap();
+        assert!(alarms().await.contains(&format!("port.crt {fault}")));
+        Connection::open(&address, Some(&good)).await.unwrap();
+
+        network.stop(0).await.unwrap();
+        network.start(0).unwrap();
+        let hindrance = async || admin.hindrance().await.ok().flatten().unwrap_or_default();
+        until(hindrance, |text| *text == format!("the clients' certificate {fault}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_follower_redirects_to_where_the_leader_takes_clients_once_tls_is_turned_on() {
+    let network = Network::launch(Options { copies: 3, ..options(1) }).await.unwrap();
+    network.stop_all().await.unwrap();
+    for slot in network.slots() {
+        issue(&network.dir(slot), SystemTime::now() + 89 * DAY);
+        let files = ClientTls { certificate: "port.crt".into(), key: "port.key".into() };
+        network.configure(slot, |config| config.client_tls = Some(files)).unwrap();
+    }
+    network.start_all().await.unwrap();
+    let redirects = async || {
+        let mut urls = Vec::new();
+        for slot in network.slots() {
+            urls.extend(network.admin(slot).status().await.err().map(|error| error.message));
+        }
+        let leader = network.ready(0).await.unwrap();
+        (urls, format!("this copy follows the one at https://{}", network.addresses(leader).client))
+    };
+    until(redirects, |(urls, leader)| *urls == [leader.as_str(); 2]).await;
 }

@@ -3,7 +3,11 @@
 //! Copies tell each other their amendments, and the leader writes them to the log. A change holds once that record is
 //! durable, because every later leader reads it before it lets anyone in.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -11,10 +15,12 @@ use vatkeep_engine::{Committer, Engine};
 
 use super::{History, amendments::Amendments};
 use crate::{
-    Config, Dir, Key, Members,
+    Config, CopyMember, Dir, Key, Members,
     mailbox::Input,
     shared::{Condition, Shared, lock},
 };
+
+const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Live(Mutex<State>);
 
@@ -23,12 +29,16 @@ struct State {
     key: Key,
     /// Those that are known to be durable in the log.
     logged: Amendments,
+    /// By copy. See [`Notice::secure_url`].
+    secure_urls: BTreeMap<u64, String>,
 }
 
 /// What a copy tells the others.
 #[derive(Serialize, Deserialize)]
 struct Notice {
     is_logged: bool,
+    /// The sender's number and its `client_url`, if that has TLS.
+    secure_url: Option<(u64, String)>,
     amendments: Amendments,
 }
 
@@ -55,7 +65,12 @@ impl Live {
     pub fn read(dir: &Dir, config: &Config) -> Result<Self> {
         let key = dir.key()?;
         let history = read_history(dir, config, &Amendments::default(), &key)?;
-        Ok(Self(Mutex::new(State { history, key, logged: Amendments::default() })))
+        Ok(Self(Mutex::new(State {
+            history,
+            key,
+            logged: Amendments::default(),
+            secure_urls: BTreeMap::new(),
+        })))
     }
 
     pub fn members(&self) -> Members {
@@ -65,6 +80,12 @@ impl Live {
     /// Whether every change that this copy knows of would outlast a failover.
     pub fn is_logged(&self) -> bool {
         lock(&self.0).is_logged()
+    }
+
+    /// Where that copy takes clients. `kernel.toml` may have listed it before it had TLS.
+    pub fn client_url(&self, copy: CopyMember) -> String {
+        let told = lock(&self.0).secure_urls.get(&copy.number).cloned();
+        told.filter(|_| copy.client_url.starts_with("http:")).unwrap_or(copy.client_url)
     }
 
     fn amendments(&self) -> Amendments {
@@ -90,8 +111,12 @@ impl Shared {
     }
 
     pub fn hear_roster_notice(self: &Arc<Self>, bytes: &[u8]) {
-        if let Ok(notice) = toml::from_slice(bytes) {
-            self.amend(notice);
+        let Ok(Notice { is_logged, secure_url, amendments }) = toml::from_slice(bytes) else { return };
+        self.amend(amendments, is_logged);
+        if let Some((copy, url)) = secure_url
+            && lock(&self.roster.0).secure_urls.insert(copy, url.clone()) != Some(url)
+        {
+            self.mailbox.send(Input::Reloaded);
         }
     }
 
@@ -99,10 +124,10 @@ impl Shared {
     pub fn record_at_leader(self: &Arc<Self>, what: &str) {
         let mut amendments = self.roster.amendments();
         amendments.note_action(&self.config, what);
-        self.amend(Notice { is_logged: false, amendments });
+        self.amend(amendments, false);
     }
 
-    fn amend(self: &Arc<Self>, Notice { is_logged, amendments }: Notice) {
+    fn amend(self: &Arc<Self>, amendments: Amendments, is_logged: bool) {
         let state = &mut *lock(&self.roster.0);
         let (before, was_logged) = (state.history.amendments.clone(), state.is_logged());
         state.history.amendments.merge(&amendments);
@@ -111,16 +136,26 @@ impl Shared {
         }
         if state.history.amendments != before {
             self.enforce(state);
-            let shared = self.clone();
-            self.side.spawn_blocking(move || {
-                if let Err(error) =
-                    History::remember(&shared.dir, &shared.config, &shared.roster.amendments())
-                {
-                    tracing::warn!("{error:#}");
-                }
-            });
+            self.side.spawn(self.clone().save_roster());
         } else if state.is_logged() != was_logged {
             self.announce(state);
+        }
+    }
+
+    /// It tries until it succeeds, since a copy that restarted without a new key would be shut out by its own roster.
+    async fn save_roster(self: Arc<Self>) {
+        loop {
+            let shared = self.clone();
+            let save = move || History::remember(&shared.dir, &shared.config, &shared.roster.amendments());
+            let Ok(saved) = tokio::task::spawn_blocking(save).await else { return };
+            let text = |error| {
+                format!("a change to the roster is not saved at this copy, so do not restart it: {error:#}")
+            };
+            self.alarm(Condition::RosterUnsaved, saved.as_ref().err().map(text));
+            if saved.is_ok() {
+                return;
+            }
+            tokio::time::sleep(SAVE_RETRY).await;
         }
     }
 
@@ -154,9 +189,15 @@ impl Shared {
             .then(|| format!("the roster does not list this kernel's key, {key}, under its ID, {id}"));
         self.alarm(Condition::Roster, unlisted.or(state.history.relapse.clone()));
         let copies = lock(&self.figures).copies.upgrade();
-        if let Some(copies) = copies.filter(|_| !state.history.amendments.is_empty()) {
-            let notice =
-                Notice { is_logged: state.is_logged(), amendments: state.history.amendments.clone() };
+        let this = self.config.copies.as_ref().filter(|_| self.config.client_tls.is_some());
+        let secure_url = this.map(|copies| (copies.this, self.config.client_url()));
+        if let Some(copies) = copies.filter(|_| secure_url.is_some() || !state.history.amendments.is_empty())
+        {
+            let notice = Notice {
+                is_logged: state.is_logged(),
+                secure_url,
+                amendments: state.history.amendments.clone(),
+            };
             copies.set_notice(encode(&notice).into());
         }
     }
@@ -182,7 +223,7 @@ impl Row {
         let stored = self.stored.get_or_insert_with(|| {
             let read = |bytes| toml::from_slice::<Amendments>(bytes).expect("`exchange` wrote it");
             let amendments = engine.kernel_mut().roster_amendments().map(read).unwrap_or_default();
-            shared.amend(Notice { is_logged: false, amendments: shared.vet_if_restored(&amendments) });
+            shared.amend(shared.vet_if_restored(&amendments), false);
             // It may have come from the end of the log, which is committed along with the boot's record.
             self.unlogged = Some(0);
             amendments
@@ -204,7 +245,7 @@ impl Row {
 
     pub fn durable(&mut self, shared: &Arc<Shared>, number: u64) {
         if self.unlogged.take_if(|awaited| *awaited <= number).is_some() {
-            shared.amend(Notice { is_logged: true, amendments: self.stored.clone().unwrap_or_default() });
+            shared.amend(self.stored.clone().unwrap_or_default(), true);
             let marker = shared.dir.roster_restored_path();
             shared.side.spawn_blocking(move || std::fs::remove_file(marker));
         }

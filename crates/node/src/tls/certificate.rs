@@ -53,6 +53,12 @@ fn read(chain_path: &Path, key_path: &Path) -> Result<(Arc<CertifiedKey>, Validi
     Ok((Arc::new(certified), validity))
 }
 
+fn fault(validity: &Validity, now: Time) -> Option<&'static str> {
+    let now_s = (now.0 / 1000) as i64;
+    let early = (now_s < validity.not_before.timestamp()).then_some("is not valid yet");
+    early.or((now_s > validity.not_after.timestamp()).then_some("has expired"))
+}
+
 impl Certificate {
     pub fn open(dir: &Path, files: &ClientTls) -> Result<Arc<Self>> {
         let (chain_path, key_path) = (dir.join(&files.certificate), dir.join(&files.key));
@@ -69,8 +75,9 @@ impl Certificate {
         lock(&self.current).1.not_after.timestamp()
     }
 
-    pub fn has_expired(&self, now: Time) -> bool {
-        (now.0 / 1000) as i64 > self.expiry_s()
+    /// Why clients would refuse it.
+    pub fn fault(&self, now: Time) -> Option<&'static str> {
+        fault(&lock(&self.current).1, now)
     }
 
     pub fn is_expiring(&self, now: Time) -> bool {
@@ -82,6 +89,12 @@ impl Certificate {
     /// Returns what an operator should know. This blocks.
     fn refresh(&self, now: Time) -> Option<String> {
         let unusable = match read(&self.chain_path, &self.key_path) {
+            Ok((_, validity)) if let (Some(fault), None) = (fault(&validity, now), self.fault(now)) => {
+                Some(format!(
+                    "the clients' old certificate is still in use: {} {fault}",
+                    self.chain_path.display()
+                ))
+            }
             Ok((certified, validity)) => {
                 let until = validity.not_after;
                 let (old, _) = std::mem::replace(&mut *lock(&self.current), (certified.clone(), validity));
@@ -93,11 +106,15 @@ impl Certificate {
             Err(error) => Some(format!("the clients' old certificate is still in use: {error:#}")),
         };
         let expiring = self.is_expiring(now).then(|| {
-            let verb = if self.has_expired(now) { "expired" } else { "expires" };
+            let verb = if self.fault(now).is_some() { "expired" } else { "expires" };
             let (until, path) = (lock(&self.current).1.not_after, self.chain_path.display());
             format!("the clients' certificate {verb} at {until}; put a new one in {path}")
         });
-        [expiring, unusable].into_iter().flatten().reduce(|one, other| format!("{one}; {other}"))
+        let early = self.fault(now).filter(|_| expiring.is_none());
+        [expiring, early.map(|fault| format!("the clients' certificate {fault}")), unusable]
+            .into_iter()
+            .flatten()
+            .reduce(|one, other| format!("{one}; {other}"))
     }
 }
 
