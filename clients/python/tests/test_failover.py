@@ -160,3 +160,15 @@ def test_a_leader_that_keeps_failing_is_not_asked_without_a_pause(copies: Copies
     assert served_by(client) == 1
     # The least that eight pauses come to.
     assert time.monotonic() - began > 0.35
+
+
+def test_a_standby_that_is_redirected_learns_of_the_third_copy(
+    copies: Copies, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert served_by(client) == 1
+    copies.await_standbys()
+    redirect = json.dumps({"error": {"leader": "http://127.0.0.1:3"}}).encode()
+    answer = SimpleNamespace(status=307, read=lambda: redirect)
+    monkeypatch.setattr(_Link, "getresponse", lambda link: answer if link.port == 2 else copies.respond(link))
+    copies.leader, copies.term, copies.resets = 3, 12, 1
+    assert served_by(client) == 3

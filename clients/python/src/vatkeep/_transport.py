@@ -227,14 +227,16 @@ class Transport:
             self._busy.add(link)
             return link, self._finds
 
-    def _hear(self, standby: _Link, term: int | None) -> None:
-        """A copy has said that it serves in `term`, or with `None` has not."""
+    def _hear(self, standby: _Link, term: int | None, leader: str | None) -> None:
+        """A copy has said that it serves in `term`, or with `None` has not, and may have named a `leader`."""
         with self._changed:
             if standby.is_broken:
                 return
             if term is None:
                 if standby.address == self._current:
                     self._lose_leader()
+                if self._learn(leader, standby.address):
+                    self._post_standbys()
             elif self._term is None or term > self._term:
                 if standby.address != self._current:
                     self._close_idle()
@@ -252,16 +254,22 @@ class Transport:
             _dismiss(self._standbys)
             self._post_standbys()
 
+    def _learn(self, leader: str | None, source: Address) -> Address | None:
+        """The copy that a redirect from `source` names, if it may be used."""
+        named = Address.parse(leader) if leader else None
+        # Tokens that travel under TLS are never sent on without it.
+        safe = named is not None and (named.tls or not source.tls)
+        if named and safe and named not in self._addresses and len(self._addresses) < _MAX_ADDRESSES:
+            self._addresses.append(named)
+        return named if named in self._addresses else None
+
     def _move_on(self, leader: str | None) -> None:
         self._close_idle()
         self._lose_leader()
-        named = Address.parse(leader) if leader else None
-        # Tokens that travel under TLS are never sent on without it.
-        safe = named is not None and (named.tls or not self._current.tls)
-        if named and safe and named not in self._addresses and len(self._addresses) < _MAX_ADDRESSES:
-            self._addresses.append(named)
-        following = self._addresses[(self._addresses.index(self._current) + 1) % len(self._addresses)]
-        self._current = named if named is not None and named in self._addresses else following
+        named = self._learn(leader, self._current)
+        self._current = (
+            named or self._addresses[(self._addresses.index(self._current) + 1) % len(self._addresses)]
+        )
 
     def _close_idle(self) -> None:
         while self._idle:
@@ -276,7 +284,7 @@ def _stand_by(owner: "weakref.ref[Transport]", link: _Link) -> None:
         status, answer = link.exchange("GET", f"/v1/leader?after={term}", None, _STANDBY_TIMEOUT_S)
         term = answer["term"] if status == 200 else 0
         if (transport := owner()) is not None:
-            transport._hear(link, term if status == 200 else None)
+            transport._hear(link, term if status == 200 else None, answer.get("error", {}).get("leader"))
             del transport
         if status != 200:
             time.sleep(max(0.0, began + _STANDBY_GAP_S - time.monotonic()))
