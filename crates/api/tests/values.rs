@@ -48,6 +48,14 @@ fn a_key_that_looks_special_stays_text() {
 }
 
 #[test]
+fn a_vat_s_own_key_ref_is_shown_as_text() {
+    // A longer head tells it from a reference.
+    let result = transcode::to_json(b"\xa1\x78\x04$ref\x01", &[]).unwrap();
+    assert_eq!(result.as_str(), r#"{"$$ref":1}"#);
+    assert_eq!(result.decode::<BTreeMap<String, u8>>().unwrap(), BTreeMap::from([("$ref".into(), 1)]));
+}
+
+#[test]
 fn a_value_is_json_already() {
     let value = json!([{ "$bytes": "AAAA" }, { "$$bytes": "text" }, { "$float": "inf" }]);
     assert_eq!(Json::of(&value).unwrap().as_str(), value.to_string());
