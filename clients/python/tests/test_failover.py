@@ -16,7 +16,7 @@ import pytest
 from cluster import eventually
 
 from vatkeep import Client, Ref, _client
-from vatkeep._transport import _Link
+from vatkeep._transport import Transport, _Link
 
 PATIENCE_S = 30
 
@@ -172,3 +172,13 @@ def test_a_standby_that_is_redirected_learns_of_the_third_copy(
     monkeypatch.setattr(_Link, "getresponse", lambda link: answer if link.port == 2 else copies.respond(link))
     copies.leader, copies.term, copies.resets = 3, 12, 1
     assert served_by(client) == 3
+
+
+def test_a_bad_certificate_is_forgotten_once_another_copy_has_answered(
+    copies: Copies, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Transport, "_post_standbys", lambda _: None)
+    for leader, other in [(2, 1), (1, 2)]:
+        copies.leader, copies.untrusted = leader, {other}
+        assert served_by(client) == leader
+        client.close()

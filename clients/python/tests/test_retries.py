@@ -134,3 +134,15 @@ def test_what_is_not_acknowledged_is_given_up_within_seconds() -> None:
             assert link.exchange("POST", "/", b"[]", 30).status == 200
             assert link.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 10_000
         link.close()
+
+
+@pytest.mark.parametrize(("try_s", "connect_s"), [(3, 3), (90, 5)])
+def test_a_far_copy_is_given_time_to_connect(
+    monkeypatch: pytest.MonkeyPatch, try_s: int, connect_s: int
+) -> None:
+    def connect(sock: socket.socket, _: object) -> None:
+        raise TimeoutError(f"after {sock.gettimeout()} s")
+
+    monkeypatch.setattr(socket.socket, "connect", connect)
+    answer = Transport(["127.0.0.1:1"], None).exchange("GET", "/", None, try_s)
+    assert answer.body["error"]["message"].endswith(f"after {connect_s}.0 s")

@@ -22,7 +22,7 @@ from urllib.parse import urlsplit
 from ._errors import Effect
 from ._values import loads
 
-_CONNECT_TIMEOUT_S = 1.0
+_CONNECT_TIMEOUT_S = 5.0
 # The gateway closes a connection that has been idle for 30 s.
 _KEEP_IDLE_S = 20.0
 _MAX_ADDRESSES = 16
@@ -65,7 +65,7 @@ class _Link(HTTPConnection):
     """A connection that another thread can break off at any step, connecting included."""
 
     def __init__(self, address: Address, tls: ssl.SSLContext | None) -> None:
-        super().__init__(address.host, address.port)
+        super().__init__(address.host, address.port, _CONNECT_TIMEOUT_S)
         self.address = address
         self.is_broken = False
         self.is_untrusted = False
@@ -93,7 +93,7 @@ class _Link(HTTPConnection):
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             for option in _KEEPALIVE.keys() & vars(socket):
                 sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), _KEEPALIVE[option])
-            sock.settimeout(_CONNECT_TIMEOUT_S)
+            sock.settimeout(self.timeout)
             self.sock = self._tls.wrap_socket(sock, server_hostname=self.host) if self._tls else sock
             if self.is_broken:
                 break
@@ -110,6 +110,7 @@ class _Link(HTTPConnection):
         where = f"{self.host}:{self.port}"
         try:
             if self.sock is None:
+                self.timeout = min(timeout_s, _CONNECT_TIMEOUT_S)
                 self.connect()
         except ssl.SSLCertVerificationError as error:
             self.is_untrusted = True
@@ -141,7 +142,7 @@ class Transport:
         self._addresses = [Address.parse(address) for address in addresses]
         self._current = self._addresses[0]
         self._tls = tls
-        # Those whose certificates were refused when they were last tried.
+        # Those whose certificates have been refused since the last try that ended otherwise.
         self._untrusted: set[Address] = set()
         # How often a leader has been found.
         self._finds = 0
@@ -180,7 +181,7 @@ class Transport:
             with self._changed:
                 self._busy.remove(link)
         with self._changed:
-            (self._untrusted.add if link.is_untrusted else self._untrusted.discard)(link.address)
+            self._untrusted = self._untrusted | {link.address} if link.is_untrusted else set()
             if self._untrusted.issuperset(self._addresses):
                 self._untrusted.clear()
                 answer.body["error"]["retry"] = False
