@@ -18,7 +18,7 @@ use tokio::{
 };
 use vatkeep_api::MAX_REQUEST_BYTES;
 
-use crate::patience::PATIENCE;
+use crate::{BoxFuture, patience::PATIENCE};
 
 /// Requests are charged in parts of this size, after the first.
 pub(crate) const PART_BYTES: usize = 64 << 10;
@@ -85,22 +85,43 @@ impl Room {
             share
         });
         let (waited, part_began) = Default::default();
-        Upload { room: self.clone(), share, parts: 1, held: Held::Parts(Vec::new()), waited, part_began }
+        let (parts, place, asked) = Default::default();
+        Upload {
+            room: self.clone(),
+            share,
+            covered_bytes: PART_BYTES,
+            parts,
+            place,
+            asked,
+            waited,
+            part_began,
+        }
     }
 }
 
-#[expect(dead_code, reason = "permits are held for their drop")]
-enum Held {
-    Parts(Vec<[OwnedSemaphorePermit; 2]>),
+enum Grant {
+    /// From the address's share, and from the pool.
+    Part([OwnedSemaphorePermit; 2]),
     Place(OwnedSemaphorePermit),
+}
+
+async fn grant(room: Arc<Room>, share: Arc<Supply>) -> Grant {
+    tokio::select! {
+        biased;
+        part = async { [share.take().await, room.pool.take().await] } => Grant::Part(part),
+        Ok(place) = room.places.clone().acquire_owned() => Grant::Place(place),
+    }
 }
 
 /// One large request's room, given back on drop.
 pub(crate) struct Upload {
     room: Arc<Room>,
     share: Arc<Supply>,
-    parts: usize,
-    held: Held,
+    covered_bytes: usize,
+    parts: Vec<[OwnedSemaphorePermit; 2]>,
+    place: Option<OwnedSemaphorePermit>,
+    /// Kept here, so that a wait which is cancelled and begun again keeps its turn.
+    asked: Option<BoxFuture<Grant>>,
     /// How long its client has been waited for, and what that was when the last part began.
     waited: Duration,
     part_began: Duration,
@@ -109,15 +130,16 @@ pub(crate) struct Upload {
 impl Upload {
     /// Waits for room for this much of the request. Safe to cancel.
     pub async fn cover(&mut self, bytes: usize) {
-        while self.parts * PART_BYTES < bytes {
-            if let Held::Parts(parts) = &mut self.held {
-                tokio::select! {
-                    biased;
-                    part = async { [self.share.take().await, self.room.pool.take().await] } => parts.push(part),
-                    Ok(place) = self.room.places.clone().acquire_owned() => self.held = Held::Place(place),
+        while self.covered_bytes < bytes {
+            if self.place.is_none() {
+                let ask = || Box::pin(grant(self.room.clone(), self.share.clone())) as _;
+                match self.asked.get_or_insert_with(ask).await {
+                    Grant::Part(part) => self.parts.push(part),
+                    Grant::Place(place) => (self.place, self.parts) = (Some(place), Vec::new()),
                 }
+                self.asked = None;
             }
-            (self.parts, self.part_began) = (self.parts + 1, self.waited);
+            (self.covered_bytes, self.part_began) = (self.covered_bytes + PART_BYTES, self.waited);
         }
     }
 
@@ -130,7 +152,7 @@ impl Upload {
     pub async fn attend<T>(&mut self, read: impl Future<Output = T>) -> Option<T> {
         let left = PATIENCE.saturating_sub(self.waited);
         let left_for_part = PART_PATIENCE.saturating_sub(self.waited - self.part_began);
-        let wait = Wait(self, Instant::now());
+        let _wait = Wait(&mut self.waited, Instant::now());
         let lags = async |supply: &Supply| {
             sleep(left_for_part).await;
             supply.wanted().await;
@@ -139,16 +161,41 @@ impl Upload {
             biased;
             read = read => Some(read),
             () = sleep(left) => None,
-            () = lags(&wait.0.share) => None,
-            () = lags(&wait.0.room.pool) => None,
+            () = lags(&self.share) => None,
+            () = lags(&self.room.pool) => None,
         }
     }
 }
 
-struct Wait<'a>(&'a mut Upload, Instant);
+struct Wait<'a>(&'a mut Duration, Instant);
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
-        self.0.waited += self.1.elapsed();
+        *self.0 += self.1.elapsed();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    async fn is_covered(upload: &mut Upload, bytes: usize) -> bool {
+        timeout(Duration::from_millis(1), upload.cover(bytes)).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_that_is_interrupted_keeps_its_turn() {
+        let room = Room::new(1);
+        let [mut in_pool, mut in_place, mut first, mut second] =
+            [(); 4].map(|()| room.begin([127, 0, 0, 1].into()));
+        assert!(is_covered(&mut in_pool, MAX_REQUEST_BYTES).await);
+        assert!(is_covered(&mut in_place, MAX_REQUEST_BYTES).await);
+        assert!(!is_covered(&mut first, MAX_REQUEST_BYTES).await);
+
+        drop(in_place);
+        assert!(!is_covered(&mut second, MAX_REQUEST_BYTES).await);
+        assert!(is_covered(&mut first, MAX_REQUEST_BYTES).await);
     }
 }
