@@ -130,7 +130,7 @@ impl Kernel {
         Name { home: self.identity.id, incarnation: self.identity.incarnation, number: id.0, tag }
     }
 
-    /// What a peer must show to report the failure of a one-way call.
+    /// What a peer must show to report the failure of a one-way call that this kernel sent before release 0.5.
     pub(crate) fn receipt(&self, pair: PairId, vat: u32, label: u64) -> Receipt {
         let tag = self.sign(Purpose::Receipt, u64::from(pair.0) << 32 | u64::from(vat), label);
         Receipt { vat, label, proof: *tag.0.first_chunk().expect("16 bytes hold 8") }

@@ -83,8 +83,7 @@ pub enum Target {
     Promise(Question),
 }
 
-/// Whom to tell if a one-way call fails. Only the caller can make the proof, so a peer can report on no call but
-/// those that it was sent.
+/// Whom to tell if a one-way call fails. Only the caller can make the proof, which names the vat and the label.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Receipt {
     pub vat: u32,
@@ -96,7 +95,8 @@ pub struct Receipt {
 pub enum ReplyTo {
     /// Answer with [`Entry::Resolve`] of this [`Question::Result`].
     Result(u64),
-    /// Answer only a failure, with [`Entry::Failed`]. The target must be an object.
+    /// Answer only a failure, with [`Entry::Failed`]. The target must be an object. Only releases before 0.5 ask
+    /// for this; later ones want a result of every call.
     OneWay(Receipt),
 }
 

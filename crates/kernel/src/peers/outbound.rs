@@ -12,8 +12,8 @@ use crate::{
     Kernel, Lookup,
     graph::By,
     state::{
-        Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, SequelKey,
-        SequelStage, Slot,
+        Call, Consequence, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Report,
+        SequelKey, SequelStage, Slot, VatId,
     },
 };
 
@@ -48,25 +48,22 @@ impl Kernel {
                 }
             }
         }
-        let reply = match call.reply {
-            ReplyTo::Promise(result) => {
-                let entry = self.peers[pair].row.sent + 1;
-                self.set_decider(
-                    result,
-                    Decider::Peer { pair, question: Question::Result(result.0), entry, pipelined: false },
-                );
-                self.pair_mut(pair).row.awaited += 1;
-                wire::ReplyTo::Result(result.0)
-            }
+        let result = match call.reply {
+            ReplyTo::Promise(result) => result,
+            // Only an answer shows that it has ended well: the peer may be lost at any time before.
             ReplyTo::OneWay { pair: None, vat, label } => {
-                wire::ReplyTo::OneWay(self.receipt(pair, vat, label))
+                let report = Report::Sender { vat: VatId(vat), label, method: call.method.to_string() };
+                self.new_promise(Decider::Queued, Some(report))
             }
             ReplyTo::OneWay { .. } | ReplyTo::Nobody | ReplyTo::Asker(..) => {
                 unreachable!("only calls with a result are forwarded")
             }
         };
+        let (question, entry) = (Question::Result(result.0), self.peers[pair].row.sent + 1);
+        self.set_decider(result, Decider::Peer { pair, question, entry, pipelined: false });
+        self.pair_mut(pair).row.awaited += 1;
         let mut sequel = Sequel::default();
-        let args = self.payload(pair, &call.args, &mut sequel);
+        let (args, reply) = (self.payload(pair, &call.args, &mut sequel), wire::ReplyTo::Result(result.0));
         self.send(pair, &Entry::Call { target, method: &call.method, args, reply, hops });
         self.counters.calls_sent += 1;
         self.send_sequel(pair, sequel);

@@ -38,3 +38,30 @@ fn a_one_way_call_fails_if_the_promise_that_it_returns_is_rejected() {
         world.assert_all_is_collected();
     }
 }
+
+#[test]
+fn a_one_way_call_that_its_peer_has_taken_and_not_finished_is_in_doubt_once_that_peer_is_lost() {
+    for code in [Code::PeerRestarted { state_lost: true }, Code::PeerRetired] {
+        let (mut world, [sender, target]) = World::of(1);
+        let root = world.introduce(target, sender);
+        let promise = open(&mut world, target, Some(DAY_S));
+        let wait = world.script(move |vat| Finish::wait_for(&[vat.get(promise)], Task::Nothing));
+        let sends = [Task::Nothing, wait].map(|task| {
+            world.crank(sender, move |vat| {
+                let root = vat.get(root);
+                vat.notify(root, "go", &[], task)
+            })
+        });
+        world.run_until_quiet();
+
+        if code == Code::PeerRetired {
+            world.order_retirement(sender.kernel, target.kernel);
+        } else {
+            world.wipe(target.kernel);
+            world.start(target.kernel);
+        }
+        world.run_for_ms(10_000);
+
+        assert_eq!(sends.map(|send| world.outcome(send)), [None, rejected(code, Effect::InDoubt)]);
+    }
+}

@@ -191,7 +191,7 @@ key_via!(
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Report {
     Client(OutcomeKey),
-    /// A one-way send to a promise has a result like any call, so that it can be forwarded like one.
+    /// A one-way send to a promise or to a peer has a result like any call, so that it is forwarded and lost like one.
     Sender {
         vat: VatId,
         label: u64,
