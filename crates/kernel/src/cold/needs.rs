@@ -268,6 +268,9 @@ impl Kernel {
                 task.each_slot(|slot| held.push(slot));
                 if let Task::Call { target, call } = task {
                     (reply, called) = (Some(call.reply), Some((*target, call.method.is_empty())));
+                    if let ReplyTo::Promise(result) = call.reply {
+                        held.push(result.into());
+                    }
                 }
             }
             None => {}

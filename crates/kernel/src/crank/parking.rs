@@ -126,7 +126,12 @@ impl Kernel {
         self.begin_try(Source::Vat(vat).into());
         match self.vats[vat].rehearsals.first_missed() {
             Some(read) if self.misses().join(read) => {}
-            _ => self.probe(|kernel| kernel.need_task(vat, 0)),
+            _ => {
+                self.probe(|kernel| kernel.need_task(vat, 0));
+                if self.misses().any() {
+                    self.vats[vat].rehearsals.note_first_is_cold();
+                }
+            }
         }
         if self.misses().any() {
             self.park(vat, Obstacle::Cold);

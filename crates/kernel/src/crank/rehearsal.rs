@@ -40,6 +40,13 @@ impl Rehearsals {
         self.ahead.front()?.missed
     }
 
+    /// The first task's own rows are cold. If they were at hand before, those of the tasks behind it have gone too.
+    pub(super) fn note_first_is_cold(&mut self) {
+        if self.ahead.front().is_some_and(|look| look.is_complete) {
+            self.ahead.clear();
+        }
+    }
+
     pub(super) fn take_first(&mut self) {
         self.ahead.pop_front();
     }
