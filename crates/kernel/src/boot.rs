@@ -170,6 +170,7 @@ impl Recovery {
         kernel.db.alarm_kinds.keep_resident(&Default::default());
         kernel.load_vats();
         kernel.load_peers(roster);
+        kernel.resume_canvass();
         kernel.start(boot.start);
         if stored_format < 4 {
             kernel.begin_to_count_calls();

@@ -184,6 +184,7 @@ impl Kernel {
             self.log.last_cranks = (self.counters.cranks, self.clock.now.steady_us);
             self.log.epoch_ended_idle = false;
         }
+        self.answer_questions();
         let ends_idle = self.idle_epoch_end_at().is_some_and(|due| due <= self.clock.now.steady_us);
         if self.log.has_changes() || ends_idle || self.trim_is_due() {
             self.trim_outboxes();

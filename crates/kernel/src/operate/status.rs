@@ -68,7 +68,7 @@ impl Kernel {
             ),
             inbound_entries,
             drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),
-            jobs: self.describe_jobs(),
+            jobs: self.describe_jobs().into_iter().chain(self.describe_canvass()).collect(),
             counters: self.counters,
             alarms: self.describe_alarms(),
             time: self.scheduler.time,

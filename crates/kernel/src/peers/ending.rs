@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use vatkeep_abi::{Code, Effect, Rejection};
 use vatkeep_wire::{self as wire, Entry, Export, KernelId, Question, Tag, record};
 
+use super::canvass::NOTHING;
 use crate::{
     Kernel, LinkError,
     objects::broken,
@@ -18,6 +19,11 @@ use crate::{
 };
 
 impl PairRow {
+    /// Whether the pair ended with our own incarnation, or in a store that cannot run again without a new one.
+    pub(super) fn has_lost_our_incarnation(&self) -> bool {
+        self.left == u64::MAX
+    }
+
     /// The error for our entry `number`, or with zero for a promise that the peer passed, once the pair has ended.
     pub(crate) fn loss(&self, number: u64) -> Rejection {
         let Standing::Ended(code) = self.standing else { unreachable!("only an ended pair loses anything") };
@@ -84,6 +90,7 @@ impl Kernel {
             self.end_pair(id, Code::PeerRetired);
         }
         self.drop_dispute(peer);
+        self.canvass(Vec::new());
     }
 
     /// Sweeps one slice. Returns what is left to do.
@@ -107,7 +114,8 @@ impl Kernel {
             EndStep::Answers => {
                 let keys = self.db.answers.keys(&(pair, Question::Result(0)), limit, |key| key.0 == pair);
                 keys.iter().for_each(|(_, question)| self.forget_answer(pair, *question));
-                (again(keys.len()), EndStep::Pins)
+                // The pins are kept until the members have answered, and the job then begins again with them.
+                (again(keys.len()), EndStep::Exports)
             }
             EndStep::Pins => {
                 let keys = self.db.pins.keys(&(pair, 0), limit, |key| key.0 == pair);
@@ -116,7 +124,11 @@ impl Kernel {
             }
             EndStep::Exports => (self.sweep_exports(pair, from), EndStep::Imports),
             EndStep::Imports => {
-                return self.sweep_imports(pair, from).map(|from| Work::EndPair { pair, step, from });
+                let resume = self.sweep_imports(pair, from);
+                if resume.is_none() {
+                    self.keep_pins(pair);
+                }
+                return resume.map(|from| Work::EndPair { pair, step, from });
             }
         };
         Some(Work::EndPair {
@@ -169,7 +181,7 @@ impl Kernel {
             let bytes = record::take_sized(&mut rest).expect("a chunk holds whole entries");
             match Entry::decode(bytes).expect("we encoded it") {
                 _ if number <= acknowledged => continue,
-                Entry::Call { method: "", .. } => continue,
+                Entry::Call { method: "", .. } | Entry::Drop { object: NOTHING, .. } => continue,
                 Entry::Call {
                     method,
                     reply: wire::ReplyTo::OneWay(wire::Receipt { vat, label, .. }),
@@ -211,7 +223,10 @@ impl Kernel {
 
     fn sweep_exports(&mut self, pair: PairId, from: u64) -> Option<u64> {
         let names = self.read_exports(pair, from, u64::MAX, self.step_rows());
-        names.iter().for_each(|name| self.remove_export(pair, *name));
+        for name in &names {
+            self.add_pin(pair, ObjectId(name.number), false);
+            self.remove_export(pair, *name);
+        }
         self.list_breaks(pair, BreakKind::Export, names.iter().map(|name| name.number).collect());
         names.last().map(|last| last.number)
     }

@@ -95,6 +95,7 @@ impl Kernel {
             given,
         });
         self.reconcile_on_connect(id);
+        self.put_question(peer);
         self.retrace_waiters();
         Ok(())
     }

@@ -12,6 +12,7 @@ use vatkeep_wire::{
     self as wire, Batch, Entry, KernelId, Payload, Protocol, Question, Reference, Target, record,
 };
 
+use super::canvass::NOTHING;
 use crate::{
     Kernel, LinkError,
     graph::By,
@@ -245,8 +246,12 @@ impl Kernel {
                 self.fail(ReplyTo::OneWay { pair: None, vat, label }, method, error.clone())
             }
             Entry::Drop { object, seen } => self.take_drop(pair, object, seen),
+            Entry::Claim(NOTHING) => self.take_question(pair, self.peers[pair].row.received),
             Entry::Claim(object) => self.take_claim(pair, object, self.peers[pair].row.received),
-            Entry::Claimed { claim, found } => self.end_claim(pair, claim, found),
+            Entry::Claimed { claim, found } => {
+                self.take_answer(pair, claim);
+                self.end_claim(pair, claim, found)
+            }
             Entry::Release { pin } => self.unpin(pair, pin),
             Entry::Gone { object, code } => {
                 if let Some(id) = self.find_import(pair, object) {

@@ -3,6 +3,7 @@
 //! A peer has at most one live pair, and only its own handshake makes one. A pair that has ended never carries
 //! anything again, so nothing meant for one incarnation can reach another.
 
+mod canvass;
 mod confirmation;
 mod doubt;
 mod drainable;
@@ -78,6 +79,8 @@ pub(crate) struct Pair {
     oldest: Moment,
     longest_wait: expiry::LongestWait,
     last_urgent: u64,
+    /// The number of the last of our claims that the peer has answered since boot.
+    last_claim_answered: u64,
     /// An acknowledgement that has not been saved yet.
     heard: Option<Ack>,
     awaits_trim: bool,
@@ -96,6 +99,7 @@ impl Pair {
     fn new(row: PairRow) -> Self {
         Self {
             last_urgent: row.sent,
+            last_claim_answered: 0,
             row,
             link: None,
             changed: false,
@@ -176,6 +180,7 @@ pub(crate) struct Peers {
     pub by_id: IndexMap<KernelId, Peer, FixedState>,
     roster: IndexSet<KernelId, FixedState>,
     round: confirmation::Round,
+    canvass: canvass::Canvass,
     pub succession: succession::Succession,
     /// Pairs that have ended and may still have imports.
     unswept: Vec<PairId>,
@@ -268,12 +273,23 @@ impl Kernel {
         self.peers.announced.extend(self.peers.by_id.keys());
     }
 
+    /// Goes on keeping what lost peers held before this boot.
+    pub(crate) fn resume_canvass(&mut self) {
+        for id in (0..self.peers.pairs.len() as u32).map(PairId) {
+            if self.peers[id].has_ended() {
+                self.keep_pins(id);
+            }
+        }
+    }
+
     /// A peer that leaves the roster keeps its outbox and tables, until it returns or is retired.
     pub fn set_roster(&mut self, roster: &[KernelId]) {
         let roster: IndexSet<_, _> =
             roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
         let before = std::mem::replace(&mut self.peers.roster, roster);
-        self.await_newcomers(self.peers.roster.difference(&before).copied().collect());
+        let newcomers = Vec::from_iter(self.peers.roster.difference(&before).copied());
+        self.canvass(newcomers.clone());
+        self.await_newcomers(newcomers);
         self.peers.announced.extend(self.peers.by_id.keys());
     }
 
@@ -375,7 +391,7 @@ impl Kernel {
                 Want::Nothing
             }
         };
-        let least = if self.peers.succession.ungreeted.contains(&peer) { Want::Table } else { Want::Nothing };
+        let least = if self.has_yet_to_greet(peer) { Want::Table } else { Want::Nothing };
         self.peers.by_id.get(&peer).into_iter().flat_map(Peer::pairs).map(want).fold(least, Want::max)
     }
 }

@@ -56,8 +56,9 @@ impl Kernel {
         self.peers.announced.extend(&self.peers.roster);
     }
 
+    /// Whether the member is to be dialled even if nothing is at stake with it.
     pub fn has_yet_to_greet(&self, peer: KernelId) -> bool {
-        self.peers.succession.ungreeted.contains(&peer)
+        self.peers.succession.ungreeted.contains(&peer) || self.peers.canvass.awaits(peer)
     }
 
     /// A member that says, with no proof, that it knows a later incarnation of this kernel.

@@ -10,11 +10,13 @@
 //!    once for each giver.
 //! 7. A claim makes a missing export with no mention, and leaves an existing one alone.
 //! 8. Once the home has answered the claim, the taker releases the pin, even if it has dropped the object since.
+//! 9. A peer that is lost keeps its exports and pins until a [`super::canvass`] is done.
 
 use smallvec::SmallVec;
 use vatkeep_abi::Code;
 use vatkeep_wire::{Entry, Export, Name, trace::Party};
 
+use super::canvass::NOTHING;
 use crate::{
     Kernel,
     graph::By,
@@ -192,7 +194,9 @@ impl Kernel {
     /// The local ID of an object named by someone other than its home, who holds it for us under `giver`'s pin.
     pub(crate) fn take_handoff(&mut self, name: Name, giver: Option<(PairId, u64)>) -> ObjectId {
         let export = Export { number: name.number, tag: name.tag };
-        let home = if name.home != self.identity.id {
+        let home = if export == NOTHING {
+            Err(Code::NoSuchObject)
+        } else if name.home != self.identity.id {
             self.pair_on_word(
                 Party { id: name.home, incarnation: name.incarnation },
                 giver.map(|(pair, _)| pair),
@@ -255,7 +259,8 @@ impl Kernel {
     /// Ends a claim that was answered, or whose pair has ended.
     pub(super) fn end_claim(&mut self, pair: PairId, number: u64, found: bool) {
         let Some(claim) = self.db.claims.remove(&(pair, number)) else { return };
-        self.pair_mut(pair).row.claims -= 1;
+        let home = self.pair_mut(pair);
+        (home.row.claims, home.last_claim_answered) = (home.row.claims - 1, number);
         if self.db.unconfirmed.get(&claim.import).is_some_and(|row| row.claim == (pair, number)) {
             self.db.unconfirmed.remove(&claim.import);
         }

@@ -76,7 +76,19 @@ impl World {
         self.run_until_content(PATIENCE_MS, Self::first_traffic);
     }
 
+    /// What a lost peer held is kept until every member has answered, and the rogue never does.
+    fn retire_unheard_rogue(&mut self) {
+        for kernel in self.all_kernels() {
+            let unheard = |engine: &mut Engine| engine.kernel().unheard_members();
+            let unheard = self.leader_of(kernel).and_then(|machine| self.peek(machine, unheard));
+            if unheard.is_some_and(|unheard| unheard == [kernel_id(self.rogue())]) {
+                self.order_retirement(kernel, self.rogue());
+            }
+        }
+    }
+
     pub(crate) fn first_unsettled(&mut self) -> Option<String> {
+        self.retire_unheard_rogue();
         let open = self.first_traffic().or_else(|| {
             self.all_kernels().find_map(|kernel| {
                 let rows = self.status(kernel)?.rows;
@@ -181,6 +193,7 @@ impl World {
         let limits = self.setup.limits;
         let kept_ms = limits.lease_ms.max(limits.outcome_retention_ms).min(2 * PATIENCE_MS);
         self.run_until_content(kept_ms + PATIENCE_MS, |world| {
+            world.retire_unheard_rogue();
             world.all_kernels().find_map(|kernel| {
                 let status = world.status(kernel)?;
                 let has_lost_state = world.stage.borrow().oracle.has_lost_state();

@@ -287,3 +287,38 @@ fn repeated_handoffs_do_not_fill_the_outbox_to_a_home_that_is_away() {
     assert_eq!(world.outcome(call), FULFILLED);
     world.assert_all_is_collected();
 }
+
+/// The giver has its object from the home, or from a holder and has not yet claimed it.
+#[test]
+fn a_reference_outlives_its_only_givers_disk_and_is_collected_afterwards() {
+    for (is_claimed, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut world, [home, holder, giver, taker]) = World::of(1);
+        let object = world.share_object(home, holder);
+        let (giver_root, taker_root) = (world.introduce(giver, holder), world.introduce(taker, giver));
+        if !is_claimed {
+            world.cut(giver.kernel, home.kernel);
+        }
+        world.cut(taker.kernel, home.kernel);
+        for (vat, root) in [(holder, giver_root), (giver, taker_root)] {
+            give(&mut world, vat, root, object);
+            world.forget(vat, object);
+            world.run_for_ms(1000);
+        }
+
+        world.wipe(giver.kernel);
+        world.start(giver.kernel);
+        world.join(giver.kernel, home.kernel);
+        for vat in [home, holder] {
+            world.order_retirement(vat.kernel, world.rogue());
+        }
+        world.run_for_ms(60_000);
+        for vat in [taker, holder, home].into_iter().filter(|_| restarts) {
+            world.lose_power_and_recover(vat.kernel);
+            world.run_for_ms(60_000);
+        }
+        world.heal();
+
+        assert_eq!(ping(&mut world, taker, object), FULFILLED);
+        world.assert_all_is_collected();
+    }
+}
