@@ -4,8 +4,6 @@
   confirmed it.
 - **Cause:** A confirmation counted for ever.
 - **Fix:** Once the last member has confirmed, the others are asked again, until a round is done within a limit that starts at 1 s
-  and doubles, so that a large roster still finishes. That narrows the window and does not close it: two processes with one
-  key that both go on running can still part during the last round, since a probe changes nothing at a peer. One is then
-  fenced.
+  and doubles, so that a large roster still finishes. That only narrows the window; confirmation-bound-no-one.md closes it.
 - **Test:** `a_backup_asks_again_if_its_first_confirmation_has_grown_old` in lab/sim/tests/scenarios/incarnations.rs.
 - **Cost:** A restored or moved store greets each member at least twice.

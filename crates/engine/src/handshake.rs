@@ -4,7 +4,7 @@
 //! only when it has nothing, with two exceptions. When dials cross, the one made by the lower ID wins. And a
 //! greeting older than the live connection's, from the same start of the peer, was overtaken and is refused.
 
-use vatkeep_kernel::LinkError;
+use vatkeep_kernel::{LinkError, Want};
 use vatkeep_link::{ConnId, Greeting, Link, Message};
 use vatkeep_wire::{Hello, KernelId, Protocol};
 
@@ -48,6 +48,17 @@ impl Engine {
             self.close(oldest, Closing::Replaced);
         }
         Some(conn)
+    }
+
+    /// Whether anything is at stake with the peer.
+    pub fn wants(&self, peer: KernelId) -> bool {
+        self.peers.get(&peer).is_some_and(|state| state.want != Want::Nothing)
+    }
+
+    /// Whether the kernel would take a link to the peer, and neither has one nor dials for one.
+    pub fn is_idle_towards(&self, peer: KernelId) -> bool {
+        let has_none = self.peers.get(&peer).is_none_or(|state| state.conns.is_empty());
+        has_none && !self.wants(peer) && self.kernel.would_connect(peer)
     }
 
     pub fn dial_failed(&mut self, peer: KernelId, why: String) {

@@ -12,11 +12,11 @@ use std::{
 use rustix::process::{Resource, getrlimit};
 use rustls::{AlertDescription, CertificateError, pki_types::ServerName};
 use tokio::{
-    io::BufReader,
+    io::{AsyncBufReadExt, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
     task::{AbortHandle, JoinSet},
-    time::timeout,
+    time::{timeout, timeout_at},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use vatkeep_wire::{KernelId, Protocol};
@@ -40,7 +40,21 @@ pub struct Connection {
     pub member: KernelId,
     pub key: PublicKey,
     pub protocol: Protocol,
+    /// Its dialler only offers it, and waits to be greeted.
+    pub is_offer: bool,
+    /// The other end's.
+    pub address: SocketAddr,
     pub stream: Box<Stream>,
+}
+
+/// How to dial.
+#[derive(Clone, Default)]
+pub(crate) struct Manner {
+    /// The connection counts only once the other end has taken it up.
+    pub is_offer: bool,
+    /// Where the member has lately proved its key and then refused a link, as a fenced process does. These count only if
+    /// no other address answers soon.
+    pub refused_at: Vec<SocketAddr>,
 }
 
 /// What a handshake needs.
@@ -58,42 +72,55 @@ pub struct Connector {
 impl Connector {
     /// Tries every address of every name at once, and gives the first that answers as `member`.
     pub async fn dial(&self, member: KernelId, addresses: &[String]) -> Result<Connection, String> {
+        self.dial_in(&Manner::default(), member, addresses).await
+    }
+
+    pub(crate) async fn dial_in(
+        &self,
+        manner: &Manner,
+        member: KernelId,
+        addresses: &[String],
+    ) -> Result<Connection, String> {
         if addresses.is_empty() {
             return Err("the roster gives it no address".into());
         }
-        let attempts = addresses.iter().map(|address| self.clone().dial_name(member, address.clone()));
-        first_connection(attempts.collect()).await.map_err(|failures| failures.join("; "))
+        let attempts = addresses.iter().map(|address| self.clone().dial_name(manner.clone(), member, address.clone()));
+        self.first_connection(manner, attempts.collect()).await.map_err(|failures| failures.join("; "))
     }
 
-    async fn dial_name(self, member: KernelId, address: String) -> Result<Connection, String> {
+    async fn dial_name(self, manner: Manner, member: KernelId, address: String) -> Result<Connection, String> {
         let Found { addresses, trouble } = self.names.find(&address).await;
         let attempts = addresses.into_iter().map(|target| {
             let connector = self.clone();
             async move {
                 connector
-                    .in_time(connector.dial_address(member, target))
+                    .in_time(connector.dial_address(manner.is_offer, member, target))
                     .await
                     .map_err(|error| explain(&error))
             }
         });
-        first_connection(attempts.collect()).await.map_err(|failures| {
+        self.first_connection(&manner, attempts.collect()).await.map_err(|failures| {
             format!("{address}: {}", Vec::from_iter(trouble.into_iter().chain(failures)).join(", and "))
         })
     }
 
-    async fn dial_address(&self, member: KernelId, target: SocketAddr) -> io::Result<Connection> {
+    async fn dial_address(&self, is_offer: bool, member: KernelId, target: SocketAddr) -> io::Result<Connection> {
         let socket = socket_for(target)?;
         if let Some(ip) = self.dial_from.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
             socket.bind(SocketAddr::new(ip, 0))?;
         }
         let connected = socket.connect(target).await?;
         let unused_name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
-        let connector = TlsConnector::from(self.members.client.clone());
+        let config = if is_offer { &self.members.offering } else { &self.members.client };
+        let connector = TlsConnector::from(config.clone());
         let mut stream = connector.connect(unused_name, self.adopt(connected)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
-        let connection = self.identify(stream.into())?;
+        let mut connection = self.identify(stream.into())?;
         if connection.member != member {
             return Err(io::Error::other(format!("{} answered", self.members.describe(connection.member))));
+        }
+        if is_offer && (!connection.is_offer || connection.stream.fill_buf().await?.is_empty()) {
+            return Err(ErrorKind::UnexpectedEof.into());
         }
         Ok(connection)
     }
@@ -122,25 +149,38 @@ impl Connector {
         let key = stream.get_ref().1.peer_certificates().and_then(|keys| PublicKey::from_spki(keys.first()?));
         let owned = key.and_then(|key| Some((key, self.members.owner(key)?)));
         let (key, member) = owned.ok_or_else(|| io::Error::other("it showed no key"))?;
-        let protocol = Protocol::agreed(stream.get_ref().1.alpn_protocol());
-        Ok(Connection { member, key, protocol, stream: Box::new(stream) })
+        let (protocol, is_offer) = Protocol::agreed(stream.get_ref().1.alpn_protocol());
+        let address = stream.get_ref().0.get_ref().peer_addr()?;
+        Ok(Connection { member, key, protocol, is_offer, address, stream: Box::new(stream) })
     }
-}
 
-/// The first attempt to succeed, or each different failure.
-async fn first_connection(
-    mut attempts: JoinSet<Result<Connection, String>>,
-) -> Result<Connection, Vec<String>> {
-    let mut failures = Vec::new();
-    while let Some(Ok(attempt)) = attempts.join_next().await {
-        match attempt {
-            Ok(connection) => return Ok(connection),
-            Err(failure) => failures.push(failure),
+    /// The first attempt to succeed, or each different failure.
+    async fn first_connection(
+        &self,
+        manner: &Manner,
+        mut attempts: JoinSet<Result<Connection, String>>,
+    ) -> Result<Connection, Vec<String>> {
+        let (mut failures, mut last_resort) = (Vec::new(), None);
+        // TCP and TLS take a round trip each.
+        let patience = (Instant::now() + 2 * self.silence).into();
+        loop {
+            let attempt = match last_resort {
+                None => attempts.join_next().await,
+                Some(_) => timeout_at(patience, attempts.join_next()).await.unwrap_or(None),
+            };
+            match attempt {
+                Some(Ok(Ok(connection))) if manner.refused_at.contains(&connection.address) => {
+                    last_resort.get_or_insert(connection);
+                }
+                Some(Ok(Ok(connection))) => return Ok(connection),
+                Some(Ok(Err(failure))) => failures.push(failure),
+                Some(Err(_)) | None => break,
+            }
         }
+        failures.sort();
+        failures.dedup();
+        last_resort.ok_or(failures)
     }
-    failures.sort();
-    failures.dedup();
-    Err(failures)
 }
 
 /// With `SO_REUSEADDR` on dialled sockets too, none of them can keep a restarting kernel from its port.

@@ -21,6 +21,7 @@ mod mailbox;
 mod memory;
 mod meter;
 mod names;
+mod offers;
 mod outlets;
 mod pipe;
 mod process;

@@ -46,6 +46,10 @@ pub(crate) enum KernelInput {
     /// The socket may be readable or writable.
     Ready(ConnId),
     Accepted(Connection),
+    /// It is this member's turn to be offered a connection.
+    OfferDue(KernelId),
+    /// The member has taken up our offer.
+    OfferTaken(Connection),
     Dialled(KernelId, Result<Connection, String>),
     /// A deploy or upgrade whose module has been compiled, or found wrong, for this tenure's kernel.
     Compiled {

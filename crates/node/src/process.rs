@@ -170,6 +170,7 @@ fn start_side_tasks(shared: &Arc<Shared>, hangups: Signal) -> Result<()> {
     tokio::spawn(shared.clone().watch_certificate());
     let address = shared.config.peer_listen;
     let listener = listen(address).with_context(|| format!("cannot listen for peers on {address}"))?;
+    tokio::spawn(crate::offers::offer_forever(shared.clone()));
     // A copy that does not lead hangs up, and the dialler takes the answer of the one that does.
     let (shared, mailbox) = (shared.clone(), shared.mailbox.clone());
     let connector = move || shared.is_serving().then(|| shared.connector());

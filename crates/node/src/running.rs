@@ -105,7 +105,11 @@ impl Running {
                 drop(answerer.send(engine.kernel().hindrance().map(str::to_owned)));
             }
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
-            KernelInput::Accepted(connection) => self.sockets.adopt(engine, connection, Side::Accepted),
+            KernelInput::Accepted(offer) if offer.is_offer => self.sockets.consider(engine, offer),
+            KernelInput::Accepted(connection) | KernelInput::OfferTaken(connection) => {
+                self.sockets.adopt(engine, connection, Side::Accepted)
+            }
+            KernelInput::OfferDue(peer) => self.sockets.offer(engine, peer),
             KernelInput::Dialled(_, Ok(connection)) => self.sockets.adopt(engine, connection, Side::Dialled),
             KernelInput::Dialled(peer, Err(why)) => self.sockets.dial_failed(engine, peer, why),
             KernelInput::Compiled { tenure, .. } | KernelInput::ErrandDone { tenure, .. }

@@ -7,7 +7,7 @@
 mod line;
 mod pumps;
 
-use std::{collections::BTreeMap, future::poll_fn, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::poll_fn, net::SocketAddr, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use tokio::{task::AbortHandle, time::timeout};
@@ -15,7 +15,7 @@ use vatkeep_engine::{Closing, ConnId, Engine, Side};
 use vatkeep_wire::KernelId;
 
 use self::{line::Line, pumps::Pumps};
-use crate::{PublicKey, connect::Connection, mailbox::KernelInput, shared::Shared};
+use crate::{PublicKey, connect::{Connection, Manner}, mailbox::KernelInput, shared::Shared};
 
 /// How many sockets the loop watches itself.
 const OWN_SOCKETS: usize = 16;
@@ -26,6 +26,8 @@ struct Socket {
     member: KernelId,
     key: PublicKey,
     line: Arc<Line>,
+    /// Where we dialled it.
+    dialled: Option<SocketAddr>,
     /// The thread that watches it, unless the loop does.
     pump: Option<usize>,
 }
@@ -49,6 +51,8 @@ pub(crate) struct Sockets {
     pumps: Pumps,
     received: Vec<u8>,
     attempts: HashMap<KernelId, Attempts>,
+    /// As [`Manner::refused_at`], for each peer that has not connected since.
+    refused_at: HashMap<KernelId, Vec<SocketAddr>>,
     /// The last trouble logged for each peer that has not connected since, so a retry does not repeat it.
     troubles: BTreeMap<KernelId, String>,
 }
@@ -62,6 +66,7 @@ impl Sockets {
             unflushed: Vec::new(),
             received: Vec::new(),
             attempts: HashMap::default(),
+            refused_at: HashMap::default(),
             troubles: BTreeMap::new(),
         }
     }
@@ -72,13 +77,22 @@ impl Sockets {
         if attempts.len() > 1 {
             attempts.swap_remove(1).abort();
         }
-        let (connector, mailbox) = (self.shared.connector(), self.shared.mailbox.clone());
-        let attempt = self.shared.side.spawn(async move {
-            let member = connector.members.roster().member(peer);
-            let dialled = connector.dial(peer, member.map_or(&[], |member| &member.addresses)).await;
-            mailbox.tell(KernelInput::Dialled(peer, dialled));
-        });
-        attempts.push(attempt.abort_handle());
+        let manner = Manner { is_offer: false, refused_at: self.refused_at.get(&peer).cloned().unwrap_or_default() };
+        attempts.push(spawn_dial(&self.shared, peer, manner, move |dialled| Some(KernelInput::Dialled(peer, dialled))));
+    }
+
+    pub fn offer(&self, engine: &Engine, peer: KernelId) {
+        if engine.is_idle_towards(peer) {
+            let manner = Manner { is_offer: true, refused_at: Vec::new() };
+            spawn_dial(&self.shared, peer, manner, |offer| offer.ok().map(KernelInput::OfferTaken));
+        }
+    }
+
+    /// A peer's offer stands in for a dial of ours.
+    pub fn consider(&mut self, engine: &mut Engine, offer: Connection) {
+        if engine.wants(offer.member) {
+            self.adopt(engine, offer, Side::Dialled);
+        }
     }
 
     pub fn dial_failed(&mut self, engine: &mut Engine, peer: KernelId, why: String) {
@@ -94,17 +108,19 @@ impl Sockets {
             return;
         }
         if let Some(conn) = engine.opened(connection.member, side, connection.protocol) {
-            let Connection { member, key, stream, .. } = connection;
+            let Connection { member, key, stream, is_offer, address, .. } = connection;
+            let dialled = (side == Side::Dialled && !is_offer).then_some(address);
             let line = Arc::new(Line::new(conn, stream, self.shared.mailbox.waker_for(conn)));
             let own = self.open.values().filter(|socket| socket.pump.is_none()).count();
             let pump = (own >= OWN_SOCKETS).then(|| self.pumps.adopt(&line)).flatten();
-            self.open.insert(conn, Socket { member, key, line, pump });
+            self.open.insert(conn, Socket { member, key, line, dialled, pump });
             self.queue(engine, conn);
         }
     }
 
     pub fn connected(&mut self, peer: KernelId) {
         self.attempts.remove(&peer);
+        self.refused_at.remove(&peer);
         if self.troubles.remove(&peer).is_some() {
             tracing::info!("the link to {} is up", self.shared.members().describe(peer));
         }
@@ -165,7 +181,15 @@ impl Sockets {
         if !why.is_routine() {
             self.log_trouble(peer, &why.to_string());
         }
-        let Some(Socket { line, .. }) = self.open.remove(&conn) else { return };
+        let Some(Socket { line, dialled, .. }) = self.open.remove(&conn) else { return };
+        if let Some(address) = dialled.filter(|_| self.attempts.contains_key(&peer) && *why != Closing::Replaced) {
+            let refused_at = self.refused_at.entry(peer).or_default();
+            // It was the last resort, so the others have their turn again.
+            if refused_at.contains(&address) {
+                refused_at.clear();
+            }
+            refused_at.push(address);
+        }
         if why.is_routine() || matches!(why, Closing::Kernel(_) | Closing::Violation(_)) {
             line.give_last(&last_bytes);
             tokio::spawn(timeout(LINGER, poll_fn(move |context| line.poll_close(context))));
@@ -177,4 +201,20 @@ impl Sockets {
             tracing::warn!("no link to {}: {why}", self.shared.members().describe(peer));
         }
     }
+}
+
+/// Dials the roster's addresses for `peer`, and tells the kernel what `report` makes of the result.
+fn spawn_dial(
+    shared: &Shared,
+    peer: KernelId,
+    manner: Manner,
+    report: impl FnOnce(Result<Connection, String>) -> Option<KernelInput> + Send + 'static,
+) -> AbortHandle {
+    let (connector, mailbox) = (shared.connector(), shared.mailbox.clone());
+    let dial = shared.side.spawn(async move {
+        let member = connector.members.roster().member(peer);
+        let dialled = connector.dial_in(&manner, peer, member.map_or(&[], |member| &member.addresses)).await;
+        report(dialled).into_iter().for_each(|input| mailbox.tell(input));
+    });
+    dial.abort_handle()
 }

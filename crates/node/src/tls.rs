@@ -33,6 +33,7 @@ pub struct Members {
     pub(crate) lasting_secret: [u8; 32],
     pins: Arc<Pins>,
     pub(crate) client: Arc<ClientConfig>,
+    pub(crate) offering: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
 }
 
@@ -56,6 +57,10 @@ impl Members {
         client.enable_sni = false;
         client.alpn_protocols = Protocol::ALL.map(Protocol::alpn_name).into();
 
+        // Release 0.4 would log a refusal if it knew none of the names.
+        let mut offering = client.clone();
+        offering.alpn_protocols.splice(..0, Protocol::ALL.map(Protocol::offer_name));
+
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("ring has TLS 1.3")
@@ -63,7 +68,7 @@ impl Members {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        server.alpn_protocols = client.alpn_protocols.clone();
+        server.alpn_protocols = offering.alpn_protocols.clone();
 
         Self {
             roster,
@@ -71,6 +76,7 @@ impl Members {
             lasting_secret: key.lasting_secret(),
             pins,
             client: Arc::new(client),
+            offering: Arc::new(offering),
             server: Arc::new(server),
         }
     }

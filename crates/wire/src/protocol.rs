@@ -20,8 +20,16 @@ impl Protocol {
         format!("vatkeep/{}", self as u16).into_bytes()
     }
 
-    /// The version for the name that a TLS handshake chose, if it chose one.
-    pub fn agreed(alpn_name: Option<&[u8]>) -> Self {
-        Self::ALL.into_iter().find(|version| Some(&version.alpn_name()[..]) == alpn_name).unwrap_or(Self::V1)
+    /// The name for a connection that its dialler only offers. The other end greets first if it has a use for it, and
+    /// otherwise hangs up.
+    pub fn offer_name(self) -> Vec<u8> {
+        format!("vatkeep-offer/{}", self as u16).into_bytes()
+    }
+
+    /// The version for the name that a TLS handshake chose, if it chose one, and whether that was an offer's.
+    pub fn agreed(alpn_name: Option<&[u8]>) -> (Self, bool) {
+        let named = |name: fn(Self) -> Vec<u8>| Self::ALL.into_iter().find(|it| Some(&name(*it)[..]) == alpn_name);
+        let offered = named(Self::offer_name);
+        (offered.or(named(Self::alpn_name)).unwrap_or(Self::V1), offered.is_some())
     }
 }

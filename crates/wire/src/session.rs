@@ -29,7 +29,7 @@ pub struct Hello {
     /// The last entry of the sender's own stream that the receiver has acknowledged.
     pub acknowledged: u64,
     pub mark: Option<Mark>,
-    /// The sender's store is a copy that its peers have not all confirmed. It wants only the reply, and will carry
+    /// The sender is fenced, or its store is a copy that its peers have not all answered yet. It wants only the reply, and will carry
     /// no traffic on this connection, so the receiver changes nothing.
     pub probe: bool,
 }

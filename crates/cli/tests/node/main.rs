@@ -1,5 +1,6 @@
 //! The node, as real processes: who gets in, what happens to its files, and how it starts and stops.
 
+mod addresses;
 mod certificate;
 mod copies;
 mod keys;

@@ -3,10 +3,14 @@
 //! That is every member, since the store knows nothing of those that first connected after it was made. Only a
 //! member's own greeting counts, and only if it shows no sign of having lost history itself. The way past one that is
 //! gone, retired or has lost its disk is a new incarnation.
+//!
+//! The store first probes, which changes nothing, so that an old copy harms no one. It then *binds* each member: it opens
+//! a link, takes nothing, and waits until the member has saved a mark of this boot. From then on that member fences the
+//! store that this one was copied from. A member that is fenced, or has yet to finish probing, opens no link.
 
-use vatkeep_wire::KernelId;
+use vatkeep_wire::{Hello, Incarnation, KernelId, Mark};
 
-use crate::{Kernel, admin::Mode};
+use crate::{Kernel, LinkError, admin::Mode, state::PairId};
 
 /// How long the second round of confirmations may take.
 const ROUND_MS: u64 = 1000;
@@ -17,6 +21,7 @@ const ROUND_MS: u64 = 1000;
 pub(super) struct Round {
     first_answer_ms: Option<u64>,
     number: u32,
+    is_binding: bool,
 }
 
 impl Kernel {
@@ -41,22 +46,62 @@ impl Kernel {
         }
     }
 
-    pub(super) fn note_confirmation(&mut self, peer: KernelId) {
-        let Mode::Unconfirmed { waiting_for } = &mut self.identity.mode else { return };
+    pub(super) fn only_probes(&self) -> bool {
+        match self.identity.mode {
+            Mode::Running => false,
+            Mode::Unconfirmed { .. } => !self.peers.round.is_binding,
+            Mode::Fenced { .. } => true,
+        }
+    }
+
+    /// Counts a hello that has been checked. Returns whether a link may follow.
+    pub(super) fn weigh_hello(&mut self, peer: KernelId, ours: Hello, theirs: Hello) -> bool {
+        // A later incarnation than we know has lost whatever the earlier one saw of us.
+        if !self.is_running() && ![Incarnation(0), theirs.incarnation].contains(&ours.knows) {
+            return false;
+        }
+        if ours.probe {
+            self.note_probe(peer);
+            return false;
+        }
+        let branch = self.secrets.branches[self.secrets.branch() as usize].id;
+        if theirs.knows == ours.incarnation && theirs.mark.is_some_and(|mark| mark.branch == branch) {
+            self.strike_off(peer);
+        }
+        !theirs.probe
+    }
+
+    fn note_probe(&mut self, peer: KernelId) {
+        let Mode::Unconfirmed { waiting_for } = &self.identity.mode else { return };
         let (round, now_ms) = (&mut self.peers.round, self.clock.uptime_ms());
         let took_ms = now_ms - *round.first_answer_ms.get_or_insert(now_ms);
-        waiting_for.retain(|other| *other != peer);
-        if waiting_for.is_empty()
-            && took_ms > round.number.checked_sub(1).map_or(0, |doublings| ROUND_MS << doublings)
-        {
-            // This answer begins the next round, since a member that we cannot dial may be long in coming again.
-            *round = Round { first_answer_ms: None, number: round.number + 1 };
-            self.await_confirmation();
-            self.note_confirmation(peer);
-        } else {
-            let rest = std::mem::take(waiting_for);
-            self.set_awaited(rest);
+        if *waiting_for != [peer] {
+            return self.strike_off(peer);
         }
+        let is_fresh = took_ms <= round.number.checked_sub(1).map_or(0, |doublings| ROUND_MS << doublings);
+        *round = Round { first_answer_ms: None, number: round.number + 1, is_binding: is_fresh };
+        self.await_confirmation();
+        if !is_fresh {
+            // This answer begins the next round, since a member that we cannot dial may be long in coming again.
+            self.note_probe(peer);
+        }
+    }
+
+    /// The peer has answered a probe or, once we are binding, has saved a mark of this boot.
+    pub(super) fn strike_off(&mut self, peer: KernelId) {
+        if let Mode::Unconfirmed { waiting_for } = &self.identity.mode {
+            self.set_awaited(waiting_for.iter().copied().filter(|other| *other != peer).collect());
+        }
+    }
+
+    /// A batch has come that we cannot take yet. Its sender may be a copied store too, so we save its mark, and show
+    /// that in a new handshake.
+    pub(super) fn be_bound(&mut self, id: PairId, mark: Mark) -> Result<(), LinkError> {
+        if self.peers[id].link.as_ref().is_some_and(|link| link.shown_branch == Some(mark.branch)) {
+            return Ok(());
+        }
+        self.pair_mut(id).save_mark(mark);
+        Err(LinkError::Probe)
     }
 
     fn set_awaited(&mut self, mut waiting_for: Vec<KernelId>) {

@@ -33,7 +33,7 @@ impl Kernel {
             received: row.map_or(0, |row| row.received),
             acknowledged: row.map_or(0, |row| row.acknowledged),
             mark: row.or_else(|| self.last_ended_pair(peer)).and_then(|row| row.mark),
-            probe: !self.is_running(),
+            probe: self.only_probes(),
         }
     }
 
@@ -61,11 +61,7 @@ impl Kernel {
     ) -> Result<(), LinkError> {
         self.peers.succession.ungreeted.remove(&peer);
         let their_received = self.check_hello(peer, ours, theirs)?;
-        // A later incarnation than we know has lost whatever the earlier one saw of us.
-        if ours.probe && [Incarnation(0), theirs.incarnation].contains(&ours.knows) {
-            self.note_confirmation(peer);
-        }
-        if ours.probe || theirs.probe {
+        if !self.weigh_hello(peer, ours, theirs) {
             return Err(LinkError::Probe);
         }
         self.drop_dispute(peer);
@@ -81,6 +77,8 @@ impl Kernel {
         pair.row.open = true;
         pair.link = Some(Link {
             protocol,
+            first: their_received + 1,
+            shown_branch: ours.mark.map(|mark| mark.branch),
             next: their_received + 1,
             next_chunk: (their_received == pair.row.sent).then_some(their_received + 1),
             sealed: None,

@@ -50,8 +50,11 @@ fn check_rejection(error: &Rejection) -> Result<(), &'static str> {
 impl Kernel {
     /// Holds a batch in memory until `work` takes its entries. The link bounds how much is held.
     pub fn receive(&mut self, peer: KernelId, batch: Batch) -> Result<(), LinkError> {
-        let Some(id) = self.peers.live(peer) else { return Ok(()) };
-        let Some(link) = &mut self.peers[id].link else { return Ok(()) };
+        let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else { return Ok(()) };
+        if !self.is_running() {
+            self.be_bound(id, batch.mark)?;
+        }
+        let link = self.peers[id].link.as_mut().expect("it is connected");
         if batch.first != link.expected {
             return Err(LinkError::Violation(format!(
                 "it sent entry {} in place of {}",

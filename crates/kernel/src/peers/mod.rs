@@ -45,6 +45,10 @@ use crate::{
 /// What lasts only as long as one connection.
 pub(crate) struct Link {
     protocol: Protocol,
+    /// The first of our entries that the peer lacked when it greeted us.
+    first: u64,
+    /// That of the peer's mark in our hello.
+    shown_branch: Option<u64>,
     /// The next entry to hand out, and the key of the chunk that holds it, once that has been found.
     next: u64,
     next_chunk: Option<u64>,
@@ -368,6 +372,11 @@ impl Kernel {
             }
         }
         peers
+    }
+
+    /// Whether there is any use in the peer's greeting us.
+    pub fn would_connect(&self, peer: KernelId) -> bool {
+        self.peers.is_member(peer) && !matches!(self.identity.mode, Mode::Fenced { .. })
     }
 
     pub fn want(&self, peer: KernelId) -> Want {

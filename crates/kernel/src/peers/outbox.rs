@@ -220,10 +220,15 @@ impl Kernel {
                 ack.received
             )));
         }
+        // With an entry of this connection it has saved that batch's mark.
+        let is_bound = ack.received >= link.first;
         if ack.received > pair.heard.map_or(pair.row.acknowledged, |heard| heard.received) {
             pair.heard = Some(ack);
             self.scheduler.pacers.acknowledged(id, ack.received, self.clock.now.steady_us);
             self.trim_soon(id);
+        }
+        if is_bound {
+            self.strike_off(peer);
         }
         Ok(())
     }

@@ -46,6 +46,7 @@ pub struct Ears {
     /// The entries that it has not answered, by number.
     entries: BTreeMap<u64, Vec<u8>>,
     last: u64,
+    mark: Option<Mark>,
 }
 
 impl Ears {
@@ -53,6 +54,7 @@ impl Ears {
         let decoder = self.decoders.entry(conn).or_default();
         while let Some(frame) = decoder.next(&mut bytes, u64::MAX).expect("a kernel writes proper frames") {
             let Frame::Batch { batch, .. } = frame else { continue };
+            self.mark = Some(batch.mark);
             let mut rest = &batch.entries[..];
             for number in (batch.first..).take(batch.count as usize) {
                 let entry = record::take_sized(&mut rest).expect("a kernel writes proper batches");
@@ -79,12 +81,19 @@ impl World {
         self.greet_as_rogue(kernel, |hello| hello, frames, trailer);
     }
 
-    /// The one dial that the rogue answers is that of a copied store, which waits for every member.
+    /// The one dial that the rogue answers is that of a copied store, which waits for every member. It would never
+    /// finish comparing tables, so it is retired once it has confirmed the store.
     pub(super) fn confirm_as_rogue(&mut self, kernel: usize) {
-        if self.awaited_by(kernel).contains(&self.rogue()) {
+        let is_awaited = |world: &mut Self| world.awaited_by(kernel).contains(&world.rogue());
+        if is_awaited(self) {
             let has_heard_rogue = self.operator.has_heard_rogue;
-            self.greet_as_rogue(kernel, |hello| Hello { probe: true, ..hello }, &[], &[]);
+            let leader = self.machines[self.machine_of(kernel)].leader.as_ref();
+            let mark = leader.and_then(|leader| leader.rogue.mark);
+            self.greet_as_rogue(kernel, |hello| Hello { mark, probe: mark.is_some(), ..hello }, &[], &[]);
             self.operator.has_heard_rogue = has_heard_rogue;
+            if mark.is_some() && !is_awaited(self) {
+                self.order_retirement(kernel, self.rogue());
+            }
         }
     }
 

@@ -293,6 +293,70 @@ fn a_backup_asks_again_if_its_first_confirmation_has_grown_old() {
 }
 
 #[test]
+fn once_a_backup_has_run_every_member_fences_the_store_that_it_was_taken_from() {
+    let (mut world, [a, b]) = World::of(1);
+    world.order_retirement(b.kernel, world.rogue());
+    world.run_for_ms(1000);
+    let original = world.image(b.kernel).expect("it is running");
+
+    world.restore(b.kernel, &original, Restore::Copied);
+    world.start(b.kernel);
+    world.run_for_ms(10_000);
+    assert_eq!(mode(&mut world, b), Mode::Running);
+    world.restore(b.kernel, &original, Restore::Unnoticed);
+    world.start(b.kernel);
+    world.order_import(world.root(a), b.kernel, |_, _| {});
+
+    assert!(world.run_until(10_000, |world| world.is_fenced(b.kernel)));
+}
+
+#[test]
+fn a_peer_that_is_fenced_or_unconfirmed_itself_does_not_confirm_a_backup() {
+    for is_fenced in [true, false] {
+        let (mut world, [home, lost, other]) = World::of(1);
+        let objects = [home, other].map(|owner| world.share_object(owner, lost));
+        let backups = [home, lost].map(|vat| (vat, world.back_up(vat.kernel).expect("it is running")));
+        objects.iter().for_each(|object| assert_eq!(ping(&mut world, lost, *object), FULFILLED));
+
+        world.cut(lost.kernel, other.kernel);
+        for (vat, backup) in &backups {
+            world.restore(vat.kernel, backup, Restore::Copied);
+        }
+        [home, lost].iter().for_each(|vat| world.start(vat.kernel));
+        world.run_for_ms(10_000);
+        if is_fenced {
+            world.heal();
+            world.run_for_ms(10_000);
+        }
+
+        assert_eq!(world.is_fenced(lost.kernel), is_fenced);
+        assert_eq!(world.awaited_by(home.kernel), [lost.kernel]);
+    }
+}
+
+#[test]
+fn stores_that_are_moved_together_confirm_each_other() {
+    for seed in 0..10 {
+        let (mut world, vats @ [a, b, c]) = World::of(seed);
+        let objects = [b, c].map(|owner| world.share_object(owner, a));
+        world.run_until_settled();
+        world.run_for_ms(1000);
+        vats.iter().for_each(|vat| world.isolate(vat.kernel));
+        let calls = objects.map(|object| world.send(a, object, "pay", &[], Task::Nothing));
+        for vat in vats {
+            let store = world.image(vat.kernel).expect("it is running");
+            world.restore(vat.kernel, &store, Restore::Copied);
+        }
+
+        world.heal();
+        vats.iter().for_each(|vat| world.start(vat.kernel));
+        world.run_until_settled();
+
+        assert_eq!(calls.map(|call| world.outcome(call)), [FULFILLED; 2]);
+    }
+}
+
+#[test]
 fn a_stale_copy_is_fenced_before_it_runs_a_crank() {
     let (mut world, [a, b]) = World::of(1);
     let object = world.share_object(b, a);
