@@ -220,13 +220,19 @@ impl Network {
             self.commit(kernel);
             hello
         });
-        let modes = [a, b].map(|kernel| self.running(kernel).status().mode);
+        // What a copied store still waits for, and whether it still only probes.
+        let progress = |network: &mut Self| {
+            [a, b].map(|kernel| {
+                (network.running(kernel).status().mode, network.running(kernel).only_probes())
+            })
+        };
+        let before = progress(self);
         let first = self.input(a).connect(b.id(), hellos[0], hellos[1], Protocol::NEWEST);
         let second = self.input(b).connect(a.id(), hellos[1], hellos[0], Protocol::NEWEST);
         self.links.insert((a, b));
         let Err(error) = first.and(second) else { return };
         self.refuse(a, b, &error);
-        if modes != [a, b].map(|kernel| self.running(kernel).status().mode) {
+        if before != progress(self) {
             self.refused.clear();
         } else if error != LinkError::Stale {
             self.refused.insert((a, b));

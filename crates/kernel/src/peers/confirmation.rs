@@ -46,7 +46,8 @@ impl Kernel {
         }
     }
 
-    pub(super) fn only_probes(&self) -> bool {
+    /// Whether its hellos open no link.
+    pub fn only_probes(&self) -> bool {
         match self.identity.mode {
             Mode::Running => false,
             Mode::Unconfirmed { .. } => !self.peers.round.is_binding,
