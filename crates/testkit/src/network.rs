@@ -158,7 +158,7 @@ impl Network {
             recovery.replay(record).expect("the log is whole");
         }
         let mut running = recovery.boot(&self.roster(kernel)).expect("the store is the kernel's own");
-        if matches!(start, Start::NewIncarnation { .. }) && self.members[kernel.0].moves > 0 {
+        if matches!(start, Start::NewIncarnation { after } if after > Incarnation(0)) {
             running.greet_every_member();
         }
         self.members[kernel.0].incarnation = running.status().incarnation;
@@ -222,9 +222,8 @@ impl Network {
         });
         // What a copied store still waits for, and whether it still only probes.
         let progress = |network: &mut Self| {
-            [a, b].map(|kernel| {
-                (network.running(kernel).status().mode, network.running(kernel).only_probes())
-            })
+            [a, b]
+                .map(|kernel| (network.running(kernel).status().mode, network.running(kernel).only_probes()))
         };
         let before = progress(self);
         let first = self.input(a).connect(b.id(), hellos[0], hellos[1], Protocol::NEWEST);
