@@ -6,8 +6,10 @@
   the same numbers as the lost.
 - **Fix:** Each mark holds a nonce that is drawn from the system's entropy for its record, and is signed for one peer. A
   kernel keeps the last 1,024 marks of a connection, and saves them when it ends. A true mark in that span that is not among
-  them fences it. Peers treat a proof as opaque, so the protocol is unchanged. What is left: if the rolled-back kernel
-  crashes in the second before it finds its old connection dead, only record numbers are compared.
-- **Test:** `each_is_fenced_by_a_peer_that_saw_the_other_however_many_entries_it_has_sent` in crates/kernel/tests/clones.rs.
+  them fences it. Peers treat a proof as opaque, so the protocol is unchanged. Each record that changes a
+  connected pair also saves the marks since the peer was last heard, as its old connection brings nothing after a rollback. So a
+  crash before that connection is found dead hides nothing.
+- **Test:** `each_is_fenced_by_a_peer_that_saw_the_other_however_many_entries_it_has_sent` and
+  `that_is_so_even_if_it_crashes_before_it_finds_its_old_link_dead` in crates/kernel/tests/clones.rs.
 - **Cost:** One read of the system's entropy for each record, and up to 16 KiB of memory for each peer, which is written when
-  its link closes.
+  its link closes. One short row more for each connected pair that a record changes.

@@ -16,6 +16,8 @@ const GREETING_GAP_US: u64 = 250_000;
 #[derive(Debug)]
 struct Target {
     want: Want,
+    /// Calls are refused while it is away, so its return must be found soon.
+    is_watched: bool,
     /// A connection is up, or one that we dialled is in its handshake.
     is_engaged: bool,
     attempts: u32,
@@ -29,6 +31,7 @@ impl Default for Target {
     fn default() -> Self {
         Self {
             want: Want::Nothing,
+            is_watched: false,
             is_engaged: false,
             attempts: 0,
             last_attempt_us: 0,
@@ -68,6 +71,10 @@ impl Dialler {
         } else if want == Want::Nothing {
             self.schedule(peer, None);
         }
+    }
+
+    pub fn set_watched(&mut self, peer: KernelId, is_watched: bool) {
+        self.targets.entry(peer).or_default().is_watched = is_watched;
     }
 
     /// The peer is one of this many that are only to be greeted. Dialled all at once, by several new incarnations, they
@@ -132,7 +139,9 @@ impl Dialler {
         let target = &self.targets[&peer];
         let wait_ms = match target.want {
             Want::Owed if target.has_given_up => self.settings.given_up_redial_ms,
-            Want::Owed => (FIRST_WAIT_MS << target.attempts.min(32)).min(self.settings.redial_ms),
+            want if want == Want::Owed || target.is_watched => {
+                (FIRST_WAIT_MS << target.attempts.min(32)).min(self.settings.redial_ms)
+            }
             _ => (FIRST_WAIT_MS << target.attempts.min(32)).min(self.settings.table_redial_ms),
         };
         let wait_us = wait_ms.max(least_ms) * 1000;

@@ -43,6 +43,7 @@ impl Session {
 
 pub(crate) struct Peer {
     pub want: Want,
+    pub is_watched: bool,
     pub live: Option<ConnId>,
     pub dialled: Option<ConnId>,
     /// Every open connection, oldest first.
@@ -52,7 +53,14 @@ pub(crate) struct Peer {
 
 impl Default for Peer {
     fn default() -> Self {
-        Self { want: Want::Nothing, live: None, dialled: None, conns: Vec::new(), last_error: None }
+        Self {
+            want: Want::Nothing,
+            is_watched: false,
+            live: None,
+            dialled: None,
+            conns: Vec::new(),
+            last_error: None,
+        }
     }
 }
 
@@ -177,7 +185,7 @@ impl Engine {
         }
         let soonest_us = self.now_us + self.options.links.tick_ms * 1000;
         if self.tick_at_us.is_none_or(|at_us| at_us > soonest_us) {
-            let at_us = session.link.tick_by_us(interest(self.peers[&session.peer].want)).max(soonest_us);
+            let at_us = session.link.tick_by_us(self.peers[&session.peer].interest()).max(soonest_us);
             self.tick_at_us = Some(self.tick_at_us.map_or(at_us, |planned_us| planned_us.min(at_us)));
         }
     }
@@ -187,7 +195,7 @@ impl Engine {
         self.tick_at_us = None;
         for conn in self.sessions.keys().copied().collect::<Vec<_>>() {
             let session = self.sessions.get_mut(&conn).expect("a tick closes only its own connection");
-            match session.link.tick(self.now_us, interest(self.peers[&session.peer].want)) {
+            match session.link.tick(self.now_us, self.peers[&session.peer].interest()) {
                 Ok(()) if session.link.is_granting() => self.visit(conn),
                 Ok(()) => {}
                 Err(expired) => {
@@ -203,10 +211,13 @@ impl Engine {
     pub(crate) fn read_want(&mut self, peer: KernelId) -> Option<ConnId> {
         let want = if self.roster.contains(&peer) { self.kernel.want(peer) } else { Want::Nothing };
         let state = self.peers.entry(peer).or_default();
-        let live = state.live;
+        let (live, is_watched) = (state.live, self.kernel.is_watching(peer));
+        if std::mem::replace(&mut state.is_watched, is_watched) != is_watched {
+            self.dialler.set_watched(peer, is_watched);
+        }
         if std::mem::replace(&mut state.want, want) != want {
             self.dialler.set_want(self.now_us, peer, want, live.is_some());
-            if want == Want::Table && self.kernel.has_yet_to_greet(peer) {
+            if want == Want::Table && !is_watched && self.kernel.has_yet_to_greet(peer) {
                 self.dialler.put_off_greeting(self.now_us, peer, self.roster.len());
             }
             if let Some(conn) = live {
@@ -217,10 +228,12 @@ impl Engine {
     }
 }
 
-fn interest(want: Want) -> Interest {
-    match want {
-        Want::Nothing => Interest::Nothing,
-        Want::Table => Interest::Table,
-        Want::Owed => Interest::Promises,
+impl Peer {
+    fn interest(&self) -> Interest {
+        match self.want {
+            Want::Nothing => Interest::Nothing,
+            Want::Table if !self.is_watched => Interest::Table,
+            Want::Table | Want::Owed => Interest::Promises,
+        }
     }
 }

@@ -126,7 +126,9 @@ impl Recovery {
                 succeed(&mut db, identity.incarnation.max(after), boot.now.wall, &mut secrets);
         }
         db.branches.slice(&0, usize::MAX, |_, branch| secrets.branches.push(*branch));
-        let last_anchor = db.anchor.get(&0).copied().unwrap_or_default();
+        let mut last_anchor = db.anchor.get(&0).copied().unwrap_or_default();
+        // The store may have come from a clone of this machine, whose clock has the same name and another reading.
+        last_anchor.machine.take_if(|_| boot.start != Start::Resume);
         let (clock, anchor) = Clock::resume(boot.now, machine, meta.uptime_ms, last_anchor);
         db.anchor.put(0, anchor);
 

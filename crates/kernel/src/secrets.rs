@@ -148,10 +148,9 @@ impl Kernel {
         hasher.finish()
     }
 
-    /// The mark of the last sealed record, for `peer`.
-    pub(crate) fn mark(&self, peer: KernelId, nonce: u32) -> Mark {
-        let (branch, position) =
-            (self.secrets.branches[self.secrets.branch() as usize].id, self.meta.position);
+    /// The mark of a record of this boot, for `peer`.
+    pub(crate) fn mark(&self, peer: KernelId, (position, nonce): (u64, u32)) -> Mark {
+        let branch = self.secrets.branches[self.secrets.branch() as usize].id;
         Mark {
             branch,
             position,

@@ -82,6 +82,23 @@ fn each_is_fenced_by_a_peer_that_saw_the_other_however_many_entries_it_has_sent(
     }
 }
 
+#[test]
+fn that_is_so_even_if_it_crashes_before_it_finds_its_old_link_dead() {
+    for sent in [0, 2, 50] {
+        let (mut lost, mut present) = (snapshot(), snapshot());
+        let seen = [1, 2].map(|number| claim(&mut lost, number))[1];
+        (0..sent).for_each(|number| _ = claim(&mut present, 10 + number));
+        ["one", "two", "three"].into_iter().for_each(|vat| _ = present.deploy(vat));
+        for leader in [&mut lost, &mut present] {
+            leader.crash_and_restart(Idle);
+            leader.kernel.set_roster(&[PEER]);
+        }
+
+        assert_eq!(greet(&mut present, 3, Some(seen)), Err(LinkError::Fenced));
+        assert_eq!(greet(&mut lost, 3, Some(seen)), Ok(()));
+    }
+}
+
 /// The peer checks only the mark in our greeting. If it was rolled back to between the two, it would not learn so.
 #[test]
 fn a_greeting_that_lacks_the_peers_newest_mark_makes_no_link() {

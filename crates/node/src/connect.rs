@@ -84,11 +84,17 @@ impl Connector {
         if addresses.is_empty() {
             return Err("the roster gives it no address".into());
         }
-        let attempts = addresses.iter().map(|address| self.clone().dial_name(manner.clone(), member, address.clone()));
+        let attempts =
+            addresses.iter().map(|address| self.clone().dial_name(manner.clone(), member, address.clone()));
         self.first_connection(manner, attempts.collect()).await.map_err(|failures| failures.join("; "))
     }
 
-    async fn dial_name(self, manner: Manner, member: KernelId, address: String) -> Result<Connection, String> {
+    async fn dial_name(
+        self,
+        manner: Manner,
+        member: KernelId,
+        address: String,
+    ) -> Result<Connection, String> {
         let Found { addresses, trouble } = self.names.find(&address).await;
         let attempts = addresses.into_iter().map(|target| {
             let connector = self.clone();
@@ -104,7 +110,12 @@ impl Connector {
         })
     }
 
-    async fn dial_address(&self, is_offer: bool, member: KernelId, target: SocketAddr) -> io::Result<Connection> {
+    async fn dial_address(
+        &self,
+        is_offer: bool,
+        member: KernelId,
+        target: SocketAddr,
+    ) -> io::Result<Connection> {
         let socket = socket_for(target)?;
         if let Some(ip) = self.dial_from.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
             socket.bind(SocketAddr::new(ip, 0))?;

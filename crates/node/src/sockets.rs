@@ -15,7 +15,12 @@ use vatkeep_engine::{Closing, ConnId, Engine, Side};
 use vatkeep_wire::KernelId;
 
 use self::{line::Line, pumps::Pumps};
-use crate::{PublicKey, connect::{Connection, Manner}, mailbox::KernelInput, shared::Shared};
+use crate::{
+    PublicKey,
+    connect::{Connection, Manner},
+    mailbox::KernelInput,
+    shared::Shared,
+};
 
 /// How many sockets the loop watches itself.
 const OWN_SOCKETS: usize = 16;
@@ -77,8 +82,11 @@ impl Sockets {
         if attempts.len() > 1 {
             attempts.swap_remove(1).abort();
         }
-        let manner = Manner { is_offer: false, refused_at: self.refused_at.get(&peer).cloned().unwrap_or_default() };
-        attempts.push(spawn_dial(&self.shared, peer, manner, move |dialled| Some(KernelInput::Dialled(peer, dialled))));
+        let manner =
+            Manner { is_offer: false, refused_at: self.refused_at.get(&peer).cloned().unwrap_or_default() };
+        attempts.push(spawn_dial(&self.shared, peer, manner, move |dialled| {
+            Some(KernelInput::Dialled(peer, dialled))
+        }));
     }
 
     pub fn offer(&self, engine: &Engine, peer: KernelId) {
@@ -182,7 +190,9 @@ impl Sockets {
             self.log_trouble(peer, &why.to_string());
         }
         let Some(Socket { line, dialled, .. }) = self.open.remove(&conn) else { return };
-        if let Some(address) = dialled.filter(|_| self.attempts.contains_key(&peer) && *why != Closing::Replaced) {
+        if let Some(address) =
+            dialled.filter(|_| self.attempts.contains_key(&peer) && *why != Closing::Replaced)
+        {
             let refused_at = self.refused_at.entry(peer).or_default();
             // It was the last resort, so the others have their turn again.
             if refused_at.contains(&address) {

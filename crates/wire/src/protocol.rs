@@ -28,7 +28,8 @@ impl Protocol {
 
     /// The version for the name that a TLS handshake chose, if it chose one, and whether that was an offer's.
     pub fn agreed(alpn_name: Option<&[u8]>) -> (Self, bool) {
-        let named = |name: fn(Self) -> Vec<u8>| Self::ALL.into_iter().find(|it| Some(&name(*it)[..]) == alpn_name);
+        let named =
+            |name: fn(Self) -> Vec<u8>| Self::ALL.into_iter().find(|it| Some(&name(*it)[..]) == alpn_name);
         let offered = named(Self::offer_name);
         (offered.or(named(Self::alpn_name)).unwrap_or(Self::V1), offered.is_some())
     }

@@ -31,8 +31,15 @@ async fn a_process_that_proves_a_members_key_and_gives_no_link_does_not_hide_its
     let bank = Bank::open().await;
     bank.pay().await;
     let members = Arc::new(Members::new(bank.dir(1).roster().unwrap(), &bank.dir(1).key().unwrap()));
-    let twin = Connector { members, names: Names::system(), dial_from: None, silence: Duration::ZERO, home: Handle::current() };
-    let [near, far] = [TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+    let twin = Connector {
+        members,
+        names: Names::system(),
+        dial_from: None,
+        silence: Duration::ZERO,
+        home: Handle::current(),
+    };
+    let [near, far] =
+        [TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
     let addresses = [&near, &far].map(|listener| listener.local_addr().unwrap().to_string());
     let sound = bank.network.addresses(1).peer;
     tokio::spawn(async move {
@@ -49,7 +56,8 @@ async fn a_process_that_proves_a_members_key_and_gives_no_link_does_not_hide_its
         }
     });
 
-    bank.edit_roster(|members| (members[0].addresses, members[1].addresses) = (Vec::new(), addresses.into())).await;
+    bank.edit_roster(|members| (members[0].addresses, members[1].addresses) = (Vec::new(), addresses.into()))
+        .await;
     bank.network.kill(1);
     bank.network.start_all().await.unwrap();
     // Kernel 1 has references at stake, so it makes no offer, and it cannot dial.

@@ -161,8 +161,17 @@ impl Kernel {
             Some(Parked::Loading) => half,
             Some(Parked::Failed | Parked::Aside) | None => return false,
         };
+        self.holds_back_past(vat, source, most_entries, self.limits.vat_queue_bytes / 2)
+    }
+
+    /// No limit refuses a flush, so one that finds a queue far past its limit waits in its peer's buffers.
+    pub(crate) fn holds_back_flush(&mut self, vat: VatId, source: Source) -> bool {
+        self.holds_back_past(vat, source, self.limits.vat_queue_entries.saturating_mul(2), u64::MAX)
+    }
+
+    fn holds_back_past(&mut self, vat: VatId, source: Source, most_entries: u64, most_bytes: u64) -> bool {
         let queue = self.vats[vat].queue();
-        if queue.fits(most_entries, self.limits.vat_queue_bytes / 2) {
+        if queue.fits(most_entries, most_bytes) {
             return false;
         }
         let tasks = queue.entries.min(COLD_QUEUE_ENTRIES).div_ceil(2);

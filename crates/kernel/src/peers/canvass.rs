@@ -85,6 +85,10 @@ impl Kernel {
     pub(super) fn put_question(&mut self, member: KernelId) {
         let connected = self.peers.live(member).filter(|pair| self.peers[*pair].link.is_some());
         let Some(pair) = connected.filter(|_| self.peers.canvass.awaits(member)) else { return };
+        let first = self.peers[pair].link.as_ref().expect("it is connected").first;
+        if self.peers.canvass.unheard[&member].is_some_and(|(asked, claim)| asked == pair && claim >= first) {
+            return; // The last question has yet to arrive.
+        }
         let claim = self.send(pair, &Entry::Claim(NOTHING));
         // Release 0.4 would otherwise look for it among our imports, when it compares tables.
         self.send(pair, &Entry::Drop { object: NOTHING, seen: 0 });
@@ -109,7 +113,9 @@ impl Kernel {
     pub(crate) fn describe_canvass(&self) -> Option<JobInfo> {
         let unheard = &self.peers.canvass.unheard;
         let (first, count) = (unheard.keys().next()?, unheard.len());
-        let what = format!("keeping what a lost peer held until {count} more members have answered, such as {first}");
+        let what = format!(
+            "keeping what a lost peer held until {count} more members have answered, such as {first}"
+        );
         Some(JobInfo { what, rows_done: 0 })
     }
 }

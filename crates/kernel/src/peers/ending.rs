@@ -91,6 +91,7 @@ impl Kernel {
         }
         self.drop_dispute(peer);
         self.canvass(Vec::new());
+        self.settle_onward(peer);
     }
 
     /// Sweeps one slice. Returns what is left to do.

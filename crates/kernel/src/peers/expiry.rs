@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use vatkeep_abi::{Code, Effect, Moment, Rejection};
-use vatkeep_wire::{Entry, ReplyTo, record};
+use vatkeep_wire::{Entry, KernelId, ReplyTo, record};
 
 use super::Pair;
 use crate::{
@@ -80,7 +80,8 @@ impl Kernel {
     pub(crate) fn refuse_if_late(&mut self, id: PairId, span_ms: u64) -> Option<Rejection> {
         let pair = &self.peers[id];
         // Our own downtime is no sign of the peer's.
-        let waited_ms = self.clock.ms_up_since(pair.waiting_since()?);
+        let waited_ms =
+            self.clock.ms_up_since(pair.waiting_since().into_iter().chain(pair.down_since).min()?);
         let is_wary = pair.longest_wait.ms(self.clock.moment()) > span_ms;
         let patience_ms = if is_wary { span_ms / WARY_SHARE } else { span_ms };
         let is_late = waited_ms > patience_ms.max(LEAST_PATIENCE_MS);
@@ -90,9 +91,11 @@ impl Kernel {
         }
         self.counters.sends_refused += 1;
         self.counters.sends_refused_as_late += 1;
-        let state = if pair.link.is_some() { "is behind" } else { "cannot be reached" };
         let text = match is_late {
-            true => format!("the target's kernel {state}, and an entry has waited {waited_ms} ms for it"),
+            true if pair.link.is_some() => {
+                format!("the target's kernel is behind, and an entry has waited {waited_ms} ms for it")
+            }
+            true => format!("the target's kernel cannot be reached, and has not answered for {waited_ms} ms"),
             false => "the target's kernel has been away, and too many calls have come since".to_owned(),
         };
         Some(Rejection::new(Code::OutboxFull, Effect::DidNotRun, text))
@@ -104,7 +107,22 @@ impl Kernel {
         if let (Way::Peer(id, ..), Ok(span_ms)) = (self.way(target), u32::try_from(span_ms)) {
             let pair = &mut self.peers[id];
             pair.tail_expiries.push((pair.tail_count, span_ms));
+            if !std::mem::replace(&mut pair.is_watched, true) {
+                self.db.watched.put(id, ());
+            }
         }
+    }
+
+    /// Whether the next call with an expiry should find out at once if the peer is away, and if it is back.
+    pub fn is_watching(&self, peer: KernelId) -> bool {
+        let pair = self.peers.live(peer).map(|id| &self.peers[id]);
+        self.is_running() && pair.is_some_and(|pair| pair.is_watched && pair.row.imports.rows > 0)
+    }
+
+    pub(super) fn note_outage(&mut self, id: PairId) {
+        let is_down = self.peers[id].link.is_none() && self.is_watching(self.peers[id].row.peer);
+        let since = &mut self.peers[id].down_since;
+        *since = is_down.then(|| since.unwrap_or(self.clock.moment()));
     }
 }
 

@@ -22,7 +22,7 @@ impl Kernel {
             self.read_ahead(pair, rest);
             return false;
         }
-        vat.is_none_or(|vat| !self.holds_back(vat, source))
+        vat.is_none_or(|vat| !self.holds_back(vat, source)) && !self.is_past_its_bounds(pair, entry)
     }
 
     #[cold]

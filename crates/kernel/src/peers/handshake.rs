@@ -64,17 +64,20 @@ impl Kernel {
         if !self.weigh_hello(peer, ours, theirs) {
             return Err(LinkError::Probe);
         }
+        if theirs.incarnation != ours.knows && !self.charge_incarnation(peer) {
+            return Err(LinkError::Violation("it has begun too many incarnations, and must wait".to_owned()));
+        }
         self.drop_dispute(peer);
+        self.settle_onward(peer);
         self.disconnect(peer);
-        self.db.given.remove(&peer);
-        let given = Given::since(self.meta.position + 1);
+        let heard_at = self.meta.position;
         let id = match self.peers.find(Party { id: peer, incarnation: theirs.incarnation }) {
             Some(id) if self.peers[id].row.standing == Standing::Live => id,
             rumoured => self.meet_incarnation(peer, theirs.incarnation, rumoured),
         };
         // What they say they have is skipped but not trimmed: only an acknowledgement comes with their mark.
         let pair = self.pair_mut(id);
-        pair.row.open = true;
+        (pair.row.open, pair.down_since) = (true, None);
         pair.link = Some(Link {
             protocol,
             first: their_received + 1,
@@ -90,7 +93,8 @@ impl Kernel {
             is_catching_up: None,
             shortest_outbox: pair.outbox().entries,
             unread: Default::default(),
-            given,
+            given: Given::since(heard_at + 1),
+            heard_at,
         });
         self.reconcile_on_connect(id);
         self.put_question(peer);
@@ -250,12 +254,11 @@ impl Kernel {
         self.db.given.put(peer, link.given);
     }
 
-    /// The mark of the last sealed record, for a pair that is connected.
-    pub(super) fn give_mark(&mut self, id: PairId) -> Mark {
-        let nonce = self.secrets.nonce(self.meta.position);
-        let pair = &mut self.peers[id];
-        pair.link.as_mut().expect("it is connected").given.note(self.meta.position, nonce);
-        self.mark(self.peers[id].row.peer, nonce)
+    /// The mark of the last record that changed a connected pair, and which lists that mark among those given.
+    pub(super) fn give_mark(&self, id: PairId) -> Mark {
+        let pair = &self.peers[id];
+        let newest = pair.link.as_ref().and_then(|link| link.given.newest());
+        self.mark(pair.row.peer, newest.expect("its connection has been sealed"))
     }
 
     pub(crate) fn close_link(&mut self, peer: KernelId, error: LinkError) {

@@ -1,7 +1,7 @@
 //! Taking a peer's entries, one a step and in order.
 //!
-//! An entry is checked in full before it changes anything. A good one is always consumed, however full any queue
-//! is, or two kernels could wait on each other for ever. Taking it commits even if the crank that it causes does not.
+//! An entry is checked in full before it changes anything. A good one is consumed however full any queue is, or two
+//! kernels could wait on each other for ever; only its sender's [`super::account`] holds it up. Taking it commits even if the crank that it causes does not.
 
 use std::rc::Rc;
 
@@ -50,7 +50,9 @@ fn check_rejection(error: &Rejection) -> Result<(), &'static str> {
 impl Kernel {
     /// Holds a batch in memory until `work` takes its entries. The link bounds how much is held.
     pub fn receive(&mut self, peer: KernelId, batch: Batch) -> Result<(), LinkError> {
-        let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else { return Ok(()) };
+        let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else {
+            return Ok(());
+        };
         if !self.is_running() {
             self.be_bound(id, batch.mark)?;
         }
@@ -69,6 +71,7 @@ impl Kernel {
             return Err(LinkError::Violation("a batch does not hold the entries that it counts".to_owned()));
         }
         link.expected += u64::from(batch.count);
+        link.heard_at = self.meta.position;
         link.inbox_bytes += batch.entries.len();
         link.inbox.push_back(batch);
         self.scheduler.wake(Source::Peer(id));
@@ -237,7 +240,7 @@ impl Kernel {
                 self.take_call(pair, target, method, args, reply, hops)
             }
             Entry::Expired { result, ref refs } => {
-                self.message(pair, &Payload { body: &[], refs: refs.clone() });
+                self.discard(pair, refs);
                 self.send_resolution(pair, Question::Result(result), &Err(super::expiry::expired()));
             }
             Entry::Resolve { question, ref outcome, keep } => {
@@ -270,6 +273,15 @@ impl Kernel {
         }
     }
 
+    pub(super) fn target_of(&mut self, pair: PairId, target: Target) -> Result<Slot, Code> {
+        match target {
+            Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
+            Target::Promise(question) => {
+                self.db.answers.get(&(pair, question)).map(|answer| answer.0).ok_or(Code::BadTarget)
+            }
+        }
+    }
+
     fn take_call(
         &mut self,
         pair: PairId,
@@ -279,17 +291,19 @@ impl Kernel {
         reply: wire::ReplyTo,
         hops: u8,
     ) {
-        let mut slot: Result<Slot, Code> = match target {
-            Target::Object(name) => self.own_object(name).map(|(id, _)| id.into()).ok_or(Code::NoSuchObject),
-            Target::Promise(question) => {
-                self.db.answers.get(&(pair, question)).map(|answer| answer.0).ok_or(Code::BadTarget)
-            }
+        let mut slot = self.target_of(pair, target);
+        if !method.is_empty() && self.has_handed_over_too_much(pair, args) {
+            slot = Err(Code::OutboxFull);
+        }
+        let args = if method.is_empty() || slot == Err(Code::OutboxFull) {
+            self.discard(pair, &args.refs);
+            Message::null()
+        } else {
+            self.message(pair, args)
         };
-        let mut args = self.message(pair, args);
         if method.is_empty() {
             // No limit refuses a flush, so it must carry nothing, and wait for nothing but the calls ahead of it. Its
             // sender has seen its target resolve. One that breaks these rules may have come by way of an honest kernel.
-            args = Message::null();
             if let Ok(Slot::Promise(id)) = slot
                 && let leader = self.last_leader(id)
                 && self.graph.pending(leader).is_some()
@@ -323,6 +337,9 @@ impl Kernel {
                 self.fail(call.reply, &call.method, error);
             }
             Way::Peer(onward, target, slot) => {
+                if method.is_empty() {
+                    self.charge_onward(pair, onward);
+                }
                 self.send_call(onward, target, slot, &call, hops.saturating_add(1))
             }
             _ => self.admit(way, call),
@@ -397,6 +414,18 @@ impl Kernel {
             });
         }
         message
+    }
+
+    /// Takes references that no one will see. The sender has counted them, but a third kernel need not hear of any.
+    fn discard(&mut self, pair: PairId, refs: &[Reference]) {
+        let mut rest = Payload { body: &[], refs: SmallVec::new() };
+        for reference in refs {
+            match *reference {
+                Reference::Third { pin, .. } => _ = self.send(pair, &Entry::Release { pin }),
+                other => rest.refs.push(other),
+            }
+        }
+        self.message(pair, &rest);
     }
 
     pub(crate) fn add_answer(&mut self, pair: PairId, question: Question, answer: impl Into<Slot>) {

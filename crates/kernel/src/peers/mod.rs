@@ -3,6 +3,7 @@
 //! A peer has at most one live pair, and only its own handshake makes one. A pair that has ended never carries
 //! anything again, so nothing meant for one incarnation can reach another.
 
+mod account;
 mod canvass;
 mod confirmation;
 mod doubt;
@@ -68,6 +69,8 @@ pub(crate) struct Link {
     shortest_outbox: u64,
     unread: expiry::Unread,
     given: Given,
+    /// Our position when an entry or an acknowledgement last came. Nothing comes once our memory has been rolled back.
+    heard_at: u64,
 }
 
 pub(crate) struct Pair {
@@ -82,6 +85,10 @@ pub(crate) struct Pair {
     /// When the first unacknowledged entry was made, if there is one.
     oldest: Moment,
     longest_wait: expiry::LongestWait,
+    /// It has carried a call with an expiry, so an outage is looked for, and dialled through, even while nothing is owed.
+    is_watched: bool,
+    /// Since when those dials have made no link.
+    down_since: Option<Moment>,
     last_urgent: u64,
     /// The number of the last of our claims that the peer has answered since boot.
     last_claim_answered: u64,
@@ -112,6 +119,8 @@ impl Pair {
             tail_expiries: Default::default(),
             oldest: Moment(0),
             longest_wait: Default::default(),
+            is_watched: false,
+            down_since: None,
             heard: None,
             awaits_trim: false,
             refused_bytes: Default::default(),
@@ -170,6 +179,7 @@ pub(crate) struct Peer {
     /// How many unknown incarnations it has named since boot: of each home, those that it says it has met, and the rest.
     met_rumours: crate::Lookup<KernelId, usize>,
     rumours: usize,
+    account: account::Account,
 }
 
 impl Peer {
@@ -274,6 +284,8 @@ impl Kernel {
         }
         self.load_drainable();
         self.peers.roster = roster.iter().copied().filter(|peer| *peer != self.identity.id).collect();
+        self.db.watched.keep_resident(&PairId(0));
+        self.db.watched.slice(&PairId(0), usize::MAX, |id, ()| self.peers[*id].is_watched = true);
         self.peers.announced.extend(self.peers.by_id.keys());
     }
 
@@ -348,10 +360,13 @@ impl Kernel {
             self.close_chunk(id);
             let pair = &mut self.peers[id];
             pair.changed = false;
+            let peer = pair.row.peer;
             if let Some(link) = &mut pair.link {
                 link.sealed = Some(pair.row.sent);
+                let position = self.meta.position + 1;
+                link.given.note(position, self.secrets.nonce(position));
+                self.db.given.put(peer, link.given.from(link.heard_at));
             }
-            let peer = pair.row.peer;
             self.db.pairs.put(id, pair.row.clone());
             self.peers.announced.push(peer);
         }
@@ -364,6 +379,7 @@ impl Kernel {
         peers.dedup();
         for peer in &peers {
             let Some(id) = self.peers.live(*peer) else { continue };
+            self.note_outage(id);
             let pair = &mut self.peers[id];
             let received = pair.row.received;
             if pair.link.as_mut().is_some_and(|link| link.acknowledged.replace(received) != Some(received)) {

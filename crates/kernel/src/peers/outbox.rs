@@ -62,6 +62,9 @@ impl Kernel {
             let is_drop = matches!(entry, Entry::Drop { .. });
             self.scheduler.pacers.sent(id, number, is_drop, self.clock.now.steady_us);
         }
+        if !matches!(entry, Entry::Call { .. }) {
+            self.charge_answer(id, bytes);
+        }
         self.log.count_written(bytes);
         self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
         number
@@ -213,7 +216,8 @@ impl Kernel {
     pub fn acknowledge(&mut self, peer: KernelId, ack: Ack) -> Result<(), LinkError> {
         let Some(id) = self.peers.live(peer) else { return Ok(()) };
         let pair = &mut self.peers[id];
-        let Some(link) = &pair.link else { return Ok(()) };
+        let Some(link) = &mut pair.link else { return Ok(()) };
+        link.heard_at = self.meta.position;
         if ack.received >= link.next {
             return Err(LinkError::Violation(format!(
                 "it acknowledged entry {}, which was not sent",
@@ -226,6 +230,7 @@ impl Kernel {
             pair.heard = Some(ack);
             self.scheduler.pacers.acknowledged(id, ack.received, self.clock.now.steady_us);
             self.trim_soon(id);
+            self.note_repayment(id);
         }
         if is_bound {
             self.strike_off(peer);

@@ -252,6 +252,9 @@ impl Kernel {
         }
         let number = self.send(pair, &Entry::Claim(export));
         self.db.claims.create((pair, number), Claim { import, giver });
+        if let Some((giver, _)) = giver {
+            self.charge_onward(giver, pair);
+        }
         self.pair_mut(pair).row.claims += 1;
         number
     }

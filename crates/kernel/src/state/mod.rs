@@ -198,7 +198,7 @@ tables! {
     57 installs: (VatId, u8) => [u8; 32], ordered false;
     /// Where each reference of a network file came from, by the hash of its name.
     58 origins: [u8; 32] => crate::admin::Origin, ordered false;
-    /// The marks of a peer's last connection, from its end until the next begins. A crash leaves none.
+    /// The marks of a peer's last connection. While that is up, only those since the peer was last heard.
     59 given: KernelId => Given, ordered false;
     60 surcharges: PairId => Surcharge, ordered false;
     /// Imports whose first claim is unanswered.
@@ -208,4 +208,6 @@ tables! {
     /// At 0, the promises from before format 4 that `open_calls` has yet to count.
     63 uncounted: u8 => std::ops::Range<PromiseId>, ordered false;
     64 url_keys: Token => UrlKeys, ordered false;
+    /// Pairs that have carried a call with an expiry.
+    65 watched: PairId => (), ordered false;
 }

@@ -61,6 +61,22 @@ impl Leader {
         }
     }
 
+    #[allow(dead_code, reason = "each test file has a copy of this module")]
+    pub fn crash_and_restart(&mut self, vm: impl Vm + 'static) {
+        let boot = Boot {
+            id: KernelId([1; 8]),
+            now: self.now,
+            entropy: [2; 32],
+            key: [0; 32],
+            start: Start::Resume,
+        };
+        let limits = Limits { checkpoint_bytes: EPOCH_BYTES, ..Limits::default() };
+        let mut recovery = Recovery::new(Box::new(self.checkpoint.clone()), Box::new(vm), limits, boot);
+        self.log.iter().for_each(|record| recovery.replay(record).unwrap());
+        self.kernel = recovery.boot(&[]).unwrap();
+        self.turn();
+    }
+
     /// Lets 10 ms pass.
     pub fn turn(&mut self) {
         self.now.steady_us += 10_000;

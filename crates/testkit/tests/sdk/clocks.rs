@@ -108,6 +108,22 @@ fn a_span_counts_the_time_that_its_kernel_was_down_on_the_same_machine() {
     }
 }
 
+/// Clones of one machine give their clocks one name, and the other's may be far ahead.
+#[test]
+fn a_span_stands_still_while_its_store_is_moved_even_if_the_clock_seems_the_same() {
+    for how in SPANS {
+        let world = World::new();
+        let (kernel, sleeper) = waiting(&world, how, 100);
+        world.crash(kernel);
+        world.advance(1000 * SECOND);
+        world.resume_from(kernel, &world.backup(kernel));
+        world.run();
+        assert!(!has_woken(sleeper), "{how} ended early");
+        world.advance(101 * SECOND);
+        assert!(has_woken(sleeper), "{how} ended late");
+    }
+}
+
 #[test]
 fn a_span_carries_on_at_another_machine_from_about_where_an_idle_kernel_had_got_to() {
     for skew_ms in [HOUR_MS, -HOUR_MS] {

@@ -96,6 +96,34 @@ fn after_a_cut_longer_than_its_span_a_call_is_refused_until_the_peer_has_nearly_
 }
 
 #[test]
+fn an_idle_link_that_has_been_down_for_longer_than_its_span_refuses_a_call_until_it_is_healed() {
+    for restarts in [false, true] {
+        let (mut world, [a, b]) = World::of(1);
+        let ledger = world.share_object(b, a);
+        send_expiring(&mut world, a, ledger, 2000);
+        world.run_until_settled();
+        world.run_for_ms(30_000);
+
+        world.cut(a.kernel, b.kernel);
+        if restarts {
+            world.lose_power_and_recover(a.kernel);
+        }
+        for outage_ms in [10_000, 600_000] {
+            world.run_for_ms(outage_ms);
+            let call = send_expiring(&mut world, a, ledger, 2000);
+            world.run_for_ms(100);
+            assert_eq!(world.outcome(call), rejected(Code::OutboxFull, Effect::DidNotRun));
+        }
+        world.heal();
+        world.run_for_ms(600);
+        let call = send_expiring(&mut world, a, ledger, 2000);
+        world.run_until_settled();
+
+        assert_eq!(world.outcome(call), FULFILLED);
+    }
+}
+
+#[test]
 fn a_restart_forgets_none_of_a_wait_and_adds_none_of_its_own_time() {
     for (cut_ms, outcome) in [(1000, FULFILLED), (9000, rejected(Code::OutboxFull, Effect::DidNotRun))] {
         let (mut world, [a, b]) = World::of(1);

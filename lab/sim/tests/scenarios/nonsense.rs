@@ -1,5 +1,6 @@
 //! A member that lies or babbles loses its connection, and harms nothing.
 
+mod account;
 mod bounds;
 
 use vatkeep_sim::{batch, encode, export_of, kernel_id};

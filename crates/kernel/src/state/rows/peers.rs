@@ -146,6 +146,16 @@ impl Given {
         }
     }
 
+    pub fn newest(&self) -> Option<(u64, u32)> {
+        self.marks.back().copied()
+    }
+
+    /// The part of the list from `position` on.
+    pub fn from(&self, position: u64) -> Self {
+        let first = self.marks.partition_point(|(other, _)| *other < position);
+        Self { since: self.since.max(position), marks: self.marks.range(first..).copied().collect() }
+    }
+
     pub fn rules_out(&self, position: u64, nonce: u32) -> bool {
         position >= self.since && !self.marks.contains(&(position, nonce))
     }

@@ -12,13 +12,17 @@ use super::*;
 
 /// The rogue may send large entries without waiting for credit.
 fn wide<const N: usize>() -> (World, [Vat; N]) {
-    let mut setup = large(Limits::default());
+    wide_with(Limits::default())
+}
+
+pub(super) fn wide_with<const N: usize>(limits: Limits) -> (World, [Vat; N]) {
+    let mut setup = large(limits);
     let links = &mut setup.engine.links;
     (links.base_window_bytes, links.max_window_bytes) = (4 << 20, 4 << 20);
     World::with_setup(1, setup)
 }
 
-fn say(world: &mut World, to: Vat, entries: &[Entry<'_>]) {
+pub(super) fn say(world: &mut World, to: Vat, entries: &[Entry<'_>]) {
     let first = world.taken_from_rogue(to.kernel) + 1;
     world.speak_as_rogue(to.kernel, &[batch(first, &Vec::from_iter(entries.iter().map(encode)))], &[]);
     let last = first - 1 + entries.len() as u64;
@@ -26,19 +30,19 @@ fn say(world: &mut World, to: Vat, entries: &[Entry<'_>]) {
     world.run_for_ms(100);
 }
 
-fn value(refs: impl IntoIterator<Item = Reference>) -> Payload<'static> {
+pub(super) fn value(refs: impl IntoIterator<Item = Reference>) -> Payload<'static> {
     Payload { body: NULL_BODY, refs: refs.into_iter().collect() }
 }
 
-fn call<'a>(target: Target, method: &'a str, args: Payload<'a>, result: u64) -> Entry<'a> {
+pub(super) fn call<'a>(target: Target, method: &'a str, args: Payload<'a>, result: u64) -> Entry<'a> {
     Entry::Call { target, method, args, reply: ReplyTo::Result(result), hops: 0 }
 }
 
-fn forged(number: u64, tag: u64) -> Export {
+pub(super) fn forged(number: u64, tag: u64) -> Export {
     Export { number, tag: Tag(u128::from(tag).to_le_bytes()) }
 }
 
-fn passed(number: u64, origin: Name) -> Reference {
+pub(super) fn passed(number: u64, origin: Name) -> Reference {
     Reference::Promise(Passed { number, origin, hops: 0, alias: forged(0, number << 8).tag })
 }
 

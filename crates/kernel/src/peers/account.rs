@@ -1,0 +1,143 @@
+//! What a member's entries leave here that no limit on sends refuses, and what happens to it past its bounds.
+//!
+//! | It leaves | Past the bound |
+//! |---|---|
+//! | Answers in its own outbox | One of its entries is taken for each of ours that it acknowledges |
+//! | Claims and flushes for a third kernel that is away | Its calls that would add more are refused, and other such entries wait |
+//! | Flushes in a vat's queue | Its next flush waits for that vat |
+//! | A row for each of its incarnations | It must wait to be met again |
+//!
+//! None of these waits can go round in a ring. An entry is acknowledged once it is taken, so between two kernels that both
+//! hold each other to the first rule, each entry that one takes pays for one that the other takes. A link's return does not
+//! depend on any stream, and nor does a vat's queue. Accounts are not stored: each boot begins them again.
+
+use std::collections::BTreeMap;
+
+use vatkeep_wire::{Entry, KernelId, Payload, Question, Reference, Target};
+
+use crate::{
+    Kernel,
+    route::Way,
+    schedule::Source,
+    state::{Load, PairId},
+};
+
+/// The shares of an outbox's limits that a member's answers, and what it has caused for kernels that are away, may take.
+const ANSWERS_SHARE: u64 = 4;
+const ONWARD_SHARE: u64 = 8;
+/// However low the limits are, a pair's whole table can be handed over.
+const LEAST_ONWARD: u64 = 1 << 16;
+/// How many entries it may be ahead of its acknowledgements, once its answers are past their share.
+const SLACK: u64 = 64;
+/// A member may begin so many incarnations, and one more for each gap in our uptime.
+const INCARNATIONS: u64 = 256;
+const INCARNATION_GAP_MS: u64 = 600_000;
+
+#[derive(Default)]
+pub(super) struct Account {
+    /// At most so much of its outbox is not calls.
+    answers: Load,
+    /// How many entries we had taken, and it had acknowledged, when that passed its share.
+    overdrawn_at: Option<(u64, u64)>,
+    /// Entries that it has caused for each kernel since that one's link went down.
+    onward: BTreeMap<KernelId, u64>,
+    incarnations: u64,
+}
+
+impl Kernel {
+    fn account(&mut self, pair: PairId) -> &mut Account {
+        let member = self.peers[pair].row.peer;
+        &mut self.peers.by_id.entry(member).or_default().account
+    }
+
+    pub(super) fn charge_answer(&mut self, pair: PairId, bytes: u64) {
+        let answers = &mut self.account(pair).answers;
+        *answers = *answers + Load { entries: 1, bytes };
+    }
+
+    /// An entry of `source` has caused one for `onward`.
+    pub(super) fn charge_onward(&mut self, source: PairId, onward: PairId) {
+        let third = self.peers[onward].row.peer;
+        if self.peers.link(third).is_none() {
+            *self.account(source).onward.entry(third).or_default() += 1;
+        }
+    }
+
+    /// The kernel has connected or been retired, so nothing waits for it any more.
+    pub(super) fn settle_onward(&mut self, third: KernelId) {
+        for source in self.peers.by_id.values_mut() {
+            if let (Some(_), Some(pair)) = (source.account.onward.remove(&third), source.live) {
+                self.scheduler.wake(Source::Peer(pair));
+            }
+        }
+    }
+
+    /// Returns whether the member may begin another incarnation now.
+    pub(super) fn charge_incarnation(&mut self, member: KernelId) -> bool {
+        let most = INCARNATIONS + self.clock.uptime_ms() / INCARNATION_GAP_MS;
+        let account = &mut self.peers.by_id.entry(member).or_default().account;
+        if account.incarnations >= most {
+            return false;
+        }
+        (account.incarnations, account.overdrawn_at) = (account.incarnations + 1, None);
+        true
+    }
+
+    pub(super) fn note_repayment(&mut self, pair: PairId) {
+        if self.account(pair).overdrawn_at.is_some() {
+            self.scheduler.wake(Source::Peer(pair));
+        }
+    }
+
+    /// Whether the pair's next entry must wait. Its rows are at hand.
+    pub(super) fn is_past_its_bounds(&mut self, pair: PairId, entry: &Entry<'_>) -> bool {
+        self.owes_acknowledgements(pair)
+            || match *entry {
+                Entry::Call { method: "", target, .. } => self.has_flushed_too_much(pair, target),
+                // The answers to our own calls are as many as we asked for.
+                Entry::Resolve { question: Question::Passed(_), outcome: Ok(ref value), .. } => {
+                    self.has_handed_over_too_much(pair, value)
+                }
+                _ => false,
+            }
+    }
+
+    fn owes_acknowledgements(&mut self, id: PairId) -> bool {
+        let (pair, limits) = (&self.peers[id], &self.limits);
+        let (outbox, received) = (pair.outbox(), pair.row.received);
+        let acknowledged = pair.heard.map_or(pair.row.acknowledged, |heard| heard.received);
+        let most = (limits.peer_outbox_entries / ANSWERS_SHARE, limits.peer_outbox_bytes / ANSWERS_SHARE);
+        let Account { answers, overdrawn_at, .. } = self.account(id);
+        *answers =
+            Load { entries: answers.entries.min(outbox.entries), bytes: answers.bytes.min(outbox.bytes) };
+        if answers.fits(most.0, most.1) {
+            *overdrawn_at = None;
+            return false;
+        }
+        let (received_then, acknowledged_then) = *overdrawn_at.get_or_insert((received, acknowledged));
+        received - received_then >= SLACK + (acknowledged - acknowledged_then)
+    }
+
+    fn has_flushed_too_much(&mut self, pair: PairId, target: Target) -> bool {
+        match self.target_of(pair, target).map(|slot| self.way(slot)) {
+            Ok(Way::Vat(vat, _)) => self.holds_back_flush(vat, Source::Peer(pair)),
+            Ok(Way::Peer(onward, ..)) => self.has_caused_too_much(pair, [self.peers[onward].row.peer]),
+            _ => false,
+        }
+    }
+
+    pub(super) fn has_handed_over_too_much(&mut self, pair: PairId, value: &Payload<'_>) -> bool {
+        let homes = value.refs.iter().filter_map(|reference| match reference {
+            Reference::Third { name, .. } => Some(name.home),
+            _ => None,
+        });
+        self.has_caused_too_much(pair, homes)
+    }
+
+    /// A kernel for which it has caused nothing may only have yet to be dialled.
+    fn has_caused_too_much(&mut self, pair: PairId, thirds: impl IntoIterator<Item = KernelId>) -> bool {
+        let most = (self.limits.peer_outbox_entries / ONWARD_SHARE).max(LEAST_ONWARD);
+        let onward = &self.account(pair).onward;
+        thirds.into_iter().any(|third| onward.contains_key(&third)) && onward.values().sum::<u64>() >= most
+    }
+}

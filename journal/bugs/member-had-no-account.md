@@ -1,0 +1,12 @@
+# A member could fill outboxes, queues and tables with what no limit refuses
+- **Found by:** the independent test of peers (case peers/06; row 3.9), and review of its other fixes (case peers/90).
+- **How it showed:** A member that called and never acknowledged grew its outbox without end. Forged handoffs filled the outbox to
+  an absent kernel, so that sends to healthy ones were refused. Flushes and new incarnations were not counted.
+- **Cause:** Answers, claims, flushes and pairs always have room, and none was charged to the member that caused it.
+- **Fix:** Each member has an account. Simply to stop taking its entries would let two honest kernels with full outboxes wait on each
+  other for ever, so past its share of answers one entry is taken for each that it acknowledges: what one kernel takes pays for
+  what the other takes. Calls that would add claims for an absent home are refused, and take no hold there.
+- **Test:** in lab/sim/tests/scenarios/nonsense/account.rs.
+- **Cost:** An honest member that hands over more than 762,500 objects of homes that the taker cannot reach has further such calls
+  refused, and its stream waits if a passed promise brings one. Accounts begin again at each boot, and a retired member's claims stay
+  in an absent home's outbox until that returns.
