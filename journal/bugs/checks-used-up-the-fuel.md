@@ -10,4 +10,5 @@
   bytes first, so that throttles its vat too.
 - **Test:** `reading_writes_back_leaves_room_for_as_many_as_there_would_be_without` and
   `a_loop_that_ends_at_the_limit_on_bytes_is_throttled_too` in crates/vats/tests/fuel.rs.
-- **Cost:** An endless loop that uses the host burns up to 1,050 million fuel, or ends at the limit on bytes.
+- **Cost:** An endless loop that uses the host burns up to 1,050 million fuel, or ends at the limit on bytes. A
+  crank still fits fewer long lists of untagged values of 1 to 3 bytes, whose reading costs more than they earn.

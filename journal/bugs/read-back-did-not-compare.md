@@ -5,9 +5,9 @@
   `deserialize_with` alters, and `Cents(5)` in an untagged enum whose first variant is `Euros`.
 - **Cause:** The read-back trusted any value that was read field by field. Where it did compare, it compared only bytes,
   and an untagged enum writes nothing of its variant.
-- **Fix:** Every copy is written again and compared. `#[record]` has an untagged enum report its variant on the side. Hash
-  tables are compared in any order. Serde shows nothing of the variant of an enum that is no `#[record]`, or is generic with
-  bounds of serde's choosing, so variants of those that are written just alike still read as the first.
+- **Fix:** Every copy is written again and compared. `#[record]` has an untagged enum report its variant on the side. Order
+  does not count, since a hash table has none. Serde shows nothing of the variant of an enum that is no `#[record]`, or is generic with
+  bounds of serde's choosing, so variants of those that are written just alike still read as the first (case vats/92).
 - **Test:** `a_value_that_is_kept_comes_back_equal` (seeded) and `a_hash_table_is_the_same_in_any_order` in
   crates/testkit/tests/sdk/values.rs.
 - **Cost:** One more encoding for each write of a plain value; one decoding and one encoding fewer for a value with an ID or

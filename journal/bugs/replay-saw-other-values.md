@@ -9,7 +9,8 @@
   keys that the standard library counts out. Trapping on every closure that the macro has not seen would have broken
   most helpers. A closure written in place traps if it changes the data that it captures. The history begins before the
   arguments are read, and a step gives its result as read back, so a skipped field is the same in every run. A helper's
-  closure that changes an atomic is still unseen.
+  closure that changes an atomic is still unseen (case vats/91): no macro sees its text, and no stable bound excludes atomics.
+  Comparing the call's memory around the closure would read padding, and miss an `Arc`.
 - **Test:** `a_hash_table_cannot_be_used_where_it_would_be_replayed` and `a_closure_cannot_change_its_methods_variables`
   in crates/testkit/tests/sdk/mistakes.rs; `an_argument_and_a_steps_result_are_the_same_after_a_wait` in values.rs
   beside it.

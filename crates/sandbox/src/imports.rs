@@ -18,8 +18,8 @@ use crate::memory::mark;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
 const CALL_FUEL: u64 = 100;
-/// What a call counts for among the bytes that earn fuel, since an `async` method checks even a step that moves none.
-const CALL_BYTES: u64 = 2;
+/// What a call counts for among the bytes that earn fuel, since the SDK checks even the smallest write or step.
+const CALL_BYTES: u64 = 8;
 
 /// Checked reads of the vat's memory, which count what they read.
 struct Args<'a> {

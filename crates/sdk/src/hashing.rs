@@ -39,11 +39,3 @@ impl Tables {
         );
     }
 }
-
-pub(crate) fn makes_tables(act: impl FnOnce()) -> bool {
-    let mut tables = Tables::NONE;
-    tables.watch();
-    act();
-    tables.look();
-    tables.were_made
-}

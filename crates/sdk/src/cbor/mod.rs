@@ -265,6 +265,23 @@ pub(crate) fn read_reference<'de, D: Deserializer<'de>>(from: D) -> Result<Handl
     handle.copied().ok_or_else(|| de::Error::custom("a reference that did not come with the value"))
 }
 
+thread_local! {
+    static IS_QUIET: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Reads with errors that have no text. An untagged enum makes one for each variant that it tries, and wording them is
+/// most of its cost.
+fn quietly<R>(read: impl FnOnce() -> R) -> R {
+    struct Restore(bool);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            IS_QUIET.set(self.0);
+        }
+    }
+    let _restore = Restore(IS_QUIET.replace(true));
+    read()
+}
+
 /// Why a value could not be read or written, with the path to the place.
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[expect(clippy::box_collection, reason = "one word keeps every `Result` in the codec small")]
@@ -274,7 +291,7 @@ impl Error {
     #[cold]
     #[inline(never)]
     fn new(message: fmt::Arguments<'_>) -> Self {
-        Self(Box::new(fmt::format(message)))
+        Self(Box::new(if IS_QUIET.get() { String::new() } else { fmt::format(message) }))
     }
 }
 

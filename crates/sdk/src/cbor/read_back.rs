@@ -1,10 +1,10 @@
 //! Whatever is kept must read back equal. Serde's attributes allow types that lose or confuse what they write, and only
-//! reading can tell. Two values are equal if they are written alike, and have the same variants of untagged enums.
+//! reading can tell. Two values are equal if they are written alike in some order, and have the same variants of untagged enums.
 
 use std::{any::type_name, hash::Hash, mem::discriminant};
 
 use super::*;
-use crate::{Data, crank, hashing, trail::Trail};
+use crate::{Data, crank, trail::Trail};
 
 thread_local! {
     /// While a value is being described, the sum of the digests of its untagged variants.
@@ -47,17 +47,14 @@ pub(crate) fn read_back<T: Data>(value: &impl Serialize, written: Value<'_>) -> 
 #[inline(never)]
 fn compare<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
     let name = type_name::<T>();
-    let read = || {
-        take_carefully::<T>(&mut &*written.body, written.refs, 0)
-            .unwrap_or_else(|error| unwritable(format_args!("this `{name}` could not be read back: {error}")))
-    };
-    let copy = read();
+    let read = || take_carefully::<T>(&mut &*written.body, written.refs, 0);
+    let copy = quietly(read)
+        .or_else(|_| read())
+        .unwrap_or_else(|error| unwritable(format_args!("this `{name}` could not be read back: {error}")));
     let ((ours, our_variants), (theirs, their_variants)) = (describe(value), describe(&copy));
-    // No two hash tables have the same order.
-    let is_reordered = || {
-        hashing::makes_tables(|| crank::discard(read()))
-            && merge::digest_in_any_order(ours.as_value()) == merge::digest_in_any_order(theirs.as_value())
-    };
+    // A hash table's copy has another order, and serde does not say what is one.
+    let is_reordered =
+        || merge::digest_in_any_order(ours.as_value()) == merge::digest_in_any_order(theirs.as_value());
     if our_variants != their_variants || ours != theirs && !is_reordered() {
         unwritable(format_args!(
             "this `{name}` would be read back as another value, as when an untagged enum has an earlier variant that \

@@ -1,6 +1,9 @@
 //! Whatever a vat stores, saves or sends comes back equal, or is refused when it is written.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    hash::{BuildHasherDefault, DefaultHasher},
+};
 
 use fastrand::Rng;
 use vatkeep_sdk::{
@@ -192,6 +195,7 @@ pub struct Stamped {
 pub struct Job(Promise<()>);
 
 type Index = HashMap<u64, HashSet<u64>>;
+type FixedSet = HashSet<u64, BuildHasherDefault<DefaultHasher>>;
 
 #[object]
 #[derive(Default)]
@@ -202,6 +206,7 @@ pub struct Safe {
     entries: Map<u64, Node>,
     orders: Map<u64, Stamped>,
     indexes: Map<u64, Vec<Index>>,
+    fixed: FixedSet,
 }
 
 impl Vat for Safe {
@@ -294,6 +299,8 @@ impl Safe {
 
     pub fn index(&mut self, count: u64) -> usize {
         self.indexes.insert(&0, &vec![(0..count).map(|key| (key, (0..key).collect())).collect()]);
+        self.fixed.reserve(1000);
+        self.fixed.extend(0..count);
         self.indexes.get(&0).unwrap()[0].len()
     }
 }
