@@ -5,7 +5,7 @@
 - **Cause:** Answers, claims, flushes and pairs always have room, and none was charged to the member that caused it.
 - **Fix:** Each member has an account. Simply to stop taking its entries would let two honest kernels with full outboxes wait on each
   other for ever, so past its share of answers one entry is taken for each that it acknowledges: what one kernel takes pays for
-  what the other takes. Calls that would add claims for an absent home are refused, and take no hold there.
+  what the other takes. A copied store takes nothing until it is confirmed, so the mark of a member that waits is saved all the same. Calls that would add claims for an absent home are refused, and take no hold there.
 - **Test:** in lab/sim/tests/scenarios/nonsense/account.rs.
 - **Cost:** An honest member that hands over more than 762,500 objects of homes that the taker cannot reach has further such calls
   refused, and its stream waits if a passed promise brings one. Accounts begin again at each boot, and a retired member's claims stay

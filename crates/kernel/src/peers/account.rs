@@ -83,8 +83,13 @@ impl Kernel {
         true
     }
 
+    /// Whether its entries wait for its acknowledgements.
+    pub(super) fn is_overdrawn(&mut self, pair: PairId) -> bool {
+        self.account(pair).overdrawn_at.is_some()
+    }
+
     pub(super) fn note_repayment(&mut self, pair: PairId) {
-        if self.account(pair).overdrawn_at.is_some() {
+        if self.is_overdrawn(pair) {
             self.scheduler.wake(Source::Peer(pair));
         }
     }

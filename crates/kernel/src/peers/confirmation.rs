@@ -95,8 +95,8 @@ impl Kernel {
         }
     }
 
-    /// A batch has come that we cannot take yet. Its sender may be a copied store too, so we save its mark, and show
-    /// that in a new handshake.
+    /// A batch has come that we may not take until its sender runs. That may be a copied store, which waits for us, so we
+    /// save its mark, and show that in a new handshake.
     pub(super) fn be_bound(&mut self, id: PairId, mark: Mark) -> Result<(), LinkError> {
         if self.peers[id].link.as_ref().is_some_and(|link| link.shown_branch == Some(mark.branch)) {
             return Ok(());

@@ -53,7 +53,7 @@ impl Kernel {
         let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else {
             return Ok(());
         };
-        if !self.is_running() {
+        if !self.is_running() || self.is_overdrawn(id) {
             self.be_bound(id, batch.mark)?;
         }
         let link = self.peers[id].link.as_mut().expect("it is connected");

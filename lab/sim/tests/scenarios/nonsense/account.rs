@@ -1,5 +1,6 @@
 //! What a member leaves behind is charged to it, and past its bounds only it waits.
 
+use vatkeep_sim::Restore;
 use vatkeep_wire::{Question, Target};
 
 use super::{
@@ -48,6 +49,30 @@ fn two_kernels_whose_answers_are_both_past_their_share_finish() {
 
     assert_eq!(targets.map(|(_, target)| world.deliveries(target).len()), [900; 2]);
     world.assert_all_is_collected();
+}
+
+#[test]
+fn a_moved_store_is_confirmed_by_a_member_that_waits_for_its_acknowledgements() {
+    let limits = Limits { peer_outbox_entries: 1000, ..Limits::default() };
+    let (mut world, [a, b]) = World::with_setup(1, large(limits));
+    let target = world.share_object(a, b);
+    world.run_until_settled();
+    world.run_for_ms(1000);
+    world.cut_one_way(a.kernel, b.kernel);
+    world.crank(b, move |vat| {
+        let target = vat.get(target);
+        (0..900).for_each(|_| _ = vat.call(target, "go", &[], Task::Nothing));
+    });
+    world.run_for_ms(5000);
+    assert!((250..400).contains(&world.deliveries(target).len()));
+
+    let store = world.image(b.kernel).expect("it is running");
+    world.restore(b.kernel, &store, Restore::Copied);
+    world.heal();
+    world.start(b.kernel);
+    world.run_for_ms(10_000);
+
+    assert_eq!(world.deliveries(target).len(), 900);
 }
 
 #[test]
