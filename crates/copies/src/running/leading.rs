@@ -1,7 +1,6 @@
 //! What only a leader does: hold a tenure, fill copies that are far behind, and change the members.
 //!
-//! A tenure lasts while this copy leads in one term and is not handing over. Its kernel starts from the whole log,
-//! committed or not, which is safe because no ticket is durable until an entry of the new term is committed.
+//! A tenure lasts while this copy leads in one term and is not handing over. It begins once the whole log is committed.
 
 use raft::{
     ProgressState, SnapshotStatus,

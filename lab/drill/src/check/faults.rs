@@ -187,8 +187,9 @@ impl Faults {
     /// long if a fault held it up. A receiver that keeps nothing loses the record of its arrival too.
     pub fn excuses_message(&self, track: &Track, kernel: usize) -> bool {
         let Some(loss) = self.lost.get(&kernel).filter(|_| self.state_loss) else { return false };
-        let holds_up =
-            |window: &Window| window.from <= loss.touches_from && track.op.at <= window.until + self.recovery;
+        let holds_up = |window: &Window| {
+            window.from <= loss.touches_from && loss.touches_from < window.until + self.recovery + DELIVERY
+        };
         let was_on_its_way = track.ended().is_none_or(|ended| ended + DELIVERY > loss.touches_from)
             || self.on_path(&track.op).any(holds_up);
         let has_no_record = kernel == track.op.legs[0].kernel && loss.intact_until == -NEVER;

@@ -178,7 +178,7 @@ fn settlement<'a>(
             && (0..record.kernels)
                 .any(|kernel| has_leg_at(kernel) && met_restore(kernel, request.began_ms()));
         let called_for = reason == "timed out"
-            || reason.contains("(timed out)")
+            || doubt.is_some() && reason.contains("(timed out)")
             || declined
             || is_closed
             || is_listed
