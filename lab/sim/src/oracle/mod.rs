@@ -46,6 +46,8 @@ pub struct Oracle {
     versions: u32,
     /// For each version that a cell has had, the lengths of its body and of its references.
     sizes: BTreeMap<u32, [usize; 2]>,
+    /// The bytes of the messages and records that the last crank made.
+    pub crank_bytes: usize,
     born_before_loss: usize,
     born_before_rollback: usize,
     born_before_split: usize,

@@ -12,6 +12,8 @@ use super::{
 
 /// A slow vat may shed a call that has waited this long.
 const SHED_US: u64 = 30_000_000;
+/// What a call that finishes something may add to a full disk.
+const FINISHING_BYTES: usize = 16 << 10;
 
 impl Oracle {
     pub fn set_space_low(&mut self, kernel: usize, is_low: bool) {
@@ -21,6 +23,7 @@ impl Oracle {
 
     pub fn note_size(&mut self, version: u32, value: &ValueBuf) {
         self.sizes.insert(version, [value.body.len(), value.refs.len()]);
+        self.crank_bytes += value.body.len() + 32 * value.refs.len();
     }
 
     /// A call with an expiry had its outcome in the crank that made it, as it does if its outbox is too far behind.
@@ -30,7 +33,7 @@ impl Oracle {
     }
 
     /// The kernel has thrown away the crank since `savepoint`. Only a full disk allows that, and only for a peer's call
-    /// that adds a row or lengthens one, and takes nothing out.
+    /// that adds a row or lengthens one, and takes nothing out, or adds over 16 KiB.
     pub fn decline(&mut self, kernel: usize, savepoint: usize, call: Option<Id>) {
         assert!(self.kernels[kernel].is_space_low, "backpressure: k{kernel} has room, but declined {call:?}");
         if let Some(id) = call {
@@ -38,7 +41,8 @@ impl Oracle {
             let is_local = target.kind == Kind::Object && sender.is_some_and(|vat| vat.kernel == kernel);
             assert!(!is_local, "backpressure: k{kernel} declined {id:?}, which no peer sent");
             let (adds, removes) = self.adds_and_removes(kernel, savepoint, id);
-            assert!(!removes, "backpressure: k{kernel} declined {id:?}, which finishes something");
+            let is_large = self.crank_bytes > FINISHING_BYTES;
+            assert!(!removes || is_large, "backpressure: k{kernel} declined {id:?}, which finishes something");
             assert!(adds, "backpressure: k{kernel} declined {id:?}, which needs no room");
         }
         self.abort(kernel, savepoint);

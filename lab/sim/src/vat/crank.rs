@@ -133,7 +133,9 @@ impl<'a> Crank<'a> {
         for reference in refs.iter_mut().filter(|reference| reference.label.kind == Kind::Promise) {
             reference.label.route = self.stage.oracle.new_version();
         }
-        Payload::pack(number, task, &refs, self.padding)
+        let message = Payload::pack(number, task, &refs, self.padding);
+        self.stage.oracle.crank_bytes += message.body.len() + 32 * message.refs.len();
+        message
     }
 
     fn pack_call(&mut self, call: Id, task: Task, refs: &[Ref]) -> ValueBuf {

@@ -145,7 +145,7 @@ impl NativeVm {
         }
         let mut stage = self.stage.borrow_mut();
         let (savepoint, breaks) = (stage.oracle.savepoint(self.kernel), stage.breaks.len());
-        self.last = (savepoint, None);
+        (self.last, stage.oracle.crank_bytes) = ((savepoint, None), 0);
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),
