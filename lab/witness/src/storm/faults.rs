@@ -69,8 +69,8 @@ pub async fn strike(storm: &Storm, dice: &mut Rng, kinds: &[FaultKind], count: u
         let kernel = dice.usize(..KERNELS);
         let first = draw(dice, kernel);
         let second = draw(dice, first.other);
-        // A wipe's introductions need a home at every other kernel.
-        let mut both = if first.kind == Wipe && second.kind == Wipe {
+        // A wipe's introductions need a home at every other kernel, and a moved store cannot be confirmed by a lost one.
+        let mut both = if matches!((first.kind, second.kind), (Wipe, Wipe | Move) | (Move, Wipe)) {
             [first.run(storm).await?, second.run(storm).await?]
         } else {
             try_join(first.run(storm), second.run(storm)).await?.into()
