@@ -42,7 +42,10 @@ impl Oracle {
             assert!(!is_local, "backpressure: k{kernel} declined {id:?}, which no peer sent");
             let (adds, removes) = self.adds_and_removes(kernel, savepoint, id);
             let is_large = self.crank_bytes > FINISHING_BYTES;
-            assert!(!removes || is_large, "backpressure: k{kernel} declined {id:?}, which finishes something");
+            assert!(
+                !removes || is_large,
+                "backpressure: k{kernel} declined {id:?}, which finishes something"
+            );
             assert!(adds, "backpressure: k{kernel} declined {id:?}, which needs no room");
         }
         self.abort(kernel, savepoint);
