@@ -66,6 +66,7 @@ impl Running {
                 keeps_pledge: link.is_some_and(|link| link.parting.is_some()),
                 incarnation_to_end: context.config.incarnation_to_end,
                 owed_index: self.commits.ago(LAG_TICKS),
+                earlier_session: link.map_or(0, |link| link.earlier_session),
             }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));

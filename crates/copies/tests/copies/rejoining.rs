@@ -78,6 +78,50 @@ fn with_one_machine_dead_a_second_restart_waits_for_the_operator() {
 }
 
 #[test]
+fn with_one_machine_dead_a_second_copy_comes_back_from_a_crash_of_its_process() {
+    for seed in 0..8 {
+        let mut world = World::with_seed(seed);
+        let [dead, follower] = world.followers();
+        let crashing = if seed % 2 == 0 { follower } else { world.leader() };
+        world.power_off(dead);
+        for _ in 0..3 {
+            world.run_ms(200);
+            world.kill(crashing);
+            world.start(crashing);
+            world.confirm_more();
+        }
+    }
+}
+
+#[test]
+fn what_a_crashed_process_leaves_in_memory_passes_off_no_old_disk_and_is_void_once_another_has_run() {
+    for has_another_run in [false, true] {
+        let mut world = World::with_seed(4);
+        let (leader, [lagging, crashing]) = (world.leader(), world.followers());
+        let old = world.machine(crashing).disk.image();
+        let earlier = world.machine(crashing).testament;
+        if has_another_run {
+            // As on another machine.
+            world.power_off(crashing);
+            world.heal();
+        }
+        world.isolate(lagging);
+        world.confirm_more();
+        world.run_ms(300);
+        world.power_off(leader);
+        world.swap_disk(crashing, old);
+        if has_another_run {
+            world.machine(crashing).testament = earlier;
+        }
+        world.cuts.clear();
+        world.start(crashing);
+        world.assert_nothing_is_confirmed_for_ms(10_000);
+        assert_eq!(world.status(crashing).waiting_for, [leader]);
+        world.heal();
+    }
+}
+
+#[test]
 fn all_three_losing_power_together_recover_unaided() {
     for seed in 0..50 {
         let mut world = World::with_seed(seed);
