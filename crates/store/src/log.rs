@@ -171,7 +171,7 @@ impl Log {
 
     /// Writes and syncs all that has been appended, as one group. Returns the group's size, and whether a
     /// record in it has content.
-    pub fn sync(&self) -> Result<(u64, bool)> {
+    pub fn sync(&self, is_only_copy: bool) -> Result<(u64, bool)> {
         let Writer { end, buffer, reach } = &mut *self.writer.lock();
         let mut state = self.state.lock();
         let group = std::mem::take(&mut state.unwritten);
@@ -196,7 +196,7 @@ impl Log {
         }
         segment.write(end.offset, buffer)?;
         segment.home.file.sync()?;
-        reach.write(end.number + group.len() as u64)?;
+        reach.write(end.number + group.len() as u64, is_only_copy)?;
         self.leisure.logged(group_bytes as usize);
         buffer.clear();
         buffer.shrink_to(KEPT_BUFFER_BYTES);

@@ -1,7 +1,7 @@
 //! How many frames the log is known to have synced. A log cannot show by itself that it has lost its end.
 //!
-//! The count is written after each sync, before anything is confirmed, and is never synced for its own sake. So it is
-//! never too high, it is exact after a crash of the process, and power loss can take it back by a few seconds.
+//! The count is written after each sync, before anything is confirmed, so it is never too high. A kernel's only copy
+//! syncs it too. One of several need not: after every start it learns from the others what it may have lost.
 
 use std::sync::Arc;
 
@@ -30,8 +30,9 @@ impl Reach {
         Ok(frames.filter(|&frames| bytes == encode(frames)).unwrap_or(0))
     }
 
-    pub fn write(&self, frames: u64) -> Result<()> {
+    pub fn write(&self, frames: u64, is_only_copy: bool) -> Result<()> {
         match self.0.write_at(TWIN_BYTES, &encode(frames)).map_err(Error::from) {
+            Ok(()) if is_only_copy => Ok(self.0.sync()?),
             // Only the first needs space, and the kernel must be able to drain without it.
             Err(error) if error.is_disk_full() => Ok(()),
             written => written,

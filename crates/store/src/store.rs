@@ -203,17 +203,18 @@ impl Store {
         self.0.log.append(|_| entry);
     }
 
-    /// Makes all that was appended durable with one write and one sync, and returns the last durable index.
+    /// Makes all that was appended durable as one group, and returns the last durable index.
     pub fn sync(&self) -> Result<u64> {
         self.guard(|| {
             if self.0.is_outdated.swap(false, Relaxed) {
                 self.change_state(|_| {})?;
             }
-            let (bytes, has_content) = self.0.log.sync()?;
+            let is_only_copy = self.ballot().is_empty();
+            let (bytes, has_content) = self.0.log.sync(is_only_copy)?;
             if bytes > 0 {
                 self.0.counters.syncs.fetch_add(1, Relaxed);
                 self.0.counters.log_bytes.fetch_add(bytes, Relaxed);
-                if has_content && self.is_copied() && self.ballot().is_empty() {
+                if has_content && self.is_copied() && is_only_copy {
                     self.set_copied(false)?;
                 }
             }

@@ -83,7 +83,7 @@ impl Store {
     /// Atomically replaces the rows and the whole log. Nothing may be appended meanwhile.
     pub fn finish_install(&self, position: Position, members: Bytes) -> Result<()> {
         self.guard(|| {
-            self.0.log.sync()?;
+            self.0.log.sync(self.ballot().is_empty())?;
             let Rows { tree, arriving, .. } = &mut *self.0.rows.lock();
             let draft = arriving.take().expect("an install has begun");
             let end = self.0.log.end();
@@ -99,7 +99,7 @@ impl Store {
         for record in tail {
             self.append_record(record.into());
         }
-        self.0.log.sync()?;
+        self.0.log.sync(self.ballot().is_empty())?;
         self.change_state(|state| state.restoring = false)
     }
 }

@@ -167,9 +167,8 @@ fn a_log_that_has_lost_its_end_is_damaged_and_left_alone() {
         store.sync().unwrap();
     }
     let end = 24 + store.stats().log_bytes_written;
-    // Saving the state syncs how far the log has got.
-    store.save_ballot("term 1".into()).unwrap();
     for (from, is_cut) in (24..end).flat_map(|from| [(from, true), (from, false)]) {
+        // As after power loss.
         let disk = original.image();
         let file = disk.open("log.0").unwrap();
         match is_cut {
