@@ -61,6 +61,8 @@ pub(crate) struct Context {
     pub syncs: Times,
     pub in_hand: InHand,
     pub has_certificate_expired: bool,
+    /// A leader has said which incarnation runs. From then on this process heeds and passes on no request to end one.
+    pub is_incarnation_settled: bool,
     pub unfit_until_tick: u64,
     /// What this copy had promised when its store failed, until it promises more.
     pub pledge: Option<Pledge>,
@@ -186,6 +188,7 @@ impl Core {
             syncs: Times::default(),
             in_hand: InHand::default(),
             has_certificate_expired: false,
+            is_incarnation_settled: false,
             unfit_until_tick: 0,
             pledge: None,
             held: None,

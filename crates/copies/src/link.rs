@@ -34,8 +34,6 @@ pub(crate) struct Link {
     pub holds: Option<Lineage>,
     pub is_original: bool,
     pub is_empty: bool,
-    /// As it last reported, in any session, until a leader has settled the incarnation.
-    pub incarnation_to_end: Option<u64>,
     /// What had been committed when it was last out of reach.
     pub missed_index: u64,
     /// Its log is of another lineage.

@@ -17,7 +17,7 @@ pub struct Status {
     pub copies: Vec<CopyStatus>,
     /// The copies that must answer before this one can rejoin.
     pub waiting_for: Vec<u64>,
-    /// The latest [`crate::Config::incarnation_to_end`] of the other copies.
+    /// The latest [`crate::Config::incarnation_to_end`] of the other copies that answer.
     pub incarnation_to_end: Option<u64>,
     /// Set unless three copies are sound and none is waiting to be replaced. It says what to do.
     pub alarm: Option<String>,

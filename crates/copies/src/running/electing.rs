@@ -259,10 +259,16 @@ impl Running {
         }
     }
 
-    /// Whether that copy is of an earlier release, and would exit if it were elected.
-    pub(super) fn is_too_old(&self, copy: u64) -> bool {
-        let report = self.links.get(&copy).and_then(|link| link.report.as_ref());
-        self.saved.is_upgraded && report.is_some_and(|report| report.standing.is_none())
+    /// Whether the candidate is of an earlier release, and would exit if it were elected. It is elected all the same if
+    /// this copy must catch up and has no other to do that from.
+    pub(super) fn is_too_old(&self, candidate: &Message) -> bool {
+        let theirs = recency(Position { index: candidate.index, term: candidate.log_term });
+        let report = self.links.get(&candidate.from).and_then(|link| link.report.as_ref());
+        let mut reports = self.links.values().filter_map(|link| link.report.as_ref());
+        self.saved.is_upgraded
+            && report.is_some_and(|report| report.standing.is_none())
+            && (self.has_joined()
+                || reports.any(|it| it.standing.is_some() && it.joined && recency(it.last) >= theirs))
     }
 
     /// Such a rival may [outrank](Self::outranks) this copy, and withhold its pre-vote for ever. Its asking shows as well

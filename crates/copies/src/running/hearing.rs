@@ -94,7 +94,7 @@ impl Running {
                 }
                 false
             }
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote if self.is_too_old(from) => {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote if self.is_too_old(&message) => {
                 self.stand_instead(&message);
                 false
             }
@@ -174,17 +174,7 @@ impl Running {
         {
             context.outputs.push_back(Output::Incarnation(incarnation));
         }
-        let asked = report.standing.and_then(|standing| standing.incarnation_to_end);
-        self.links.entry(from).and_modify(|link| link.incarnation_to_end = asked);
-        if incarnation.or(self.tickets.as_ref().and_then(|tickets| tickets.incarnation)).is_some() {
-            self.forget_requests(context);
-        }
-    }
-
-    /// A leader has settled the incarnation, which a request that was kept would end at the next failover.
-    pub(super) fn forget_requests(&mut self, context: &mut Context) {
-        context.config.incarnation_to_end = None;
-        self.links.values_mut().for_each(|link| link.incarnation_to_end = None);
+        context.is_incarnation_settled |= incarnation.is_some();
     }
 
     fn hear_vitals(&mut self, context: &mut Context, from: u64, term: u64, vitals: &Vitals) {

@@ -64,7 +64,7 @@ impl Running {
         if let Some(tickets) = self.tickets.as_mut().filter(|tickets| tickets.tenure == tenure) {
             tickets.incarnation = Some(incarnation);
             context.outputs.push_back(Output::Incarnation(incarnation));
-            self.forget_requests(context);
+            context.is_incarnation_settled = true;
             self.report_to_all(context);
         }
     }

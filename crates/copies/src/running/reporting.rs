@@ -64,7 +64,10 @@ impl Running {
                 doubts_history: self.doubts_history(context),
                 may_found: context.config.may_found,
                 keeps_pledge: link.is_some_and(|link| link.parting.is_some()),
-                incarnation_to_end: context.config.incarnation_to_end,
+                incarnation_to_end: context
+                    .config
+                    .incarnation_to_end
+                    .filter(|_| !context.is_incarnation_settled),
                 owed_index: self.commits.ago(LAG_TICKS),
                 earlier_session: link.map_or(0, |link| link.earlier_session),
             }),
@@ -113,6 +116,8 @@ impl Running {
                     .map(|it| committed.saturating_sub(it.matched)),
             }
         };
+        let reachable = self.links.values().filter(|link| link.is_reachable(context.tick));
+        let requests = reachable.filter_map(|link| link.standing()?.incarnation_to_end);
         let mut numbers = self.others(context);
         numbers.insert(config.this);
         let mut status = Status {
@@ -128,7 +133,7 @@ impl Running {
             committed_index: committed,
             copies: numbers.into_iter().map(describe).collect(),
             waiting_for: self.rejoin.unheard(&self.own(context)),
-            incarnation_to_end: self.links.values().filter_map(|link| link.incarnation_to_end).max(),
+            incarnation_to_end: requests.max().filter(|_| !context.is_incarnation_settled),
             ..Status::default()
         };
         status.alarm = self.alarm(context, &status);

@@ -310,3 +310,22 @@ fn a_copy_whose_files_were_put_back_doubts_the_history_as_soon_as_it_hears_of_an
     world.confirm_more();
     assert_eq!(world.told_copied, [true]);
 }
+
+#[test]
+fn a_request_for_a_new_incarnation_counts_only_while_its_copy_runs_and_no_leader_has_settled_one() {
+    let mut world = World::with_seed(14);
+    let ask = |world: &mut World| world.start_with(2, |config| config.incarnation_to_end = Some(7));
+    world.kill(2);
+    ask(&mut world);
+    world.run_until("it was heard", |world| world.status(3).incarnation_to_end == Some(7));
+    world.kill(2);
+    world.core(3).lost(2);
+    assert_eq!(world.status(3).incarnation_to_end, None);
+
+    world.boot_as(1, 7);
+    world.run_ms(100);
+    world.cuts = vec![(1, 2), (1, 3)];
+    ask(&mut world);
+    world.run_ms(200);
+    assert_eq!(world.status(3).incarnation_to_end, None);
+}

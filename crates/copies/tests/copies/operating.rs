@@ -415,3 +415,14 @@ fn a_copy_of_an_earlier_release_is_not_elected_once_this_one_has_led() {
         assert_eq!(world.leader(), 5 - older, "seed {seed}");
     }
 }
+
+#[test]
+fn copies_that_must_catch_up_with_one_of_an_earlier_release_do_elect_it() {
+    let mut world = World::with_seed(1);
+    world.machine(3).is_older = true;
+    world.power_off(2);
+    world.machine(1).disk_hangs = true;
+    world.run_ms(100);
+    world.power_off(1);
+    world.heal();
+}

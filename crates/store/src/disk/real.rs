@@ -32,13 +32,15 @@ impl RealDisk {
     /// Makes the directory if it is missing. Fails with `WouldBlock` if the store is already open.
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
+        // Only here: a parent that goes later takes the kernel's key with it.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory.parent().unwrap_or(&directory))?;
         Ok(Self { lock: lock_and_seal(&directory)?.into(), directory })
     }
 }
 
 fn lock_and_seal(directory: &Path) -> io::Result<Arc<fs::File>> {
     if !directory.try_exists()? {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        fs::DirBuilder::new().mode(0o700).create(directory)?;
         fs::File::open(directory.join(".."))?.sync_all()?;
     }
     let lock = open_private(&directory.join(LOCK))?;

@@ -181,7 +181,10 @@ fn a_directory_that_was_removed_under_its_process_is_made_again() {
     let home = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(home.path().join("store")).unwrap());
     std::fs::remove_dir_all(home.path().join("store")).unwrap();
-    assert!(Store::open(disk, Options::tiny()).unwrap().is_empty());
+    assert!(Store::open(disk.clone(), Options::tiny()).unwrap().is_empty());
+    // With the kernel's directory its key has gone, so it must not pass for sound.
+    std::fs::remove_dir_all(home.path()).unwrap();
+    assert!(Store::open(disk, Options::tiny()).is_err());
 }
 
 #[test]
