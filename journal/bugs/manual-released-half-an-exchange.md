@@ -5,4 +5,4 @@
 - **Fix:** Only lines that state `legs` prove that a settlement is whole. Otherwise the operator gets it from its client.
 - **Test:** `the_manual_does_not_take_half_of_an_exchange_with_direct_legs_for_the_whole` in
   examples/settlement/tests/settlement/model.rs, on the model's copy of the step.
-- **Cost:** More work by hand. `missing.py` still cannot see such a half if its holds were lost too, and step 5 says so.
+- **Cost:** More work by hand.

@@ -9,5 +9,4 @@
 - **Test:** `a_ruling_on_direct_legs_goes_by_what_the_connected_ledgers_have` in
   examples/settlement/tests/settlement/lost_disks.rs; `no_ruling_is_taken_while_a_ledger_is_too_old_to_say_what_it_has` in
   examples/settlement/tests/settlement/upgrade.rs.
-- **Cost:** Ledgers must be upgraded and connected before such a ruling. The escrow cannot tell that a direct leg's ledger
-  was left out while others are connected.
+- **Cost:** Ledgers must be upgraded and connected before such a ruling.

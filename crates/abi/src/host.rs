@@ -79,6 +79,11 @@ pub enum Raise {
     At(Time),
 }
 
+impl Raise {
+    /// A time that no clock reaches. It is due once the mark of the vat's history changes.
+    pub const RESTORE: Time = Time(u64::MAX - 1);
+}
+
 pub trait Host {
     /// What the crank's reads and writes have cost so far, if the host counts. It is not for vats: whoever reads ahead on a
     /// crank's behalf moves each charge to when the crank takes the entry.

@@ -53,6 +53,19 @@ impl Kernel {
         }
     }
 
+    /// The mark of the history has changed.
+    pub(crate) fn raise_alarms_of_a_restore(&mut self) {
+        let mut keys = Vec::new();
+        self.db.deadlines.scan(&(Raise::RESTORE.0, 0), |(at_ms, _), timer| {
+            let is_due = *at_ms == Raise::RESTORE.0;
+            if is_due && let Timer::Alarm(key) = timer {
+                keys.push(key.clone());
+            }
+            is_due
+        });
+        keys.into_iter().for_each(|key| self.set_alarm(key, Raise::Now));
+    }
+
     fn raise_alarm(&mut self, key: AlarmKey) {
         self.alarm_kind(&key).raised += 1;
         self.db.raised_alarms.create(key, ());

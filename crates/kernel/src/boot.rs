@@ -190,6 +190,7 @@ impl Kernel {
         if start != Start::Resume {
             // Never zero, and far above any incarnation's number.
             self.db.history.put(0, self.secrets.random() >> 2 | 1 << 62);
+            self.raise_alarms_of_a_restore();
         }
         if start == Start::Copied {
             self.record_action("start on a backup or a copy of the store".to_owned());

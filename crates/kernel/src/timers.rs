@@ -122,7 +122,7 @@ impl Kernel {
 
     pub(crate) fn next_timer_us(&self) -> Option<u64> {
         let (now, Timers { deadline_floor, expiry_floor, .. }) = (self.clock.now, &self.timers);
-        let deadline = (!self.db.deadlines.is_empty())
+        let deadline = (!self.db.deadlines.is_empty() && *deadline_floor < vatkeep_abi::Raise::RESTORE.0)
             .then(|| deadline_floor.saturating_sub(now.wall.0).min(WALL_CHECK_MS));
         let expiry =
             (!self.db.expiries.is_empty()).then(|| expiry_floor.saturating_sub(self.clock.uptime_ms()));

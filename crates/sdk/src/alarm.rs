@@ -48,6 +48,11 @@ impl Alarm {
         self.set(&subject.to_string(), Raise::At(time.into()));
     }
 
+    /// Raises it when the kernel next starts on a backup or a copied store, and so [`crate::incarnation`] changes.
+    pub fn raise_on_restore(self, subject: impl Display) {
+        self.set(&subject.to_string(), Raise::At(Raise::RESTORE));
+    }
+
     /// Clears it, whether it is raised, waiting to be, or neither.
     pub fn clear(self, subject: impl Display) {
         self.set(&subject.to_string(), Raise::Never);

@@ -94,6 +94,15 @@ impl<T> Promise<Ref<T>> {
     }
 }
 
+impl<T> Ref<T> {
+    /// The object itself, if this is a promise in its place that has been fulfilled, or is no promise.
+    pub fn object(self) -> Option<Self> {
+        trace_use(self.handle(), 0);
+        let is_promise = history::value_step(|| crank::host(|host| host.is_promise(self.handle())));
+        if is_promise { Promise::<Self>::from_handle(self.handle()).settled()?.ok() } else { Some(self) }
+    }
+}
+
 impl<T> Resolver<T> {
     /// Returns false if it is too late: the promise has been resolved, or has expired.
     pub fn fulfil(self, value: impl Borrow<T>) -> bool

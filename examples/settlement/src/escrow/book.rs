@@ -333,10 +333,10 @@ impl Escrow {
     }
 
     /// Also sends receipts, if every leg was committed.
-    pub(super) fn close_with_receipts(&mut self, run: &Run) -> Status {
+    pub(super) fn close_with_receipts(&mut self, this: Ref<Self>, run: &Run) -> Status {
         let status = self.close(run);
         if status.applied && status.outcome == Outcome::Committed {
-            run.send_receipts();
+            run.send_receipts(this);
         }
         status
     }

@@ -1,9 +1,12 @@
-//! Answering a client at the decision, while a call of the escrow's own sees the decision through.
+//! Calls of the escrow's own, which see something through after its caller has been answered.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Attempt, Escrow, Run, Status, run::FIRST_PAUSE_MS};
-use crate::Decision;
+use super::{
+    Attempt, Escrow, LegId, LegResolution, Run, Status,
+    room::{LONGEST_PAUSE_MS, has_room, is_backpressure, wait_for_room},
+};
+use crate::{Decision, Hold, Mandate, MandateCalls};
 
 /// Only its escrow ever holds it.
 #[object(compact)]
@@ -13,6 +16,10 @@ pub struct Closer {
 
 #[methods]
 impl Closer {
+    pub(super) fn of(escrow: Ref<Escrow>) -> Ref<Self> {
+        Ref::new(Self { escrow })
+    }
+
     #[expect(private_interfaces, reason = "only a `pub` method takes messages")]
     pub async fn close(
         this: Ref<Self>,
@@ -27,8 +34,46 @@ impl Closer {
             Decision::Commit => {
                 run.confirm_commits(escrow, attempts.into_iter().map(|(_, sent)| sent).collect()).await
             }
-            Decision::Release => run.confirm(escrow, decision, attempts, FIRST_PAUSE_MS).await,
+            Decision::Release => run.confirm(escrow, decision, attempts).await,
         }
+    }
+
+    /// Any answer but a refusal will do, also that the target has no such method.
+    pub async fn await_room(this: Ref<Self>, key: u64, target: Ref, pause_ms: u64) -> Result<()> {
+        sleep(Duration::from_millis(pause_ms)).await;
+        if is_backpressure(&target.call::<Any>("standing", ()).await) {
+            tail!(Self::await_room(this, key, target, LONGEST_PAUSE_MS.min(2 * pause_ms)));
+        }
+        this.read(|closer| closer.escrow).update(|escrow| _ = escrow.rooms.remove(&key));
+        // An error takes back its own crank.
+        sleep(Duration::ZERO).await;
+        Err(has_room())
+    }
+
+    pub async fn send_receipt(
+        this: Ref<Self>,
+        ledger: Ref<Mandate>,
+        id: String,
+        leg: u32,
+        note: Option<Bytes>,
+    ) {
+        wait_for_room(this.read(|closer| closer.escrow), ledger, ledger.cast()).await;
+        if ledger.notify().receipt(&id, leg, &note).is_err() {
+            tail!(Self::send_receipt(this, ledger, id, leg, note));
+        }
+    }
+
+    /// As for `close`, only one of this call and the operator's goes on.
+    pub async fn see_ruling_through(
+        this: Ref<Self>,
+        key: LegId,
+        hold: Promise<Ref<Hold>>,
+        attempt: Promise<()>,
+        begun: Resolver<()>,
+    ) -> Result<LegResolution> {
+        ensure!(begun.fulfil(()), "the operator's call has gone on with `{}`", key.0);
+        let escrow = this.read(|closer| closer.escrow);
+        tail!(Escrow::deliver_ruling(escrow, key, hold, attempt))
     }
 }
 
@@ -37,7 +82,6 @@ impl Run {
     /// must then see the decision through itself. The promise settles once, so just one of the two goes on.
     pub async fn hand_over(&self, escrow: Ref<Escrow>, decision: Decision, attempts: &Vec<Attempt>) -> bool {
         let (begun, resolver) = Promise::open();
-        Ref::new(Closer { escrow }).notify().close(self, decision, attempts, resolver).is_ok()
-            && begun.await.is_ok()
+        Closer::of(escrow).notify().close(self, decision, attempts, resolver).is_ok() && begun.await.is_ok()
     }
 }

@@ -4,8 +4,9 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, Label, Leg, Outcome, Record, Settlement, Status,
+    Escrow, Outcome, PATIENCE, Posting, Settlement, Status,
     book::Found,
+    recall::Inquiry,
     when::{Unread, fingerprint},
 };
 
@@ -18,6 +19,13 @@ pub(super) struct Known {
     /// A promise that is passed again after it has settled may have another fingerprint, so only its being open
     /// shows that it is another.
     has_unknown_when: bool,
+    /// Only the ledgers can say whether it was paid as these legs.
+    inquiry: Option<(Inquiry, Vec<Posting>)>,
+}
+
+fn other_legs(status: &Status) -> Error {
+    Error::new(format!("the ID `{}` was used for other ledgers, accounts or amounts", status.id))
+        .with_data(status)
 }
 
 fn another_when(status: &Status) -> Error {
@@ -26,6 +34,12 @@ fn another_when(status: &Status) -> Error {
 
 impl Known {
     pub async fn answer(self, when: Option<Promise>) -> Result<Status> {
+        if let Some((inquiry, legs)) = &self.inquiry {
+            _ = timeout(PATIENCE, join_all(inquiry.own_answers())).await;
+            if inquiry.findings(legs).all_places().is_none() {
+                return Err(other_legs(&self.status));
+            }
+        }
         match when.filter(|_| self.has_unknown_when) {
             Some(when) if timeout(OUTCOME_LAG, when.cast::<Unread>()).await.is_err() => {
                 Err(another_when(&self.status))
@@ -36,13 +50,7 @@ impl Known {
 }
 
 impl Escrow {
-    pub(super) fn recognise(
-        &self,
-        this: Ref<Self>,
-        settlement: &Settlement,
-        found: Found,
-        direct: bool,
-    ) -> Result<Known> {
+    pub(super) fn recognise(&self, this: Ref<Self>, settlement: &Settlement, found: Found) -> Result<Known> {
         let id = &settlement.id;
         let (number, record) = match found {
             Found::Kept(number, record) => (number, record),
@@ -53,54 +61,18 @@ impl Escrow {
                 return Err(Error::new(message).with_data(&status));
             }
         };
-        let same_legs = self.are_same(this, &record, &settlement.legs, direct);
+        let same_legs = self.are_same(this, &record, &settlement.legs);
+        let inquiry = if same_legs { None } else { self.ask_where_it_was_paid(this, &record, settlement) };
         // Version 0.3 kept no note of the `when`.
         let same_when = record.at.is_none() || record.when == settlement.when.map(fingerprint);
         let has_unknown_when = !same_when && record.when.is_some() && settlement.when.is_some();
         let status = self.show(number, record);
-        if !same_legs {
-            let message = format!("the ID `{id}` was used for other ledgers, accounts or amounts");
-            return Err(Error::new(message).with_data(&status));
+        if !same_legs && inquiry.is_none() {
+            return Err(other_legs(&status));
         }
         if !same_when && (!has_unknown_when || self.has_open_when(number)) {
             return Err(another_when(&status));
         }
-        Ok(Known { status, has_unknown_when })
-    }
-
-    /// In any order. A leg's ledger is passed over only if an upgrade or a revocation has left nothing to compare.
-    fn are_same(&self, this: Ref<Self>, record: &Record, given: &[Leg], direct: bool) -> bool {
-        let kept = record.postings();
-        if kept.len() != given.len() {
-            return false;
-        }
-        // A teller and the mandate that it leads to are the same ledger.
-        let by_mandate = |name: String| {
-            self.ledgers
-                .get(&name)
-                .map_or(Label::Connected(name), |it| Label::Direct(it.mandate.fingerprint()))
-        };
-        let was_direct = matches!(kept[0].ledger, Label::Direct(_));
-        let is_direct = direct && !given.iter().any(|leg| leg.ledger.is_own());
-        let label = |leg: &Leg| match Escrow::name_of(this, leg) {
-            // The upgrade from version 0.3 revoked what its settlements named.
-            Some(name) if was_direct => record.at.map(|_| by_mandate(name)),
-            Some(name) => Some(Label::Connected(name)),
-            None => (was_direct || is_direct).then(|| Label::Direct(leg.ledger.fingerprint())),
-        };
-        let kept_label = |ledger| match ledger {
-            Label::Connected(name) if is_direct => by_mandate(name),
-            ledger => ledger,
-        };
-        let mut given: Vec<_> = given.iter().map(|leg| ((leg.account, leg.amount), label(leg))).collect();
-        let mut kept: Vec<_> =
-            kept.into_iter().map(|leg| ((leg.account, leg.amount), kept_label(leg.ledger))).collect();
-        given.sort_unstable();
-        kept.sort_unstable();
-        let mut rest = kept.iter();
-        given.iter().map(|(terms, _)| terms).eq(kept.iter().map(|(terms, _)| terms))
-            && given.iter().all(|(terms, label)| {
-                label.as_ref().is_none_or(|label| rest.any(|kept| (&kept.0, &kept.1) == (terms, label)))
-            })
+        Ok(Known { status, has_unknown_when, inquiry })
     }
 }

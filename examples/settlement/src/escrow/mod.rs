@@ -8,11 +8,13 @@
 mod book;
 mod closer;
 mod known;
+mod names;
 mod outcomes;
 mod progress;
 mod recall;
 mod repeat;
 mod restores;
+mod room;
 mod rulings;
 mod run;
 mod takeover;
@@ -66,6 +68,10 @@ pub struct Escrow {
     doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
     resolutions: Map<LegId, LegResolution>,
     ledgers: Map<String, Connected>,
+    /// The ledger that each known number stands for.
+    names: Map<u64, String>,
+    /// The call that waits for room at each ledger that has refused one, by its number.
+    rooms: Map<u64, Promise<()>>,
     /// The settlements that wait for their `when`, by number.
     waiting: Map<u64, Waiting>,
     /// What ledgers know it by, through every restore.
@@ -98,7 +104,7 @@ type LegId = (String, u32);
 impl Escrow {
     /// An escrow that takes the place of one that was lost takes its name too.
     pub fn create(name: Option<String>) -> Ref<Self> {
-        Ref::new(Self {
+        let escrow = Self {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
             records: Map::new(),
@@ -109,6 +115,8 @@ impl Escrow {
             doubts: Map::new(),
             resolutions: Map::new(),
             ledgers: Map::new(),
+            names: Map::new(),
+            rooms: Map::new(),
             waiting: Map::new(),
             counts: Counts {
                 salt: random() | 1,
@@ -119,7 +127,9 @@ impl Escrow {
             feed: Feed::default(),
             has_earlier: false,
             restores: Restores::default(),
-        })
+        };
+        escrow.set_restore_alarm();
+        Ref::new(escrow)
     }
 
     /// Answers once every ledger has applied the outcome or been listed as in doubt, or at the decision if the
@@ -150,14 +160,8 @@ impl Escrow {
         Err(error)
     }
 
-    async fn insist(
-        this: Ref<Self>,
-        run: Run,
-        decision: Decision,
-        attempts: Vec<Attempt>,
-        pause_ms: u64,
-    ) -> Result<Status> {
-        run.insist(this, decision, attempts, pause_ms).await
+    async fn insist(this: Ref<Self>, run: Run, decision: Decision, attempts: Vec<Attempt>) -> Result<Status> {
+        run.insist(this, decision, attempts).await
     }
 
     pub fn status(&self, id: String) -> Option<Status> {
@@ -177,13 +181,19 @@ impl Escrow {
             "this escrow has been restored, or took another's place"
         );
         self.counts.born = incarnation();
-        self.reconciled();
+        self.note_reconciled();
         Ok(())
     }
 
     /// The operator's word that, since a restore, each settlement's legs add up in the ledgers' statements.
-    pub fn reconciled(&mut self) {
-        self.note_reconciled();
+    /// It passes that on to each connected ledger, which may then `reopen`.
+    pub async fn reconciled(this: Ref<Self>) {
+        let greetings: Vec<_> = this.update(|escrow| {
+            escrow.note_reconciled();
+            let ledgers = escrow.ledgers.iter().filter(|(_, ledger)| ledger.counts_legs);
+            ledgers.map(|(_, ledger)| ledger.mandate.greet(&escrow.name, Some(true))).collect()
+        });
+        _ = timeout(PATIENCE, join_all(&greetings)).await;
     }
 
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {
@@ -199,12 +209,12 @@ impl Escrow {
     pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
         check_name(&ledger, "a ledger's")?;
         ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
-        let name = this.read(Self::name);
-        let (greeted, recalled) = join(mandate.greet(&name), mandate.recall("-", &name, Vec::new())).await;
-        let counts_legs = match recalled {
-            Err(error) if error.is_backpressure() => return Err(error),
-            answer => !answer.is_err_and(|error| error.code() == Some(Code::NoSuchMethod)),
-        };
+        let (name, is_ready) = this.read(|escrow| (escrow.name(), !escrow.may_have_forgotten()));
+        let mut greeted = mandate.greet(&name, Some(is_ready)).await;
+        let counts_legs = !greeted.as_ref().is_err_and(|error| error.code() == Some(Code::BadArguments));
+        if !counts_legs {
+            greeted = mandate.call("greet", (&name,)).await;
+        }
         let currency = greeted.map_err(|error| match error.code() {
             Some(Code::NoSuchMethod) => {
                 format!("that is no mandate, or its ledger is older than 0.4: {error}")
@@ -227,6 +237,13 @@ impl Escrow {
         self.ledgers.remove(&ledger);
     }
 
+    /// Says which connected ledger the direct legs with this number are at, or with `None` that theirs is gone for good.
+    pub fn identify(&mut self, number: u64, ledger: Option<String>) -> Result<()> {
+        ledger.as_deref().map(|name| self.connected(name)).transpose()?;
+        self.names.insert(&number, &ledger.unwrap_or(names::GONE.to_owned()));
+        Ok(())
+    }
+
     pub fn ledgers(&self, after: Option<String>, limit: Option<usize>) -> Page<Connection, String> {
         Page::of(self.ledgers.iter_after(after.as_ref()), limit, |name, Connected { currency, .. }| {
             Some(Connection { ledger: name.clone(), currency })
@@ -239,7 +256,10 @@ impl Escrow {
     }
 
     /// Breaks a teller, wherever its reference is. It may be repeated.
-    pub fn revoke_teller(&self, teller: Ref<Teller>) {
+    pub fn revoke_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {
+        if let Some(ledger) = Self::name_of(this, teller) {
+            self.names.insert(&teller.fingerprint(), &ledger);
+        }
         if teller.is_own() {
             teller.revoke();
         }
@@ -312,8 +332,30 @@ impl Escrow {
         rulings::resolve(this, (id, leg), decision, note).await
     }
 
+    /// Sends a ruling again for as long as backpressure refuses it.
+    async fn deliver_ruling(
+        this: Ref<Self>,
+        key: LegId,
+        hold: Promise<Ref<Hold>>,
+        attempt: Promise<()>,
+    ) -> Result<LegResolution> {
+        let end = attempt.await;
+        if !room::is_backpressure(&end) {
+            return Ok(this.update(|escrow| escrow.confirm_ruling(&key, end.is_ok())));
+        }
+        sleep(Duration::from_millis(room::LONGEST_PAUSE_MS)).await;
+        let attempt = this.read(|escrow| escrow.send_ruling(&key, hold));
+        tail!(Self::deliver_ruling(this, key, hold, attempt))
+    }
+
     pub fn resolutions(&self, after: Option<LegId>, limit: Option<usize>) -> Page<LegResolution, LegId> {
         Page::of(self.resolutions.iter_after(after.as_ref()), limit, |_, resolution| Some(resolution))
+    }
+
+    /// A mandate that was revoked is never connected again, though its ledger may yet be restored.
+    #[on_broken]
+    fn mandate_lost(&mut self, _mandate: Ref, _error: Error) {
+        self.suspect_open_holds();
     }
 }
 
@@ -346,6 +388,9 @@ impl Vat for Escrow {
     /// An undecided settlement is refunded, unless it may be a forgotten one. No call is left to hear the ledgers
     /// confirm, so each leg is sent the decision and also listed as in doubt.
     fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
+        if call.method == "await_room" {
+            return Err(room::has_room());
+        }
         ensure!(
             matches!(call.method, "await_condition" | "decide" | "inquire" | "repeat" | "insist" | "close"),
             "an operator cancelled `{}`",

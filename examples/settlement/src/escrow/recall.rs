@@ -34,6 +34,8 @@ pub(super) struct Findings {
     pub has_paid_others: bool,
     /// Some leg's ledger has answered, and does not have it.
     pub lacks_some: bool,
+    /// A ledger that may have had a leg is closed after a restore.
+    pub may_have_lost: bool,
     /// Why a leg's ledger has not answered.
     pub silence: Option<String>,
     /// The refusal of one that has no `recall`.
@@ -85,11 +87,15 @@ impl Inquiry {
         &self.answers[..self.sources.iter().flatten().max().map_or(0, |last| last + 1)]
     }
 
+    pub fn first_leg_at(&self, source: usize) -> usize {
+        self.sources.iter().position(|it| *it == Some(source)).expect("it is among the legs' own")
+    }
+
     pub fn findings(&self, legs: &[Posting]) -> Findings {
         let answers: Vec<_> = self.answers.iter().map(|answer| answer.settled()).collect();
         // One ledger may answer through several mandates, each with the terms that it was asked about.
         let mut traces = BTreeMap::<_, Trace>::new();
-        for Recalled { ledger, legs } in answers.iter().flatten().flatten() {
+        for Recalled { ledger, legs, .. } in answers.iter().flatten().flatten() {
             for trace in legs {
                 let known = traces.entry((*ledger, trace.leg)).or_insert(*trace);
                 known.terms = known.terms.or(trace.terms);
@@ -118,13 +124,20 @@ impl Inquiry {
             };
             matches.push(trace);
         }
-        for ((leg, source), mut trace) in legs.iter().zip(&self.sources).zip(matches) {
-            if source.is_none() {
-                trace = take_anywhere(&mut unmatched, leg);
-                if trace.is_none() {
-                    found.note_absence(leg, &answers);
+        // Legs may have the same terms, so each looks at its own place before any looks elsewhere.
+        for is_in_place in [true, false] {
+            for ((leg, source), trace) in legs.iter().zip(&self.sources).zip(&mut matches) {
+                if source.is_none() && trace.is_none() {
+                    *trace = take_anywhere(&mut unmatched, leg, is_in_place);
                 }
             }
+        }
+        for ((leg, source), trace) in legs.iter().zip(&self.sources).zip(matches) {
+            if source.is_none() && trace.is_none() {
+                found.note_absence(leg, &answers);
+            }
+            let candidates = source.map_or(&answers[..], |source| &answers[source..=source]);
+            found.may_have_lost |= candidates.iter().flatten().flatten().any(|answer| answer.is_closed);
             found.note(trace);
         }
         for other in unmatched.into_values().flatten() {
@@ -139,12 +152,13 @@ impl Inquiry {
 type Unmatched = BTreeMap<(u64, Option<(u64, i64)>, bool), Vec<Trace>>;
 
 /// A hold comes first, since the like of it that was applied elsewhere is then another try's.
-fn take_anywhere(unmatched: &mut Unmatched, leg: &Posting) -> Option<Trace> {
-    let fits = unmatched.iter_mut().filter(|((_, terms, is_pruned), traces)| {
-        !traces.is_empty() && (*is_pruned || *terms == Some((leg.account, leg.amount)))
+fn take_anywhere(unmatched: &mut Unmatched, leg: &Posting, is_in_place: bool) -> Option<Trace> {
+    let fits = unmatched.iter_mut().filter_map(|((_, terms, is_pruned), traces)| {
+        let has_terms = *is_pruned || *terms == Some((leg.account, leg.amount));
+        let at = has_terms.then(|| traces.iter().rposition(|it| !is_in_place || it.leg == leg.leg))??;
+        Some(((*is_pruned, !matches!(traces[at].earlier, Earlier::Held(_))), traces, at))
     });
-    let is_held = |trace: &Trace| matches!(trace.earlier, Earlier::Held(_));
-    fits.min_by_key(|((.., is_pruned), traces)| (*is_pruned, !traces.iter().any(is_held)))?.1.pop()
+    fits.min_by_key(|(rank, ..)| *rank).map(|(_, traces, at)| traces.remove(at))
 }
 
 impl Findings {
@@ -153,11 +167,11 @@ impl Findings {
         for answer in answers.iter().filter(|answer| !matches!(answer, Some(Ok(_)))) {
             self.note_silence(leg.leg, answer.as_ref().and_then(|answer| answer.as_ref().err()));
         }
-        if matches!(leg.ledger, Label::Direct(_)) {
-            self.lacks_some |= !answers.is_empty() && self.silence.is_none() && self.too_old.is_none();
-            if answers.is_empty() {
-                self.silence = Some(format!("leg {}: no ledger is connected", leg.leg));
-            }
+        if let Label::Direct(number) = leg.ledger {
+            self.silence.get_or_insert(format!(
+                "no connected ledger has leg {}; `identify` its own, which is number {number}",
+                leg.leg
+            ));
         }
     }
 

@@ -13,9 +13,10 @@ use super::{
     Escrow, Outcome, PATIENCE, Run, Status,
     book::Verdict,
     recall::{Findings, Inquiry},
-    run::{LONGEST_PAUSE_MS, Sent, is_backpressure},
+    room::{is_backpressure, wait_for_room},
+    run::Sent,
 };
-use crate::{Decision, ledger::Earlier};
+use crate::{Decision, Mandate, ledger::Earlier};
 
 impl Sent {
     /// The ledger's word that it has had this settlement from this escrow before.
@@ -67,25 +68,27 @@ impl Run {
         self.refuse(this, format!("{unknown}; this try moved nothing, and may be repeated").into()).await
     }
 
-    async fn refuse(self, this: Ref<Escrow>, error: Error) -> Result<Status> {
+    pub async fn refuse(self, this: Ref<Escrow>, error: Error) -> Result<Status> {
         this.update(|escrow| escrow.forget(&self));
         tail!(Escrow::refuse(this, error))
     }
 
     /// Frees whatever this try has reserved, and then asks the ledgers what they have of the ID.
     pub async fn repeat(self, this: Ref<Escrow>) -> Result<Status> {
-        let held = self.legs.iter().filter(|leg| !leg.declined());
-        let releases: Vec<_> = held.map(|leg| leg.end(Decision::Release, &self.note)).collect();
-        if is_refused(&join_all(&releases).await) {
-            return self.repeat_later(this).await;
+        let held: Vec<_> = self.legs.iter().filter(|leg| !leg.declined()).collect();
+        let releases: Vec<_> = held.iter().map(|leg| leg.end(Decision::Release, &self.note)).collect();
+        if let Some(place) = join_all(&releases).await.iter().position(is_backpressure) {
+            let refused = (held[place].ledger, held[place].hold.pipeline().cast());
+            return self.repeat_later(this, refused).await;
         }
         let inquiry: Inquiry = this.read(|escrow| {
             let ledgers: Vec<_> = self.legs.iter().map(|leg| Some(leg.ledger)).collect();
             escrow.ask_ledgers(&self.id, &escrow.kept(self.number, &self.id).postings(), &ledgers)
         });
         _ = timeout(PATIENCE, join_all(&inquiry.answers)).await;
-        if is_refused(&join_all(inquiry.own_answers()).await) {
-            return self.repeat_later(this).await;
+        if let Some(source) = join_all(inquiry.own_answers()).await.iter().position(is_backpressure) {
+            let ledger = self.legs[inquiry.first_leg_at(source)].ledger;
+            return self.repeat_later(this, (ledger, ledger.cast())).await;
         }
         match this.update(|escrow| escrow.adopt_repeat(&self, &inquiry)) {
             Ok(status) => Ok(status),
@@ -93,14 +96,10 @@ impl Run {
         }
     }
 
-    async fn repeat_later(self, this: Ref<Escrow>) -> Result<Status> {
-        sleep(Duration::from_millis(LONGEST_PAUSE_MS)).await;
+    async fn repeat_later(self, this: Ref<Escrow>, refused: (Ref<Mandate>, Ref)) -> Result<Status> {
+        wait_for_room(this, refused.0, refused.1).await;
         tail!(Escrow::repeat(this, self))
     }
-}
-
-fn is_refused<T>(answers: &[Result<T>]) -> bool {
-    answers.iter().any(is_backpressure)
 }
 
 impl Escrow {

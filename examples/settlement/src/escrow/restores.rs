@@ -1,19 +1,19 @@
 //! What `connect` means for a restore, since it is the first step after any.
 //!
 //! A restored ledger is put right from `outcomes`, which is read after that `connect`. So a settlement that was open at
-//! a `connect` must not commit later on a hold that was lost, and checks its holds first. The escrow's kernel knows by
-//! then which have broken, so silence means that a hold stands. Direct legs need no `connect`, so they also check
-//! whenever they have waited.
+//! a `connect` must not commit later on a hold that was lost, and checks its holds first. So does one that was open when a
+//! mandate broke. The escrow's kernel knows by then which have broken, so silence means that a hold stands. Direct legs
+//! need no `connect`, so they check whenever they have waited, and need every ledger's answer.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Run, Status, book::Verdict};
+use super::{Escrow, Run, Status, book::Verdict, room::is_backpressure};
 use crate::{HoldCalls, ledger::Standing};
 
 const UNRECONCILED: Alarm = Alarm::new(
     "unreconciled",
-    "The escrow was restored or replaced, so it cannot list the legs that a ledger has lost. Check that each \
-     settlement adds up in the ledgers' statements, as docs/operations.md shows, and then call `reconciled`.",
+    "The escrow was restored, moved or replaced. It refuses each teller until its ledger is connected again, and cannot \
+     list the legs that a ledger has lost. Follow the steps in docs/operations.md, and then call `reconciled`.",
 );
 
 /// How long a commit waits for a ledger to say that its hold is still open.
@@ -41,16 +41,29 @@ impl Escrow {
         if is_replacement {
             self.restores.sound_from = self.counts.admitted + 1;
         }
+        self.suspect_open_holds();
+    }
+
+    pub(super) fn suspect_open_holds(&mut self) {
         self.restores.connections += 1;
         self.restores.connected_after = self.counts.admitted;
-        if self.may_have_forgotten() && self.restores.reconciled_in != incarnation() {
-            UNRECONCILED.raise("escrow");
+    }
+
+    pub(super) fn is_unreconciled(&self) -> bool {
+        self.may_have_forgotten() && self.restores.reconciled_in != incarnation()
+    }
+
+    pub(super) fn set_restore_alarm(&self) {
+        if self.is_unreconciled() {
+            UNRECONCILED.raise("escrow")
+        } else {
+            UNRECONCILED.raise_on_restore("escrow")
         }
     }
 
     pub(super) fn note_reconciled(&mut self) {
         self.restores.reconciled_in = incarnation();
-        UNRECONCILED.clear("escrow");
+        self.set_restore_alarm();
     }
 
     pub(super) fn connections(&self) -> u64 {
@@ -93,14 +106,16 @@ impl Run {
         self.refund(this, String::new()).await
     }
 
-    /// For a settlement that has all its holds, but cannot simply commit.
-    pub async fn check_holds(self, this: Ref<Escrow>, timeout_ms: u64) -> Result<Status> {
+    /// For a settlement that has all its holds, but cannot simply commit. Its timeout ends at `due`.
+    pub async fn check_holds(self, this: Ref<Escrow>, due: Moment) -> Result<Status> {
         if self.incarnation != incarnation() {
             return self.conclude(this, Verdict::Commit).await;
         }
         let checked = this.read(Escrow::connections);
         let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.standing()).collect();
-        _ = timeout(CHECK_PATIENCE, join_all(&answers)).await;
+        let is_direct = self.stale_at.is_some();
+        let soon = Moment::now() + CHECK_PATIENCE;
+        _ = timeout_at(if is_direct { due.max(soon) } else { soon }, join_all(&answers)).await;
         for (leg, answer) in answers.iter().enumerate() {
             let loss = match answer.settled() {
                 Some(Ok(Standing { open: false, .. })) => {
@@ -111,7 +126,11 @@ impl Run {
             };
             return self.refund(this, format!("leg {leg}: {loss}")).await;
         }
-        tail!(Escrow::decide(this, self, timeout_ms, Some(checked)))
+        let is_silent = |answer: &Promise<Standing>| answer.settled().is_none_or(|it| is_backpressure(&it));
+        if is_direct && answers.iter().any(is_silent) {
+            return self.refund(this, "timed out".to_owned()).await;
+        }
+        tail!(Escrow::decide(this, self, 0u64, Some(checked)))
     }
 }
 

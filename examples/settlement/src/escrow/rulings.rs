@@ -6,10 +6,13 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Doubt, Escrow, Label, LegId, LegResolution, PATIENCE, Record,
     book::{Found, IN_DOUBT},
+    closer::{Closer, CloserCalls},
     recall::{Findings, Inquiry},
+    room::is_backpressure,
 };
-use crate::{Decision, HoldCalls};
+use crate::{Decision, Hold, HoldCalls};
 
+#[tails]
 pub(super) async fn resolve(
     this: Ref<Escrow>,
     key: LegId,
@@ -20,11 +23,19 @@ pub(super) async fn resolve(
     if let Some(inquiry) = &inquiry {
         _ = timeout(PATIENCE, join_all(&inquiry.answers)).await;
     }
-    let Some(attempt) = this.update(|escrow| escrow.rule(&key, decision, &note, inquiry.as_ref()))? else {
+    let Some(hold) = this.update(|escrow| escrow.rule(&key, decision, &note, inquiry.as_ref()))? else {
         return Ok(this.update(|escrow| escrow.confirm_ruling(&key, false)));
     };
-    let applied = matches!(timeout(PATIENCE, attempt).await, Ok(Ok(())));
-    Ok(this.update(|escrow| escrow.confirm_ruling(&key, applied)))
+    let attempt = this.read(|escrow| escrow.send_ruling(&key, hold));
+    let end = timeout(PATIENCE, attempt).await.ok().filter(|end| !is_backpressure(end));
+    if end.is_none() {
+        let (begun, resolver) = Promise::open();
+        let sent = Closer::of(this).notify().see_ruling_through(&key, hold, attempt, resolver);
+        if sent.is_err() || begun.await.is_err() {
+            tail!(Escrow::deliver_ruling(this, key, hold, attempt));
+        }
+    }
+    Ok(this.update(|escrow| escrow.confirm_ruling(&key, end == Some(Ok(())))))
 }
 
 impl Findings {
@@ -68,7 +79,7 @@ impl Escrow {
 
     fn inquire_before_ruling(&self, key: &LegId) -> Option<Inquiry> {
         let (_, record) = self.record_in_doubt(key).filter(|(_, record)| record.decision().is_none())?;
-        let legs = record.postings();
+        let legs = self.named_postings(&record);
         let ledgers = legs.iter().map(|leg| match &leg.ledger {
             Label::Connected(name) => self.ledgers.get(name).map(|connected| connected.mandate),
             Label::Direct(_) => None,
@@ -76,14 +87,14 @@ impl Escrow {
         Some(self.ask_ledgers(&key.0, &legs, &ledgers.collect::<Vec<_>>()))
     }
 
-    /// Records an operator's decision and sends it to the hold, unless this repeats an earlier one.
+    /// Records an operator's decision and returns the leg's hold, unless this repeats an earlier one.
     fn rule(
         &mut self,
         key: &LegId,
         decision: Decision,
         note: &str,
         inquiry: Option<&Inquiry>,
-    ) -> Result<Option<Promise<()>>> {
+    ) -> Result<Option<Promise<Ref<Hold>>>> {
         let Some((number, record)) = self.record_in_doubt(key) else {
             let Some(earlier) = self.resolutions.get(key) else {
                 bail!("leg {} of `{}` is not in doubt", key.1, key.0)
@@ -97,8 +108,14 @@ impl Escrow {
         if let Some(outcome) = record.decision() {
             ensure!(outcome == decision, "`{id}` has been {}, so this leg must be too", outcome.past_tense());
         } else {
-            let found = inquiry.expect("an outcome is never taken back").findings(&record.postings());
+            let found =
+                inquiry.expect("an outcome is never taken back").findings(&self.named_postings(&record));
             found.allow(&id, decision)?;
+            ensure!(
+                decision == Decision::Commit || !(found.may_have_lost && self.is_unreconciled()),
+                "a restored ledger may have lost the only applied leg of `{id}`; release it once the statements have been \
+                 checked, and `reconciled` called"
+            );
             places = found.all_places().filter(|_| decision == Decision::Commit && !found.pruned);
         }
         IN_DOUBT.clear(format_args!("{id} leg {leg}"));
@@ -113,10 +130,15 @@ impl Escrow {
             key,
             &LegResolution { id, leg, account, amount, decision, note, at: now(), applied: false },
         );
-        Ok(Some(if decision == Decision::Commit { hold.commit(None) } else { hold.release(None) }))
+        Ok(Some(hold))
     }
 
-    fn confirm_ruling(&mut self, key: &LegId, applied: bool) -> LegResolution {
+    pub(super) fn send_ruling(&self, key: &LegId, hold: Promise<Ref<Hold>>) -> Promise<()> {
+        let decision = self.resolutions.get(key).expect("resolutions are kept").decision;
+        if decision == Decision::Commit { hold.commit(None) } else { hold.release(None) }
+    }
+
+    pub(super) fn confirm_ruling(&mut self, key: &LegId, applied: bool) -> LegResolution {
         let mut resolution = self.resolutions.get(key).expect("resolutions are kept");
         if applied {
             resolution.applied = true;

@@ -3,13 +3,18 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, Settlement, Status, WaitUntil, book::Verdict, known::Known, progress::Progress, restores::FRESH,
+    Escrow, Settlement, Status, WaitUntil,
+    book::Verdict,
+    closer::{Closer, CloserCalls},
+    known::Known,
+    progress::Progress,
+    restores::FRESH,
+    room::{is_room, pause_if_refused},
     tellers::Route,
 };
-use crate::{DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default};
-
-pub(super) const FIRST_PAUSE_MS: u64 = 10;
-pub(super) const LONGEST_PAUSE_MS: u64 = 500;
+use crate::{
+    DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default, ledger::is_closed,
+};
 
 /// It is saved at every wait, so it leaves behind the memos and all that the record has.
 #[record(compact)]
@@ -71,10 +76,6 @@ impl Sent {
     }
 }
 
-pub(super) fn is_backpressure<T>(answer: &Result<T>) -> bool {
-    answer.as_ref().is_err_and(Error::is_backpressure)
-}
-
 fn made_no_hold(refusal: &Error) -> bool {
     refusal.effect() == Some(Effect::DidNotRun) || refusal.code() == Some(Code::Threw)
 }
@@ -115,7 +116,7 @@ impl Escrow {
         let Settlement { id, legs, timeout_ms, when, .. } = settlement;
         let key = self.key(id);
         if let Some(found) = self.find_by(id, &key) {
-            return self.recognise(this, settlement, found, direct).map(Err);
+            return self.recognise(this, settlement, found).map(Err);
         }
         settlement.check()?;
         let routes = self.route(this, legs, direct)?;
@@ -154,13 +155,32 @@ impl Run {
 
     /// `checked` is what [`Escrow::connections`] gave before its holds were last found whole.
     pub async fn decide(self, this: Ref<Escrow>, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
-        let patience = Duration::from_millis(timeout_ms);
-        let reason = match timeout(patience, try_join_all(&self.holds())).await {
-            Ok(Ok(_)) => return self.commit(this, timeout_ms, checked).await,
+        let due = Moment::now() + Duration::from_millis(timeout_ms);
+        let reason = match timeout_at(due, try_join_all(&self.holds())).await {
+            Ok(Ok(_)) => return self.commit(this, due, checked).await,
+            Ok(Err((leg, error))) if is_closed(&error) => {
+                return self.withdraw(this, format!("leg {leg}: {error}"), due).await;
+            }
             Ok(Err((leg, error))) if error.code() != Some(Code::Overdue) => format!("leg {leg}: {error}"),
             _ => "timed out".to_owned(),
         };
         self.refund(this, reason).await
+    }
+
+    /// A ledger that is closed is no reason to use up the ID. That is freed once no ledger has anything of it.
+    async fn withdraw(self, this: Ref<Escrow>, reason: String, due: Moment) -> Result<Status> {
+        if self.incarnation != incarnation() {
+            return self.refund(this, reason).await;
+        }
+        let releases: Vec<_> = self.legs.iter().map(|leg| leg.end(Decision::Release, &self.note)).collect();
+        let Ok(ends) = timeout_at(due, join_all(&releases)).await else {
+            return self.refund(this, "timed out".to_owned()).await;
+        };
+        let is_free = self.legs.iter().zip(ends).all(|(leg, end)| end.is_ok() || leg.declined());
+        if !is_free || self.is_repeat() || self.incarnation != incarnation() {
+            return self.refund(this, reason).await;
+        }
+        self.refuse(this, format!("{reason}; this try moved nothing, and may be repeated").into()).await
     }
 
     pub async fn refund(self, this: Ref<Escrow>, reason: String) -> Result<Status> {
@@ -171,14 +191,14 @@ impl Run {
     }
 
     /// The usual way, on which nothing has to be read from the record.
-    async fn commit(self, this: Ref<Escrow>, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
+    async fn commit(self, this: Ref<Escrow>, due: Moment, checked: Option<u64>) -> Result<Status> {
         let sent = this.update(|escrow| {
             (self.incarnation == incarnation() && !escrow.must_check(&self, checked)).then(|| {
                 escrow.commit(self.number);
                 self.legs.iter().map(|leg| leg.end(Decision::Commit, &self.note)).collect::<Vec<_>>()
             })
         });
-        let Some(commits) = sent else { return self.check_holds(this, timeout_ms).await };
+        let Some(commits) = sent else { return self.check_holds(this, due).await };
         if self.early && self.hand_over(this, Decision::Commit, &(0..).zip(commits.clone()).collect()).await {
             return Ok(Status::committed(self.id, false));
         }
@@ -188,18 +208,21 @@ impl Run {
     pub async fn confirm_commits(self, this: Ref<Escrow>, commits: Vec<Promise<()>>) -> Result<Status> {
         if try_join_all(&commits).await.is_err() {
             let attempts: Vec<Attempt> = (0..).zip(commits).collect();
-            tail!(Escrow::insist(this, self, Decision::Commit, attempts, FIRST_PAUSE_MS));
+            tail!(Escrow::insist(this, self, Decision::Commit, attempts));
         }
         this.update(|escrow| {
             escrow.advance(self.number, Progress::Closed);
-            self.send_receipts();
+            self.send_receipts(this);
         });
         Ok(Status::committed(self.id, true))
     }
 
-    pub fn send_receipts(&self) {
+    pub fn send_receipts(&self, this: Ref<Escrow>) {
         for (place, leg) in (0..).zip(&self.legs) {
-            if let Err(refusal) = leg.ledger.notify().receipt(&self.id, place, &self.note) {
+            if leg.ledger.notify().receipt(&self.id, place, &self.note).is_err()
+                && let Err(refusal) =
+                    Closer::of(this).notify().send_receipt(leg.ledger, &self.id, place, &self.note)
+            {
                 warn!("no receipt for leg {place} of `{}`: {refusal}", self.id);
             }
         }
@@ -223,7 +246,7 @@ impl Run {
                 return Ok(status);
             }
         }
-        self.confirm(this, decision, attempts, FIRST_PAUSE_MS).await
+        self.confirm(this, decision, attempts).await
     }
 
     pub async fn confirm(
@@ -231,7 +254,6 @@ impl Run {
         this: Ref<Escrow>,
         decision: Decision,
         attempts: Vec<Attempt>,
-        pause_ms: u64,
     ) -> Result<Status> {
         let promises: Vec<_> = attempts.iter().map(|&(_, promise)| promise).collect();
         let is_sent = attempts.iter().all(|&(place, attempt)| !self.legs[place as usize].is_unsent(attempt));
@@ -247,9 +269,9 @@ impl Run {
             false
         };
         if is_confirmed || attempts.iter().all(is_done) {
-            return Ok(this.update(|escrow| escrow.close_with_receipts(&self)));
+            return Ok(this.update(|escrow| escrow.close_with_receipts(this, &self)));
         }
-        tail!(Escrow::insist(this, self, decision, attempts, pause_ms))
+        tail!(Escrow::insist(this, self, decision, attempts))
     }
 
     /// A ledger answers in order, so waiting for these wakes a large settlement once for each ledger, not each leg.
@@ -272,18 +294,8 @@ impl Run {
         this: Ref<Escrow>,
         decision: Decision,
         attempts: Vec<Attempt>,
-        pause_ms: u64,
     ) -> Result<Status> {
-        let is_refused = |&(place, attempt): &Attempt| {
-            !self.legs[place as usize].declined()
-                && attempt.settled().is_some_and(|end| is_backpressure(&end))
-        };
-        let mut pause_ms = pause_ms;
-        if attempts.iter().any(is_refused) {
-            sleep(Duration::from_millis(pause_ms)).await;
-            pause_ms = LONGEST_PAUSE_MS.min(2 * pause_ms);
-        }
-        let (mut open, mut doubts) = (Vec::new(), Vec::new());
+        let (mut open, mut doubts, mut refused) = (Vec::new(), Vec::new(), Vec::new());
         for (place, attempt) in attempts {
             let leg = &self.legs[place as usize];
             match attempt.settled() {
@@ -295,15 +307,26 @@ impl Run {
                 Some(Err(_)) if leg.declined() => {
                     doubts.extend(leg.met_before().map(|(_, said)| (place, said.to_string())));
                 }
-                Some(Err(error)) if error.is_backpressure() || leg.hold.settled().is_none() => {
+                Some(Err(error)) if is_room(&error) || leg.hold.settled().is_none() => {
                     open.push((place, leg.attempt(decision, &self.note)));
                 }
+                Some(Err(error)) if error.is_backpressure() => refused.push((place, *leg)),
                 Some(Err(error)) => doubts.push((place, error.to_string())),
             }
         }
         if !doubts.is_empty() {
             this.update(|escrow| escrow.doubt(&self, Some(decision), &doubts));
         }
-        self.confirm(this, decision, open, pause_ms).await
+        if !refused.is_empty() {
+            let rooms: Vec<_> = this.update(|escrow| {
+                refused
+                    .iter()
+                    .map(|(_, leg)| escrow.room(this, leg.ledger, leg.hold.pipeline().cast()))
+                    .collect()
+            });
+            pause_if_refused(&rooms).await;
+            open.extend(refused.iter().map(|(place, _)| *place).zip(rooms));
+        }
+        self.confirm(this, decision, open).await
     }
 }

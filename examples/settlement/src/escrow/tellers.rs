@@ -11,8 +11,8 @@ use crate::{Accounts, Mandate};
 /// The right to name one ledger in one escrow's settlements.
 #[object(name = "EscrowTeller", compact)]
 pub struct Teller {
-    escrow: Ref<Escrow>,
-    ledger: String,
+    pub(super) escrow: Ref<Escrow>,
+    pub(super) ledger: String,
     /// Narrows what the mandate allows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     debit: Option<Accounts>,
@@ -29,7 +29,7 @@ pub(super) struct Connected {
     incarnation: u64,
     /// A ledger of version 0.4 takes no count of legs.
     #[serde(default)]
-    counts_legs: bool,
+    pub counts_legs: bool,
 }
 
 #[record]
@@ -60,6 +60,8 @@ impl Escrow {
         self.note_connection(
             known.as_ref().is_some_and(|it| (it.mandate, it.incarnation) != (mandate, incarnation())),
         );
+        mandate.object().inspect(|mandate| mandate.watch(this));
+        self.names.insert(&mandate.fingerprint(), &name.to_owned());
         let teller = match known {
             Some(known) if known.teller.is_own() => known.teller,
             _ => Ref::new(Teller { escrow: this, ledger: name.to_owned(), debit: None }),
@@ -75,7 +77,7 @@ impl Escrow {
         Ok(Ref::new(Teller { escrow: this, ledger, debit: Some(debit) }))
     }
 
-    fn connected(&self, name: &str) -> Result<Connected> {
+    pub(super) fn connected(&self, name: &str) -> Result<Connected> {
         self.ledgers.get(name).ok_or_else(|| format!("no ledger `{name}` is connected").into())
     }
 
@@ -105,12 +107,6 @@ impl Escrow {
             "the legs' amounts must add up to zero in each currency"
         );
         Ok(routes)
-    }
-
-    /// The ledger that a leg names, whether or not it could be used now. A teller that was revoked names none.
-    pub(super) fn name_of(this: Ref<Self>, leg: &Leg) -> Option<String> {
-        let name = |teller: &Teller| (teller.escrow == this).then(|| teller.ledger.clone());
-        leg.ledger.is_own().then(|| leg.ledger.read(name))?
     }
 
     fn follow_teller(&self, this: Ref<Self>, leg: &Leg) -> Result<Route> {

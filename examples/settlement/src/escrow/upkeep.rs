@@ -14,12 +14,14 @@ impl Escrow {
         this.update(|escrow| {
             // A follower on the old code must read before the new code writes.
             escrow.feed.wake();
+            escrow.ledgers.iter().filter_map(|(_, it)| it.mandate.object()).for_each(|it| it.watch(this));
             if escrow.counts.salt != 0 {
+                escrow.set_restore_alarm();
                 return Ok(());
             }
             escrow.name = escrow.upgraded_name();
             (escrow.counts.salt, escrow.has_earlier) = (random() | 1, true);
-            escrow.reconciled();
+            escrow.note_reconciled();
             this.notify().upkeep(None)
         })
     }

@@ -3,17 +3,11 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Change, EscrowNo, Ledger, LegName, UNNAMED};
+use super::{Change, EscrowNo, Ledger, LegName, UNNAMED, closure};
 use crate::{
     Decision,
     id::{Id, check_id},
 };
-
-pub(super) const CLOSED: Alarm = Alarm::new(
-    "closed_ledger",
-    "The ledger started on a backup or a moved store, and declines every leg. Put back whatever it has lost, as \
-     docs/operations.md shows, and then call `reopen`.",
-);
 
 /// The arguments of a reserve, and the mandate through which it came.
 #[derive(Clone, Copy)]
@@ -204,19 +198,12 @@ impl Ledger {
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
     }
 
-    pub(super) fn is_open(&self) -> bool {
-        self.counts.open_in == incarnation()
-    }
-
-    /// The refusal is a rejected promise in the hold's place, since an error would take the alarm back.
     fn decline_while_closed(&self, request: Request<'_>) -> Result<Ref<Hold>> {
         let Request { id, leg, account, amount, witness, escrow, .. } = request;
         let escrow = escrow.and_then(|name| self.escrow_numbers.get(name)).unwrap_or(UNNAMED);
         let (name, witness) = (LegName { escrow, id: &Id::of(id), leg }, self.escrows.get(&witness));
         self.check_new(name, (account, amount), witness.map(|caller| caller.number))?;
-        CLOSED.raise("ledger");
-        let refusal = "the ledger was restored, and its operator has not called `reopen`";
-        Ok(Promise::<Ref<Hold>>::rejected(refusal).pipeline())
+        Err(closure::refusal())
     }
 
     fn set_aside(&mut self, account: u64, amount: i64, mandate: Option<&str>) -> Result<()> {

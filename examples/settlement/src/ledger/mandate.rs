@@ -185,9 +185,9 @@ impl Mandate {
     }
 
     /// As [`Ledger::greet`].
-    pub fn greet(&self, escrow: String) -> Result<Option<String>> {
+    pub fn greet(&self, escrow: String, is_ready: Option<bool>) -> Result<Option<String>> {
         self.check_current()?;
-        self.ledger.update(|ledger| ledger.greet(escrow.clone()))
+        self.ledger.update(|ledger| ledger.greet(escrow.clone(), is_ready))
     }
 
     /// As [`Ledger::recall`].

@@ -5,6 +5,7 @@
 //! Every change to a balance is one entry in the statement.
 
 mod account;
+mod closure;
 mod hold;
 mod mandate;
 mod once;
@@ -14,7 +15,8 @@ mod upkeep;
 
 use account::Account;
 pub use account::Balance;
-use hold::{CLOSED, Caller, Request, Reserved};
+pub(crate) use closure::is_closed;
+use hold::{Caller, Request, Reserved};
 pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold, Standing};
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
@@ -60,6 +62,8 @@ pub struct Ledger {
     /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
     escrows: Map<Ref, Caller>,
     lost_escrows: Map<u64, Time>,
+    /// The escrows that bar `reopen`, each with the history in which it does.
+    unready: Map<EscrowNo, u64>,
     counts: Counts,
     feed: Feed,
     group: Group,
@@ -135,7 +139,9 @@ impl Vat for Ledger {
 impl Ledger {
     pub fn create(currency: Option<String>) -> Ref<Self> {
         let counts = Counts { salt: random() | 1, open_in: incarnation(), ..Counts::default() };
-        Ref::new(Self { counts, currency, ..Self::default() })
+        let ledger = Self { counts, currency, ..Self::default() };
+        ledger.set_closure_alarm();
+        Ref::new(ledger)
     }
 
     /// Returns how many of the accounts were new.
@@ -222,12 +228,12 @@ impl Ledger {
         })
     }
 
-    /// Notes an escrow's name, and returns the ledger's currency.
-    pub fn greet(&mut self, escrow: String) -> Result<Option<String>> {
-        if !self.is_open() {
-            CLOSED.raise("ledger");
-        }
-        self.meet_escrow(&escrow).map(|_| self.currency.clone())
+    /// Notes an escrow's name, and returns the ledger's currency. An escrow `is_ready` if it commits on no lost hold, and
+    /// has forgotten no leg or been reconciled. One that is not bars a closed ledger's `reopen`.
+    pub fn greet(&mut self, escrow: String, is_ready: Option<bool>) -> Result<Option<String>> {
+        let escrow = self.meet_escrow(&escrow)?;
+        self.note_readiness(escrow, is_ready == Some(true));
+        Ok(self.currency.clone())
     }
 
     /// The legs that it holds or has applied under an escrow's ID. `terms` are the accounts and amounts that the
@@ -240,7 +246,8 @@ impl Ledger {
         terms: Vec<(u64, i64)>,
     ) -> Result<Recalled> {
         check_id(&id)?;
-        Ok(Recalled { ledger: this.fingerprint(), legs: self.traces(&escrow, &Id::of(&id), &terms)? })
+        let legs = self.traces(&escrow, &Id::of(&id), &terms)?;
+        Ok(Recalled { ledger: this.fingerprint(), legs, is_closed: !self.is_open() })
     }
 
     /// Sets aside a payment (a negative amount), or room for a receipt (a positive one). `witness` is any object of
@@ -346,9 +353,14 @@ impl Ledger {
 
     /// Takes reserves again after a restore. Call it once every lost leg has been put back, since money that
     /// one of them spent could until then be spent again.
-    pub fn reopen(&mut self) {
+    pub fn reopen(&mut self) -> Result<()> {
+        self.check_escrows_are_ready().map(|()| self.force_reopen())
+    }
+
+    /// As `reopen`, without the word of its escrows.
+    pub fn force_reopen(&mut self) {
         self.counts.open_in = incarnation();
-        CLOSED.clear("ledger");
+        self.set_closure_alarm();
     }
 
     /// The ledger calls this itself, after an upgrade or the loss of an escrow. Calling it again does no harm.

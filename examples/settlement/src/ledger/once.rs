@@ -55,6 +55,8 @@ pub struct Recalled {
     /// Tells one ledger from another, whichever mandates they answer through.
     pub ledger: u64,
     pub legs: Vec<Trace>,
+    /// It was restored, and may lack legs that it had.
+    pub is_closed: bool,
 }
 
 #[record]

@@ -44,6 +44,7 @@ impl Ledger {
             if ledger.mandates.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS)?;
             }
+            ledger.set_closure_alarm();
             ledger.begin_upkeep(this)
         })
     }

@@ -44,6 +44,7 @@ fn a_commit_whose_ledger_is_lost_is_listed_and_never_refunded() {
     assert_eq!(market.escrow.in_doubt(None, None).wait().unwrap().rows, []);
     assert_eq!(market.escrow.resolutions(None, None).wait().unwrap().rows[0].note, "adjusted");
     assert_eq!(market.balances(), [750, 1250]);
+    market.ledgers[1].reopen().wait().unwrap();
     market.assert_nothing_frozen();
 }
 
@@ -138,10 +139,9 @@ fn money_that_was_spent_after_a_backup_cannot_be_spent_again_before_the_ledger_i
     market.settle("all of it", OPENING).wait().unwrap();
     world.restore(market.banks[0], &backup);
     market.connect(market.escrow);
-    let again = market.settle("again", OPENING).wait().unwrap();
     assert_eq!(
-        again.reason.unwrap(),
-        "leg 0: the ledger was restored, and its operator has not called `reopen`"
+        market.settle("again", OPENING).wait().unwrap_err().message(),
+        "leg 0: the ledger was restored, and its operator has not called `reopen`; this try moved nothing, and may be repeated"
     );
 
     payer.adjust("all of it", 0, 1, -OPENING, "lost", None, None, None).wait().unwrap();
@@ -218,7 +218,7 @@ fn a_restore_that_keeps_the_incarnation_closes_a_ledger_too() {
     world.resume_from(market.banks[0], &world.backup(market.banks[0]));
     let roots = Market { tellers: market.ledgers.map(|ledger| ledger.reference().cast()), ..market };
     for settling in [market.settle("by a mandate", 1), roots.settle("by the root", 1)] {
-        assert!(settling.wait().unwrap().reason.unwrap().ends_with("has not called `reopen`"));
+        assert!(settling.wait().unwrap_err().message().contains("has not called `reopen`"));
     }
     assert_eq!(market.alarms(market.banks[0]), [("closed_ledger".to_owned(), 1)]);
     market.ledgers[0].reopen().wait().unwrap();
@@ -267,4 +267,99 @@ fn direct_legs_do_not_commit_on_a_lost_hold_though_nothing_was_connected() {
     world.heal();
     assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
     assert_eq!(market.balances(), [1000, 1000]);
+}
+
+#[test]
+fn direct_legs_do_not_commit_on_a_hold_whose_ledger_is_silent() {
+    let world = World::new();
+    let market = Market::direct(&world, escrow::run, ledger::run);
+    let backup = world.backup(market.banks[0]);
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.settle("x", 250);
+    world.advance(std::time::Duration::from_secs(5));
+    world.heal();
+    world.cut(market.hub, market.banks[0]);
+    world.restore(market.banks[0], &backup);
+    world.advance(std::time::Duration::from_secs(56));
+    assert_eq!((market.balances(), market.open_holds(1)), ([1000, 1000], 0));
+    world.heal();
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Refunded);
+}
+
+#[test]
+fn a_settlement_does_not_commit_on_a_lost_hold_whose_mandate_was_revoked() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let backup = world.backup(market.banks[0]);
+    world.cut(market.hub, market.banks[1]);
+    let settling = market.settle("x", 250);
+    world.run();
+    market.ledgers[0].revoke_mandate("hub").wait().unwrap();
+    world.run();
+    world.restore(market.banks[0], &backup);
+    world.advance(std::time::Duration::from_secs(5));
+    world.heal();
+    assert_eq!((settling.wait().unwrap().outcome, market.balances()), (Outcome::Refunded, [1000, 1000]));
+}
+
+/// The escrow is restored from before its decision on the direct legs of `x`. If it was paid, only the first ledger knows.
+fn forget_direct_legs(world: &World, was_paid: bool) -> Market<'_> {
+    let market = Market::direct(world, escrow::run, ledger::run);
+    world.cut(market.hub, market.banks[0]);
+    market.settle("x", 250);
+    world.run();
+    let undecided = world.backup(market.hub);
+    if was_paid {
+        world.heal();
+        world.cut(market.hub, market.banks[1]);
+        world.run();
+    }
+    world.restore(market.hub, &undecided);
+    world.heal();
+    world.advance(std::time::Duration::from_secs(120));
+    market
+}
+
+#[test]
+fn direct_legs_are_not_released_until_each_ledger_has_been_asked() {
+    for was_paid in [false, true] {
+        let world = World::new();
+        let market = forget_direct_legs(&world, was_paid);
+        let connect = |side: usize| {
+            let mandate = market.ledgers[side].mandate("hub", any_terms()).wait().unwrap();
+            market.escrow.connect(NAMES[side], mandate).wait().unwrap()
+        };
+        connect(1);
+        let release = || market.escrow.resolve("x", 0, Decision::Release, "-").wait();
+        let refusal = release().unwrap_err();
+        let number = refusal.message().split("which is number ").nth(1).unwrap().split(')').next().unwrap();
+        let identify =
+            || market.escrow.identify(number.parse::<u64>().unwrap(), Some(NAMES[0].to_owned())).wait();
+        identify().unwrap_err();
+        connect(0);
+        identify().unwrap();
+        assert_eq!(release().is_err(), was_paid);
+    }
+}
+
+#[test]
+fn a_ruling_leaves_like_legs_at_their_own_ledgers() {
+    for order in [[0, 1], [1, 0]] {
+        let world = World::new();
+        let market = Market::direct(&world, escrow::run, ledger::run);
+        let mut legs = order.map(|side| Leg::new(market.tellers[side], 1, -5)).to_vec();
+        legs.push(Leg::new(market.tellers[0], 2, 10));
+        world.cut(market.hub, market.banks[1]);
+        let settling = market.escrow.settle(Settlement::new("x", legs));
+        world.run();
+        let undecided = world.backup(market.hub);
+        world.heal();
+        settling.wait().unwrap();
+        let listed = || market.escrow.outcomes(None, None, None).wait().unwrap().rows.pop().unwrap().legs;
+        let paid = listed();
+        world.restore(market.hub, &undecided);
+        market.connect(market.escrow);
+        market.escrow.resolve("x", 0, Decision::Commit, "-").wait().unwrap();
+        assert_eq!(listed(), paid);
+    }
 }

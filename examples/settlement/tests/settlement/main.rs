@@ -1,6 +1,7 @@
 mod alarms;
 mod authority;
 mod back_office;
+mod closed;
 mod conditions;
 mod cost;
 mod early;
@@ -9,6 +10,7 @@ mod lost_disks;
 mod model;
 mod once;
 mod repeats;
+mod room;
 mod settling;
 mod upgrade;
 mod waiting;
@@ -115,6 +117,15 @@ impl<'w> Market<'w> {
         self.world.status(kernel).alarms.into_iter().map(|alarm| (alarm.name, alarm.count)).collect()
     }
 
+    /// The same for an escrow that was restored or replaced, which has an alarm until its operator ends that.
+    #[track_caller]
+    fn assert_nothing_frozen_once_reconciled(&self) {
+        self.world.run();
+        assert_eq!(self.alarms(self.hub), [("unreconciled".to_owned(), 1)]);
+        self.escrow.reconciled().wait().unwrap();
+        self.assert_nothing_frozen();
+    }
+
     /// No money is frozen, made or lost, and no call is left waiting.
     #[track_caller]
     fn assert_nothing_frozen(&self) {
@@ -130,8 +141,6 @@ impl<'w> Market<'w> {
         }
         assert_eq!(total, 6 * OPENING);
         assert_eq!(self.world.suspended_calls(self.hub), []);
-        // A test may have lost the escrow for good.
-        _ = self.escrow.reconciled().wait();
         assert_eq!([self.hub, self.banks[0], self.banks[1]].map(|kernel| self.alarms(kernel)), [[], [], []]);
     }
 }

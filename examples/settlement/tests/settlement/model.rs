@@ -21,6 +21,10 @@ type Line = (u32, usize, u64, i64);
 /// An ID, one of its legs, and how many it has.
 type Lost = (String, Line, u32);
 
+fn account_at(is_direct: bool, ledger: usize, account: u64) -> u64 {
+    if is_direct { 10 * ledger as u64 + account % 10 } else { account }
+}
+
 fn each_of(id: &str, legs: &[Line]) -> Vec<Lost> {
     legs.iter().map(|line| (id.to_owned(), *line, legs.len() as u32)).collect()
 }
@@ -58,6 +62,9 @@ struct Model<'w> {
     keepers: [Remote<'w, Conditions>; 2],
     tellers: [Ref<Teller>; 3],
     backups: [Vec<Backup>; 3],
+    /// The legs name mandates that were never connected, and so state no count. Each ledger then has accounts of its
+    /// own, by which a client knows a leg's ledger.
+    is_direct: bool,
     is_cut: bool,
     escrow_was_restored: bool,
     /// The clients' own records.
@@ -65,14 +72,17 @@ struct Model<'w> {
 }
 
 impl<'w> Model<'w> {
-    fn new(world: &'w World, seed: u64) -> Self {
+    fn new(world: &'w World, seed: u64, is_direct: bool) -> Self {
         let kernels: [Kernel; 3] = world.kernels();
         let escrow = world.deploy::<Escrow>(kernels[0], "escrow", escrow::run, ());
         let ledgers = kernels.map(|kernel| world.deploy::<Ledger>(kernel, "ledger", ledger::run, ()));
-        _ = ledgers.map(|ledger| ledger.open_accounts(1, 2, OPENING, None).wait().unwrap());
+        for (place, ledger) in ledgers.into_iter().enumerate() {
+            ledger.open_accounts(account_at(is_direct, place, 1), 2, OPENING, None).wait().unwrap();
+        }
         Self {
             keepers: [0, 1].map(|place| world.deploy(kernels[place], "keeper", conditions::run, ())),
-            tellers: connect(escrow, ledgers),
+            tellers: connect(escrow, ledgers, is_direct),
+            is_direct,
             backups: kernels.map(|kernel| vec![world.backup(kernel)]),
             dice: Rng::with_seed(seed),
             is_cut: false,
@@ -99,12 +109,15 @@ impl<'w> Model<'w> {
             (id, legs) = (earlier.0.clone(), earlier.1.iter().map(|it| (it.1, it.2, it.3)).collect());
             match self.dice.u8(..7) {
                 0 => legs.reverse(),
+                // With no count, not even its client could say which try was paid.
+                1 | 3 if self.is_direct => {}
                 1 => legs.extend(legs.clone()),
                 2 => legs[1].0 = (legs[1].0 + 1) % 3,
                 3 if legs[0].2 + legs[1].2 == 0 => legs.truncate(2),
                 _ => {}
             }
         }
+        legs.iter_mut().for_each(|leg| leg.1 = account_at(self.is_direct, leg.0, leg.1));
         let keeper = self.keepers[usize::from(!self.is_cut && self.dice.bool())];
         let when = (self.dice.u8(..3) == 0)
             .then(|| self.keepers[0].open_at(keeper.itself().wait().unwrap()).wait().unwrap().0);
@@ -177,7 +190,7 @@ impl<'w> Model<'w> {
     fn outcomes(&self, wanted: Outcome) -> BTreeMap<String, Vec<Line>> {
         let line = |Posting { leg, ledger, account, amount }| {
             let place = LEDGERS.iter().position(|name| ledger == Label::Connected((*name).to_owned()));
-            (leg, place.unwrap(), account, amount)
+            (leg, place.unwrap_or(account as usize / 10), account, amount)
         };
         let rows = self.escrow.outcomes(None, Some(1000), None).wait().unwrap().rows;
         let rows = rows.into_iter().filter(|row| row.outcome == wanted);
@@ -238,31 +251,50 @@ impl<'w> Model<'w> {
             .clone()
     }
 
+    fn is_committed(&self, id: &str) -> bool {
+        self.escrow.status(id).wait().unwrap().is_some_and(|status| status.outcome == Outcome::Committed)
+    }
+
+    fn doubts(&self) -> Vec<Doubt> {
+        self.escrow.in_doubt(None, None).wait().unwrap().rows
+    }
+
     /// The escrow takes only the ruling that is right.
     fn resolve_at_the_escrow(&self) -> Result<(), Error> {
         let resolve = |doubt: Doubt| {
             let rule = |decision: Decision| self.escrow.resolve(&doubt.id, doubt.leg, decision, "-").wait();
-            rule(Decision::Release).or_else(|_| rule(Decision::Commit)).map(drop)
+            loop {
+                let Err(refusal) = rule(Decision::Release) else { return Ok(()) };
+                let Some((_, text)) = refusal.message().split_once("no connected ledger has leg ") else {
+                    break;
+                };
+                let mut numbers = text.split(|c: char| !c.is_ascii_digit()).flat_map(str::parse::<u64>);
+                let (leg, number) = (numbers.next().unwrap(), numbers.next().unwrap());
+                let listed =
+                    self.doubts().into_iter().find(|it| it.id == doubt.id && u64::from(it.leg) == leg);
+                let name = LEDGERS[listed.unwrap().account as usize / 10].to_owned();
+                self.escrow.identify(number, Some(name)).wait().unwrap();
+            }
+            rule(Decision::Commit).map(drop)
         };
-        self.escrow
-            .in_doubt(None, None)
-            .wait()
-            .unwrap()
-            .rows
-            .into_iter()
-            .map(resolve)
-            .fold(Ok(()), Result::and)
+        self.doubts().into_iter().map(resolve).fold(Ok(()), Result::and)
     }
 
     /// "After an in-doubt settlement" in docs/operations.md. Clients carry on meanwhile. Returns whether it
     /// reached the end.
     fn follow_the_manual(&mut self, restored: [bool; 3]) -> bool {
-        connect(self.escrow, self.ledgers);
+        self.tellers = connect(self.escrow, self.ledgers, self.is_direct);
         (0..self.dice.u8(..3)).for_each(|_| self.submit());
         self.world.advance(Duration::from_secs(2));
 
         // It may ask that the ledgers be put right first.
-        _ = self.resolve_at_the_escrow();
+        let applied = self.applied();
+        for Doubt { id, leg, decision, .. } in self.doubts() {
+            if let Some(decision) = decision.or(applied.contains_key(&id).then_some(Decision::Commit)) {
+                _ = self.escrow.resolve(id, leg, decision, "-").wait();
+            }
+        }
+        let mut releases = Vec::new();
         let (committed, applied) = (self.outcomes(Outcome::Committed), self.applied());
         let mut lost: Vec<_> = committed.iter().flat_map(|(id, legs)| each_of(id, legs)).collect();
         for (id, holds) in self.orphans() {
@@ -276,16 +308,21 @@ impl<'w> Model<'w> {
                 }
             };
             for (hold, line, count) in holds {
-                let is_its = whole.contains(&line) && count == Some(whole.len() as u32);
+                let is_its = whole.contains(&line) && count.is_none_or(|count| count == whole.len() as u32);
                 let decision = if is_its { Decision::Commit } else { Decision::Release };
-                self.ledgers[line.1].resolve(hold, decision, "-").wait().unwrap();
+                if whole.is_empty() && paid.0.is_empty() && !restored[line.1] {
+                    releases.push((line.1, hold));
+                } else {
+                    self.ledgers[line.1].resolve(hold, decision, "-").wait().unwrap();
+                }
             }
         }
         lost = self.adjust(lost);
         self.world.run();
         for (id, mut known) in self.applied() {
             known.0.extend(lost.iter().filter(|(other, ..)| *other == id).map(|(_, line, _)| line));
-            if !known.add_up() {
+            let is_vouched_for = known.1.is_some() || self.is_committed(&id);
+            if !known.add_up() || !is_vouched_for && self.escrow_was_restored {
                 lost.extend(each_of(&id, &self.ask_the_client(&id, &known, &known.0, restored)));
             }
         }
@@ -301,8 +338,11 @@ impl<'w> Model<'w> {
             assert!(self.escrow_was_restored && self.asked.iter().any(is_gone) && !applied[&id].add_up());
             return false;
         }
-        self.resolve_at_the_escrow().unwrap();
         self.escrow.reconciled().wait().unwrap();
+        self.resolve_at_the_escrow().unwrap();
+        for (ledger, hold) in releases {
+            self.ledgers[ledger].resolve(hold, Decision::Release, "-").wait().unwrap();
+        }
         _ = self.ledgers.map(|ledger| ledger.reopen().wait().unwrap());
         true
     }
@@ -312,7 +352,8 @@ impl<'w> Model<'w> {
         let (mut total, mut holds, applied) = (0, Vec::new(), self.applied());
         for ledger in self.ledgers {
             let gain = ledger.summary().wait().unwrap().total - i128::from(2 * OPENING);
-            assert_eq!(ledger.mandates(None, None).wait().unwrap().rows[0].net, gain);
+            let positions = ledger.mandates(None, None).wait().unwrap().rows;
+            assert_eq!(positions.iter().map(|position| position.net).sum::<i128>(), gain);
             holds.extend(ledger.holds(None, None).wait().unwrap().rows);
             total += gain;
         }
@@ -346,20 +387,35 @@ impl<'w> Model<'w> {
     }
 }
 
-fn connect(escrow: Remote<'_, Escrow>, ledgers: [Remote<'_, Ledger>; 3]) -> [Ref<Teller>; 3] {
+/// Returns what legs name.
+fn connect(
+    escrow: Remote<'_, Escrow>,
+    ledgers: [Remote<'_, Ledger>; 3],
+    is_direct: bool,
+) -> [Ref<Teller>; 3] {
     [0, 1, 2].map(|place| {
-        let mandate = ledgers[place].mandate("hub", any_terms()).wait().unwrap();
-        escrow.connect(LEDGERS[place], mandate).wait().unwrap()
+        let mandate = |name: &str| ledgers[place].mandate(name, any_terms()).wait().unwrap();
+        let teller = escrow.connect(LEDGERS[place], mandate("hub")).wait().unwrap();
+        if is_direct { mandate("direct").cast() } else { teller }
     })
 }
 
-/// `VATKEEP_SEEDS=10000` runs more.
 #[test]
 fn after_any_restores_the_manual_conserves_money_or_lists_what_is_missing() {
+    run_seeds(false);
+}
+
+#[test]
+fn so_it_does_for_direct_legs() {
+    run_seeds(true);
+}
+
+/// `VATKEEP_SEEDS=10000` runs more.
+fn run_seeds(is_direct: bool) {
     'seeds: for seed in 0..std::env::var("VATKEEP_SEEDS").map_or(SEEDS, |count| count.parse().unwrap()) {
         println!("seed {seed}");
         let world = World::new();
-        let mut model = Model::new(&world, seed);
+        let mut model = Model::new(&world, seed, is_direct);
         for _ in 0..3 {
             (0..model.dice.u8(..25)).for_each(|_| model.act());
             let restored = model.restore_some();

@@ -53,7 +53,7 @@ fn a_restored_escrow_that_repeats_a_settlement_learns_that_it_was_committed() {
         assert_eq!((status.outcome, status.applied), (Outcome::Committed, true));
         assert_eq!(market.settle("y", 1).wait().unwrap().outcome, Outcome::Committed);
         assert_eq!(market.balances(), [749, 1251]);
-        market.assert_nothing_frozen();
+        market.assert_nothing_frozen_once_reconciled();
     }
 }
 
@@ -78,7 +78,7 @@ fn a_repeat_with_its_legs_in_another_order_does_not_pay_again() {
         for (Posting { leg, account, amount, .. }, side) in listed.into_iter().zip([0, payee]) {
             market.ledgers[side].adjust("x", leg, account, amount, "again", None, None, None).wait().unwrap();
         }
-        market.assert_nothing_frozen();
+        market.assert_nothing_frozen_once_reconciled();
     }
 }
 
@@ -109,7 +109,7 @@ fn a_forgotten_id_with_one_old_leg_and_one_new_makes_no_money() {
             .contains("are not these")
     );
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_repeat_does_not_double_a_hold_that_the_lost_history_left() {
     market.ledgers[1].resolve(1, Decision::Commit, "leg 0 was paid").wait().unwrap();
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn ids_of_every_form_are_told_apart_shown_as_given_and_paid_once() {
         );
     }
     assert_eq!(market.balances(), [993, 1007]);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn a_repeat_of_a_paid_id_that_reaches_no_ledger_is_never_refunded() {
 
     assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn a_repeat_whose_condition_fails_first_waits_for_the_ledgers() {
     world.heal();
     assert_eq!(settling.map(|it| it.wait().unwrap().outcome), [Outcome::Committed, Outcome::Refunded]);
     assert_eq!(market.balances(), [750, 1250]);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn a_repeat_that_the_ledgers_decline_without_looking_is_refused() {
     _ = market.ledgers.map(|ledger| ledger.revoke_mandate("hub").wait().unwrap());
     market.settle("x", 250).wait().unwrap_err();
     assert_eq!(market.outcome("x"), None);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }
 
 #[test]
@@ -80,8 +80,13 @@ fn a_restored_ledger_does_not_vouch_for_a_repeat() {
     let repeat = market.settle("x", 250);
     world.run();
     world.heal();
-    repeat.wait().unwrap_err();
-    assert_eq!(market.outcome("x"), None);
+    assert_eq!(
+        repeat.wait().unwrap_err().message(),
+        "a ledger has met an earlier `x`, whose legs, as the ledgers have them now, are not these; this try moved nothing"
+    );
+    assert_eq!((market.outcome("x"), market.balances()), (None, [1000, 1250]));
+    assert_eq!([0, 1].map(|side| market.open_holds(side)), [0, 0]);
+    assert_eq!(market.alarms(market.hub), [("unreconciled".to_owned(), 1)]);
 }
 
 #[test]
@@ -105,7 +110,7 @@ fn a_repeat_whose_legs_are_not_one_for_one_those_that_were_paid_is_refused() {
     }
     assert_eq!(settle(&[&paid]).unwrap().outcome, Outcome::Committed);
     assert_eq!(market.balances(), [995, 1007]);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }
 
 #[test]
@@ -117,7 +122,7 @@ fn a_paid_repeat_is_committed_though_one_of_its_reserves_was_withdrawn() {
     world.advance(Duration::from_secs(90));
     world.heal();
     assert_eq!(repeat.wait().unwrap().outcome, Outcome::Committed);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }
 
 #[test]
@@ -144,5 +149,5 @@ fn one_ledgers_answer_is_enough_to_refund_a_new_id_and_free_its_money() {
     assert_eq!((market.outcome("too late"), market.open_holds(0)), (Some(Outcome::Refunded), 0));
     world.heal();
     assert_eq!(settling.map(|it| it.wait().unwrap().applied), [true; 2]);
-    market.assert_nothing_frozen();
+    market.assert_nothing_frozen_once_reconciled();
 }

@@ -255,3 +255,18 @@ fn a_repeat_that_names_its_ledgers_in_the_other_way_is_not_taken_on_trust() {
         assert_eq!(settle(other), Ok(paid));
     }
 }
+
+#[test]
+fn a_revoked_teller_or_a_stray_reference_passes_for_no_other_ledger() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let paid = market.settle("x", 5).wait().unwrap();
+    let desk = world.remote(market.escrow.desk().wait().unwrap());
+    let [payer, payee] = market.tellers;
+    _ = market.tellers.map(|teller| market.escrow.revoke_teller(teller).wait().unwrap());
+    let repeat = |tellers| desk.settle(Market { tellers, ..market }.swap("x", 5)).wait();
+    assert_eq!(repeat([payer, payee]), Ok(paid.clone()));
+    for others in [[payee, payer], [payer, market.ledgers[0].reference().cast()]] {
+        assert_eq!(repeat(others).unwrap_err().data(), Some(paid.clone()));
+    }
+}

@@ -135,6 +135,8 @@ fn old_tellers_desks_and_ledgers_take_part_in_nothing_new_and_what_had_begun_end
     assert!(old.ledgers[0].renew_mandate("0.3").wait().is_err());
 
     let new = Market { tellers: old.connect(old.escrow), ..old };
+    let elsewhere = Market { tellers: [new.tellers[1], new.tellers[0]], ..new }.settle("paid", 1).wait();
+    assert_eq!(elsewhere.unwrap_err().data::<Status>().unwrap().outcome, Outcome::Committed);
     new.commit("paid", 1);
     new.commit("new", 1);
     assert_eq!(new.balances(), [749, 1251]);
@@ -395,4 +397,17 @@ fn undecided_settlements_of_0_3_end_rightly_through_the_upgrade_in_the_manuals_o
         world.advance(Duration::from_secs(5));
         market.assert_nothing_frozen();
     }
+}
+
+#[test]
+fn a_restored_ledger_does_not_reopen_for_an_escrow_of_the_last_version() {
+    let world = sandboxed();
+    let market = Market::new(&world, LAST_ESCROW, LEDGER);
+    world.restore(market.banks[0], &world.backup(market.banks[0]));
+    market.connect(market.escrow);
+    assert!(market.ledgers[0].reopen().wait().unwrap_err().message().contains("upgrade it"));
+    market.upgrade(0);
+    market.connect(market.escrow);
+    market.ledgers[0].reopen().wait().unwrap();
+    market.commit("x", 5);
 }

@@ -146,7 +146,7 @@ fn a_funded_settlement_carries_on_after_its_escrows_store_is_moved() {
             assert!(market.status().funded);
         }
         keeper.fulfil(Vec::new()).wait().unwrap();
-        market.assert_nothing_frozen();
+        market.assert_nothing_frozen_once_reconciled();
         assert_eq!((market.status().outcome, market.balances()), (Outcome::Committed, [750, 1250]));
     }
 }

@@ -1,0 +1,82 @@
+//! Which ledger a leg means, if it has no live teller.
+//!
+//! Such a leg has only a number. The escrow notes whose number each mandate and each revoked teller has, and its operator
+//! may say so of others. A number that has no name is never taken for another ledger.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Escrow, Label, Leg, Posting, Record, Settlement, Teller, recall::Inquiry};
+use crate::Decision;
+
+/// The name of a ledger that is gone for good. None can be connected under it.
+pub(super) const GONE: &str = "";
+
+impl Escrow {
+    /// The ledger of a live teller, whether or not it could be used now.
+    pub(super) fn name_of(this: Ref<Self>, teller: Ref<Teller>) -> Option<String> {
+        let name = |teller: &Teller| (teller.escrow == this).then(|| teller.ledger.clone());
+        teller.is_own().then(|| teller.read(name))?
+    }
+
+    fn named(&self, label: Label) -> Label {
+        match label {
+            Label::Direct(number) => self.names.get(&number).map_or(label, Label::Connected),
+            label => label,
+        }
+    }
+
+    pub(super) fn named_postings(&self, record: &Record) -> Vec<Posting> {
+        let name = |leg: Posting| Posting { ledger: self.named(leg.ledger), ..leg };
+        record.postings().into_iter().map(name).collect()
+    }
+
+    /// For the repeat, with tellers, of a settlement that was paid at ledgers with no name, as all of version 0.3 were.
+    pub(super) fn ask_where_it_was_paid(
+        &self,
+        this: Ref<Self>,
+        record: &Record,
+        Settlement { id, legs, .. }: &Settlement,
+    ) -> Option<(Inquiry, Vec<Posting>)> {
+        let kept = self.named_postings(record);
+        let has_number = kept.iter().any(|leg| matches!(leg.ledger, Label::Direct(_)));
+        if !has_number || record.decision() != Some(Decision::Commit) || kept.len() != legs.len() {
+            return None;
+        }
+        let (mut given, mut ledgers) = (Vec::new(), Vec::new());
+        for (leg, &Leg { ledger, account, amount, .. }) in (0..).zip(legs) {
+            let name = Self::name_of(this, ledger)?;
+            ledgers.push(Some(self.ledgers.get(&name)?.mandate));
+            given.push(Posting { leg, ledger: Label::Connected(name), account, amount });
+        }
+        let terms = |legs: &[Posting]| {
+            let mut terms: Vec<_> = legs.iter().map(|leg| (leg.account, leg.amount)).collect();
+            terms.sort_unstable();
+            terms
+        };
+        (terms(&kept) == terms(&given)).then(|| (self.ask_ledgers(id, &given, &ledgers), given))
+    }
+
+    /// In any order.
+    pub(super) fn are_same(&self, this: Ref<Self>, record: &Record, given: &[Leg]) -> bool {
+        let kept = record.postings();
+        if kept.len() != given.len() {
+            return false;
+        }
+        let label = |leg: &Leg| {
+            Self::name_of(this, leg.ledger)
+                .map_or_else(|| Label::Direct(leg.ledger.fingerprint()), Label::Connected)
+        };
+        let sorted = |legs: Vec<(u64, i64, Label)>| {
+            let name = |label: Label| match self.named(label.clone()) {
+                Label::Connected(name) if name == GONE => label,
+                named => named,
+            };
+            let mut legs: Vec<_> =
+                legs.into_iter().map(|(account, amount, label)| (account, amount, name(label))).collect();
+            legs.sort_unstable();
+            legs
+        };
+        sorted(given.iter().map(|leg| (leg.account, leg.amount, label(leg))).collect())
+            == sorted(kept.into_iter().map(|leg| (leg.account, leg.amount, leg.ledger)).collect())
+    }
+}

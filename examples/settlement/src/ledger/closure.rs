@@ -1,0 +1,52 @@
+//! A ledger is closed from a restore until it has been put right, since money that a lost leg spent could be spent again.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{EscrowNo, Ledger};
+
+const CLOSED: Alarm = Alarm::new(
+    "closed_ledger",
+    "The ledger started on a backup or a moved store, and declines every leg. Put back whatever it has lost, as \
+     docs/operations.md shows, and then call `reopen`.",
+);
+
+const DATA: &str = "closed";
+
+pub(super) fn refusal() -> Error {
+    Error::new("the ledger was restored, and its operator has not called `reopen`").with_data(&DATA)
+}
+
+/// Whether a reserve was declined only for now.
+pub(crate) fn is_closed(refusal: &Error) -> bool {
+    refusal.data::<String>().is_some_and(|data| data == DATA)
+}
+
+impl Ledger {
+    pub(super) fn is_open(&self) -> bool {
+        self.counts.open_in == incarnation()
+    }
+
+    pub(super) fn set_closure_alarm(&self) {
+        if self.is_open() { CLOSED.raise_on_restore("ledger") } else { CLOSED.raise("ledger") }
+    }
+
+    pub(super) fn note_readiness(&mut self, escrow: EscrowNo, is_ready: bool) {
+        if is_ready {
+            self.unready.remove(&escrow);
+        } else if !self.is_open() {
+            self.unready.insert(&escrow, &incarnation());
+        }
+    }
+
+    pub(super) fn check_escrows_are_ready(&self) -> Result<()> {
+        match self.unready.iter().find(|(_, history)| *history == incarnation() && !self.is_open()) {
+            Some((escrow, _)) => bail!(
+                "the escrow `{}` cannot list every leg that this ledger may have lost. If it is of version 0.4, upgrade it \
+                 and begin the steps again. Otherwise check the statements, and call its `reconciled`. If it is gone for \
+                 good, call `force_reopen`",
+                self.escrow_name(escrow).unwrap_or_default()
+            ),
+            None => Ok(()),
+        }
+    }
+}

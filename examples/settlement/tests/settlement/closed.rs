@@ -1,0 +1,78 @@
+//! From a restore or a move until the ledgers reopen.
+
+use std::time::Duration;
+
+use super::{
+    conditions::{Conditions, ConditionsCalls},
+    *,
+};
+
+#[test]
+fn each_move_raises_the_vats_alarms_at_once_and_a_restart_raises_none() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let kernels = [market.hub, market.banks[0]];
+    for _ in 0..2 {
+        for kernel in kernels {
+            world.crash(kernel);
+            world.restart(kernel);
+        }
+        market.assert_nothing_frozen();
+        for (kernel, alarm) in kernels.into_iter().zip(["unreconciled", "closed_ledger"]) {
+            world.resume_from(kernel, &world.backup(kernel));
+            assert_eq!(market.alarms(kernel), [(alarm.to_owned(), 1)]);
+            world.advance(Duration::from_secs(1));
+        }
+        market.escrow.reconciled().wait().unwrap();
+        market.ledgers[0].reopen().wait().unwrap();
+    }
+}
+
+#[test]
+fn a_payment_that_meets_a_closed_ledger_is_not_refunded_and_can_be_repeated() {
+    for side in [0, 1] {
+        let world = World::new();
+        let market = Market::native(&world);
+        world.resume_from(market.banks[side], &world.backup(market.banks[side]));
+        let deal = Settlement { when: Some(market.condition("when")), ..market.swap("x", 250) };
+        for settlement in [deal, market.swap("x", 250)] {
+            assert!(market.escrow.settle(settlement).wait().unwrap_err().message().contains("`reopen`"));
+            assert_eq!((market.escrow.status("x").wait(), market.open_holds(1 - side)), (Ok(None), 0));
+        }
+        market.ledgers[side].reopen().wait().unwrap();
+        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn a_ledger_does_not_reopen_until_an_escrow_that_has_ever_forgotten_is_reconciled() {
+    let world = World::new();
+    let market = repeats::forgetful(&world);
+    let ledger = market.ledgers[0];
+    for is_forced in [false, false, true] {
+        world.restore(market.banks[0], &world.backup(market.banks[0]));
+        market.connect(market.escrow);
+        assert!(ledger.reopen().wait().unwrap_err().message().contains("`reconciled`"));
+        if is_forced { ledger.force_reopen().wait() } else { market.escrow.reconciled().wait() }.unwrap();
+        ledger.reopen().wait().unwrap();
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn a_deal_whose_only_applied_leg_may_be_lost_is_not_released_before_the_statements_are_checked() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+    market.escrow.settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap("x", 250) });
+    world.run();
+    let backups = [market.hub, market.banks[1]].map(|kernel| (kernel, world.backup(kernel)));
+    backups.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
+    market.connect(market.escrow);
+    world.run();
+    let release = || market.escrow.resolve("x", 0, Decision::Release, "-").wait();
+    assert!(release().unwrap_err().message().contains("`reconciled`"));
+    market.escrow.reconciled().wait().unwrap();
+    release().unwrap();
+}
