@@ -211,6 +211,11 @@ impl World {
         self.run();
     }
 
+    /// Puts `backup` under the kernel, as a volume's snapshot does. It takes that for a plain restart.
+    pub fn roll_back(&self, kernel: Kernel, backup: &Backup) {
+        self.network().start_on(kernel, backup.clone(), vatkeep_kernel::Start::Resume);
+    }
+
     /// Loses the kernel's disk, and starts a new incarnation with no vats.
     pub fn wipe(&self, kernel: Kernel) {
         self.restore(kernel, &Backup::default());

@@ -50,7 +50,12 @@ pub(crate) struct Stamp(pub Time, u64);
 
 pub(crate) trait Row: Stored {
     fn stamp(&self) -> Stamp;
+    /// What is kept of the last row that was pruned.
+    fn only(stamp: Stamp) -> Self;
 }
+
+/// No row has this number, so that is kept here.
+const LAST_PRUNED: u64 = 0;
 
 /// The mark of a history that wrote rows, and how many there were before its first.
 type Branch = (u64, u64);
@@ -141,8 +146,13 @@ impl Feed {
         }
     }
 
+    fn time_of<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Option<Time> {
+        let key = (number > 0).then_some(if number == self.tip.pruned { LAST_PRUNED } else { number })?;
+        rows.get(&key).map(|row| row.stamp().0)
+    }
+
     fn cursor<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Cursor {
-        let at = rows.get(&number).map_or(0, |row| row.stamp().0.0);
+        let at = self.time_of(rows, number).map_or(0, |at| at.0);
         let mut text = format!("{number}-{at}");
         for (incarnation, start) in self.branches().into_iter().take_while(|(_, start)| *start < number) {
             _ = write!(text, "-{incarnation}.{start}");
@@ -179,9 +189,10 @@ impl Feed {
         let common = branches.iter().zip(&own).take_while(|(theirs, ours)| theirs == ours).count();
         let end = |branches: &[Branch]| branches.get(common).map_or(number, |&(_, start)| start);
         let shared = number.min(end(&branches)).min(end(&own));
-        // A disk that is rolled back underneath its kernel keeps its mark.
-        let is_replaced = at != Time(0) && rows.get(&number).is_some_and(|row| row.stamp().0 != at);
-        ensure!(shared <= self.tip.last && !(shared == number && is_replaced), "{UNKNOWN}");
+        // A disk that is rolled back underneath its kernel keeps its mark. The rows that it then writes are younger.
+        let differs = |own| if shared == number { own != at } else { own > at };
+        let is_replaced = at != Time(0) && self.time_of(rows, shared).is_some_and(differs);
+        ensure!(shared <= self.tip.last && !is_replaced, "{UNKNOWN}");
         if shared == number {
             return Ok(number);
         }
@@ -236,13 +247,17 @@ impl Feed {
         mut forget: impl FnMut(u64, R) -> Result<()>,
     ) -> Result<Pruned> {
         let (wanted, first) = (self.start(rows, Some(through))?, self.tip.pruned + 1);
+        let mut stamp = None;
         for number in (first..=wanted).take(SLICE_ROWS) {
-            match forget(number, rows.get(&number).expect("rows have no gaps")) {
+            let row = rows.get(&number).expect("rows have no gaps");
+            let its_stamp = row.stamp();
+            match forget(number, row) {
                 Err(refusal) if number == first => return Err(refusal),
                 Err(_) => break,
-                Ok(()) => (_, self.tip.pruned) = (rows.remove(&number), number),
+                Ok(()) => (_, self.tip.pruned, stamp) = (rows.remove(&number), number, Some(its_stamp)),
             }
         }
+        stamp.inspect(|stamp| rows.insert(&LAST_PRUNED, &R::only(*stamp)));
         Ok(Pruned { through: self.tip.pruned, done: self.tip.pruned >= wanted })
     }
 }

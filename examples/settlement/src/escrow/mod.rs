@@ -191,7 +191,7 @@ impl Escrow {
         let greetings: Vec<_> = this.update(|escrow| {
             escrow.note_reconciled();
             let ledgers = escrow.ledgers.iter().filter(|(_, ledger)| ledger.counts_legs);
-            ledgers.map(|(_, ledger)| ledger.mandate.greet(&escrow.name, Some(true))).collect()
+            ledgers.map(|(_, ledger)| ledger.mandate.greet(&escrow.name, Some(true), None)).collect()
         });
         _ = timeout(PATIENCE, join_all(&greetings)).await;
     }
@@ -209,8 +209,9 @@ impl Escrow {
     pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
         check_name(&ledger, "a ledger's")?;
         ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
-        let (name, is_ready) = this.read(|escrow| (escrow.name(), !escrow.may_have_forgotten()));
-        let mut greeted = mandate.greet(&name, Some(is_ready)).await;
+        let (name, is_ready, has_met) = this
+            .read(|escrow| (escrow.name(), !escrow.may_have_forgotten(), escrow.ledgers.contains(&ledger)));
+        let mut greeted = mandate.greet(&name, Some(is_ready), Some(has_met)).await;
         let counts_legs = !greeted.as_ref().is_err_and(|error| error.code() == Some(Code::BadArguments));
         if !counts_legs {
             greeted = mandate.call("greet", (&name,)).await;

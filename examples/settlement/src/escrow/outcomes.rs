@@ -15,6 +15,10 @@ impl Row for Announcement {
     fn stamp(&self) -> Stamp {
         self.1
     }
+
+    fn only(stamp: Stamp) -> Self {
+        (0, stamp)
+    }
 }
 
 /// A page of outcomes ends once it has this many legs, so that it fits in a message.

@@ -6,8 +6,8 @@ use super::{EscrowNo, Ledger};
 
 const CLOSED: Alarm = Alarm::new(
     "closed_ledger",
-    "The ledger started on a backup or a moved store, and declines every leg. Put back whatever it has lost, as \
-     docs/operations.md shows, and then call `reopen`.",
+    "The ledger started on a backup or a moved store, or took another's place, and declines every leg. Put back whatever \
+     it has lost, as docs/operations.md shows, and then call `reopen`.",
 );
 
 const DATA: &str = "closed";
@@ -28,6 +28,15 @@ impl Ledger {
 
     pub(super) fn set_closure_alarm(&self) {
         if self.is_open() { CLOSED.raise_on_restore("ledger") } else { CLOSED.raise("ledger") }
+    }
+
+    /// For a ledger that takes the place of one that was lost with no backup. One that is in use is left open, since any
+    /// holder of a mandate can bring this about.
+    pub(super) fn close_if_new(&mut self) {
+        if self.counts.reserved == 0 && !self.reopened_in.contains(&incarnation()) {
+            self.counts.open_in = 0;
+            self.set_closure_alarm();
+        }
     }
 
     pub(super) fn note_readiness(&mut self, escrow: EscrowNo, is_ready: bool) {

@@ -185,9 +185,14 @@ impl Mandate {
     }
 
     /// As [`Ledger::greet`].
-    pub fn greet(&self, escrow: String, is_ready: Option<bool>) -> Result<Option<String>> {
+    pub fn greet(
+        &self,
+        escrow: String,
+        is_ready: Option<bool>,
+        has_met: Option<bool>,
+    ) -> Result<Option<String>> {
         self.check_current()?;
-        self.ledger.update(|ledger| ledger.greet(escrow.clone(), is_ready))
+        self.ledger.update(|ledger| ledger.greet(escrow.clone(), is_ready, has_met))
     }
 
     /// As [`Ledger::recall`].

@@ -64,6 +64,8 @@ pub struct Ledger {
     lost_escrows: Map<u64, Time>,
     /// The escrows that bar `reopen`, each with the history in which it does.
     unready: Map<EscrowNo, u64>,
+    /// The histories in which its operator has called `reopen`.
+    reopened_in: Map<u64, ()>,
     counts: Counts,
     feed: Feed,
     group: Group,
@@ -229,8 +231,17 @@ impl Ledger {
     }
 
     /// Notes an escrow's name, and returns the ledger's currency. An escrow `is_ready` if it commits on no lost hold, and
-    /// has forgotten no leg or been reconciled. One that is not bars a closed ledger's `reopen`.
-    pub fn greet(&mut self, escrow: String, is_ready: Option<bool>) -> Result<Option<String>> {
+    /// has forgotten no leg or been reconciled. One that is not bars a closed ledger's `reopen`. It `has_met` the ledger
+    /// if it was connected to one of this name before.
+    pub fn greet(
+        &mut self,
+        escrow: String,
+        is_ready: Option<bool>,
+        has_met: Option<bool>,
+    ) -> Result<Option<String>> {
+        if has_met == Some(true) && !self.escrow_numbers.contains(&escrow) {
+            self.close_if_new();
+        }
         let escrow = self.meet_escrow(&escrow)?;
         self.note_readiness(escrow, is_ready == Some(true));
         Ok(self.currency.clone())
@@ -360,6 +371,7 @@ impl Ledger {
     /// As `reopen`, without the word of its escrows.
     pub fn force_reopen(&mut self) {
         self.counts.open_in = incarnation();
+        self.reopened_in.insert(&incarnation(), &());
         self.set_closure_alarm();
     }
 

@@ -36,6 +36,10 @@ impl Row for Change {
     fn stamp(&self) -> Stamp {
         self.at
     }
+
+    fn only(at: Stamp) -> Self {
+        Self { at, ..Self::default() }
+    }
 }
 
 impl Ledger {

@@ -201,3 +201,31 @@ fn histories_are_told_apart_whatever_was_pruned_and_with_no_new_incarnation() {
     world.resume_from(kernel, &friday);
     assert_eq!(shared(&by_mistake), 2);
 }
+
+#[test]
+fn a_cursor_is_refused_after_a_rollback_though_its_row_was_pruned_or_a_restore_followed() {
+    for is_pruned in [true, false] {
+        let world = World::new();
+        let [kernel] = world.kernels();
+        let ledger = world.deploy::<Ledger>(kernel, "ledger", ledger::run, ());
+        let write = |first: u64, count: u64| {
+            world.advance(Duration::from_secs(1));
+            ledger.open_accounts(first, count, 1, None).wait().unwrap()
+        };
+        write(1, 2);
+        let snapshot = world.backup(kernel);
+        write(10, 4);
+        let mut cursor = ledger.statement(None, None).wait().unwrap().next;
+        if is_pruned {
+            ledger.prune(cursor.clone().unwrap()).wait().unwrap();
+            cursor = ledger.statement(&cursor, None).wait().unwrap().next;
+        }
+        world.roll_back(kernel, &snapshot);
+        write(20, if is_pruned { 6 } else { 2 });
+        if !is_pruned {
+            world.restore(kernel, &world.backup(kernel));
+        }
+        let refusal = ledger.statement(&cursor, None).wait().unwrap_err();
+        assert!(refusal.message().contains("where the two part is unknown"), "{refusal}");
+    }
+}

@@ -76,3 +76,22 @@ fn a_deal_whose_only_applied_leg_may_be_lost_is_not_released_before_the_statemen
     market.escrow.reconciled().wait().unwrap();
     release().unwrap();
 }
+
+#[test]
+fn a_new_ledger_that_is_connected_in_anothers_place_is_closed_until_it_is_reopened() {
+    for is_reopened_first in [false, true] {
+        let world = World::new();
+        let mut market = Market::native(&world);
+        market.settle("all of it", OPENING).wait().unwrap();
+        world.wipe(market.banks[0]);
+        let heir = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
+        heir.open_accounts(1, 3, OPENING, None).wait().unwrap();
+        market.ledgers[0] = heir;
+        if is_reopened_first {
+            heir.reopen().wait().unwrap();
+        }
+        market.connect(market.escrow);
+        assert_eq!(market.settle("again", OPENING).wait().is_ok(), is_reopened_first);
+        assert_eq!(market.alarms(market.banks[0]).is_empty(), is_reopened_first);
+    }
+}

@@ -188,6 +188,8 @@ impl Storm {
             tellers: Mutex::new(vec![None; KERNELS]),
             lost: false.into(),
         });
+        // It begins anew, with other accounts than any ledger that the kernel has lost.
+        site.change(&home.ledger, "reopen", json!([])).await?;
         self.homes.lock().push(home.clone());
         let others: Vec<_> = self.homes.lock().iter().filter(|it| !it.lost.load(Relaxed)).cloned().collect();
         // The new actor must know everyone before anyone can call it.
