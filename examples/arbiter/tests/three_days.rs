@@ -189,6 +189,7 @@ fn the_arbiter_learns_how_the_escrows_operator_resolved_a_deal() {
     assert_eq!(outcome(), Outcome::Pending);
 
     let id = arbiter.deal("bell").wait().unwrap().settlement;
+    escrow.reconciled().wait().unwrap();
     for leg in [0, 1] {
         escrow.resolve(&id, leg, vatkeep_settlement::Decision::Release, "-").wait().unwrap();
     }

@@ -90,14 +90,20 @@ impl Escrow {
 #[tails]
 impl Run {
     /// For a settlement that waited for its `when` in another history, as after a move of the store. If it was funded,
-    /// only the `when` could have decided it, and that decision went to every hold. So it carries on if all are open,
-    /// on the word of a ledger that did not go back with the escrow.
+    /// only the `when` could have decided it, and that decision went to every hold. So it carries on unless one has
+    /// ended, on the word of a ledger that did not go back with the escrow. That one's hold shows that the incarnation was
+    /// kept, so no peer has seen a decision, and one that is cut off need not answer.
     pub async fn resume(mut self, this: Ref<Escrow>, when: Promise, timeout_ms: u64) -> Result<Status> {
         if this.read(|escrow| escrow.kept(self.number, &self.id).status().funded) {
             let history = incarnation();
             let answers: Vec<_> = self.legs.iter().map(|leg| leg.hold.standing()).collect();
-            let standings = try_join_all(&answers).await.unwrap_or_default();
+            _ = timeout(CHECK_PATIENCE, join_all(&answers)).await;
             let vouches = |standing: &Standing| standing.history.is_some_and(|other| other != history);
+            let heard = || answers.iter().filter_map(|answer| answer.settled()).collect::<Result<Vec<_>>>();
+            if heard().is_ok_and(|standings| !standings.iter().any(vouches)) {
+                _ = try_join_all(&answers).await;
+            }
+            let standings = heard().unwrap_or_default();
             if standings.iter().all(|standing| standing.open) && standings.iter().any(vouches) {
                 self.incarnation = history;
                 tail!(Escrow::await_condition(this, self, when, timeout_ms));

@@ -150,3 +150,17 @@ fn a_funded_settlement_carries_on_after_its_escrows_store_is_moved() {
         assert_eq!((market.status().outcome, market.balances()), (Outcome::Committed, [750, 1250]));
     }
 }
+
+#[test]
+fn after_its_escrows_move_a_deal_is_refunded_though_one_ledger_is_cut_off() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (keeper, _) = market.fund(market.hub);
+    world.advance(Duration::from_secs(1));
+    world.resume_from(market.hub, &world.backup(market.hub));
+    world.advance(Duration::from_secs(1));
+    world.cut(market.hub, market.banks[1]);
+    keeper.refuse().wait().unwrap();
+    world.advance(Duration::from_secs(5));
+    assert_eq!((market.status().outcome, market.open_holds(0)), (Outcome::Refunded, 0));
+}

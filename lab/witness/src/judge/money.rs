@@ -137,6 +137,8 @@ fn settlement<'a>(
     let met_restore = |kernel, from_ms| record.was_restored(kernel, from_ms, answered_ms(request));
     let (is_restored, has_been_restored) = (met_restore(home, request.began_ms()), met_restore(home, 0));
     let said = |text| matches!(answer, Some(Answer::Error(error)) if error.message.contains(text));
+    let is_closed =
+        |leg: &Leg| met_restore(record.lives[(leg.account / ACCOUNTS) as usize].kernel, request.began_ms());
     // What a restored escrow lists with no decision, the operator releases.
     let is_listed = (is_restored || has_been_restored && asked.iter().any(is_lost))
         && told.as_ref().is_some_and(|it| it.outcome == "pending" && it.in_doubt.len() == asked.len());
@@ -155,6 +157,13 @@ fn settlement<'a>(
         || has_been_restored && said("may have forgotten")
     {
         verdict.require(Money, "a restored escrow keeps nothing of what it refuses", kept.is_none(), example);
+    } else if said("has not called `reopen`") && asked.iter().any(is_closed) {
+        verdict.require(
+            Money,
+            "a settlement that meets a closed ledger leaves nothing",
+            kept.is_none(),
+            example,
+        );
     } else if request.was_refused() {
         verdict.require(Money, "a refused settlement leaves nothing", kept.is_none(), example);
     } else if !escrow_lost {
