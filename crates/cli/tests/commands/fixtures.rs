@@ -35,6 +35,12 @@ fn put_in_place(network: &Network, kernel: usize) {
 
 /// The archived network with new keys, not yet started.
 fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
+    let (world, scratch) = unpack_as_a_copy(archive, copies);
+    (0..3).for_each(|kernel| put_in_place(&world.network, kernel));
+    (world, scratch)
+}
+
+fn unpack_as_a_copy(archive: &Path, copies: usize) -> (World, TempDir) {
     let scratch = tempfile::tempdir().unwrap();
     assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(&scratch).status().unwrap().success());
     let root = scratch.path().join("net");
@@ -47,8 +53,6 @@ fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
     for slot in network.slots() {
         keys[slot.kernel].save(&network.dir(slot).join("key.pem")).unwrap();
     }
-
-    (0..3).for_each(|kernel| put_in_place(&network, kernel));
 
     let variables = std::fs::read_to_string(root.join("example.env")).unwrap();
     let url = |name: &str| -> Ref {
@@ -63,6 +67,57 @@ fn unpack(archive: &Path, copies: usize) -> (World, TempDir) {
     (World::of(network, Example { escrow: url("ESCROW"), ledgers, tellers }), scratch)
 }
 
+async fn audit(world: &World) {
+    for kernel in 0..3 {
+        let report = world.network.operator(kernel).await.unwrap().audit(None, true).await.unwrap();
+        assert_eq!(report.differences, [] as [String; 0]);
+    }
+}
+
+async fn upgrade(world: &World, kernel: usize, vat: &str) {
+    let leader = world.network.ready(kernel).await.unwrap();
+    world.at(leader).ok(format_args!("vat upgrade {vat} example:{vat}")).await;
+}
+
+async fn connect(world: &mut World) {
+    let (client, escrow) = (world.network.client(0), world.example.escrow);
+    for (bank, name) in ["a", "b"].into_iter().enumerate() {
+        let terms = json!({ "debit": [[1, 1]], "limit": 10_000 });
+        let mandate: Ref =
+            world.banks[bank].call(world.example.ledgers[bank], "mandate", &(name, terms)).await.unwrap();
+        let mandate = Ref(world.network.introduce(bank + 1, mandate.0, 0).await.unwrap());
+        world.example.tellers[bank] = client.call(escrow, "connect", &(name, mandate)).await.unwrap();
+    }
+}
+
+/// As after a move to other disks, with the manual's steps.
+#[tokio::test]
+async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
+    for (copies, archive) in archives() {
+        let (mut world, _scratch) = unpack_as_a_copy(&archive, copies);
+        world.network.start_all().await.unwrap();
+        for (kernel, vat) in [(1, "ledger"), (2, "ledger"), (0, "escrow")] {
+            upgrade(&world, kernel, vat).await;
+        }
+        connect(&mut world).await;
+        let (client, escrow) = (world.network.client(0), world.example.escrow);
+        for id in ["checkpointed", "logged"] {
+            assert_eq!(client.await_outcome::<Value>(escrow, id).await.unwrap(), committed(id));
+        }
+        client.call::<Value>(escrow, "reconciled", &()).await.unwrap();
+        // The store has it undecided, and cannot tell that it stayed so.
+        let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
+        assert_eq!(stranded["in_doubt"], json!([0, 1]), "{}: {stranded}", archive.display());
+        for leg in [0, 1] {
+            client.call::<Value>(escrow, "resolve", &("stranded", leg, "release", "moved")).await.unwrap();
+            world.reopen(leg).await;
+        }
+        world.settle("new", 140).await;
+        assert_eq!((world.account(0).await, world.account(1).await), ((-152, 0), (152, 0)));
+        audit(&world).await;
+    }
+}
+
 #[tokio::test]
 async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() {
     for (copies, archive) in archives() {
@@ -75,10 +130,7 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
         }
         world.settle("new", 100).await;
         assert_eq!((world.account(0).await, world.account(1).await), ((-152, 0), (152, 0)));
-        for kernel in 0..3 {
-            let report = world.network.operator(kernel).await.unwrap().audit(None, true).await.unwrap();
-            assert_eq!(report.differences, [] as [String; 0]);
-        }
+        audit(&world).await;
     }
 }
 
@@ -115,10 +167,6 @@ async fn what_a_stored_vat_was_given_is_not_guessed_at() {
 async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_settled() {
     for (copies, archive) in archives() {
         let (mut world, _scratch) = unpack(&archive, copies);
-        let upgrade = async |world: &World, kernel: usize, vat: &str| {
-            let leader = world.network.ready(kernel).await.unwrap();
-            world.at(leader).ok(format_args!("vat upgrade {vat} example:{vat}")).await;
-        };
         world.network.start_all().await.unwrap();
         upgrade(&world, 1, "ledger").await;
         upgrade(&world, 0, "escrow").await;
@@ -128,15 +176,7 @@ async fn a_stored_networks_vats_are_upgraded_one_by_one_and_remember_what_they_s
         let has_mandates = archive.file_name().unwrap().to_str().unwrap() >= "0.4";
         if !has_mandates {
             upgrade(&world, 2, "ledger").await;
-            for (bank, name) in ["a", "b"].into_iter().enumerate() {
-                let terms = json!({ "debit": [[1, 1]], "limit": 10_000 });
-                let mandate: Ref = world.banks[bank]
-                    .call(world.example.ledgers[bank], "mandate", &(name, terms))
-                    .await
-                    .unwrap();
-                let mandate = Ref(world.network.introduce(bank + 1, mandate.0, 0).await.unwrap());
-                world.example.tellers[bank] = client.call(escrow, "connect", &(name, mandate)).await.unwrap();
-            }
+            connect(&mut world).await;
         }
         world.settle("mixed", 100).await;
         upgrade(&world, 2, "ledger").await;

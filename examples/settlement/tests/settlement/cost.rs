@@ -38,7 +38,6 @@ fn a_swap_is_nine_cranks_and_under_250_000_fuel() {
     }
     let (cranks, fuel) = counts.get();
     assert_eq!(cranks, 9);
-    println!("FUEL {fuel}");
     assert!(fuel < 250_000, "{fuel}");
 }
 

@@ -27,16 +27,20 @@ struct Bank {
 
 impl Bank {
     /// Begins the settlement while C is out of reach, and returns once the other two legs are on hold.
-    async fn begin(stage: &Stage) -> Result<(Self, vatkeep_proxy::Fault)> {
+    async fn begin(stage: &Stage, has_tellers: bool) -> Result<(Self, vatkeep_proxy::Fault)> {
         let (site, mut ledgers, mut legs) = (&stage.site, Vec::new(), Vec::new());
+        let escrow = site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?;
         for (kernel, amount) in [(A, -10), (B, -10), (C, 20)] {
             let ledger = site.deploy(kernel, "ledger", vatkeep_vats::LEDGER).await?;
             site.get::<u64>(&ledger, "open_accounts", json!([1, 1, 100])).await?;
-            let imported = site.introduce(&ledger, A).await?;
+            let imported = if has_tellers {
+                site.connect(&escrow, &ledger, &json!({"debit": [[1, 1]], "limit": 100})).await?
+            } else {
+                site.introduce(&ledger, A).await?
+            };
             legs.push(json!({"ledger": imported.argument(), "account": 1, "amount": amount}));
             ledgers.push(ledger);
         }
-        let escrow = site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?;
         let settle = escrow.call("settle", json!([{"id": "s", "legs": legs}]), Some("s"));
         let (bank, cut) = (Self { escrow, ledgers, settle }, stage.part(A, C).await?);
         site.door(A).send(0, Form::Call, &bank.settle).await;
@@ -62,7 +66,7 @@ impl Bank {
 
 /// The backup has the settlement undecided. In the history that is then lost, it commits.
 pub async fn a_restored_escrow(stage: &mut Stage) -> Result<()> {
-    let (bank, cut) = Bank::begin(stage).await?;
+    let (bank, cut) = Bank::begin(stage, false).await?;
     let backup = stage.back_up(A).await?;
     drop(cut);
     let got = bank.outcome(stage).await?;
@@ -89,7 +93,8 @@ pub async fn a_restored_escrow(stage: &mut Stage) -> Result<()> {
 }
 
 pub async fn a_ledger_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
-    let (bank, cut) = Bank::begin(stage).await?;
+    // Direct legs that have waited would not commit while a ledger is cut off.
+    let (bank, cut) = Bank::begin(stage, true).await?;
     // A call behind the reserve shows that the escrow has had the hold.
     let at_a = stage.site.introduce(&bank.ledgers[B], A).await?;
     stage.site.get::<Value>(&at_a, "summary", json!([])).await?;

@@ -186,7 +186,11 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
 
     site.connect(&market.escrow, ledger, &wide_terms()).await?;
     let spent_early = market.pay(site, "everything too soon", 1, OPENING).await?;
-    ensure!(spent_early == "refunded", "a client spent money twice, before the ledger was put right");
+    let kept: Value = site.get(&market.escrow, "status", json!(["everything too soon"])).await?;
+    ensure!(
+        spent_early == "Threw" && kept.is_null(),
+        "a client spent money twice, before the ledger was put right"
+    );
     recover(stage, &market).await?;
     let spent_again = market.pay(site, "everything again", 1, OPENING).await?;
     let refusal = site.ask(B, &follower.line("statement")).await?;
