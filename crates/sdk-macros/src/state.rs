@@ -2,9 +2,11 @@
 
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
-use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
+use syn::{
+    Attribute, Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote,
+};
 
-use crate::{packed, shape, untagged};
+use crate::{methods::find_word, packed, shape, untagged};
 
 #[derive(Default)]
 struct Options {
@@ -50,6 +52,26 @@ impl Options {
 /// FNV-1a.
 fn hash(name: &str) -> u32 {
     name.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+}
+
+/// The item, with each field that is written and never read left out of the comparison of a value with its copy.
+fn excusing_unread(mut item: DeriveInput) -> DeriveInput {
+    let fields: Vec<_> = match &mut item.data {
+        Data::Struct(whole) => whole.fields.iter_mut().collect(),
+        Data::Enum(whole) => whole.variants.iter_mut().flat_map(|variant| &mut variant.fields).collect(),
+        Data::Union(_) => Vec::new(),
+    };
+    for field in fields.into_iter().filter(|field| field.ident.is_some()) {
+        let says = |attribute: &Attribute, words| find_word(attribute.to_token_stream(), words).is_some();
+        if field.attrs.iter().any(|it| it.path().is_ident("serde") && says(it, &["skip_deserializing"]))
+            && !field.attrs.iter().any(|it| says(it, &["skip_serializing_if"]))
+        {
+            field
+                .attrs
+                .push(parse_quote!(#[serde(skip_serializing_if = "::vatkeep_sdk::__private::is_comparing")]));
+        }
+    }
+    item
 }
 
 /// The item with serde's codec and its description. Both are derived, and so see it after `cfg` and `cfg_attr`.
@@ -129,7 +151,7 @@ fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<T
         let described = described(options, item, &shape, &quote!())?;
         quote!(#codec #described)
     } else {
-        derived(options, item)
+        derived(options, &excusing_unread(item.clone()))
     };
     let (generics, arguments, _) = item.generics.split_for_impl();
     Ok(quote! {
@@ -199,14 +221,12 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
     let text = options.name.as_ref().map_or_else(|| name.to_string(), LitStr::value);
     let class = hash(&text);
     let binding = quote! {
-        const MAP_NUMBERS: &'static [u32] = &[#(#numbers),*];
-
         fn bind(&mut self, _owner: ::vatkeep_sdk::abi::Handle) {
             #(self.#maps.bind(_owner, #numbers);)*
         }
 
-        fn assert_bound(&self, _owner_of: impl ::core::ops::Fn(u32) -> ::core::option::Option<::vatkeep_sdk::abi::Handle>) {
-            #(self.#maps.assert_bound(_owner_of(#numbers), #numbers, #names);)*
+        fn assert_bound(&self, _is_right: impl ::core::ops::Fn(::core::option::Option<::vatkeep_sdk::abi::Handle>) -> bool) {
+            #(self.#maps.assert_bound(&_is_right, #numbers, #names);)*
         }
     };
     let (stored, imports) = (stored(&options, &item, &binding)?, shape::imports());

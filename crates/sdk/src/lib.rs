@@ -93,7 +93,7 @@ pub mod __private {
     pub use vatkeep_sdk_macros::Describe;
 
     pub use crate::{
-        cbor::note_variant,
+        cbor::{is_comparing, note_variant},
         crank::log,
         packed::{Packed, read_packed},
         returns::{Kind, OtherKind, Returns},

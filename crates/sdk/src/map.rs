@@ -48,9 +48,9 @@ impl<K, V> Map<K, V> {
 
     #[doc(hidden)]
     #[inline(always)]
-    pub fn assert_bound(&self, owner: Option<Handle>, number: u32, name: &str) {
+    pub fn assert_bound(&self, is_right: impl Fn(Option<Handle>) -> bool, number: u32, name: &str) {
         assert!(
-            self.id == owner.map(|owner| MapId { owner, number }),
+            is_right(self.id.map(|id| id.owner)) && self.id.is_none_or(|id| id.number == number),
             "the map `{name}` was moved or replaced; move or remove its entries instead"
         );
     }

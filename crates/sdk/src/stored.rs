@@ -35,17 +35,13 @@ pub trait Stored: Data {
     #[doc(hidden)]
     const VERSION: u8 = 1;
 
-    /// The numbers of an object's maps.
-    #[doc(hidden)]
-    const MAP_NUMBERS: &'static [u32] = &[];
-
     /// Tells an object's maps whose they are.
     #[doc(hidden)]
     fn bind(&mut self, _owner: Handle) {}
 
-    /// Traps unless each map is the one that `bind` gave to the owner of its number, or with `None`, a new one.
+    /// Traps unless each map is in the field that `bind` found it in, and has the right owner, which a new one lacks.
     #[doc(hidden)]
-    fn assert_bound(&self, _owner_of: impl Fn(u32) -> Option<Handle>) {}
+    fn assert_bound(&self, _is_right: impl Fn(Option<Handle>) -> bool) {}
 
     /// Reads a record of any other version.
     #[doc(hidden)]
@@ -93,13 +89,13 @@ pub fn unknown_version(name: &str, version: u8) -> ! {
 }
 
 /// Reads a record of an earlier version, and converts it. A map's entries stay under its name, so the conversion must
-/// leave each map there.
+/// not move it to another. It may give a new map in its place, as it must if the type of its values has changed.
 pub fn migrate<Old: Stored + Into<New>, New: Stored>(version: u8, record: Value<'_>) -> New {
     const NO_OBJECT: Handle = Handle(u32::MAX);
     let mut old = Old::load(version, record);
     old.bind(NO_OBJECT);
     let new: New = old.into();
-    new.assert_bound(|number| Old::MAP_NUMBERS.contains(&number).then_some(NO_OBJECT));
+    new.assert_bound(|_| true);
     new
 }
 
@@ -172,9 +168,10 @@ pub(crate) fn store<T: Stored, R>(
     } else {
         encoder.write(state);
     }
-    // Writing earns the crank the fuel for reading back, and a trap undoes it.
+    // Writing earns the crank the fuel for reading back, and a trap undoes it. Bytes that have not changed are read
+    // too, since the value may have.
     let kept = keep(encoder.as_value());
-    if !is_old_code() && replaces != Some(encoder.as_value()) {
+    if !is_old_code() {
         crank::discard(cbor::read_back::<T>(state, split_version(encoder.as_value()).1));
     }
     kept
@@ -250,7 +247,7 @@ fn open<T: Object>(object: Handle, record: Value<'_>) -> T {
 
 #[inline(never)]
 fn close<T: Object>(object: Handle, record: Value<'_>, state: &T) {
-    state.assert_bound(|_| Some(object));
+    state.assert_bound(|owner| owner == Some(object));
     store(state, Some(record), |changed| {
         if changed != record {
             crank::host(|host| host.write(object, changed));

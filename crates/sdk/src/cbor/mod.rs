@@ -36,9 +36,9 @@ use std::{cell::Cell, fmt};
 
 pub(crate) use decode::Decoder;
 pub(crate) use encode::{Encoder, Form};
-#[doc(hidden)]
-pub use read_back::note_variant;
 pub(crate) use read_back::read_back;
+#[doc(hidden)]
+pub use read_back::{is_comparing, note_variant};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use vatkeep_abi::{Handle, REF_BODY, REF_KEY, Value, ValueBuf};
 use vatkeep_guest::text;

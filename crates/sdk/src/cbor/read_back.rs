@@ -20,6 +20,11 @@ pub fn note_variant<T>(value: &T) {
     }
 }
 
+/// `#[record]` skips a field that is never read if this is so.
+pub fn is_comparing<T>(_: &T) -> bool {
+    VARIANTS.get().is_some()
+}
+
 fn describe(value: &impl Serialize) -> (ValueBuf, Option<u64>) {
     VARIANTS.set(Some(0));
     (encode_as(Form::Named, value), VARIANTS.take())

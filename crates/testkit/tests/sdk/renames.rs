@@ -195,20 +195,22 @@ impl First {}
 
 books!(passed_on, |old| { debts: old.debts, credits: old.credits });
 books!(swapped, |old| { debts: old.credits, credits: old.debts });
-books!(emptied, |old| { debts: Map::new(), credits: old.credits });
+books!(moved_out, |old| { debts: Map::new(), credits: old.debts });
+books!(left_out, |old| { debts: Map::new(), credits: old.credits });
 
 #[test]
-fn a_migration_cannot_move_or_replace_a_map() {
+fn a_migration_cannot_move_a_map() {
     let world = World::new();
     let [kernel] = world.kernels();
     let books = world.deploy::<First>(kernel, "books", run, ());
 
     for refusal in
-        [world.upgrade(kernel, "books", swapped::run, ()), world.upgrade(kernel, "books", emptied::run, ())]
+        [world.upgrade(kernel, "books", swapped::run, ()), world.upgrade(kernel, "books", moved_out::run, ())]
     {
         let refusal = refusal.unwrap_err().to_string();
-        assert!(refusal.contains("the map `debts` was moved or replaced"), "{refusal}");
+        assert!(refusal.contains("was moved or replaced"), "{refusal}");
     }
     world.upgrade(kernel, "books", passed_on::run, ()).unwrap();
+    world.upgrade(kernel, "books", left_out::run, ()).unwrap();
     assert_eq!(books.call("debt", ()).wait(), Ok(Some(70)));
 }

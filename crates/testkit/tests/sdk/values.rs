@@ -192,6 +192,13 @@ pub struct Stamped {
 }
 
 #[record]
+pub struct Bill {
+    net: u64,
+    #[serde(skip_deserializing)]
+    gross: u64,
+}
+
+#[record]
 pub struct Job(Promise<()>);
 
 type Index = HashMap<u64, HashSet<u64>>;
@@ -207,6 +214,7 @@ pub struct Safe {
     orders: Map<u64, Stamped>,
     indexes: Map<u64, Vec<Index>>,
     fixed: FixedSet,
+    bills: Map<u64, Bill>,
 }
 
 impl Vat for Safe {
@@ -297,6 +305,17 @@ impl Safe {
         (this, [(word, 0)].into())
     }
 
+    pub fn price(&mut self, in_cents: bool) {
+        let price = if in_cents { Price::Cents(Either::Left(5)) } else { Price::Euros(5) };
+        self.field = Some(Node::Price(price));
+    }
+
+    pub fn bill(&mut self, net: u64) -> BTreeMap<String, u64> {
+        let bill = Bill { net, gross: 2 * net };
+        self.bills.insert(&0, &bill);
+        vatkeep_sdk::cbor::decode(vatkeep_sdk::cbor::encode(&bill).as_value()).unwrap()
+    }
+
     pub fn index(&mut self, count: u64) -> usize {
         self.indexes.insert(&0, &vec![(0..count).map(|key| (key, (0..key).collect())).collect()]);
         self.fixed.reserve(1000);
@@ -355,6 +374,20 @@ fn data_is_never_sent_as_a_reference() {
     assert_eq!(safe.tally("$ref").wait().unwrap().1, tally);
     let (_, loose) = safe.call::<(Ref, Loose)>("tally", ("$ref",)).wait().unwrap();
     assert_eq!(loose, Loose::Names([("$ref".to_owned(), Loose::Number(0))].into()));
+}
+
+#[test]
+fn a_change_that_is_written_just_as_the_stored_value_is_refused() {
+    let world = World::new();
+    let safe = safe(&world);
+    safe.price(false).wait().unwrap();
+    assert!(is_refusal(&safe.price(true).wait().unwrap_err()));
+}
+
+#[test]
+fn a_field_that_is_never_read_is_sent_and_need_not_come_back() {
+    let world = World::new();
+    assert_eq!(safe(&world).bill(3).wait().unwrap()["gross"], 6);
 }
 
 #[test]
