@@ -31,6 +31,11 @@ pub trait Storage {
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
         Ok(from.to_vec())
     }
+
+    /// How much more could lately be logged, and then checkpointed, before the disk was quite full. It never waits.
+    fn room_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// Work that the kernel leaves to another thread. See [`crate::Kernel::next_errand`].

@@ -173,6 +173,7 @@ impl Recovery {
         kernel.load_vats();
         kernel.load_peers(roster);
         kernel.resume_canvass();
+        kernel.recall_room();
         kernel.start(boot.start);
         if stored_format < 4 {
             kernel.begin_to_count_calls();

@@ -3,6 +3,7 @@
 //! Memory and the log's tail are both bounded by volume: an epoch ends at `checkpoint_bytes`, and the kernel
 //! stalls while several wait for a checkpoint. So are a step and a batch: a step that is full leaves the rest of its
 //! [consequences](crate::consequences) to later ones, and a batch that is full takes no more steps.
+//! All of these shrink with the [`Room`] on the disk.
 
 use std::{collections::VecDeque, rc::Rc};
 
@@ -12,6 +13,7 @@ use crate::{
     Kernel, Sealed,
     boot::decode_meta,
     cold::Waiter,
+    room::Room,
     state::{AnyTable, Backing, Footprints, META_KEY, Meta},
 };
 
@@ -61,14 +63,17 @@ pub(crate) struct Log {
     /// The table and the place in it that an eviction pass has reached.
     eviction: Option<(usize, usize)>,
     stalled_at_us: Option<u64>,
+    pub room: Room,
     pub spare_job_steps: u32,
     pub spare_collection_steps: u32,
 }
 
 impl Log {
     pub fn new(backing: Rc<Backing>) -> Self {
+        let room = Room::new(backing.storage.borrow().room_bytes());
         Self {
             backing,
+            room,
             logged_bytes: 0,
             low_space_bytes: 0,
             uncovered: VecDeque::new(),
@@ -195,6 +200,7 @@ impl Kernel {
             self.save_pairs();
             self.write_record(ends_idle)
         });
+        self.look_at_room();
         self.log.begin_step();
         self.log.before_batch_bytes = self.log.before_step_bytes;
         self.scheduler.sealed();
@@ -204,7 +210,7 @@ impl Kernel {
 
     #[inline]
     pub(crate) fn step_bytes(&self) -> u64 {
-        (self.limits.checkpoint_bytes as u64 / STEPS_PER_EPOCH).clamp(STEP_BYTES.0, STEP_BYTES.1)
+        (self.epoch_bytes() as u64 / STEPS_PER_EPOCH).clamp(STEP_BYTES.0, STEP_BYTES.1)
     }
 
     #[inline]
@@ -221,7 +227,7 @@ impl Kernel {
 
     fn write_record(&mut self, ends_idle: bool) -> Vec<u8> {
         let (is_space_low, owed_bytes) = (self.is_space_low(), self.owed_bytes());
-        let most_bytes = if is_space_low { LOW_SPACE_EPOCH_BYTES } else { usize::MAX };
+        let most_bytes = self.epoch_bytes().min(if is_space_low { LOW_SPACE_EPOCH_BYTES } else { usize::MAX });
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
         let (mut tables, changed) = (self.db.all(&mut self.graph), log.backing.changed.take());
@@ -235,7 +241,7 @@ impl Kernel {
         changed.for_each(|nth| tables[nth].log(&mut writer));
 
         let volume = log.volume().max((log.logged_bytes + writer.size_bytes()) / 2);
-        let ends_epoch = ends_idle || volume >= self.limits.checkpoint_bytes.min(most_bytes);
+        let ends_epoch = ends_idle || volume >= most_bytes;
         if ends_epoch {
             writer.put(false, |key| key.extend_from_slice(record::OWED_KEY), &owed_bytes);
         }
@@ -259,7 +265,7 @@ impl Kernel {
     pub(crate) fn idle_epoch_end_at(&self) -> Option<u64> {
         // A few bytes of deletes can free much of a full disk.
         let least_bytes =
-            if self.is_space_low() { 0 } else { self.limits.checkpoint_bytes / IDLE_EPOCH_SHARE };
+            if self.is_space_low() { 0 } else { self.epoch_bytes() / IDLE_EPOCH_SHARE };
         if self.log.volume() > least_bytes {
             return Some(self.log.last_record_us + IDLE_EPOCH_US);
         }
@@ -286,16 +292,17 @@ impl Kernel {
         self.is_at_hand(Waiter::Checkpoint, |kernel| kernel.log.checkpointed());
     }
 
-    /// Checkpoints are too far behind. `work` runs nothing, and requests wait or are refused, until the next one.
+    /// Checkpoints are too far behind, or outboxes must drain. `work` runs nothing meanwhile, and requests wait or are refused.
     pub fn is_stalled(&self) -> bool {
-        self.log.uncovered_bytes() >= STALL_EPOCHS * self.limits.checkpoint_bytes
+        self.log.uncovered_bytes() >= STALL_EPOCHS * self.epoch_bytes()
+            || self.must_drain()
             || (self.is_space_low()
                 && self.log.low_space_bytes >= LOW_SPACE_STALL_BYTES
                 && !self.log.uncovered.is_empty())
     }
 
     pub(crate) fn checkpoints_are_behind(&self) -> bool {
-        self.log.uncovered_bytes() >= BEHIND_EPOCHS * self.limits.checkpoint_bytes
+        self.log.uncovered_bytes() >= BEHIND_EPOCHS * self.epoch_bytes()
     }
 
     /// Whether checkpoints set the kernel's speed. What they can take is then for finishing calls, and not for queueing more.

@@ -28,6 +28,7 @@ mod objects;
 mod operate;
 mod peers;
 mod promises;
+mod room;
 mod route;
 mod schedule;
 mod secrets;

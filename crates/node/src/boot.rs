@@ -93,6 +93,10 @@ impl Storage for Rows {
         self.0.try_scan(from, visit).unwrap_or_else(unwind).map(|miss| Box::new(|| miss.fetch()) as _)
     }
 
+    fn room_bytes(&self) -> u64 {
+        self.0.room_bytes()
+    }
+
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
         self.0.try_vacant_until(from).unwrap_or_else(unwind).map_err(|miss| Box::new(|| miss.fetch()) as _)
     }

@@ -67,6 +67,10 @@ impl Reserve {
         Ok(())
     }
 
+    pub fn bytes(&self) -> Result<u64> {
+        Ok(self.file.size()?)
+    }
+
     pub fn release(&self) -> Result<()> {
         self.file.truncate(0).map_err(Error::from)
     }

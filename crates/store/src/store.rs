@@ -7,6 +7,7 @@
 mod checkpoints;
 mod maintenance;
 mod replication;
+mod room;
 mod snapshot;
 mod stats;
 
@@ -109,7 +110,7 @@ impl Store {
                 state
             }
         };
-        Ok(Self(Arc::new(Shared {
+        let store = Self(Arc::new(Shared {
             options,
             log,
             latest: tree.latest.clone(),
@@ -130,7 +131,9 @@ impl Store {
             reserve: Reserve::open(&*disk, &options)?,
             space_low: false.into(),
             failure: OnceLock::new(),
-        })))
+        }));
+        store.measure_room()?;
+        Ok(store)
     }
 
     /// Throws away whatever store is on the disk. If it is interrupted, what is left is damaged or unchanged, and

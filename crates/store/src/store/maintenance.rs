@@ -104,7 +104,7 @@ impl Store {
         self.0.log.leisure.begin_round();
         let mut round = Round { store: self, is_short: false, has_moved: false };
         self.guard(|| match round.run() {
-            Ok(()) | Err(Exit::NewlyShort) => Ok(round.has_moved),
+            Ok(()) | Err(Exit::NewlyShort) => self.measure_room().map(|()| round.has_moved),
             Err(Exit::Failed(error)) => Err(error),
         })
     }

@@ -120,6 +120,11 @@ impl Reader {
         self.view.borrow().source.pages.waited_us.load(Relaxed)
     }
 
+    /// How much more could be logged, and then checkpointed, at the end of the last round of maintenance.
+    pub fn room_bytes(&self) -> u64 {
+        self.view.borrow().source.pages.room_bytes.load(Relaxed)
+    }
+
     /// Moves to the newest checkpoint. Returns whether that is a move.
     pub fn advance(&self) -> bool {
         let (view, latest) = (&mut *self.view.borrow_mut(), self.latest.lock().clone());

@@ -35,6 +35,8 @@ pub(crate) struct Pages {
     pub(super) passed: [AtomicU64; 256],
     /// And for all, since that was last weighed.
     pub passed_lately: AtomicU64,
+    /// See [`crate::Reader::room_bytes`].
+    pub room_bytes: AtomicU64,
 }
 
 impl Pages {
@@ -45,6 +47,7 @@ impl Pages {
             cache,
             cache_bytes,
             zones,
+            room_bytes: u64::MAX.into(),
             waits: 0.into(),
             waited_us: 0.into(),
             fetches: 0.into(),

@@ -139,6 +139,10 @@ impl Storage for ColdRows {
         (!missed.is_empty()).then(|| self.1.fetch(missed))
     }
 
+    fn room_bytes(&self) -> u64 {
+        self.0.room_bytes()
+    }
+
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
         let end = self.0.try_vacant_until(from)?;
         if self.1.lock().is_cold(&end) { Err(self.1.fetch(vec![end])) } else { Ok(end) }

@@ -24,6 +24,10 @@ impl Storage for Rows {
         self.0.scan(from, visit).unwrap_or_else(|error| panic::resume_unwind(Box::new(error)));
     }
 
+    fn room_bytes(&self) -> u64 {
+        self.0.room_bytes()
+    }
+
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
         let end = self.0.try_vacant_until(from).unwrap_or_else(|error| panic::resume_unwind(Box::new(error)));
         end.map_err(|miss| Box::new(|| miss.fetch()) as _)

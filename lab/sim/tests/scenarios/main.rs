@@ -25,6 +25,7 @@ mod open_promises;
 mod overload;
 mod prior_art;
 mod sick_hosts;
+mod small_disks;
 mod tables;
 
 use vatkeep_abi::{Code, Effect};
