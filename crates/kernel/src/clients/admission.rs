@@ -97,6 +97,7 @@ impl Kernel {
         let length = self.clients.door.len() - 1;
         let (Admission { door, admitted, .. }, now_us) =
             (&mut self.clients.admission, self.clock.now.steady_us);
+        door.outlast_stall(now_us, length, since_us);
         door.refuses(now_us, length, *admitted) || door.is_late(now_us, since_us)
     }
 

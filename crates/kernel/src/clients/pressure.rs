@@ -69,6 +69,14 @@ impl Pressure {
         refuses || self.most_entries.iter().all(|most| most.is_some_and(|most| length > most))
     }
 
+    /// For a queue that is judged at its head, which joined at `since_us`. Nothing is judged during a stall, so that is no
+    /// sign that overload has ended.
+    pub fn outlast_stall(&mut self, now_us: u64, length: u64, since_us: u64) {
+        if self.is_shedding(since_us) && length > self.kept_entries.max(SHORT_ENTRIES) {
+            self.overloaded_until_us = now_us + TARGET_US;
+        }
+    }
+
     pub fn is_shedding(&self, now_us: u64) -> bool {
         now_us < self.overloaded_until_us
     }

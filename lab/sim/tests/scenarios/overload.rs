@@ -42,10 +42,10 @@ impl Clients {
 }
 
 /// It runs a few hundred calls a second, and is stalled nearly all the time.
-fn held_up_by_checkpoints() -> (World, [Vat; 1]) {
+fn held_up_by_checkpoints(seed: u64) -> (World, [Vat; 1]) {
     let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
     World::with_setup(
-        1,
+        seed,
         Setup { checkpoint_us: 200_000, budget_us: 20, trace: false, limits, ..Setup::default() },
     )
 }
@@ -61,7 +61,7 @@ fn most_queued(world: &mut World, vat: Vat) -> u64 {
 
 #[test]
 fn a_kernel_held_up_by_checkpoints_refuses_only_the_part_of_a_burst_that_would_be_late() {
-    let (mut world, [vat]) = held_up_by_checkpoints();
+    let (mut world, [vat]) = held_up_by_checkpoints(1);
     let (small, large) = (Clients::default(), Clients::default());
 
     small.call(&mut world, vat, 1000);
@@ -75,7 +75,11 @@ fn a_kernel_held_up_by_checkpoints_refuses_only_the_part_of_a_burst_that_would_b
 
 #[test]
 fn a_kernel_held_up_by_checkpoints_soon_refuses_lasting_overload() {
-    let (mut world, [vat]) = held_up_by_checkpoints();
+    (1..=8).for_each(overload_for_20_s);
+}
+
+fn overload_for_20_s(seed: u64) {
+    let (mut world, [vat]) = held_up_by_checkpoints(seed);
     let clients = Clients::default();
 
     for _ in 0..2000 {
@@ -84,7 +88,7 @@ fn a_kernel_held_up_by_checkpoints_soon_refuses_lasting_overload() {
     }
     let tally = clients.wait(&mut world);
 
-    assert!(tally.longest_wait_ms < 5000, "a call waited {} ms", tally.longest_wait_ms);
+    assert!(tally.longest_wait_ms < 5000, "seed {seed}: a call waited {} ms", tally.longest_wait_ms);
 }
 
 #[test]
@@ -105,7 +109,7 @@ fn a_kernel_held_up_by_checkpoints_keeps_calls_at_its_door_while_their_module_co
 
 #[test]
 fn a_kernel_held_up_by_checkpoints_stores_no_long_queue_for_a_slow_vat() {
-    let (mut world, [_]) = held_up_by_checkpoints();
+    let (mut world, [_]) = held_up_by_checkpoints(1);
     let (vat, clients) = (world.deploy_slow(0), Clients::default());
 
     clients.call(&mut world, vat, 5000);
