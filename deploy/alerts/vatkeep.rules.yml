@@ -31,8 +31,7 @@ groups:
           summary: "{{ $labels.kernel }} has work for {{ $labels.peer }} and cannot reach it."
 
       - alert: VatkeepOutboxHalfFull
-        # Half of the default limits.
-        expr: vatkeep_outbox_entries > 2.5e6 or vatkeep_outbox_bytes > 2 * 2^30
+        expr: vatkeep_outbox_percent >= 50 or max without (peer) (vatkeep_peer_outbox_percent) >= 50
         labels: { severity: critical }
         annotations:
           summary: "The outboxes of {{ $labels.kernel }} are half full. When they are full, new calls are refused."

@@ -84,16 +84,22 @@ tests:
           - exp_labels: { kernel: a, instance: a2, severity: warning }
             exp_annotations: { summary: "The clients' certificate of a2 is about to expire, or has." }
 
-  - name: outboxes are half full at half of the default limit
+  - name: outboxes are half full together, or one is by its own limit
     input_series:
-      - { series: 'vatkeep_outbox_entries{kernel="a"}', values: 2500001x5 }
-      - { series: 'vatkeep_outbox_entries{kernel="b"}', values: 2499999x5 }
+      - { series: 'vatkeep_outbox_percent{kernel="a"}', values: 50x5 }
+      - { series: 'vatkeep_peer_outbox_percent{kernel="a",peer="b"}', values: 4x5 }
+      - { series: 'vatkeep_outbox_percent{kernel="b"}', values: 49x5 }
+      - { series: 'vatkeep_peer_outbox_percent{kernel="b",peer="a"}', values: 49x5 }
+      - { series: 'vatkeep_outbox_percent{kernel="c"}', values: 1x5 }
+      - { series: 'vatkeep_peer_outbox_percent{kernel="c",peer="a"}', values: 50x5 }
     alert_rule_test:
       - eval_time: 1m
         alertname: VatkeepOutboxHalfFull
         exp_alerts:
           - exp_labels: { kernel: a, severity: critical }
             exp_annotations: { summary: "The outboxes of a are half full. When they are full, new calls are refused." }
+          - exp_labels: { kernel: c, severity: critical }
+            exp_annotations: { summary: "The outboxes of c are half full. When they are full, new calls are refused." }
 
   - name: what a new leader finds before its first scrape is an alert for an hour, and what it inherits is none
     input_series:

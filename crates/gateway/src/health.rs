@@ -139,6 +139,11 @@ fn kernel_metrics(metrics: &mut Metrics, status: &Status) {
     metrics.gauge("outbox_entries", "Entries in all outboxes.", status.outbox_entries);
     metrics.gauge("outbox_bytes", "Bytes in all outboxes.", status.outbox_bytes);
     metrics.gauge(
+        "outbox_percent",
+        "How full all outboxes are together, with waiting calls counted at what they will cost.",
+        status.outbox_percent.unwrap_or(0),
+    );
+    metrics.gauge(
         "inbound_entries",
         "Entries that connected peers still have for this kernel.",
         status.inbound_entries,
@@ -194,7 +199,7 @@ fn wait_metrics(metrics: &mut Metrics, histograms: &[WaitHistogram]) {
 
 fn peer_metrics(metrics: &mut Metrics, peers: &[PeerInfo], links: &[LinkInfo]) {
     type Figure = fn(&PeerInfo, Option<&LinkInfo>) -> u64;
-    let figures: [(&str, &str, Figure); 8] = [
+    let figures: [(&str, &str, Figure); 9] = [
         ("peer_connected", "1 if the link is up. An idle link is closed.", |peer, _| peer.connected.into()),
         ("peer_owed", "1 if anything is owed to or by the peer.", |peer, _| (peer.want == Want::Owed).into()),
         ("peer_given_up", "1 if redialling has slowed.", |_, link| {
@@ -202,6 +207,7 @@ fn peer_metrics(metrics: &mut Metrics, peers: &[PeerInfo], links: &[LinkInfo]) {
         }),
         ("peer_outbox_entries", "Entries that the peer has not acknowledged.", |peer, _| peer.outbox_entries),
         ("peer_outbox_bytes", "Bytes that the peer has not acknowledged.", |peer, _| peer.outbox_bytes),
+        ("peer_outbox_percent", "How full the outbox to the peer is.", |peer, _| peer.outbox_percent),
         ("peer_awaited_promises", "Promises that wait for the peer's decision.", |peer, _| peer.awaited),
         ("peer_imports", "References held to the peer's objects.", |peer, _| peer.imports),
         ("peer_exports", "References that the peer holds to this kernel's objects.", |peer, _| peer.exports),

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::draft::{Draft, Queue};
 use crate::{
     Kernel,
-    state::{PairId, Surcharge, Tables},
+    state::{Load, PairId, Surcharge, Tables},
 };
 
 /// A crank adds one entry for each so much fuel beyond that of a plain one, up to a limit.
@@ -65,16 +65,26 @@ impl Kernel {
 
     /// Whether new work for this peer could not be settled in time. A short outbox is never refused because of others.
     pub(crate) fn is_overcommitted(&self, id: PairId) -> bool {
-        let (limits, Surcharges(charged, at_most)) = (&self.limits, &self.runner.surcharges);
-        let room = limits
-            .backlog_entries
-            .max(limits.kernel_outbox_entries)
-            .saturating_sub(self.peers.outbox.entries);
-        if SCATTER_FACTOR * at_most <= room || self.peers[id].outbox().entries <= limits.short_outbox_entries
-        {
-            return false;
-        }
-        let each = || charged.keys().map(|pair| self.surcharge(*pair));
-        SCATTER_FACTOR * each().sum::<u64>() - (SCATTER_FACTOR - 1) * each().max().unwrap_or(0) > room
+        let room = self.most_backlog_entries().saturating_sub(self.peers.outbox.entries);
+        SCATTER_FACTOR * self.runner.surcharges.1 > room
+            && self.peers[id].outbox().entries > self.limits.short_outbox_entries
+            && self.all_surcharges() > room
+    }
+
+    /// How full all outboxes are together, by whichever limit is nearest.
+    pub(crate) fn outboxes_percent(&self) -> u64 {
+        let (outbox, limits) = (self.peers.outbox, &self.limits);
+        let cost = Load { entries: outbox.entries + self.all_surcharges(), bytes: 0 };
+        let percent = outbox.percent_of(limits.kernel_outbox_entries, limits.kernel_outbox_bytes);
+        percent.max(cost.percent_of(self.most_backlog_entries(), limits.kernel_outbox_bytes))
+    }
+
+    fn most_backlog_entries(&self) -> u64 {
+        self.limits.backlog_entries.max(self.limits.kernel_outbox_entries)
+    }
+
+    fn all_surcharges(&self) -> u64 {
+        let each = || self.runner.surcharges.0.keys().map(|pair| self.surcharge(*pair));
+        SCATTER_FACTOR * each().sum::<u64>() - (SCATTER_FACTOR - 1) * each().max().unwrap_or(0)
     }
 }

@@ -61,11 +61,7 @@ impl Kernel {
             queued: self.vats.all.iter().map(|vat| vat.queue().entries).sum(),
             outbox_entries: self.peers.outbox.entries,
             outbox_bytes: self.peers.outbox.bytes,
-            outbox_percent: Some(
-                self.peers
-                    .outbox
-                    .percent_of(self.limits.kernel_outbox_entries, self.limits.kernel_outbox_bytes),
-            ),
+            outbox_percent: Some(self.outboxes_percent()),
             inbound_entries,
             drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),
             jobs: self.describe_jobs().into_iter().chain(self.describe_canvass()).collect(),

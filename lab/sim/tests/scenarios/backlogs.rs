@@ -74,6 +74,7 @@ fn payments_that_fit(fuel: u64) -> usize {
     world.cut(a.kernel, b.kernel);
     ask(&mut world, 40);
     world.lose_power_and_recover(a.kernel);
+    let percent = world.status(a.kernel).and_then(|status| status.outbox_percent).expect("it is running");
     ask(&mut world, 700);
     world.run_for_ms(40_000);
     world.heal();
@@ -84,6 +85,8 @@ fn payments_that_fit(fuel: u64) -> usize {
     if fuel > 2000 {
         assert_eq!(ran("release"), ran("reserve"), "every payment has room to finish");
     }
+    let share = 40 * 100 / ran("reserve") as u64;
+    assert!(percent.abs_diff(share) < 10, "{share}% of what fits showed as {percent}%");
     ran("reserve")
 }
 
