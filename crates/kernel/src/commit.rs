@@ -227,7 +227,8 @@ impl Kernel {
 
     fn write_record(&mut self, ends_idle: bool) -> Vec<u8> {
         let (is_space_low, owed_bytes) = (self.is_space_low(), self.owed_bytes());
-        let most_bytes = self.epoch_bytes().min(if is_space_low { LOW_SPACE_EPOCH_BYTES } else { usize::MAX });
+        let most_bytes =
+            self.epoch_bytes().min(if is_space_low { LOW_SPACE_EPOCH_BYTES } else { usize::MAX });
         let log = &mut self.log;
         let mut writer = record::Writer::with_capacity((log.last_record_bytes * 5 / 4).min(1 << 20) + 512);
         let (mut tables, changed) = (self.db.all(&mut self.graph), log.backing.changed.take());
@@ -264,8 +265,7 @@ impl Kernel {
 
     pub(crate) fn idle_epoch_end_at(&self) -> Option<u64> {
         // A few bytes of deletes can free much of a full disk.
-        let least_bytes =
-            if self.is_space_low() { 0 } else { self.epoch_bytes() / IDLE_EPOCH_SHARE };
+        let least_bytes = if self.is_space_low() { 0 } else { self.epoch_bytes() / IDLE_EPOCH_SHARE };
         if self.log.volume() > least_bytes {
             return Some(self.log.last_record_us + IDLE_EPOCH_US);
         }

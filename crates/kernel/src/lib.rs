@@ -26,6 +26,7 @@ mod holds;
 mod jobs;
 mod objects;
 mod operate;
+mod overtaking;
 mod peers;
 mod promises;
 mod room;

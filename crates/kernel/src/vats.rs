@@ -1,6 +1,6 @@
 //! Vats and their queues.
 //!
-//! A vat runs its tasks in the order queued. A task that is queued and run within one batch is never stored.
+//! A vat runs its tasks in the order queued, but for [overtaking](crate::overtaking). A task that is queued and run within one batch is never stored.
 //!
 //! A peer or client normally runs the vat that it calls, in its own turn, so its own buffers take the strain. A vat
 //! that is slow or throttled is left to its own turns instead, behind a bounded queue, so that it cannot hold up the
@@ -17,6 +17,7 @@ use crate::{
     Kernel,
     crank::{Parked, Rehearsals},
     graph::By,
+    overtaking::Overtaking,
     route::{Way, undeliverable},
     schedule::Source,
     shedding::Shedding,
@@ -39,6 +40,7 @@ pub(crate) struct Vat {
     /// What its cranks cost lately, with any delay that they earned.
     pub average_ns: u64,
     shedding: Option<Shedding>,
+    pub overtaking: Option<Overtaking>,
     /// The `steady_us` at which it has served the delay that it owes.
     throttled_until_us: u64,
     pub cranks: u64,
@@ -55,6 +57,7 @@ impl Vat {
             rehearsals: Rehearsals::default(),
             average_ns: 0,
             shedding: None,
+            overtaking: None,
             throttled_until_us: 0,
             cranks: 0,
             rolled_back: 0,
@@ -75,6 +78,24 @@ impl Vat {
     pub fn note_crank(&mut self, cost_ns: u64) {
         self.cranks += 1;
         self.average_ns = (3 * self.average_ns + cost_ns) / 4;
+        if let Some(overtaking) = &mut self.overtaking {
+            overtaking.note_crank(cost_ns);
+        }
+    }
+
+    #[inline]
+    fn next_place(&self) -> u64 {
+        self.overtaking.as_ref().map_or(0, Overtaking::next_place)
+    }
+
+    /// It is done with `task`.
+    fn choose_next(&mut self, task: &Task, most_entries: u64) {
+        if self.queue().entries == 0 {
+            self.overtaking = None;
+        }
+        if self.overtaking.as_mut().is_some_and(|it| it.advance(matches!(task, Task::Ran), most_entries)) {
+            self.rehearsals.put_back_first();
+        }
     }
 
     /// A task has left the queue.
@@ -106,6 +127,9 @@ pub(crate) struct Vats {
     throttled: BTreeSet<(u64, VatId)>,
     /// The vat that was last given a task.
     pub last_queued: Option<VatId>,
+    /// How many calls clients have made to open promises. Each may reach any vat as a task like any other, and must not
+    /// overtake its client's earlier calls.
+    pub promise_calls: u64,
 }
 
 impl Vats {
@@ -142,7 +166,7 @@ impl Task {
             Self::Broken { watcher, target, .. } => {
                 [watcher, target].into_iter().for_each(|id| visit((*id).into()))
             }
-            Self::Resume(_) | Self::Offer(_) | Self::SendFailed { .. } => {}
+            Self::Resume(_) | Self::Offer(_) | Self::SendFailed { .. } | Self::Ran => {}
         }
     }
 }
@@ -187,16 +211,22 @@ impl Kernel {
     pub(crate) fn enqueue(&mut self, id: VatId, task: Task) {
         task.each_slot(|slot| self.graph.hold(slot, By::Root));
         self.log.count_written(task.size_bytes());
+        let promise_calls = self.vats.promise_calls;
         let vat = self.vat_mut(id);
+        if let Some(overtaking) = &mut vat.overtaking {
+            overtaking.note_queued(promise_calls);
+        }
         vat.row.queued_bytes += task.size_bytes();
         vat.unstored.push_back(task);
         self.vats.last_queued = Some(id);
         self.scheduler.wake(Source::Vat(id));
     }
 
-    /// The task with this many ahead of it.
+    /// The task with this many to run before it, if no more overtake.
     #[inline]
-    pub(crate) fn queued_task(&mut self, id: VatId, place: u64) -> Option<&Task> {
+    pub(crate) fn queued_task(&mut self, id: VatId, turn: u64) -> Option<&Task> {
+        let next = self.vats[id].next_place();
+        let place = if turn == 0 { next } else { turn - u64::from(turn <= next) };
         let Vat { row, unstored, .. } = &self.vats[id];
         match (row.first_task + place).checked_sub(row.next_task) {
             Some(nth) => unstored.get(nth as usize),
@@ -217,6 +247,38 @@ impl Kernel {
         if vat.parked.is_some() || !self.may_start_task(id) {
             return self.step_while_parked(id);
         }
+        let ran = match self.vats[id].next_place() {
+            0 => self.run_first_task(id),
+            place => self.run_later_task(id, place),
+        };
+        if let Some(task) = ran {
+            let most_entries = self.limits.vat_queue_entries;
+            self.vat_mut(id).choose_next(&task, most_entries);
+            task.each_slot(|slot| self.graph.release(slot, By::Root));
+            self.note_progress(id);
+        }
+        true
+    }
+
+    /// Returns the task, unless it was put off.
+    fn run_later_task(&mut self, id: VatId, place: u64) -> Option<Task> {
+        let task = self.queued_task(id, 0).cloned().expect("a vat's queue has no gaps");
+        if let Err(obstacle) = self.try_task(id, &task) {
+            self.park_at(id, &task, obstacle);
+            return None;
+        }
+        let Vat { row, unstored, .. } = &mut self.vats[id];
+        row.queued_bytes -= task.size_bytes();
+        match (row.first_task + place).checked_sub(row.next_task) {
+            Some(nth) => unstored[nth as usize] = Task::Ran,
+            None => _ = self.db.tasks.put((id, row.first_task + place), Task::Ran),
+        }
+        Some(task)
+    }
+
+    /// Returns the task, unless it was put off.
+    #[inline]
+    fn run_first_task(&mut self, id: VatId) -> Option<Task> {
         // Only memory changes until the task has run, so one that is put off leaves nothing to log.
         let vat = &mut self.vats[id];
         let stored = (vat.row.first_task < vat.row.next_task).then_some((id, vat.row.first_task));
@@ -238,15 +300,12 @@ impl Kernel {
                 } else {
                     vat.unstored.push_front(task)
                 }
-                return true;
+                return None;
             }
-            _ => self.vats[id].note_task(self.clock.now.steady_us, true),
+            _ => self.vats[id].note_task(self.clock.now.steady_us, !matches!(task, Task::Ran)),
         }
-        self.vat_mut(id);
         stored.and_then(|key| self.db.tasks.remove(&key));
-        task.each_slot(|slot| self.graph.release(slot, By::Root));
-        self.note_progress(id);
-        true
+        Some(task)
     }
 
     /// Whether a peer or client should run this vat in its own turn.

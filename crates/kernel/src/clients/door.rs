@@ -257,7 +257,7 @@ impl Kernel {
                 if is_keyless {
                     self.admit_keyless(promise, way, call)
                 } else {
-                    self.admit(way, call)
+                    self.admit_for_client(way, call)
                 }
                 self.pay_for_queued();
             }

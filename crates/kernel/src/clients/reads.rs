@@ -17,7 +17,7 @@ impl Kernel {
         if !self.runs_at_once(way) {
             self.store_result();
         }
-        self.admit(way, call);
+        self.admit_for_client(way, call);
         let has_failed = |last: &mut Consequence| matches!(last, Consequence::Settle(id, _) if *id == result);
         if self.clients.unstored_result.is_some()
             && let Some(Consequence::Settle(_, outcome)) = self.consequences.pop_back_if(has_failed)

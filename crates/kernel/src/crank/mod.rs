@@ -169,6 +169,7 @@ impl Kernel {
             }
             Task::Resume(id) if terminated => self.end_terminated_call(id),
             Task::Resume(id) => self.resume(id)?,
+            Task::Ran => {}
             _ if terminated => {}
             Task::Offer(id) => self.offer_in_turn(id, vat)?,
             // No one is left to tell if these fail, so the vat's log gets both the notice and the failure.

@@ -51,8 +51,8 @@ impl Rehearsals {
         self.ahead.pop_front();
     }
 
-    /// The task that was taken is first again. Those that could not be rehearsed before are looked at again.
-    pub(super) fn put_back_first(&mut self) {
+    /// The task that was taken is first again, or a later one goes first. Those that could not be rehearsed before are looked at again.
+    pub(crate) fn put_back_first(&mut self) {
         self.ahead.truncate(self.ahead.iter().take_while(|look| look.is_complete).count());
         self.ahead.push_front(Look { missed: None, is_complete: true });
     }

@@ -23,6 +23,7 @@ mod nonsense;
 mod one_way;
 mod open_promises;
 mod overload;
+mod overtaking;
 mod prior_art;
 mod sick_hosts;
 mod small_disks;

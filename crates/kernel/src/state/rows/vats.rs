@@ -80,6 +80,8 @@ pub(crate) enum Task {
     },
     /// Offer the vat's code this call, and then each later one, that is open on other code.
     Offer(CallId),
+    /// The place of a task that has overtaken those ahead of it.
+    Ran,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
