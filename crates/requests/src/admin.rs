@@ -143,7 +143,7 @@ pub struct Status {
     pub queued: u64,
     pub outbox_entries: u64,
     pub outbox_bytes: u64,
-    /// How full all outboxes together are. Release 0.4.0 and those before it do not say.
+    /// How full all outboxes together are, with waiting calls counted at their cost. Release 0.4.0 and those before it do not say.
     #[serde(default)]
     pub outbox_percent: Option<u64>,
     /// Entries that connected peers say they still have for this kernel.
