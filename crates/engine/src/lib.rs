@@ -124,9 +124,9 @@ impl Engine {
     }
 
     fn can_crank(&self) -> bool {
-        // On a full disk, a kernel that has stalled still answers its clients.
+        // On a full disk or under overload, a kernel that has stalled still answers its clients.
         self.gate.unsynced_bytes() < self.options.max_unsynced_bytes
-            && (!self.kernel.is_stalled() || self.kernel.is_space_low())
+            && (!self.kernel.is_stalled() || self.kernel.refuses_while_stalled())
     }
 
     /// The storage has moved to a later checkpoint.

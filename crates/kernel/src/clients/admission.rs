@@ -98,7 +98,9 @@ impl Kernel {
         let (Admission { door, admitted, .. }, now_us) =
             (&mut self.clients.admission, self.clock.now.steady_us);
         door.outlast_stall(now_us, length, since_us);
-        door.refuses(now_us, length, *admitted) || door.is_late(now_us, since_us)
+        door.refuses(now_us, length, *admitted)
+            || door.is_late(now_us, since_us)
+            || door.overdue_at_us(since_us).is_some_and(|at_us| at_us <= now_us)
     }
 
     /// Whether clients' calls that would add to this outbox are refused. Slowing the whole door instead would let one

@@ -265,6 +265,19 @@ impl Kernel {
         self.evict_excess();
     }
 
+    /// When the call at the head is to be refused, even if the kernel is stalled.
+    pub(crate) fn door_overdue_at_us(&self) -> Option<u64> {
+        let head =
+            self.clients.door.head().filter(|_| self.is_running() && !self.is_waiting(Source::Clients))?;
+        self.clients.admission.door.overdue_at_us(head.since_us)
+    }
+
+    /// Whether a kernel that is stalled should take requests now, since any new call would be refused.
+    pub fn refuses_while_stalled(&self) -> bool {
+        self.is_space_low()
+            || self.door_overdue_at_us().is_some_and(|at_us| at_us <= self.clock.now.steady_us)
+    }
+
     /// Whether so many calls are under way that finishing them matters more than beginning others.
     pub(crate) fn clients_are_a_crowd(&self) -> bool {
         self.clients.crowd.is_large()

@@ -19,7 +19,7 @@ const USUAL_GAP_US: u64 = 25_000;
 const KEPT_US: u64 = 100_000;
 /// An entry that took longer than this met a cut or a queue.
 const LONGEST_ROUND_TRIP_US: u64 = 1_000_000;
-/// A queue this short is never overloaded.
+/// A queue this short never becomes overloaded.
 pub(super) const SHORT_ENTRIES: u64 = 256;
 
 #[derive(Default)]
@@ -77,6 +77,12 @@ impl Pressure {
         }
     }
 
+    /// When the head is refused however short the queue, if it joined one that was overloaded. Between long stalls, even a short
+    /// queue takes many seconds.
+    pub fn overdue_at_us(&self, since_us: u64) -> Option<u64> {
+        self.is_shedding(since_us).then_some(since_us + u64::from(STANDING_CHECKS) * CHECK_US)
+    }
+
     pub fn is_shedding(&self, now_us: u64) -> bool {
         now_us < self.overloaded_until_us
     }
@@ -96,7 +102,9 @@ impl Pressure {
         self.most_entries[0] = Some(served_in(LONGEST_US));
         // Clients who add a call for each that ends keep a queue nearly, but not exactly, level.
         let has_shrunk = length + served / 32 < std::mem::replace(&mut self.length_at_check, length);
-        self.standing = if has_shrunk { 0 } else { self.standing + 1 };
+        // Between long stalls, checks are far apart. No one of them is enough.
+        let checks = (busy_us / CHECK_US).min(u64::from(STANDING_CHECKS) / 2) as u32;
+        self.standing = if has_shrunk { 0 } else { self.standing + checks };
         if self.is_shedding(now_us) {
             // Never lower: the limit itself may be what slowed the service, as it would over a long round trip.
             self.kept_entries = self.kept_entries.max(served_in(KEPT_US));

@@ -123,8 +123,7 @@ impl Kernel {
         self.scheduler.lap_ns();
         self.evict(budget_us);
         if !self.is_running() || self.is_stalled() {
-            // This stall lasts until someone finds space, and every new call will be refused anyway.
-            while self.is_running() && self.is_space_low() && self.take_request() {
+            while self.is_running() && self.refuses_while_stalled() && self.take_request() {
                 self.finish_step();
                 self.log.footprints().end_step();
             }
