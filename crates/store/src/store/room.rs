@@ -11,10 +11,9 @@ impl Store {
         let (tree, log, pages) = (&self.0.rows.lock().tree, &self.0.log, &self.0.pages);
         let free = pages.file.free_bytes().saturating_add(self.0.reserve.bytes()?);
         let uncovered = log.bytes_after(tree.version().header.position.index);
-        let (in_log, in_rows) = (log.spare_bytes(), tree.free_bytes()?);
-        let for_log = free.saturating_add(in_log);
-        let for_rows = free.saturating_add(in_rows).saturating_sub(uncovered);
-        pages.room_bytes.store(for_log.min(for_rows).min(for_rows.saturating_add(in_log) / 2), Relaxed);
+        let for_rows = free.saturating_add(tree.free_bytes()?).saturating_sub(uncovered);
+        // Spare segments count for nothing: a group that is longer than one makes it grow.
+        pages.room_bytes.store(free.min(for_rows / 2), Relaxed);
         Ok(())
     }
 }
