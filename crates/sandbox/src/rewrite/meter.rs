@@ -1,5 +1,5 @@
 //! Counts fuel: one for each instruction that does something, one for each byte of a bulk write, and one for each
-//! value of a large frame, which a call must set or pass, and a branch may have to move.
+//! value of a large frame, which a call must set or pass, or of a wide block, which a branch may have to move.
 //!
 //! Most instructions cost nothing to count. At each point in a function, the work done since the last payment is the
 //! same by every path, so it is known here and the code need not add it up. That is the *debt*. The first branch to
@@ -18,8 +18,6 @@ const MAX_DEBT: i64 = 4096;
 const MAX_DEBT_AT_CALL: i64 = 256;
 /// The parameters, locals and results that a function has for nothing.
 const FREE_FRAME_VALUES: u32 = 64;
-/// The values that a branch may move for nothing. It is more than a compiler's functions have.
-const FREE_BRANCH_VALUES: u32 = 256;
 const MAX_UNCHECKED_BULK_BYTES: u32 = 512;
 
 struct Label {
@@ -52,7 +50,7 @@ impl<'a> Meter<'a> {
     ) -> Self {
         let function = Label { debt: Some(0), is_loop: false, pays_if_taken: false };
         let debt = frame_values.saturating_sub(FREE_FRAME_VALUES).into();
-        let branch_cost = (frame_values + block_values).saturating_sub(FREE_BRANCH_VALUES).into();
+        let branch_cost = block_values.saturating_sub(FREE_FRAME_VALUES).into();
         Self { outline, scratch, fuel, debt, branch_cost, labels: vec![function] }
     }
 

@@ -129,6 +129,6 @@ fn a_branch_pays_for_the_values_that_it_may_move() {
     let on_the_stack =
         |branch: &str| fuel(format!("(func $f (block (result{many}) {values} {branch}) return)"));
     let branch = "(br_if 0 (i32.const 0))";
-    assert!(in_locals(branch) > in_locals("") + 700);
+    assert!(in_locals(branch) < in_locals("") + 10);
     assert!(on_the_stack(branch) > on_the_stack("") + 700);
 }
