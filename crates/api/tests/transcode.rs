@@ -200,3 +200,13 @@ fn the_work_on_a_result_does_not_grow_with_its_depth() {
     };
     assert!(quickest(250) < 10 * quickest(1));
 }
+
+#[test]
+fn a_reference_among_other_entries_is_told_from_data() {
+    let json = |place: &[u8]| {
+        let body = [b"\xa2\x61a\x01\x64$ref", place].concat();
+        serde_json::to_string(&to_json(&body, &[Token([7; 16])]).unwrap()).unwrap()
+    };
+    assert_eq!(json(b"\x1a\0\0\0\0"), format!(r#"{{"a":1,"$ref":"{}"}}"#, "07".repeat(16)));
+    assert_eq!(json(b"\0"), r#"{"a":1,"$$ref":0}"#);
+}

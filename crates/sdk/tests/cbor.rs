@@ -137,3 +137,17 @@ fn any_integer_is_read_as_a_float_and_a_wide_one_as_a_quoted_key() {
     assert_eq!(plain(&quoted(1 << 100)), Ok(BTreeMap::from([(1_u128 << 100, ())])));
     assert_eq!(plain(&quoted(i128::MIN)), Ok(BTreeMap::from([(i128::MIN, ())])));
 }
+
+#[test]
+fn a_reference_among_other_entries_is_marked_and_read() {
+    #[record]
+    #[serde(tag = "a")]
+    #[derive(PartialEq, Debug)]
+    enum Tagged {
+        B(Ref),
+    }
+    let tagged = Tagged::B(decode(ValueBuf::reference(Handle(9)).as_value()).unwrap());
+    assert_eq!(encode(&tagged).body, b"\xa2\x61a\x61B\x64$ref\x1a\0\0\0\0");
+    let many = encode(&[&tagged; 30]);
+    assert!(decode::<Vec<Tagged>>(many.as_value()).unwrap().iter().eq([&tagged; 30]));
+}

@@ -234,18 +234,18 @@ impl Writer<'_> {
 
     fn map(&mut self, head: Head, depth: usize) -> Read {
         if let Some((index, rest)) = self.cbor.reference(head.length()) {
-            let token = usize::try_from(index).ok().and_then(|index| self.refs.get(index));
-            let mut digits = [0; 32];
-            hex::encode_to_slice(token.ok_or("it names a reference that it does not hold")?.0, &mut digits)
-                .expect("16 bytes are 32 digits");
             self.cbor = rest;
-            self.put("{\"$ref\":\"");
-            self.put(self.url_prefix);
-            self.out.extend_from_slice(&digits);
-            self.put("\"}");
+            self.put("{");
+            self.reference_entry(index)?;
+            self.put("}");
             Ok(())
         } else if !self.odd_maps.contains(&self.cbor.0.len()) {
             self.items(head, "{", "}", |writer| {
+                // The SDK writes so a reference that a tagged or flattened type has put among other entries.
+                if let [0x64, b'$', b'r', b'e', b'f', 0x1a, 0, 0, high, low, rest @ ..] = writer.cbor.0 {
+                    writer.cbor.0 = rest;
+                    return writer.reference_entry(u16::from_be_bytes([*high, *low]).into());
+                }
                 writer.key()?;
                 writer.put(":");
                 writer.value(depth)
@@ -260,6 +260,18 @@ impl Writer<'_> {
                 Ok(())
             })
         }
+    }
+
+    fn reference_entry(&mut self, index: u64) -> Read {
+        let token = usize::try_from(index).ok().and_then(|index| self.refs.get(index));
+        let mut digits = [0; 32];
+        hex::encode_to_slice(token.ok_or("it names a reference that it does not hold")?.0, &mut digits)
+            .expect("16 bytes are 32 digits");
+        self.put("\"$ref\":\"");
+        self.put(self.url_prefix);
+        self.out.extend_from_slice(&digits);
+        self.put("\"");
+        Ok(())
     }
 
     fn key(&mut self) -> Read {

@@ -139,6 +139,22 @@ impl<'room> Encoder<'room> {
         }
     }
 
+    /// Serde may spread a reference among a map's other entries, where 0.4 wrote data just so. In a message its place
+    /// is therefore written in four bytes, as no number of that size is.
+    #[cold]
+    fn end_spread_reference(&mut self) {
+        let place = self.to.refs.len() as u32 - 1;
+        let mut written = Encoder::new(Form::Plain);
+        written.head(UNSIGNED, place.into());
+        let at = self.after_reference - written.to.body.len();
+        for _ in written.to.body.len()..5 {
+            self.to.body.push(0);
+        }
+        self.to.body[at] = UNSIGNED | 26;
+        self.to.body[at + 1..].copy_from_slice(&place.to_be_bytes());
+        self.after_reference = self.to.body.len();
+    }
+
     #[inline(always)]
     fn descend(&mut self) -> Result<(), Error> {
         self.depth += 1;
@@ -432,7 +448,17 @@ impl Items<'_, '_> {
     #[inline(always)]
     fn value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
         self.item(value)?;
-        self.encoder.end_entry(self.key_at);
+        let encoder = &mut *self.encoder;
+        if encoder.after_reference == encoder.to.body.len()
+            && encoder.form == Form::Plain
+            && matches!(
+                encoder.to.body[self.key_at..],
+                [0x64, b'$', b'r', b'e', b'f', UNSIGNED..NEGATIVE, ..]
+            )
+        {
+            encoder.end_spread_reference();
+        }
+        encoder.end_entry(self.key_at);
         Ok(())
     }
 
