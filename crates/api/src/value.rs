@@ -49,23 +49,28 @@ impl FromStr for Ref {
     }
 }
 
+/// The text in a special form. Its type tells the form from a map's entry, which is what serde makes of a flattened one.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct FormText(String);
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct RefForm<T> {
+struct RefForm {
     #[serde(rename = "$ref")]
-    url: T,
+    url: FormText,
 }
 
 impl Serialize for Ref {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        RefForm { url: self.0 }.serialize(to)
+        RefForm { url: FormText(self.0.to_string()) }.serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Ref {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let form = RefForm::<String>::deserialize(from)?;
-        form.url.parse().map_err(|error: Error| de::Error::custom(error.message))
+        let form = RefForm::deserialize(from)?;
+        form.url.0.parse().map_err(|error: Error| de::Error::custom(error.message))
     }
 }
 
@@ -77,18 +82,18 @@ pub struct Bytes(pub Vec<u8>);
 #[serde(deny_unknown_fields)]
 struct BytesForm {
     #[serde(rename = "$bytes")]
-    base64: String,
+    base64: FormText,
 }
 
 impl Serialize for Bytes {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        BytesForm { base64: BASE64_STANDARD.encode(&self.0) }.serialize(to)
+        BytesForm { base64: FormText(BASE64_STANDARD.encode(&self.0)) }.serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Bytes {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        BASE64_STANDARD.decode(BytesForm::deserialize(from)?.base64).map(Self).map_err(de::Error::custom)
+        BASE64_STANDARD.decode(BytesForm::deserialize(from)?.base64.0).map(Self).map_err(de::Error::custom)
     }
 }
 

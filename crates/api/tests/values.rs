@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, fmt::Debug};
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, Serializer, de::DeserializeOwned, ser::SerializeMap};
 use serde_json::{Value, json};
-use vatkeep_api::{Bytes, Json, transcode};
+use vatkeep_api::{Bytes, Json, Ref, transcode};
 
 /// Through the CBOR that a vat would be given and return.
 fn echo<T: Serialize + DeserializeOwned>(value: &T) -> T {
@@ -92,4 +92,38 @@ fn no_type_changes_a_key() {
         assert_eq!(sent.decode::<Untagged<Texts>>().unwrap_err().data, Some(sent));
     }
     assert_echoes(Untagged::Only((Bytes(vec![1]), Texts::from([("$price".into(), "x".into())]))));
+}
+
+/// Makes the same calls as `serde_json`'s maps do.
+#[derive(Deserialize, Debug)]
+#[serde(transparent)]
+struct HandWritten(BTreeMap<String, Value>);
+
+impl Serialize for HandWritten {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let mut map = to.serialize_map(Some(self.0.len()))?;
+        self.0.iter().try_for_each(|(key, value)| map.serialize_entry(key, value))?;
+        map.end()
+    }
+}
+
+#[test]
+fn a_hand_written_map_of_values_keeps_its_keys() {
+    for key in ["$$bytes", "$bytes"] {
+        assert_echoes(HandWritten(BTreeMap::from([(key.to_owned(), json!({ "$bytes": "AAAA" }))])));
+    }
+    let value = json!({ "$bytes": "AAAA" });
+    assert_eq!(Json::of(&Untagged::Only(Box::new(&value))).unwrap().as_str(), value.to_string());
+}
+
+#[test]
+fn a_flattened_reference_or_byte_string_is_sent_as_one() {
+    #[derive(Serialize)]
+    struct Wrapper<T> {
+        #[serde(flatten)]
+        only: T,
+    }
+    let (target, bytes) = ("7".repeat(32).parse::<Ref>().unwrap(), Bytes(vec![1]));
+    assert_eq!(Json::of(&Wrapper { only: &bytes }), Json::of(&bytes));
+    assert_eq!(Json::of(&Wrapper { only: target }), Json::of(&target));
 }

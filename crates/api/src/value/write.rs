@@ -3,6 +3,8 @@
 //! A float that is not finite becomes `$float`, and a map's key that looks special gains a `$`. A `serde_json::Value` or
 //! `Map` is JSON already, and is left as it is.
 
+use std::{cell::Cell, panic::Location, sync::LazyLock};
+
 use serde::{
     Serialize, Serializer,
     ser::{
@@ -10,9 +12,9 @@ use serde::{
         SerializeTupleStruct, SerializeTupleVariant,
     },
 };
-use serde_json::Value;
+use serde_json::{Map, Value};
 
-use super::is;
+use super::{FormText, is};
 use crate::transcode::looks_special;
 
 /// Wraps a value, and in turn the serializer of each of its parts.
@@ -86,28 +88,45 @@ impl<S: Serializer> Serializer for Exact<S> {
         SerializeStructVariant = serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize)
     }
 
+    #[track_caller]
     fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
-        Ok(Entries { map: self.0.serialize_map(length)?, has_length: length.is_some() })
+        let writer = Location::caller();
+        LAST_WRITER.set(Some(writer));
+        Ok(Entries { map: self.0.serialize_map(length)?, writer })
     }
 }
 
+/// The code that began a map.
+type Writer = &'static Location<'static>;
+
+thread_local! {
+    static LAST_WRITER: Cell<Option<Writer>> = const { Cell::new(None) };
+}
+
+/// Where `serde_json` begins its own maps. Nothing else tells them from others, which may make the very same calls.
+static JSON_WRITERS: LazyLock<[Writer; 2]> = LazyLock::new(|| {
+    fn writer_of(empty: impl Serialize) -> Writer {
+        serde_json::to_value(Exact(&empty)).expect("an empty map has a JSON form");
+        LAST_WRITER.get().expect("a map was just written")
+    }
+    [writer_of(Map::new()), writer_of(Value::Object(Map::new()))]
+});
+
 pub(super) struct Entries<S> {
     map: S,
-    /// A struct with a flattened field has none.
-    has_length: bool,
+    writer: Writer,
 }
 
 impl<S: SerializeMap> SerializeMap for Entries<S> {
     type Ok = S::Ok;
     type Error = S::Error;
 
-    /// A `serde_json::Map` gives its own types here, and a collection gives references to its.
     fn serialize_entry<K, V>(&mut self, key: &K, value: &V) -> Result<(), S::Error>
     where
         K: Serialize + ?Sized,
         V: Serialize + ?Sized,
     {
-        if self.has_length && is::<K, String>() && is::<V, Value>() {
+        if is::<V, FormText>() || is::<V, Value>() && JSON_WRITERS.contains(&self.writer) {
             return self.map.serialize_entry(key, value);
         }
         self.serialize_key(key)?;
