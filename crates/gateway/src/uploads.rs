@@ -7,13 +7,16 @@
 use std::{
     collections::HashMap,
     net::IpAddr,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, watch},
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep},
 };
 use vatkeep_api::MAX_REQUEST_BYTES;
@@ -24,42 +27,44 @@ use crate::{BoxFuture, patience::PATIENCE};
 pub(crate) const PART_BYTES: usize = 64 << 10;
 /// How long a client may take over a part, while another request waits.
 const PART_PATIENCE: Duration = Duration::from_secs(2);
+/// A client is waited for this long at a time. A wait that takes longer was the kernel's own pause, and counts as no more.
+const TICK: Duration = Duration::from_millis(200);
 
 struct Supply {
     permits: Arc<Semaphore>,
-    waiters: watch::Sender<usize>,
+    waiters: AtomicUsize,
 }
 
 struct Waiter<'a>(&'a Supply);
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.waiters.send_modify(|count| *count -= 1);
+        self.0.waiters.fetch_sub(1, Relaxed);
     }
 }
 
 impl Supply {
     fn new(permits: usize) -> Self {
         let permits = Semaphore::new(permits.min(Semaphore::MAX_PERMITS)).into();
-        Self { permits, waiters: watch::Sender::new(0) }
+        Self { permits, waiters: AtomicUsize::new(0) }
     }
 
     async fn take(&self) -> OwnedSemaphorePermit {
         if let Ok(permit) = self.permits.clone().try_acquire_owned() {
             return permit;
         }
-        self.waiters.send_modify(|count| *count += 1);
+        self.waiters.fetch_add(1, Relaxed);
         let _waiter = Waiter(self);
         self.permits.clone().acquire_owned().await.expect("it is never closed")
     }
 
-    async fn wanted(&self) {
-        drop(self.waiters.subscribe().wait_for(|count| *count > 0).await);
+    fn is_wanted(&self) -> bool {
+        self.waiters.load(Relaxed) > 0
     }
 }
 
 pub(crate) struct Room {
-    places: Arc<Semaphore>,
+    places: Supply,
     pool: Supply,
     share_parts: usize,
     shares: Mutex<HashMap<IpAddr, Weak<Supply>>>,
@@ -69,7 +74,7 @@ impl Room {
     pub fn new(places: usize) -> Arc<Self> {
         let share_parts = places.div_ceil(2).saturating_mul(MAX_REQUEST_BYTES / PART_BYTES);
         Arc::new(Self {
-            places: Semaphore::new(places).into(),
+            places: Supply::new(places),
             pool: Supply::new(share_parts.saturating_mul(2)),
             share_parts,
             shares: Mutex::default(),
@@ -109,7 +114,7 @@ async fn grant(room: Arc<Room>, share: Arc<Supply>) -> Grant {
     tokio::select! {
         biased;
         part = async { [share.take().await, room.pool.take().await] } => Grant::Part(part),
-        Ok(place) = room.places.clone().acquire_owned() => Grant::Place(place),
+        place = room.places.take() => Grant::Place(place),
     }
 }
 
@@ -145,24 +150,28 @@ impl Upload {
 
     /// Whether another request waits for what this one holds.
     pub fn is_wanted(&self) -> bool {
-        [&*self.share, &self.room.pool].iter().any(|supply| *supply.waiters.borrow() > 0)
+        match self.place {
+            Some(_) => self.room.places.is_wanted(),
+            None => self.share.is_wanted() || self.room.pool.is_wanted(),
+        }
+    }
+
+    fn is_too_slow(&self) -> bool {
+        self.waited >= PATIENCE || self.waited - self.part_began >= PART_PATIENCE && self.is_wanted()
     }
 
     /// Waits for the client, unless it is too slow. Safe to cancel.
     pub async fn attend<T>(&mut self, read: impl Future<Output = T>) -> Option<T> {
-        let left = PATIENCE.saturating_sub(self.waited);
-        let left_for_part = PART_PATIENCE.saturating_sub(self.waited - self.part_began);
-        let _wait = Wait(&mut self.waited, Instant::now());
-        let lags = async |supply: &Supply| {
-            sleep(left_for_part).await;
-            supply.wanted().await;
-        };
-        tokio::select! {
-            biased;
-            read = read => Some(read),
-            () = sleep(left) => None,
-            () = lags(&self.share) => None,
-            () = lags(&self.room.pool) => None,
+        let mut read = std::pin::pin!(read);
+        loop {
+            let is_too_slow = self.is_too_slow();
+            let _wait = Wait(&mut self.waited, Instant::now());
+            tokio::select! {
+                biased;
+                read = &mut read => return Some(read),
+                () = async {}, if is_too_slow => return None,
+                () = sleep(TICK) => {}
+            }
         }
     }
 }
@@ -171,7 +180,7 @@ struct Wait<'a>(&'a mut Duration, Instant);
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
-        *self.0 += self.1.elapsed();
+        *self.0 += self.1.elapsed().min(TICK);
     }
 }
 
@@ -197,5 +206,34 @@ mod tests {
         drop(in_place);
         assert!(!is_covered(&mut second, MAX_REQUEST_BYTES).await);
         assert!(is_covered(&mut first, MAX_REQUEST_BYTES).await);
+    }
+
+    /// One that holds the only place, and those of this address that hold its share and wait.
+    async fn contest(address: [u8; 4]) -> (Upload, [Upload; 3]) {
+        let room = Room::new(1);
+        let mut uploads =
+            [[127, 0, 0, 1], [127, 0, 0, 1], address, address].map(|address| room.begin(address.into()));
+        for upload in &mut uploads {
+            is_covered(upload, MAX_REQUEST_BYTES).await;
+        }
+        let [in_pool, in_place, third, fourth] = uploads;
+        (in_place, [in_pool, third, fourth])
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_upload_gives_up_its_place_to_another_address() {
+        let (mut stalled, _others) = contest([127, 0, 0, 2]).await;
+        assert_eq!(timeout(PART_PATIENCE * 2, stalled.attend(std::future::pending::<()>())).await, Ok(None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_kernel_is_not_the_client_s_slowness() {
+        let (mut prompt, _others) = contest([127, 0, 0, 1]).await;
+        let read = async {
+            tokio::time::advance(PART_PATIENCE * 2).await;
+            sleep(Duration::from_millis(10)).await;
+        };
+        assert_eq!(prompt.attend(read).await, Some(()));
+        assert_eq!(prompt.attend(sleep(PART_PATIENCE / 2)).await, Some(()));
     }
 }
