@@ -1,11 +1,12 @@
 //! Places for connections to the client port, and which is evicted when a new one needs a place.
 //!
 //! A connection is a stranger until it names a live URL. Anyone may have a free place. With none free, strangers give one
-//! up if they have a quarter, and clients otherwise. Among those, the address that holds most does.
+//! up if they have a quarter, and clients otherwise. Among those, the address that holds most does. The newest
+//! strangers, up to that quarter, are spared whatever their addresses.
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv6Addr},
     sync::{
         Arc,
@@ -47,7 +48,7 @@ type Seats = BTreeMap<u64, Arc<Seat>>;
 #[derive(Default)]
 struct Group {
     by_source: BTreeMap<IpAddr, Seats>,
-    count: usize,
+    numbers: BTreeSet<u64>,
 }
 
 struct Seat {
@@ -80,14 +81,14 @@ impl Places {
 
     pub fn taken(&self) -> usize {
         let table = self.table.lock();
-        table.strangers.count + table.clients.count
+        table.strangers.numbers.len() + table.clients.numbers.len()
     }
 }
 
 impl Group {
     fn insert(&mut self, source: IpAddr, number: u64, seat: Arc<Seat>) {
         self.by_source.entry(source).or_default().insert(number, seat);
-        self.count += 1;
+        self.numbers.insert(number);
     }
 
     fn remove(&mut self, source: IpAddr, number: u64) -> Option<Arc<Seat>> {
@@ -96,27 +97,30 @@ impl Group {
         if seats.is_empty() {
             self.by_source.remove(&source);
         }
-        self.count -= 1;
+        self.numbers.remove(&number);
         Some(seat)
     }
 
-    /// `weakest` gives an address's least claim to a place, and the number of the connection that has it.
+    /// `weakest` gives an address's least claim to a place, and the number of the connection that has it, unless all
+    /// of its connections are spared.
     fn evict<C: Ord>(&mut self, weakest: impl Fn(&Seats) -> Option<(C, u64)>) -> Option<Arc<Seat>> {
-        let claims =
-            self.by_source.iter().map(|(source, seats)| (Reverse(seats.len()), weakest(seats), *source));
-        let (_, claim, source) = claims.min()?;
-        self.remove(source, claim?.1)
+        let claims = self
+            .by_source
+            .iter()
+            .filter_map(|(source, seats)| Some((Reverse(seats.len()), weakest(seats)?, *source)));
+        let (_, (_, number), source) = claims.min()?;
+        self.remove(source, number)
     }
 }
 
 impl Table {
     /// The oldest stranger goes first. Among clients, an idle one goes before one that waits for an answer.
     fn make_room(&mut self, limit: usize) -> Option<Arc<Seat>> {
-        if self.strangers.count + self.clients.count < limit {
+        if self.strangers.numbers.len() + self.clients.numbers.len() < limit {
             return None;
         }
-        if self.strangers.count >= limit.div_ceil(STRANGERS_SHARE) {
-            return self.strangers.evict(|seats| Some(((), *seats.first_key_value()?.0)));
+        if let Some(&newest) = self.strangers.numbers.iter().nth_back(limit.div_ceil(STRANGERS_SHARE) - 1) {
+            return self.strangers.evict(|seats| Some(((), *seats.range(..=newest).next()?.0)));
         }
         let claim = |seat: &Seat| (seat.is_waiting.load(Relaxed), seat.used_at.load(Relaxed));
         self.clients.evict(|seats| seats.iter().map(|(number, seat)| (claim(seat), *number)).min())

@@ -236,8 +236,10 @@ impl Shared {
         table.check_serving().map(|()| table.term)
     }
 
-    pub fn has_too_many_unread(&self) -> bool {
-        self.open_requests.used() > self.table.lock().waiters.len().saturating_add(self.limits.open_requests)
+    /// Strangers give way at half the limit, so that they never bring the port to it.
+    pub fn has_too_many_unread(&self, for_stranger: bool) -> bool {
+        let limit = self.limits.open_requests / if for_stranger { 2 } else { 1 };
+        self.open_requests.used() > self.table.lock().waiters.len().saturating_add(limit)
     }
 
     pub fn open(&self, mailbox: &Arc<Mailbox>, tag: u64) -> Result<RequestId, Error> {

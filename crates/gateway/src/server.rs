@@ -2,13 +2,7 @@
 //!
 //! URLs are secrets, so without TLS the client port is on loopback or is not opened.
 
-use std::{
-    io, mem,
-    net::SocketAddr,
-    path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -35,9 +29,6 @@ use crate::{
 /// The most bytes in a request's head, and in one read of its body.
 const HTTP_BUFFER_BYTES: usize = 32 << 10;
 const ACCEPTS_AT_ONCE: u64 = 16;
-/// The pause after that many, if any was at another's expense. However fast the evicted dial again, a newcomer then
-/// has half a second among 4,096 to name a URL, and has waited about as long to be accepted.
-const EVICTION_GAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -145,7 +136,7 @@ impl Gateway {
         let listener = TcpListener::from_std(self.listener).expect("the runtime has I/O enabled");
         let admin = self.admin.listen();
         let mut connections = JoinSet::new();
-        let (mut turns, mut evictions) = (0, 0);
+        let mut turns = 0;
         loop {
             let accepted = tokio::select! {
                 accepted = listener.accept() => accepted.map(|(socket, from)| {
@@ -168,8 +159,7 @@ impl Gateway {
             // Connections that have been evicted close, and new ones are read, before many more are accepted.
             turns += 1;
             if turns % ACCEPTS_AT_ONCE == 0 {
-                let before = mem::replace(&mut evictions, context.shared.places.evictions.load(Relaxed));
-                if evictions > before { sleep(EVICTION_GAP).await } else { tokio::task::yield_now().await }
+                tokio::task::yield_now().await;
             }
         }
     }

@@ -50,6 +50,9 @@ pub(crate) async fn serve(
         Stream { place, session, output: Output::default(), shown: Vec::new(), account: Account::default() };
     let last_word = loop {
         let has_room = stream.output.bytes.len() < FULL_OUTPUT_BYTES;
+        if !has_room && place.is_stranger() && context.shared.has_too_many_unread(true) {
+            return;
+        }
         let may_read =
             has_room && !(place.is_stranger() && stream.session.open_requests() >= STRANGERS_REQUESTS);
         place.note_use(stream.session.open_requests() > 0);
@@ -65,7 +68,7 @@ pub(crate) async fn serve(
                 stream.answer_ready();
             }
             () = async { sleep(LINGER).await }, if !has_room => {
-                if context.shared.has_too_many_unread() || input.long.as_ref().is_some_and(Upload::is_wanted) {
+                if context.shared.has_too_many_unread(place.is_stranger()) || input.long.as_ref().is_some_and(Upload::is_wanted) {
                     return;
                 }
             }

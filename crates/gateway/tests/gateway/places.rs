@@ -7,6 +7,7 @@ use tokio::{
     net::TcpStream,
     time::timeout,
 };
+use vatkeep_api::transcode::arguments;
 use vatkeep_client::{Bytes, Connection, Json, Request};
 use vatkeep_kernel::Reply;
 
@@ -101,6 +102,21 @@ async fn a_stranger_has_few_requests_open_at_once() {
     assert!(open < 200, "{open}");
 }
 
+#[tokio::test]
+async fn a_stranger_that_reads_no_answers_gives_way_before_the_limit() {
+    let mut stage = Stage::with(|config| config.limits.open_requests = 50);
+    let mut socket = stranger(&stage, UPGRADE).await;
+    let line = |id| format!("{{\"id\":{id},\"op\":\"outcome\",\"ref\":\"{}\"}}\n", "0".repeat(32));
+    socket.write_all((0..50).map(line).collect::<String>().as_bytes()).await.unwrap();
+    let result = arguments(&format!("[\"{}\"]", "x".repeat(1 << 20))).unwrap();
+    let mut replies = Vec::new();
+    for _ in 0..50 {
+        replies.push((stage.request().await.0, Reply::Outcome(Ok(result.clone()))));
+    }
+    stage.port.reply(replies);
+    drop(timeout(Duration::from_secs(20), socket.read_to_end(&mut Vec::new())).await.expect("it was kept"));
+}
+
 async fn is_served(socket: &mut TcpStream) -> bool {
     let mut answer = [0; 12];
     socket.write_all(b"GET /health/live HTTP/1.1\r\n\r\n").await.is_ok()
@@ -120,9 +136,9 @@ async fn no_one_is_evicted_while_a_place_is_free() {
     }
 }
 
-async fn from_elsewhere(stage: &Stage) -> TcpStream {
+async fn from_elsewhere(stage: &Stage, host: u8) -> TcpStream {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
     socket.connect(stage.address).await.unwrap()
 }
 
@@ -130,13 +146,26 @@ async fn from_elsewhere(stage: &Stage) -> TcpStream {
 #[tokio::test]
 async fn the_address_that_holds_most_gives_up_a_place() {
     let stage = Stage::with(|config| config.limits.connections = 8);
-    let mut slow = from_elsewhere(&stage).await;
+    let mut slow = from_elsewhere(&stage, 2).await;
     let mut flood = Vec::new();
     for _ in 0..40 {
         flood.push(stranger(&stage, "").await);
     }
     assert!(is_served(flood.last_mut().unwrap()).await);
     assert!(is_served(&mut slow).await);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn strangers_at_many_addresses_do_not_displace_newcomers_at_one() {
+    let stage = Stage::with(|config| config.limits.connections = 16);
+    let mut sockets = Vec::new();
+    for host in (10..26).chain([2, 2, 2, 30]) {
+        sockets.push(from_elsewhere(&stage, host).await);
+    }
+    for socket in sockets.iter_mut().rev().take(4) {
+        assert!(is_served(socket).await);
+    }
 }
 
 fn post(length: usize, body: &str) -> String {
