@@ -6,7 +6,9 @@
 - **Fix:** Each member has an account. Simply to stop taking its entries would let two honest kernels with full outboxes wait on each
   other for ever, so past its share of answers one entry is taken for each that it acknowledges: what one kernel takes pays for
   what the other takes. A copied store takes nothing until it is confirmed, so the mark of a member that waits is saved all the same. Calls that would add claims for an absent home are refused, and take no hold there.
+  To hold a member's stream when a passed promise or a flush would add more was tried, and taken out: one absent kernel then stopped
+  two sound ones (case core/202). Those two ways to fill an absent kernel's outbox are not bounded.
 - **Test:** in lab/sim/tests/scenarios/nonsense/account.rs.
-- **Cost:** An honest member that hands over more than 762,500 objects of homes that the taker cannot reach has further such calls
-  refused, and its stream waits if a passed promise brings one. Accounts begin again at each boot, and a retired member's claims stay
+- **Cost:** An honest member whose messages have caused 762,500 claims to homes that the taker cannot reach has further such calls
+  refused. Each mention of an object that the taker does not keep is one. Accounts begin again at each boot, and a retired member's claims stay
   in an absent home's outbox until that returns.

@@ -3,17 +3,17 @@
 //! | It leaves | Past the bound |
 //! |---|---|
 //! | Answers in its own outbox | One of its entries is taken for each of ours that it acknowledges |
-//! | Claims and flushes for a third kernel that is away | Its calls that would add more are refused, and other such entries wait |
+//! | Claims for a third kernel that is away | Its calls that would add more are refused |
 //! | Flushes in a vat's queue | Its next flush waits for that vat |
 //! | A row for each of its incarnations | It must wait to be met again |
 //!
 //! None of these waits can go round in a ring. An entry is acknowledged once it is taken, so between two kernels that both
-//! hold each other to the first rule, each entry that one takes pays for one that the other takes. A link's return does not
-//! depend on any stream, and nor does a vat's queue. Accounts are not stored: each boot begins them again.
+//! hold each other to the first rule, each entry that one takes pays for one that the other takes. A vat's queue depends on no
+//! stream, and no stream waits for a third kernel. Accounts are not stored: each boot begins them again.
 
 use std::collections::BTreeMap;
 
-use vatkeep_wire::{Entry, KernelId, Payload, Question, Reference, Target};
+use vatkeep_wire::{Entry, KernelId, Payload, Reference, Target};
 
 use crate::{
     Kernel,
@@ -63,13 +63,9 @@ impl Kernel {
         }
     }
 
-    /// The kernel has connected or been retired, so nothing waits for it any more.
+    /// The kernel has connected or been retired.
     pub(super) fn settle_onward(&mut self, third: KernelId) {
-        for source in self.peers.by_id.values_mut() {
-            if let (Some(_), Some(pair)) = (source.account.onward.remove(&third), source.live) {
-                self.scheduler.wake(Source::Peer(pair));
-            }
-        }
+        self.peers.by_id.values_mut().for_each(|source| _ = source.account.onward.remove(&third));
     }
 
     /// Returns whether the member may begin another incarnation now.
@@ -97,14 +93,7 @@ impl Kernel {
     /// Whether the pair's next entry must wait. Its rows are at hand.
     pub(super) fn is_past_its_bounds(&mut self, pair: PairId, entry: &Entry<'_>) -> bool {
         self.owes_acknowledgements(pair)
-            || match *entry {
-                Entry::Call { method: "", target, .. } => self.has_flushed_too_much(pair, target),
-                // The answers to our own calls are as many as we asked for.
-                Entry::Resolve { question: Question::Passed(_), outcome: Ok(ref value), .. } => {
-                    self.has_handed_over_too_much(pair, value)
-                }
-                _ => false,
-            }
+            || matches!(*entry, Entry::Call { method: "", target, .. } if self.has_flushed_too_much(pair, target))
     }
 
     fn owes_acknowledgements(&mut self, id: PairId) -> bool {
@@ -124,25 +113,16 @@ impl Kernel {
     }
 
     fn has_flushed_too_much(&mut self, pair: PairId, target: Target) -> bool {
-        match self.target_of(pair, target).map(|slot| self.way(slot)) {
-            Ok(Way::Vat(vat, _)) => self.holds_back_flush(vat, Source::Peer(pair)),
-            Ok(Way::Peer(onward, ..)) => self.has_caused_too_much(pair, [self.peers[onward].row.peer]),
-            _ => false,
-        }
+        let way = self.target_of(pair, target).map(|slot| self.way(slot));
+        matches!(way, Ok(Way::Vat(vat, _)) if self.holds_back_flush(vat, Source::Peer(pair)))
     }
 
+    /// A home for which it has caused nothing may only have yet to be dialled.
     pub(super) fn has_handed_over_too_much(&mut self, pair: PairId, value: &Payload<'_>) -> bool {
-        let homes = value.refs.iter().filter_map(|reference| match reference {
-            Reference::Third { name, .. } => Some(name.home),
-            _ => None,
-        });
-        self.has_caused_too_much(pair, homes)
-    }
-
-    /// A kernel for which it has caused nothing may only have yet to be dialled.
-    fn has_caused_too_much(&mut self, pair: PairId, thirds: impl IntoIterator<Item = KernelId>) -> bool {
         let most = (self.limits.peer_outbox_entries / ONWARD_SHARE).max(LEAST_ONWARD);
         let onward = &self.account(pair).onward;
-        thirds.into_iter().any(|third| onward.contains_key(&third)) && onward.values().sum::<u64>() >= most
+        let is_away =
+            |it: &Reference| matches!(it, Reference::Third { name, .. } if onward.contains_key(&name.home));
+        value.refs.iter().any(is_away) && onward.values().sum::<u64>() >= most
     }
 }

@@ -4,13 +4,17 @@
 //! Nothing here says who the takers are, so every member is asked. A member answers once it has taken the entries that
 //! it had received by then, and the homes have answered the claims that those and earlier ones caused.
 //!
+//! A taker may hand an object on to a member that has answered, and then be lost itself. So all are asked again, until the
+//! same incarnations have answered two rounds in a row.
+//!
 //! The question is a claim of [`NOTHING`], which release 0.4 answers at once, behind its own claims to us. Only the holds
 //! are stored, as pins of the ended pair: each boot and each connection asks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_wire::{Entry, Export, KernelId, Tag};
 
+use super::Peers;
 use crate::{
     Kernel,
     admin::JobInfo,
@@ -26,6 +30,9 @@ pub(super) struct Canvass {
     kept: Vec<PairId>,
     /// Members that have yet to answer, and the key of our last question to each.
     unheard: BTreeMap<KernelId, Option<(PairId, u64)>>,
+    /// Who has answered in this round, and in the one before.
+    heard: BTreeSet<PairId>,
+    heard_before: Option<BTreeSet<PairId>>,
     /// The last question of each peer that we have yet to answer.
     asked: BTreeMap<PairId, Asked>,
 }
@@ -58,22 +65,39 @@ impl Kernel {
         if !self.peers.canvass.kept.contains(&pair) {
             self.peers.canvass.kept.push(pair);
         }
-        self.canvass(self.peers.roster.iter().copied().collect());
+        self.begin_round(None);
     }
 
-    /// Adds these to the members that must answer, and leaves out those that are members no longer.
+    /// A peer that has left the roster keeps its tables, and may return with claims.
+    fn begin_round(&mut self, heard_before: Option<BTreeSet<PairId>>) {
+        let peers = &mut self.peers;
+        peers.canvass.heard.clear();
+        peers.canvass.heard_before = heard_before;
+        let tied = peers.by_id.iter().filter(|(_, peer)| peer.live.is_some()).map(|(id, _)| id);
+        let members: BTreeSet<_> =
+            tied.chain(&peers.roster).chain(peers.canvass.unheard.keys()).copied().collect();
+        self.canvass(members.into_iter().collect());
+    }
+
+    /// Adds these to the members that must answer in this round, and leaves out those that have been retired.
     pub(super) fn canvass(&mut self, members: Vec<KernelId>) {
-        if self.peers.canvass.kept.is_empty() {
+        let Peers { canvass, by_id, .. } = &mut self.peers;
+        if canvass.kept.is_empty() {
             return;
         }
-        let mut unheard = std::mem::take(&mut self.peers.canvass.unheard);
-        unheard.extend(members.iter().map(|member| (*member, None)));
-        unheard.retain(|member, _| self.peers.is_member(*member));
-        self.peers.canvass.unheard = unheard;
+        canvass.unheard.extend(members.iter().map(|member| (*member, None)));
+        canvass.unheard.retain(|member, _| !by_id.get(member).is_some_and(|peer| peer.row.retired));
         members.iter().for_each(|member| self.put_question(*member));
         self.peers.announced.extend(members);
-        if self.peers.canvass.unheard.is_empty() {
-            std::mem::take(&mut self.peers.canvass.kept).into_iter().for_each(|pair| self.release_pins(pair));
+        let canvass = &mut self.peers.canvass;
+        if !canvass.unheard.is_empty() {
+            return;
+        }
+        let heard = std::mem::take(&mut canvass.heard);
+        if canvass.heard_before.as_ref() == Some(&heard) {
+            std::mem::take(&mut canvass.kept).into_iter().for_each(|pair| self.release_pins(pair));
+        } else {
+            self.begin_round(Some(heard));
         }
     }
 
@@ -99,6 +123,7 @@ impl Kernel {
         let member = self.peers[pair].row.peer;
         if self.peers.canvass.unheard.get(&member) == Some(&Some((pair, claim))) {
             self.peers.canvass.unheard.remove(&member);
+            self.peers.canvass.heard.insert(pair);
             if self.peers.canvass.unheard.is_empty() {
                 self.canvass(Vec::new());
             }

@@ -337,9 +337,6 @@ impl Kernel {
                 self.fail(call.reply, &call.method, error);
             }
             Way::Peer(onward, target, slot) => {
-                if method.is_empty() {
-                    self.charge_onward(pair, onward);
-                }
                 self.send_call(onward, target, slot, &call, hops.saturating_add(1))
             }
             _ => self.admit(way, call),

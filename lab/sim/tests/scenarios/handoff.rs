@@ -322,3 +322,51 @@ fn a_reference_outlives_its_only_givers_disk_and_is_collected_afterwards() {
         world.assert_all_is_collected();
     }
 }
+
+#[test]
+fn a_reference_outlives_the_disks_of_two_givers_in_a_row() {
+    let (mut world, [home, first, second, taker]) = World::of(1);
+    let object = world.share_object(home, first);
+    let (second_root, taker_root) = (world.introduce(second, first), world.introduce(taker, second));
+    world.order_retirement(home.kernel, world.rogue());
+    let lose = |world: &mut World, giver: Vat, root| {
+        give(world, giver, root, object);
+        world.run_for_ms(1000);
+        world.wipe(giver.kernel);
+        world.start(giver.kernel);
+        world.join(giver.kernel, home.kernel);
+        world.run_for_ms(120_000);
+    };
+
+    world.cut(second.kernel, home.kernel);
+    lose(&mut world, first, second_root);
+    world.cut(taker.kernel, home.kernel);
+    lose(&mut world, second, taker_root);
+    world.heal();
+
+    assert_eq!(ping(&mut world, taker, object), FULFILLED);
+    world.run_until_settled();
+}
+
+#[test]
+fn a_reference_outlives_its_givers_disk_while_its_taker_is_off_the_homes_roster() {
+    let (mut world, [home, giver, taker]) = World::of(1);
+    let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
+    world.order_retirement(home.kernel, world.rogue());
+    world.cut(taker.kernel, home.kernel);
+    give(&mut world, giver, root, object);
+    world.run_for_ms(1000);
+    world.wipe(giver.kernel);
+    world.start(giver.kernel);
+    assert!(world.run_until(120_000, |world| world.rows(home.kernel).in_flight > 0));
+    world.run_for_ms(1000);
+
+    for absent in [Some(taker.kernel), None] {
+        world.leave_off_roster(home.kernel, absent);
+        world.run_for_ms(10_000);
+    }
+    world.heal();
+
+    assert_eq!(ping(&mut world, taker, object), FULFILLED);
+    world.assert_all_is_collected();
+}

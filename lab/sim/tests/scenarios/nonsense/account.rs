@@ -92,7 +92,7 @@ fn forged_handoffs_take_only_a_share_of_the_outbox_to_a_home_that_is_away() {
     }
     say(&mut world, a, &[call(Target::Object(forged(1, 0)), "x", value([passed(0, real)]), 1)]);
     let resolve = Entry::Resolve { question: Question::Passed(0), outcome: Ok(names(7)), keep: false };
-    assert_eq!(offer(&mut world, a, [resolve].into_iter()), 0);
+    assert_eq!(offer(&mut world, a, [resolve].into_iter()), 1, "no stream may wait for a third kernel");
 
     let send = world.send(a, object, "pay", &[], Task::Nothing);
     world.heal();
