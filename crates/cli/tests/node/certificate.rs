@@ -66,7 +66,7 @@ async fn a_certificate_is_warned_of_before_it_expires_and_its_renewal_is_loaded_
 }
 
 #[tokio::test]
-async fn a_follower_redirects_to_where_the_leader_takes_clients_once_tls_is_turned_on() {
+async fn a_follower_redirects_to_where_the_leader_takes_clients_as_tls_is_turned_on_and_off() {
     let network = Network::launch(Options { copies: 3, ..options(1) }).await.unwrap();
     network.stop_all().await.unwrap();
     for slot in network.slots() {
@@ -75,13 +75,26 @@ async fn a_follower_redirects_to_where_the_leader_takes_clients_once_tls_is_turn
         network.configure(slot, |config| config.client_tls = Some(files)).unwrap();
     }
     network.start_all().await.unwrap();
-    let redirects = async || {
+    let redirects = async |scheme: &str| {
         let mut urls = Vec::new();
         for slot in network.slots() {
             urls.extend(network.admin(slot).status().await.err().map(|error| error.message));
         }
         let leader = network.ready(0).await.unwrap();
-        (urls, format!("this copy follows the one at https://{}", network.addresses(leader).client))
+        (urls, format!("this copy follows the one at {scheme}://{}", network.addresses(leader).client))
     };
-    until(redirects, |(urls, leader)| *urls == [leader.as_str(); 2]).await;
+    until(async || redirects("https").await, |(urls, leader)| *urls == [leader.as_str(); 2]).await;
+
+    // The first to restart hears from the others while they still have TLS.
+    let first = network.slots()[0];
+    for slot in network.slots() {
+        assert!(network.stop(slot).await.unwrap().success());
+        network.configure(slot, |config| config.client_tls = None).unwrap();
+        network.start(slot).unwrap();
+        until(async || network.admin(slot).info().await.ok()?.copies?.leader, Option::is_some).await;
+    }
+    if network.ready(0).await.unwrap() == first {
+        network.admin(first).node(NodeCommand::HandOver { to: None }).await.unwrap();
+    }
+    until(async || redirects("http").await, |(urls, leader)| *urls == [leader.as_str(); 2]).await;
 }

@@ -27,15 +27,12 @@ const FINISHING_GROWTH_BYTES: u64 = 16 << 10;
 const WAITING_BYTES: u64 = 1 << 20;
 
 impl Kernel {
-    /// Whether there is no room to store a call until it can run. A promise's queue may hold what finishes something.
+    /// Whether there is no room to store a call until it can run. Promises are too many for each to have some.
     pub(crate) fn lacks_space_to_wait(&mut self, way: Way, call_bytes: u64) -> bool {
         self.is_space_low()
             && match way {
                 Way::Vat(vat, _) => self.vats[vat].queue().bytes + call_bytes > WAITING_BYTES,
-                Way::Behind(id) => {
-                    let queued_bytes = self.graph.pending(id).map_or(0, |pending| pending.queued_bytes);
-                    u64::from(queued_bytes) + call_bytes > FINISHING_GROWTH_BYTES
-                }
+                Way::Behind(_) => true,
                 Way::Peer(..) | Way::Broken(_) => false,
             }
     }

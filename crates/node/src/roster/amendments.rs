@@ -124,14 +124,13 @@ impl<K: Ord + Copy, V: Ord + Clone> Latest<K, V> {
 }
 
 impl Amendments {
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
     pub fn merge(&mut self, other: &Self) {
         self.members.merge(&other.members);
         self.names.merge(&other.names);
         self.addresses.merge(&other.addresses);
+        let all = self.keys.0.iter().chain(&other.keys.0);
+        let withdrawals = all.filter(|(_, (_, standing))| *standing == Standing::Withdrawn);
+        let withdrawals = Vec::from_iter(withdrawals.map(|(&key, &(version, _))| (key, version)));
         self.keys.merge(&other.keys);
         self.bars.extend(&other.bars);
         self.lifted.extend(&other.lifted);
@@ -141,6 +140,13 @@ impl Amendments {
         for &(key, _) in self.bars.difference(&self.lifted) {
             if matches!(self.keys.get(key), Some(Standing::Of(_))) {
                 self.keys.set(key, Standing::Withdrawn);
+            }
+        }
+        // A key that only left may come back with its member, so a removal must not hide a withdrawal.
+        for (key, _) in withdrawals.into_iter().filter(|withdrawal| !self.lifted.contains(withdrawal)) {
+            if self.keys.get(key) == Some(&Standing::Left) {
+                self.keys.set(key, Standing::Withdrawn);
+                self.bars.insert((key, self.keys.version(key)));
             }
         }
     }
@@ -361,6 +367,27 @@ mod tests {
             ours.record(&without, &with, Withdrawn::MayReturn);
             [&busy, &stale].into_iter().for_each(|late| ours.merge(late));
             assert_eq!(ours.apply(&with), with);
+        }
+    }
+
+    #[test]
+    fn a_removal_that_has_not_seen_a_withdrawal_does_not_let_the_key_return_with_its_member() {
+        let (with, without, gone) = (roster(&[(1, &[1, 2])]), roster(&[(1, &[1])]), roster(&[]));
+        // Each draws its own version.
+        for _ in 0..32 {
+            let [withdrawal, removal] = [&without, &gone].map(|it| amendments(&[&with, it], Withdrawn::Stay));
+            for (mut ours, theirs) in [(withdrawal.clone(), &removal), (removal.clone(), &withdrawal)] {
+                ours.merge(theirs);
+                ours.record(&gone, &with, Withdrawn::Stay);
+                assert_eq!(ours.apply(&with), without);
+
+                let earlier = ours.clone();
+                ours.record(&without, &with, Withdrawn::MayReturn);
+                ours.record(&with, &gone, Withdrawn::Stay);
+                [&earlier, &withdrawal].into_iter().for_each(|late| ours.merge(late));
+                ours.record(&gone, &with, Withdrawn::Stay);
+                assert_eq!(ours.apply(&with), with);
+            }
         }
     }
 

@@ -29,16 +29,16 @@ struct State {
     key: Key,
     /// Those that are known to be durable in the log.
     logged: Amendments,
-    /// By copy. See [`Notice::secure_url`].
-    secure_urls: BTreeMap<u64, String>,
+    /// By copy. See [`Notice::client_url`].
+    client_urls: BTreeMap<u64, String>,
 }
 
 /// What a copy tells the others.
 #[derive(Serialize, Deserialize)]
 struct Notice {
     is_logged: bool,
-    /// The sender's number and its `client_url`, if that has TLS.
-    secure_url: Option<(u64, String)>,
+    /// The sender's number and its `client_url`.
+    client_url: Option<(u64, String)>,
     amendments: Amendments,
 }
 
@@ -69,7 +69,7 @@ impl Live {
             history,
             key,
             logged: Amendments::default(),
-            secure_urls: BTreeMap::new(),
+            client_urls: BTreeMap::new(),
         })))
     }
 
@@ -84,8 +84,9 @@ impl Live {
 
     /// Where that copy takes clients. `kernel.toml` may have listed it before it had TLS.
     pub fn client_url(&self, copy: CopyMember) -> String {
-        let told = lock(&self.0).secure_urls.get(&copy.number).cloned();
-        told.filter(|_| copy.client_url.starts_with("http:")).unwrap_or(copy.client_url)
+        let told = lock(&self.0).client_urls.get(&copy.number).cloned();
+        told.filter(|told| told.starts_with("https:") && copy.client_url.starts_with("http:"))
+            .unwrap_or(copy.client_url)
     }
 
     fn amendments(&self) -> Amendments {
@@ -111,10 +112,10 @@ impl Shared {
     }
 
     pub fn hear_roster_notice(self: &Arc<Self>, bytes: &[u8]) {
-        let Ok(Notice { is_logged, secure_url, amendments }) = toml::from_slice(bytes) else { return };
+        let Ok(Notice { is_logged, client_url, amendments }) = toml::from_slice(bytes) else { return };
         self.amend(amendments, is_logged);
-        if let Some((copy, url)) = secure_url
-            && lock(&self.roster.0).secure_urls.insert(copy, url.clone()) != Some(url)
+        if let Some((copy, url)) = client_url
+            && lock(&self.roster.0).client_urls.insert(copy, url.clone()) != Some(url)
         {
             self.mailbox.send(Input::Reloaded);
         }
@@ -189,13 +190,11 @@ impl Shared {
             .then(|| format!("the roster does not list this kernel's key, {key}, under its ID, {id}"));
         self.alarm(Condition::Roster, unlisted.or(state.history.relapse.clone()));
         let copies = lock(&self.figures).copies.upgrade();
-        let this = self.config.copies.as_ref().filter(|_| self.config.client_tls.is_some());
-        let secure_url = this.map(|copies| (copies.this, self.config.client_url()));
-        if let Some(copies) = copies.filter(|_| secure_url.is_some() || !state.history.amendments.is_empty())
-        {
+        let client_url = self.config.copies.as_ref().map(|copies| (copies.this, self.config.client_url()));
+        if let Some(copies) = copies {
             let notice = Notice {
                 is_logged: state.is_logged(),
-                secure_url,
+                client_url,
                 amendments: state.history.amendments.clone(),
             };
             copies.set_notice(encode(&notice).into());

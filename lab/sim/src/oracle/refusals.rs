@@ -98,7 +98,8 @@ impl Oracle {
             Code::OutboxFull => self.tight_limits || call.failed_at_once,
             Code::QueueFull => {
                 let is_shed = self.now_us >= call.made_us + SHED_US && self.may_be_shed(call.target);
-                self.tight_limits || call.declined.is_some_and(is_declined) || is_shed
+                let had_to_wait = self.has_lacked_space && call.target.kind == Kind::Promise;
+                self.tight_limits || call.declined.is_some_and(is_declined) || is_shed || had_to_wait
             }
             Code::Overdue => self.may_be_withdrawn(id, call),
             _ => false,

@@ -86,18 +86,18 @@ fn a_disk_that_fills_declines_calls_that_only_add_and_goes_on_answering() {
 }
 
 #[test]
-fn a_full_disk_stores_no_large_calls_to_wait_for_promises() {
+fn a_full_disk_stores_no_calls_to_wait_for_promises() {
     let (mut world, [a, b]) =
         World::with_setup(1, large(Limits { peer_outbox_bytes: 1 << 30, ..Limits::default() }));
     let object = world.share_object(b, a);
-    let promises = Vec::from_iter((0..100).map(|_| await_open_promise(&mut world, a, b, Some(DAY_S)).0));
+    let promises = Vec::from_iter((0..1000).map(|_| await_open_promise(&mut world, a, b, Some(DAY_S)).0));
 
     let disk = world.disk(b.kernel);
     disk.set_capacity(Some(disk.used_bytes()));
     let calls = Vec::from_iter(promises.into_iter().map(|promise| {
         world.crank(a, move |vat| {
             let promise = vat.get(promise);
-            vat.padding = 200_000;
+            vat.padding = 15_000;
             let call = vat.call(promise, "deposit", &[], Task::Nothing);
             vat.padding = 0;
             vat.follow(call)
@@ -105,7 +105,7 @@ fn a_full_disk_stores_no_large_calls_to_wait_for_promises() {
     }));
     world.run_for_ms(10_000);
 
-    assert_eq!(world.outcome(calls[99]), rejected(Code::QueueFull, Effect::DidNotRun));
+    assert_eq!(world.outcome(calls[999]), rejected(Code::QueueFull, Effect::DidNotRun));
     assert_eq!(ping(&mut world, a, object), FULFILLED);
 }
 
