@@ -10,7 +10,7 @@ use fastrand::Rng;
 use vatkeep_store::{Disk, Entries, Entry, Error, Options, Result, SimDisk, Store};
 
 use crate::{
-    Config, Output, Status, Testament, Trouble,
+    Config, Output, Status, Trouble,
     leaving::Leaving,
     measures::Times,
     message::Pledge,
@@ -101,7 +101,6 @@ pub struct Core {
     context: Context,
     running: Option<Running>,
     leaving: Option<Leaving>,
-    testament: Option<Testament>,
     /// Why the store is closed. While it is damaged, `running` only listens, on an empty stand-in.
     trouble: Option<Error>,
     openings: u64,
@@ -199,7 +198,6 @@ impl Core {
             context,
             running: None,
             leaving: None,
-            testament: None,
             trouble: None,
             openings: 0,
             busy: [false; 2],
@@ -323,18 +321,12 @@ impl Core {
     fn step<T>(&mut self, step: impl FnOnce(&mut Running, &mut Context) -> Result<T>) -> Option<T> {
         let (running, context) = (self.running.as_mut()?, &mut self.context);
         let result = step(running, context).and_then(|value| running.flush(context).map(|()| value));
-        self.testament = running.testament();
         if self.rest == Rest::Dozing && running.rest(context) == Rest::Alert {
             let early_beats = context.beats_to_tick() - 1;
             self.wake_at -= early_beats * context.beat_us();
             (self.rest, self.sleep_beats) = (Rest::Alert, self.sleep_beats - early_beats);
         }
         result.map_err(|error| self.close(error)).ok()
-    }
-
-    /// Store it, in place of the last, before any output is carried out. See [`Config::testament`].
-    pub fn testament(&self) -> Option<Testament> {
-        self.testament
     }
 
     pub fn next_output(&mut self) -> Option<Output> {
@@ -499,8 +491,6 @@ impl Core {
     /// The process is about to end. It does nothing more but tell another copy what it has promised, so that its
     /// successor need hear from only that one. Carry its messages until [`Core::has_left`].
     pub fn leave(&mut self) {
-        // With the pledge that it leaves, a later session could join without meeting every member.
-        self.testament = None;
         self.retry_tick = u64::MAX;
         self.openings += 1;
         if let Some(running) = self.running.take() {

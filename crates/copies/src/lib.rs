@@ -19,7 +19,6 @@ mod rejoin;
 mod running;
 mod runtime;
 mod status;
-mod testament;
 mod tickets;
 mod transfer;
 
@@ -29,7 +28,6 @@ pub use crate::{
     core::{Core, Done, InHand, Job, Lane},
     runtime::{Copies, Post},
     status::{CopyStatus, Role, Status, Trouble},
-    testament::Testament,
 };
 
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -43,8 +41,6 @@ pub struct Config {
     pub may_found: bool,
     /// An operator has asked at this copy for an end to the incarnations up to this one. Any leader may carry that out.
     pub incarnation_to_end: Option<u64>,
-    /// The last [`Core::testament`] of the process before, which no other process may have been given.
-    pub testament: Option<Testament>,
     /// This process has served from the store until now, as the kernel's only copy.
     pub trusted: bool,
     /// The leader sends a heartbeat every two ticks, and a follower stands after 11 without one. Under traffic they count
@@ -61,7 +57,6 @@ impl Config {
             wanted,
             may_found: false,
             incarnation_to_end: None,
-            testament: None,
             trusted: false,
             tick_us: 50_000,
             message_bytes: 256 << 10,

@@ -21,8 +21,6 @@ const SILENT_TICKS: u64 = 30;
 pub(crate) struct Link {
     pub ours: Stamp,
     pub theirs: Stamp,
-    /// The session that was met before that one, or zero.
-    pub earlier_session: u64,
     pub heard_at_beat: Option<u64>,
     pub appended_at_beat: u64,
     /// From its present session.
@@ -72,7 +70,7 @@ impl Link {
             return Verdict::Current;
         }
         self.ours.met += 1;
-        self.earlier_session = std::mem::replace(&mut self.theirs, envelope.stamp).session;
+        self.theirs = envelope.stamp;
         (self.notice_taken, self.clocks_us, self.kept_pledge) = (0, None, self.parting.take());
         Verdict::NewSession
     }

@@ -57,7 +57,7 @@ pub(crate) struct Stamp {
 }
 
 /// Where a log began. Indexes and terms can be compared only between logs of one lineage.
-#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lineage {
     /// The only voter until the log says otherwise.
     pub founder: u64,
@@ -116,7 +116,7 @@ pub(crate) struct Pulse {
 }
 
 /// All that a copy has promised: it has voted in no later term, and nothing more recent was confirmed with its help.
-#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Pledge {
     pub term: u64,
     pub last: Position,
@@ -159,8 +159,6 @@ pub(crate) struct Standing {
     pub incarnation_to_end: Option<u64>,
     /// A copy that lacks this entry has not caught up.
     pub owed_index: u64,
-    /// The receiver's session that the sender met before the present one, or zero.
-    pub earlier_session: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

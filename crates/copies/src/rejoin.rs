@@ -11,8 +11,7 @@
 //! If all three restart together, the one with the most recent log joins at once, and the others may vote for it.
 //!
 //! A copy that has a [`Pledge`] knows its own past promises, and need hear from only one other. It has one from its
-//! own memory if it lost its store to damage, or from another copy's if its last process stopped cleanly, or from a
-//! [`crate::Testament`].
+//! own memory if it lost its store to damage, or from another copy's if its last process stopped cleanly.
 //!
 //! Step 1 rests on the other disks. So an empty voter does not go on beside a second one, unless that has a pledge.
 

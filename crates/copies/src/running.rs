@@ -31,7 +31,7 @@ use vatkeep_store::{Error, Kind, Position, Result, Store};
 
 pub(crate) use self::lineage::Held;
 use crate::{
-    Output, Testament,
+    Output,
     core::{BEATS_PER_TICK, Context, Rest},
     encode,
     internals::Internals,
@@ -209,10 +209,6 @@ impl Running {
         self.has_joined().then_some(Pledge { term: raft.term, last })
     }
 
-    pub fn testament(&self) -> Option<Testament> {
-        Some(Testament { lineage: self.lineage, session: self.session, pledge: self.pledge()? })
-    }
-
     pub fn leave(mut self, context: &mut Context) -> Option<Leaving> {
         let pledge = self.pledge()?;
         self.links.retain(|_, link| link.is_sound(context.tick));
@@ -288,7 +284,7 @@ impl Running {
         if self.rejoin.phase == Phase::Listening {
             return Ok(());
         }
-        (context.pledge, context.config.testament) = (None, None);
+        context.pledge = None;
         // Saving the new term may hang, so the owner hears first that its kernel must stop. The next step goes on.
         if self.tickets.as_ref().is_some_and(|tickets| tickets.term != self.node.raft.term) {
             self.follow_role(context);

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Store, Tenure, spawn};
 
-use crate::{Config, Core, InHand, Job, Lane, Output, Status, Testament, Trouble};
+use crate::{Config, Core, InHand, Job, Lane, Output, Status, Trouble};
 
 /// While the kernel has traffic, each piece of a checkpoint is followed by a delay this many times as long as it took.
 const DELAY_PER_PIECE: u32 = 3;
@@ -38,8 +38,6 @@ pub trait Post: Send + Sync {
     fn queue(&self, to: u64, message: Bytes);
     /// Starts to send what is queued for that copy.
     fn flush(&self, to: u64);
-    /// See [`Core::testament`]. It is called under the core's lock, and is often the same as the last.
-    fn bequeath(&self, testament: Option<Testament>);
     /// For the operator's log.
     fn note(&self, text: String);
     /// See [`Core::set_notice`]. It is called under the core's lock.
@@ -274,7 +272,6 @@ impl Shared {
     /// Returns the copies for which messages were queued.
     fn pass_on(self: &Arc<Self>, core: &mut Core, sync_time: Duration) -> Vec<u64> {
         let mut addressed = Vec::new();
-        self.post.bequeath(core.testament());
         while let Some(output) = core.next_output() {
             match output {
                 Output::Send { to, bytes } => {

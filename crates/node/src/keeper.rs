@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tokio::runtime::Handle;
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
-use vatkeep_copies::{Copies, InHand, Role, Testament};
+use vatkeep_copies::{Copies, InHand, Role};
 use vatkeep_store::{Disk, Events, Options, Solo, Store};
 
 use crate::{
@@ -14,19 +14,17 @@ use crate::{
     connect::listen,
     mailbox::Input,
     shared::{Shared, lock},
-    will::Will,
 };
 
 /// Dropping it waits for the disk work in progress.
 pub(crate) enum Keeper {
     Alone { _solo: Solo },
-    WithCopies { carrier: Carrier, copies: Arc<Copies>, will: Arc<Will> },
+    WithCopies { carrier: Carrier, copies: Arc<Copies> },
 }
 
 struct Post {
     shared: Arc<Shared>,
     readers: Handle,
-    will: Arc<Will>,
 }
 
 impl vatkeep_copies::Post for Post {
@@ -36,10 +34,6 @@ impl vatkeep_copies::Post for Post {
 
     fn flush(&self, to: u64) {
         self.shared.outlets.flush(to);
-    }
-
-    fn bequeath(&self, testament: Option<Testament>) {
-        self.will.write(testament);
     }
 
     fn note(&self, text: String) {
@@ -87,29 +81,24 @@ impl Keeper {
         // `init` leaves a request in every new directory, even one that is to be filled by the others.
         let may_found = asked.is_some()
             || (numbers.iter().min() == Some(&config.this) && shared.dir.has_pending_incarnation()?);
-        let _side = shared.side.enter();
-        let listener = listen(config.listen)
-            .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
-        let (will, testament) = Will::open(shared.config.id, config.this);
-        let will = Arc::new(will);
         let settings = vatkeep_copies::Config {
-            testament,
             may_found,
             // A request that names no incarnation would also end the one that it had begun.
             incarnation_to_end: asked.map(|ended| ended.0).filter(|&ended| ended < u64::MAX),
             trusted: was_alone,
             ..vatkeep_copies::Config::new(config.this, numbers)
         };
+        let _side = shared.side.enter();
+        let listener = listen(config.listen)
+            .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
         let threads = Carrier::threads()?;
-        let post =
-            Arc::new(Post { shared: shared.clone(), readers: threads.handle().clone(), will: will.clone() });
+        let post = Arc::new(Post { shared: shared.clone(), readers: threads.handle().clone() });
         let copies = Arc::new(Copies::start(disk, options, settings, events, post));
         lock(&shared.figures).copies = Arc::downgrade(&copies);
         shared.announce_roster();
         Ok(Self::WithCopies {
             carrier: Carrier::start(shared.clone(), &config, copies.clone(), threads, listener),
             copies,
-            will,
         })
     }
 
@@ -121,7 +110,7 @@ impl Keeper {
     }
 
     pub fn set_members(&self, config: &crate::Copies) {
-        if let Self::WithCopies { carrier, copies, .. } = self {
+        if let Self::WithCopies { carrier, copies } = self {
             carrier.set_members(&config.members);
             copies.set_wanted(config.numbers());
         }
@@ -131,10 +120,7 @@ impl Keeper {
 impl Drop for Keeper {
     /// While the carrier is still there.
     fn drop(&mut self) {
-        if let Self::WithCopies { copies, will, .. } = self {
-            will.remove();
-            copies.leave();
-        }
+        self.copies().inspect(|copies| copies.leave());
     }
 }
 

@@ -32,7 +32,6 @@ mod shared;
 mod sockets;
 mod stalls;
 mod tls;
-mod will;
 
 pub use backup::{backup_stopped, restore};
 pub use config::{ClientTls, Config, Copies, CopyMember, LinkSettings};

@@ -125,7 +125,7 @@ async fn a_new_incarnation_of_three_copies_says_that_it_must_be_asked_for_at_eac
 }
 
 #[tokio::test]
-async fn with_one_copy_dead_a_crashed_one_comes_back_and_a_rebooted_one_waits_for_the_operator() {
+async fn with_one_copy_dead_a_restarted_one_waits_for_the_operator() {
     let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
     let [dead, restarted, steady] = [0, 1, 2].map(|copy| Slot { kernel: 2, copy });
     world.settle("first", 5).await;
@@ -134,18 +134,12 @@ async fn with_one_copy_dead_a_crashed_one_comes_back_and_a_rebooted_one_waits_fo
     world.settle("second", 7).await;
     world.network.kill(restarted);
     world.network.start(restarted).unwrap();
-    world.settle("crashed", 1).await;
-
-    world.network.kill(restarted);
-    let user = std::os::unix::fs::MetadataExt::uid(&world.network.dir(restarted).metadata().unwrap());
-    std::fs::remove_file(format!("/dev/shm/vatkeep-{user}-{}-2", world.network.id(2))).unwrap();
-    world.network.start(restarted).unwrap();
 
     world.at(restarted).until("status", "waiting to hear from [1]").await;
     world.at(restarted).refuses("copies force-join", "can lose work").await;
     world.at(restarted).ok("copies force-join --yes").await;
     world.settle("third", 9).await;
-    assert_eq!(world.account(1).await, (22, 0));
+    assert_eq!(world.account(1).await, (21, 0));
     world.at(world.network.ready(2).await.unwrap()).until("action export", "forced a join").await;
 }
 

@@ -10,7 +10,7 @@ use crate::{
     internals::Internals,
     link::{Link, Verdict},
     message::{Body, Content, Envelope, Lineage, Piece, RaftMessage, Report, VERSION, Vitals},
-    rejoin::{Own, Phase, recency},
+    rejoin::{Own, Phase},
 };
 
 impl Running {
@@ -134,11 +134,6 @@ impl Running {
             if self.rejoin.phase == Phase::Listening {
                 // The keeper gives it to one session, and the store may have to be opened again.
                 context.pledge = context.pledge.or(report.vitals.as_ref().and_then(|it| it.kept_pledge));
-                // It stands for the word of a dead copy only where this disk has lost nothing.
-                let last = recency(self.store().last());
-                let testament = context.config.testament.filter(|it| last >= recency(it.pledge.last));
-                context.pledge =
-                    context.pledge.or_else(|| testament?.proven_by(from, &report, lineage, context.tick));
             }
         }
         if from == self.node.raft.leader_id && lineage == self.lineage {

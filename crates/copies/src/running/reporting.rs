@@ -69,7 +69,6 @@ impl Running {
                     .incarnation_to_end
                     .filter(|_| !context.is_incarnation_settled),
                 owed_index: self.commits.ago(LAG_TICKS),
-                earlier_session: link.map_or(0, |link| link.earlier_session),
             }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));

@@ -78,47 +78,24 @@ fn with_one_machine_dead_a_second_restart_waits_for_the_operator() {
 }
 
 #[test]
-fn with_one_machine_dead_a_second_copy_comes_back_from_a_crash_of_its_process() {
-    for seed in 0..8 {
-        let mut world = World::with_seed(seed);
-        let [dead, follower] = world.followers();
-        let crashing = if seed % 2 == 0 { follower } else { world.leader() };
-        world.power_off(dead);
-        for _ in 0..3 {
-            world.run_ms(200);
-            world.kill(crashing);
-            world.start(crashing);
-            world.confirm_more();
-        }
-    }
-}
-
-#[test]
-fn what_a_crashed_process_leaves_in_memory_passes_off_no_old_disk_and_is_void_once_another_has_run() {
-    for has_another_run in [false, true] {
-        let mut world = World::with_seed(4);
-        let (leader, [lagging, crashing]) = (world.leader(), world.followers());
-        let old = world.machine(crashing).disk.image();
-        let earlier = world.machine(crashing).testament;
-        if has_another_run {
-            // As on another machine.
-            world.power_off(crashing);
-            world.heal();
-        }
-        world.isolate(lagging);
-        world.confirm_more();
-        world.run_ms(300);
-        world.power_off(leader);
-        world.swap_disk(crashing, old);
-        if has_another_run {
-            world.machine(crashing).testament = earlier;
-        }
-        world.cuts.clear();
-        world.start(crashing);
+fn a_machine_that_goes_back_to_a_snapshot_taken_after_a_crash_vouches_for_nothing() {
+    let mut world = World::with_seed(4);
+    let (leader, [lagging, crashed]) = (world.leader(), world.followers());
+    world.kill(crashed);
+    let snapshot = world.machine(crashed).disk.image();
+    world.isolate(lagging);
+    world.run_ms(20);
+    world.start(crashed);
+    // The leader's word alone would let it confirm records, and the lagging copy's alone would then let it forget them.
+    for _ in 0..2 {
         world.assert_nothing_is_confirmed_for_ms(10_000);
-        assert_eq!(world.status(crashing).waiting_for, [leader]);
-        world.heal();
+        assert_eq!(world.status(crashed).waiting_for.len(), 1);
+        world.power_off(leader);
+        world.swap_disk(crashed, snapshot.image());
+        world.cuts.clear();
+        world.start(crashed);
     }
+    world.heal();
 }
 
 #[test]

@@ -15,8 +15,6 @@ enum Mail {
 struct Postbox(mpsc::Sender<Mail>);
 
 impl Post for Postbox {
-    fn bequeath(&self, _: Option<vatkeep_copies::Testament>) {}
-
     fn queue(&self, to: u64, message: Bytes) {
         _ = self.0.send(Mail::Message(to, message));
     }

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use fastrand::Rng;
-use vatkeep_copies::{Config, Core, Job, Lane, Output, Role, Status, Testament};
+use vatkeep_copies::{Config, Core, Job, Lane, Output, Role, Status};
 use vatkeep_store::{Error, Options, Reader, Result, SimDisk, Store};
 use vatkeep_wire::record::{self, Change};
 
@@ -66,8 +66,6 @@ pub struct World {
 pub struct Machine {
     pub disk: SimDisk,
     pub core: Option<Core>,
-    /// In memory that a crash of the process leaves as it is.
-    pub testament: Option<Testament>,
     pub paused: bool,
     /// Its clock runs, and its messages wait.
     pub reads_nothing: bool,
@@ -140,9 +138,9 @@ fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
 fn without_standing(message: Bytes) -> Bytes {
     const REPORT: u8 = 1;
     let ((.., kind), _) = postcard::take_from_bytes::<([u64; 7], Option<[u64; 2]>, u8)>(&message).unwrap();
-    // It is nine numbers, in each of which only the last byte is under 128.
-    let last_kept = message.iter().enumerate().rev().filter(|(_, byte)| **byte < 128).nth(9);
-    if kind == REPORT { message.slice(..=last_kept.unwrap().0) } else { message }
+    // It is seven bytes and then a number, of which only the last byte is under 128.
+    let number_bytes = 1 + message.iter().rev().skip(1).take_while(|&&byte| byte >= 128).count();
+    if kind == REPORT { message.slice(..message.len() - number_bytes - 7) } else { message }
 }
 
 impl World {
@@ -194,7 +192,6 @@ impl World {
         self.machines.entry(copy).or_insert_with(|| Machine {
             disk,
             core: None,
-            testament: None,
             paused: false,
             reads_nothing: false,
             sync_us: 2000,
@@ -238,15 +235,12 @@ impl World {
         let options =
             Options { kept_log_bytes: self.kept_log_bytes, upkeep_us: self.upkeep_us, ..Options::tiny() };
         let (seed, now_us, machine) = (self.rng.u64(..), self.now_us, self.machine(copy));
-        config.testament = machine.testament.take();
         machine.core = Some(Core::new(Arc::new(machine.disk.clone()), options, config, seed, now_us));
     }
 
     pub fn power_off(&mut self, copy: u64) {
         self.kill(copy);
-        let machine = self.machine(copy);
-        machine.disk.power_loss();
-        machine.testament = None;
+        self.machine(copy).disk.power_loss();
     }
 
     pub fn kill(&mut self, copy: u64) {
@@ -442,7 +436,6 @@ impl World {
                     u64::from(slot.as_ref().is_some_and(|(_, job)| job.competes_with_traffic()));
             }
         }
-        machine.testament = core.testament();
         let mut burst = 0;
         while let Some(output) = core.next_output() {
             match (output, &mut machine.kernel) {
