@@ -132,6 +132,7 @@ pub struct Job {
     began_us: u64,
     store: Store,
     mark: u64,
+    may_confirm_alone: bool,
     reading: Option<Read>,
     has_traffic: bool,
 }
@@ -156,7 +157,7 @@ impl Job {
 
     pub fn run(mut self) -> Done {
         let result = match (self.lane, &mut self.reading) {
-            (Lane::Sync, _) => self.store.sync().map(|_| false),
+            (Lane::Sync, _) => self.store.sync_as(self.may_confirm_alone).map(|_| false),
             (Lane::Maintain, None) => self.store.maintain(),
             (Lane::Maintain, Some(Read::Piece(reading))) => reading.run().map(|()| false),
             (Lane::Maintain, Some(Read::Entries(unread, read))) => {
@@ -392,6 +393,7 @@ impl Core {
     pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
         let running = self.running.as_ref().filter(|_| self.has_job(lane))?;
         let (store, mark, mut reading) = (running.store().clone(), running.sync_mark(), None);
+        let may_confirm_alone = running.may_confirm_alone(&self.context);
         let has_traffic = lane == Lane::Maintain && running.is_committing(&self.context);
         if lane == Lane::Maintain {
             let is_their_turn =
@@ -411,6 +413,7 @@ impl Core {
             began_us: self.context.now_us,
             store,
             mark,
+            may_confirm_alone,
             reading,
             has_traffic,
         })

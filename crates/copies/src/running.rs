@@ -421,6 +421,12 @@ impl Running {
         !self.unsynced.is_empty()
     }
 
+    /// One of two voters counts, since the other may be removed before what is being synced is committed.
+    pub fn may_confirm_alone(&self, context: &Context) -> bool {
+        let voters = &self.history.current.voters;
+        voters.len() < 3 && voters.contains(&context.config.this)
+    }
+
     pub fn sync_mark(&self) -> u64 {
         self.mark
     }

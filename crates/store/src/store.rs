@@ -208,16 +208,20 @@ impl Store {
 
     /// Makes all that was appended durable as one group, and returns the last durable index.
     pub fn sync(&self) -> Result<u64> {
+        self.sync_as(self.ballot().is_empty())
+    }
+
+    /// Like [`Store::sync`]. If the entries may be confirmed while this is their only copy, their count is synced too.
+    pub fn sync_as(&self, is_only_copy: bool) -> Result<u64> {
         self.guard(|| {
             if self.0.is_outdated.swap(false, Relaxed) {
                 self.change_state(|_| {})?;
             }
-            let is_only_copy = self.ballot().is_empty();
             let (bytes, has_content) = self.0.log.sync(is_only_copy)?;
             if bytes > 0 {
                 self.0.counters.syncs.fetch_add(1, Relaxed);
                 self.0.counters.log_bytes.fetch_add(bytes, Relaxed);
-                if has_content && self.is_copied() && is_only_copy {
+                if has_content && self.is_copied() && self.ballot().is_empty() {
                     self.set_copied(false)?;
                 }
             }

@@ -1,9 +1,11 @@
 //! Copies that go on without one that is dead or damaged where that is provably safe, and only there.
 
-use vatkeep_copies::{Role, Trouble};
-use vatkeep_store::SimDisk;
+use std::sync::Arc;
 
-use crate::world::World;
+use vatkeep_copies::{Role, Trouble};
+use vatkeep_store::{Disk, Options, SimDisk, Store};
+
+use crate::world::{World, numbered};
 
 /// Flips bits all through the pages of the checkpoint, which a running kernel does not read.
 fn damage_pages(world: &mut World, copy: u64) {
@@ -264,5 +266,27 @@ fn a_pledge_outlasts_a_damaged_store_and_its_keepers_change_of_members() {
         world.start(2);
         world.writing = true;
         world.confirm_more();
+    }
+}
+
+#[test]
+fn the_only_voter_does_not_believe_a_log_that_has_lost_its_end() {
+    for seed in 0..20 {
+        let mut world = World::empty(seed, &[1, 2, 3]);
+        let store = Store::open(Arc::new(world.machine(1).disk.clone()), Options::tiny()).unwrap();
+        store.append_record(numbered(0, 42));
+        store.sync().unwrap();
+        world.writing = false;
+        world.start_with(1, |config| config.trusted = true);
+        world.run_ms(1000);
+        let before = world.machine(1).disk.image().open("log.0").unwrap();
+        world.writing = true;
+        world.confirm_more();
+        world.power_off(1);
+        let log = world.machine(1).disk.open("log.0").unwrap();
+        log.write_at(0, &before.read_new(0, before.size().unwrap() as usize).unwrap()).unwrap();
+        (1..=3).for_each(|copy| world.start(copy));
+        world.assert_nothing_is_confirmed_for_ms(5000);
+        assert!(world.status(1).alarm.unwrap().contains("has lost the"), "seed {seed}");
     }
 }
