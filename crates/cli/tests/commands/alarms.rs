@@ -1,5 +1,7 @@
 //! What a vat reports, and what a machine that cannot run one does.
 
+use std::time::{Duration, Instant};
+
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -118,12 +120,21 @@ async fn a_leader_that_cannot_run_a_vat_hands_over() {
 async fn a_method_that_has_been_long_runs_aside_until_it_has_been_short_for_a_while() {
     let (network, probe) = probe_on(1).await;
     let client = network.client(0);
-    let mut count = 0;
-    for (calls, bytes, aside) in [(3, 10 << 20, 2), (100, 1, 2 + 16)] {
-        for _ in 0..calls {
-            count += 1;
-            assert_eq!(client.call::<u64>(probe, "add_with_memory", &(bytes,)).await.unwrap(), count);
-        }
-        assert_eq!(network.status(0).await.unwrap().counters.cranks_run_aside, aside);
+    let run_aside = async || network.status(0).await.unwrap().counters.cranks_run_aside;
+    for count in 1..=3 {
+        assert_eq!(client.call::<u64>(probe, "add_with_memory", &(10 << 20,)).await.unwrap(), count);
     }
+    assert_eq!(run_aside().await, 2);
+
+    // Sixteen short cranks follow them aside, but one that is held up there for 20 ms is the last.
+    let mut least = 16;
+    for short in 1..=100 {
+        let began = Instant::now();
+        assert_eq!(client.call::<u64>(probe, "add_with_memory", &(1,)).await.unwrap(), 3 + short);
+        if began.elapsed() >= Duration::from_millis(20) {
+            least = least.min(short);
+        }
+    }
+    let followed = run_aside().await - 2;
+    assert!((least..=16).contains(&followed), "{followed} followed, and at least {least} should have");
 }
