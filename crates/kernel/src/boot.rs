@@ -153,6 +153,7 @@ impl Recovery {
             audits: Default::default(),
             consequences: Default::default(),
             vacant_place: None,
+            withheld: Default::default(),
             outputs: Default::default(),
             counters: Default::default(),
         };

@@ -292,7 +292,7 @@ impl Kernel {
         self.is_at_hand(Waiter::Checkpoint, |kernel| kernel.log.checkpointed());
     }
 
-    /// Checkpoints are too far behind, or outboxes must drain. `work` runs nothing meanwhile, and requests wait or are refused.
+    /// Checkpoints are too far behind, or an outbox must drain. `work` runs nothing meanwhile, and requests wait or are refused.
     pub fn is_stalled(&self) -> bool {
         self.log.uncovered_bytes() >= STALL_EPOCHS * self.epoch_bytes()
             || self.must_drain()

@@ -38,6 +38,7 @@ mod state;
 mod suspend;
 mod timers;
 mod vats;
+mod withheld;
 
 use std::collections::VecDeque;
 
@@ -74,6 +75,7 @@ pub struct Kernel {
     consequences: VecDeque<state::Consequence>,
     /// The place of the stored one that is being carried out.
     vacant_place: Option<u64>,
+    withheld: withheld::Withheld,
     outputs: Vec<Output>,
     counters: admin::Counters,
 }

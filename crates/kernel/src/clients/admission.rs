@@ -35,7 +35,7 @@ impl Kernel {
     }
 
     pub fn is_space_low(&self) -> bool {
-        self.clients.admission.is_space_low || self.must_drain()
+        self.clients.admission.is_space_low || self.is_crammed()
     }
 
     /// Why a new call might not be run now, whatever the load.

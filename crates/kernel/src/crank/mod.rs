@@ -33,7 +33,10 @@ use self::{
 use crate::{
     ErrandKind, Kernel, Output, clipped,
     objects::broken,
-    state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Suspended, Tables, Tail, Task, VatId},
+    state::{
+        CallId, CodeNo, Kind, Listener, Message, ObjectId, ReplyTo, Stage, Suspended, Tables, Tail, Task,
+        VatId,
+    },
     suspend::{Joins, sent_method},
 };
 
@@ -167,8 +170,14 @@ impl Kernel {
                 };
                 ran.unwrap_or_else(|error| self.fail(call.reply, &call.method, error));
             }
-            Task::Resume(id) if terminated => self.end_terminated_call(id),
-            Task::Resume(id) => self.resume(id)?,
+            Task::Resume(id) => {
+                if terminated {
+                    self.end_terminated_call(id)
+                } else {
+                    self.resume_or_withhold(id)?
+                }
+                self.note_resumed(id);
+            }
             Task::Ran => {}
             _ if terminated => {}
             Task::Offer(id) => self.offer_in_turn(id, vat)?,
@@ -198,6 +207,23 @@ impl Kernel {
             }
         }
         Ok(())
+    }
+
+    /// An operator who retries a trapped call is told of the obstacle instead.
+    fn resume_or_withhold(&mut self, id: CallId) -> Result<(), Obstacle> {
+        match self.resume(id) {
+            Err(Obstacle::NoRoom(pair))
+                if self
+                    .db
+                    .suspended
+                    .get(&id)
+                    .is_some_and(|call| matches!(call.stage, Stage::Woken { .. })) =>
+            {
+                self.withhold(pair, Listener::Call(id));
+                Ok(())
+            }
+            resumed => resumed,
+        }
     }
 
     fn resume(&mut self, id: CallId) -> Result<(), Obstacle> {
@@ -248,6 +274,7 @@ impl Kernel {
         let cost_ns = self.scheduler.lap_ns().max(aside_ns);
         let concluded = draft.conclude(cause, &end);
         self.probe(|kernel| kernel.need_to_end(&mut draft, concluded.as_ref().ok(), reply));
+        let unsendable = self.probe(|kernel| kernel.unsendable(&draft, concluded.as_ref().ok()?, reply));
         let concluded = match self.limits.crank_bytes {
             limit if draft.bytes > limit => Err(End::Trap(too_many_bytes(limit).0)),
             _ if concluded.is_ok() && draft.is_upgrade && self.skips(&mut draft, SCHEMA_KEY) => Err(End::Trap(
@@ -267,6 +294,9 @@ impl Kernel {
             _ if self.misses().any() => Some(Obstacle::Cold),
             _ if needs_more => Some(Obstacle::Aside),
             End::HostFailed(why) => Some(Obstacle::Host(why.clone())),
+            _ if concluded.is_ok() && matches!(cause, Cause::Resume { .. } | Cause::TakeOver { .. }) => {
+                unsendable.map(|(pair, _)| Obstacle::NoRoom(pair))
+            }
             _ => None,
         };
         if let Some(obstacle) = obstacle {
@@ -282,7 +312,9 @@ impl Kernel {
         self.vats[vat].note_crank(cost_ns + delay_ns);
 
         let result = match concluded {
-            Ok(_) if let Some(error) = self.want_of_space(&draft, cause, reply, &end) => {
+            Ok(ref ending)
+                if let Some(error) = self.want_of_space(&draft, cause, reply, (&end, ending), unsendable) =>
+            {
                 self.runner.vm.as_mut().expect("the crank is over").decline();
                 self.counters.cranks_rolled_back += 1;
                 Err(error)

@@ -6,7 +6,7 @@ use crate::{
     cold::Slots,
     objects::key_slot,
     route::Way,
-    state::{Kind, REF_BYTES, ReplyTo, Slot},
+    state::{Kind, PairId, REF_BYTES, ReplyTo, Slot},
 };
 
 impl Draft {
@@ -99,19 +99,23 @@ impl Kernel {
         }
     }
 
+    /// Where the crank's send to `target` goes, if to a peer.
+    pub(super) fn outbox_of(&mut self, draft: &Draft, target: Slot) -> Option<PairId> {
+        match draft.find(target).map(|handle| &draft.handles[handle.0 as usize].1) {
+            Some(Change::Result { outbox }) => *outbox,
+            _ if target.number() >= draft.first_new_id => None,
+            // The crank has been this way already, to make room.
+            _ if let Way::Peer(pair, ..) = self.way_even_if_cold(target) => Some(pair),
+            _ => None,
+        }
+    }
+
     fn need_to_act(&mut self, draft: &Draft, act: &Act) {
         match *act {
             Act::Send { ref call, .. } if call.args.slots.is_empty() => {}
             Act::Send { target, ref call, .. } => {
                 let args = draft.old(&call.args.slots);
-                let pair = match draft.find(target).map(|handle| &draft.handles[handle.0 as usize].1) {
-                    Some(Change::Result { outbox }) => *outbox,
-                    _ if target.number() >= draft.first_new_id => None,
-                    // The crank has been this way already, to make room.
-                    _ if let Way::Peer(pair, ..) = self.way_even_if_cold(target) => Some(pair),
-                    _ => None,
-                };
-                match pair {
+                match self.outbox_of(draft, target) {
                     Some(pair) => self.need_to_pass(pair, &args),
                     None => self.need_all(&args),
                 }

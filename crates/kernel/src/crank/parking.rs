@@ -13,7 +13,7 @@ use crate::{
     admin::HostFailure,
     clipped,
     schedule::Source,
-    state::{ReplyTo, Task, VatId},
+    state::{PairId, ReplyTo, Task, VatId},
 };
 
 /// A failed crank is tried again after as long as its vat has been failing, within these bounds.
@@ -34,6 +34,8 @@ pub(crate) enum Obstacle {
     Loading,
     /// The crank is running aside, and needs another turn.
     Aside,
+    /// A suspended call's crank has a long message for this pair, and the disk has no room. Only that call waits.
+    NoRoom(PairId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,6 +51,7 @@ impl fmt::Display for Obstacle {
         match self {
             Self::Host(why) => write!(f, "this machine could not run the code, so nothing changed: {why}"),
             Self::Cold | Self::Loading | Self::Aside => write!(f, "the crank has been put off"),
+            Self::NoRoom(_) => write!(f, "the disk has no room for its messages, so nothing changed"),
         }
     }
 }
@@ -108,6 +111,7 @@ impl Kernel {
             }
             Obstacle::Cold => Parked::Cold,
             Obstacle::Loading => Parked::Loading,
+            Obstacle::NoRoom(_) => unreachable!("the call is withheld, and its task is done"),
         });
         if self.misses().any() {
             self.wait_for_misses(Source::Vat(vat).into());

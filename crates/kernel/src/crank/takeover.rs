@@ -57,8 +57,10 @@ impl Kernel {
                 kernel.need_to_wake(id);
                 kernel.need_suspended(id);
             })?;
-            if self.offer(id, vat)? == Some(Ok(())) {
-                self.take_suspended(id);
+            match self.offer(id, vat) {
+                Ok(Some(Ok(()))) => _ = self.take_suspended(id),
+                Ok(_) | Err(Obstacle::NoRoom(_)) => {}
+                Err(obstacle) => return Err(obstacle),
             }
         }
         next.inspect(|next| self.enqueue(vat, Task::Offer(*next)));

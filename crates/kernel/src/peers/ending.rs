@@ -177,6 +177,7 @@ impl Kernel {
         let first = self.peers[pair].row.first_chunk;
         let chunk = self.db.outbox.remove(&(pair, first))?;
         let (mut rest, acknowledged) = (&chunk.entries[..], self.peers[pair].row.acknowledged);
+        self.log.count_written(chunk.entries.len() as u64);
         let end = first + u64::from(chunk.count);
         for number in first..end {
             let bytes = record::take_sized(&mut rest).expect("a chunk holds whole entries");

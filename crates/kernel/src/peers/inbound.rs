@@ -225,7 +225,7 @@ impl Kernel {
     }
 
     /// The pending promise that the pair owes us as `question`.
-    fn asked(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
+    pub(super) fn asked(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
         let id = match question {
             Question::Result(number) => PromiseId(number),
             Question::Passed(number) => *self.db.passed.get(&(pair, number))?,
@@ -336,7 +336,7 @@ impl Kernel {
                 let error = self.forgotten_target(pair, question);
                 self.fail(call.reply, &call.method, error);
             }
-            Way::Peer(onward, target, slot) => {
+            Way::Peer(onward, target, slot) if method.is_empty() || !self.is_space_low() => {
                 self.send_call(onward, target, slot, &call, hops.saturating_add(1))
             }
             _ => self.admit(way, call),

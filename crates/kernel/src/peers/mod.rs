@@ -98,6 +98,8 @@ pub(crate) struct Pair {
     /// The size of the last send that found no room, unless the outbox has been emptied since.
     refused_bytes: std::cell::Cell<u64>,
     drainable_bytes: u64,
+    /// About how much of its outbox is in long entries, past what a short one takes.
+    pub long_bytes: u64,
     pub checks: reconcile::Checks,
 }
 
@@ -125,6 +127,7 @@ impl Pair {
             awaits_trim: false,
             refused_bytes: Default::default(),
             drainable_bytes: drainable::UNTIMED_BYTES,
+            long_bytes: 0,
             checks: Default::default(),
         }
     }

@@ -70,11 +70,13 @@ impl Kernel {
     }
 
     pub(crate) fn send_resolution(&mut self, pair: PairId, question: Question, outcome: &Outcome) {
-        if !self.peers[pair].has_ended() {
-            let mut sequel = Sequel::default();
-            self.resolve_question(pair, question, outcome, false, &mut sequel);
-            self.send_sequel(pair, sequel);
+        if self.peers[pair].has_ended() {
+            // Until the sweep came, the answer would keep a copy of the value on the disk.
+            return self.forget_answer(pair, question);
         }
+        let mut sequel = Sequel::default();
+        self.resolve_question(pair, question, outcome, false, &mut sequel);
+        self.send_sequel(pair, sequel);
     }
 
     fn resolve_question(

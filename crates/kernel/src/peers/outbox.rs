@@ -66,6 +66,7 @@ impl Kernel {
             self.charge_answer(id, bytes);
         }
         self.log.count_written(bytes);
+        self.note_entry(id, bytes);
         self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
         number
     }
@@ -301,6 +302,7 @@ impl Kernel {
             pair.row.outbox_bytes -= chunk.entries.len() as u64;
             self.db.outbox.remove(&key);
         }
+        pair.long_bytes = pair.long_bytes.min(pair.row.outbox_bytes);
         self.peers.outbox.bytes -= before_bytes - self.peers[id].row.outbox_bytes;
         if self.peers[id].outbox().entries == 0 {
             self.peers[id].refused_bytes.take();

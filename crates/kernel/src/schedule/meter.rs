@@ -29,7 +29,7 @@ pub(super) fn account_of(time: &mut TimeSpent, source: Source) -> &mut u64 {
         Source::Vat(_) => &mut time.vats_ns,
         Source::Clients => &mut time.clients_ns,
         Source::Timers => &mut time.timers_ns,
-        Source::Consequences | Source::Released | Source::Jobs => &mut time.jobs_ns,
+        Source::Consequences | Source::Withheld | Source::Released | Source::Jobs => &mut time.jobs_ns,
         Source::Cycles => &mut time.collector_ns,
         Source::Recount => &mut time.audit_ns,
     }

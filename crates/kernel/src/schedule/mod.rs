@@ -34,6 +34,7 @@ pub(crate) enum Source {
     Timers,
     /// It waits for rows like the others, but takes no turns: see [`Kernel::catch_up`].
     Consequences,
+    Withheld,
     Released,
     Jobs,
     Cycles,
@@ -205,7 +206,7 @@ impl Kernel {
             Source::Clients if self.scheduler.lanes.is_behind() && self.clients_are_a_crowd() => {
                 (Lane::Crowd, 0)
             }
-            Source::Clients | Source::Timers | Source::Consequences => (Lane::Live, 0),
+            Source::Clients | Source::Timers | Source::Consequences | Source::Withheld => (Lane::Live, 0),
             // The promises of a pair that has ended are a backlog like any other.
             Source::Jobs if self.peers.pairs.iter().any(lateness::has_lost_promises) => (Lane::CatchingUp, 0),
             Source::Released | Source::Jobs | Source::Cycles | Source::Recount => (Lane::Background, 0),
@@ -304,6 +305,7 @@ impl Kernel {
             Source::Vat(vat) => self.run_next_task(vat),
             Source::Clients => self.take_request(),
             Source::Timers => self.fire_timers(),
+            Source::Withheld => self.release_withheld(),
             Source::Released if self.may_collect() => {
                 self.log.spare_collection_steps = self.log.spare_collection_steps.saturating_sub(1);
                 self.collect_stored()

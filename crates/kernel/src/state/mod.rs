@@ -210,4 +210,6 @@ tables! {
     64 url_keys: Token => UrlKeys, ordered false;
     /// Pairs that have carried a call with an expiry.
     65 watched: PairId => (), ordered false;
+    /// Who must wait for room on the disk before a long message is made for the pair.
+    66 withheld: (PairId, Listener) => (), ordered true;
 }

@@ -48,6 +48,8 @@ pub struct Oracle {
     sizes: BTreeMap<u32, [usize; 2]>,
     /// The bytes of the messages and records that the last crank made.
     pub crank_bytes: usize,
+    /// It returned a promise or a long value, either of which must be stored for its caller.
+    pub has_costly_result: bool,
     born_before_loss: usize,
     born_before_rollback: usize,
     born_before_split: usize,

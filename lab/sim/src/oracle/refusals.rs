@@ -33,7 +33,7 @@ impl Oracle {
     }
 
     /// The kernel has thrown away the crank since `savepoint`. Only a full disk allows that, and only for a peer's call
-    /// that adds a row or lengthens one, and takes nothing out, or adds over 16 KiB.
+    /// that adds a row, lengthens one or has a costly result, and takes nothing out, or adds over 16 KiB.
     pub fn decline(&mut self, kernel: usize, savepoint: usize, call: Option<Id>) {
         assert!(self.kernels[kernel].is_space_low, "backpressure: k{kernel} has room, but declined {call:?}");
         if let Some(id) = call {
@@ -46,7 +46,10 @@ impl Oracle {
                 !removes || is_large,
                 "backpressure: k{kernel} declined {id:?}, which finishes something"
             );
-            assert!(adds, "backpressure: k{kernel} declined {id:?}, which needs no room");
+            assert!(
+                adds || self.has_costly_result,
+                "backpressure: k{kernel} declined {id:?}, which needs no room"
+            );
         }
         self.abort(kernel, savepoint);
         if let Some(id) = call {

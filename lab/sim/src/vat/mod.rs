@@ -146,6 +146,7 @@ impl NativeVm {
         let mut stage = self.stage.borrow_mut();
         let (savepoint, breaks) = (stage.oracle.savepoint(self.kernel), stage.breaks.len());
         (self.last, stage.oracle.crank_bytes) = ((savepoint, None), 0);
+        stage.oracle.has_costly_result = false;
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),
@@ -330,6 +331,8 @@ impl Crank<'_> {
         match finish {
             Finish::Return(answer) => {
                 let (value, decision) = self.pack_answer(call, &answer);
+                self.stage.oracle.has_costly_result =
+                    matches!(decision, Decision::Follows(_)) || value.body.len() > 512;
                 self.stage.say(format_args!("  returns {decision:?} {answer:?}"));
                 self.stage.oracle.finish(self.kernel, call, decision);
                 End::Return(value)

@@ -110,6 +110,54 @@ fn a_full_disk_stores_no_calls_to_wait_for_promises() {
 }
 
 #[test]
+fn a_full_disk_stores_no_calls_to_follow_an_open_promise() {
+    let (mut world, [a, b]) = World::with_setup(1, large(Limits::default()));
+    let (root, promise) = (world.introduce(b, a), open(&mut world, b, Some(DAY_S)));
+    let follow = world.script(move |vat| Finish::with(vat.get(promise)));
+    fill(&mut world, a, b, root);
+
+    let call = world.send(a, root, "await", &[], follow);
+    world.run_for_ms(5000);
+
+    assert_eq!(world.outcome(call), rejected(Code::QueueFull, Effect::DidNotRun));
+}
+
+#[test]
+fn a_full_disk_stores_no_calls_to_forward() {
+    let (mut world, [a, b, c]) = World::with_setup(1, large(Limits::default()));
+    let (root, (far, _)) = (world.introduce(b, a), await_open_promise(&mut world, b, c, Some(DAY_S)));
+    let follow = world.script(move |vat| Finish::with(vat.get(far)));
+    let promise = world.send(a, root, "await", &[], follow);
+    world.run_until_quiet();
+    world.cut(b.kernel, c.kernel);
+    fill(&mut world, a, b, root);
+
+    let call = world.send(a, promise, "deposit", &[], Task::Nothing);
+    world.run_for_ms(5000);
+
+    assert_eq!(world.outcome(call), rejected(Code::QueueFull, Effect::DidNotRun));
+}
+
+/// Has the disk of `vat` fill, and calls its root until that is declined.
+fn fill(world: &mut World, caller: Vat, vat: Vat, root: Id) {
+    let disk = world.disk(vat.kernel);
+    disk.set_capacity(Some(disk.used_bytes()));
+    let grow = world.script(|vat| {
+        vat.padding = 100_000;
+        let object = vat.create(&[]);
+        vat.padding = 0;
+        vat.keep(object);
+        Finish::DONE
+    });
+    let is_full = (0..1000).any(|_| {
+        let call = world.send(caller, root, "grow", &[], grow);
+        world.run_for_ms(200);
+        world.outcome(call) == rejected(Code::QueueFull, Effect::DidNotRun)
+    });
+    assert!(is_full);
+}
+
+#[test]
 fn a_call_that_began_before_the_disk_filled_may_still_send_to_its_own_vat() {
     let (mut world, [a, b]) = World::with_setup(1, large(Limits::default()));
     let object = world.share_object(b, a);

@@ -6,25 +6,80 @@ const DISK_BYTES: u64 = 30 << 20;
 const VALUE_BYTES: u32 = 200_000;
 const CALLS: usize = 300;
 
+fn small_disks<const N: usize>(count: usize) -> (World, [Vat; N]) {
+    let setup = Setup { checkpoint_us: 100_000, socket_bytes: 1 << 20, ..large(Limits::default()) };
+    let (mut world, vats) = World::with_setup(1, setup);
+    for vat in &vats[..count] {
+        world.disk(vat.kernel).set_capacity(Some(DISK_BYTES));
+        world.lose_power_and_recover(vat.kernel);
+    }
+    (world, vats)
+}
+
+/// How a call comes by its long value.
+type Way = fn(&mut World, Id) -> Task;
+
+fn following(world: &mut World, promise: Id) -> Task {
+    world.script(move |vat| Finish::with(vat.get(promise)))
+}
+
+fn resuming(world: &mut World, promise: Id) -> Task {
+    let answer = long_answer(world);
+    world.script(move |vat| Finish::wait_for(&[vat.get(promise)], answer))
+}
+
+fn long_answer(world: &mut World) -> Task {
+    world.script(|vat| {
+        vat.padding = VALUE_BYTES;
+        Finish::DONE
+    })
+}
+
+/// Makes calls whose results are seen and not kept.
+fn make_calls(world: &mut World, caller: Vat, target: Id, task: Task) -> Vec<Id> {
+    let call = |_| {
+        world.crank(caller, move |vat| {
+            let target = vat.get(target);
+            let result = vat.call(target, "await", &[], task);
+            vat.follow(result)
+        })
+    };
+    (0..CALLS).map(call).collect()
+}
+
+/// Has calls wait for a promise of `decider`.
+fn wait_at(world: &mut World, decider: Vat, caller: Vat, way: Way) -> (Id, Vec<Id>) {
+    let (root, promise) = (world.introduce(decider, caller), open(world, decider, Some(DAY_S)));
+    let task = way(world, promise);
+    let calls = make_calls(world, caller, root, task);
+    world.run_until_quiet();
+    (promise, calls)
+}
+
 /// Calls from the second kernel wait for a promise of the first.
 fn waiting_calls() -> (World, [Vat; 2], Id, Vec<Id>) {
-    let setup = Setup { checkpoint_us: 100_000, socket_bytes: 1 << 20, ..large(Limits::default()) };
-    let (mut world, [a, b]) = World::with_setup(1, setup);
-    world.disk(a.kernel).set_capacity(Some(DISK_BYTES));
-    world.lose_power_and_recover(a.kernel);
-    let (root, promise) = (world.introduce(a, b), open(&mut world, a, Some(DAY_S)));
-    let follow = world.script(move |vat| Finish::with(vat.get(promise)));
-    let calls = Vec::from_iter((0..CALLS).map(|_| world.send(b, root, "await", &[], follow)));
-    world.run_until_quiet();
+    let (mut world, [a, b]) = small_disks(1);
+    let (promise, calls) = wait_at(&mut world, a, b, following);
     (world, [a, b], promise, calls)
 }
 
+fn assert_room_is_left(world: &World, vat: Vat) {
+    let used = world.disk(vat.kernel).used_bytes();
+    assert!(used < DISK_BYTES - (2 << 20), "{used} bytes are used");
+}
+
 fn publish(world: &mut World, vat: Vat, promise: Id) {
+    publish_all(world, vat, vec![promise]);
+}
+
+fn publish_all(world: &mut World, vat: Vat, promises: Vec<Id>) {
     world.crank(vat, move |vat| {
-        let resolver = vat.resolver(promise);
-        vat.padding = VALUE_BYTES;
-        vat.resolve(resolver, Some(Answer::Value(vec![])));
-        vat.padding = 0;
+        for promise in &promises {
+            let resolver = vat.resolver(*promise);
+            vat.padding = VALUE_BYTES;
+            vat.resolve(resolver, Some(Answer::Value(vec![])));
+            vat.padding = 0;
+        }
     });
 }
 
@@ -55,9 +110,150 @@ fn copies_for_a_peer_that_is_away_leave_room_to_drain_them_however_often_the_ker
         world.start(a.kernel);
     }
     world.run_for_ms(5000);
-    let disk = world.disk(a.kernel);
-    assert!(disk.used_bytes() < DISK_BYTES - (2 << 20), "{} bytes are used", disk.used_bytes());
+    assert_room_is_left(&world, a);
     world.join(a.kernel, b.kernel);
 
     assert_all_settle(&mut world, &calls);
+}
+
+#[test]
+fn two_kernels_that_owe_each_other_long_messages_take_each_others() {
+    for way in [following, resuming] {
+        let (mut world, [a, b]) = small_disks(2);
+        let (at_a, from_b) = wait_at(&mut world, a, b, way);
+        let (at_b, from_a) = wait_at(&mut world, b, a, way);
+        world.cut(a.kernel, b.kernel);
+
+        publish(&mut world, a, at_a);
+        publish(&mut world, b, at_b);
+        world.run_for_ms(5000);
+        world.join(a.kernel, b.kernel);
+
+        assert_all_settle(&mut world, &from_a);
+        assert_all_settle(&mut world, &from_b);
+    }
+}
+
+#[test]
+fn copies_for_a_peer_that_is_away_hold_up_no_other_peer() {
+    for way in [following, resuming] {
+        let (mut world, [a, b, c]) = small_disks(1);
+        let root = world.introduce(a, c);
+        let (for_b, from_b) = wait_at(&mut world, a, b, way);
+        let (for_c, from_c) = wait_at(&mut world, a, c, way);
+        world.cut(a.kernel, b.kernel);
+        world.cut(a.kernel, c.kernel);
+
+        // Both in one crank, since clients are refused once the disk is full.
+        publish_all(&mut world, a, vec![for_b, for_c]);
+        world.run_for_ms(5000);
+        world.join(a.kernel, c.kernel);
+
+        assert_all_settle(&mut world, &from_c);
+        assert_eq!(ping(&mut world, c, root), FULFILLED);
+        world.lose_power_and_recover(a.kernel);
+        world.join(a.kernel, b.kernel);
+        assert_all_settle(&mut world, &from_b);
+    }
+}
+
+#[test]
+fn retiring_the_peer_that_is_owed_the_copies_makes_no_more() {
+    for way in [following, resuming] {
+        let (mut world, [a, b, c]) = small_disks(1);
+        let root = world.introduce(a, c);
+        let (promise, _) = wait_at(&mut world, a, b, way);
+        world.cut(a.kernel, b.kernel);
+        publish(&mut world, a, promise);
+        world.run_for_ms(5000);
+
+        world.order_retirement(a.kernel, b.kernel);
+        world.run_for_ms(30_000);
+
+        assert!(world.peer(a.kernel, b.kernel).is_some_and(|peer| peer.retired));
+        assert_eq!(ping(&mut world, c, root), FULFILLED);
+        assert_eq!(world.rows(a.kernel).suspended_calls, 0);
+        assert_room_is_left(&world, a);
+    }
+}
+
+#[test]
+fn long_values_for_a_peer_that_is_away_stay_with_the_kernel_that_they_come_from() {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let (far, promise) = (world.introduce(c, a), open(&mut world, c, Some(DAY_S)));
+    let (root, follow) = (world.introduce(a, b), following(&mut world, promise));
+    let relay = world.script(move |vat| {
+        let far = vat.get(far);
+        Finish::with(vat.call(far, "await", &[], follow))
+    });
+    let calls = make_calls(&mut world, b, root, relay);
+    world.run_until_quiet();
+    world.cut(a.kernel, b.kernel);
+
+    publish(&mut world, c, promise);
+    world.run_for_ms(20_000);
+
+    assert_room_is_left(&world, a);
+    world.join(a.kernel, b.kernel);
+    assert_all_settle(&mut world, &calls);
+}
+
+#[test]
+fn reads_of_long_values_are_declined_while_their_answers_have_no_room() {
+    let (mut world, [a, b]) = small_disks(1);
+    let (root, read) = (world.introduce(a, b), long_answer(&mut world));
+    world.cut(a.kernel, b.kernel);
+    let calls = make_calls(&mut world, b, root, read);
+
+    world.join(a.kernel, b.kernel);
+    world.run_until(60_000, |world| world.outcome(calls[CALLS - 1]).is_some());
+    world.run_for_ms(5000);
+
+    let ends = [FULFILLED, rejected(Code::QueueFull, Effect::DidNotRun)];
+    assert!(calls.iter().all(|call| ends.contains(&world.outcome(*call))));
+    assert_room_is_left(&world, a);
+}
+
+#[test]
+fn short_messages_that_drain_do_not_pass_for_long_ones_that_are_added() {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let (root, far) = (world.introduce(a, c), world.introduce(c, a));
+    let (promise, _) = wait_at(&mut world, a, b, following);
+    world.cut(a.kernel, b.kernel);
+    world.cut(a.kernel, c.kernel);
+    for _ in 0..10 {
+        world.crank(a, move |vat| {
+            let far = vat.get(far);
+            (0..500).for_each(|_| _ = vat.notify(far, "short", &[], Task::Nothing));
+        });
+    }
+    publish(&mut world, a, promise);
+    world.run_for_ms(5000);
+
+    world.join(a.kernel, c.kernel);
+    world.run_for_ms(30_000);
+
+    assert_eq!(world.peer(a.kernel, c.kernel).map(|peer| peer.outbox_entries), Some(0));
+    assert_eq!(ping(&mut world, c, root), FULFILLED);
+}
+
+/// The values of settled promises follow the entry that mentions them, and nothing may overtake them.
+#[test]
+#[should_panic(expected = "the kernel has stalled")]
+fn known_issue_long_values_inside_one_message_for_a_peer_that_is_away_stall_the_kernel() {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let (root, taker) = (world.introduce(a, c), world.introduce(b, a));
+    let promises = Vec::from_iter((0..40).map(|_| open(&mut world, a, Some(DAY_S))));
+    promises.iter().for_each(|promise| publish(&mut world, a, *promise));
+    world.cut(a.kernel, b.kernel);
+
+    let send = world.script(move |vat| {
+        let (taker, promises) = (vat.get(taker), Vec::from_iter(promises.iter().map(|id| vat.get(*id))));
+        vat.notify(taker, "take", &promises, Task::Nothing);
+        Finish::DONE
+    });
+    world.send(c, root, "send", &[], send);
+    world.run_for_ms(5000);
+
+    assert!(ping(&mut world, c, root).is_some(), "the kernel has stalled");
 }
