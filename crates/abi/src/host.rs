@@ -84,6 +84,9 @@ impl Raise {
     pub const RESTORE: Time = Time(u64::MAX - 1);
 }
 
+/// This bit is set in the mark of every history but a kernel's first.
+pub const LATER_HISTORY: u64 = 1 << 63;
+
 pub trait Host {
     /// What the crank's reads and writes have cost so far, if the host counts. It is not for vats: whoever reads ahead on a
     /// crank's behalf moves each charge to when the crank takes the entry.

@@ -8,7 +8,7 @@ mod error;
 mod host;
 
 pub use error::{Code, Effect, Rejection};
-pub use host::{AlarmId, Fault, Host, Key, Level, MapEntry, MapId, Raise, Settled};
+pub use host::{AlarmId, Fault, Host, Key, LATER_HISTORY, Level, MapEntry, MapId, Raise, Settled};
 
 use serde::{Deserialize, Serialize};
 

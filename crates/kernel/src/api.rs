@@ -86,6 +86,7 @@ pub enum Start {
     Copied,
     /// Begin an incarnation that is later than the store's, than `after` and than the wall clock's milliseconds.
     /// An empty store becomes an empty kernel. Any other keeps its vats, and every tie to a peer breaks.
+    /// `after` is zero only if the kernel has never run.
     NewIncarnation { after: Incarnation },
 }
 

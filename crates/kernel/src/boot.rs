@@ -110,6 +110,8 @@ impl Recovery {
         for (table, rows) in db.all(&mut graph).into_iter().zip(&meta.rows) {
             *table.rows_mut() = *rows;
         }
+        let is_first =
+            db.identity.get(&0).is_none() && boot.start == Start::NewIncarnation { after: Incarnation(0) };
         let mut identity = match (db.identity.get(&0), boot.start) {
             (Some(identity), _) if identity.id != boot.id => return Err(BootError::WrongKernel(identity.id)),
             (Some(identity), _) => identity.clone(),
@@ -175,7 +177,7 @@ impl Recovery {
         kernel.load_peers(roster);
         kernel.resume_canvass();
         kernel.recall_room();
-        kernel.start(boot.start);
+        kernel.start(boot.start, is_first);
         if stored_format < 4 {
             kernel.begin_to_count_calls();
         }
@@ -185,13 +187,14 @@ impl Recovery {
 
 impl Kernel {
     /// Begins a branch of history.
-    fn start(&mut self, start: Start) {
+    fn start(&mut self, start: Start, is_first: bool) {
         let branch = Branch { id: self.secrets.new_branch(&self.identity), start: self.meta.position };
         self.secrets.branches.push(branch);
         self.db.branches.create(self.secrets.branch(), branch);
         if start != Start::Resume {
             // Never zero, and far above any incarnation's number.
-            self.db.history.put(0, self.secrets.random() >> 2 | 1 << 62);
+            let mark = self.secrets.random() >> 2 | 1 << 62;
+            self.db.history.put(0, if is_first { mark } else { mark | vatkeep_abi::LATER_HISTORY });
             self.raise_alarms_of_a_restore();
         }
         if start == Start::Copied {

@@ -137,11 +137,13 @@ pub(crate) fn boot(
     let (is_pending, last) = (dir.has_pending_incarnation()?, dir.last_incarnation()?);
     let has_copies = copies.is_some();
     let asked_elsewhere = copies.and_then(|copies| copies.incarnation_to_end).map(Incarnation);
-    let afresh = Start::NewIncarnation { after: last.max(asked_elsewhere.unwrap_or_default()) };
     let is_asked = match dir.incarnation_to_end()?.max(asked_elsewhere) {
         Some(ended) if has_copies => stored_incarnation(config, store)?.is_none_or(|stored| stored <= ended),
         asked => asked.is_some(),
     };
+    // A directory that was put together again has no note of the last incarnation.
+    let has_run = Incarnation((is_asked || !is_pending).into());
+    let afresh = Start::NewIncarnation { after: last.max(asked_elsewhere.unwrap_or_default()).max(has_run) };
     let start = match (is_asked, is_copied) {
         (true, _) => afresh,
         (false, true) => Start::Copied,

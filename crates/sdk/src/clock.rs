@@ -103,6 +103,12 @@ pub fn incarnation() -> u64 {
     history::value_step(|| crank::host(|host| Ok(host.incarnation())))
 }
 
+/// Whether this kernel has ever started on a backup or a copied store, or begun a new incarnation. A vat that is
+/// deployed there may be taking the place of one that was lost. What happened under version 0.4 does not count.
+pub fn kernel_may_have_lost_state() -> bool {
+    incarnation() & vatkeep_abi::LATER_HISTORY != 0
+}
+
 /// Bits that other vats and kernels cannot predict.
 pub fn random() -> u64 {
     history::value_step(|| crank::host(|host| Ok(host.random())))

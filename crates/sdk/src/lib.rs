@@ -59,7 +59,7 @@ mod wait;
 
 pub use alarm::Alarm;
 pub use args::{Args, Arguments};
-pub use clock::{Moment, Time, incarnation, now, random};
+pub use clock::{Moment, Time, incarnation, kernel_may_have_lost_state, now, random};
 pub use error::{Error, Result};
 pub use key::{KeyBuf, KeyPart, KeyReader, MapKey};
 pub use map::{Entries, Map};

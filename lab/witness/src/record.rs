@@ -49,7 +49,7 @@ pub struct Fault {
     /// A moment at which no copy of the kernel was alive.
     pub dead_ms: Option<u64>,
     pub until_ms: u64,
-    /// When the operator had taken the manual's steps after a start on a backup or a copy.
+    /// When the operator had taken the manual's steps after a wipe, or a start on a backup or a copy.
     #[serde(default)]
     pub put_right_ms: Option<u64>,
 }

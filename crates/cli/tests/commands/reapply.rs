@@ -122,6 +122,27 @@ async fn a_new_incarnations_mandate_is_connected_and_a_revoked_one_is_never_rene
 }
 
 #[tokio::test]
+async fn what_is_applied_at_an_emptied_kernel_moves_no_money_until_its_operator_says_what_was_lost() {
+    let mut pair = Pair::new().await;
+    pair.join().await;
+    let name = pair.alpha.call("escrow name").await;
+    pair.alpha.ok("check").await;
+    pair.alpha.ok("stop").await;
+    // As in a directory that was put together again, nothing says that it has had an incarnation.
+    fs::remove_dir_all(pair.alpha.0.join("store")).unwrap();
+    fs::remove_file(pair.alpha.0.join("incarnation")).unwrap();
+    pair.alpha.ok("incarnation new --yes").await;
+    pair.running.push(pair.shop.run(&pair.alpha).await);
+
+    pair.alpha.refuses(APPLY, "`replace`").await;
+    let alarms = pair.alpha.run("check").await.out;
+    assert!(alarms.contains("unnamed_escrow") && alarms.contains("closed_ledger"), "{alarms}");
+    pair.alpha.ok(format_args!("call escrow replace '{name}'")).await;
+    pair.alpha.ok(format_args!("{APPLY} --make beta-teller")).await;
+    assert_eq!(pair.alpha.call("escrow name").await, name);
+}
+
+#[tokio::test]
 async fn what_an_earlier_release_made_is_named_and_neither_blocks_the_rest_nor_is_guessed_at() {
     let pair = Pair::new().await;
     // An empty custom section named "v2" makes it another module.

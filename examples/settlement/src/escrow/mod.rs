@@ -74,7 +74,7 @@ pub struct Escrow {
     rooms: Map<u64, Promise<()>>,
     /// The settlements that wait for their `when`, by number.
     waiting: Map<u64, Waiting>,
-    /// What ledgers know it by, through every restore.
+    /// What ledgers know it by, through every restore. It is empty until its operator has said whether it is new.
     #[serde(default)]
     name: String,
     #[serde(default)]
@@ -100,10 +100,16 @@ struct Counts {
 /// A settlement's ID, and a leg's place in it.
 type LegId = (String, u32);
 
+fn new_name() -> String {
+    format!("{:016x}", random())
+}
+
 #[methods]
 impl Escrow {
-    /// An escrow that takes the place of one that was lost takes its name too.
+    /// An escrow that takes the place of one that was lost takes its name too. Wherever one may have been lost, an
+    /// escrow that is given no name has none, and so settles nothing, until `replace` or `never_restored`.
     pub fn create(name: Option<String>) -> Ref<Self> {
+        let is_new = name.is_none() && !vatkeep_sdk::kernel_may_have_lost_state();
         let escrow = Self {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
@@ -118,12 +124,8 @@ impl Escrow {
             names: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
-            counts: Counts {
-                salt: random() | 1,
-                born: if name.is_none() { incarnation() } else { 0 },
-                admitted: 0,
-            },
-            name: name.unwrap_or_else(|| format!("{:016x}", random())),
+            counts: Counts { salt: random() | 1, born: if is_new { incarnation() } else { 0 }, admitted: 0 },
+            name: if is_new { new_name() } else { name.unwrap_or_default() },
             feed: Feed::default(),
             has_earlier: false,
             restores: Restores::default(),
@@ -173,13 +175,26 @@ impl Escrow {
         self.name.clone()
     }
 
-    /// The operator's word that this escrow has forgotten nothing. One that came from version 0.3 cannot tell by itself.
+    /// Gives an escrow that has no name yet that of the lost one whose place it takes.
+    pub fn replace(&mut self, name: String) -> Result<()> {
+        check_name(&name, "an escrow's")?;
+        ensure!(self.name.is_empty() || self.name == name, "this escrow is named `{}`", self.name);
+        self.name = name;
+        self.set_restore_alarm();
+        Ok(())
+    }
+
+    /// The operator's word that this escrow has forgotten nothing. One that came from version 0.3, or has no name yet,
+    /// cannot tell by itself.
     pub fn never_restored(&mut self) -> Result<()> {
         let is_upgraded = self.counts.born == 0 && self.name == self.upgraded_name();
         ensure!(
-            is_upgraded || !self.may_have_forgotten(),
+            self.name.is_empty() || is_upgraded || !self.may_have_forgotten(),
             "this escrow has been restored, or took another's place"
         );
+        if self.name.is_empty() {
+            self.name = new_name();
+        }
         self.counts.born = incarnation();
         self.note_reconciled();
         Ok(())
@@ -208,6 +223,7 @@ impl Escrow {
     /// name again, as after a restore, makes all its tellers lead to the new mandate.
     pub async fn connect(this: Ref<Self>, ledger: String, mandate: Ref<Mandate>) -> Result<Ref<Teller>> {
         check_name(&ledger, "a ledger's")?;
+        this.read(Escrow::check_named)?;
         ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
         let (name, is_ready, has_met) = this
             .read(|escrow| (escrow.name(), !escrow.may_have_forgotten(), escrow.ledgers.contains(&ledger)));

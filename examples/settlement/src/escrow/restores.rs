@@ -16,6 +16,11 @@ const UNRECONCILED: Alarm = Alarm::new(
      list the legs that a ledger has lost. Follow the steps in docs/operations.md, and then call `reconciled`.",
 );
 
+const UNNAMED_ADVICE: &str = "The escrow was deployed at a kernel that may have lost an earlier one, and settles nothing. If \
+    it takes that one's place, call `replace` with that one's name, which is in the ledgers' statements. If it is a new \
+    escrow, call `never_restored`.";
+const UNNAMED: Alarm = Alarm::new("unnamed_escrow", UNNAMED_ADVICE);
+
 /// How long a commit waits for a ledger to say that its hold is still open.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -53,7 +58,17 @@ impl Escrow {
         self.may_have_forgotten() && self.restores.reconciled_in != incarnation()
     }
 
+    /// Under a new name, an ID that a lost escrow had paid would be paid again.
+    pub(super) fn check_named(&self) -> Result<()> {
+        ensure!(!self.name.is_empty(), "{UNNAMED_ADVICE}");
+        Ok(())
+    }
+
     pub(super) fn set_restore_alarm(&self) {
+        if self.name.is_empty() {
+            return UNNAMED.raise("escrow");
+        }
+        UNNAMED.clear("escrow");
         if self.is_unreconciled() {
             UNRECONCILED.raise("escrow")
         } else {
@@ -62,7 +77,9 @@ impl Escrow {
     }
 
     pub(super) fn note_reconciled(&mut self) {
-        self.restores.reconciled_in = incarnation();
+        if !self.name.is_empty() {
+            self.restores.reconciled_in = incarnation();
+        }
         self.set_restore_alarm();
     }
 

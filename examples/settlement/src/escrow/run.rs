@@ -9,7 +9,7 @@ use super::{
     known::Known,
     progress::Progress,
     restores::FRESH,
-    room::{is_room, pause_if_refused},
+    room::{is_backpressure, is_room, pause_if_refused},
     tellers::Route,
 };
 use crate::{
@@ -118,6 +118,7 @@ impl Escrow {
         if let Some(found) = self.find_by(id, &key) {
             return self.recognise(this, settlement, found).map(Err);
         }
+        self.check_named()?;
         settlement.check()?;
         let routes = self.route(this, legs, direct)?;
         let number = self.admit(settlement, &key, &routes);
@@ -176,6 +177,17 @@ impl Run {
         let Ok(ends) = timeout_at(due, join_all(&releases)).await else {
             return self.refund(this, "timed out".to_owned()).await;
         };
+        let mut refused =
+            self.legs.iter().zip(&ends).filter(|(leg, end)| is_backpressure(end) && !leg.declined());
+        if let Some((leg, _)) = refused.next() {
+            let room = this.update(|escrow| escrow.room(this, leg.ledger, leg.hold.pipeline().cast()));
+            pause_if_refused(&[room]).await;
+            _ = timeout_at(due, room).await;
+            match due.0.saturating_sub(Moment::now().0) {
+                0 => return self.refund(this, "timed out".to_owned()).await,
+                left_ms => tail!(Escrow::decide(this, self, left_ms, None::<u64>)),
+            }
+        }
         let is_free = self.legs.iter().zip(ends).all(|(leg, end)| end.is_ok() || leg.declined());
         if !is_free || self.is_repeat() || self.incarnation != incarnation() {
             return self.refund(this, reason).await;

@@ -6,14 +6,15 @@ use super::{EscrowNo, Ledger};
 
 const CLOSED: Alarm = Alarm::new(
     "closed_ledger",
-    "The ledger started on a backup or a moved store, or took another's place, and declines every leg. Put back whatever \
-     it has lost, as docs/operations.md shows, and then call `reopen`.",
+    "The ledger started on a backup or a moved store, or may have taken another's place, and declines every leg. Put back \
+     whatever it has lost, as docs/operations.md shows, and then call `reopen`.",
 );
 
 const DATA: &str = "closed";
 
 pub(super) fn refusal() -> Error {
-    Error::new("the ledger was restored, and its operator has not called `reopen`").with_data(&DATA)
+    Error::new("the ledger was restored or replaced, and its operator has not called `reopen`")
+        .with_data(&DATA)
 }
 
 /// Whether a reserve was declined only for now.
@@ -30,7 +31,7 @@ impl Ledger {
         if self.is_open() { CLOSED.raise_on_restore("ledger") } else { CLOSED.raise("ledger") }
     }
 
-    /// For a ledger that takes the place of one that was lost with no backup. One that is in use is left open, since any
+    /// For a ledger that takes the place of one that was lost at another kernel. One that is in use is left open, since any
     /// holder of a mandate can bring this about.
     pub(super) fn close_if_new(&mut self) {
         if self.counts.reserved == 0 && !self.reopened_in.contains(&incarnation()) {

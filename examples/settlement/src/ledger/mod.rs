@@ -139,8 +139,10 @@ impl Vat for Ledger {
 
 #[methods]
 impl Ledger {
+    /// It starts closed wherever it may be taking the place of one that was lost.
     pub fn create(currency: Option<String>) -> Ref<Self> {
-        let counts = Counts { salt: random() | 1, open_in: incarnation(), ..Counts::default() };
+        let open_in = if vatkeep_sdk::kernel_may_have_lost_state() { 0 } else { incarnation() };
+        let counts = Counts { salt: random() | 1, open_in, ..Counts::default() };
         let ledger = Self { counts, currency, ..Self::default() };
         ledger.set_closure_alarm();
         Ref::new(ledger)

@@ -84,6 +84,7 @@ fn a_new_ledger_that_is_connected_in_anothers_place_is_closed_until_it_is_reopen
         let mut market = Market::native(&world);
         market.settle("all of it", OPENING).wait().unwrap();
         world.wipe(market.banks[0]);
+        [market.banks[0]] = world.kernels();
         let heir = world.deploy::<Ledger>(market.banks[0], "ledger", ledger::run, ());
         heir.open_accounts(1, 3, OPENING, None).wait().unwrap();
         market.ledgers[0] = heir;
@@ -93,5 +94,67 @@ fn a_new_ledger_that_is_connected_in_anothers_place_is_closed_until_it_is_reopen
         market.connect(market.escrow);
         assert_eq!(market.settle("again", OPENING).wait().is_ok(), is_reopened_first);
         assert_eq!(market.alarms(market.banks[0]).is_empty(), is_reopened_first);
+    }
+}
+
+/// Each leaves the kernel without what was deployed after the backup.
+const LOSSES: [fn(&World, Kernel, &vatkeep_testkit::Backup); 2] =
+    [|world, kernel, _| world.wipe(kernel), World::restore];
+
+#[test]
+fn a_ledger_that_is_deployed_after_a_loss_takes_no_direct_leg_until_it_is_reopened() {
+    for lose in LOSSES {
+        let world = World::new();
+        let mut market = Market::direct(&world, escrow::run, ledger::run);
+        let (bank, backup) = (market.banks[0], world.backup(market.banks[0]));
+        let mut spend_everything = |id| {
+            let ledger = world.deploy::<Ledger>(bank, "later", ledger::run, ());
+            ledger.open_accounts(1, 3, OPENING, None).wait().unwrap();
+            (market.ledgers[0], market.tellers[0]) = (ledger, ledger.reference().cast());
+            market.settle(id, OPENING).wait()
+        };
+        assert_eq!(spend_everything("first").unwrap().outcome, Outcome::Committed);
+        lose(&world, bank, &backup);
+        assert!(spend_everything("again").unwrap_err().message().contains("`reopen`"));
+        assert_eq!(market.alarms(bank)[0].0, "closed_ledger");
+
+        market.ledgers[0].adjust("first", 0, 1, -OPENING, "lost", None, None, None).wait().unwrap();
+        market.ledgers[0].reopen().wait().unwrap();
+        assert_eq!(market.settle("again", OPENING).wait().unwrap().outcome, Outcome::Refunded);
+        assert_eq!(market.balances(), [0, 2 * OPENING]);
+    }
+}
+
+#[test]
+fn an_escrow_that_is_deployed_after_a_loss_settles_nothing_until_its_operator_says_whose_place_it_takes() {
+    for (lose, is_heir) in LOSSES.into_iter().flat_map(|lose| [(lose, true), (lose, false)]) {
+        let world = World::new();
+        let mut market = Market::direct(&world, escrow::run, ledger::run);
+        [market.hub] = world.kernels();
+        let backup = world.backup(market.hub);
+        market.escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, ());
+        market.settle("x", 250).wait().unwrap();
+        let name = market.escrow.name().wait().unwrap();
+        lose(&world, market.hub, &backup);
+
+        market.escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, ());
+        market.escrow.reconciled().wait().unwrap();
+        let mandates = market.ledgers.map(|ledger| ledger.mandate("hub", any_terms()).wait().unwrap());
+        market.tellers = mandates.map(Ref::cast);
+        let refusals =
+            [market.settle("x", 250).wait().err(), market.escrow.connect("east", mandates[0]).wait().err()];
+        assert!(
+            refusals.iter().all(|it| it.as_ref().unwrap().message().contains("`replace`")),
+            "{refusals:?}"
+        );
+        assert_eq!(market.alarms(market.hub), [("unnamed_escrow".to_owned(), 1)]);
+
+        if is_heir { market.escrow.replace(&name).wait() } else { market.escrow.never_restored().wait() }
+            .unwrap();
+        assert!(market.escrow.replace("another").wait().is_err());
+        market.tellers = market.connect(market.escrow);
+        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+        assert_eq!(market.balances()[0], OPENING - if is_heir { 250 } else { 500 });
+        if is_heir { market.assert_nothing_frozen_once_reconciled() } else { market.assert_nothing_frozen() }
     }
 }

@@ -141,7 +141,7 @@ fn money_that_was_spent_after_a_backup_cannot_be_spent_again_before_the_ledger_i
     market.connect(market.escrow);
     assert_eq!(
         market.settle("again", OPENING).wait().unwrap_err().message(),
-        "leg 0: the ledger was restored, and its operator has not called `reopen`; this try moved nothing, and may be repeated"
+        "leg 0: the ledger was restored or replaced, and its operator has not called `reopen`; this try moved nothing, and may be repeated"
     );
 
     payer.adjust("all of it", 0, 1, -OPENING, "lost", None, None, None).wait().unwrap();

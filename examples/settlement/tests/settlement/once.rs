@@ -130,6 +130,7 @@ fn a_refund_that_turns_out_to_have_been_paid_is_listed() {
     let market = forgetful(&world);
     // A ledger that had no part in it declines at once, and the other answers after the refund.
     let third = world.deploy::<Ledger>(market.hub, "third", ledger::run, ());
+    third.reopen().wait().unwrap();
     let mut repeat = market.swap("x", 250);
     repeat.legs[1].ledger = market.escrow.connect("third", third.reference().cast()).wait().unwrap();
     world.cut(market.hub, market.banks[0]);

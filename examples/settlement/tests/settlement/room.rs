@@ -66,3 +66,27 @@ fn a_ruling_that_is_refused_is_sent_again() {
     market.assert_nothing_frozen();
     assert!(market.escrow.resolutions(None, None).wait().unwrap().rows.iter().all(|row| row.applied));
 }
+
+#[test]
+fn deals_that_meet_a_closed_ledger_are_not_refunded_when_their_releases_are_refused() {
+    let world = tight();
+    let market = Market::native(&world);
+    let (when, [payer, payee]) = (Some(market.condition("when")), market.tellers);
+    world.resume_from(market.banks[0], &world.backup(market.banks[0]));
+    world.advance(Duration::from_secs(1));
+    world.cut(market.hub, market.banks[0]);
+    let open = |id: u32| {
+        let legs = [vec![Leg::new(payer, 1, -5)], vec![Leg::new(payee, 2, 1); 5]].concat();
+        let deal = market.escrow.settle(Settlement { when, ..Settlement::new(&id.to_string(), legs) });
+        world.advance(Duration::from_secs(1));
+        deal
+    };
+    let deals: Vec<_> = (0..6).map(open).collect();
+    assert_eq!(market.open_holds(1), 30);
+    world.heal();
+    for deal in deals {
+        assert!(deal.wait().unwrap_err().message().contains("may be repeated"));
+    }
+    market.ledgers[0].reopen().wait().unwrap();
+    market.assert_nothing_frozen();
+}

@@ -82,13 +82,16 @@ impl Vat for Program {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let (role, kernel, place): (String, u64, u64) =
             (args.take("role")?, args.take("kernel")?, args.take("place")?);
+        // A kernel that is wiped begins a new generation, which takes no lost escrow's or ledger's place.
         let (helper, example) = match role.as_str() {
             "escrow" => {
                 let escrow = Escrow::create(None);
+                escrow.update(Escrow::never_restored)?;
                 (Origin::create(escrow, kernel, place).cast(), escrow.cast())
             }
             "ledger" => {
                 let ledger = Ledger::create(None);
+                ledger.update(Ledger::reopen)?;
                 (Station::create(ledger).cast(), ledger.cast())
             }
             _ => bail!("the role is `escrow` or `ledger`"),

@@ -49,10 +49,11 @@ impl Record {
         fills.any(|fill| kernels(fill.kernel) && fill.from_ms <= until_ms && from_ms <= fill.until_ms)
     }
 
-    /// Whether the kernel was restored, or had yet to be put right, at some time in the span.
-    fn was_restored(&self, kernel: usize, from_ms: u64, until_ms: u64) -> bool {
-        let faults = self.faults.iter().filter(|fault| fault.kernel == kernel && fault.from_ms <= until_ms);
-        faults.filter_map(|fault| fault.put_right_ms).any(|put_right_ms| from_ms <= put_right_ms)
+    /// The wipes and restores of the kernel that had struck, and had yet to be put right, at some time in the span.
+    fn unrepaired(&self, kernel: usize, from_ms: u64, until_ms: u64) -> impl Iterator<Item = FaultKind> {
+        let faults =
+            self.faults.iter().filter(move |fault| fault.kernel == kernel && fault.from_ms <= until_ms);
+        faults.filter(move |fault| fault.put_right_ms.is_some_and(|at_ms| from_ms <= at_ms)).map(|it| it.kind)
     }
 
     /// Whether a disk was lost early enough to be the cause of something seen at this time.

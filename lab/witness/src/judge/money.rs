@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use crate::{
     Promise::Money,
     Verdict,
-    record::{ACCOUNTS, Answer, Ask, BY_HAND, Leg, Life, OPENING_BALANCE, Record, Request, Status},
+    record::{
+        ACCOUNTS, Answer, Ask, BY_HAND, FaultKind, Leg, Life, OPENING_BALANCE, Record, Request, Status,
+    },
 };
 
 /// What has become of each leg in the ledgers that still stand, by settlement and leg.
@@ -134,11 +136,15 @@ fn settlement<'a>(
         (told, _) => told,
     };
     let home = record.lives[request.life].kernel;
-    let met_restore = |kernel, from_ms| record.was_restored(kernel, from_ms, answered_ms(request));
-    let (is_restored, has_been_restored) = (met_restore(home, request.began_ms()), met_restore(home, 0));
+    let unrepaired = |kernel, from_ms| record.unrepaired(kernel, from_ms, answered_ms(request));
+    let [is_restored, has_been_restored] =
+        [request.began_ms(), 0].map(|from_ms| unrepaired(home, from_ms).any(|kind| kind != FaultKind::Wipe));
     let said = |text| matches!(answer, Some(Answer::Error(error)) if error.message.contains(text));
-    let is_closed =
-        |leg: &Leg| met_restore(record.lives[(leg.account / ACCOUNTS) as usize].kernel, request.began_ms());
+    let is_closed = |leg: &Leg| {
+        unrepaired(record.lives[(leg.account / ACCOUNTS) as usize].kernel, request.began_ms())
+            .next()
+            .is_some()
+    };
     // What a restored escrow lists with no decision, the operator releases.
     let is_listed = (is_restored || has_been_restored && asked.iter().any(is_lost))
         && told.as_ref().is_some_and(|it| it.outcome == "pending" && it.in_doubt.len() == asked.len());
@@ -183,13 +189,9 @@ fn settlement<'a>(
             |kernel| asked.iter().any(|leg| record.lives[(leg.account / ACCOUNTS) as usize].kernel == kernel);
         let declined =
             reason.contains("disk") && record.was_full(has_leg_at, request.began_ms(), answered_ms(request));
-        let is_closed = reason.contains("`reopen`")
-            && (0..record.kernels)
-                .any(|kernel| has_leg_at(kernel) && met_restore(kernel, request.began_ms()));
         let called_for = reason == "timed out"
             || doubt.is_some() && reason.contains("(timed out)")
             || declined
-            || is_closed
             || is_listed
             || reason.contains("insufficient")
             || asked.iter().any(is_lost);

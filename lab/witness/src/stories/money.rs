@@ -6,9 +6,10 @@ use anyhow::Result;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::sleep;
+use vatkeep_kernel::admin::Command;
 
 use super::{
-    A, B, C, Stage,
+    A, B, C, EVERY_ROW, Stage,
     market::{Condition, Market, PAYER},
 };
 use crate::{
@@ -17,6 +18,9 @@ use crate::{
     site::{Url, until},
     storm::lose_power,
 };
+
+/// Direct legs that have waited this long check their holds.
+const STALE: Duration = Duration::from_millis(1100);
 
 /// An escrow at A, and a settlement that moves 10 from each of the ledgers at A and B to the one at C.
 struct Bank {
@@ -27,7 +31,11 @@ struct Bank {
 
 impl Bank {
     /// Begins the settlement while C is out of reach, and returns once the other two legs are on hold.
-    async fn begin(stage: &Stage, has_tellers: bool) -> Result<(Self, vatkeep_proxy::Fault)> {
+    async fn begin(
+        stage: &Stage,
+        has_tellers: bool,
+        when: Option<&Condition>,
+    ) -> Result<(Self, vatkeep_proxy::Fault)> {
         let (site, mut ledgers, mut legs) = (&stage.site, Vec::new(), Vec::new());
         let escrow = site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?;
         for (kernel, amount) in [(A, -10), (B, -10), (C, 20)] {
@@ -41,13 +49,21 @@ impl Bank {
             legs.push(json!({"ledger": imported.argument(), "account": 1, "amount": amount}));
             ledgers.push(ledger);
         }
-        let settle = escrow.call("settle", json!([{"id": "s", "legs": legs}]), Some("s"));
+        let when = when.map(|when| when.promise.argument());
+        let settle = escrow.call("settle", json!([{"id": "s", "legs": legs, "when": when}]), Some("s"));
         let (bank, cut) = (Self { escrow, ledgers, settle }, stage.part(A, C).await?);
         site.door(A).send(0, Form::Call, &bank.settle).await;
         for ledger in &bank.ledgers[..C] {
             until("a hold", || async { site.listing::<Hold>(ledger, "holds").await.ok()?.pop() }).await?;
         }
         Ok((bank, cut))
+    }
+
+    /// Cuts B off once the escrow has the answers to all that it has asked there, as a call behind those shows.
+    async fn part_from_b(&self, stage: &Stage) -> Result<vatkeep_proxy::Fault> {
+        let at_a = stage.site.introduce(&self.ledgers[B], A).await?;
+        stage.site.get::<Value>(&at_a, "summary", json!([])).await?;
+        stage.part(A, B).await
     }
 
     async fn balance(&self, stage: &Stage, kernel: usize) -> Result<(Value, Value)> {
@@ -66,7 +82,7 @@ impl Bank {
 
 /// The backup has the settlement undecided. In the history that is then lost, it commits.
 pub async fn a_restored_escrow(stage: &mut Stage) -> Result<()> {
-    let (bank, cut) = Bank::begin(stage, false).await?;
+    let (bank, cut) = Bank::begin(stage, false, None).await?;
     let backup = stage.back_up(A).await?;
     drop(cut);
     let got = bank.outcome(stage).await?;
@@ -93,13 +109,57 @@ pub async fn a_restored_escrow(stage: &mut Stage) -> Result<()> {
 }
 
 pub async fn a_ledger_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
-    // Direct legs that have waited would not commit while a ledger is cut off.
-    let (bank, cut) = Bank::begin(stage, true).await?;
-    // A call behind the reserve shows that the escrow has had the hold.
-    let at_a = stage.site.introduce(&bank.ledgers[B], A).await?;
-    stage.site.get::<Value>(&at_a, "summary", json!([])).await?;
-    let from_b = stage.part(A, B).await?;
+    let (bank, cut) = Bank::begin(stage, true, None).await?;
+    let from_b = bank.part_from_b(stage).await?;
     drop(cut);
+    lose_a_committed_leg(stage, bank, from_b).await
+}
+
+/// Direct legs that have waited commit only once every ledger has said again that its hold stands. B says so, and is cut
+/// off before C does.
+pub async fn a_ledger_of_direct_legs_lost_before_its_commit(stage: &mut Stage) -> Result<()> {
+    let when = Condition::new(&stage.site, "condition").await?;
+    let (bank, cut) = Bank::begin(stage, false, Some(&when)).await?;
+    drop(cut);
+    let funded = || async {
+        let status: Value = stage.site.get(&bank.escrow, "status", json!(["s"])).await.ok()?;
+        (status["funded"] == true).then_some(())
+    };
+    until("the settlement to be funded", funded).await?;
+    sleep(STALE).await;
+    let cut = stage.part(A, C).await?;
+    when.fulfil(&stage.site).await?;
+    let asked = || async {
+        let calls =
+            stage.command(A, Command::Calls { vat: None, stuck: false, paging: EVERY_ROW }).await.ok()?;
+        calls.to_string().contains("decide").then_some(())
+    };
+    until("the escrow to ask for its holds", asked).await?;
+    let from_b = bank.part_from_b(stage).await?;
+    drop(cut);
+    lose_a_committed_leg(stage, bank, from_b).await
+}
+
+pub async fn a_ledger_of_direct_legs_lost_before_the_decision(stage: &mut Stage) -> Result<()> {
+    let (bank, cut) = Bank::begin(stage, false, None).await?;
+    let from_b = bank.part_from_b(stage).await?;
+    sleep(STALE).await;
+    drop(cut);
+    let held = || async { stage.site.listing::<Hold>(&bank.ledgers[C], "holds").await.ok()?.pop() };
+    until("the last hold", held).await?;
+    stage.site.wipe(B).await?;
+    drop(from_b);
+
+    let got = bank.outcome(stage).await?;
+    stage.expect(Money, "nothing commits on a hold that is lost", got, ("refunded".into(), false, vec![B]));
+    for kernel in [A, C] {
+        let got = bank.balance(stage, kernel).await?;
+        stage.expect(Money, "the other holds are released", got, (json!(100), json!(0)));
+    }
+    Ok(())
+}
+
+async fn lose_a_committed_leg(stage: &mut Stage, bank: Bank, from_b: vatkeep_proxy::Fault) -> Result<()> {
     let moved = || async { (bank.balance(stage, C).await.ok()?.0 == 120).then_some(()) };
     until("the legs that can be reached to commit", moved).await?;
     stage.site.wipe(B).await?;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tokio::time::sleep;
+use vatkeep_kernel::admin::Mode;
 
 use super::{
     A, B, C, Stage,
@@ -191,7 +192,7 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
         spent_early == "Threw" && kept.is_null(),
         "a client spent money twice, before the ledger was put right"
     );
-    recover(stage, &market).await?;
+    recover(stage, &market, PAYER).await?;
     let spent_again = market.pay(site, "everything again", 1, OPENING).await?;
     let refusal = site.ask(B, &follower.line("statement")).await?;
     let Answer::Error(crate::record::Error { data: Some(parted), .. }) = &refusal else {
@@ -232,9 +233,46 @@ pub async fn a_ledger_recovered_by_the_manual(stage: &mut Stage) -> Result<()> {
     market.wait_for_holds(&stage.site, PAYER, 0).await
 }
 
-/// "After an in-doubt settlement" in `docs/operations.md`, for the payer's ledger.
-async fn recover(stage: &Stage, market: &Market) -> Result<()> {
-    let (site, escrow, ledger) = (&stage.site, &market.escrow, &market.ledgers[PAYER]);
+/// The payee's kernel cannot say what it had seen of the payer's, so that one's moved store needs a new incarnation.
+pub async fn a_move_while_a_peer_is_wiped(stage: &mut Stage) -> Result<()> {
+    let site = &stage.site;
+    let market = Market::open(site).await?;
+    ensure!(market.pay(site, "paid", 1, 10).await? == "committed", "nothing was paid");
+    let when = Condition::new(site, "condition").await?;
+    let deal = market.fund(site, market.payment("open", 1, 20), &when).await?;
+    site.copy_store(B)?;
+    site.wipe(C).await?;
+    site.network.start(B)?;
+    let waits = |mode: &Mode| *mode == Mode::Unconfirmed { waiting_for: vec![site.network.id(C)] };
+    stage.wait_for_mode(B, waits).await?;
+    when.fulfil(site).await?;
+    sleep(Duration::from_secs(2)).await;
+    let still_waits = waits(&site.network.status(B).await?.mode) && stage.knock(B).await.is_refusal();
+
+    site.network.kill(B);
+    site.network.new_incarnation(B)?;
+    site.restart(B).await?;
+    let ledgers = [market.ledgers[PAYER].clone(), open_ledger(site, C, "ledger", json!([])).await?];
+    let outcome = market.outcome(site, &deal).await?;
+    let market = Market::join(site, market.escrow, ledgers).await?;
+    let mut early = Vec::new();
+    for side in [PAYER, PAYEE] {
+        early.push(market.pay(site, "after", 1, 40).await?);
+        recover(stage, &market, side).await?;
+        market.wait_for_holds(site, side, 0).await?;
+    }
+    let after = (market.pay(site, "after", 1, 40).await?, market.gains(site, 1).await?);
+
+    stage.expect(Money, "a wiped peer confirms no moved store", still_waits, true);
+    stage.expect(Money, "a deal whose hold was lost is refunded", &*outcome, "refunded");
+    stage.expect(Money, "no leg is taken until both ledgers are put right", early, vec!["Threw".into(); 2]);
+    stage.expect(Money, "the manual puts a wipe and a move right", after, ("committed".into(), [-50, 50]));
+    Ok(())
+}
+
+/// "After an in-doubt settlement" in `docs/operations.md`, for one ledger.
+async fn recover(stage: &Stage, market: &Market, side: usize) -> Result<()> {
+    let (site, escrow, ledger) = (&stage.site, &market.escrow, &market.ledgers[side]);
     let decision = async |id: &Value| {
         let status: Value = site.get(escrow, "status", json!([id])).await?;
         anyhow::Ok(if status["outcome"] == "committed" { "commit" } else { "release" })
@@ -246,7 +284,7 @@ async fn recover(stage: &Stage, market: &Market) -> Result<()> {
     }
     let name: Value = site.get(escrow, "name", json!([])).await?;
     let mut outcomes = Follower::<Decided>::new(escrow.clone());
-    outcomes.filter = Some(json!({"ledger": B.to_string()}));
+    outcomes.filter = Some(json!({"ledger": ledger.kernel.to_string()}));
     outcomes.catch_up(site, "outcomes").await?;
     for Decided { id, legs, .. } in outcomes.rows.iter().filter(|it| it.outcome == "committed") {
         for leg in legs {

@@ -70,13 +70,18 @@ pub async fn strike(storm: &Storm, dice: &mut Rng, kinds: &[FaultKind], count: u
         let first = draw(dice, kernel);
         let second = draw(dice, first.other);
         // A wipe's introductions need a home at every other kernel, and a moved store cannot be confirmed by a lost one.
+        // The story `a_move_while_a_peer_is_wiped` has those two at once.
         let mut both = if matches!((first.kind, second.kind), (Wipe, Wipe | Move) | (Move, Wipe)) {
             [first.run(storm).await?, second.run(storm).await?]
         } else {
             try_join(first.run(storm), second.run(storm)).await?.into()
         };
-        for fault in both.iter_mut().filter(|fault| matches!(fault.kind, Move | Restore)) {
-            storm.put_right(fault.kernel).await?;
+        for fault in &mut both {
+            match fault.kind {
+                Move | Restore => storm.put_right(fault.kernel).await?,
+                Wipe => storm.open_heir(fault.kernel).await?,
+                _ => continue,
+            }
             fault.put_right_ms = Some(now_ms());
         }
         faults.extend(both);

@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -188,8 +188,15 @@ impl Storm {
             tellers: Mutex::new(vec![None; KERNELS]),
             lost: false.into(),
         });
-        // It begins anew, with other accounts than any ledger that the kernel has lost.
-        site.change(&home.ledger, "reopen", json!([])).await?;
+        if life >= KERNELS {
+            let early = self.connect(&home, &home).await;
+            ensure!(
+                early.is_err_and(|it| it.to_string().contains("`replace`")),
+                "a lost escrow went unnoticed"
+            );
+            // It begins anew: no client repeats an ID of the lost one's here.
+            site.change(&home.escrow, "never_restored", json!([])).await?;
+        }
         self.homes.lock().push(home.clone());
         let others: Vec<_> = self.homes.lock().iter().filter(|it| !it.lost.load(Relaxed)).cloned().collect();
         // The new actor must know everyone before anyone can call it.
@@ -214,6 +221,19 @@ impl Storm {
         let home = homes.iter().find(|home| home.actor.kernel == kernel).expect("it is alive");
         try_join_all(homes.iter().map(|giver| self.connect(home, giver))).await?;
         self.site.change(&home.escrow, "reconciled", json!([])).await?;
+        self.site.change(&home.ledger, "reopen", json!([])).await.map(drop)
+    }
+
+    /// The manual's last steps for the ledger of a kernel that was wiped, which clients have been trying meanwhile. It
+    /// has other accounts than the lost one, so no leg is put back.
+    async fn open_heir(&self, kernel: usize) -> Result<()> {
+        let homes = self.living();
+        let home = homes.iter().find(|home| home.actor.kernel == kernel).expect("it is alive");
+        let summary: serde_json::Value = self.site.get(&home.ledger, "summary", json!([])).await?;
+        let is_untouched = summary["entries"] == ACCOUNTS && summary["open_holds"] == 0;
+        ensure!(is_untouched, "a ledger took legs in a lost one's place before `reopen`: {summary}");
+        try_join_all(homes.iter().map(|home| self.site.change(&home.escrow, "reconciled", json!([]))))
+            .await?;
         self.site.change(&home.ledger, "reopen", json!([])).await.map(drop)
     }
 
