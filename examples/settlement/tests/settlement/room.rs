@@ -77,7 +77,7 @@ fn deals_that_meet_a_closed_ledger_are_not_refunded_when_their_releases_are_refu
     world.cut(market.hub, market.banks[0]);
     let open = |id: u32| {
         let legs = [vec![Leg::new(payer, 1, -5)], vec![Leg::new(payee, 2, 1); 5]].concat();
-        let deal = market.escrow.settle(Settlement { when, ..Settlement::new(&id.to_string(), legs) });
+        let deal = market.escrow.settle(Settlement { when, ..Settlement::new(id.to_string(), legs) });
         world.advance(Duration::from_secs(1));
         deal
     };
