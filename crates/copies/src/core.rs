@@ -68,6 +68,8 @@ pub(crate) struct Context {
     pub pledge: Option<Pledge>,
     /// What its store held then.
     pub held: Option<Held>,
+    /// A write has found the disk full, so this copy takes nothing from a leader until its log has this much room.
+    pub awaited_bytes: Option<u64>,
 }
 
 impl Context {
@@ -110,6 +112,7 @@ pub struct Core {
     /// Nor do pieces go ahead of maintenance for longer than that last took, or slow reads would stall the kernel.
     pieces_turn_us: u64,
     retry_tick: u64,
+    room_tick: u64,
     times_unfit: u32,
     wake_at: u64,
     rest: Rest,
@@ -192,6 +195,7 @@ impl Core {
             unfit_until_tick: 0,
             pledge: None,
             held: None,
+            awaited_bytes: None,
         };
         let mut core = Self {
             disk,
@@ -205,6 +209,7 @@ impl Core {
             pieces_since_maintenance: 0,
             pieces_turn_us: 0,
             retry_tick: 0,
+            room_tick: 0,
             times_unfit: 0,
             wake_at: now_us,
             rest: Rest::Asleep,
@@ -266,6 +271,7 @@ impl Core {
             self.close(error);
         }
         self.running.iter().for_each(|running| running.store().set_time(now_us));
+        self.look_for_room();
         let beats = self.sleep_beats;
         self.step(|running, context| running.beat(context, beats));
         self.rest = self.running.as_ref().map_or(Rest::Asleep, |running| running.rest(&self.context));
@@ -297,6 +303,17 @@ impl Core {
         Ok(())
     }
 
+    /// The store stays open meanwhile, so that checkpoints can free space, and a copy that restarts can hear from this one.
+    fn look_for_room(&mut self) {
+        let is_due = self.busy == [false; 2] && self.context.tick >= self.room_tick;
+        let Some(bytes) = self.context.awaited_bytes.filter(|_| is_due) else { return };
+        self.room_tick = self.context.tick + RETRY_TICKS;
+        self.step(|running, context| match running.store().take_room(bytes) {
+            Err(error) if error.is_disk_full() => Ok(()),
+            taken => taken.map(|()| context.awaited_bytes = None),
+        });
+    }
+
     fn close(&mut self, error: Error) {
         self.context.disk_errors += 1;
         self.context.failure = Some((self.context.tick, Trouble::from(&error)));
@@ -305,6 +322,8 @@ impl Core {
             self.context.config.may_found &= running.store().durable().index == 0;
             self.context.held = Some(running.held());
             self.context.pledge = running.pledge().or(self.context.pledge);
+            let refused_bytes = running.store().refused_bytes().min(self.context.config.message_bytes as u64);
+            self.context.awaited_bytes = error.is_disk_full().then_some(refused_bytes);
             running.stop(&mut self.context, &error);
             running.store().close(error.clone());
         }
@@ -449,6 +468,7 @@ impl Core {
             }
             Ok(())
         });
+        self.look_for_room();
     }
 
     /// See [`Config::wanted`].

@@ -45,6 +45,7 @@ impl Running {
             }
             _ if self.rejoin.phase == Phase::Listening || envelope.lineage != self.lineage => Ok(()),
             Body::Knock | Body::Echo => Ok(()),
+            Body::Piece(_) | Body::Asking(_) if context.awaited_bytes.is_some() => Ok(()),
             Body::Pulse(pulse) => {
                 self.hear_pulse(context, from, pulse);
                 Ok(())
@@ -85,7 +86,11 @@ impl Running {
     }
 
     fn hear_raft(&mut self, context: &mut Context, from: u64, message: RaftMessage) {
-        let Some(message) = message.open(from, context.config.this) else { return };
+        let Some(mut message) = message.open(from, context.config.this) else { return };
+        // Without its entries it still says what is committed, and so may be checkpointed.
+        if let Some(bytes) = context.awaited_bytes.as_mut().filter(|_| !message.entries.is_empty()) {
+            *bytes = message.take_entries().iter().map(|entry| entry.data.len() as u64).sum();
+        }
         let allowed = match message.msg_type {
             // Saving a new term would hang the whole copy, which could then not even say what is wrong.
             _ if self.disk_has_hung() && message.term > self.node.raft.term => {

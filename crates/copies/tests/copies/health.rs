@@ -56,6 +56,25 @@ fn a_leader_whose_disk_fills_hands_over_before_its_kernel_refuses_anything() {
 }
 
 #[test]
+fn a_copy_whose_log_has_no_room_keeps_its_store_open_and_waits_for_some() {
+    for full in [&[3][..], &[2, 3], &[1, 2, 3]] {
+        let mut world = World::with_seed(2);
+        full.iter().for_each(|&copy| world.machine(copy).disk.set_full(true));
+        world.padding_bytes = 2000;
+        world.run_ms(10_000);
+        let upsets =
+            |world: &World| ([1, 2, 3].map(|copy| world.status(copy).disk_errors), world.told_copied.len());
+        let before = upsets(&world);
+        for _ in 0..100 {
+            world.run_ms(100);
+            assert_eq!(upsets(&world), before, "with {full:?} full");
+            assert_eq!(world.status(1).copies[2].trouble, Some(Trouble::Full));
+        }
+        world.heal();
+    }
+}
+
+#[test]
 fn three_full_disks_do_not_pass_the_lead_around() {
     let mut world = World::with_seed(2);
     (1..=3).for_each(|copy| world.machine(copy).disk.set_full(true));

@@ -127,11 +127,17 @@ impl Store {
     pub(crate) fn make_room(&self, bytes: u64) -> Result<()> {
         self.give_up_reserve()?;
         self.maintain()?;
+        self.take_room(bytes)
+    }
+
+    /// Gives up the reserve, and fails unless the log then has room for `bytes`. No sync or round may be under way.
+    pub fn take_room(&self, bytes: u64) -> Result<()> {
         self.give_up_reserve()?;
         self.0.log.make_room(bytes)
     }
 
-    pub(crate) fn refused_bytes(&self) -> u64 {
+    /// The size of the group that the log could not write, if there was one.
+    pub fn refused_bytes(&self) -> u64 {
         self.0.log.refused_bytes()
     }
 
