@@ -95,6 +95,10 @@ impl Link {
         self.report.as_ref()?.standing
     }
 
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.standing.is_none())
+    }
+
     pub fn trouble(&self) -> Option<Trouble> {
         self.vitals()?.trouble
     }

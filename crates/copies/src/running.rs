@@ -363,8 +363,11 @@ impl Running {
                 }
                 MessageType::MsgHeartbeatResponse => false,
                 MessageType::MsgAppend if !self.note_append(context, &message) => continue,
-                // A learner cannot stand, so after a power cut it must not be the one with the most recent log.
-                MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
+                // A copy that cannot lead must not be the one with the most recent log after a crash or a power cut.
+                MessageType::MsgAppend => {
+                    late || self.history.current.learners.contains(&message.to)
+                        || self.links.get(&message.to).is_some_and(Link::is_of_earlier_release)
+                }
                 _ => late,
             };
             let Some(message) = (if waits { Some(message) } else { self.save_up(context, message) }) else {

@@ -263,10 +263,9 @@ impl Running {
     /// this copy must catch up and has no other to do that from.
     pub(super) fn is_too_old(&self, candidate: &Message) -> bool {
         let theirs = recency(Position { index: candidate.index, term: candidate.log_term });
-        let report = self.links.get(&candidate.from).and_then(|link| link.report.as_ref());
         let mut reports = self.links.values().filter_map(|link| link.report.as_ref());
         self.saved.is_upgraded
-            && report.is_some_and(|report| report.standing.is_none())
+            && self.links.get(&candidate.from).is_some_and(Link::is_of_earlier_release)
             && (self.has_joined()
                 || reports.any(|it| it.standing.is_some() && it.joined && recency(it.last) >= theirs))
     }

@@ -421,8 +421,49 @@ fn copies_that_must_catch_up_with_one_of_an_earlier_release_do_elect_it() {
     let mut world = World::with_seed(1);
     world.machine(3).is_older = true;
     world.power_off(2);
-    world.machine(1).disk_hangs = true;
-    world.run_ms(100);
-    world.power_off(1);
+    let old = world.machine(1).disk.image();
+    world.confirm_more();
+    world.swap_disk(1, old);
     world.heal();
+}
+
+#[test]
+fn a_leader_that_crashes_leaves_no_copy_of_an_earlier_release_with_the_longest_log() {
+    for seed in 0..12 {
+        let mut world = World::with_seed(seed);
+        world.machine(3).is_older = true;
+        world.run_ms(1000);
+        world.power_off(2);
+        world.machine(1).disk_hangs = true;
+        world.run_ms(100);
+        world.power_off(1);
+        world.machine(1).disk_hangs = false;
+        (1..=2).for_each(|copy| world.start(copy));
+        world.run_until("one was elected", |world| world.leader() != 0);
+        assert_ne!(world.leader(), 3, "seed {seed}");
+        world.confirm_more();
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over_beside_a_copy_of_an_earlier_release() {
+    let mut world = World::with_seed(1);
+    world.machine(3).is_older = true;
+    world.run_ms(1000);
+    world.machine(1).disk_hangs = true;
+    world.run_until("the other of this release led", |world| world.leader() == 2);
+    world.confirm_more();
+}
+
+#[test]
+#[should_panic(expected = "never saw that one was elected")]
+fn known_issue_none_leads_if_only_a_dead_leader_and_a_copy_of_an_earlier_release_have_the_last_records() {
+    let mut world = World::with_seed(1);
+    world.machine(3).is_older = true;
+    world.run_ms(1000);
+    world.isolate(2);
+    world.confirm_more();
+    world.kill(1);
+    world.cuts.clear();
+    world.run_until("one was elected", |world| world.leader() == 2);
 }
