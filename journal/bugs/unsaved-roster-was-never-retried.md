@@ -3,6 +3,6 @@
 - **How it showed:** Its disk had been full during a rotation. Later it looked sound, and after a restart it refused both others.
 - **Cause:** A failure to write `roster.history` was logged and forgotten.
 - **Fix:** It is an alarm, and the write is tried each second. `key switch` is refused while a copy is sick.
-  One whose store is on another disk is not sick, so a crash before it has room still shuts it out (case operator/207, open).
+  For one that is not, see key-switch-outran-a-save.md.
 - **Test:** `a_copy_that_could_not_save_a_change_says_so_and_saves_it_once_it_can` in crates/cli/tests/commands/roster.rs.
 - **Cost:** None.

@@ -95,6 +95,9 @@ pub struct CopyInfo {
     pub trouble: Option<String>,
     /// Committed entries that it has not acknowledged. Only the leader knows.
     pub behind: Option<u64>,
+    /// The kernel's keys that it would admit after a restart, if it is another copy and has said.
+    #[serde(default)]
+    pub saved_keys: Option<Vec<String>>,
 }
 
 #[derive(Clone, PartialEq, Debug, Default, Serialize, Deserialize)]

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vatkeep_client::node::{CopiesInfo, CopyInfo, CopyRole, NodeAnswer, NodeCommand};
-use vatkeep_node::{Config, Copies, Dir};
+use vatkeep_node::{Config, Copies, Dir, PublicKey};
 
 use crate::members::own;
 use crate::operator::Operator;
@@ -89,18 +89,26 @@ async fn info(operator: &Operator) -> Result<CopiesInfo> {
 }
 
 /// Copies learn of new keys over links that need those keys, so one that misses a rotation is shut out for good.
-pub async fn ensure_none_is_stranded(operator: &Operator) -> Result<()> {
+pub async fn ensure_none_is_stranded(operator: &Operator, next: PublicKey) -> Result<()> {
     if operator.config.copies.is_none() {
         return Ok(());
     }
-    for CopyInfo { number, reachable, trouble, .. } in info(operator).await?.copies {
+    let lacks_it =
+        |copy: &CopyInfo| copy.saved_keys.as_ref().is_some_and(|keys| !keys.contains(&next.to_string()));
+    let (began, mut copies) = (Instant::now(), info(operator).await?.copies);
+    while copies.iter().any(|copy| copy.reachable && lacks_it(copy)) && began.elapsed() < ANSWER_PATIENCE {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        copies = info(operator).await?.copies;
+    }
+    for copy @ CopyInfo { number, reachable, trouble, .. } in &copies {
         ensure!(
-            reachable,
+            *reachable,
             "copy {number} is away, and may not know the next key; bring it back or replace it first"
         );
         if let Some(trouble) = trouble {
             bail!("copy {number} may not have saved the next key, since {trouble}; put that right first");
         }
+        ensure!(!lacks_it(copy), "copy {number} has not saved the next key; run `vatkeep check` there");
     }
     Ok(())
 }

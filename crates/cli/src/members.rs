@@ -208,7 +208,7 @@ impl KeyVerb {
                 if let Some(shortfall) = operator.roster_shortfall().await {
                     anyhow::bail!("the other copies may refuse the next key: {shortfall}");
                 }
-                crate::copies::ensure_none_is_stranded(operator).await?;
+                crate::copies::ensure_none_is_stranded(operator, next).await?;
                 consent.ask(format_args!(
                     "This deletes the present private key. A member that has not added {next}\n\
                      cannot connect until it does; its messages wait."

@@ -138,6 +138,10 @@ pub(crate) fn describe(shared: &Shared, status: vatkeep_copies::Status) -> Copie
         sound: copy.sound,
         trouble: copy.trouble.map(|trouble| trouble.to_string()),
         behind: copy.behind,
+        saved_keys: shared
+            .roster
+            .saved_keys(copy.number)
+            .map(|keys| keys.iter().map(ToString::to_string).collect()),
     };
     CopiesInfo {
         this: status.this,

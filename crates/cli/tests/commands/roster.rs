@@ -287,13 +287,33 @@ async fn a_stopped_copy_does_not_switch_to_a_key_that_the_others_may_refuse() {
     stopped.refuses("key switch --yes", "the other copies may refuse the next key").await;
 }
 
+/// Until the file that it returns is removed.
+fn keep_from_saving(at: &At) -> std::path::PathBuf {
+    let lock = at.0.join("roster.lock");
+    fs::remove_file(&lock).unwrap();
+    std::os::unix::fs::symlink("no/such/file", &lock).unwrap();
+    lock
+}
+
+#[tokio::test]
+async fn a_key_is_not_switched_until_every_copy_has_saved_it() {
+    let (world, slots) = world().await;
+    let (at, stuck) = (world.at(slots[0]), world.at(slots[2]));
+    let lock = keep_from_saving(&stuck);
+    at.ok("key prepare").await;
+    at.refuses("key switch --yes", "has not saved the next key").await;
+    fs::remove_file(&lock).unwrap();
+    eventually("it was switched", async || at.run("key switch --yes").await.code == Some(0)).await;
+    world.network.kill(slots[2]);
+    world.network.start(slots[2]).unwrap();
+    stuck.ok("copies status --wait").await;
+}
+
 #[tokio::test]
 async fn a_copy_that_could_not_save_a_change_says_so_and_saves_it_once_it_can() {
     let (world, slots) = world().await;
     let stuck = world.at(slots[2]);
-    let lock = stuck.0.join("roster.lock");
-    fs::remove_file(&lock).unwrap();
-    std::os::unix::fs::symlink("no/such/file", &lock).unwrap();
+    let lock = keep_from_saving(&stuck);
     let key = world.at(ROBBED).ok("key show").await;
     world.at(slots[0]).ok(format_args!("member set k{ROBBED} --withdraw-key {key}")).await;
     stuck.until("check", "not saved at this copy").await;

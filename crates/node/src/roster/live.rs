@@ -15,7 +15,7 @@ use vatkeep_engine::{Committer, Engine};
 
 use super::{History, amendments::Amendments};
 use crate::{
-    Config, CopyMember, Dir, Key, Members,
+    Config, CopyMember, Dir, Key, Members, PublicKey,
     mailbox::Input,
     shared::{Condition, Shared, lock},
 };
@@ -29,8 +29,12 @@ struct State {
     key: Key,
     /// Those that are known to be durable in the log.
     logged: Amendments,
+    /// Those that this copy would still know of after a restart.
+    saved: Amendments,
     /// By copy. See [`Notice::client_url`].
     client_urls: BTreeMap<u64, String>,
+    /// By copy. See [`Notice::saved_keys`].
+    saved_keys: BTreeMap<u64, Vec<PublicKey>>,
 }
 
 /// What a copy tells the others.
@@ -39,6 +43,8 @@ struct Notice {
     is_logged: bool,
     /// The sender's number and its `client_url`.
     client_url: Option<(u64, String)>,
+    /// The keys of this kernel that the sender would admit after a restart. Release 0.4.0 does not say.
+    saved_keys: Option<Vec<PublicKey>>,
     amendments: Amendments,
 }
 
@@ -66,10 +72,12 @@ impl Live {
         let key = dir.key()?;
         let history = read_history(dir, config, &Amendments::default(), &key)?;
         Ok(Self(Mutex::new(State {
+            saved: history.amendments.clone(),
             history,
             key,
             logged: Amendments::default(),
             client_urls: BTreeMap::new(),
+            saved_keys: BTreeMap::new(),
         })))
     }
 
@@ -89,6 +97,11 @@ impl Live {
             .unwrap_or(copy.client_url)
     }
 
+    /// What another copy last said.
+    pub fn saved_keys(&self, copy: u64) -> Option<Vec<PublicKey>> {
+        lock(&self.0).saved_keys.get(&copy).cloned()
+    }
+
     fn amendments(&self) -> Amendments {
         lock(&self.0).history.amendments.clone()
     }
@@ -100,6 +113,7 @@ impl Shared {
         let key = self.dir.key()?;
         let mut history = read_history(&self.dir, config, &self.roster.amendments(), &key)?;
         let state = &mut *lock(&self.roster.0);
+        state.saved.merge(&history.amendments);
         history.amendments.merge(&state.history.amendments);
         (state.history, state.key) = (history, key);
         self.enforce(state);
@@ -112,8 +126,13 @@ impl Shared {
     }
 
     pub fn hear_roster_notice(self: &Arc<Self>, bytes: &[u8]) {
-        let Ok(Notice { is_logged, client_url, amendments }) = toml::from_slice(bytes) else { return };
+        let Ok(Notice { is_logged, client_url, saved_keys, amendments }) = toml::from_slice(bytes) else {
+            return;
+        };
         self.amend(amendments, is_logged);
+        if let Some(((copy, _), keys)) = client_url.as_ref().zip(saved_keys) {
+            lock(&self.roster.0).saved_keys.insert(*copy, keys);
+        }
         if let Some((copy, url)) = client_url
             && lock(&self.roster.0).client_urls.insert(copy, url.clone()) != Some(url)
         {
@@ -147,14 +166,19 @@ impl Shared {
     async fn save_roster(self: Arc<Self>) {
         loop {
             let shared = self.clone();
-            let save = move || History::remember(&shared.dir, &shared.config, &shared.roster.amendments());
+            let save = move || {
+                let amendments = shared.roster.amendments();
+                History::remember(&shared.dir, &shared.config, &amendments).map(|()| amendments)
+            };
             let Ok(saved) = tokio::task::spawn_blocking(save).await else { return };
             let text = |error| {
                 format!("a change to the roster is not saved at this copy, so do not restart it: {error:#}")
             };
             self.alarm(Condition::RosterUnsaved, saved.as_ref().err().map(text));
-            if saved.is_ok() {
-                return;
+            if let Ok(amendments) = saved {
+                let state = &mut *lock(&self.roster.0);
+                state.saved.merge(&amendments);
+                return self.announce(state);
             }
             tokio::time::sleep(SAVE_RETRY).await;
         }
@@ -192,9 +216,11 @@ impl Shared {
         let copies = lock(&self.figures).copies.upgrade();
         let client_url = self.config.copies.as_ref().map(|copies| (copies.this, self.config.client_url()));
         if let Some(copies) = copies {
+            let saved = state.saved.apply(&state.history.file);
             let notice = Notice {
                 is_logged: state.is_logged(),
                 client_url,
+                saved_keys: Some(saved.member(id).map(|own| own.keys.clone()).unwrap_or_default()),
                 amendments: state.history.amendments.clone(),
             };
             copies.set_notice(encode(&notice).into());
