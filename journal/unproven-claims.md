@@ -64,6 +64,6 @@ before aliases, fifteen promises on five kernels grew to 128 GB.
 | Merge only past a budget | The liar spends the budget first |
 | Reject past a budget | Only a decider may settle a promise, and honest programs would lose theirs |
 | Merge chains that have the same set of kernels | Sound, but no two of those above do. It also needs the path on the wire |
-| Ask the origin, as a handoff does | Sound and cheap. But a promise would then need a link that it was never sent over, and the first release could not answer |
+| Ask the origin, as a handoff does | Sound, but a promise would need a link that it was never sent over, and its origin forgets it once it has settled |
 
-The last is the one to take if the protocol gets a second version.
+The sound rules were [built and measured](bugs/liar-decides-a-nested-promise.md) later.

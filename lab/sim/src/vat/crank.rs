@@ -424,6 +424,11 @@ impl<'a> Crank<'a> {
         in_time
     }
 
+    /// The oracle is not told.
+    pub fn has_settled(&mut self, promise: Ref) -> bool {
+        sure(self.host.outcome(promise.handle)).is_some()
+    }
+
     /// The references that a promise was fulfilled with, or the code of its rejection, if it has settled.
     pub fn outcome(&mut self, promise: Ref) -> Option<Result<Vec<Ref>, Code>> {
         let value = match sure(self.host.outcome(promise.handle))? {

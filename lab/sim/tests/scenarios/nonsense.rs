@@ -3,8 +3,9 @@
 mod account;
 mod bounds;
 
+use vatkeep_abi::Rejection;
 use vatkeep_sim::{batch, encode, export_of, kernel_id};
-use vatkeep_wire::{Entry, Hello, Incarnation, Mark, Name, Passed, Receipt, Reference, Tag};
+use vatkeep_wire::{Entry, Hello, Incarnation, Mark, Name, Passed, Question, Receipt, Reference, Tag};
 
 use crate::*;
 
@@ -166,27 +167,68 @@ fn a_greeting_that_claims_an_entry_which_has_not_been_stored_is_refused() {
     create(&mut world, a);
 }
 
-#[test]
-fn a_holder_of_a_promise_cannot_pass_its_own_off_as_one_that_programs_hand_along_a_long_chain() {
-    let (mut world, vats @ [a, .., d, e]) = World::of::<5>(1);
-    let [real, fake] = [(); 2].map(|()| open(&mut world, a, Some(DAY_S)));
-    let ((a_root, a_name), (d_root, d_name)) = (name_of_root(&mut world, a), name_of_root(&mut world, d));
+/// The rogue is given a promise of `owner`'s, and gives `victim` one of its own under the same name. Returns the IDs of
+/// the two, and the rogue's number for its own.
+fn forge_promise(world: &mut World, owner: Vat, victim: Vat) -> (Id, Id, u64) {
+    let [real, fake] = [(); 2].map(|()| open(world, owner, Some(DAY_S)));
+    let ((owner_root, owner_name), (root, name)) = (name_of_root(world, owner), name_of_root(world, victim));
     let share = world.script(move |vat| {
         let real = vat.get(real);
         vat.notify(vat.args[0], "take", &[real], Task::Nothing);
         Finish::DONE
     });
-    let own = Name { home: kernel_id(world.rogue()), incarnation: Incarnation(1), ..a_name };
-    let (ask, _) = world.rogue_call(a_root, a_name, "share", &[own], share);
-    world.speak_as_rogue(a.kernel, &[batch(1, &[ask])], &[]);
+    let own = Name { home: kernel_id(world.rogue()), incarnation: Incarnation(1), ..owner_name };
+    let (ask, _) = world.rogue_call(owner_root, owner_name, "share", &[own], share);
+    world.speak_as_rogue(owner.kernel, &[batch(1, &[ask])], &[]);
     world.run_for_ms(100);
-    let [Reference::Promise(held)] = world.given_to_rogue(a.kernel)[..] else {
+    let [Reference::Promise(held)] = world.given_to_rogue(owner.kernel)[..] else {
         panic!("it holds no promise")
     };
 
     let (forgery, keep) = (Reference::Promise(Passed { hops: 9, ..held }), world.keeping());
-    let lie = world.rogue_call_with(d_root, d_name, "take", &[(forgery, fake)], keep);
-    world.speak_as_rogue(d.kernel, &[batch(1, &[lie])], &[]);
+    let lie = world.rogue_call_with(root, name, "take", &[(forgery, fake)], keep);
+    world.speak_as_rogue(victim.kernel, &[batch(1, &[lie])], &[]);
+    (real, fake, held.number)
+}
+
+/// The real promise goes from `a` to `d` by way of `b` and `c`. The rogue is on none of those links.
+#[test]
+#[should_panic = "the rogue has decided it"]
+fn known_issue_a_holder_decides_a_promise_that_is_nested_over_three_links() {
+    let (mut world, vats @ [a, _, c, d]) = World::of::<4>(1);
+    let (real, fake, number) = forge_promise(&mut world, a, c);
+    let [_, outer] = [(fake, &vats[2..]), (real, &vats[..])].map(|(inner, chain)| {
+        let outer = open(&mut world, chain[0], Some(DAY_S));
+        for pair in chain.windows(2) {
+            let root = world.introduce(pair[1], pair[0]);
+            give(&mut world, pair[0], root, outer);
+            world.run_for_ms(100);
+        }
+        world.crank(chain[0], move |vat| {
+            let (resolver, inner) = (vat.resolver(outer), vat.get(inner));
+            vat.resolve(resolver, Some(Answer::Value(vec![inner])));
+        });
+        world.run_for_ms(100);
+        outer
+    });
+
+    let outcome = Err(Rejection::new(Code::Threw, Effect::Ran, "a lie"));
+    let lie = encode(&Entry::Resolve { question: Question::Passed(number), outcome, keep: false });
+    world.speak_as_rogue(c.kernel, &[batch(2, &[lie])], &[]);
+    world.run_for_ms(100);
+
+    let is_settled = world.crank(d, move |vat| {
+        let outer = vat.get(outer);
+        let inner = vat.outcome(outer).expect("it has settled").expect("it was fulfilled")[0];
+        vat.has_settled(inner)
+    });
+    assert!(!is_settled, "the rogue has decided it");
+}
+
+#[test]
+fn a_holder_of_a_promise_cannot_pass_its_own_off_as_one_that_programs_hand_along_a_long_chain() {
+    let (mut world, vats @ [a, .., d, e]) = World::of::<5>(1);
+    let (real, fake, _) = forge_promise(&mut world, a, d);
     let steps = [(d, e, fake)].into_iter().chain(vats.windows(2).map(|pair| (pair[0], pair[1], real)));
     for (giver, taker, promise) in steps {
         let root = world.introduce(taker, giver);

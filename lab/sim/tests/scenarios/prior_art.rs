@@ -339,6 +339,40 @@ fn promises_of_five_kernels_that_all_hold_each_other_are_not_copied_along_every_
     world.assert_all_is_collected();
 }
 
+/// Each rung is a promise that holds two of other kernels, which both hold the next rung. Every rung doubles the chains
+/// by which the last one reaches the holder of the first, and no two of them have the same kernels.
+#[test]
+fn a_ladder_of_promises_over_many_kernels_is_not_copied_along_every_path() {
+    const RUNGS: usize = 12;
+    let (mut world, vats) =
+        World::with_setup::<{ 3 * RUNGS + 1 }>(1, Setup { trace: false, ..Setup::default() });
+    let promises = vats.map(|vat| open(&mut world, vat, Some(DAY_S)));
+    let held_by = |place: usize| match place % 3 {
+        0 => vec![place + 1, place + 2],
+        side => vec![place + 3 - side],
+    };
+    for holder in 0..3 * RUNGS {
+        for owner in held_by(holder) {
+            let root = world.introduce(vats[holder], vats[owner]);
+            give(&mut world, vats[owner], root, promises[owner]);
+        }
+    }
+    world.run_until_quiet();
+
+    let before = world.counters().get("entries received");
+    for holder in (0..3 * RUNGS).rev() {
+        let (own, held) = (promises[holder], Vec::from_iter(held_by(holder).iter().map(|it| promises[*it])));
+        world.crank(vats[holder], move |vat| {
+            let (resolver, held) = (vat.resolver(own), Vec::from_iter(held.iter().map(|id| vat.get(*id))));
+            vat.resolve(resolver, Some(Answer::Value(held)));
+        });
+        world.run_until_quiet();
+    }
+
+    let entries = world.counters().get("entries received") - before;
+    assert!(entries < 1 << (RUNGS + 1), "{entries} entries: they are being copied along every path");
+}
+
 #[test]
 fn a_call_to_promises_that_follow_each_other_does_not_go_round_for_ever() {
     for kernels in [2, 3] {
