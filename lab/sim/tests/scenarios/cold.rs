@@ -186,6 +186,33 @@ fn the_rows_of_many_calls_to_one_vat_are_fetched_together() {
 }
 
 #[test]
+fn the_results_of_many_queued_calls_are_fetched_together_after_a_checkpoint_has_evicted_them() {
+    const CALLS: usize = 100;
+    let (mut world, [a, b]) = freezing_world(Limits::default());
+    let root = world.introduce(b, a);
+    let read = set_entry(&mut world, b);
+    chill(&mut world, b);
+    assert_eq!(ping(&mut world, a, root), FULFILLED);
+
+    world.hold_errands(b.kernel);
+    let calls = world.crank(a, move |vat| {
+        let root = vat.get(root);
+        [(); CALLS].map(|()| {
+            let result = vat.call(root, "read", &[], read);
+            vat.follow(result)
+        })
+    });
+    let mut rounds = 0;
+    while calls.iter().any(|call| world.outcome(*call).is_none()) {
+        world.run_for_ms(100);
+        world.release_errands(b.kernel, true);
+        rounds += 1;
+        assert!(rounds < CALLS / 2, "one at a time, they would take at least {CALLS} rounds");
+    }
+    assert_never_waited(&mut world, b);
+}
+
+#[test]
 fn waking_answering_expiring_and_collecting_never_wait_for_the_disk() {
     let (mut world, [a, b]) = cold_world();
     let objects = [(); 10].map(|()| world.share_object(b, a));
