@@ -76,27 +76,33 @@ impl World {
         self.run_until_content(PATIENCE_MS, Self::first_traffic);
     }
 
-    /// What a lost peer held is kept until every member has answered, and the rogue never does.
+    /// What a lost peer held is kept until every member has answered, and the rogue never does. Those holds are all that
+    /// retiring a silent rogue may free, so it is done only once nothing else is awaited.
     fn retire_unheard_rogue(&mut self) {
         for kernel in self.all_kernels() {
             let unheard = |engine: &mut Engine| engine.kernel().unheard_members();
             let unheard = self.leader_of(kernel).and_then(|machine| self.peek(machine, unheard));
             if unheard.is_some_and(|unheard| unheard == [kernel_id(self.rogue())]) {
-                self.order_retirement(kernel, self.rogue());
+                self.retire_silent_rogue(kernel);
             }
         }
     }
 
     pub(crate) fn first_unsettled(&mut self) -> Option<String> {
-        self.retire_unheard_rogue();
-        let open = self.first_traffic().or_else(|| {
-            self.all_kernels().find_map(|kernel| {
-                let rows = self.status(kernel)?.rows;
-                let open = rows.open_promises + rows.suspended_calls + rows.in_flight;
-                (open > 0).then(|| format!("settling: k{kernel} still has {rows:?}"))
-            })
-        });
-        open.or_else(|| self.stage.borrow().oracle.first_debt())
+        let open = self.first_traffic();
+        let open = open.or_else(|| self.first_with_rows(|rows| rows.open_promises + rows.suspended_calls));
+        let open = open.or_else(|| self.stage.borrow().oracle.first_debt());
+        open.or_else(|| {
+            self.retire_unheard_rogue();
+            self.first_with_rows(|rows| rows.in_flight)
+        })
+    }
+
+    fn first_with_rows(&mut self, count: fn(&RowCounts) -> u64) -> Option<String> {
+        self.all_kernels().find_map(|kernel| {
+            let rows = self.status(kernel)?.rows;
+            (count(&rows) > 0).then(|| format!("settling: k{kernel} still has {rows:?}"))
+        })
     }
 
     /// Runs until every promise has settled, and every message has run or been reported.
@@ -193,7 +199,6 @@ impl World {
         let limits = self.setup.limits;
         let kept_ms = limits.lease_ms.max(limits.outcome_retention_ms).min(2 * PATIENCE_MS);
         self.run_until_content(kept_ms + PATIENCE_MS, |world| {
-            world.retire_unheard_rogue();
             world.all_kernels().find_map(|kernel| {
                 let status = world.status(kernel)?;
                 let has_lost_state = world.stage.borrow().oracle.has_lost_state();

@@ -92,8 +92,15 @@ impl World {
             self.greet_as_rogue(kernel, |hello| Hello { mark, probe: mark.is_some(), ..hello }, &[], &[]);
             self.operator.has_heard_rogue = has_heard_rogue;
             if mark.is_some() && !is_awaited(self) {
-                self.order_retirement(kernel, self.rogue());
+                self.retire_silent_rogue(kernel);
             }
+        }
+    }
+
+    /// Once the rogue has spoken, retiring it could clear away what a check should find, so that is left to the story.
+    pub(super) fn retire_silent_rogue(&mut self, kernel: usize) {
+        if !self.has_heard_rogue() {
+            self.order_retirement(kernel, self.rogue());
         }
     }
 
