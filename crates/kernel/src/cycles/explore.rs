@@ -20,6 +20,7 @@ use vatkeep_wire::{
 use super::{
     Quarry, Reach,
     answer::{Question, Slice},
+    lanes::Lane,
     relay::Asker,
     rooted::Rooted,
 };
@@ -149,7 +150,7 @@ impl Kernel {
         Party { id: self.identity.id, incarnation: self.identity.incarnation }
     }
 
-    /// Begins our part of a trace, in place of the same tracer's last one for that quarry.
+    /// Begins our part of a trace, in place of the same tracer's last one for that quarry and lane.
     pub(super) fn begin_session(
         &mut self,
         tracer: Option<Asker>,
@@ -159,7 +160,9 @@ impl Kernel {
         starts: &[Slot],
     ) {
         let sessions = &mut self.cycles.sessions;
-        sessions.retain(|session| (&session.tracer, session.quarry) != (&tracer, quarry));
+        sessions.retain(|session| {
+            (&session.tracer, session.quarry, Lane::of(session.id)) != (&tracer, quarry, Lane::of(id))
+        });
         let is_whole = matches!(reach, Reach::Whole { .. });
         let whole = sessions.iter().filter(|session| session.is_whole() && session.tracer.is_some());
         if is_whole && tracer.is_some() && whole.count() == MAX_WHOLE_SESSIONS {

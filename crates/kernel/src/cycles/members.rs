@@ -22,6 +22,10 @@ pub(super) type Place = usize;
 pub(super) const US: Place = 0;
 
 const MAX_MEMBERS: usize = 4096;
+/// There is always room for this many whose routes begin with one pair, whatever another has invented.
+const PAIRS_SHARE: usize = 16;
+/// All members' routes together may be as long as those round one ring of the greatest length.
+const MAX_ROUTED: usize = (MAX_RELAYS + 2) * (MAX_RELAYS + 2) / 2;
 /// Each mention of an object is sown and judged once for each route to its home, and a relay can invent both. This is
 /// how many such copies a trace may make, beyond two for each mention.
 const SPARE_COPIES: usize = 1 << 20;
@@ -79,21 +83,24 @@ impl Member {
         }
     }
 
-    fn may_answer_to(&self, other: &Self) -> bool {
+    fn may_answer_to(&self, others_route: &BTreeSet<Party>) -> bool {
         let can_be_asked = self.pair.is_some() || self.route.is_empty();
-        can_be_asked && self.route.iter().all(|relay| *relay == self.party || other.route.contains(relay))
+        can_be_asked
+            && self.route.iter().rev().all(|relay| *relay == self.party || others_route.contains(relay))
     }
 }
 
 pub(super) struct Members {
     pub all: Vec<Member>,
     by_party: BTreeMap<Party, Vec<Place>>,
+    by_pair: BTreeMap<Option<PairId>, usize>,
     /// Which member speaks for a kernel that another member has named.
     spokesmen: BTreeMap<(Place, Party), Place>,
     /// How often each kernel's objects have been mentioned, and all of them, in a trace for garbage.
     mentions: BTreeMap<Party, usize>,
     all_mentions: usize,
     copies: usize,
+    routed: usize,
 }
 
 impl Members {
@@ -102,10 +109,12 @@ impl Members {
         Self {
             all,
             by_party: [(us, vec![US])].into(),
+            by_pair: BTreeMap::new(),
             spokesmen: BTreeMap::new(),
             mentions: BTreeMap::new(),
             all_mentions: 0,
             copies: 0,
+            routed: 0,
         }
     }
 
@@ -137,9 +146,13 @@ impl Members {
     }
 
     fn add(&mut self, mut member: Member, quarry: Quarry) -> Option<Place> {
-        if self.all.len() == MAX_MEMBERS {
+        let is_crowded = self.all.len() >= MAX_MEMBERS || self.routed + member.route.len() > MAX_ROUTED;
+        let of_its_pair = self.by_pair.entry(member.pair).or_default();
+        if is_crowded && *of_its_pair >= PAIRS_SHARE {
             return None;
         }
+        *of_its_pair += 1;
+        self.routed += member.route.len();
         if self.is_full() {
             member.part = Part::Silent;
         } else if let (Some(first), Quarry::Garbage) = (self.of(member.party).first(), quarry) {
@@ -165,7 +178,8 @@ impl Kernel {
             return Some(place);
         }
         let namer = &members.all[named_by];
-        let place = match members.of(party).iter().find(|place| members.all[**place].may_answer_to(namer)) {
+        let route = BTreeSet::from_iter(namer.route.iter().copied());
+        let place = match members.of(party).iter().find(|place| members.all[**place].may_answer_to(&route)) {
             Some(place) => *place,
             None => {
                 let member = self.find_route(party, namer, quarry);

@@ -8,6 +8,7 @@
 mod answer;
 mod explore;
 mod judge;
+mod lanes;
 mod members;
 mod needs;
 mod relay;
@@ -63,10 +64,9 @@ impl From<u32> for Reach {
 
 #[derive(Default)]
 pub(crate) struct Cycles {
-    /// Our parts of traces: at most one for each tracer, route and quarry.
+    /// Our parts of traces: at most one for each tracer, route, quarry and lane.
     sessions: Vec<explore::Session>,
-    /// The traces that we are running, one for each quarry, so that a long search for garbage holds up no promise.
-    traces: [Option<tracer::Tracer>; 2],
+    traces: lanes::Lanes,
     rounds: rounds::Rounds,
     /// By the peer that it came from, and the pair that it went to.
     relayed: crate::Lookup<(vatkeep_wire::KernelId, crate::state::PairId), relay::Relayed>,
@@ -105,7 +105,7 @@ impl Kernel {
     pub(crate) fn next_trace_us(&self) -> Option<u64> {
         let cycles = &self.cycles;
         let own = [cycles.has_verdict().then_some(0), self.next_pile().map(|(due_us, _)| due_us)];
-        let running = cycles.traces.iter().flatten().map(tracer::Tracer::due_us);
+        let running = cycles.traces.all().map(tracer::Tracer::due_us);
         let sessions = cycles.sessions.iter().map(explore::Session::due_us);
         own.into_iter()
             .flatten()
@@ -124,7 +124,7 @@ impl Kernel {
 
     fn advance_own_traces(&mut self) -> bool {
         let now = self.clock.now.steady_us;
-        if self.advance_tracer(Quarry::Deadlock) {
+        if self.advance_tracers(Quarry::Deadlock) {
             return true;
         }
         if let Some((_, pile)) = self.next_pile().filter(|(due_us, _)| *due_us <= now) {
@@ -142,7 +142,7 @@ impl Kernel {
             self.empty_condemned(count);
             self.clear_acquitted();
         } else {
-            return self.advance_tracer(Quarry::Garbage);
+            return self.advance_tracers(Quarry::Garbage);
         }
         true
     }

@@ -17,7 +17,8 @@ use crate::{
     state::{Load, PairId},
 };
 
-pub(super) const MAX_RELAYS: usize = 64;
+/// More than any network that has been tested has kernels. Release 0.4 relays through 64.
+pub(super) const MAX_RELAYS: usize = 1024;
 /// How many traces one peer may relay to us at once.
 const MAX_RELAYED_SESSIONS: usize = 64;
 /// A peer with more entries than this waiting for it would not answer in time.

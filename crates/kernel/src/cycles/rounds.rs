@@ -108,7 +108,7 @@ impl Kernel {
         }
     }
 
-    /// The pile that is due first, and when, of those whose last trace is over.
+    /// The pile that is due first, and when, of those that have a lane.
     pub(super) fn next_pile(&self) -> Option<(u64, Pile)> {
         let Rounds { due_us, new_waits, cut_waits, .. } = &self.cycles.rounds;
         let (now_us, uptime_ms) = (self.clock.now.steady_us, self.clock.uptime_ms());
@@ -123,11 +123,13 @@ impl Kernel {
             (self.graph.new_suspects_since_ms().map(ripe_us), Pile::NewSuspects),
             ((self.graph.suspect_count(Quarry::Garbage) > 0).then_some(0), Pile::Garbage),
         ];
-        let free = piles.into_iter().filter(|(_, pile)| match pile.quarry() {
-            Quarry::Garbage if self.cycles.has_verdict() => false,
-            quarry => self.cycles.traces[quarry as usize].is_none(),
+        let free = piles
+            .into_iter()
+            .filter(|(_, pile)| pile.quarry() != Quarry::Garbage || !self.cycles.has_verdict());
+        let due = free.filter_map(|(ripe_us, pile)| {
+            let at_us = ripe_us.map(|ripe_us| ripe_us.max(due_us[pile as usize]));
+            Some((self.cycles.traces.opening_us(pile, at_us)?, pile))
         });
-        let due = free.filter_map(|(ripe_us, pile)| Some((ripe_us?.max(due_us[pile as usize]), pile)));
         due.min_by_key(|(at_us, _)| *at_us)
     }
 

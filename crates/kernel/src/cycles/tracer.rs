@@ -12,6 +12,7 @@ use super::{
     Quarry, Reach,
     explore::{SESSION_US, Session, weight},
     judge::{Fate, Graph, Wait},
+    lanes::{HASTE_US, Lane},
     members::{Member, Members, Part, Place, US},
     rounds::{Pile, backoff_us},
 };
@@ -27,11 +28,18 @@ pub(super) const ANSWER_US: u64 = 5_000_000;
 /// A question and its answer queue in their streams, so a peer whose link is up gets this many such waits. Any more, and the
 /// others would have to be asked again meanwhile.
 const MOST_WAITS: u8 = 3;
+/// A relayed question gets one more wait for this many kernels on its route.
+const RELAYS_PER_WAIT: usize = 400;
 
 pub(super) struct Tracer {
     id: u64,
-    pile: Pile,
+    pub pile: Pile,
+    pub began_us: u64,
     suspects: Vec<Slot>,
+    /// It is a batch, and no hasty trace has taken its suspects.
+    pub is_unshared: bool,
+    /// Its suspects are those of a patient trace, which sees to any that stay undecided.
+    is_repeat: bool,
     reach: Reach,
     members: Members,
     /// A member, and a kernel that it exports to.
@@ -47,6 +55,10 @@ pub(super) struct Tracer {
 }
 
 impl Tracer {
+    pub fn lane(&self) -> Lane {
+        Lane::of(self.id)
+    }
+
     /// When there is next something to do.
     pub fn due_us(&self) -> u64 {
         let until = |member: &Member| match member.part {
@@ -99,20 +111,30 @@ impl Tracer {
 impl Kernel {
     pub(super) fn begin_trace(&mut self, pile: Pile) {
         let quarry = pile.quarry();
-        let (suspects, reach) = match self.cycles.retry.take_if(|_| pile == Pile::Garbage) {
-            Some((slot, reach)) => (vec![slot], reach),
-            None if pile == Pile::CutWaits => (self.next_suspects(pile), self.whole_reach()),
-            None => (self.next_suspects(pile), Reach::Batch),
+        let patient = self.cycles.traces.at(quarry, Lane::Patient).as_mut();
+        let lane = if patient.is_some() { Lane::Hasty } else { Lane::Patient };
+        let repeated =
+            patient.and_then(|it| std::mem::take(&mut it.is_unshared).then(|| it.suspects.clone()));
+        let is_repeat = repeated.is_some();
+        let retry = self.cycles.retry.take_if(|_| pile == Pile::Garbage && lane == Lane::Patient);
+        let (suspects, reach) = match (repeated, retry) {
+            (Some(suspects), _) => (suspects, Reach::Batch),
+            (_, Some((slot, reach))) => (vec![slot], reach),
+            _ if pile == Pile::CutWaits => (self.next_suspects(pile), self.whole_reach()),
+            _ => (self.next_suspects(pile), Reach::Batch),
         };
         if suspects.is_empty() {
             return;
         }
-        let id = self.secrets.random();
+        let id = lane.id(self.secrets.random());
         self.begin_session(None, id, quarry, reach, &suspects);
-        self.cycles.traces[quarry as usize] = Some(Tracer {
+        self.cycles.traces.put(Tracer {
             id,
             pile,
+            began_us: self.clock.now.steady_us,
             suspects,
+            is_unshared: reach == Reach::Batch,
+            is_repeat,
             reach,
             members: Members::new(self.own_party()),
             holders: BTreeSet::new(),
@@ -125,24 +147,33 @@ impl Kernel {
         });
     }
 
+    pub(super) fn advance_tracers(&mut self, quarry: Quarry) -> bool {
+        self.advance_tracer(quarry, Lane::Hasty)
+            || !self.is_waiting(Source::Cycles) && self.advance_tracer(quarry, Lane::Patient)
+    }
+
     /// Returns false if there is no such trace, or it is waiting for answers.
-    pub(super) fn advance_tracer(&mut self, quarry: Quarry) -> bool {
+    fn advance_tracer(&mut self, quarry: Quarry, lane: Lane) -> bool {
         let now = self.clock.now.steady_us;
-        let Some(mut trace) = self.cycles.traces[quarry as usize].take() else { return false };
+        let Some(mut trace) = self.cycles.traces.at(quarry, lane).take() else { return false };
         if self.read_answer(&mut trace) {
-            self.cycles.traces[quarry as usize] = Some(trace);
+            self.cycles.traces.put(trace);
             return true;
         }
+        let is_late = lane == Lane::Hasty && !trace.confirming && trace.began_us + HASTE_US <= now;
         for member in &mut trace.members.all {
             member.part = match member.part {
                 Part::Asked { until_us, waits } if until_us <= now => {
                     let is_up = member.route.len() == 1
                         && member.pair.is_some_and(|pair| self.peers[pair].link.is_some());
-                    match is_up && waits < MOST_WAITS {
+                    let most_waits =
+                        if is_up { MOST_WAITS } else { 1 + (member.route.len() / RELAYS_PER_WAIT) as u8 };
+                    match lane == Lane::Patient && waits < most_waits {
                         true => Part::Asked { until_us: until_us + ANSWER_US, waits: waits + 1 },
                         false => Part::Silent,
                     }
                 }
+                _ if is_late && member.pair.is_some() && member.needs_asking() => Part::Silent,
                 // It would forget the trace while it waited for the others.
                 Part::Described { at_us } if !trace.confirming && at_us + SESSION_US / 2 <= now => Part::More,
                 part => part,
@@ -166,7 +197,7 @@ impl Kernel {
             }
             None => self.end_first_pass(&mut trace),
         }
-        self.cycles.traces[quarry as usize] = Some(trace);
+        self.cycles.traces.put(trace);
         !is_waiting
     }
 
@@ -177,8 +208,7 @@ impl Kernel {
         let seeds = member.unsent.split_off(member.unsent.len().saturating_sub(MAX_SEEDS));
         let way = member.pair.map(|pair| (pair, member.route[1..].to_vec()));
         // Our own answer may come at once.
-        let quarry = trace.pile.quarry();
-        self.cycles.traces[quarry as usize] = Some(trace);
+        self.cycles.traces.put(trace);
         match way {
             Some((pair, ahead)) => self.send_trace(pair, ahead, Trace::Explore { id, first, limit, seeds }),
             None => self.ask_to_explore(None, id, seeds),
@@ -207,13 +237,11 @@ impl Kernel {
         let (Trace::Found { id, .. } | Trace::Confirmed { id, .. } | Trace::Lost { id }) = answer else {
             return;
         };
-        let asked = self.cycles.traces.iter().enumerate().find_map(|(quarry, trace)| {
-            let trace = trace.as_ref()?;
+        let asked = self.cycles.traces.all_mut().find_map(|trace| {
             let place = trace.members.at_end_of(route).filter(|place| trace.id_at(*place) == id)?;
-            matches!(trace.members.all[place].part, Part::Asked { .. }).then_some((quarry, place))
+            matches!(trace.members.all[place].part, Part::Asked { .. }).then_some((trace, place))
         });
-        if let Some((quarry, place)) = asked {
-            let trace = self.cycles.traces[quarry].as_mut().expect("it was just found");
+        if let Some((trace, place)) = asked {
             trace.take_answer(place, answer, self.limits.slice_rows);
         }
     }
@@ -314,9 +342,9 @@ impl Kernel {
         self.counters.cycle_traces_cancelled += u64::from(!undecided.is_empty());
         // At random, so that one which is never decided does not take every turn.
         let chosen = undecided.get(trace.id as usize % undecided.len().max(1)).copied();
-        if trace.pile == Pile::Garbage {
+        if trace.pile == Pile::Garbage && trace.lane() == Lane::Patient {
             self.cycles.retry = chosen.filter(|_| trace.truncated).zip(self.longer_reach(trace.reach));
-        } else if trace.truncated {
+        } else if trace.pile == Pile::NewSuspects && trace.truncated {
             self.leave_flood_to_rounds();
         }
         for &(number, _) in fates.iter().filter(|(_, fate)| *fate == Fate::Garbage) {
@@ -357,6 +385,9 @@ impl Kernel {
         for id in trace.suspects.iter().map(|slot| PromiseId(slot.number())) {
             let wait = waits.get(&id.0).copied().unwrap_or(Wait::Unknown);
             if wait != Wait::Stuck {
+                if trace.is_repeat {
+                    continue;
+                }
                 if wait != Wait::OnNoCycle && trace.truncated && trace.reach == Reach::Batch {
                     // What seems a way out of a cycle may lead back to it, past the limit.
                     self.note_cut_wait(id);

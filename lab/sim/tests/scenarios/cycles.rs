@@ -7,7 +7,7 @@ use vatkeep_abi::Until;
 use crate::*;
 
 /// Makes a ring of objects, one in each vat, which keeps it.
-fn held_ring(world: &mut World, vats: &[Vat]) -> Vec<Id> {
+pub fn held_ring(world: &mut World, vats: &[Vat]) -> Vec<Id> {
     let objects: Vec<Id> = vats.iter().map(|&vat| create(world, vat)).collect();
     for (place, &vat) in vats.iter().enumerate() {
         let before = (place + vats.len() - 1) % vats.len();
@@ -370,7 +370,7 @@ fn promises_that_follow_each_other_across_kernels_are_both_rejected() {
 }
 
 /// Starts a call in each vat that waits for the next one's result. The first also has this deadline.
-fn knot(world: &mut World, vats: &[Vat], deadline_s: Option<u64>) -> Id {
+pub fn knot(world: &mut World, vats: &[Vat], deadline_s: Option<u64>) -> Id {
     let promise = open(world, vats[0], Some(DAY_S));
     let mut task = world.script(move |vat| {
         let (promises, deadline) = (vat.args.clone(), deadline_s.map(|seconds| vat.in_s(seconds)));
@@ -444,6 +444,18 @@ fn a_promise_cycle_is_rejected_when_only_the_links_that_it_runs_along_are_up() {
         assert!(world.run_until(60_000, |world| world.outcome(call).is_some()));
         assert!(world.counters().get("Cycle") > 0);
     }
+}
+
+#[test]
+fn a_promise_cycle_is_rejected_through_seventy_kernels_that_reach_only_their_neighbours() {
+    let (mut world, vats) = World::with_setup::<70>(1, Setup { trace: false, ..Setup::default() });
+    let call = knot(&mut world, &vats, None);
+    world.run_until_quiet();
+
+    part_all_but_neighbours(&mut world, true);
+
+    assert!(world.run_until(60_000, |world| world.outcome(call).is_some()));
+    assert!(world.counters().get("Cycle") > 0);
 }
 
 #[test]

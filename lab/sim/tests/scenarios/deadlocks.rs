@@ -104,6 +104,17 @@ fn a_cycle_is_rejected_while_other_calls_keep_using_its_promise() {
     assert!(world.outcome(promise).is_some() && world.counters().get("promise cycles") > 0);
 }
 
+/// Its trace outlasts several that run beside it and are cut short.
+#[test]
+fn a_cycle_that_crosses_a_long_link_many_times_is_rejected() {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 150_000, ..large(Limits::default()) });
+    let call = crate::cycles::knot(&mut world, &[a, b].repeat(120), None);
+    world.run_for_ms(40_000);
+
+    assert!(world.run_until(120_000, |world| world.outcome(call).is_some()));
+    assert!(world.counters().get("promise cycles") > 0);
+}
+
 #[test]
 fn a_cycle_is_rejected_over_a_link_that_has_a_standing_queue() {
     let mut setup = Setup { latency_us: 50_000, ..large(Limits::default()) };

@@ -2,11 +2,14 @@
 
 use vatkeep_sim::{batch, kernel_id};
 use vatkeep_wire::{
-    Batch, Entry, Incarnation, KernelId, Name, Question, ReplyTo,
+    Batch, Entry, Incarnation, KernelId, Name, Passed, Question, Reference, ReplyTo,
     trace::{Fact, Party, Seed, Trace},
 };
 
-use crate::*;
+use crate::{
+    cycles::{held_ring, knot},
+    *,
+};
 
 /// The window has room for the longest entry, as it would have once the rogue had asked for that.
 fn wide_world() -> (World, [Vat; 2]) {
@@ -227,4 +230,120 @@ fn a_member_that_keeps_many_traces_open_leaves_a_kernel_room_for_its_own() {
     });
 
     assert!(world.run_until(15_000, |world| world.outcome(tied).is_some()));
+}
+
+/// Has a promise of the vat's follow one of the rogue's, so that it is traced.
+fn follow_the_rogue(world: &mut World, a: Vat) {
+    let root = world.root(a);
+    let Reply::Name(name) = world.admin(a.kernel, Command::Share { url: root.token }) else {
+        panic!("no name")
+    };
+    let origin = Name { home: kernel_id(world.rogue()), ..name };
+    let theirs = Reference::Promise(Passed { number: 1, origin, hops: 0, alias: name.tag });
+    let (label, follower) = (open(world, a, Some(DAY_S)), open(world, a, Some(DAY_S)));
+    let follow = world.script(move |vat| {
+        let resolver = vat.resolver(follower);
+        vat.resolve(resolver, Some(Answer::Just(vat.args[0])));
+        Finish::DONE
+    });
+    let entry = world.rogue_call_with(root.label.id, name, "follow", &[(theirs, label)], follow);
+    world.speak_as_rogue(0, &[batch(1, &[entry])], &[]);
+    world.run_for_ms(100);
+}
+
+/// The rogue answers each question 4 s late, and always has more to say. Returns whether `is_done` came true meanwhile.
+fn dawdle(world: &mut World, seconds: u64, is_done: impl Fn(&mut World) -> bool) -> bool {
+    let mut answered = 0;
+    (0..seconds / 4).any(|_| {
+        let asked = world.asked_of_rogue(0);
+        // A link that carries nothing would be closed.
+        (0..36).for_each(|_| say(world, [Entry::Ping]));
+        let answers = asked[answered..].iter().filter_map(|question| match *question {
+            Trace::Explore { id, .. } => Some(Entry::Trace(Trace::Found { id, facts: vec![], more: true })),
+            _ => None,
+        });
+        say(world, answers.chain([Entry::Ping]));
+        answered = asked.len();
+        is_done(world)
+    })
+}
+
+#[test]
+fn a_member_that_always_has_more_to_say_holds_up_no_promise_cycle_that_it_is_not_on() {
+    for shares_its_batch in [true, false] {
+        let (mut world, [a]) = World::with_setup(1, large(Limits::default()));
+        let b = world.deploy(a.kernel);
+        follow_the_rogue(&mut world, a);
+        if !shares_its_batch {
+            dawdle(&mut world, 20, |_| false);
+        }
+
+        let call = knot(&mut world, &[a, b], None);
+
+        assert!(dawdle(&mut world, 60, |world| world.outcome(call).is_some()));
+        assert!(world.asked_of_rogue(0).len() > 2 && world.counters().get("promise cycles") > 0);
+    }
+}
+
+#[test]
+fn a_member_that_always_has_more_to_say_holds_up_no_garbage_that_it_does_not_hold() {
+    let (mut world, [a, _]) = wide_world();
+    let other = world.deploy(a.kernel);
+    let held = held_ring(&mut world, &[a, other]);
+    entangle(&mut world, a);
+    dawdle(&mut world, 4, |_| false);
+
+    world.forget(a, held[0]);
+    world.forget(other, held[1]);
+
+    assert!(dawdle(&mut world, 120, |world| world.counters().get("cycle objects collected") > 0));
+}
+
+#[test]
+fn a_member_that_invents_kernels_leaves_a_trace_room_to_follow_a_cycle_that_it_is_not_on() {
+    let mut setup = Setup { latency_us: 150_000, ..large(Limits::default()) };
+    setup.engine.links.base_window_bytes = 1 << 20;
+    let (mut world, [a, b, c]) = World::with_setup(1, setup);
+    let call = knot(&mut world, &[a, b, c, a], None);
+    world.run_until_quiet();
+    // Until then its wait is traced again and again, and so comes to share a batch with the rogue's.
+    let heal_ms = world.now_ms() + 30_000;
+    world.cut(b.kernel, c.kernel);
+    world.cut(a.kernel, b.kernel);
+    follow_the_rogue(&mut world, a);
+    let asker = Party { id: kernel_id(world.rogue()), incarnation: Incarnation(1) };
+    let seed = Seed::Promise { asker, question: Question::Passed(1) };
+    let crowd = |id| {
+        let remote = |nth| Fact::Remote { node: 1, home: invented(nth), seed, sent: 0, received: 0 };
+        Entry::Trace(Trace::Found { id, facts: (0..4200).map(remote).collect(), more: false })
+    };
+    let (mut answered, end_ms) = (0, heal_ms + 60_000);
+
+    while world.outcome(call).is_none() {
+        assert!(world.now_ms() < end_ms, "the cycle has not been rejected");
+        if world.now_ms() >= heal_ms {
+            world.join(b.kernel, c.kernel);
+            world.join(a.kernel, b.kernel);
+        }
+        let asked = world.asked_of_rogue(0);
+        let answers = asked[answered..].iter().filter_map(|question| match *question {
+            Trace::Explore { id, first: true, .. } => Some(crowd(id)),
+            _ => None,
+        });
+        say(&mut world, answers.chain([Entry::Ping]));
+        answered = asked.len();
+    }
+}
+
+#[test]
+#[should_panic = "it waits behind the rogue"]
+fn known_issue_a_cycle_that_needs_a_whole_trace_waits_behind_a_member_that_always_has_more_to_say() {
+    let (mut world, [a]) = World::with_setup(1, large(Limits { trace_nodes: 4, ..Limits::default() }));
+    let b = world.deploy(a.kernel);
+    follow_the_rogue(&mut world, a);
+    dawdle(&mut world, 20, |_| false);
+
+    let call = knot(&mut world, &[a, b].repeat(20), None);
+
+    assert!(dawdle(&mut world, 60, |world| world.outcome(call).is_some()), "it waits behind the rogue");
 }

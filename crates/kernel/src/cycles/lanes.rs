@@ -1,0 +1,64 @@
+//! Which traces may run side by side, so that no peer can hold up the search for cycles that it is not on.
+//!
+//! A peer that always has more to say cannot be told from a long cycle or a busy hub, so a *patient* trace waits for it.
+//! Once that trace is overdue, *hasty* ones run beside it. They go without any peer that is slow. The first takes the
+//! patient one's own suspects, and later ones the batches that would have waited behind it.
+
+use super::{Quarry, rounds::Pile, tracer::Tracer};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    Patient,
+    Hasty,
+}
+
+/// How long a hasty trace goes on asking.
+pub(super) const HASTE_US: u64 = 5_000_000;
+
+impl Lane {
+    /// A trace's ID gives its lane, so that a peer can take part in one of each.
+    pub fn of(id: u64) -> Self {
+        if id >> 63 == 0 { Self::Patient } else { Self::Hasty }
+    }
+
+    /// It leaves room to add a member's place.
+    pub fn id(self, random: u64) -> u64 {
+        (self as u64) << 63 | random >> 2
+    }
+}
+
+/// The traces that we are running. Each quarry has its own lanes, so that a long search for garbage holds up no promise.
+#[derive(Default)]
+pub(super) struct Lanes([[Option<Tracer>; 2]; 2]);
+
+impl Lanes {
+    pub fn at(&mut self, quarry: Quarry, lane: Lane) -> &mut Option<Tracer> {
+        &mut self.0[quarry as usize][lane as usize]
+    }
+
+    pub fn put(&mut self, trace: Tracer) {
+        let place = self.at(trace.pile.quarry(), trace.lane());
+        *place = Some(trace);
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Tracer> {
+        self.0.iter().flatten().flatten()
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Tracer> {
+        self.0.iter_mut().flatten().flatten()
+    }
+
+    /// When a trace of this pile may begin, if it has a lane and its suspects are due at `due_us`.
+    pub fn opening_us(&self, pile: Pile, due_us: Option<u64>) -> Option<u64> {
+        match &self.0[pile.quarry() as usize] {
+            [None, _] => due_us,
+            [Some(patient), None] if pile != Pile::CutWaits => {
+                let patience_us = if pile.quarry() == Quarry::Deadlock { 10_000_000 } else { 60_000_000 };
+                let due_us = if patient.is_unshared { (patient.pile == pile).then_some(0) } else { due_us };
+                Some(due_us?.max(patient.began_us + patience_us))
+            }
+            _ => None,
+        }
+    }
+}
