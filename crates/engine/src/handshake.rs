@@ -55,10 +55,10 @@ impl Engine {
         self.peers.get(&peer).is_some_and(|state| state.want != Want::Nothing)
     }
 
-    /// Whether the kernel would take a link to the peer, and neither has one nor dials for one.
-    pub fn is_idle_towards(&self, peer: KernelId) -> bool {
+    /// Whether the kernel would take a link to the peer, and has no connection with it.
+    pub fn could_link_to(&self, peer: KernelId) -> bool {
         let has_none = self.peers.get(&peer).is_none_or(|state| state.conns.is_empty());
-        has_none && !self.wants(peer) && self.kernel.would_connect(peer)
+        has_none && self.kernel.would_connect(peer)
     }
 
     pub fn dial_failed(&mut self, peer: KernelId, why: String) {

@@ -12,6 +12,7 @@ use std::{collections::BTreeMap, future::poll_fn, net::SocketAddr, sync::Arc, ti
 use foldhash::HashMap;
 use tokio::{task::AbortHandle, time::timeout};
 use vatkeep_engine::{Closing, ConnId, Engine, Side};
+use vatkeep_kernel::LinkError;
 use vatkeep_wire::KernelId;
 
 use self::{line::Line, pumps::Pumps};
@@ -19,6 +20,7 @@ use crate::{
     PublicKey,
     connect::{Connection, Manner},
     mailbox::KernelInput,
+    offers,
     shared::Shared,
 };
 
@@ -56,6 +58,8 @@ pub(crate) struct Sockets {
     pumps: Pumps,
     received: Vec<u8>,
     attempts: HashMap<KernelId, Attempts>,
+    /// The task that makes offers to each peer whose last connection was a probe.
+    offers: HashMap<KernelId, Attempts>,
     /// As [`Manner::refused_at`], for each peer that has not connected since.
     refused_at: HashMap<KernelId, Vec<SocketAddr>>,
     /// The last trouble logged for each peer that has not connected since, so a retry does not repeat it.
@@ -71,6 +75,7 @@ impl Sockets {
             unflushed: Vec::new(),
             received: Vec::new(),
             attempts: HashMap::default(),
+            offers: HashMap::default(),
             refused_at: HashMap::default(),
             troubles: BTreeMap::new(),
         }
@@ -90,7 +95,7 @@ impl Sockets {
     }
 
     pub fn offer(&self, engine: &Engine, peer: KernelId) {
-        if engine.is_idle_towards(peer) {
+        if engine.could_link_to(peer) {
             let manner = Manner { is_offer: true, refused_at: Vec::new() };
             spawn_dial(&self.shared, peer, manner, |offer| offer.ok().map(KernelInput::OfferTaken));
         }
@@ -128,6 +133,7 @@ impl Sockets {
 
     pub fn connected(&mut self, peer: KernelId) {
         self.attempts.remove(&peer);
+        self.offers.remove(&peer);
         self.refused_at.remove(&peer);
         if self.troubles.remove(&peer).is_some() {
             tracing::info!("the link to {} is up", self.shared.members().describe(peer));
@@ -188,6 +194,10 @@ impl Sockets {
     pub fn close(&mut self, conn: ConnId, peer: KernelId, why: &Closing, last_bytes: Vec<u8>) {
         if !why.is_routine() {
             self.log_trouble(peer, &why.to_string());
+        }
+        if *why == Closing::Kernel(LinkError::Probe) && offers::is_hidden(&self.shared) {
+            let task = self.shared.side.spawn(offers::offer_to_prober(self.shared.clone(), peer));
+            self.offers.insert(peer, Attempts(vec![task.abort_handle()]));
         }
         let Some(Socket { line, dialled, .. }) = self.open.remove(&conn) else { return };
         if let Some(address) =
