@@ -146,6 +146,17 @@ impl Survey {
                          lost its disk, run `vatkeep incarnation new`"
                     ),
                 );
+                let roster = operator.roster();
+                let is_unlisted = |peer: &&_| roster.as_ref().is_ok_and(|it| it.member(**peer).is_none());
+                for peer in waiting_for.iter().filter(is_unlisted).take(NAMED) {
+                    self.add(
+                        Severity::Critical,
+                        format!(
+                            "{peer} cannot confirm the store, since it has left the roster; unless it was \
+                             retired, list it again with `vatkeep member add`"
+                        ),
+                    );
+                }
             }
         }
         for alarm in status.alarms.iter().take(NAMED) {

@@ -54,6 +54,24 @@ async fn an_empty_store_is_refused_until_the_operator_starts_a_new_incarnation()
 }
 
 #[tokio::test]
+async fn check_says_that_a_backup_waits_for_a_member_that_has_left_the_roster() {
+    let world = World::new().await;
+    let bank = world.at(2);
+    world.settle("before", 5).await;
+    world.quiet().await;
+    world.network.kill(0);
+    bank.ok("member remove k0 --yes").await;
+    bank.ok("backup latest").await;
+    world.network.wipe(2).unwrap();
+    bank.ok("restore latest").await;
+    world.restart(2).await;
+
+    let check = bank.until("check", "has left the roster").await;
+
+    assert!(check.code == Some(2) && check.out.contains("vatkeep member add"), "{check:?}");
+}
+
+#[tokio::test]
 async fn the_latest_backup_waits_for_its_peers_and_then_carries_on_unbroken() {
     let world = World::new().await;
     let bank = world.at(2);

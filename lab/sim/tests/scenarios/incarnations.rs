@@ -233,6 +233,27 @@ fn a_backup_waits_for_a_member_that_first_connected_after_it_was_taken() {
 }
 
 #[test]
+fn a_backup_waits_for_a_peer_that_has_left_the_roster_until_it_is_listed_again() {
+    let (mut world, [a, b]) = World::of(1);
+    world.share_object(b, a);
+    world.run_for_ms(10_000);
+    let backup = world.back_up(b.kernel).expect("it is running");
+
+    world.kill(a.kernel);
+    world.restore(b.kernel, &backup, Restore::Copied);
+    world.start(b.kernel);
+    world.run_for_ms(1000);
+    world.leave_off_roster(b.kernel, Some(a.kernel));
+    world.start(a.kernel);
+    world.run_for_ms(60_000);
+    assert!(refuses_clients(&mut world, b));
+
+    world.leave_off_roster(b.kernel, None);
+    world.run_for_ms(60_000);
+    assert!(!refuses_clients(&mut world, b));
+}
+
+#[test]
 fn retiring_a_member_does_not_confirm_a_backup_and_a_new_incarnation_gets_past_it() {
     let (mut world, [a, b]) = World::of(1);
     let (own, object) = (create(&mut world, b), world.share_object(b, a));
@@ -570,6 +591,20 @@ fn a_kernel_that_only_holds_something_for_a_peer_soon_learns_that_the_peer_has_e
 
     assert_eq!(world.rows(b.kernel).in_flight, 0);
     world.assert_all_is_collected();
+}
+
+#[test]
+#[should_panic = "the retired kernel still waits"]
+fn known_issue_a_retired_kernel_is_not_told() {
+    let (mut world, [a, b]) = World::of(1);
+    let (call, _) = await_open_promise(&mut world, b, a, Some(DAY_S));
+
+    world.order_retirement(a.kernel, b.kernel);
+
+    assert!(
+        world.run_until(120_000, |world| world.outcome(call).is_some()),
+        "the retired kernel still waits"
+    );
 }
 
 #[test]
