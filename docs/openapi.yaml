@@ -201,7 +201,7 @@ components:
       description: >-
         Any JSON, up to 64 deep. Integers keep every digit from -2^127 to 2^128 - 1. Four objects of one key stand for
         what JSON lacks: {"$ref": "URL or token"}, {"$bytes": "base64"}, {"$map": [[key, value], ...]} and
-        {"$float": "NaN", "inf" or "-inf"}.
+        {"$float": "NaN", "inf" or "-inf"}. In a result, "$ref" may also stand among a struct's fields.
     Failure:
       type: object
       required: [error]

@@ -46,6 +46,18 @@ def test_values_come_back_unchanged(cluster: Cluster) -> None:
     assert echoed == sample | {"by_number": {"7": "seven"}}
 
 
+def test_fields_beside_a_reference_are_kept() -> None:
+    token = "07" * 16
+    result = _values.loads(
+        f'[{{"outcome": "Declined", "$ref": "{token}", "$$map": 1}}, {{"$ref": "{token}"}}]'.encode()
+    )
+    assert result == [{"outcome": "Declined", "$ref": Ref(token), "$map": 1}, Ref(token)]
+    # The vat's own key `$ref` is beside it.
+    assert _values.loads(f'{{"$$ref": 1, "$ref": "{token}"}}'.encode()) == Pairs(
+        [("$ref", 1), ("$ref", Ref(token))]
+    )
+
+
 def test_forked_processes_get_their_own_answers(cluster: Cluster) -> None:
     client, probe = cluster.client(timeout_s=20), cluster.deploy_probe()
 

@@ -68,11 +68,21 @@ def _is_special(key: str) -> bool:
 
 def _rich(value: dict[str, Any]) -> object:
     if "$ref" in value:
-        return Ref(value["$ref"])
+        return Ref(value["$ref"]) if len(value) == 1 else _beside_reference(value)
     if "$bytes" in value:
         return base64.b64decode(value["$bytes"])
     if "$float" in value:
         return float(value["$float"])
     if "$map" in value:
         return Pairs([(key, item) for key, item in value["$map"]])
-    return {key[1:] if _is_special(key) else key: item for key, item in value.items()}
+    return {_unescaped(key): item for key, item in value.items()}
+
+
+def _unescaped(key: str) -> str:
+    return key[1:] if _is_special(key) else key
+
+
+def _beside_reference(value: dict[str, Any]) -> object:
+    """A vat's tagged or flattened type has put a reference among other fields."""
+    items = [(key, Ref(item)) if key == "$ref" else (_unescaped(key), item) for key, item in value.items()]
+    return Pairs(items) if "$$ref" in value else dict(items)
