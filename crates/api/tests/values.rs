@@ -127,3 +127,30 @@ fn a_flattened_reference_or_byte_string_is_sent_as_one() {
     assert_eq!(Json::of(&Wrapper { only: &bytes }), Json::of(&bytes));
     assert_eq!(Json::of(&Wrapper { only: target }), Json::of(&target));
 }
+
+#[test]
+fn a_key_whose_map_serde_hides_is_not_sent_on_a_guess() {
+    #[derive(Serialize)]
+    enum Kind<T> {
+        Named { to: T },
+        Listed(u8, T),
+        Only(T),
+    }
+    fn sent(kind: Kind<impl Serialize>) -> Result<String, String> {
+        #[derive(Serialize)]
+        struct Order<T> {
+            #[serde(flatten)]
+            kind: T,
+        }
+        Json::of(&Order { kind }).map(|json| json.to_string()).map_err(|error| error.message)
+    }
+    let form = json!({ "$bytes": "AQ==" });
+    for refusal in [sent(Kind::Named { to: &form }), sent(Kind::Listed(0, &form))] {
+        assert!(refusal.as_ref().is_err_and(|why| why.contains("the key `$bytes`")), "{refusal:?}");
+    }
+    assert_eq!(sent(Kind::Only(&form)), Ok(json!({ "Only": form }).to_string()));
+    let named = Ok(json!({ "Named": { "to": form } }).to_string());
+    assert_eq!(sent(Kind::Named { to: Bytes(vec![1]) }), named);
+    assert_eq!(sent(Kind::Named { to: Json::of(&form).unwrap() }), named);
+    assert_eq!(sent(Kind::Named { to: json!({ "$a": 1 }) }), Ok(r#"{"Named":{"to":{"$a":1}}}"#.into()));
+}

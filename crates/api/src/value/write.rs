@@ -8,7 +8,7 @@ use std::{cell::Cell, panic::Location, sync::LazyLock};
 use serde::{
     Serialize, Serializer,
     ser::{
-        SerializeMap, SerializeSeq, SerializeStruct, SerializeStructVariant, SerializeTuple,
+        Error, SerializeMap, SerializeSeq, SerializeStruct, SerializeStructVariant, SerializeTuple,
         SerializeTupleStruct, SerializeTupleVariant,
     },
 };
@@ -104,13 +104,28 @@ thread_local! {
 }
 
 /// Where `serde_json` begins its own maps. Nothing else tells them from others, which may make the very same calls.
-static JSON_WRITERS: LazyLock<[Writer; 2]> = LazyLock::new(|| {
-    fn writer_of(empty: impl Serialize) -> Writer {
-        serde_json::to_value(Exact(&empty)).expect("an empty map has a JSON form");
-        LAST_WRITER.get().expect("a map was just written")
+static JSON_WRITERS: LazyLock<[Writer; 2]> =
+    LazyLock::new(|| [writer_of(Map::new()), writer_of(Value::Object(Map::new()))]);
+
+/// Where serde begins a map that it has copied, as it does all in a flattened variant with several or named fields.
+static COPY_WRITER: LazyLock<Writer> = LazyLock::new(|| {
+    #[derive(Serialize)]
+    enum Variant {
+        With { map: Map<String, Value> },
     }
-    [writer_of(Map::new()), writer_of(Value::Object(Map::new()))]
+    #[derive(Serialize)]
+    struct Flattened {
+        #[serde(flatten)]
+        variant: Variant,
+    }
+    writer_of(Flattened { variant: Variant::With { map: Map::new() } })
 });
+
+/// The code that begins the last map in a value whose maps have no special key.
+fn writer_of(value: impl Serialize) -> Writer {
+    serde_json::to_value(Exact(&value)).expect("an empty map has a JSON form");
+    LAST_WRITER.get().expect("a map was just written")
+}
 
 pub(super) struct Entries<S> {
     map: S,
@@ -135,6 +150,12 @@ impl<S: SerializeMap> SerializeMap for Entries<S> {
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), S::Error> {
         match serde_json::to_value(key) {
+            // A collection must gain the `$`, and a `Value` must not.
+            Ok(Value::String(text)) if looks_special(&text) && self.writer == *COPY_WRITER => {
+                Err(S::Error::custom(format_args!(
+                    "the key `{text}` cannot be sent within a flattened enum's variant, but in a `Json`, `Ref` or `Bytes`"
+                )))
+            }
             Ok(Value::String(text)) if looks_special(&text) => self.map.serialize_key(&format!("${text}")),
             _ => self.map.serialize_key(&Exact(key)),
         }
