@@ -141,13 +141,17 @@ fn of_compact(whole: &Container<'_>) -> Result<TokenStream> {
     Ok(of_struct(&kind, fields, whole))
 }
 
-pub fn of_item(item: &DeriveInput, compact: bool) -> Result<TokenStream> {
+/// The item as serde sees it.
+pub fn container_of(item: &DeriveInput) -> Result<Container<'_>> {
     let errors = Ctxt::new();
     let whole = Container::from_ast(&errors, item, Derive::Deserialize);
     errors.check()?;
-    let whole = whole.expect("serde gives an error for what it cannot take");
+    Ok(whole.expect("serde gives an error for what it cannot take"))
+}
+
+pub fn of_item(whole: &Container<'_>, compact: bool) -> Result<TokenStream> {
     if compact {
-        return of_compact(&whole);
+        return of_compact(whole);
     }
     if let Some(stored) = whole.attrs.type_from().or(whole.attrs.type_try_from()) {
         return Ok(of_type(stored));
@@ -157,11 +161,11 @@ pub fn of_item(item: &DeriveInput, compact: bool) -> Result<TokenStream> {
             of_field(only)
         }
         Data::Struct(Style::Newtype, fields) => {
-            let only = of_fields(Style::Newtype, fields, &whole);
+            let only = of_fields(Style::Newtype, fields, whole);
             quote!(|| __Shape::Newtype(#only))
         }
-        Data::Struct(style, fields) => of_fields(*style, fields, &whole),
-        Data::Enum(variants) => of_variants(variants, &whole),
+        Data::Struct(style, fields) => of_fields(*style, fields, whole),
+        Data::Enum(variants) => of_variants(variants, whole),
     })
 }
 

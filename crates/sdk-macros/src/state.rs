@@ -81,7 +81,7 @@ fn derived(options: &Options, item: &DeriveInput) -> TokenStream {
         quote!(#[serde(rename = "$compact", expecting = #expecting)])
     });
     let (tokens, for_tests) = (&options.tokens, shape::for_tests(item));
-    let (own_codec, codec) = untagged::codec(item).unzip();
+    let own_codec = untagged::attributes(item);
     quote! {
         #[derive(::vatkeep_sdk::serde::Serialize, ::vatkeep_sdk::serde::Deserialize, ::vatkeep_sdk::__private::Describe)]
         #[serde(crate = "::vatkeep_sdk::serde")]
@@ -90,7 +90,6 @@ fn derived(options: &Options, item: &DeriveInput) -> TokenStream {
         #compact
         #own_codec
         #item
-        #codec
     }
 }
 
@@ -100,7 +99,11 @@ pub fn describe(item: &DeriveInput) -> Result<TokenStream> {
         attribute.expect("`derived` wrote it").meta.require_list().map(|list| &list.tokens)
     };
     let options = Options::parse(ours("described")?.clone())?;
-    described(&options, item, &shape::of_item(item, options.compact)?, ours("for_tests")?)
+    let whole = shape::container_of(item)?;
+    let described = described(&options, item, &shape::of_item(&whole, options.compact)?, ours("for_tests")?)?;
+    let codec =
+        item.attrs.iter().any(|it| it.path().is_ident("notes_variant")).then(|| untagged::codec(&whole));
+    Ok(quote!(#described #codec))
 }
 
 /// `shape` is an expression of type `Type`.

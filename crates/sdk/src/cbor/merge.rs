@@ -117,7 +117,7 @@ impl<'a> Tree<'a> {
             Self::Atom(bytes) => trail.bytes(bytes),
             Self::Reference(handle) => trail.number(handle.0.into()),
             Self::Map(entries) => trail.number(entries.chunks(2).map(in_order).sum()).number(MAP.into()),
-            _ => trail.number(self.children().chunks(1).map(in_order).sum()).number(LIST.into()),
+            _ => trail.number(in_order(self.children())).number(LIST.into()),
         };
         trail.digest().into()
     }
@@ -351,7 +351,7 @@ pub(crate) fn add(record: Value<'_>, moves: &mut Moves) {
     moves.note_written(&Tree::of(record, &[]));
 }
 
-/// A digest of a value that does not depend on the order of any list or map in it.
+/// A digest of a value that does not depend on the order of any map in it.
 pub(super) fn digest_in_any_order(value: Value<'_>) -> u64 {
     Tree::of(value, &[]).digest_in_any_order()
 }

@@ -1,5 +1,6 @@
 //! Whatever is kept must read back equal. Serde's attributes allow types that lose or confuse what they write, and only
-//! reading can tell. Two values are equal if they are written alike in some order, and have the same variants of untagged enums.
+//! reading can tell. Two values are equal if they are written alike, but for the order of maps and hash tables, and have the
+//! same variants of untagged enums.
 
 use std::{any::type_name, hash::Hash, mem::discriminant};
 
@@ -57,13 +58,13 @@ fn compare<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
         .or_else(|_| read())
         .unwrap_or_else(|error| unwritable(format_args!("this `{name}` could not be read back: {error}")));
     let ((ours, our_variants), (theirs, their_variants)) = (describe(value), describe(&copy));
-    // A hash table's copy has another order, and serde does not say what is one.
+    // A hash table's copy has another order.
     let is_reordered =
         || merge::digest_in_any_order(ours.as_value()) == merge::digest_in_any_order(theirs.as_value());
     if our_variants != their_variants || ours != theirs && !is_reordered() {
         unwritable(format_args!(
             "this `{name}` would be read back as another value, as when an untagged enum has an earlier variant that \
-             fits, or a field that is skipped has another default"
+             fits, a field that is skipped has another default, or a list is read in another order"
         ));
     }
     copy

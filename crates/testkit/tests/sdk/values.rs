@@ -3,12 +3,14 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     hash::{BuildHasherDefault, DefaultHasher},
+    iter::Empty,
+    marker::PhantomData,
 };
 
 use fastrand::Rng;
 use vatkeep_sdk::{
     prelude::*,
-    serde::{Deserialize, Deserializer},
+    serde::{Deserialize, Deserializer, Serialize},
 };
 use vatkeep_testkit::{Remote, World};
 
@@ -29,6 +31,9 @@ records! {
 
     () struct Terms { #[serde(default = "usual_limit", skip_serializing_if = "Option::is_none")] limit: Option<u64> }
     () struct Payee { #[serde(deserialize_with = "in_ascii")] name: String }
+
+    () struct Queue { #[serde(deserialize_with = "sorted")] turns: Vec<u64>, members: FixedSet }
+    () struct Pair { #[serde(deserialize_with = "sorted")] ends: [u64; 2] }
 
     #[serde(untagged)]
     () enum Price { Euros(u8), Cents(Either<u32, u64>), Free, Unknown, Agreed { sum: u64 }, Offered { sum: u64 } }
@@ -64,6 +69,8 @@ records! {
         Terms(Terms),
         Payee(Payee),
         Price(Price),
+        Queue(Queue),
+        Pair(Pair),
     }
 }
 
@@ -81,6 +88,49 @@ fn usual_limit() -> Option<u64> {
 
 fn in_ascii<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
     Ok(String::deserialize(from)?.replace('é', "e"))
+}
+
+fn sorted<'de, D: Deserializer<'de>, T: Deserialize<'de> + AsMut<[u64]>>(from: D) -> Result<T, D::Error> {
+    let mut items = T::deserialize(from)?;
+    items.as_mut().sort_unstable();
+    Ok(items)
+}
+
+/// Serde bounds each of these parameters in another way.
+#[record]
+#[serde(untagged)]
+pub enum Amount<Sum, Unit, Note, Ids: Iterator, Other> {
+    Euros(Sum),
+    Cents(Sum),
+    Marked {
+        unit: PhantomData<Unit>,
+        #[serde(skip)]
+        note: Note,
+        id: Ids::Item,
+        #[serde(bound = "Other: vatkeep_sdk::Data")]
+        other: Other,
+    },
+}
+
+#[derive(Default)]
+pub struct NoData;
+
+#[derive(Serialize, Deserialize)]
+#[serde(crate = "vatkeep_sdk::serde", untagged)]
+pub enum NoRecord {
+    Euros(u64),
+    Cents(u64),
+}
+
+#[record]
+pub struct Spread {
+    #[serde(flatten)]
+    group: Group,
+}
+
+#[record]
+pub enum Group {
+    Of { members: FixedSet },
 }
 
 /// Makes the value of a seed.
@@ -204,6 +254,13 @@ pub struct Job(Promise<()>);
 type Index = HashMap<u64, HashSet<u64>>;
 type FixedSet = HashSet<u64, BuildHasherDefault<DefaultHasher>>;
 
+/// Its copy has less room, and so another order.
+fn roomy_set(count: u64) -> FixedSet {
+    let mut set = FixedSet::with_capacity_and_hasher(1000, BuildHasherDefault::new());
+    set.extend(0..count);
+    set
+}
+
 #[object]
 #[derive(Default)]
 pub struct Safe {
@@ -215,6 +272,9 @@ pub struct Safe {
     indexes: Map<u64, Vec<Index>>,
     fixed: FixedSet,
     bills: Map<u64, Bill>,
+    amount: Option<Amount<u64, NoData, NoData, Empty<u8>, u8>>,
+    no_record: Option<NoRecord>,
+    spread: Option<Spread>,
 }
 
 impl Vat for Safe {
@@ -310,6 +370,19 @@ impl Safe {
         self.field = Some(Node::Price(price));
     }
 
+    pub fn amount(&mut self, in_cents: bool) {
+        self.amount = Some(if in_cents { Amount::Cents(5) } else { Amount::Euros(5) });
+    }
+
+    pub fn cents_in_no_record(&mut self) {
+        self.no_record = Some(NoRecord::Cents(5));
+    }
+
+    pub fn queue(&mut self, ends: [u64; 2], as_pair: bool) {
+        let queue = Queue { turns: ends.to_vec(), members: roomy_set(20) };
+        self.field = Some(if as_pair { Node::Pair(Pair { ends }) } else { Node::Queue(queue) });
+    }
+
     pub fn bill(&mut self, net: u64) -> BTreeMap<String, u64> {
         let bill = Bill { net, gross: 2 * net };
         self.bills.insert(&0, &bill);
@@ -318,8 +391,8 @@ impl Safe {
 
     pub fn index(&mut self, count: u64) -> usize {
         self.indexes.insert(&0, &vec![(0..count).map(|key| (key, (0..key).collect())).collect()]);
-        self.fixed.reserve(1000);
-        self.fixed.extend(0..count);
+        self.fixed = roomy_set(count);
+        self.spread = Some(Spread { group: Group::Of { members: roomy_set(count) } });
         self.indexes.get(&0).unwrap()[0].len()
     }
 }
@@ -382,6 +455,31 @@ fn a_change_that_is_written_just_as_the_stored_value_is_refused() {
     let safe = safe(&world);
     safe.price(false).wait().unwrap();
     assert!(is_refusal(&safe.price(true).wait().unwrap_err()));
+}
+
+#[test]
+fn a_generic_untagged_record_keeps_its_variant_whatever_its_bounds() {
+    let world = World::new();
+    let safe = safe(&world);
+    safe.amount(false).wait().unwrap();
+    assert!(is_refusal(&safe.amount(true).wait().unwrap_err()));
+}
+
+#[test]
+#[should_panic = "cents were kept as euros"]
+fn known_issue_an_untagged_enum_that_is_no_record_changes_its_variant() {
+    let world = World::new();
+    safe(&world).cents_in_no_record().wait().expect_err("cents were kept as euros");
+}
+
+#[test]
+fn a_list_that_would_be_read_in_another_order_is_refused() {
+    let world = World::new();
+    let safe = safe(&world);
+    for as_pair in [false, true] {
+        safe.queue([1, 2], as_pair).wait().unwrap();
+        assert!(is_refusal(&safe.queue([2, 1], as_pair).wait().unwrap_err()));
+    }
 }
 
 #[test]
