@@ -8,11 +8,13 @@
 - **Fix:** A call traps at its wait if its replayed part has made a standard hash table, which shows as a gap in the
   keys that the standard library counts out. Trapping on every closure that the macro has not seen would have broken
   most helpers. A closure written in place traps if it changes the data that it captures. The history begins before the
-  arguments are read, and a step gives its result as read back, so a skipped field is the same in every run. A helper's
-  closure that changes an atomic is still unseen (case vats/91): no macro sees its text, and no stable bound excludes atomics.
-  Comparing the call's memory around the closure would read padding, and miss an `Arc`.
+  arguments are read, and a step gives its result as read back, so a skipped field is the same in every run. Helpers
+  under `#[methods]` or `#[tails]` that name an atomic or a lock are checked too, with their arguments (case vats/91).
+- **Left:** A closure in any other helper may change an atomic unseen. No macro sees its text, and `&AtomicBool` has every stable
+  auto trait, so no bound excludes it. Comparing the call's memory around the closure would read padding, and would have to take in the heap,
+  which a step rightly changes. Refusing every such closure that captures anything would stop most helpers.
 - **Test:** `a_hash_table_cannot_be_used_where_it_would_be_replayed` and `a_closure_cannot_change_its_methods_variables`
-  in crates/testkit/tests/sdk/mistakes.rs; `an_argument_and_a_steps_result_are_the_same_after_a_wait` in values.rs
+  in crates/testkit/tests/sdk/mistakes.rs, with `known_issue_a_closure_that_no_macro_sees_changes_an_atomic`; `an_argument_and_a_steps_result_are_the_same_after_a_wait` in values.rs
   beside it.
 - **Cost:** A helper cannot use a `HashMap` before a wait even for look-ups. The SDK relies on how `RandomState` is
   keyed, which that test pins.

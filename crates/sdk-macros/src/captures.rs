@@ -4,23 +4,37 @@
 //! closure had written. So would one that the closure had changed.
 
 use proc_macro2::Span;
-use quote::quote;
+use quote::{ToTokens, quote};
 use syn::{
-    Expr, ExprClosure, FnArg, Ident, ImplItemFn, Pat, PatIdent, Token, parse_quote,
+    Block, Expr, ExprClosure, FnArg, Ident, Pat, PatIdent, Signature, Token, parse_quote,
     punctuated::Punctuated,
     visit_mut::{self, VisitMut},
 };
 
-pub fn trace(function: &mut ImplItemFn) {
+/// Whether the code names a type that a closure could change in spite of its bounds.
+fn names_shared_state(code: &impl ToTokens) -> bool {
+    let text = code.to_token_stream().to_string();
+    ["Atomic", "Mutex", "RwLock"].iter().any(|name| text.contains(name))
+}
+
+/// A helper pays for being traced only if its closures could change something.
+pub fn trace_helper(signature: &mut Signature, body: &mut Block) {
+    if names_shared_state(signature) || names_shared_state(body) {
+        trace(signature, body);
+    }
+}
+
+pub fn trace(signature: &mut Signature, body: &mut Block) {
     let mut method = Method { variables: Vec::new() };
-    for input in &mut function.sig.inputs {
+    for input in &mut signature.inputs {
         // An argument that cannot change is the one in the history.
-        if !matches!(input, FnArg::Typed(typed) if matches!(&*typed.pat, Pat::Ident(name) if name.mutability.is_none()))
+        if names_shared_state(input)
+            || !matches!(input, FnArg::Typed(typed) if matches!(&*typed.pat, Pat::Ident(name) if name.mutability.is_none()))
         {
             method.visit_fn_arg_mut(input);
         }
     }
-    method.visit_block_mut(&mut function.block);
+    method.visit_block_mut(body);
 }
 
 struct Method {

@@ -3,7 +3,7 @@
 use proc_macro2::{Ident, Span, TokenStream};
 use quote::{ToTokens, format_ident, quote};
 use syn::{
-    Block, Error, Expr, ExprCall, ImplItem, Item, Result, Stmt,
+    Block, Error, Expr, ExprCall, ImplItem, Item, Result, Signature, Stmt,
     ext::IdentExt,
     parse_quote,
     visit_mut::{self, VisitMut},
@@ -32,19 +32,26 @@ pub fn tail(mut call: ExprCall) -> Result<TokenStream> {
 
 pub fn tails(mut item: Item) -> Result<TokenStream> {
     match &mut item {
-        Item::Fn(function) if function.sig.asyncness.is_some() => mark(&mut function.block),
+        Item::Fn(function) if function.sig.asyncness.is_some() => {
+            mark_helper(&mut function.sig, &mut function.block)
+        }
         Item::Impl(block) => {
             for item in &mut block.items {
                 if let ImplItem::Fn(function) = item
                     && function.sig.asyncness.is_some()
                 {
-                    mark(&mut function.block);
+                    mark_helper(&mut function.sig, &mut function.block);
                 }
             }
         }
         other => return Err(Error::new_spanned(other, "#[tails] marks an `async fn` or an `impl` block")),
     }
     Ok(item.into_token_stream())
+}
+
+fn mark_helper(signature: &mut Signature, body: &mut Block) {
+    crate::captures::trace_helper(signature, body);
+    mark(body);
 }
 
 /// Marks the body of an `async` function.

@@ -60,7 +60,10 @@ impl<F: Fn(&mut Trail)> Unchanged<F> {
 
     fn digest(add_captures: &F) -> u64 {
         let mut trail = Trail::EMPTY;
-        add_captures(&mut trail);
+        // Only an `async` call has met its target, and no other is replayed.
+        if history::with(|history| history.trail.met != 0) {
+            add_captures(&mut trail);
+        }
         trail.digest
     }
 }

@@ -56,6 +56,15 @@ fn any_payer() -> u64 {
     *std::collections::HashSet::from([1, 2, 3]).iter().next().unwrap()
 }
 
+#[tails]
+async fn raise_in_marked(this: Ref<Wallet>, flag: &AtomicBool) -> bool {
+    this.update(|_| flag.swap(true, Relaxed))
+}
+
+fn raise_unseen(this: Ref<Wallet>, flag: &AtomicBool) {
+    this.update(|_| flag.store(true, Relaxed));
+}
+
 async fn count_and_go_on(this: Ref<Wallet>) -> u64 {
     Wallet::count(this, 1).await + 1
 }
@@ -115,11 +124,35 @@ impl Wallet {
         let payer = match how.as_str() {
             "atomic" => this.update(|_| flag.swap(true, Relaxed)).into(),
             "mutex" => this.read(|_| std::mem::replace(&mut *shared.lock().unwrap(), 1)),
+            "helper" => Self::raise(this, &flag).await.into(),
+            "plain helper" => Self::raise_at_once(this, &flag).into(),
+            "marked helper" => raise_in_marked(this, &flag).await.into(),
             "hashing" => any_payer(),
             _ => this.read(|_| any_payer()),
         };
         sleep(Duration::ZERO).await;
         payer
+    }
+
+    async fn raise(this: Ref<Self>, flag: &AtomicBool) -> bool {
+        this.update(|_| flag.swap(true, Relaxed))
+    }
+
+    fn raise_at_once(this: Ref<Self>, flag: &AtomicBool) -> bool {
+        this.update(|_| flag.swap(true, Relaxed))
+    }
+
+    pub fn raise_with_no_replay(&self) -> bool {
+        let flag = AtomicBool::new(false);
+        Self::raise_at_once(Ref::new(Self::default()), &flag);
+        flag.into_inner()
+    }
+
+    pub async fn stays_raised(this: Ref<Self>) -> bool {
+        let flag = AtomicBool::new(false);
+        raise_unseen(this, &flag);
+        sleep(Duration::ZERO).await;
+        flag.into_inner()
     }
 
     pub async fn guarded(this: Ref<Self>, by_tail: bool) -> u64 {
@@ -238,9 +271,17 @@ fn an_object_that_is_lent_for_reading_cannot_be_changed() {
 fn a_closure_cannot_change_its_methods_variables() {
     let world = World::new();
     let wallet = wallet(&world);
-    for how in ["atomic", "mutex"] {
+    for how in ["atomic", "mutex", "helper", "plain helper", "marked helper"] {
         assert_trapped(wallet.leak(how).wait(), "changed a variable of its method");
     }
+    assert_eq!(wallet.raise_with_no_replay().wait(), Ok(true));
+}
+
+#[test]
+#[should_panic = "the replay saw the flag clear"]
+fn known_issue_a_closure_that_no_macro_sees_changes_an_atomic() {
+    let world = World::new();
+    assert_ne!(wallet(&world).stays_raised().wait(), Ok(false), "the replay saw the flag clear");
 }
 
 #[test]
