@@ -8,8 +8,8 @@
   were not compared at all.
 - **Fix:** The description is derived after `cfg`. It knows newtypes, sets, `Moment`s, nested versions, where serde
   reads from a copy, and the order of untagged variants. An upgrade from code that saved no types is refused unless its
-  author vouches for them. SDK 0.4 did not save sets, `Moment`s or nested versions, so the first upgrade from it cannot
-  compare those.
+  author vouches for them. SDK 0.4 did not save sets, `Moment`s or nested versions, so [the first upgrade from it](first-upgrade-from-sdk-0-4.md)
+  cannot compare those.
 - **Test:** `what_serde_could_not_read_is_refused`, `what_would_be_read_as_another_value_is_refused` and
   `types_that_an_older_sdk_did_not_save_need_their_authors_word` in crates/testkit/tests/sdk/schemas.rs.
 - **Cost:** The constant `Vat::TYPES_UNCHANGED_SINCE_SDK_3`. The saved schema has more text, which SDK 0.4 passes over.

@@ -50,6 +50,6 @@ pub fn expand(item: &DeriveInput) -> Result<(TokenStream, TokenStream)> {
             }
         }
     };
-    let parts = quote!(#(__Part::new(&[#texts], __Usage::Item, || __Shape::leaf(#types::KIND))),*);
+    let parts = quote!(#(__Part::new(&[#texts], __Usage::Item, || __Shape::leaf(#types::KIND).meaning(#types::MEANING))),*);
     Ok((codec, quote!(|| __Shape::Of(#kind, ::std::vec![#parts]))))
 }

@@ -15,6 +15,8 @@ pub trait Packed: Copy {
     const BYTES: usize;
     /// What a schema calls it. Unlike an ordinary number, it cannot be widened.
     const KIND: &'static str;
+    /// What tells it from others of its kind, or nothing.
+    const MEANING: &'static str;
 
     fn put(self, to: &mut &mut [u8]);
     fn take(from: &mut &[u8]) -> Self;
@@ -23,10 +25,11 @@ pub trait Packed: Copy {
 const ROOM: &str = "a packed record is as long as its fields";
 
 macro_rules! packed {
-    ($($field:ty as $kind:ident: |$own:ident| $to:expr, |$number:ident| $from:expr;)+) => {$(
+    ($($field:ty as $kind:ident $($meaning:literal)?: |$own:ident| $to:expr, |$number:ident| $from:expr;)+) => {$(
         impl Packed for $field {
             const BYTES: usize = size_of::<Self>();
             const KIND: &'static str = concat!("a packed ", stringify!($kind));
+            const MEANING: &'static str = concat!($($meaning)?);
 
             #[inline(always)]
             fn put(self, to: &mut &mut [u8]) {
@@ -50,7 +53,7 @@ packed!(u8 u16 u32 u64 u128 i8 i16 i32 i64 i128);
 packed! {
     bool as bool: |own| u8::from(own), |bytes| u8::from_le_bytes(bytes) != 0;
     Time as u64: |own| own.0, |bytes| Self(u64::from_le_bytes(bytes));
-    Moment as u64: |own| own.0, |bytes| Self(u64::from_le_bytes(bytes));
+    Moment as u64 "a Moment": |own| own.0, |bytes| Self(u64::from_le_bytes(bytes));
 }
 
 /// Gives `unpack` a byte string of just that length.

@@ -32,6 +32,9 @@ pub trait Vat: Object {
     /// Code built with SDK 0.3 or earlier did not save its types, so an upgrade from it is refused unless this says that
     /// each type that it stored is unchanged, or has only had a change that the manual allows.
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = false;
+    /// SDK 0.4 did not save which places hold a set, a `Moment`, a partly untagged enum or a nested record of a later
+    /// version. An upgrade from it to code that has any is refused, unless this says that each was so already.
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = false;
 
     /// Is offered each call that is open on earlier code: soon after the upgrade, and before that call resumes. It leaves
     /// the call there with `None`, and what it wrote is then taken back. An error counts as a trap.

@@ -41,7 +41,7 @@ impl<'a> Index<'a> {
         place.role == Role::Class || self.get(place.parent()).is_some()
     }
 
-    fn places(&self) -> impl Iterator<Item = &'a Place> {
+    pub fn places(&self) -> impl Iterator<Item = &'a Place> {
         self.0.iter().copied()
     }
 }
@@ -152,6 +152,34 @@ pub(super) fn dropped(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
         Some((place.path.clone(), what.to_owned()))
     };
     old.places().filter(|place| new.reaches(place)).filter_map(complain).collect()
+}
+
+/// Each field or map whose name may hold the data of another: of one that was dropped, or by a change of aliases.
+pub(super) fn reused(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
+    let complain = |place: &Place| {
+        let before = old.get(&place.path)?;
+        if before.is_retired {
+            let what = "was dropped, and would come back with what is left of its data";
+            return old
+                .get(before.parent())
+                .is_some_and(|parent| !parent.is_retired)
+                .then(|| what.to_owned());
+        }
+        let has_moved = |name: &&String| {
+            let path = [place.parent(), name].join(".");
+            before.names.contains(name) != place.names.contains(name)
+                && old.get(&path).and(new.get(&path)).is_some()
+        };
+        let name = before.names.iter().chain(&place.names).find(has_moved)?;
+        let were = if before.names.contains(name) {
+            "one field, and would be two"
+        } else {
+            "two fields, and would be one"
+        };
+        Some(format!("and `{name}` were {were}"))
+    };
+    let named = new.places().filter(|place| matches!(place.role, Role::Field | Role::Map));
+    named.filter_map(|place| Some((place.path.clone(), complain(place)?))).collect()
 }
 
 /// Each new map that could have been another of its object's, with that one's name. Code that renames a map and

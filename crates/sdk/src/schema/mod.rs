@@ -34,6 +34,7 @@ struct Excused {
     dropped: &'static [&'static str],
     open_calls: &'static [&'static str],
     unsaved_types: bool,
+    unsaved_meanings: bool,
 }
 
 fn is_among(path: &str, places: &[&str]) -> bool {
@@ -62,6 +63,27 @@ fn check_records(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
              or #[object(name)]; if its data is to be lost, list the place in `Vat::DROPPED`"
         );
     }
+    Ok(())
+}
+
+/// Checks that what can be read will not be taken for something else.
+fn check_meanings(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
+    let (old, new) = (Index::of(old, |_| true), Index::of(new, |_| true));
+    if let Some((path, what)) = first(&compare::reused(&old, &new), excused, &[]) {
+        bail!(
+            "`{path}` {what}. Use another name. If no record can be affected, list the place in `Vat::UNCHECKED`"
+        );
+    }
+    let mut unsaved = String::new();
+    for (path, meaning) in sdk4::unsaved(&old, &new).filter(|(path, _)| !is_among(path, excused.stored)) {
+        unsaved += &format!(", `{path}` ({meaning})");
+    }
+    ensure!(
+        unsaved.is_empty() || excused.unsaved_meanings,
+        "the old code was built with SDK 0.4, which did not save all of its types. Set \
+         `Vat::TYPES_UNCHANGED_SINCE_SDK_4` once you have checked that it too had{}",
+        &unsaved[1..]
+    );
     Ok(())
 }
 
@@ -132,6 +154,7 @@ fn check_and_save(root: Handle, is_upgrade: bool, excused: Excused) -> Result<()
     let mut old = places::read(&schema.unwrap_or_default());
     sdk4::correct(&mut old, &new);
     check_records(&old, &new, excused)?;
+    check_meanings(&old, &new, excused)?;
     if let Some((path, other)) = first(&compare::maybe_renamed(&old, &new), excused, &[]) {
         bail!(
             "`{path}` is a new map of the same types as `{other}`, and may be that one renamed. Say which with \
@@ -163,6 +186,7 @@ pub(crate) fn adopt<V: Vat>(root: Ref<V>, is_upgrade: bool) -> Result<()> {
         dropped: V::DROPPED,
         open_calls: V::DESPITE_OPEN_CALLS,
         unsaved_types: V::TYPES_UNCHANGED_SINCE_SDK_3,
+        unsaved_meanings: V::TYPES_UNCHANGED_SINCE_SDK_4,
     };
     check_and_save(root.handle(), is_upgrade, excused)?;
     if is_upgrade {

@@ -1,4 +1,4 @@
-//! What SDK 0.4 said wrongly in the schema that it saved. Its places are those with no meaning.
+//! What SDK 0.4 said wrongly, or left out, in the schema that it saved. Its places are those with no meaning.
 
 use super::{compare::Index, is_within, places::Place};
 
@@ -24,4 +24,10 @@ pub(super) fn correct(old: &mut Vec<Place>, new: &[Place]) {
         place.is_required =
             !place.may_be_skipped && index.get(&place.path).is_some_and(|new| new.is_required);
     }
+}
+
+/// The path and meaning of each place that has one now, and may have had none.
+pub(super) fn unsaved<'a>(old: &Index<'_>, new: &Index<'a>) -> impl Iterator<Item = (&'a str, &'a str)> {
+    let doubtful = new.places().filter(|place| old.get(&place.path).is_some_and(|old| old.meaning.is_none()));
+    doubtful.filter_map(|place| Some((&*place.path, place.meaning.as_deref().filter(|it| !it.is_empty())?)))
 }

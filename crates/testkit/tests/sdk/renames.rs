@@ -66,6 +66,9 @@ bank!(
     { owner: Option<String>, names: Map<String, Vec<Account>>, sums: Map<u64, u64>, accounts: Map<u64, Vec<Account>> },
     { limit: Option<u64> }
 );
+bank!(both, { holder: Option<String>, owner: Option<String>, accounts: Map<u64, Vec<Account>> }, { limit: Option<u64> });
+bank!(mapless, { owner: Option<String> }, {}, "Bank.maps.accounts");
+bank!(split, { owner: Option<String>, accounts: Map<u64, Vec<Account>> }, { ceiling: Option<u64>, limit: Option<u64> });
 bank!(small, { accounts: BTreeMap<u64, Vec<Account>> }, {});
 bank!(grown, { accounts: Map<u64, Vec<Account>> }, {});
 
@@ -109,6 +112,39 @@ fn a_field_is_dropped_only_on_its_authors_word() {
     world.upgrade(kernel, "bank", replaced::run, ()).unwrap();
     // The word is needed once.
     world.upgrade(kernel, "bank", field::run, ()).unwrap();
+}
+
+#[test]
+fn a_name_that_may_hold_old_data_is_not_given_to_something_new() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    for vat in ["field", "map", "alias", "merger"] {
+        world.deploy::<first::Bank>(kernel, vat, first::run, ());
+    }
+    world.upgrade(kernel, "field", replaced::run, ()).unwrap();
+    world.upgrade(kernel, "map", mapless::run, ()).unwrap();
+    world.upgrade(kernel, "alias", kept::run, ()).unwrap();
+    world.upgrade(kernel, "merger", split::run, ()).unwrap();
+
+    let refusals = [
+        (world.upgrade(kernel, "field", both::run, ()), "`Bank.v1.owner` was dropped"),
+        (world.upgrade(kernel, "map", first::run, ()), "`Bank.maps.accounts` was dropped"),
+        (world.upgrade(kernel, "alias", split::run, ()), "[].ceiling` and `limit` were one field"),
+        (world.upgrade(kernel, "merger", kept::run, ()), "[].ceiling` and `limit` were two fields"),
+    ];
+    let is_refused =
+        |(refusal, why): &(Result<()>, &str)| refusal.as_ref().is_err_and(|it| it.message().contains(why));
+    assert!(refusals.iter().all(is_refused), "{refusals:#?}");
+}
+
+/// The new code has just the types of code that adds `ceiling`, which must be accepted.
+#[test]
+#[should_panic = "the rename was accepted"]
+fn known_issue_a_field_is_renamed_as_a_new_one_takes_its_name() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    world.deploy::<first::Bank>(kernel, "bank", first::run, ());
+    world.upgrade(kernel, "bank", split::run, ()).expect_err("the rename was accepted");
 }
 
 #[test]
@@ -204,11 +240,12 @@ fn a_migration_cannot_move_a_map() {
     let [kernel] = world.kernels();
     let books = world.deploy::<First>(kernel, "books", run, ());
 
-    for refusal in
-        [world.upgrade(kernel, "books", swapped::run, ()), world.upgrade(kernel, "books", moved_out::run, ())]
-    {
+    for (refusal, map) in [
+        (world.upgrade(kernel, "books", swapped::run, ()), "debts"),
+        (world.upgrade(kernel, "books", moved_out::run, ()), "credits"),
+    ] {
         let refusal = refusal.unwrap_err().to_string();
-        assert!(refusal.contains("was moved or replaced"), "{refusal}");
+        assert!(refusal.contains(&format!("the map `{map}` was moved or replaced")), "{refusal}");
     }
     world.upgrade(kernel, "books", passed_on::run, ()).unwrap();
     world.upgrade(kernel, "books", left_out::run, ()).unwrap();

@@ -117,6 +117,8 @@ vat_packed!(packed { paid: u32, tip: u32 });
 vat_packed!(packed_wider { paid: u64, tip: u32 });
 vat_packed!(packed_swapped { tip: u32, paid: u32 });
 vat_packed!(packed_shorter { paid: u32 });
+vat_packed!(packed_time { at: Time });
+vat_packed!(packed_moment { at: Moment });
 vat_of!(by_text, String => first::Thing = first::Thing::default());
 vat_of!(by_signed, i64 => first::Thing = first::Thing::default());
 vat_of!(listed, u64 => Vec<first::Thing> = vec![]);
@@ -198,6 +200,12 @@ fn a_record_may_become_compact_and_then_grow_only_at_its_end() {
 fn nothing_in_a_packed_record_may_change() {
     assert_eq!(refusal(&[packed::run, packed::run], true), None);
     assert_refused(&[packed::run, packed_wider::run], false, "[paid]` is a packed u32");
+    assert_refused(
+        &[packed_time::run, packed_moment::run],
+        false,
+        "would be read as a packed u64 (a Moment)",
+    );
+    assert_refused(&[packed_moment::run, packed_time::run], false, "[at]` is a packed u64 (a Moment)");
     for code in [packed_swapped::run, packed_shorter::run] {
         assert_refused(&[packed::run, code], false, "things.v1` is a packed struct of `paid` `tip`");
     }
@@ -536,4 +544,30 @@ fn what_only_tests_have_is_not_missed_in_the_upgrade_from_sdk_4() {
     let world = World::new();
     let old: Run = |delivery, host| as_sdk_4(compact_probed::run, delivery, host);
     world.upgrade(desk(&world, old).0, "desk", compact_unprobed::run, ()).unwrap();
+}
+
+vat_beside!(new_set, { paid: Option<BTreeSet<u8>> });
+vat_beside!(vouched_set, { paid: BTreeSet<u8>, at: Time }; const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;);
+
+#[test]
+fn what_sdk_4_did_not_save_of_a_type_needs_its_authors_word() {
+    let old: Run = |delivery, host| as_sdk_4(list::run, delivery, host);
+    assert_refused(&[old, set::run], false, "`Drawer.maps.things.v1.paid` (a set)");
+    assert_refused(&[old, moment::run], false, "`Drawer.maps.things.v1.at` (a Moment)");
+    assert_eq!(refusal(&[old, list::run], true), None);
+    let old: Run = |delivery, host| as_sdk_4(euros::run, delivery, host);
+    assert_refused(&[old, cents::run], false, "`Drawer.maps.things.v1.fee` (version 2)");
+    // The word is needed once, and passes over nothing that is known.
+    let old: Run = |delivery, host| as_sdk_4(set::run, delivery, host);
+    assert_eq!(refusal(&[old, vouched_set::run, set::run], true), None);
+    assert_refused(&[list::run, vouched_set::run], false, "would be read as a list (a set)");
+    let old: Run = |delivery, host| as_sdk_4(bare::run, delivery, host);
+    assert_eq!(refusal(&[old, new_set::run], true), None);
+}
+
+#[test]
+#[should_panic = "would be read as"]
+fn known_issue_a_moment_of_sdk_4_becomes_a_time() {
+    let old: Run = |delivery, host| as_sdk_4(moment::run, delivery, host);
+    assert_refused(&[old, list::run], false, "would be read as");
 }

@@ -113,6 +113,7 @@ pub struct Summary {
 
 impl Vat for Ledger {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
     /// Only a follower or the upkeep can be open, and they end before any escrow has connected again and sent `legs`.
     const DESPITE_OPEN_CALLS: &[&str] = &["Ledger.maps.holds", "Ledger.maps.statement"];
 
