@@ -2,14 +2,15 @@
 //!
 //! | It leaves | Past the bound |
 //! |---|---|
-//! | Answers in its own outbox | One of its entries is taken for each of ours that it acknowledges |
+//! | Answers in its own outbox | Two of its entries are taken for each of ours that it acknowledges, and one once that has doubled the share |
 //! | Claims for a third kernel that is away | Its calls that would add more are refused |
 //! | Flushes in a vat's queue | Its next flush waits for that vat |
 //! | A row for each of its incarnations | It must wait to be met again |
 //!
 //! None of these waits can go round in a ring. An entry is acknowledged once it is taken, so between two kernels that both
-//! hold each other to the first rule, each entry that one takes pays for one that the other takes. A vat's queue depends on no
-//! stream, and no stream waits for a third kernel. Accounts are not stored: each boot begins them again.
+//! hold each other to the first rule, each entry that one takes pays for one that the other takes. The second lets their
+//! windows widen. A vat's queue depends on no stream, and no stream waits for a third kernel. Accounts are not stored:
+//! each boot begins them again.
 
 use std::collections::BTreeMap;
 
@@ -109,7 +110,8 @@ impl Kernel {
             return false;
         }
         let (received_then, acknowledged_then) = *overdrawn_at.get_or_insert((received, acknowledged));
-        received - received_then >= SLACK + (acknowledged - acknowledged_then)
+        let repaid = acknowledged - acknowledged_then;
+        received - received_then >= SLACK + repaid + repaid.min(most.0)
     }
 
     fn has_flushed_too_much(&mut self, pair: PairId, target: Target) -> bool {

@@ -23,10 +23,18 @@ fn a_member_that_calls_and_never_acknowledges_waits_until_it_does() {
     let object = world.share_object(a, b);
     let calls = || (0..1000).map(|result| call(Target::Object(forged(1, 0)), "x", value([]), result));
 
-    assert!((100..200).contains(&offer(&mut world, a, calls())));
+    let first = offer(&mut world, a, calls());
+    assert!((100..200).contains(&first));
     assert_eq!(ping(&mut world, b, object), FULFILLED);
-    // Each greeting acknowledges all that it has heard.
-    assert!((100..200).contains(&offer(&mut world, a, calls())));
+    // Each greeting acknowledges all that it has heard: the answers, and a marker. That earns it one more share, once.
+    let mut last = first + 100;
+    for round in 1..4 {
+        let calls =
+            (0..1000).map(|nth| call(Target::Object(forged(1, 0)), "x", value([]), 1000 * round + nth));
+        let taken = offer(&mut world, a, calls);
+        assert!((last..=last + 1).contains(&taken), "{taken} were taken after {last}");
+        last = taken;
+    }
 }
 
 #[test]
@@ -49,6 +57,31 @@ fn two_kernels_whose_answers_are_both_past_their_share_finish() {
 
     assert_eq!(targets.map(|(_, target)| world.deliveries(target).len()), [900; 2]);
     world.assert_all_is_collected();
+}
+
+#[test]
+fn two_kernels_that_come_to_owe_each_other_many_answers_in_a_cut_settle_them_in_time() {
+    let limits = Limits { peer_outbox_entries: 80_000, ..Limits::default() };
+    let (mut world, [a, b]) = World::with_setup(1, Setup { latency_us: 150_000, ..large(limits) });
+    let sides = [(a, b), (b, a)].map(|(caller, callee)| {
+        let (root, release) = (world.introduce(callee, caller), open(&mut world, callee, Some(DAY_S)));
+        let hold = world.script(move |vat| Finish::with(vat.get(release)));
+        for _ in 0..5 {
+            world.crank(caller, move |vat| {
+                let root = vat.get(root);
+                (0..10_000).for_each(|_| _ = vat.call(root, "hold", &[], hold));
+            });
+            world.run_until_quiet();
+        }
+        (callee, release)
+    });
+    world.cut(a.kernel, b.kernel);
+    sides.into_iter().for_each(|(callee, release)| _ = fulfil(&mut world, callee, release, None));
+    world.run_for_ms(5000);
+
+    world.heal();
+
+    world.run_until_settled();
 }
 
 #[test]
