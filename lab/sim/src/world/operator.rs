@@ -1,6 +1,6 @@
 //! What people do for the kernels: deploy vats, pass on first references, and answer alarms.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_kernel::{
     ClientValue, Request, Start,
@@ -32,6 +32,8 @@ pub struct Operator {
     pub unanswered_imports: Vec<(usize, Name)>,
     pub retired: BTreeSet<(usize, usize)>,
     pub has_heard_rogue: bool,
+    /// The member that each kernel's roster leaves out.
+    pub unlisted: BTreeMap<usize, Option<usize>>,
     /// Which of its keys a kernel starts with.
     pub key: u8,
     pub alarms: Vec<(usize, String)>,
@@ -49,6 +51,7 @@ impl Operator {
             unanswered_imports: vec![],
             retired: BTreeSet::new(),
             has_heard_rogue: false,
+            unlisted: BTreeMap::new(),
             key: 0,
             alarms: vec![],
         }
@@ -79,13 +82,14 @@ pub fn vat_name(vat: Vat) -> String {
 
 impl World {
     pub(super) fn roster(&self, kernel: usize) -> Vec<KernelId> {
-        (0..=self.rogue()).filter(|&other| other != kernel).map(kernel_id).collect()
+        let absent = self.operator.unlisted.get(&kernel).copied().flatten();
+        (0..=self.rogue()).filter(|&other| other != kernel && Some(other) != absent).map(kernel_id).collect()
     }
 
     /// Gives a running kernel a roster of everyone but `absent`.
     pub fn leave_off_roster(&mut self, kernel: usize, absent: Option<usize>) {
-        let mut roster = self.roster(kernel);
-        roster.retain(|member| Some(*member) != absent.map(kernel_id));
+        self.operator.unlisted.insert(kernel, absent);
+        let roster = self.roster(kernel);
         self.with_engine(self.machine_of(kernel), |engine| engine.set_roster(&roster));
     }
 

@@ -253,6 +253,38 @@ fn a_backup_waits_for_a_peer_that_has_left_the_roster_until_it_is_listed_again()
     assert!(!refuses_clients(&mut world, b));
 }
 
+/// The kernel takes an idle peer off its roster, and may list it again, before the backup or after it.
+#[test]
+fn a_backup_goes_without_only_a_peer_that_had_left_its_roster_with_nothing_at_stake() {
+    for (has_left, has_returned, is_idle) in
+        [(true, false, true), (false, false, true), (true, true, true), (true, false, false)]
+    {
+        let (mut world, [a, b]) = World::of(1);
+        let object = world.share_object(b, a);
+        if is_idle {
+            world.assert_all_is_collected();
+        } else {
+            assert_eq!(ping(&mut world, a, object), FULFILLED);
+        }
+        world.run_for_ms(1000);
+        world.kill(a.kernel);
+        world.leave_off_roster(b.kernel, has_left.then_some(a.kernel));
+        world.run_for_ms(1000);
+        if has_returned {
+            world.leave_off_roster(b.kernel, None);
+        }
+        world.run_for_ms(10_000);
+        let backup = world.back_up(b.kernel).expect("it is running");
+
+        world.leave_off_roster(b.kernel, Some(a.kernel));
+        world.restore(b.kernel, &backup, Restore::Copied);
+        world.start(b.kernel);
+        world.run_for_ms(60_000);
+
+        assert_eq!(refuses_clients(&mut world, b), !(has_left && !has_returned && is_idle));
+    }
+}
+
 #[test]
 fn retiring_a_member_does_not_confirm_a_backup_and_a_new_incarnation_gets_past_it() {
     let (mut world, [a, b]) = World::of(1);
