@@ -187,7 +187,9 @@ fn write_roster(operator: &Operator, mut roster: Roster) -> Result<Vec<String>> 
     if let Some(history) = &history {
         warn_of_withdrawn(history, &roster);
         let withdrawn: Vec<_> = history.withdrawn_in(&roster).into_iter().map(|(_, key)| key).collect();
-        roster.members.iter_mut().for_each(|member| member.keys.retain(|key| !withdrawn.contains(key)));
+        for member in &mut roster.members {
+            member.keys.retain(|key| !withdrawn.contains(key) && !history.is_retired(member.id));
+        }
     }
     let has_relapsed = history.as_ref().is_some_and(|history| history.relapse.is_some());
     let before = history.as_ref().map_or(Roster::new(Vec::new()), History::in_force);

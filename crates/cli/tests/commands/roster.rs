@@ -253,6 +253,22 @@ async fn a_restore_admits_no_key_that_was_withdrawn_or_retired_after_the_backup(
 }
 
 #[tokio::test]
+async fn a_retired_peer_is_given_no_new_key_at_any_copy_by_a_command_or_a_file() {
+    let (world, slots) = world().await;
+    let (old, new) = (world.at(ROBBED).ok("key show").await, Key::generate().public().to_string());
+    let leader = world.network.ready(0).await.unwrap();
+    world.at(leader).ok(format_args!("peer retire k{ROBBED} --yes")).await;
+    for at in slots.map(|slot| world.at(slot)) {
+        eventually("it had heard", async || !at.ok("member list").await.contains(&old)).await;
+        at.refuses(format_args!("member set k{ROBBED} --add-key {new}"), "has been retired").await;
+        let path = at.0.join("roster.toml");
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
+        at.ok("member reload").await;
+        assert!(!at.ok("member list").await.contains(&new));
+    }
+}
+
+#[tokio::test]
 async fn a_name_never_passes_for_an_id() {
     let mut shop = Workshop::new();
     let (north, _) = north(&mut shop).await;

@@ -33,6 +33,9 @@ pub(crate) struct Amendments {
     /// The bars that an admission of their key had seen.
     #[serde(default)]
     lifted: BTreeSet<(PublicKey, u32)>,
+    /// They have no key for good, whatever any file or change gives them.
+    #[serde(default)]
+    pub retired: BTreeSet<KernelId>,
     /// What operators last did to single copies, and when. Whichever leads adds these to the record of actions.
     #[serde(default)]
     actions: BTreeSet<(u64, String)>,
@@ -134,6 +137,7 @@ impl Amendments {
         self.keys.merge(&other.keys);
         self.bars.extend(&other.bars);
         self.lifted.extend(&other.lifted);
+        self.retired.extend(&other.retired);
         other.actions.iter().for_each(|action| self.add_action(action.clone()));
         let admitted = self.keys.0.iter().filter(|(_, (_, standing))| matches!(standing, Standing::Of(_)));
         self.lifted.extend(admitted.filter_map(|(&key, (version, _))| self.bars.get(&(key, version - 1))));
@@ -297,6 +301,7 @@ impl Amendments {
                     member.keys.push(*key);
                 }
             }
+            member.keys.retain(|_| !self.retired.contains(&id));
         }
         Roster::new(members)
     }

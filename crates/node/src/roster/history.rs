@@ -2,14 +2,14 @@
 //!
 //! The node and the operator's commands both change it, under a lock.
 
-use std::{collections::BTreeSet, fs::File};
+use std::fs::File;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use vatkeep_wire::KernelId;
 
 use super::{Withdrawn, amendments::Amendments};
-use crate::{Config, Dir, Member, PublicKey, Roster, files};
+use crate::{Config, Dir, PublicKey, Roster, files};
 
 const REMEMBERED_FILES: usize = 1000;
 
@@ -23,9 +23,6 @@ pub struct History {
     /// The key that this copy last ran with.
     #[serde(default)]
     key: Option<PublicKey>,
-    /// The members that were locked out without a change to the file.
-    #[serde(default)]
-    retired: BTreeSet<KernelId>,
     /// The directory was prepared by another copy, whose texts those are, and has had none of its own.
     #[serde(default)]
     is_prepared: bool,
@@ -56,7 +53,6 @@ impl History {
                 amendments: Amendments::default(),
                 file,
                 key: None,
-                retired: BTreeSet::new(),
                 is_prepared: false,
                 relapse: None,
             });
@@ -136,16 +132,15 @@ impl History {
         let seen = seen.unwrap_or(&history).clone();
         let before = seen.in_force();
         let listed = before.owners();
-        for key in after.owners().into_keys().filter(|key| !listed.contains_key(key)) {
+        for (key, owner) in after.owners().into_iter().filter(|(key, _)| !listed.contains_key(key)) {
+            ensure!(!history.is_retired(owner), "member {owner} has been retired, and can be given no key");
             let is_barred = history.amendments.is_withdrawn_since(&seen.amendments, key);
             ensure!(!is_barred, "{key} was withdrawn while this command ran, so nothing was changed");
         }
         history.amendments.record(&before, after, withdrawn);
         let mut in_force = history.in_force();
         // A retirement is this kernel's alone, and others may share the file.
-        let is_retired =
-            |member: &&mut Member| member.keys.is_empty() && history.retired.contains(&member.id);
-        for member in in_force.members.iter_mut().filter(is_retired) {
+        for member in in_force.members.iter_mut().filter(|member| history.is_retired(member.id)) {
             member.keys.extend(history.file.member(member.id).iter().flat_map(|listed| &listed.keys));
         }
         in_force.check().map_err(|mistake| anyhow!("the roster cannot take this: {}", mistake.problem))?;
@@ -156,12 +151,12 @@ impl History {
         Self::read_after(dir, config, Some(history))?.save(dir)
     }
 
-    /// Withdraws all of a member's keys. The roster's file is left as it is, since other kernels may share it.
+    /// Leaves a member no key, for good. The roster's file is left as it is, since other kernels may share it.
     pub fn lock_out(dir: &Dir, config: &Config, id: KernelId) -> Result<()> {
         let _lock = lock(dir)?;
         let mut history = Self::read(dir, config)?;
         history.amendments.lock_out(&history.file, id);
-        history.retired.insert(id);
+        history.amendments.retired.insert(id);
         history.save(dir)
     }
 
@@ -180,10 +175,14 @@ impl History {
         self.amendments.apply(&self.file)
     }
 
-    /// The keys that `roster` lists in vain.
+    pub fn is_retired(&self, id: KernelId) -> bool {
+        self.amendments.retired.contains(&id)
+    }
+
+    /// The keys that `roster` lists in vain, of the members that could have them back.
     pub fn withdrawn_in<'a>(&self, roster: &'a Roster) -> Vec<(&'a str, PublicKey)> {
-        let keys =
-            roster.members.iter().flat_map(|member| member.keys.iter().map(|&key| (&*member.name, key)));
+        let members = roster.members.iter().filter(|member| !self.is_retired(member.id));
+        let keys = members.flat_map(|member| member.keys.iter().map(|&key| (&*member.name, key)));
         keys.filter(|&(_, key)| self.amendments.is_withdrawn(key)).collect()
     }
 }
