@@ -3,6 +3,7 @@
 use anyhow::Result;
 use vatkeep_kernel::admin::{Action, Break, Command, DeadLetter};
 
+use crate::Exit;
 use crate::operator::{Operator, ask};
 use crate::output::{Consent, cells, or_dash, time};
 use crate::paging::{Pages, export};
@@ -25,8 +26,8 @@ pub enum DeadLetterVerb {
 }
 
 impl DeadLetterVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
-        wait_until_cleared(operator).await?;
+    pub async fn run(self, operator: &Operator) -> Result<Exit> {
+        let exit = wait_until_cleared(operator).await?;
         let fetch =
             async |export, paging| ask!(operator, Command::DeadLetters { export, paging } => DeadLetters);
         match self {
@@ -55,7 +56,8 @@ impl DeadLetterVerb {
                 };
                 pages.print(operator.output, heads, async |paging| fetch(false, paging).await, row).await
             }
-        }
+        }?;
+        Ok(exit)
     }
 }
 
@@ -66,16 +68,17 @@ pub enum BrokenVerb {
 }
 
 impl BrokenVerb {
-    pub async fn run(self, operator: &Operator) -> Result<()> {
+    pub async fn run(self, operator: &Operator) -> Result<Exit> {
         let Self::List(pages) = self;
-        wait_until_cleared(operator).await?;
+        let exit = wait_until_cleared(operator).await?;
         let fetch = async |paging| ask!(operator, Command::Breaks { paging } => Breaks);
         let row = |it: &Break| {
             cells![it.id, time(it.at), operator.name(it.peer), it.incarnation, it.kind, it.local]
         };
         pages
             .print(operator.output, &["ID", "AT", "PEER", "INCARNATION", "KIND", "LOCAL ID"], fetch, row)
-            .await
+            .await?;
+        Ok(exit)
     }
 }
 

@@ -53,27 +53,31 @@ fn describe(status: &Status, peers: &[Peer]) -> Vec<(&'static str, String)> {
     lines
 }
 
-/// The progress of each job that is clearing up after an ended incarnation or a retired peer.
-async fn clearing(operator: &Operator) -> Result<Vec<String>> {
+/// The progress of each job that is clearing up after an ended incarnation or a retired peer, and the kernel's mode.
+async fn clearing(operator: &Operator) -> Result<(Vec<String>, Mode)> {
     const KINDS: [&str; 2] = ["clearing incarnation", "deleting dead letters"];
     let Status { jobs, mode, .. } = operator.admin.status().await?;
-    // A kernel that is not running gets no further with them.
-    Ok(jobs
-        .iter()
-        .filter(|job| mode == Mode::Running && KINDS.iter().any(|kind| job.what.starts_with(kind)))
-        .map(progress)
-        .collect())
+    let jobs = jobs.iter().filter(|job| KINDS.iter().any(|kind| job.what.starts_with(kind)));
+    Ok((jobs.map(progress).collect(), mode))
 }
 
-/// Waits for those jobs, so that the dead letters and breaks that they make are all listed.
-pub async fn wait_until_cleared(operator: &Operator) -> Result<()> {
+/// Waits for those jobs, so that the dead letters and breaks that they make are all listed. A kernel that is not running
+/// gets no further with them, so there they are [`Exit::Unfinished`].
+pub async fn wait_until_cleared(operator: &Operator) -> Result<Exit> {
     let cleared = async {
-        while !clearing(operator).await?.is_empty() {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        loop {
+            match clearing(operator).await? {
+                (jobs, _) if jobs.is_empty() => return Ok(Exit::Success),
+                (_, Mode::Running) => tokio::time::sleep(std::time::Duration::from_millis(50)).await,
+                _ => break,
+            }
         }
-        Ok(())
+        eprintln!(
+            "The lists of dead letters and breaks are not complete until this kernel serves; see `vatkeep status`."
+        );
+        Ok(Exit::Unfinished)
     };
-    with_progress(cleared, async || clearing(operator).await.unwrap_or_default().join("; ")).await
+    with_progress(cleared, async || clearing(operator).await.unwrap_or_default().0.join("; ")).await
 }
 
 fn progress(job: &JobInfo) -> String {

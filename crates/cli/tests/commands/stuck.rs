@@ -178,3 +178,23 @@ async fn a_dead_letters_export_names_its_target_and_the_objects_among_its_argume
     assert_eq!(letter["target"], named(&far, &ledger).await);
     assert_eq!(letter["refs"], serde_json::json!([named(&near, &escrow).await]));
 }
+
+#[tokio::test]
+async fn a_store_that_waits_to_be_confirmed_says_that_its_lists_lack_what_a_retirement_broke() {
+    let world = World::new().await;
+    world.settle("first", 5).await;
+    world.network.kill(1);
+    world.network.kill(2);
+    world.network.stop(0).await.unwrap();
+    let near = world.at(0);
+    let (store, moved) = (world.network.store_dir(0), near.0.join("moved"));
+    std::fs::rename(&store, &moved).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([moved, store]).status().unwrap().success());
+    world.network.start(0).unwrap();
+    near.until("peer list", "k2").await;
+    near.ok("peer retire k2 --yes").await;
+    for line in ["dead-letter list", "dead-letter export", "broken list"] {
+        let ran = near.run(line).await;
+        assert!(ran.code == Some(3) && ran.err.contains("are not complete"), "{ran:?}");
+    }
+}
