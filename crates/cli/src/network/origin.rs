@@ -2,6 +2,8 @@
 //!
 //! The kernel records each call before it is made, so an apply that is cut short goes on under the same key.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use serde_json::{Value, json};
 use vatkeep_abi::Code;
@@ -11,6 +13,9 @@ use vatkeep_wire::Name;
 
 use super::file::Reference;
 use crate::operator::{Operator, ask};
+
+/// A call may wait for a peer that is away.
+const CALL_PATIENCE: Duration = Duration::from_secs(20);
 
 pub enum Standing {
     /// By the call that the file gives.
@@ -87,7 +92,7 @@ impl<'a> Source<'a> {
         };
         let address = self.admin.info().await?.client_address.parse()?;
         self.save(Origin { url, made_by, calling: Some((self.info.call, key.clone())) }).await?;
-        let client = Client::with_options(&[address], Options { trust, ..Options::default() });
+        let client = Client::with_options(&[address], Options { trust, timeout: Some(CALL_PATIENCE) });
         let outcome = client.call_with_key(self.root, method, &self.args, &key).await;
         if let Some(error) = outcome.as_ref().err().filter(|error| error.is_outcome()) {
             let made_by = made_by.filter(|_| error.effect == Effect::DidNotRun);

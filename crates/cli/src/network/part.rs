@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use vatkeep_client::{Admin, Code, Ref, Trust};
+use vatkeep_client::{Admin, Code, Error, Ref, Trust};
 use vatkeep_kernel::admin::Command;
 use vatkeep_wire::Name;
 
@@ -108,7 +108,18 @@ impl<'a> Part<'a> {
         ensure!(is_home, "{} names an object that is not {home}'s", path.display());
         let admin = &self.operator.admin;
         let before = admin.status().await?.rows.imports;
-        self.held.insert(&reference.name, admin.import(name).await?);
+        let imported = match admin.import(name).await {
+            // Its giver may be unable to make another until it has one of this kernel's.
+            Err(error) if error.code == Code::AdminRefused => {
+                let (path, why) = (path.display(), error.message);
+                self.wait(format!(
+                    "{path} cannot be imported ({why}); if that lasts, ask {home}'s operator for a new one."
+                ));
+                return Ok(());
+            }
+            imported => imported?,
+        };
+        self.held.insert(&reference.name, imported);
         if admin.status().await?.rows.imports > before {
             self.report.changed.push(format!("Imported {} from {home}.", reference.name));
         }
@@ -165,10 +176,25 @@ impl<'a> Part<'a> {
                 }
             }
             (Standing::Unknown | Standing::Stale, method) => {
-                let name = source.make(self.trust.clone()).await?;
-                let called =
-                    method.iter().map(|method| format!("Called {}.{method} for {label}.", reference.vat));
-                self.report.changed.extend(called);
+                let (vat, called) = (&reference.vat, method.as_deref().unwrap_or_default());
+                let pending = format!(
+                    "for {label}, {vat}.{called} has not ended; see `vatkeep status` for a peer that is away, then apply again."
+                );
+                if self.report.waiting.contains(&pending) {
+                    return Ok(());
+                }
+                let name = match source.make(self.trust.clone()).await {
+                    Err(error)
+                        if error.downcast_ref().is_some_and(|it: &Error| it.code == Code::TimedOut) =>
+                    {
+                        self.wait(pending);
+                        return Ok(());
+                    }
+                    made => made?,
+                };
+                self.report
+                    .changed
+                    .extend(method.iter().map(|method| format!("Called {vat}.{method} for {label}.")));
                 name
             }
         };

@@ -159,3 +159,42 @@ async fn what_an_earlier_release_made_is_named_and_neither_blocks_the_rest_nor_i
     assert_eq!(pair.beta.ok(APPLY).await, "Nothing to change.");
     assert_eq!(pair.limit().await, 3);
 }
+
+#[tokio::test]
+async fn a_reference_that_has_broken_or_a_peer_that_is_away_is_waited_for_and_holds_up_nothing_else() {
+    for is_away in [false, true] {
+        let mut pair = Pair::new().await;
+        pair.join().await;
+        let awaited = if is_away {
+            pair.beta.ok("stop").await;
+            "escrow.connect has not ended"
+        } else {
+            pair.renew_beta().await;
+            "for a new one"
+        };
+        let own = "[[reference]]\nname = 'own'\nkernel = 'alpha'\nvat = 'ledger'\nto = ['beta']";
+        pair.alpha.put("network.toml", pair.file.replace(r#"["beta", {"#, r#"["other", {"#) + own);
+        let ran = pair.alpha.run(APPLY).await;
+        assert!(ran.code == Some(3) && ran.out.contains(awaited) && ran.out.contains("own.ref"), "{ran:?}");
+        if is_away {
+            pair.running.push(pair.shop.run(&pair.beta).await);
+        }
+        pair.join().await;
+    }
+}
+
+#[tokio::test]
+async fn a_retired_peer_stays_out_after_a_restore_though_the_file_gives_it_a_new_key() {
+    let mut pair = Pair::new().await;
+    for line in
+        ["backup backup", "peer retire beta --yes", "stop", "restore backup --yes", "incarnation new --yes"]
+    {
+        pair.alpha.ok(line).await;
+    }
+    pair.running.push(pair.shop.run(&pair.alpha).await);
+    let (old, new) = (pair.beta.ok("key show").await, pair.beta.ok("key prepare").await);
+    pair.alpha.put("network.toml", pair.file.replace(&old, &new));
+    let ran = pair.alpha.run(APPLY).await;
+    assert!(ran.code == Some(3) && !ran.out.contains("roster"), "{ran:?}");
+    assert!(!pair.alpha.ok("member list").await.contains(&new));
+}
