@@ -65,7 +65,9 @@ impl Running {
         let (originals, marked): (Vec<_>, Vec<_>) =
             links.filter(|link| link.holds == self.lineage).partition(|link| link.is_original);
         let marks = marked.len() + usize::from(is_marked);
-        self.lineage.is_some() && marks > 0 && (marks + empty >= 2 || (is_marked && originals.is_empty()))
+        // One that is still listening may yet hear of an original. It votes for no one, and reports again before it does.
+        let lacks_original = is_marked && originals.is_empty() && self.rejoin.phase != Phase::Listening;
+        self.lineage.is_some() && marks > 0 && (marks + empty >= 2 || lacks_original)
     }
 
     /// Whether it falls to this copy to begin a lineage, when every store is empty.

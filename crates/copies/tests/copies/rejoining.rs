@@ -290,6 +290,22 @@ fn copied_files_are_suspect_only_if_no_copy_has_its_own() {
 }
 
 #[test]
+fn one_copied_store_is_no_backup_for_a_leader_that_is_elected_as_it_starts() {
+    for ms in (0..80).step_by(2) {
+        let mut world = World::with_seed(ms);
+        world.run_ms(500);
+        let (leader, [copied, next]) = (world.leader(), world.followers());
+        let disk = world.machine(copied).disk.copy();
+        world.swap_disk(copied, disk);
+        world.start(copied);
+        world.run_ms(ms);
+        world.core(leader).hand_over(Some(next)).unwrap();
+        world.run_until("another led", |world| world.leader() == next);
+        assert_eq!(world.told_copied.last(), Some(&false), "after {ms} ms");
+    }
+}
+
+#[test]
 fn after_a_cut_the_alarm_lasts_until_the_copy_has_what_it_missed() {
     let mut world = World::with_seed(14);
     world.isolate(3);
