@@ -322,7 +322,7 @@ async fn a_key_is_not_switched_until_every_copy_has_saved_it() {
     eventually("it was switched", async || at.run("key switch --yes").await.code == Some(0)).await;
     world.network.kill(slots[2]);
     world.network.start(slots[2]).unwrap();
-    stuck.ok("copies status --wait").await;
+    stuck.until("status", "3 of 3 are sound").await;
 }
 
 #[tokio::test]
