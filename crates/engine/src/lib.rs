@@ -145,7 +145,9 @@ impl Engine {
 
     /// The `steady_us` at which to call `work` and `seal` even with no input.
     pub fn wake_at(&self) -> Option<u64> {
-        let kernel = if self.can_crank() { self.kernel.wake_at() } else { None };
+        // A kernel that is stalled can crank again once it has a call to refuse.
+        let overdue = || self.kernel.door_overdue_at_us().filter(|at_us| *at_us > self.now_us);
+        let kernel = if self.can_crank() { self.kernel.wake_at() } else { overdue() };
         [kernel, self.tick_at_us, self.dialler.wake_at()].into_iter().flatten().min()
     }
 

@@ -266,7 +266,7 @@ impl Kernel {
     }
 
     /// When the call at the head is to be refused, even if the kernel is stalled.
-    pub(crate) fn door_overdue_at_us(&self) -> Option<u64> {
+    pub fn door_overdue_at_us(&self) -> Option<u64> {
         let head =
             self.clients.door.head().filter(|_| self.is_running() && !self.is_waiting(Source::Clients))?;
         self.clients.admission.door.overdue_at_us(head.since_us)

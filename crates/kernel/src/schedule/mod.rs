@@ -228,6 +228,7 @@ impl Kernel {
         }
         for (source, ready) in [
             (Source::Timers, timers_us.is_some_and(|due| due <= now)),
+            (Source::Clients, self.door_overdue_at_us().is_some_and(|due| due <= now)),
             (Source::Released, may_sweep && self.may_collect()),
             (Source::Jobs, may_sweep && self.may_advance_job()),
             (Source::Cycles, self.next_trace_us().is_some_and(|due| due <= now)),
@@ -325,7 +326,13 @@ impl Kernel {
         let now = self.clock.now.steady_us;
         let upkeep = [self.eviction_is_due().then_some(now), self.idle_epoch_end_at(), self.peers.trim_at];
         let ready = if self.is_ready() { Some(now) } else { self.sweeping_at() };
-        let work = [ready, self.timers_at(), self.next_trace_us(), self.vats.next_throttle_end_us()];
+        let work = [
+            ready,
+            self.timers_at(),
+            self.next_trace_us(),
+            self.vats.next_throttle_end_us(),
+            self.door_overdue_at_us(),
+        ];
         let can_work = self.is_running() && !self.is_stalled() && (self.is_ready() || !self.has_put_off());
         upkeep.into_iter().chain(work.into_iter().filter(|_| can_work)).flatten().min()
     }

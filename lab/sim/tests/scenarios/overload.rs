@@ -92,6 +92,32 @@ fn overload_for_20_s(seed: u64) {
 }
 
 #[test]
+fn the_last_calls_of_an_overload_are_refused_in_a_long_stall_though_nothing_else_happens() {
+    let (mut world, [vat]) = held_up_by_checkpoints(1);
+    let clients = Clients::default();
+    for round in 0..1100 {
+        if round == 1000 {
+            world.setup.checkpoint_us = 1_000_000_000;
+        }
+        clients.call(&mut world, vat, 7);
+        world.run_for_ms(10);
+    }
+    let unanswered = || 7700 - clients.0.borrow().ran - clients.0.borrow().refused;
+    let at_first = unanswered();
+
+    world.run_for_ms(3000);
+
+    assert!(unanswered() < at_first / 2, "{} of {at_first} calls still wait", unanswered());
+}
+
+/// Overload is found only after three stalls, however long each is.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn known_issue_overload_is_refused_late_if_the_first_stalls_are_long() {
+    (9..=100).for_each(overload_for_20_s);
+}
+
+#[test]
 fn a_kernel_held_up_by_checkpoints_keeps_calls_at_its_door_while_their_module_compiles() {
     let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
     let setup = Setup { checkpoint_us: 200_000, budget_us: 20, cold_percent: 1, ..large(limits) };
