@@ -40,19 +40,20 @@ impl Reserve {
     }
 
     /// Holds what is owed, and some slack. After a shortage it asks for the slack twice, so that the space it gave up is
-    /// not mistaken for space that has come back.
+    /// not mistaken for space that has come back. Scattered pages may stand for all of the second.
     pub fn fill(&self, needs: &Needs, after_shortage: bool) -> Result<()> {
         let slack = (needs.rows_bytes + needs.log_bytes).min(self.most_slack_bytes);
         // The log cannot use the free pages of `rows`.
         let least = needs.log_bytes.min(slack).saturating_sub(needs.free_in_log_bytes);
-        let with = |slack: u64| {
-            let slack = slack.saturating_sub(needs.scattered_in_rows_bytes).max(slack / UNSCATTERED_SHARE);
+        let with = |times: u64| {
+            let slack =
+                (times * slack).saturating_sub(needs.scattered_in_rows_bytes).max(slack / UNSCATTERED_SHARE);
             let bytes =
                 (needs.owed_bytes + needs.uncovered_bytes + slack).saturating_sub(needs.free_in_rows_bytes);
             bytes.max(least).next_multiple_of(self.most_slack_bytes.div_ceil(64).max(1))
         };
-        let (size, wanted) = (self.file.size()?, with(slack));
-        let asked = if after_shortage { with(2 * slack) } else { wanted };
+        let (size, wanted) = (self.file.size()?, with(1));
+        let asked = if after_shortage { with(2) } else { wanted };
         // A try that fails holds all the free space for a moment, in which a write of the log would fail.
         if asked.saturating_sub(size) > self.file.free_bytes() {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());

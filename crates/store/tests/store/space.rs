@@ -51,31 +51,40 @@ fn a_store_that_fills_its_disk_says_so_and_can_still_drain() {
 
 #[test]
 fn a_full_disk_has_room_again_once_most_rows_are_deleted_though_they_were_scattered() {
-    for length in [400, 1200] {
-        let disk = SimDisk::new(1);
-        disk.set_capacity(Some(600_000));
-        let options = Options { reserve_bytes: 128 << 10, ..Options::tiny() };
-        let store = Store::open(Arc::new(disk.clone()), options).unwrap();
-        let mut count = 0;
-        while !store.is_space_low() {
-            store.append_record(put(&key(1, count), &vec![3; length], count % 5 == 4));
-            settle(&store).unwrap();
-            count += 1;
-        }
-        let mut doomed: Vec<_> = (0..count).map(|number| key(1, number)).collect();
-        fastrand::Rng::with_seed(1).shuffle(&mut doomed);
-        let mut times_us = (0..).step_by(1_000_000);
-        for keys in doomed[..doomed.len() * 9 / 10].chunks(100) {
-            store.set_time(times_us.next().unwrap());
-            store.append_record(record(keys.iter().map(|key| Change::Delete { key }), true));
-            settle(&store).unwrap();
-        }
-        for now_us in times_us.take(60) {
-            store.set_time(now_us);
-            settle(&store).unwrap();
-        }
-        assert!(!store.is_space_low(), "rows of {length} bytes: {:?}", store.stats());
+    [200, 250, 400, 1200].into_iter().for_each(fill_and_delete_most_rows);
+}
+
+/// Their tombstones take the space that a merge would need.
+#[test]
+#[should_panic(expected = "rows of 100 bytes")]
+fn known_issue_a_full_disk_stays_full_after_scattered_deletes_of_very_short_rows() {
+    fill_and_delete_most_rows(100);
+}
+
+fn fill_and_delete_most_rows(length: usize) {
+    let disk = SimDisk::new(1);
+    disk.set_capacity(Some(600_000));
+    let options = Options { reserve_bytes: 128 << 10, ..Options::tiny() };
+    let store = Store::open(Arc::new(disk.clone()), options).unwrap();
+    let mut count = 0;
+    while !store.is_space_low() {
+        store.append_record(put(&key(1, count), &vec![3; length], count % 5 == 4));
+        settle(&store).unwrap();
+        count += 1;
     }
+    let mut doomed: Vec<_> = (0..count).map(|number| key(1, number)).collect();
+    fastrand::Rng::with_seed(1).shuffle(&mut doomed);
+    let mut times_us = (0..).step_by(1_000_000);
+    for keys in doomed[..doomed.len() * 9 / 10].chunks(100) {
+        store.set_time(times_us.next().unwrap());
+        store.append_record(record(keys.iter().map(|key| Change::Delete { key }), true));
+        settle(&store).unwrap();
+    }
+    for now_us in times_us.take(60) {
+        store.set_time(now_us);
+        settle(&store).unwrap();
+    }
+    assert!(!store.is_space_low(), "rows of {length} bytes: {:?}", store.stats());
 }
 
 #[test]
