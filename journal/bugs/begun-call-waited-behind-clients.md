@@ -6,6 +6,6 @@
   before any of it is shed. A client's call to an open promise ends the overtaking of what was queued before it. Holding clients at the door
   instead would have refused bursts, and held up other vats' lines.
   The fix is partial. A peer's calls are never overtaken, because calls that were pipelined through that peer may be among them, and nor are other
-  vats' sends. So waits still add up behind a standing queue of those (case record/98).
+  vats' sends. So waits still add up behind a standing queue of those (case record/98, a `known_issue_` test).
 - **Test:** lab/sim/tests/scenarios/overtaking.rs.
 - **Cost:** clients' calls at a slow vat may wait a third longer. Rows of format 4 have a new kind of task, which counts as queued until it is reached.

@@ -20,7 +20,7 @@ use crate::{
 const RETRY_US: (u64, u64) = (50_000, 2_000_000);
 /// A failure that has lasted this long is a reason to hand over to another copy.
 const LASTING_US: u64 = 300_000;
-/// How many tasks peers and clients may queue behind a cold row. It is enough to read ahead in.
+/// How many tasks clients, and peers with a long backlog, may queue behind a cold row. It is enough to read ahead in.
 const COLD_QUEUE_ENTRIES: u64 = 256;
 /// How many clients may, while checkpoints hold the kernel up. A call that waits at the door can still be refused.
 const SCARCE_QUEUE_ENTRIES: u64 = 16;
@@ -160,6 +160,10 @@ impl Kernel {
                 if source == Source::Clients && self.is_held_up_by_checkpoints() =>
             {
                 half.min(SCARCE_QUEUE_ENTRIES)
+            }
+            // Its calls to other vats are reached only if the queue can take all that is ahead of them.
+            Some(Parked::Cold) if matches!(source, Source::Peer(pair) if self.peers[pair].inbound_entries() <= half) => {
+                half
             }
             Some(Parked::Cold) => half.min(COLD_QUEUE_ENTRIES),
             Some(Parked::Loading) => half,

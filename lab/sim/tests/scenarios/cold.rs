@@ -66,17 +66,21 @@ fn a_cold_entry_holds_up_its_own_vat_in_order_and_no_other() {
     assert_never_waited(&mut world, cold);
 }
 
+/// Writes enough for a checkpoint.
+fn fill_an_epoch(world: &mut World, vat: Vat) {
+    world.crank(vat, |vat| {
+        vat.padding = 1 << 20;
+        vat.hold(vat.root, &[]);
+        vat.padding = 0;
+    });
+}
+
 #[test]
 fn a_flood_of_clients_behind_a_cold_entry_holds_up_no_other_vats_clients() {
     let (mut world, [cold]) = World::with_setup(1, Setup { cold_percent: 100, ..large(Limits::default()) });
     let warm = world.deploy(cold.kernel);
     let read = set_entry(&mut world, cold);
-    // Enough for a checkpoint.
-    world.crank(warm, |vat| {
-        vat.padding = 1 << 20;
-        vat.hold(vat.root, &[]);
-        vat.padding = 0;
-    });
+    fill_an_epoch(&mut world, warm);
     chill(&mut world, cold);
     [cold, warm].into_iter().for_each(|vat| world.crank(vat, |_| ()));
 
@@ -90,6 +94,32 @@ fn a_flood_of_clients_behind_a_cold_entry_holds_up_no_other_vats_clients() {
     world.release_errands(cold.kernel, false);
     world.run_until_quiet();
     assert!(flood.iter().all(|call| world.outcome(*call) == FULFILLED));
+}
+
+#[test]
+fn a_flood_from_a_peer_behind_a_cold_entry_holds_up_none_of_its_calls_to_another_vat() {
+    let (mut world, [a, cold]) =
+        World::with_setup(1, Setup { cold_percent: 100, ..large(Limits::default()) });
+    let warm = world.deploy(cold.kernel);
+    let [cold_root, warm_root] = [cold, warm].map(|vat| world.introduce(vat, a));
+    let read = set_entry(&mut world, cold);
+    fill_an_epoch(&mut world, warm);
+    chill(&mut world, cold);
+    for root in [cold_root, warm_root] {
+        assert_eq!(ping(&mut world, a, root), FULFILLED);
+    }
+
+    world.hold_errands(cold.kernel);
+    world.crank(a, move |vat| {
+        let root = vat.get(cold_root);
+        (0..600).for_each(|_| _ = vat.notify(root, "read", &[], read));
+    });
+    assert_eq!(ping(&mut world, a, warm_root), FULFILLED);
+    assert!(!world.deliveries(cold_root).contains(&"read"));
+
+    world.release_errands(cold.kernel, false);
+    world.run_until_quiet();
+    assert_eq!(world.deliveries(cold_root).iter().filter(|method| **method == "read").count(), 600);
 }
 
 #[test]

@@ -77,6 +77,37 @@ fn a_call_that_has_begun_does_not_wait_again_and_again_behind_clients() {
     world.assert_all_is_collected();
 }
 
+/// Only clients' calls are overtaken.
+#[test]
+#[should_panic(expected = "it waited again and again")]
+fn known_issue_a_call_that_has_begun_waits_again_and_again_behind_a_peers_calls() {
+    let (mut world, [quick, far]) =
+        World::with_setup(1, Setup { budget_us: 6000, ..large(Limits::default()) });
+    let slow = world.deploy_slow(quick.kernel);
+    let [root, far_root] = [quick, far].map(|vat| world.introduce(slow, vat));
+    let (relay, is_done) = (relay(&mut world, root, 24), Rc::new(std::cell::Cell::new(false)));
+    let (id, request) = world.prepare_call(world.root(quick), &[], relay, true);
+    let mut relayed = Some((request, is_done.clone()));
+
+    // The peer keeps 2,000 calls queued, which are about 4 s of work.
+    for _ in 0..300 {
+        let wanted = 2000_u64.saturating_sub(world.status(quick.kernel).expect("it is running").queued);
+        world.crank(far, move |vat| {
+            let root = vat.get(far_root);
+            (0..wanted.min(1000)).for_each(|_| _ = vat.notify(root, "more", &[], Task::Nothing));
+        });
+        world.run_for_ms(200);
+        if let Some((request, is_done)) = relayed.take() {
+            world.submit(quick.kernel, request, move |world, reply, _| {
+                is_done.set(true);
+                world.read_reply(quick.kernel, id, reply, false);
+            });
+        }
+    }
+
+    assert!(is_done.get(), "it waited again and again");
+}
+
 #[test]
 fn a_burst_of_clients_is_served_however_much_would_overtake_it() {
     let (mut world, [_, quick], root, runs) = backlog(8000);
