@@ -257,3 +257,19 @@ fn known_issue_long_values_inside_one_message_for_a_peer_that_is_away_stall_the_
 
     assert!(ping(&mut world, c, root).is_some(), "the kernel has stalled");
 }
+
+/// A result cannot be refused, and the reserve counts 192 bytes for each.
+#[test]
+#[should_panic(expected = "bytes are used")]
+fn known_issue_long_results_that_a_vat_keeps_use_up_the_last_of_its_disk() {
+    let (mut world, [a, b]) = small_disks(1);
+    let (root, promise) = (world.introduce(b, a), open(&mut world, b, Some(DAY_S)));
+    let follow = following(&mut world, promise);
+    (0..CALLS).for_each(|_| _ = world.send(a, root, "await", &[], follow));
+    world.run_until_quiet();
+
+    publish(&mut world, b, promise);
+    world.run_for_ms(20_000);
+
+    assert_room_is_left(&world, a);
+}
