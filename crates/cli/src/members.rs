@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use vatkeep_node::{History, Key, Member, PublicKey, Roster};
+use vatkeep_node::{History, Key, Member, PublicKey, Roster, Withdrawn};
 
 use crate::files;
 use crate::operator::Operator;
@@ -59,6 +59,7 @@ impl MemberVerb {
     pub async fn run(self, operator: &Operator) -> Result<()> {
         let seen = operator.history()?;
         let (mut roster, output) = (seen.in_force(), operator.output);
+        let withdrawn = if matches!(self, Self::Set { .. }) { Withdrawn::MayReturn } else { Withdrawn::Stay };
         let done = match self {
             Self::List => {
                 let row = |it: &Member| cells![it.name, it.id, it.addresses.join(" "), keys(it)];
@@ -83,7 +84,9 @@ impl MemberVerb {
                 return finish(operator, "The roster is in force.").await;
             }
             Self::Add { file, consent } => {
-                add(&mut roster, Roster::load(files::input(&file))?.members, consent)?
+                let mut cards = Roster::load(files::input(&file))?;
+                leave_out_withdrawn(&seen, &mut cards);
+                add(&mut roster, cards.members, consent)?
             }
             Self::Set { member, change } => {
                 let in_use = change.withdraw_key.contains(&operator.dir.key()?.public());
@@ -101,7 +104,7 @@ impl MemberVerb {
                 format!("Removed {name}.")
             }
         };
-        operator.save_roster(&seen, &roster).await?;
+        operator.save_roster(&seen, &roster, withdrawn).await?;
         finish(operator, &done).await
     }
 }
@@ -120,7 +123,13 @@ async fn await_saved(operator: &Operator) -> Result<()> {
     Ok(())
 }
 
-pub fn warn_of_withdrawn(history: &History, listed: &Roster) {
+pub fn leave_out_withdrawn(history: &History, listed: &mut Roster) {
+    warn_of_withdrawn(history, listed);
+    let withdrawn: Vec<_> = history.withdrawn_in(listed).into_iter().map(|(_, key)| key).collect();
+    listed.members.iter_mut().for_each(|member| member.keys.retain(|key| !withdrawn.contains(key)));
+}
+
+fn warn_of_withdrawn(history: &History, listed: &Roster) {
     for (name, key) in history.withdrawn_in(listed) {
         eprintln!(
             "The file lists {name}'s key {key}, which was withdrawn and stays so. Only `vatkeep member set {name} \
@@ -197,7 +206,12 @@ impl KeyVerb {
                 let (seen, next) = (operator.history()?, dir.prepare_key()?);
                 let mut roster = seen.in_force();
                 list_key(own(operator, &mut roster)?, next);
-                operator.save_roster(&seen, &roster).await?;
+                ensure!(
+                    seen.withdrawn_in(&roster).is_empty(),
+                    "the next key, {next}, was withdrawn; delete {} and prepare another",
+                    dir.next_key_path().display()
+                );
+                operator.save_roster(&seen, &roster, Withdrawn::Stay).await?;
                 await_saved(operator).await?;
                 eprintln!("Have every other member run `vatkeep member set {name} --add-key KEY`.");
                 eprintln!("Then run `vatkeep key switch` here.");

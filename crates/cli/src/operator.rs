@@ -117,8 +117,8 @@ impl Operator {
     }
 
     /// Makes the changes by which `roster` differs from the one that was `seen`.
-    pub async fn save_roster(&self, seen: &History, roster: &Roster) -> Result<()> {
-        History::change(&self.dir, &self.config, Some(seen), roster, Withdrawn::MayReturn)?;
+    pub async fn save_roster(&self, seen: &History, roster: &Roster, withdrawn: Withdrawn) -> Result<()> {
+        History::change(&self.dir, &self.config, Some(seen), roster, withdrawn)?;
         self.reload().await
     }
 

@@ -18,7 +18,7 @@ use serde::Serialize;
 use vatkeep_client::{Code, Trust};
 use vatkeep_node::{Config, History, Roster, Withdrawn};
 
-use crate::members::warn_of_withdrawn;
+use crate::members::leave_out_withdrawn;
 use crate::operator::Operator;
 use crate::output::printable;
 use crate::{Exit, vat};
@@ -185,10 +185,9 @@ impl Apply {
 fn write_roster(operator: &Operator, mut roster: Roster) -> Result<Vec<String>> {
     let history = operator.history().ok();
     if let Some(history) = &history {
-        warn_of_withdrawn(history, &roster);
-        let withdrawn: Vec<_> = history.withdrawn_in(&roster).into_iter().map(|(_, key)| key).collect();
+        leave_out_withdrawn(history, &mut roster);
         for member in &mut roster.members {
-            member.keys.retain(|key| !withdrawn.contains(key) && !history.is_retired(member.id));
+            member.keys.retain(|_| !history.is_retired(member.id));
         }
     }
     let has_relapsed = history.as_ref().is_some_and(|history| history.relapse.is_some());

@@ -411,3 +411,34 @@ async fn a_prepared_copy_knows_an_earlier_text_of_the_roster_for_what_it_is() {
     fs::write(second.0.join("roster.toml"), earlier).unwrap();
     assert!(!second.ok("member list").await.contains("west"));
 }
+
+#[tokio::test]
+async fn a_withdrawn_key_returns_by_no_card_and_only_by_add_key() {
+    let mut shop = Workshop::new();
+    let (north, stolen) = north(&mut shop).await;
+    let south = shop.home("south");
+    north.ok(format_args!("member set south --withdraw-key {stolen}")).await;
+    let next = south.ok("key prepare").await;
+    north.put("card", south.ok("member card").await);
+
+    for _ in 0..2 {
+        let ran = north.run("member add card --yes").await;
+        let list = north.ok("member list").await;
+        assert!(list.contains(&next) && !list.contains(&stolen), "{list}");
+        assert!(ran.code == Some(0) && ran.err.contains("was withdrawn and stays so"), "{ran:?}");
+        north.ok("member remove south --yes").await;
+    }
+    north.ok("member add card").await;
+    north.ok(format_args!("member set south --add-key {stolen}")).await;
+    assert!(north.ok("member list").await.contains(&stolen));
+}
+
+#[tokio::test]
+async fn a_withdrawn_next_key_is_not_prepared_again() {
+    let mut shop = Workshop::new();
+    let north = shop.init("north").await;
+    let stolen = north.ok("key prepare").await;
+    north.ok(format_args!("member set north --withdraw-key {stolen}")).await;
+    north.refuses("key prepare", "was withdrawn").await;
+    assert!(!north.ok("member list").await.contains(&stolen));
+}
