@@ -174,6 +174,7 @@ impl Recovery {
         kernel.db.departed.keep_resident(&Default::default());
         kernel.load_turned_away();
         kernel.db.alarm_kinds.keep_resident(&Default::default());
+        kernel.db.installs.keep_resident(&Default::default());
         kernel.load_vats();
         kernel.load_peers(roster);
         kernel.resume_canvass();

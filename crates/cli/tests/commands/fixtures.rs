@@ -227,3 +227,39 @@ async fn a_revocation_lasts_while_a_stored_call_is_open() {
         assert_eq!(refusal.code, vatkeep_client::Code::UrlRevoked, "{}", archive.display());
     }
 }
+
+#[tokio::test]
+async fn a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to_it() {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0-copies-1.tar.gz");
+    let (world, _scratch) = unpack(&archive, 1);
+    world.network.start_all().await.unwrap();
+    let (at, slot) = (world.at(1), world.network.ready(1).await.unwrap());
+    let has_alarm = async || {
+        let ran = at.run("check").await;
+        ran.code == Some(2) && ran.out.contains("vat ledger has raised restored_on_old_code")
+    };
+    let restart = async |is_moved| {
+        world.network.kill(slot);
+        let disk = Arc::new(RealDisk::open(world.network.store_dir(slot)).unwrap());
+        Store::open(disk, Default::default()).unwrap().set_copied(is_moved).unwrap();
+        world.network.start(slot).unwrap();
+        world.network.ready(1).await.unwrap();
+    };
+    assert!(!has_alarm().await);
+    for is_moved in [true, false] {
+        restart(is_moved).await;
+        assert!(has_alarm().await);
+    }
+
+    at.put("old.wasm", include_bytes!("../../../../examples/settlement/tests/0.4.0/ledger.wasm"));
+    at.ok("vat upgrade ledger old.wasm").await;
+    restart(false).await;
+    assert!(!has_alarm().await);
+    restart(true).await;
+    assert!(has_alarm().await);
+
+    upgrade(&world, 1, "ledger").await;
+    restart(true).await;
+    assert!(!has_alarm().await);
+    assert!(at.run("check").await.out.contains("closed_ledger"));
+}

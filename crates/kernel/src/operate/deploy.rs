@@ -1,12 +1,12 @@
 //! Deploying and upgrading vats. Either is one crank on the new code, and changes nothing unless that commits.
 
-use vatkeep_abi::CodeId;
+use vatkeep_abi::{CodeId, LATER_HISTORY};
 use vatkeep_wire::Token;
 
 use super::{Answered, refuse};
 use crate::{
     ClientValue, Kernel,
-    admin::{AdminError, Answer},
+    admin::{AdminError, Answer, VatAlarm},
     clients::check_size,
     crank::Cause,
     state::{CallId, CodeNo, Message, ObjectId, ReplyTo, Task, VatId, VatRow},
@@ -20,6 +20,12 @@ const MAX_NAME_BYTES: usize = 64;
 pub(super) const DEPLOYED: u8 = 0;
 pub(super) const UPGRADED: u8 = 1;
 pub(super) const ADOPTED: u8 = 2;
+/// Of a vat of an earlier release: [`REPLACED`], or else the history in which its operator last chose to keep its code.
+pub(super) const OLD_CODE: u8 = 3;
+const REPLACED: [u8; 32] = [0xff; 32];
+const OLD_CODE_ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
+    say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/operations.md. To keep \
+    its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
 /// An empty CBOR array.
 const NO_ARGUMENTS: &[u8] = &[0x80];
 
@@ -87,9 +93,8 @@ impl Kernel {
 
     pub(super) fn upgrade(&mut self, name: &str, module: &[u8], args: &ClientValue) -> Answered {
         let vat = self.vat_named(name)?;
-        if self.code_of(vat) != code_id(module)
-            || self.has_other_arguments(vat, UPGRADED, args)? != Some(false)
-        {
+        let is_other_code = self.code_of(vat) != code_id(module);
+        if is_other_code || self.has_other_arguments(vat, UPGRADED, args)? != Some(false) {
             self.install(vat, module, args, |args| Cause::Upgrade { args })?;
             self.note_arguments(vat, UPGRADED, args)?;
             if self.takes_over(vat) {
@@ -97,7 +102,39 @@ impl Kernel {
             }
             self.record_action(format!("upgrade vat {name} to code {}", hex::encode(self.code_of(vat).0)));
         }
+        if is_other_code && self.is_of_an_earlier_release(vat) {
+            self.db.installs.put((vat, OLD_CODE), REPLACED);
+        } else if self.is_restored_on_old_code(vat) {
+            let history = self.history_hash();
+            self.db.installs.put((vat, OLD_CODE), history);
+            self.record_action(format!("keep the code of vat {name} after a restore"));
+        }
         Ok(Answer::Done)
+    }
+
+    fn history_hash(&mut self) -> [u8; 32] {
+        *blake3::hash(&self.history_mark().to_le_bytes()).as_bytes()
+    }
+
+    fn is_restored_on_old_code(&mut self, vat: VatId) -> bool {
+        self.history_mark() & LATER_HISTORY != 0 && self.is_of_an_earlier_release(vat) && {
+            let heeded = [REPLACED, self.history_hash()];
+            self.db.installs.get(&(vat, OLD_CODE)).is_none_or(|row| !heeded.contains(row))
+        }
+    }
+
+    /// Code of an earlier release sees the mark of the history change, but can have left no alarm for that.
+    pub(super) fn alarms_for_old_code(&mut self) -> Vec<VatAlarm> {
+        let mut vats = self.vats.by_name.clone();
+        vats.retain(|_, vat| self.is_restored_on_old_code(*vat));
+        let alarm = |vat: String| VatAlarm {
+            subjects: vec![vat.clone()],
+            vat,
+            name: "restored_on_old_code".to_owned(),
+            advice: OLD_CODE_ADVICE.to_owned(),
+            count: 1,
+        };
+        vats.into_keys().map(alarm).collect()
     }
 
     pub(super) fn is_of_an_earlier_release(&mut self, vat: VatId) -> bool {

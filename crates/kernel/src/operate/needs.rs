@@ -1,5 +1,6 @@
 //! What a command that changes something will read, as [`crate::cold`] says it of other steps.
 
+use super::deploy::{ADOPTED, DEPLOYED, OLD_CODE, UPGRADED};
 use crate::{
     Kernel,
     admin::Command,
@@ -36,7 +37,7 @@ impl Kernel {
     fn need_vat(&mut self, name: &str) {
         let Some(&vat) = self.vats.by_name.get(name) else { return };
         let (root, url) = (self.vats[vat].row.root, self.vats[vat].row.url);
-        for which in [super::deploy::DEPLOYED, super::deploy::UPGRADED, super::deploy::ADOPTED] {
+        for which in [DEPLOYED, UPGRADED, ADOPTED, OLD_CODE] {
             self.db.installs.get(&(vat, which));
         }
         let schema = self.hidden_key(vat, vatkeep_abi::SCHEMA_KEY);

@@ -66,7 +66,7 @@ impl Kernel {
             drain_s: (backlog > 0 && per_s > 0.0).then(|| backlog as f64 / per_s),
             jobs: self.describe_jobs().into_iter().chain(self.describe_canvass()).collect(),
             counters: self.counters,
-            alarms: self.describe_alarms(),
+            alarms: [self.describe_alarms(), self.alarms_for_old_code()].concat(),
             time: self.scheduler.time,
             late: self.scheduler.is_late(),
         }
