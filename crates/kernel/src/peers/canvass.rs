@@ -49,6 +49,11 @@ impl Canvass {
     pub fn awaits(&self, peer: KernelId) -> bool {
         self.unheard.contains_key(&peer)
     }
+
+    /// Whether a question is open on this pair. A member that restarts forgets it, so the link must be watched.
+    pub fn has_asked(&self, member: KernelId, pair: PairId) -> bool {
+        matches!(self.unheard.get(&member), Some(Some((asked, _))) if *asked == pair)
+    }
 }
 
 /// Asking.

@@ -412,6 +412,7 @@ impl Kernel {
         let want = |id: PairId| {
             let Pair { row, checks, .. } = &self.peers[id];
             let unanswered = row.awaited > 0 || row.claims > 0 || row.held > 0 || checks.is_waiting();
+            let unanswered = unanswered || self.peers.canvass.has_asked(peer, id);
             if row.sent > row.acknowledged || unanswered || row.standing != Standing::Live {
                 Want::Owed
             } else if row.imports.rows > 0 || row.exports.rows > 0 {

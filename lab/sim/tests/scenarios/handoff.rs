@@ -370,3 +370,25 @@ fn a_reference_outlives_its_givers_disk_while_its_taker_is_off_the_homes_roster(
     assert_eq!(ping(&mut world, taker, object), FULFILLED);
     world.assert_all_is_collected();
 }
+
+/// The member has no table with the home, so nothing else would make either dial the other.
+#[test]
+fn a_lost_peers_holds_end_though_a_member_loses_power_before_it_answers() {
+    let (mut world, [home, lost, member, holder, far]) = World::of(1);
+    world.share_object(home, lost);
+    let (object, root) = (world.share_object(far, holder), world.introduce(member, holder));
+    world.order_retirement(home.kernel, world.rogue());
+    world.cut(member.kernel, far.kernel);
+    give(&mut world, holder, root, object);
+    world.run_for_ms(1000);
+    world.wipe(lost.kernel);
+    world.start(lost.kernel);
+    assert!(world.run_until(120_000, |world| world.rows(home.kernel).in_flight > 0));
+    world.run_for_ms(2000);
+    assert!(world.rows(home.kernel).in_flight > 0);
+
+    world.cut(member.kernel, home.kernel);
+    world.lose_power_and_recover(member.kernel);
+    world.heal();
+    assert!(world.run_until(30_000, |world| world.rows(home.kernel).in_flight == 0));
+}
