@@ -3,14 +3,13 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, Settlement, Status, WaitUntil,
+    Escrow, Label, Settlement, Status, WaitUntil,
     book::Verdict,
     closer::{Closer, CloserCalls},
     known::Known,
     progress::Progress,
     restores::FRESH,
     room::{is_backpressure, is_room, pause_if_refused},
-    tellers::Route,
 };
 use crate::{
     DEFAULT_TIMEOUT_MS, Decision, Hold, HoldCalls, Mandate, MandateCalls, is_default, ledger::is_closed,
@@ -97,11 +96,21 @@ pub(super) async fn settle(this: Ref<Escrow>, settlement: Settlement, direct: bo
     }
 }
 
-/// A reserve that cannot leave in time is withdrawn, and one that plainly will not is refused here.
-fn reserve(route: &Route, due_ms: Option<u64>, args: impl vatkeep_sdk::Arguments) -> Promise<Ref<Hold>> {
-    match due_ms {
-        Some(ms) => route.ledger.with_expiry(Duration::from_millis(ms)).call("reserve", args),
-        None => route.ledger.call("reserve", args),
+/// A call that cannot leave in time is withdrawn, and one that plainly will not is refused here. Nothing has left yet,
+/// so throwing takes back the settlement's other calls and tells the client to retry.
+fn send<T: vatkeep_sdk::Data>(
+    target: Ref,
+    method: &str,
+    due_ms: Option<u64>,
+    args: impl vatkeep_sdk::Arguments,
+) -> Result<Promise<T>> {
+    let answer = match due_ms {
+        Some(ms) => target.with_expiry(Duration::from_millis(ms)).call(method, args),
+        None => target.call(method, args),
+    };
+    match answer.settled() {
+        Some(Err(refusal)) if refusal.is_backpressure() => Err(refusal),
+        _ => Ok(answer),
     }
 }
 
@@ -127,20 +136,22 @@ impl Escrow {
         for (place, (leg, route)) in (0u32..).zip(legs.iter().zip(&routes)) {
             let (witness, name, currency) = (self.witness, &self.name, &route.currency);
             let (account, amount, memo) = (leg.account, leg.amount, &leg.memo);
-            let hold = if route.counts_legs {
-                reserve(
-                    route,
-                    due_ms,
-                    (id, place, account, amount, witness, memo, name, currency, due_ms, legs.len()),
-                )
+            let (ledger, count) = (route.ledger.cast(), legs.len());
+            let hold: Promise<Ref<Hold>> = if route.counts_legs {
+                let args = (id, place, account, amount, witness, memo, name, currency, due_ms, count);
+                send(ledger, "reserve", due_ms, args)?
             } else {
-                reserve(route, due_ms, (id, place, account, amount, witness, memo, name, currency, due_ms))
+                send(
+                    ledger,
+                    "reserve",
+                    due_ms,
+                    (id, place, account, amount, witness, memo, name, currency, due_ms),
+                )?
             };
-            // Nothing has left yet, so throwing takes back the other reserves and tells the client to retry.
-            if let Some(Err(refusal)) = hold.settled()
-                && refusal.is_backpressure()
-            {
-                return Err(refusal);
+            // A direct leg's ledger may be of version 0.4, which refuses a count in a reserve, and may refuse this
+            // harmlessly. No part of a pair can pass for a settlement, so a pair needs none.
+            if matches!(route.label, Label::Direct(_)) && count > 2 {
+                send::<()>(hold.pipeline().cast(), "count", due_ms, (count,))?;
             }
             sent.push(Sent { ledger: route.ledger, hold, final_form: false });
         }

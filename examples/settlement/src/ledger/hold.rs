@@ -130,6 +130,12 @@ impl Hold {
         self.end(Decision::Release).map(|()| self.ended = Some(Decision::Release))
     }
 
+    /// Says how many legs its settlement has, if the reserve did not.
+    pub fn count(&self, legs: u32) {
+        self.ledger
+            .update(|ledger| ledger.holds.update(&self.number, |hold| _ = hold.legs.get_or_insert(legs)));
+    }
+
     pub fn standing(&self) -> Standing {
         self.ledger.read(|ledger| Standing {
             open: ledger.holds.contains(&self.number),

@@ -62,7 +62,7 @@ struct Model<'w> {
     keepers: [Remote<'w, Conditions>; 2],
     tellers: [Ref<Teller>; 3],
     backups: [Vec<Backup>; 3],
-    /// The legs name mandates that were never connected, and so state no count. Each ledger then has accounts of its
+    /// The legs name mandates that were never connected, and so a pair of them states no count. Each ledger then has accounts of its
     /// own, by which a client knows a leg's ledger.
     is_direct: bool,
     is_cut: bool,
@@ -437,8 +437,8 @@ fn run_seeds(is_direct: bool) {
 
 #[test]
 fn the_manual_does_not_take_half_of_an_exchange_with_direct_legs_for_the_whole() {
-    let world = World::new();
-    let market = Market::direct(&world, escrow::run, ledger::run);
+    let world = sandboxed();
+    let market = Market::direct(&world, vatkeep_vats::ESCROW, upgrade::LAST_LEDGER);
     let Market { hub, banks, ledgers, tellers, .. } = market;
     let backup = world.backup(hub);
     world.cut(hub, banks[0]);

@@ -151,3 +151,40 @@ fn one_ledgers_answer_is_enough_to_refund_a_new_id_and_free_its_money() {
     assert_eq!(settling.map(|it| it.wait().unwrap().applied), [true; 2]);
     market.assert_nothing_frozen_once_reconciled();
 }
+
+/// The second ledger's half of an exchange with direct legs is lost, and so is the escrow's record of it.
+fn repeat_the_surviving_half(
+    market: &Market<'_>,
+    once_restored: impl Fn(),
+) -> Result<Status, vatkeep_sdk::Error> {
+    let exchange = |ledgers: &[Remote<'_, Ledger>], name: &str| {
+        let mandates = ledgers.iter().map(|ledger| ledger.mandate(name, any_terms()).wait().unwrap());
+        let legs = mandates.flat_map(|mandate| [Leg::new(mandate, 1, -5), Leg::new(mandate, 2, 5)]);
+        market.escrow.settle(Settlement::new("x", legs.collect())).wait()
+    };
+    let backups = [market.hub, market.banks[1]].map(|kernel| (kernel, market.world.backup(kernel)));
+    assert_eq!(exchange(&market.ledgers, "before").unwrap().outcome, Outcome::Committed);
+    backups.iter().for_each(|(kernel, backup)| market.world.restore(*kernel, backup));
+    once_restored();
+    market.connect(market.escrow);
+    exchange(&market.ledgers[..1], "after")
+}
+
+#[test]
+fn the_surviving_half_of_an_exchange_with_direct_legs_does_not_pass_for_the_whole() {
+    let world = World::new();
+    let market = Market::direct(&world, escrow::run, ledger::run);
+    assert!(repeat_the_surviving_half(&market, || ()).unwrap_err().message().contains("are not these"));
+    let lines = statement(market.ledgers[0]).into_iter().filter(|line| line.id.is_some());
+    assert_eq!(lines.map(|line| line.legs).collect::<Vec<_>>(), [Some(4); 2]);
+}
+
+/// Nothing that is left says how many legs it had.
+#[test]
+#[should_panic = "the half passed for the whole"]
+fn known_issue_the_surviving_half_of_an_exchange_that_0_4_settled_passes_for_the_whole() {
+    let world = sandboxed();
+    let market = Market::direct(&world, upgrade::LAST_ESCROW, vatkeep_vats::LEDGER);
+    let upgrade = || world.upgrade(market.hub, "escrow", vatkeep_vats::ESCROW, ()).unwrap();
+    assert!(repeat_the_surviving_half(&market, upgrade).is_err(), "the half passed for the whole");
+}

@@ -9,8 +9,8 @@ use super::{conditions::ConditionsCalls, *};
 
 const OLD_ESCROW: &[u8] = include_bytes!("../0.3.0/escrow.wasm");
 const OLD_LEDGER: &[u8] = include_bytes!("../0.3.0/ledger.wasm");
-const LAST_ESCROW: &[u8] = include_bytes!("../0.4.0/escrow.wasm");
-const LAST_LEDGER: &[u8] = include_bytes!("../0.4.0/ledger.wasm");
+pub const LAST_ESCROW: &[u8] = include_bytes!("../0.4.0/escrow.wasm");
+pub const LAST_LEDGER: &[u8] = include_bytes!("../0.4.0/ledger.wasm");
 
 impl<'w> Market<'w> {
     /// As the manual of version 0.3 had it.
