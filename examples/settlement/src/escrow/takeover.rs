@@ -45,6 +45,8 @@ impl Escrow {
             number = self.number_anew(&self.key(&run.id));
             self.save(number, &record, false);
         }
+        // The call that would have removed it is replaced.
+        self.waiting.remove(&number);
         self.suspect_holds_through(number);
         Some(number)
     }

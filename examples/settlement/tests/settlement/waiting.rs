@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use vatkeep_sdk::abi::{Delivery, Host};
+
 use super::{
     conditions::{Conditions, ConditionsCalls},
     *,
@@ -163,4 +165,24 @@ fn after_its_escrows_move_a_deal_is_refunded_though_one_ledger_is_cut_off() {
     keeper.refuse().wait().unwrap();
     world.advance(Duration::from_secs(5));
     assert_eq!((market.status().outcome, market.open_holds(0)), (Outcome::Refunded, 0));
+}
+
+#[test]
+fn a_deal_that_is_taken_over_as_its_condition_is_met_leaves_no_promise_open() {
+    for steps in 0..6 {
+        let world = World::new();
+        let market = Market::native(&world);
+        let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+        let when = Some(keeper.open().wait().unwrap().0);
+        let deal = |id: u32| market.escrow.settle(Settlement { when, ..market.swap(&id.to_string(), 1) });
+        let deals: Vec<_> = (0..500).map(deal).collect();
+        world.run();
+        let next = |delivery: Delivery<'_>, host: &mut dyn Host| escrow::run(delivery, host);
+        world.upgrade(market.hub, "escrow", next, ()).unwrap();
+        (0..steps).for_each(|_| _ = world.step());
+        keeper.fulfil(Vec::new());
+        deals.into_iter().for_each(|deal| assert_eq!(deal.wait().unwrap().outcome, Outcome::Committed));
+        world.advance(Duration::from_secs(60));
+        assert_eq!(world.status(market.hub).rows.open_promises, 0);
+    }
 }
