@@ -136,7 +136,9 @@ fn rejected(facts: &Facts, call: &Call, code: Code, effect: Effect, at_ms: u64, 
     let (claim, has_cause) = match (&call.plan.end, code, effect) {
         (_, STATE_LOST, _) | (_, Code::NoSuchObject, DidNotRun) => ("only a lost disk breaks a call", lost),
         (_, Code::QueueFull, DidNotRun) => {
-            let mut way = via.iter().chain([&call.kernel]);
+            // A promise that was bounced leads back through its sender's kernel, which must then pass the call on.
+            let is_bounced = call.sender.is_some_and(|(_, _, errand)| errand.bounce && !via.is_empty());
+            let mut way = via.iter().chain(sender.iter().filter(|_| is_bounced)).chain([&call.kernel]);
             let has_waited = at_ms + CLOCKS_DIFFER_MS >= call.request.began_ms() + SHED_MS;
             let has_cause = has_waited || way.any(|it| facts.full_during(call, *it, at_ms));
             ("only a full disk or a long wait turns a call away", has_cause)
