@@ -109,7 +109,17 @@ async fn a_stored_network_that_starts_as_a_copy_is_confirmed_and_put_right() {
         let stranded: Value = client.await_outcome(escrow, "stranded").await.unwrap();
         assert_eq!(stranded["in_doubt"], json!([0, 1]), "{}: {stranded}", archive.display());
         for leg in [0, 1] {
-            client.call::<Value>(escrow, "resolve", &("stranded", leg, "release", "moved")).await.unwrap();
+            let args = ("stranded", leg, "release", "moved");
+            // If its ledger's upgrade came before its reserve, no ledger has leg 1, and the escrow asks which it is at.
+            if let Err(refusal) = client.call::<Value>(escrow, "resolve", &args).await {
+                let asked = refusal.message.split_once("has leg 1; `identify` its own, which is number ");
+                let digits = asked.unwrap_or_else(|| panic!("{refusal}")).1.split(')').next().unwrap();
+                client
+                    .call::<Value>(escrow, "identify", &(digits.parse::<u64>().unwrap(), "b"))
+                    .await
+                    .unwrap();
+                client.call::<Value>(escrow, "resolve", &args).await.unwrap();
+            }
             world.reopen(leg).await;
         }
         world.settle("new", 140).await;
