@@ -10,7 +10,7 @@ use super::{
     when::fingerprint,
 };
 use crate::{
-    Decision,
+    Decision, HoldCalls,
     id::{Id, IdKey},
 };
 
@@ -306,6 +306,7 @@ impl Escrow {
         if let (None, Verdict::Unknown(why)) = (record.decision(), verdict) {
             let doubts: Vec<_> = (0..run.legs.len() as u32).map(|leg| (leg, why.clone())).collect();
             self.doubt(run, None, &doubts);
+            run.legs.iter().filter(|leg| !leg.declined()).for_each(|leg| _ = leg.hold.doubt());
         }
         record.decision()
     }

@@ -150,10 +150,11 @@ impl Run {
             return self.refund(this, format!("leg {leg}: {loss}")).await;
         }
         let is_silent = |answer: &Promise<Standing>| answer.settled().is_none_or(|it| is_backpressure(&it));
-        if is_direct && answers.iter().any(is_silent) {
+        let left_ms = due.0.saturating_sub(Moment::now().0);
+        if (is_direct || left_ms == 0) && answers.iter().any(is_silent) {
             return self.refund(this, "timed out".to_owned()).await;
         }
-        tail!(Escrow::decide(this, self, 0u64, Some(checked)))
+        tail!(Escrow::decide(this, self, left_ms, Some(checked)))
     }
 }
 

@@ -7,6 +7,7 @@ use super::{Change, EscrowNo, Ledger, LegName, UNNAMED, closure};
 use crate::{
     Decision,
     id::{Id, check_id},
+    is_default,
 };
 
 /// The arguments of a reserve, and the mandate through which it came.
@@ -61,6 +62,9 @@ pub(super) struct Reserved {
     pub mandate: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub legs: Option<u32>,
+    /// Its escrow has said that it will not end it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_orphan: bool,
 }
 
 impl Reserved {
@@ -136,6 +140,16 @@ impl Hold {
             .update(|ledger| ledger.holds.update(&self.number, |hold| _ = hold.legs.get_or_insert(legs)));
     }
 
+    /// The escrow cannot tell how this is to end. A closed ledger then lists it, since it may be in the way of a lost
+    /// leg, and no witness breaks if the two were restored together.
+    pub fn doubt(&self) {
+        self.ledger.update(|ledger| {
+            if !ledger.is_open() {
+                ledger.holds.update(&self.number, |hold| hold.is_orphan = true);
+            }
+        });
+    }
+
     pub fn standing(&self) -> Standing {
         self.ledger.read(|ledger| Standing {
             open: ledger.holds.contains(&self.number),
@@ -199,6 +213,7 @@ impl Ledger {
             group,
             mandate,
             legs,
+            is_orphan: false,
         };
         self.holds.insert(&number, &hold);
         Ok(Ref::new(Hold { ledger: this, number, ended: None }))
@@ -244,8 +259,9 @@ impl Ledger {
     }
 
     pub(super) fn show_hold(&self, hold: u64, open: Reserved) -> OpenHold {
-        let Reserved { id, leg, account, amount, since, witness, escrow, legs, .. } = open;
-        let (escrow, escrow_lost) = (self.escrow_name(escrow), self.lost_escrows.contains(&witness));
+        let Reserved { id, leg, account, amount, since, witness, escrow, legs, is_orphan, .. } = open;
+        let (escrow, escrow_lost) =
+            (self.escrow_name(escrow), is_orphan || self.lost_escrows.contains(&witness));
         OpenHold { hold, id: id.into(), leg, account, amount, since, escrow, escrow_lost, legs }
     }
 

@@ -186,3 +186,56 @@ fn a_deal_that_is_taken_over_as_its_condition_is_met_leaves_no_promise_open() {
         assert_eq!(world.status(market.hub).rows.open_promises, 0);
     }
 }
+
+#[test]
+fn a_ledger_that_is_restored_with_its_escrow_lists_the_hold_that_is_in_the_way_of_a_lost_leg() {
+    let world = World::new();
+    let mut market = Market::native(&world);
+    let beside = world.deploy::<Ledger>(market.hub, "ledger", ledger::run, ());
+    beside.open_accounts(1, 3, OPENING, None).wait().unwrap();
+    beside.reopen().wait().unwrap();
+    market.ledgers[0] = beside;
+    market.tellers = market.connect(market.escrow);
+    let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+    let when = Some(keeper.open().wait().unwrap().0);
+    let first = market.escrow.settle(Settlement { when, ..market.swap("first", 800) });
+    world.run();
+    let backup = world.backup(market.hub);
+    keeper.refuse().wait().unwrap();
+    assert_eq!(first.wait().unwrap().outcome, Outcome::Refunded);
+    assert_eq!(market.settle("second", 800).wait().unwrap().outcome, Outcome::Committed);
+    world.restore(market.hub, &backup);
+    market.connect(market.escrow);
+    world.advance(Duration::from_secs(2));
+
+    for hold in beside.in_doubt(None, None).wait().unwrap().rows {
+        beside.resolve(hold.hold, Decision::Release, "in no statement").wait().unwrap();
+    }
+    beside.adjust("second", 0, 1, -800, "lost", None, None, Some(2)).wait().unwrap();
+    market.escrow.reconciled().wait().unwrap();
+    _ = [0, 1].map(|leg| market.escrow.resolve("first", leg, Decision::Release, "-").wait().unwrap());
+    beside.reopen().wait().unwrap();
+    assert_eq!(market.balances(), [200, 1800]);
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn a_check_of_holds_that_outlasts_the_timeout_refunds() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let keeper = world.deploy::<Conditions>(market.hub, "keeper", conditions::run, ());
+    let when = Some(keeper.open().wait().unwrap().0);
+    market.escrow.settle(Settlement { when, timeout_ms: Some(1500), ..market.swap("x", 250) });
+    world.run();
+    let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+    let connect = || market.escrow.connect(NAMES[0], mandate).wait().unwrap();
+    connect();
+    world.cut(market.hub, market.banks[1]);
+    keeper.fulfil(Vec::new()).wait().unwrap();
+    // Each makes it check again.
+    for _ in 0..5 {
+        world.advance(Duration::from_millis(600));
+        connect();
+    }
+    assert_eq!((market.status().outcome, market.open_holds(0)), (Outcome::Refunded, 0));
+}
