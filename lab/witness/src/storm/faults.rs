@@ -119,6 +119,20 @@ pub async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
     Ok(())
 }
 
+/// Returns when the kernel became ready for good. A write that met the full disk may be reported after the disk has room
+/// again, so it must stay ready for a while, and that while excuses nothing.
+async fn until_it_has_room(site: &Site, slot: Slot) -> Result<u64> {
+    const STEADY_MS: u64 = 500;
+    let since_ms = parking_lot::Mutex::new(None);
+    let is_steady = || async {
+        let is_ready = site.http(slot, "GET /health/ready", "").await.is_ok_and(|(status, _)| status == 200);
+        let mut since_ms = since_ms.lock();
+        *since_ms = is_ready.then(|| since_ms.unwrap_or_else(now_ms));
+        since_ms.filter(|since_ms| now_ms() >= since_ms + STEADY_MS)
+    };
+    until("a kernel to find its space", is_steady).await
+}
+
 /// Cuts the power of one copy after another, and of each again while the others are still rejoining.
 async fn churn(site: &Site, first: Slot, gap: Duration) -> Result<()> {
     for turn in 0..6 {
@@ -226,15 +240,14 @@ impl Strike {
         sleep(self.lasts * if kind == FullDisk { 3 } else { 1 }).await;
 
         outages.clear();
+        let mut over_ms = None;
         match kind {
             Pause => network.resume(slot),
             FullDisk => {
                 site.disk(slot).set_full(false).await?;
-                let has_room = || async {
-                    let status = site.http(slot, "GET /health/ready", "").await.ok()?.0;
-                    (status == 200 || network.copies() > 1).then_some(())
-                };
-                until("a kernel to find its space", has_room).await?;
+                if network.copies() == 1 {
+                    over_ms = Some(until_it_has_room(site, slot).await?);
+                }
             }
             HungDisk => site.disk(slot).set_hung(false).await?,
             Kill | Stutter | Stop | PowerLoss | Move | Restore | EmptyCopy | OldCopy | Damage
@@ -243,6 +256,7 @@ impl Strike {
             Cut | OneWayCut | Deaf | Isolate | Reset | Upgrade | Audit | Wipe | Churn | NewProgram => {}
         }
         until_whole(site, kernel).await?;
-        Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms: now_ms(), put_right_ms: None })
+        let until_ms = over_ms.unwrap_or_else(now_ms);
+        Ok(Fault { kind, kernel, from_ms, dead_ms, until_ms, put_right_ms: None })
     }
 }
