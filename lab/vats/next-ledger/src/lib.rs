@@ -25,7 +25,7 @@ macro_rules! old {
 
 old! {
     #[record(compact)]
-    OldReserved { id, leg, account: u64, amount: i64, since, escrow, escrow_name, has_sole_mark, group, mandate, legs }
+    OldReserved { id, leg, account: u64, amount: i64, since, escrow, escrow_name, has_sole_mark, group, mandate, legs, is_orphan }
 }
 
 #[record(version = 2, from = OldReserved)]
