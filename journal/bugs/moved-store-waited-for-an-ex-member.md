@@ -1,8 +1,9 @@
-# A moved store waited for ever for a kernel that had long left the roster
+# A moved store waits for a kernel that has long left the roster
 
-- **Found by:** the independent test of the operator's tools (case operator/346).
-- **How it showed:** a member with nothing owed or held was removed, and not retired. `check` said OK. After a move, only a new incarnation ended the wait for it.
-- **Cause:** the store waited for every peer that it had met, since it could not tell one that left before the copy was made from one that left after.
-- **Fix:** a running kernel stores that such a peer has left, and forgets that if it is listed again. A copy treats it as one that it never met.
-- **Test:** `a_backup_goes_without_only_a_peer_that_had_left_its_roster_with_nothing_at_stake` in lab/sim/tests/scenarios/incarnations.rs.
-- **Cost:** one more table. Like any kernel that joined after a backup, one that rejoined is asked only if the restored roster lists it.
+- **Found by:** the independent test of the operator's tools (case operator/346), and the test of its first fix (case core/424).
+- **How it showed:** a member with nothing owed or held was removed, and not retired. After a move, the store waited for it.
+- **Cause:** the store waits for every peer that it has met.
+- **Fix:** none: the wait is right. For a time the kernel noted that such a peer had left, and a copy went without it. But the peer could
+  rejoin after the copy was made and see later history, and the copy then served without a confirmed call. That was undone. `check` says to list the member again.
+- **Test:** `a_backup_waits_for_a_peer_that_had_left_its_roster_since_that_may_have_returned` in lab/sim/tests/scenarios/incarnations.rs.
+- **Cost:** retire a member before you remove it, or a later move waits for it.

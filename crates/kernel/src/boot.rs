@@ -171,7 +171,6 @@ impl Recovery {
         kernel.db.roster.keep_resident(&Default::default());
         kernel.db.markers.keep_resident(&Default::default());
         kernel.db.uncounted.keep_resident(&Default::default());
-        kernel.db.departed.keep_resident(&Default::default());
         kernel.load_turned_away();
         kernel.db.alarm_kinds.keep_resident(&Default::default());
         kernel.db.installs.keep_resident(&Default::default());
@@ -180,7 +179,6 @@ impl Recovery {
         kernel.resume_canvass();
         kernel.recall_room();
         kernel.start(boot.start, is_first);
-        kernel.note_departures();
         if stored_format < 4 {
             kernel.begin_to_count_calls();
         }

@@ -10,7 +10,7 @@
 
 use vatkeep_wire::{Hello, Incarnation, KernelId, Mark};
 
-use crate::{Kernel, LinkError, Want, admin::Mode, state::PairId};
+use crate::{Kernel, LinkError, admin::Mode, state::PairId};
 
 /// How long the second round of confirmations may take.
 const ROUND_MS: u64 = 1000;
@@ -33,24 +33,9 @@ impl Kernel {
             Mode::Running => Vec::new(),
         };
         let tied = self.peers.by_id.iter().filter(|(_, peer)| peer.pairs().next().is_some());
-        waiting_for.extend(tied.map(|(id, _)| id).filter(|id| self.db.departed.get(id).is_none()));
+        waiting_for.extend(tied.map(|(id, _)| id));
         waiting_for.extend(self.peers.roster.iter().filter(|peer| self.peers.is_member(**peer)));
         self.set_awaited(waiting_for);
-    }
-
-    /// A peer that this store has seen leave the roster is as one that it never met: it can have seen later history only
-    /// by being listed again.
-    pub(crate) fn note_departures(&mut self) {
-        for peer in Vec::from_iter(self.peers.by_id.keys().copied()) {
-            let is_noted = self.db.departed.get(&peer).is_some();
-            if self.peers.roster.contains(&peer) {
-                if is_noted {
-                    self.db.departed.remove(&peer);
-                }
-            } else if !is_noted && self.is_running() && self.want_if_member(peer) == Want::Nothing {
-                self.db.departed.put(peer, ());
-            }
-        }
     }
 
     /// These have joined the roster.

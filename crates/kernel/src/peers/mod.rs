@@ -309,7 +309,6 @@ impl Kernel {
         let newcomers = Vec::from_iter(self.peers.roster.difference(&before).copied());
         self.canvass(newcomers.clone());
         self.await_newcomers(newcomers);
-        self.note_departures();
         self.peers.announced.extend(self.peers.by_id.keys());
     }
 

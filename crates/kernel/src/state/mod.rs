@@ -212,6 +212,4 @@ tables! {
     65 watched: PairId => (), ordered false;
     /// Who must wait for room on the disk before a long message is made for the pair.
     66 withheld: (PairId, Listener) => (), ordered true;
-    /// Peers that are off the roster, and had nothing at stake when the running kernel found that.
-    67 departed: KernelId => (), ordered false;
 }

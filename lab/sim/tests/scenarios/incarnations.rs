@@ -255,7 +255,7 @@ fn a_backup_waits_for_a_peer_that_has_left_the_roster_until_it_is_listed_again()
 
 /// The kernel takes an idle peer off its roster, and may list it again, before the backup or after it.
 #[test]
-fn a_backup_goes_without_only_a_peer_that_had_left_its_roster_with_nothing_at_stake() {
+fn a_backup_waits_for_a_peer_that_had_left_its_roster_since_that_may_have_returned() {
     for (has_left, has_returned, is_idle) in
         [(true, false, true), (false, false, true), (true, true, true), (true, false, false)]
     {
@@ -281,7 +281,7 @@ fn a_backup_goes_without_only_a_peer_that_had_left_its_roster_with_nothing_at_st
         world.start(b.kernel);
         world.run_for_ms(60_000);
 
-        assert_eq!(refuses_clients(&mut world, b), !(has_left && !has_returned && is_idle));
+        assert!(refuses_clients(&mut world, b));
     }
 }
 
