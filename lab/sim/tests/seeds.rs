@@ -82,3 +82,11 @@ fn the_first_seeds_with_three_copies_lose_nothing() {
     }
     assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);
 }
+
+/// Its last answer is acknowledged while a member is past its share, and nothing more comes to wake that member's stream.
+#[test]
+fn a_member_is_heard_again_once_its_acknowledged_answers_are_trimmed() {
+    let report = run_seeds(23_181..23_182, 1, 1, 1);
+
+    assert_eq!(report.failures, []);
+}

@@ -265,6 +265,7 @@ impl Kernel {
             } else {
                 self.trim_soon(id)
             }
+            self.note_repayment(id);
             self.refute_rumours(id);
         }
     }
