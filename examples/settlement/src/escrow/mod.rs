@@ -77,6 +77,9 @@ pub struct Escrow {
     /// What ledgers know it by, through every restore. It is empty until its operator has said whether it is new.
     #[serde(default)]
     name: String,
+    /// The name that `never_restored` gives it. It is drawn at deployment, so that every backup comes to the same one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    spare_name: String,
     #[serde(default)]
     counts: Counts,
     #[serde(default)]
@@ -92,7 +95,7 @@ pub struct Escrow {
 #[derive(Default)]
 struct Counts {
     salt: u64,
-    /// The history in which its name was new, or zero.
+    /// The history in which its name, or its spare one, was drawn, or zero.
     born: u64,
     admitted: u64,
 }
@@ -100,16 +103,17 @@ struct Counts {
 /// A settlement's ID, and a leg's place in it.
 type LegId = (String, u32);
 
-fn new_name() -> String {
-    format!("{:016x}", random())
-}
-
 #[methods]
 impl Escrow {
     /// An escrow that takes the place of one that was lost takes its name too. Wherever one may have been lost, an
     /// escrow that is given no name has none, and so settles nothing, until `replace` or `never_restored`.
     pub fn create(name: Option<String>) -> Ref<Self> {
-        let is_new = name.is_none() && !vatkeep_sdk::kernel_may_have_lost_state();
+        let new_name = || format!("{:016x}", random());
+        let (born, name, spare_name) = match name {
+            Some(name) => (0, name, String::new()),
+            None if vatkeep_sdk::kernel_may_have_lost_state() => (incarnation(), String::new(), new_name()),
+            None => (incarnation(), new_name(), String::new()),
+        };
         let escrow = Self {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
@@ -124,8 +128,9 @@ impl Escrow {
             names: Map::new(),
             rooms: Map::new(),
             waiting: Map::new(),
-            counts: Counts { salt: random() | 1, born: if is_new { incarnation() } else { 0 }, admitted: 0 },
-            name: if is_new { new_name() } else { name.unwrap_or_default() },
+            counts: Counts { salt: random() | 1, born, admitted: 0 },
+            name,
+            spare_name,
             feed: Feed::default(),
             has_earlier: false,
             restores: Restores::default(),
@@ -179,22 +184,26 @@ impl Escrow {
     pub fn replace(&mut self, name: String) -> Result<()> {
         check_name(&name, "an escrow's")?;
         ensure!(self.name.is_empty() || self.name == name, "this escrow is named `{}`", self.name);
-        self.name = name;
+        if self.name.is_empty() {
+            (self.name, self.spare_name, self.counts.born) = (name, String::new(), 0);
+        }
         self.set_restore_alarm();
         Ok(())
     }
 
-    /// The operator's word that this escrow has forgotten nothing. One that came from version 0.3, or has no name yet,
-    /// cannot tell by itself.
+    /// The operator's word that this escrow has forgotten nothing. One that came from version 0.3 cannot tell by itself.
+    /// One with no name yet learns only that it replaces no other: it can tell a restore since its deployment.
     pub fn never_restored(&mut self) -> Result<()> {
+        if self.name.is_empty() {
+            self.name = std::mem::take(&mut self.spare_name);
+            self.set_restore_alarm();
+            return Ok(());
+        }
         let is_upgraded = self.counts.born == 0 && self.name == self.upgraded_name();
         ensure!(
-            self.name.is_empty() || is_upgraded || !self.may_have_forgotten(),
+            is_upgraded || !self.may_have_forgotten(),
             "this escrow has been restored, or took another's place"
         );
-        if self.name.is_empty() {
-            self.name = new_name();
-        }
         self.counts.born = incarnation();
         self.note_reconciled();
         Ok(())

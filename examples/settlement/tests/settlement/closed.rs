@@ -158,3 +158,27 @@ fn an_escrow_that_is_deployed_after_a_loss_settles_nothing_until_its_operator_sa
         if is_heir { market.assert_nothing_frozen_once_reconciled() } else { market.assert_nothing_frozen() }
     }
 }
+
+#[test]
+fn an_escrow_that_had_no_name_in_its_backup_comes_to_the_same_one_and_counts_as_restored() {
+    let world = World::new();
+    let mut market = Market::direct(&world, escrow::run, ledger::run);
+    [market.hub] = world.kernels();
+    world.wipe(market.hub);
+    market.escrow = world.deploy::<Escrow>(market.hub, "escrow", escrow::run, ());
+    let backup = world.backup(market.hub);
+    let pay = |market: &mut Market| {
+        market.escrow.never_restored().wait().unwrap();
+        market.tellers = market.connect(market.escrow);
+        assert_eq!(market.settle("x", 250).wait().unwrap().outcome, Outcome::Committed);
+        assert_eq!(market.balances()[0], OPENING - 250);
+        market.escrow.name().wait().unwrap()
+    };
+    let name = pay(&mut market);
+    market.assert_nothing_frozen();
+
+    world.restore(market.hub, &backup);
+    assert_eq!(pay(&mut market), name);
+    assert_eq!(market.alarms(market.hub), [("unreconciled".to_owned(), 1)]);
+    market.assert_nothing_frozen_once_reconciled();
+}
