@@ -11,7 +11,7 @@ use crate::{
     Kernel,
     graph::By,
     schedule::Source,
-    state::{Consequence, Decider, Listener, Outcome, Pending, PromiseId, SequelStage, Slot, outcome_bytes},
+    state::{Consequence, Decider, Outcome, Pending, PromiseId, SequelStage, Slot, outcome_bytes},
 };
 
 impl Consequence {
@@ -138,9 +138,7 @@ impl Kernel {
                 }
             }
             Consequence::Follow(id) => {
-                if let Some(outcome) = self.outcome_of_leader(id)
-                    && !self.withholds(Listener::Follower(id), &outcome)
-                {
+                if let Some(outcome) = self.outcome_of_leader(id) {
                     self.settle_now(id, outcome);
                 }
             }

@@ -270,7 +270,7 @@ impl Kernel {
         keys.len() == self.limits.slice_rows
     }
 
-    pub(crate) fn notify(&mut self, listener: Listener, outcome: &Rc<Outcome>) {
+    fn notify(&mut self, listener: Listener, outcome: &Rc<Outcome>) {
         match listener {
             Listener::Call(call) => self.poke_call(call, outcome.is_err()),
             Listener::Follower(follower) => self.consequences.push_back(Consequence::Follow(follower)),
@@ -280,7 +280,6 @@ impl Kernel {
                     self.consequences.push_back(Consequence::Settle(held_back, Rc::new(Ok(value))));
                 }
             }
-            _ if self.withholds(listener, outcome) => {}
             Listener::Result(pair, number) => self.send_resolution(pair, Question::Result(number), outcome),
             Listener::Passed(pair, number) => self.send_resolution(pair, Question::Passed(number), outcome),
         }

@@ -4,11 +4,12 @@
 //! all that the kernel logs before it stalls can still be checkpointed.
 //!
 //! Nor can a reserve hold all that is owed, since one long value may go to any number of callers. So the last of the room is
-//! kept for draining outboxes, and more such copies are [withheld](crate::withheld).
+//! kept for draining outboxes, and cranks that would make more such copies are declined or [withheld](crate::withheld).
+//! Copies that are owed already keep their order, so the kernel stalls if those outgrow it.
 
 use crate::{
     Kernel,
-    state::{Message, Outcome, PairId, PromiseState, SequelStage, Slot, outcome_bytes},
+    state::{Message, PairId, PromiseState, Slot, outcome_bytes},
 };
 
 /// A kernel may log twelve epochs' bytes before it stalls.
@@ -17,7 +18,10 @@ const LEAST_EPOCH_BYTES: u64 = 512 << 10;
 const LAST_ROOM_BYTES: u64 = 8 << 20;
 /// What long messages may hold of the outboxes in that last room.
 const LAST_LONG_BYTES: u64 = 1 << 20;
-/// Past that, so many connected peers at a time may each be sent this much, so that one that is away holds up no other.
+/// What they may add to that before a call that has begun must wait, and before the kernel stalls.
+const FINISHING_LONG_BYTES: u64 = 1 << 20;
+const OWED_LONG_BYTES: u64 = 2 << 20;
+/// Past their share, so many connected peers at a time may each be sent this much, so that one that is away holds up no other.
 const DRAINING_PEERS: usize = 2;
 const DRAINING_BYTES: u64 = 64 << 10;
 /// An entry of this size is paid for by the reserve.
@@ -27,7 +31,7 @@ const WEIGHED_BYTES: u64 = 64 << 10;
 
 pub(crate) struct Room {
     bytes: u64,
-    /// While only the last is left and sequels are owed, the least that long messages have held of the outboxes.
+    /// While only the last is left, the least that long messages have held of the outboxes.
     least_long_bytes: Option<u64>,
 }
 
@@ -47,15 +51,15 @@ impl Kernel {
     pub(crate) fn look_at_room(&mut self) {
         let (bytes, least) =
             (self.log.backing().storage.borrow().room_bytes(), self.log.room.least_long_bytes);
-        let is_watched = bytes < LAST_ROOM_BYTES && !self.first_sequels(SequelStage::Owed, 1).is_empty();
-        let least_long_bytes = is_watched.then(|| self.long_bytes().min(least.unwrap_or(u64::MAX)));
+        let least_long_bytes =
+            (bytes < LAST_ROOM_BYTES).then(|| self.long_bytes().min(least.unwrap_or(u64::MAX)));
         self.log.room = Room { bytes, least_long_bytes };
         self.wake_withheld();
     }
 
-    /// At a boot. Sequels may have had their share of the last room, and must not get one for each restart.
+    /// At a boot. Work that was put off may have had its share of the last room, and must not get one for each restart.
     pub(crate) fn recall_room(&mut self) {
-        self.log.room.least_long_bytes = Some(0);
+        self.log.room.least_long_bytes = self.has_put_off().then_some(0);
         for pair in &mut self.peers.pairs {
             let outbox = pair.outbox();
             pair.long_bytes = outbox.bytes.saturating_sub(outbox.entries * SHORT_ENTRY_BYTES);
@@ -64,11 +68,20 @@ impl Kernel {
         self.look_at_room();
     }
 
-    /// Nothing may overtake the values that follow an entry, so these alone cannot be withheld, and the kernel stalls instead.
+    /// Nothing may overtake a resolution, or the values that follow an entry. So these cannot be withheld, and the kernel stalls instead.
     #[inline]
     pub(crate) fn must_drain(&self) -> bool {
+        self.has_outgrown_share_by(OWED_LONG_BYTES)
+    }
+
+    pub(crate) fn has_room_to_finish(&self) -> bool {
+        !self.has_outgrown_share_by(FINISHING_LONG_BYTES)
+    }
+
+    #[inline]
+    fn has_outgrown_share_by(&self, bytes: u64) -> bool {
         let least = self.log.room.least_long_bytes;
-        least.is_some_and(|least| self.long_bytes() >= least + LAST_LONG_BYTES)
+        least.is_some_and(|least| self.long_bytes() >= least.max(LAST_LONG_BYTES) + bytes)
     }
 
     /// Whether long messages have had their share of the last room. If so the disk counts as full.
@@ -113,9 +126,5 @@ impl Kernel {
             }
         }
         bytes
-    }
-
-    pub(crate) fn weigh_outcome(&mut self, outcome: &Outcome) -> u64 {
-        outcome.as_ref().map_or_else(|_| outcome_bytes(outcome), |value| self.weigh(value))
     }
 }

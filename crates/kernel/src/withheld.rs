@@ -1,17 +1,16 @@
-//! What waits for one peer's outbox to drain, since the disk has no [room](crate::room) for another long message.
+//! Calls that have woken and do not resume yet, since the disk has no [room](crate::room) for the long message that they make.
 //!
-//! It waits as a short row, before the copy is made: an answer is not sent yet, a promise does not take its leader's value yet,
-//! or a call that has woken does not resume yet. None of these has an order to keep, and everything else goes on. The peer's own
-//! entries are always taken, so two kernels never wait for each other.
+//! Such a crank has not committed, so it has no order to keep, and everything else goes on. What has committed is never withheld:
+//! later entries would overtake it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use vatkeep_wire::{Entry, Question};
+use vatkeep_wire::Entry;
 
 use crate::{
     Kernel,
     schedule::Source,
-    state::{CallId, Consequence, Listener, Outcome, PairId, PromiseId, ReplyTo, Task},
+    state::{CallId, Listener, PairId, ReplyTo, Task},
 };
 
 /// How many promises and calls a value is followed through, to find the peer that it is for.
@@ -21,8 +20,6 @@ const MAX_LINKS: usize = 8;
 pub(crate) struct Withheld {
     /// The pairs that have such rows, each with the call that it has let go and that has yet to resume.
     pairs: BTreeMap<PairId, Option<CallId>>,
-    /// Each pair whose next entry is a long value for another.
-    streams: BTreeSet<(PairId, PairId)>,
 }
 
 impl Kernel {
@@ -45,38 +42,13 @@ impl Kernel {
         None
     }
 
-    /// Returns whether the listener must be told of this outcome later.
-    #[inline]
-    pub(crate) fn withholds(&mut self, listener: Listener, outcome: &Outcome) -> bool {
-        let pair = match listener {
-            _ if !self.is_crammed() => None,
-            Listener::Result(pair, _) | Listener::Passed(pair, _) => Some(pair),
-            Listener::Follower(follower) => self.destination(ReplyTo::Promise(follower)),
-            Listener::Call(_) | Listener::Embargo(_) => None,
-        };
-        let Some(pair) = pair else { return false };
-        let bytes = self.weigh_outcome(outcome);
-        self.lacks_room(pair, bytes) && {
-            self.withhold(pair, listener);
-            true
-        }
-    }
-
-    pub(crate) fn withhold(&mut self, pair: PairId, listener: Listener) {
-        self.db.withheld.put((pair, listener), ());
+    pub(crate) fn withhold(&mut self, pair: PairId, call: CallId) {
+        self.db.withheld.put((pair, Listener::Call(call)), ());
         self.withheld.pairs.entry(pair).or_default();
         // Only a peer that has entries waiting is sure to be dialled.
         if self.peers[pair].outbox().entries == 0 {
             self.send(pair, &Entry::Ping);
         }
-    }
-
-    /// Whether a long value that `source` has sent for this promise must stay in its buffers, since it is for another peer.
-    pub(crate) fn withholds_stream(&mut self, source: PairId, id: PromiseId, bytes: u64) -> bool {
-        let onward = self.destination(ReplyTo::Promise(id));
-        let onward = onward.filter(|onward| *onward != source && self.lacks_room(*onward, bytes));
-        self.withheld.streams.extend(onward.map(|onward| (source, onward)));
-        onward.is_some()
     }
 
     pub(crate) fn recall_withheld(&mut self) {
@@ -100,12 +72,6 @@ impl Kernel {
         if self.pair_with_room().is_some() && !self.is_waiting(Source::Withheld) {
             self.scheduler.wake(Source::Withheld);
         }
-        for (source, onward) in self.withheld.streams.clone() {
-            if self.has_room_for_long(onward) {
-                self.withheld.streams.remove(&(source, onward));
-                self.scheduler.wake(Source::Peer(source));
-            }
-        }
     }
 
     /// The call has had its turn.
@@ -128,38 +94,19 @@ impl Kernel {
         }
         let Some(listener) = first else { return self.withheld.pairs.remove(&pair).is_some() };
         self.db.withheld.remove(&(pair, listener));
-        match listener {
-            Listener::Follower(id) => self.consequences.push_back(Consequence::Follow(id)),
-            Listener::Call(id) => {
-                if let Some(vat) = self.db.suspended.get(&id).map(|call| call.vat) {
-                    self.withheld.pairs.insert(pair, Some(id));
-                    self.enqueue(vat, Task::Resume(id));
-                }
-            }
-            _ => {
-                let outcome = self.answer_for(listener).and_then(|id| self.graph.outcome(id).cloned());
-                outcome.inspect(|outcome| self.notify(listener, outcome));
-            }
+        if let Listener::Call(id) = listener
+            && let Some(vat) = self.db.suspended.get(&id).map(|call| call.vat)
+        {
+            self.withheld.pairs.insert(pair, Some(id));
+            self.enqueue(vat, Task::Resume(id));
         }
         true
     }
 
-    /// The end of its pair may have swept it away.
-    fn answer_for(&mut self, listener: Listener) -> Option<PromiseId> {
-        let key = match listener {
-            Listener::Result(pair, number) => (pair, Question::Result(number)),
-            Listener::Passed(pair, number) => (pair, Question::Passed(number)),
-            _ => return None,
-        };
-        self.db.answers.get(&key)?.promise()
-    }
-
     fn need_withheld(&mut self, pair: PairId, listener: Listener) {
         self.db.withheld.get(&(pair, listener));
-        match listener {
-            Listener::Follower(id) => self.need_consequence(&Consequence::Follow(id)),
-            Listener::Call(id) => _ = self.db.suspended.get(&id),
-            _ => _ = self.answer_for(listener).inspect(|id| self.need_to_pass(pair, &[(*id).into()])),
+        if let Listener::Call(id) = listener {
+            self.db.suspended.get(&id);
         }
     }
 }

@@ -58,14 +58,28 @@ impl Kernel {
             messages.extend(self.destination(reply).map(|pair| (pair, self.weigh(value))));
         }
         for act in &draft.acts {
-            if let Act::Send { target, call, .. } = act {
-                messages.extend(self.outbox_of(draft, *target).map(|pair| (pair, self.weigh(&call.args))));
+            match act {
+                Act::Send { target, call, .. } => {
+                    messages.extend(self.outbox_of(draft, *target).map(|pair| (pair, self.weigh(&call.args))))
+                }
+                // A peer that is connected takes it soon.
+                Act::Resolve(promise, Ok(value)) if promise.0 < draft.first_new_id => {
+                    let pair = self.destination(ReplyTo::Promise(*promise));
+                    let absent = pair.filter(|pair| self.peers[*pair].link.is_none());
+                    messages.extend(absent.map(|pair| (pair, self.weigh(value))));
+                }
+                _ => {}
             }
         }
         messages
             .into_iter()
             .filter(|(pair, bytes)| self.lacks_room(*pair, *bytes))
             .max_by_key(|(_, bytes)| *bytes)
+    }
+
+    /// Whether a call that has begun may make a message of this size, though it is unsendable.
+    pub(super) fn may_finish_with(&self, bytes: u64) -> bool {
+        bytes <= FINISHING_GROWTH_BYTES && self.has_room_to_finish()
     }
 
     /// The rejection for a crank that has run to `end`, if there is no room for it.

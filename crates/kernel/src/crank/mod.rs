@@ -33,10 +33,7 @@ use self::{
 use crate::{
     ErrandKind, Kernel, Output, clipped,
     objects::broken,
-    state::{
-        CallId, CodeNo, Kind, Listener, Message, ObjectId, ReplyTo, Stage, Suspended, Tables, Tail, Task,
-        VatId,
-    },
+    state::{CallId, CodeNo, Kind, Message, ObjectId, ReplyTo, Stage, Suspended, Tables, Tail, Task, VatId},
     suspend::{Joins, sent_method},
 };
 
@@ -219,7 +216,7 @@ impl Kernel {
                     .get(&id)
                     .is_some_and(|call| matches!(call.stage, Stage::Woken { .. })) =>
             {
-                self.withhold(pair, Listener::Call(id));
+                self.withhold(pair, id);
                 Ok(())
             }
             resumed => resumed,
@@ -295,7 +292,9 @@ impl Kernel {
             _ if needs_more => Some(Obstacle::Aside),
             End::HostFailed(why) => Some(Obstacle::Host(why.clone())),
             _ if concluded.is_ok() && matches!(cause, Cause::Resume { .. } | Cause::TakeOver { .. }) => {
-                unsendable.map(|(pair, _)| Obstacle::NoRoom(pair))
+                unsendable
+                    .filter(|(_, bytes)| !self.may_finish_with(*bytes))
+                    .map(|(pair, _)| Obstacle::NoRoom(pair))
             }
             _ => None,
         };

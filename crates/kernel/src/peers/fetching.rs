@@ -22,17 +22,7 @@ impl Kernel {
             self.read_ahead(pair, rest);
             return false;
         }
-        vat.is_none_or(|vat| !self.holds_back(vat, source))
-            && !self.is_past_its_bounds(pair, entry)
-            && !self.has_no_room_to_relay(pair, entry)
-    }
-
-    fn has_no_room_to_relay(&mut self, pair: PairId, entry: &Entry<'_>) -> bool {
-        let Entry::Resolve { question, outcome: Ok(value), .. } = entry else { return false };
-        self.is_crammed()
-            && self
-                .asked(pair, *question)
-                .is_some_and(|id| self.withholds_stream(pair, id, value.body.len() as u64))
+        vat.is_none_or(|vat| !self.holds_back(vat, source)) && !self.is_past_its_bounds(pair, entry)
     }
 
     #[cold]

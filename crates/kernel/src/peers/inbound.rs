@@ -225,7 +225,7 @@ impl Kernel {
     }
 
     /// The pending promise that the pair owes us as `question`.
-    pub(super) fn asked(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
+    fn asked(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
         let id = match question {
             Question::Result(number) => PromiseId(number),
             Question::Passed(number) => *self.db.passed.get(&(pair, number))?,

@@ -48,8 +48,10 @@ pub struct Oracle {
     sizes: BTreeMap<u32, [usize; 2]>,
     /// The bytes of the messages and records that the last crank made.
     pub crank_bytes: usize,
-    /// It returned a promise or a long value, either of which must be stored for its caller.
+    /// It returned an open promise or a long value, either of which must be stored for its caller.
     pub has_costly_result: bool,
+    /// It fulfilled a promise with more than a full disk allows.
+    pub has_resolved_at_length: bool,
     born_before_loss: usize,
     born_before_rollback: usize,
     born_before_split: usize,
@@ -60,6 +62,8 @@ pub struct Oracle {
     pub tight_limits: bool,
     /// A disk has been full, so clients may have been refused.
     has_lacked_space: bool,
+    /// The end of the last time without space that is over.
+    lacked_space_at_us: u64,
     /// Vats that have had a long crank, whose queues may be shed.
     pub slow_vats: BTreeSet<Vat>,
     /// A call has been refused because its outbox was too far behind for its expiry.

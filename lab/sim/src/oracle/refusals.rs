@@ -14,16 +14,24 @@ use super::{
 const SHED_US: u64 = 30_000_000;
 /// What a call that finishes something may add to a full disk.
 const FINISHING_BYTES: usize = 16 << 10;
+/// A value of this size is paid for by the reserve.
+const SHORT_BYTES: usize = 512;
 
 impl Oracle {
     pub fn set_space_low(&mut self, kernel: usize, is_low: bool) {
-        self.kernels[kernel].is_space_low = is_low;
+        if std::mem::replace(&mut self.kernels[kernel].is_space_low, is_low) {
+            self.lacked_space_at_us = self.now_us;
+        }
         self.has_lacked_space |= is_low;
     }
 
     pub fn note_size(&mut self, version: u32, value: &ValueBuf) {
         self.sizes.insert(version, [value.body.len(), value.refs.len()]);
         self.crank_bytes += value.body.len() + 32 * value.refs.len();
+    }
+
+    pub fn note_resolution(&mut self, value: &ValueBuf) {
+        self.has_resolved_at_length |= value.body.len() > FINISHING_BYTES;
     }
 
     /// A call with an expiry had its outcome in the crank that made it, as it does if its outbox is too far behind.
@@ -47,7 +55,7 @@ impl Oracle {
                 "backpressure: k{kernel} declined {id:?}, which finishes something"
             );
             assert!(
-                adds || self.has_costly_result,
+                adds || self.has_costly_result || removes && self.has_resolved_at_length,
                 "backpressure: k{kernel} declined {id:?}, which needs no room"
             );
         }
@@ -85,6 +93,27 @@ impl Oracle {
         (adds || growth > 64, removes)
     }
 
+    /// A call to a promise may pass through any kernel. Once a history is lost, its kernel's disk is not heard of.
+    fn has_lacked_space_since(&self, since_us: u64) -> bool {
+        let is_low = self.kernels.iter().any(|kernel| kernel.is_space_low);
+        self.has_lacked_space && (is_low || self.lacked_space_at_us >= since_us || self.has_lost_state())
+    }
+
+    /// Whether `kernel` must store something for a caller that is given this answer: a long value, or a promise that may be open there.
+    pub fn is_costly(&self, kernel: usize, decision: Decision, value: &ValueBuf) -> bool {
+        let Decision::Follows(leader) = decision else { return value.body.len() > SHORT_BYTES };
+        let leader = self.promise(leader);
+        let is_own = matches!(leader.origin, Origin::Open { vat, .. } if vat.kernel == kernel);
+        let is_short = match leader.decision {
+            Some((_, Decision::Value(version))) => {
+                self.sizes.get(&version).is_some_and(|[bytes, refs]| *bytes <= SHORT_BYTES && *refs == 0)
+            }
+            Some((_, Decision::Object(_) | Decision::Rejected(_))) => true,
+            Some((_, Decision::Follows(_))) | None => false,
+        };
+        !(is_own && is_short) || self.has_lost_state()
+    }
+
     /// Whether backpressure may have refused any call at all.
     pub(super) fn may_refuse(&self) -> bool {
         self.tight_limits || self.has_refused_as_late || self.has_lacked_space
@@ -101,7 +130,8 @@ impl Oracle {
             Code::OutboxFull => self.tight_limits || call.failed_at_once,
             Code::QueueFull => {
                 let is_shed = self.now_us >= call.made_us + SHED_US && self.may_be_shed(call.target);
-                let had_to_wait = self.has_lacked_space && call.target.kind == Kind::Promise;
+                let had_to_wait =
+                    self.has_lacked_space_since(call.made_us) && call.target.kind == Kind::Promise;
                 self.tight_limits || call.declined.is_some_and(is_declined) || is_shed || had_to_wait
             }
             Code::Overdue => self.may_be_withdrawn(id, call),

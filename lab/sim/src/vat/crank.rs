@@ -412,6 +412,7 @@ impl<'a> Crank<'a> {
         let (in_time, decision) = match &answer {
             Some(answer) => {
                 let (value, decision) = self.pack_answer(resolver.id(), answer);
+                self.stage.oracle.note_resolution(&value);
                 (sure(self.host.fulfil(resolver.handle, value.as_value())), decision)
             }
             None => {

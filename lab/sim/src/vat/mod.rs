@@ -146,7 +146,7 @@ impl NativeVm {
         let mut stage = self.stage.borrow_mut();
         let (savepoint, breaks) = (stage.oracle.savepoint(self.kernel), stage.breaks.len());
         (self.last, stage.oracle.crank_bytes) = ((savepoint, None), 0);
-        stage.oracle.has_costly_result = false;
+        (stage.oracle.has_costly_result, stage.oracle.has_resolved_at_length) = (false, false);
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),
@@ -332,7 +332,7 @@ impl Crank<'_> {
             Finish::Return(answer) => {
                 let (value, decision) = self.pack_answer(call, &answer);
                 self.stage.oracle.has_costly_result =
-                    matches!(decision, Decision::Follows(_)) || value.body.len() > 512;
+                    self.stage.oracle.is_costly(self.kernel, decision, &value);
                 self.stage.say(format_args!("  returns {decision:?} {answer:?}"));
                 self.stage.oracle.finish(self.kernel, call, decision);
                 End::Return(value)

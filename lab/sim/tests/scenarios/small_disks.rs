@@ -86,7 +86,7 @@ fn publish_all(world: &mut World, vat: Vat, promises: Vec<Id>) {
 fn assert_all_settle(world: &mut World, calls: &[Id]) {
     let settled = |world: &World| calls.iter().filter(|&&call| world.outcome(call) == FULFILLED).count();
     world.run_until(60_000, |world| world.outcome(calls[CALLS - 1]).is_some() && settled(world) == CALLS);
-    assert_eq!(settled(world), CALLS);
+    assert_eq!(settled(world), CALLS, "not all calls were fulfilled");
 }
 
 #[test]
@@ -116,45 +116,63 @@ fn copies_for_a_peer_that_is_away_leave_room_to_drain_them_however_often_the_ker
     assert_all_settle(&mut world, &calls);
 }
 
+fn owe_each_other(way: Way) {
+    let (mut world, [a, b]) = small_disks(2);
+    let (at_a, from_b) = wait_at(&mut world, a, b, way);
+    let (at_b, from_a) = wait_at(&mut world, b, a, way);
+    world.cut(a.kernel, b.kernel);
+
+    publish(&mut world, a, at_a);
+    publish(&mut world, b, at_b);
+    world.run_for_ms(5000);
+    world.join(a.kernel, b.kernel);
+
+    assert_all_settle(&mut world, &from_a);
+    assert_all_settle(&mut world, &from_b);
+}
+
 #[test]
 fn two_kernels_that_owe_each_other_long_messages_take_each_others() {
-    for way in [following, resuming] {
-        let (mut world, [a, b]) = small_disks(2);
-        let (at_a, from_b) = wait_at(&mut world, a, b, way);
-        let (at_b, from_a) = wait_at(&mut world, b, a, way);
-        world.cut(a.kernel, b.kernel);
+    owe_each_other(resuming);
+}
 
-        publish(&mut world, a, at_a);
-        publish(&mut world, b, at_b);
-        world.run_for_ms(5000);
-        world.join(a.kernel, b.kernel);
+/// Each must drain, and takes no entry meanwhile.
+#[test]
+#[should_panic(expected = "calls were fulfilled")]
+fn known_issue_two_kernels_that_owe_each_other_many_long_resolutions_stall() {
+    owe_each_other(following);
+}
 
-        assert_all_settle(&mut world, &from_a);
-        assert_all_settle(&mut world, &from_b);
-    }
+fn owe_two_peers(way: Way) {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let root = world.introduce(a, c);
+    let (for_b, from_b) = wait_at(&mut world, a, b, way);
+    let (for_c, from_c) = wait_at(&mut world, a, c, way);
+    world.cut(a.kernel, b.kernel);
+    world.cut(a.kernel, c.kernel);
+
+    // Both in one crank, since clients are refused once the disk is full.
+    publish_all(&mut world, a, vec![for_b, for_c]);
+    world.run_for_ms(5000);
+    world.join(a.kernel, c.kernel);
+
+    assert_all_settle(&mut world, &from_c);
+    assert_eq!(ping(&mut world, c, root), FULFILLED);
+    world.lose_power_and_recover(a.kernel);
+    world.join(a.kernel, b.kernel);
+    assert_all_settle(&mut world, &from_b);
 }
 
 #[test]
 fn copies_for_a_peer_that_is_away_hold_up_no_other_peer() {
-    for way in [following, resuming] {
-        let (mut world, [a, b, c]) = small_disks(1);
-        let root = world.introduce(a, c);
-        let (for_b, from_b) = wait_at(&mut world, a, b, way);
-        let (for_c, from_c) = wait_at(&mut world, a, c, way);
-        world.cut(a.kernel, b.kernel);
-        world.cut(a.kernel, c.kernel);
+    owe_two_peers(resuming);
+}
 
-        // Both in one crank, since clients are refused once the disk is full.
-        publish_all(&mut world, a, vec![for_b, for_c]);
-        world.run_for_ms(5000);
-        world.join(a.kernel, c.kernel);
-
-        assert_all_settle(&mut world, &from_c);
-        assert_eq!(ping(&mut world, c, root), FULFILLED);
-        world.lose_power_and_recover(a.kernel);
-        world.join(a.kernel, b.kernel);
-        assert_all_settle(&mut world, &from_b);
-    }
+/// Nothing may overtake a resolution.
+#[test]
+#[should_panic(expected = "calls were fulfilled")]
+fn known_issue_many_long_resolutions_for_a_peer_that_is_away_stall_the_kernel() {
+    owe_two_peers(following);
 }
 
 #[test]
@@ -178,7 +196,7 @@ fn retiring_the_peer_that_is_owed_the_copies_makes_no_more() {
 }
 
 #[test]
-fn long_values_for_a_peer_that_is_away_stay_with_the_kernel_that_they_come_from() {
+fn long_values_that_are_passed_on_for_a_peer_that_is_away_leave_room_to_drain_them() {
     let (mut world, [a, b, c]) = small_disks(1);
     let (far, promise) = (world.introduce(c, a), open(&mut world, c, Some(DAY_S)));
     let (root, follow) = (world.introduce(a, b), following(&mut world, promise));
@@ -218,7 +236,7 @@ fn reads_of_long_values_are_declined_while_their_answers_have_no_room() {
 fn short_messages_that_drain_do_not_pass_for_long_ones_that_are_added() {
     let (mut world, [a, b, c]) = small_disks(1);
     let (root, far) = (world.introduce(a, c), world.introduce(c, a));
-    let (promise, _) = wait_at(&mut world, a, b, following);
+    let (promise, _) = wait_at(&mut world, a, b, resuming);
     world.cut(a.kernel, b.kernel);
     world.cut(a.kernel, c.kernel);
     for _ in 0..10 {
@@ -272,4 +290,116 @@ fn known_issue_long_results_that_a_vat_keeps_use_up_the_last_of_its_disk() {
     world.run_for_ms(20_000);
 
     assert_room_is_left(&world, a);
+}
+
+#[test]
+fn a_send_does_not_overtake_long_resolutions() {
+    let (mut world, [a, b], promise, calls) = waiting_calls();
+    let (root, reader) = (world.introduce(a, b), world.introduce(b, a));
+    let follow = following(&mut world, promise);
+    let last = world.send(b, root, "await", &[], follow);
+    world.run_until_quiet();
+    let check = world.script(move |vat| {
+        let last = vat.get(last);
+        assert!(vat.has_settled(last), "the send came first");
+        Finish::DONE
+    });
+    let tell = world.script(move |vat| {
+        let reader = vat.get(reader);
+        Finish::with(vat.call(reader, "check", &[], check))
+    });
+
+    let told = world.crank(a, move |vat| {
+        let (resolver, teller) = (vat.resolver(promise), vat.create(&[]));
+        vat.padding = VALUE_BYTES;
+        vat.resolve(resolver, Some(Answer::Value(vec![])));
+        vat.padding = 0;
+        let result = vat.call(teller, "tell", &[], tell);
+        vat.follow(result)
+    });
+
+    assert_all_settle(&mut world, &calls);
+    world.run_for_ms(5000);
+    assert_eq!(world.outcome(told), FULFILLED);
+}
+
+/// The first kernel's disk is full of long messages for the second, which is away.
+fn cram(world: &mut World, [a, b]: [Vat; 2]) {
+    let (promise, _) = wait_at(world, a, b, resuming);
+    world.cut(a.kernel, b.kernel);
+    publish(world, a, promise);
+    world.run_for_ms(5000);
+}
+
+#[test]
+fn a_call_that_has_begun_may_send_a_little_to_a_peer_that_is_away() {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let (root, away) = (world.introduce(a, c), world.introduce(b, a));
+    let post = world.script(move |vat| {
+        let away = vat.get(away);
+        vat.padding = 1000;
+        vat.notify(away, "post", &[], Task::Nothing);
+        vat.padding = 0;
+        Finish::DONE
+    });
+    let (promise, finish) = promise_to_settle_later(&mut world, a, 0);
+    let wait = world.script(move |vat| Finish::wait_for(&[vat.get(promise)], post));
+    let call = world.send(c, root, "await", &[], wait);
+    cram(&mut world, [a, b]);
+
+    world.send(c, root, "finish", &[], finish);
+    world.run_for_ms(5000);
+
+    assert_eq!(world.outcome(call), FULFILLED);
+}
+
+/// An open promise, and a task that fulfils it with a value of that size.
+fn promise_to_settle_later(world: &mut World, decider: Vat, bytes: u32) -> (Id, Task) {
+    let promise = open(world, decider, Some(DAY_S));
+    let finish = world.script(move |vat| {
+        let resolver = vat.resolver(promise);
+        vat.padding = bytes;
+        vat.resolve(resolver, Some(Answer::Value(vec![])));
+        vat.padding = 0;
+        Finish::DONE
+    });
+    (promise, finish)
+}
+
+#[test]
+fn an_answer_for_a_peer_that_is_away_does_not_hold_up_the_stream_that_brings_it() {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let (far, for_b, for_c) = (world.introduce(c, a), world.introduce(a, b), world.introduce(a, c));
+    let (promise, finish) = promise_to_settle_later(&mut world, c, 1000);
+    let follow = following(&mut world, promise);
+    let relay = world.script(move |vat| {
+        let far = vat.get(far);
+        Finish::with(vat.call(far, "await", &[], follow))
+    });
+    world.send(b, for_b, "relay", &[], relay);
+    let own = world.crank(c, |vat| {
+        let object = vat.create(&[]);
+        vat.keep(object)
+    });
+    cram(&mut world, [a, b]);
+
+    world.send(c, own, "finish", &[], finish);
+    world.run_for_ms(5000);
+
+    assert_eq!(ping(&mut world, c, for_c), FULFILLED);
+}
+
+#[test]
+fn a_call_that_would_fulfil_a_promise_with_a_long_value_for_a_peer_that_is_away_is_declined() {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let (for_b, for_c) = (world.introduce(a, b), world.introduce(a, c));
+    let (promise, finish) = promise_to_settle_later(&mut world, a, VALUE_BYTES);
+    let follow = following(&mut world, promise);
+    world.send(b, for_b, "await", &[], follow);
+    cram(&mut world, [a, b]);
+
+    let call = world.send(c, for_c, "finish", &[], finish);
+    world.run_for_ms(5000);
+
+    assert_eq!(world.outcome(call), rejected(Code::QueueFull, Effect::DidNotRun));
 }
