@@ -8,7 +8,7 @@ import time
 from rig import HERE, Kernel, sh, until
 
 DESK = HERE / "desk.wasm"
-LEFT_BYTES = 14 << 20
+LEFT_BYTES = 12 << 20
 
 
 def on_own_disk(name):
