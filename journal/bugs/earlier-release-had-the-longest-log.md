@@ -7,5 +7,5 @@
   while that copy is ahead of the third, none leads until it is upgraded. It may hold confirmed entries, and 0.4.0 gives them up only
   by leading, which ends it.
 - **Test:** `a_leader_that_crashes_leaves_no_copy_of_an_earlier_release_with_the_longest_log` in crates/copies/tests/copies/operating.rs.
-  The test there whose name begins with `known_issue_` shows what is left.
+  For what is left, see earlier-release-outran-the-third-copy.md.
 - **Cost:** A commit that needs that copy takes two syncs in a row. Beside one, a leader whose disk stalls for 2 s is sick even if the others' stall too.

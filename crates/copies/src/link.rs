@@ -27,11 +27,12 @@ pub(crate) struct Link {
     pub report: Option<Report>,
     /// As it last reported, in any session.
     pub committed_index: u64,
-    /// The lineage of its entries if it has any, and [`Report::original`]. These three are as it last reported, in any
+    /// The lineage of its entries if it has any, and [`Report::original`]. These four are as it last reported, in any
     /// session.
     pub holds: Option<Lineage>,
     pub is_original: bool,
     pub is_empty: bool,
+    pub is_of_earlier_release: bool,
     /// What had been committed when it was last out of reach.
     pub missed_index: u64,
     /// Its log is of another lineage.
@@ -93,10 +94,6 @@ impl Link {
 
     pub fn standing(&self) -> Option<Standing> {
         self.report.as_ref()?.standing
-    }
-
-    pub fn is_of_earlier_release(&self) -> bool {
-        self.report.as_ref().is_some_and(|report| report.standing.is_none())
     }
 
     pub fn trouble(&self) -> Option<Trouble> {

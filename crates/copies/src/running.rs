@@ -11,6 +11,7 @@ mod flow;
 mod handing_over;
 mod health;
 mod hearing;
+mod holding_back;
 mod leading;
 mod lineage;
 mod notices;
@@ -104,6 +105,7 @@ pub(crate) struct Running {
     comparison: comparing::Comparison,
     request: Option<handing_over::Request>,
     sparing: sparing::Sparing,
+    held_back: VecDeque<holding_back::HeldBack>,
     standing_by: standing_by::StandingBy,
 }
 
@@ -185,6 +187,7 @@ impl Running {
             comparison: Default::default(),
             request: None,
             sparing: Default::default(),
+            held_back: VecDeque::new(),
             standing_by: Default::default(),
         };
         if running.has_joined() {
@@ -221,6 +224,10 @@ impl Running {
 
     pub fn leads(&self) -> bool {
         self.node.raft.state == StateRole::Leader
+    }
+
+    fn is_of_earlier_release(&self, copy: u64) -> bool {
+        self.links.get(&copy).is_some_and(|link| link.is_of_earlier_release)
     }
 
     fn position(&self, index: u64) -> Position {
@@ -296,6 +303,7 @@ impl Running {
             self.handle_ready(context)?;
         }
         self.send_saved_if_due(context);
+        self.send_held_back(context);
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
         }
@@ -363,11 +371,12 @@ impl Running {
                 }
                 MessageType::MsgHeartbeatResponse => false,
                 MessageType::MsgAppend if !self.note_append(context, &message) => continue,
-                // A copy that cannot lead must not be the one with the most recent log after a crash or a power cut.
-                MessageType::MsgAppend => {
-                    late || self.history.current.learners.contains(&message.to)
-                        || self.links.get(&message.to).is_some_and(Link::is_of_earlier_release)
+                MessageType::MsgAppend if self.is_of_earlier_release(message.to) => {
+                    self.hold_back(context, message);
+                    continue;
                 }
+                // A copy that cannot lead must not be the one with the most recent log after a crash or a power cut.
+                MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
                 _ => late,
             };
             let Some(message) = (if waits { Some(message) } else { self.save_up(context, message) }) else {

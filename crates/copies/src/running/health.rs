@@ -7,7 +7,6 @@ use crate::{
     Trouble,
     core::{BEATS_PER_TICK, Context},
     internals::Internals,
-    link::Link,
     measures::Patience,
 };
 
@@ -78,7 +77,7 @@ impl Running {
 
     pub(super) fn count_stalls(&mut self, context: &Context, beats: u64) {
         let least_hung_beats = LEAST_HUNG_BEATS.max(self.excused_beats(context));
-        let holds_one_back = self.links.values().any(Link::is_of_earlier_release);
+        let holds_one_back = self.links.values().any(|link| link.is_of_earlier_release);
         let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
         let is_behind = !leads || holds_one_back || raft.raft_log.committed > raft.raft_log.persisted;
         if is_behind && !self.unsynced.is_empty() {

@@ -99,7 +99,9 @@ impl Running {
                 }
                 false
             }
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote if self.is_too_old(&message) => {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if self.is_too_old(context, from) =>
+            {
                 self.stand_instead(&message);
                 false
             }
@@ -156,6 +158,7 @@ impl Running {
         }
         let link = self.links.get_mut(&from).expect("it was just admitted");
         (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
+        link.is_of_earlier_release = report.standing.is_none();
         (link.committed_index, link.report) = (report.committed.index, Some(report));
         self.review_lineage(context)?;
         self.try_to_finish_listening(context)
