@@ -1,9 +1,12 @@
-# A retired kernel is not told, so its own promises wait (open)
+# A retired kernel was not told, so its own promises waited
 
 - **Found by:** the independent reading of the documents.
-- **How it shows:** its calls to the kernel that retired it stay open, as across a cut, until its operator retires that kernel too.
-  It raises the alarm for an absent peer, and `peer list` says that its key is not on the other's roster.
-- **Cause:** retiring withdraws the peer's keys, so TLS refuses it exactly as it refuses a key that is only being replaced.
-- **Why it is left:** to say more, a kernel must still know withdrawn keys in its handshake. And the word would end the pair for good at
-  the other side, putting its calls in doubt with no operator's consent. Nothing is lost while it waits.
-- **Test:** `known_issue_a_retired_kernel_is_not_told` in lab/sim/tests/scenarios/incarnations.rs.
+- **How it showed:** its calls to the kernel that retired it stayed open, as across a cut, until its operator retired that kernel too.
+- **Cause:** retiring withdraws the peer's keys, so TLS refused it exactly as it refuses a key that is only being replaced.
+- **Fix:** the keys that it had then still pass TLS at the accepting end. The engine reads nothing, and says a goodbye that names its own
+  incarnation. The hearer ends its pairs as `PeerRetired`, and refuses that incarnation. It does not retire the peer: a stolen key would then
+  lock a member out everywhere for good, whereas any member can already end a pair by beginning another incarnation.
+- **Test:** `a_retired_kernel_is_told_so_and_its_promises_settle` and the one after it in lab/sim/tests/scenarios/incarnations.rs, and
+  `a_kernel_that_was_retired_and_removed_while_it_was_down_is_told_so_and_frees_its_money` in crates/cli/tests/commands/disks.rs.
+- **Cost:** a new table in format 4, and a new list in `roster.history`. A retired key can cost a kernel a TLS handshake and, with three copies, an empty record.
+- **Left:** a kernel that was away and cannot dial, or whose keys were withdrawn before its retirement, has no link and is not told.

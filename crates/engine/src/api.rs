@@ -74,7 +74,7 @@ pub enum Action {
     GaveUp(KernelId),
 }
 
-/// Why a connection ended. None of these touches an outbox, a table or a promise.
+/// Why a connection ended. Only a retirement touches an outbox, a table or a promise.
 #[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
 pub enum Closing {
     #[error("another connection to the peer took its place")]

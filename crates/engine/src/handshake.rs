@@ -18,9 +18,10 @@ const MAX_SPARE_CONNECTIONS: usize = 8;
 
 impl Engine {
     /// A connection has been made and the peer has proved who it is and agreed on `protocol`. With `None`, close
-    /// it: it is not needed.
+    /// it: it is not needed. Nothing is read from a peer that was retired.
     pub fn opened(&mut self, peer: KernelId, side: Side, protocol: Protocol) -> Option<ConnId> {
-        if !self.roster.contains(&peer) {
+        let refusal = self.kernel.refusal_of_retired(peer).filter(|_| side == Side::Accepted);
+        if !self.roster.contains(&peer) && refusal.is_none() {
             return None;
         }
         let links = self.options.links.among(self.peers.len());
@@ -43,6 +44,9 @@ impl Engine {
             }
         };
         self.sessions.insert(conn, Session::new(peer, link, stage));
+        if let Some(refusal) = refusal {
+            self.refuse(conn, Closing::Kernel(refusal));
+        }
         self.touch(conn);
         if let Some(oldest) = oldest {
             self.close(oldest, Closing::Replaced);

@@ -4,7 +4,7 @@
 
 use vatkeep_kernel::{LinkError, Want};
 use vatkeep_link::{ConnId, Event, Expired, Interest, Link, Serial};
-use vatkeep_wire::{Hello, KernelId};
+use vatkeep_wire::{Hello, KernelId, Retirement};
 
 use crate::{Action, Closing, Engine};
 
@@ -102,6 +102,11 @@ impl Engine {
     }
 
     fn take_goodbye(&mut self, conn: ConnId, reason: String) {
+        if let Some(retirement) = Retirement::said_in(&reason) {
+            let peer = self.sessions[&conn].peer;
+            self.close(conn, Closing::Kernel(LinkError::HasRetiredUs));
+            return self.kernel_mut().hear_of_retirement(peer, retirement);
+        }
         let is_routine = reason == Closing::Replaced.to_string();
         self.close(conn, if is_routine { Closing::Replaced } else { Closing::Goodbye(reason) });
     }

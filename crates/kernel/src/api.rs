@@ -198,6 +198,10 @@ pub enum LinkError {
     PeerRolledBack,
     #[error("the peer is retired, or not on the roster")]
     Stranger,
+    #[error("{0}")]
+    Retired(vatkeep_wire::Retirement),
+    #[error("the peer has retired this kernel")]
+    HasRetiredUs,
     #[error("this kernel is fenced")]
     Fenced,
     /// Nothing is wrong. Dial again if the kernel still wants the peer.

@@ -35,7 +35,8 @@ const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
 
-/// A connection whose other end has proved that it holds `key`, which the roster listed for `member`.
+/// A connection whose other end has proved that it holds `key`, which the roster listed for `member`, now or until it
+/// was retired.
 pub struct Connection {
     pub member: KernelId,
     pub key: PublicKey,
@@ -158,7 +159,8 @@ impl Connector {
 
     fn identify(&self, stream: Stream) -> io::Result<Connection> {
         let key = stream.get_ref().1.peer_certificates().and_then(|keys| PublicKey::from_spki(keys.first()?));
-        let owned = key.and_then(|key| Some((key, self.members.owner(key)?)));
+        let owner = |key| self.members.owner(key).or(self.members.retired_owner(key));
+        let owned = key.and_then(|key| Some((key, owner(key)?)));
         let (key, member) = owned.ok_or_else(|| io::Error::other("it showed no key"))?;
         let (protocol, is_offer) = Protocol::agreed(stream.get_ref().1.alpn_protocol());
         let address = stream.get_ref().0.get_ref().peer_addr()?;

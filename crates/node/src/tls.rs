@@ -1,9 +1,14 @@
 //! Mutual TLS 1.3 with raw public keys (RFC 7250). There are no certificates, names or expiry dates: a key is good
 //! exactly while the roster lists it. Sessions are never resumed, so a withdrawn key cannot come back on a ticket.
+//!
+//! A retired member's last keys pass only at the accepting end, which tells it so and reads nothing.
 
 mod certificate;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 pub(crate) use certificate::Certificate;
 use rustls::{
@@ -39,10 +44,15 @@ pub struct Members {
 
 impl Members {
     pub fn new(roster: Roster, key: &Key) -> Self {
+        Self::with_retired(roster, key, BTreeMap::new())
+    }
+
+    pub(crate) fn with_retired(roster: Roster, key: &Key, retired: BTreeMap<PublicKey, KernelId>) -> Self {
         let provider = provider();
         let owners = roster.members.iter().flat_map(|member| member.keys.iter().map(|&key| (key, member.id)));
         let pins = Arc::new(Pins {
             owners: owners.collect(),
+            retired,
             algorithms: provider.signature_verification_algorithms,
         });
         let ours = Arc::new(CertifiedKey::new(vec![key.public().to_spki().into()], key.signer()));
@@ -93,6 +103,11 @@ impl Members {
         self.pins.owners.get(&key).copied()
     }
 
+    /// The member that had this key when it was retired.
+    pub(crate) fn retired_owner(&self, key: PublicKey) -> Option<KernelId> {
+        self.pins.retired.get(&key).copied()
+    }
+
     pub(crate) fn others(&self, us: KernelId) -> Vec<KernelId> {
         self.roster.members.iter().map(|member| member.id).filter(|&id| id != us).collect()
     }
@@ -134,6 +149,7 @@ fn provider() -> Arc<CryptoProvider> {
 #[derive(Debug)]
 struct Pins {
     owners: HashMap<PublicKey, KernelId>,
+    retired: BTreeMap<PublicKey, KernelId>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -203,7 +219,8 @@ impl ClientCertVerifier for Pins {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.check(spki).map(|()| ClientCertVerified::assertion())
+        let is_retired = PublicKey::from_spki(spki).is_some_and(|key| self.retired.contains_key(&key));
+        if is_retired { Ok(()) } else { self.check(spki) }.map(|()| ClientCertVerified::assertion())
     }
 
     verify_raw_keys!();

@@ -12,4 +12,4 @@ pub mod trace;
 pub use entry::{Entry, Export, Passed, Payload, Question, Receipt, Reference, ReplyTo, Target};
 pub use ids::{Incarnation, KernelId, Name, ParseIdError, Tag, Token};
 pub use protocol::Protocol;
-pub use session::{Ack, Batch, Hello, Mark};
+pub use session::{Ack, Batch, Hello, Mark, Retirement};

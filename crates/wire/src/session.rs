@@ -1,6 +1,8 @@
 //! What a link carries between two kernels. Each direction is one stream of entries, numbered from 1, that belongs
 //! to a pair of incarnations and outlives every connection.
 
+use std::fmt;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,27 @@ pub struct Hello {
     /// The sender is fenced, or its store is a copy that its peers have not all answered yet. It wants only the reply, and will carry
     /// no traffic on this connection, so the receiver changes nothing.
     pub probe: bool,
+}
+
+/// The sender has retired the receiver. It is said as the reason of a goodbye, which every release can show.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Retirement {
+    /// The sender's incarnation.
+    pub by: Incarnation,
+}
+
+impl Retirement {
+    const WORDS: &str = "the peer was retired by incarnation ";
+
+    pub fn said_in(reason: &str) -> Option<Self> {
+        Some(Self { by: Incarnation(reason.strip_prefix(Self::WORDS)?.parse().ok()?) })
+    }
+}
+
+impl fmt::Display for Retirement {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}", Self::WORDS, self.by)
+    }
 }
 
 /// Consecutive entries of a stream. `first` must be the next number that the connection has not yet carried.

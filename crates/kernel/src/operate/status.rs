@@ -101,7 +101,7 @@ impl Kernel {
             id,
             incarnation: peer.row.latest,
             connected: live.is_some_and(|pair| pair.link.is_some()),
-            retired: peer.row.retired,
+            retired: peer.has_parted(),
             want: self.want_if_member(id),
             sent: of_live(|pair| pair.row.sent),
             acknowledged: of_live(|pair| pair.row.acknowledged),

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{self as wire, Entry, Export, KernelId, Question, Tag, record};
+use vatkeep_wire::{self as wire, Entry, Export, Question, Tag, record};
 
 use super::canvass::NOTHING;
 use crate::{
-    Kernel, LinkError,
+    Kernel,
     objects::broken,
     state::{
         BreakKind, Breaks, Decider, EndStep, Kind, Letter, ObjectId, PairId, PairRow, Pending, PromiseId,
@@ -77,21 +77,6 @@ impl Kernel {
             self.pair_mut(id).row.left = u64::MAX;
             self.end_pair(id, code);
         }
-    }
-
-    pub(crate) fn retire(&mut self, peer: KernelId) {
-        self.close_link(peer, LinkError::Stranger);
-        self.change_peer(peer, |row| row.retired = true);
-        for id in self.peers.by_id[&peer].pairs().collect::<Vec<_>>() {
-            // A store that is not known to be current may have sent more than it remembers.
-            if !self.is_running() {
-                self.pair_mut(id).row.left = u64::MAX;
-            }
-            self.end_pair(id, Code::PeerRetired);
-        }
-        self.drop_dispute(peer);
-        self.canvass(Vec::new());
-        self.settle_onward(peer);
     }
 
     /// Sweeps one slice. Returns what is left to do.

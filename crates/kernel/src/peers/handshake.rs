@@ -47,7 +47,7 @@ impl Kernel {
             .map(|pair| &pair.row)
     }
 
-    fn latest_incarnation(&self, peer: KernelId) -> Incarnation {
+    pub(super) fn latest_incarnation(&self, peer: KernelId) -> Incarnation {
         self.peers.by_id.get(&peer).map(|peer| peer.row.latest).unwrap_or_default()
     }
 
@@ -132,6 +132,9 @@ impl Kernel {
         if theirs.incarnation < known {
             return Err(LinkError::EndedIncarnation { theirs: theirs.incarnation, known });
         }
+        if self.has_retired_us(peer, theirs.incarnation) {
+            return Err(LinkError::HasRetiredUs);
+        }
         // The peer checks the mark that we greeted it with, so that must still be the newest.
         if ours != self.greet(peer) {
             return Err(LinkError::Stale);
@@ -197,7 +200,9 @@ impl Kernel {
         if let Some(pair) = self.peers.find(party) {
             return Ok(pair);
         }
-        if self.peers.by_id.get(&party.id).is_some_and(|peer| peer.row.retired) {
+        if self.peers.by_id.get(&party.id).is_some_and(|peer| peer.row.retired)
+            || self.has_retired_us(party.id, party.incarnation)
+        {
             return Err(Code::PeerRetired);
         }
         if !self.peers.is_member(party.id) {

@@ -18,6 +18,7 @@ mod outbox;
 mod passing;
 mod reconcile;
 mod repair;
+mod retirement;
 mod strays;
 mod succession;
 mod tables;
@@ -179,6 +180,8 @@ pub(crate) struct Peer {
     pub row: PeerRow,
     pub live: Option<PairId>,
     pub rumoured: Vec<PairId>,
+    /// The last of its incarnations to say that it has retired us.
+    retired_us_as: Option<Incarnation>,
     /// How many unknown incarnations it has named since boot: of each home, those that it says it has met, and the rest.
     met_rumours: crate::Lookup<KernelId, usize>,
     rumours: usize,
@@ -256,6 +259,9 @@ impl Kernel {
         let peers = &mut self.peers;
         self.db.peers.slice(&KernelId::default(), usize::MAX, |id, row| {
             peers.by_id.entry(*id).or_default().row = *row
+        });
+        self.db.retired_us.slice(&KernelId::default(), usize::MAX, |id, by| {
+            peers.by_id.entry(*id).or_default().retired_us_as = Some(*by)
         });
         self.db.pairs.slice(&PairId(0), usize::MAX, |id, row| {
             let mut pair = Pair::new(row.clone());

@@ -212,4 +212,6 @@ tables! {
     65 watched: PairId => (), ordered false;
     /// Who must wait for room on the disk before a long message is made for the pair.
     66 withheld: (PairId, Listener) => (), ordered true;
+    /// The last incarnation of each peer to say that it has retired this kernel.
+    67 retired_us: KernelId => vatkeep_wire::Incarnation, ordered false;
 }

@@ -36,6 +36,9 @@ pub(crate) struct Amendments {
     /// They have no key for good, whatever any file or change gives them.
     #[serde(default)]
     pub retired: BTreeSet<KernelId>,
+    /// The keys that those members had until then. Whoever shows one is told of the retirement, and nothing else.
+    #[serde(default)]
+    pub last_keys: BTreeMap<PublicKey, KernelId>,
     /// What operators last did to single copies, and when. Whichever leads adds these to the record of actions.
     #[serde(default)]
     actions: BTreeSet<(u64, String)>,
@@ -138,6 +141,9 @@ impl Amendments {
         self.bars.extend(&other.bars);
         self.lifted.extend(&other.lifted);
         self.retired.extend(&other.retired);
+        for (&key, &id) in &other.last_keys {
+            self.last_keys.entry(key).and_modify(|known| *known = id.max(*known)).or_insert(id);
+        }
         other.actions.iter().for_each(|action| self.add_action(action.clone()));
         let admitted = self.keys.0.iter().filter(|(_, (_, standing))| matches!(standing, Standing::Of(_)));
         self.lifted.extend(admitted.filter_map(|(&key, (version, _))| self.bars.get(&(key, version - 1))));
@@ -215,6 +221,13 @@ impl Amendments {
         for &key in in_force.member(id).iter().flat_map(|member| &member.keys) {
             self.set_standing(key, Standing::Withdrawn);
         }
+    }
+
+    pub fn retire(&mut self, file: &Roster, id: KernelId) {
+        let in_force = self.apply(file);
+        self.last_keys.extend(in_force.member(id).iter().flat_map(|it| &it.keys).map(|&key| (key, id)));
+        self.lock_out(file, id);
+        self.retired.insert(id);
     }
 
     /// Adds the amendments of a backup, whose keys may have been withdrawn since. One that only the backup knows of is

@@ -155,8 +155,7 @@ impl History {
     pub fn lock_out(dir: &Dir, config: &Config, id: KernelId) -> Result<()> {
         let _lock = lock(dir)?;
         let mut history = Self::read(dir, config)?;
-        history.amendments.lock_out(&history.file, id);
-        history.amendments.retired.insert(id);
+        history.amendments.retire(&history.file, id);
         history.save(dir)
     }
 

@@ -50,7 +50,7 @@ struct Notice {
 
 impl State {
     fn members(&self) -> Members {
-        Members::new(self.history.in_force(), &self.key)
+        Members::with_retired(self.history.in_force(), &self.key, self.history.amendments.last_keys.clone())
     }
 
     fn is_logged(&self) -> bool {

@@ -66,10 +66,12 @@ impl Severance {
         }
     }
 
-    /// Whether a kernel that has retired `home` may hold it: `holder`, or with `None` any that it can have reached.
+    /// Whether a kernel that has parted with `home` may hold it: `holder`, or with `None` any that it can have reached.
     pub fn may_be_retired(&self, id: Id, home: usize, holder: Option<usize>) -> bool {
         let may_hold = |kernel| holder.map_or_else(|| self.kernels(id).contains(&kernel), |it| it == kernel);
-        self.retired.iter().any(|&(kernel, peer)| peer == home && may_hold(kernel))
+        self.retired
+            .iter()
+            .any(|&(kernel, peer)| peer == home && may_hold(kernel) || kernel == home && may_hold(peer))
     }
 
     pub fn may_meet_an_outcast(&self, id: Id) -> bool {

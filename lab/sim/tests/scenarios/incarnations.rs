@@ -626,17 +626,55 @@ fn a_kernel_that_only_holds_something_for_a_peer_soon_learns_that_the_peer_has_e
 }
 
 #[test]
-#[should_panic = "the retired kernel still waits"]
-fn known_issue_a_retired_kernel_is_not_told() {
+fn a_retired_kernel_is_told_so_and_its_promises_settle() {
+    for is_away in [false, true] {
+        let (mut world, [a, b]) = World::of(1);
+        let object = world.share_object(a, b);
+        let (call, _) = await_open_promise(&mut world, b, a, Some(DAY_S));
+        let queued = is_away.then(|| {
+            world.cut(a.kernel, b.kernel);
+            world.run_for_ms(20_000);
+            world.send(b, object, "queued", &[], Task::Nothing)
+        });
+
+        world.order_retirement(a.kernel, b.kernel);
+        world.run_for_ms(1000);
+        world.lose_power_and_recover(a.kernel);
+        world.heal();
+        world.run_for_ms(10_000);
+
+        assert_eq!(world.outcome(call), rejected(Code::PeerRetired, Effect::InDoubt));
+        assert_eq!(
+            world.outcome(queued.unwrap_or(call)).map(|it| it.unwrap_err().1 == Effect::DidNotRun),
+            Some(is_away)
+        );
+        assert_eq!(ping(&mut world, b, object), rejected(Code::PeerRetired, Effect::DidNotRun));
+    }
+}
+
+#[test]
+fn a_kernel_that_was_retired_refuses_only_the_incarnation_that_said_so() {
     let (mut world, [a, b]) = World::of(1);
-    let (call, _) = await_open_promise(&mut world, b, a, Some(DAY_S));
-
+    let object = world.share_object(b, a);
+    world.run_until_settled();
+    let old = world.image(a.kernel).expect("it is running");
     world.order_retirement(a.kernel, b.kernel);
+    world.run_for_ms(1000);
+    world.lose_power_and_recover(b.kernel);
 
-    assert!(
-        world.run_until(120_000, |world| world.outcome(call).is_some()),
-        "the retired kernel still waits"
-    );
+    world.restore(a.kernel, &old, Restore::Unnoticed);
+    world.start(a.kernel);
+    world.notify(a, object, "unwelcome");
+    world.run_for_ms(10_000);
+    assert!(world.peer(b.kernel, a.kernel).is_some_and(|peer| peer.retired && !peer.connected));
+    assert_eq!(world.deliveries(object), Vec::<&str>::new());
+
+    world.wipe(a.kernel);
+    world.start(a.kernel);
+    world.run_for_ms(1000);
+    let a = world.deploy(a.kernel);
+    let object = world.share_object(b, a);
+    assert_eq!(ping(&mut world, a, object), FULFILLED);
 }
 
 #[test]
