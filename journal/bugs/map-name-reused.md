@@ -5,7 +5,6 @@
 - **Cause:** That code is, byte for byte, code that adds `last_year`, and the store is the same too. So neither past names nor
   the data can tell the two apart, and the check took it for the harmless one.
 - **Fix:** It asks. A new map that could read all of another map of its object must state its stored name. The order of
-  declaration was rejected as evidence, since it would miss half of the renames. Fields have the same ambiguity, and asking there would
-  refuse most additions of a field; so has a swap of two names, which changes no declaration at all.
+  declaration was rejected as evidence, since it would miss half of the renames. [Fields and variants](rename-looked-like-an-addition.md) are asked too.
 - **Test:** `a_new_map_that_may_be_an_old_one_renamed_must_state_its_name` in crates/testkit/tests/sdk/renames.rs.
 - **Cost:** One attribute on such a map, in the upgrade that adds it.

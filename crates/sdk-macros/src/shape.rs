@@ -5,9 +5,14 @@ use quote::{ToTokens, quote};
 use serde_derive_internals::{
     Ctxt, Derive,
     ast::{Container, Data, Field, Style, Variant},
-    attr::TagType,
+    attr::{self, TagType},
 };
-use syn::{Attribute, DeriveInput, ExprPath, GenericArgument, PathArguments, Result, Type};
+use syn::{
+    Attribute, DeriveInput, ExprPath, GenericArgument, PathArguments, Result, Type, WherePredicate,
+    parse_quote,
+};
+
+use crate::methods::find_word;
 
 /// Each with its number of arguments. They are taken apart here, so that an opaque argument leaves the rest described.
 const CONTAINERS: &[(&str, usize)] = &[
@@ -24,7 +29,7 @@ const CONTAINERS: &[(&str, usize)] = &[
 /// The names that these expressions use.
 pub fn imports() -> TokenStream {
     quote! {
-        use ::vatkeep_sdk::__private::{DescribeHeld as _, Held as __Held, Part as __Part, Shape as __Shape, Usage as __Usage};
+        use ::vatkeep_sdk::__private::{DescribeHeld as _, Fill as _, Filled as __Filled, Held as __Held, Part as __Part, Shape as __Shape, Usage as __Usage};
     }
 }
 
@@ -64,6 +69,49 @@ fn of_field(field: &Field<'_>) -> TokenStream {
     field.attrs.deserialize_with().map_or_else(|| of_type(field.ty), read_with)
 }
 
+/// A field of a struct or tuple, with any default that it or its struct states.
+fn of_defaulted(field: &Field<'_>, whole: &Container<'_>) -> TokenStream {
+    let (of, own, member) = (of_field(field), field.ty, &field.member);
+    let named = |function: &ExprPath| function.to_token_stream().to_string();
+    let (name, default) = match (field.attrs.default(), whole.attrs.default()) {
+        _ if field.attrs.flatten() => return of,
+        (attr::Default::None, attr::Default::None) => return of,
+        (attr::Default::Path(function), _) => (named(function), quote!(#function())),
+        (attr::Default::Default, _) => (String::new(), quote!(::core::default::Default::default())),
+        (_, attr::Default::Path(function)) => {
+            (named(function), quote!({ let whole: Self = #function(); whole.#member }))
+        }
+        (_, attr::Default::Default) => {
+            (String::new(), quote!(<Self as ::core::default::Default>::default().#member))
+        }
+    };
+    // The function may need bounds that only serde's code has.
+    let filler = match field.attrs.de_bound().or(whole.attrs.de_bound()) {
+        Some(_) => quote!(|_| ::vatkeep_sdk::__private::by_name(#name)),
+        None => {
+            quote!(|earlier| (&&__Filled::<#own>(::core::marker::PhantomData)).fill(#name, || #default, earlier))
+        }
+    };
+    quote!(|| __Shape::Default(#filler, #of))
+}
+
+/// What a generic item's description needs to make its defaults.
+pub fn default_bounds(whole: &Container<'_>) -> Vec<WherePredicate> {
+    let fields =
+        whole.data.all_fields().filter(|field| !field.attrs.skip_deserializing() && !field.attrs.flatten());
+    let types = fields
+        .filter(|field| matches!(field.attrs.default(), attr::Default::Default))
+        .map(|field| field.ty.to_token_stream());
+    let own = matches!(whole.attrs.default(), attr::Default::Default).then(|| quote!(Self));
+    types.chain(own).map(|of| parse_quote!(#of: ::core::default::Default)).collect()
+}
+
+fn is_renamed(attributes: &[Attribute]) -> bool {
+    attributes
+        .iter()
+        .any(|it| it.path().is_ident("serde") && find_word(it.to_token_stream(), &["rename"]).is_some())
+}
+
 /// `whole` is the type that has the fields, for its attributes.
 fn of_fields(style: Style, fields: &[Field<'_>], whole: &Container<'_>) -> TokenStream {
     let read: Vec<_> = fields.iter().filter(|field| !field.attrs.skip_deserializing()).collect();
@@ -73,7 +121,7 @@ fn of_fields(style: Style, fields: &[Field<'_>], whole: &Container<'_>) -> Token
             of_struct("a struct with no other fields", fields, whole)
         }
         (Style::Struct, _) => of_struct("a struct", fields, whole),
-        _ => of_tuple(read.into_iter().map(of_field)),
+        _ => of_tuple(read.into_iter().map(|field| of_defaulted(field, whole))),
     }
 }
 
@@ -81,15 +129,15 @@ fn of_struct(kind: &str, fields: &[Field<'_>], whole: &Container<'_>) -> TokenSt
     let parts = fields.iter().filter(|field| !field.attrs.skip_deserializing()).map(|field| {
         let attrs = &field.attrs;
         let (names, of, may_be_skipped) =
-            (attrs.aliases(), of_field(field), attrs.skip_serializing_if().is_some());
-        let names = names.iter();
+            (attrs.aliases(), of_defaulted(field, whole), attrs.skip_serializing_if().is_some());
+        let (names, is_stated) = (names.iter(), is_renamed(&field.original.attrs));
         let written_as = if attrs.skip_serializing() { "" } else { attrs.name().serialize_name() };
         let has_default = !attrs.default().is_none() || !whole.attrs.default().is_none();
         let usage = match attrs.flatten() {
             true => quote!(Flattened),
             false => quote!(Field { has_default: #has_default, may_be_skipped: #may_be_skipped }),
         };
-        quote!(__Part { names: &[#(#names),*], written_as: #written_as, usage: __Usage::#usage, of: #of })
+        quote!(__Part { names: &[#(#names),*], written_as: #written_as, is_stated: #is_stated, usage: __Usage::#usage, of: #of })
     });
     quote!(|| __Shape::Of(#kind, ::std::vec![#(#parts),*]))
 }
@@ -99,7 +147,9 @@ fn of_variants(variants: &[Variant<'_>], whole: &Container<'_>) -> TokenStream {
         let (names, written_as) = (variant.attrs.aliases().iter(), variant.attrs.name().serialize_name());
         let of = variant.attrs.deserialize_with();
         let of = of.map_or_else(|| of_fields(variant.style, &variant.fields, whole), read_with);
-        quote!(__Part { names: &[#(#names),*], written_as: #written_as, usage: __Usage::Variant, of: #of })
+        let of = if variant.attrs.untagged() { quote!(|| (#of)().meaning("untagged")) } else { of };
+        let is_stated = is_renamed(&variant.original.attrs);
+        quote!(__Part { names: &[#(#names),*], written_as: #written_as, is_stated: #is_stated, usage: __Usage::Variant, of: #of })
     });
     let kind = match whole.attrs.tag() {
         TagType::External => "an enum".to_owned(),

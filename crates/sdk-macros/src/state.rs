@@ -100,7 +100,12 @@ pub fn describe(item: &DeriveInput) -> Result<TokenStream> {
     };
     let options = Options::parse(ours("described")?.clone())?;
     let whole = shape::container_of(item)?;
-    let described = described(&options, item, &shape::of_item(&whole, options.compact)?, ours("for_tests")?)?;
+    let mut bounded = item.clone();
+    if !item.generics.params.is_empty() {
+        bounded.generics.make_where_clause().predicates.extend(shape::default_bounds(&whole));
+    }
+    let described =
+        described(&options, &bounded, &shape::of_item(&whole, options.compact)?, ours("for_tests")?)?;
     let codec =
         item.attrs.iter().any(|it| it.path().is_ident("notes_variant")).then(|| untagged::codec(&whole));
     Ok(quote!(#described #codec))
@@ -116,9 +121,12 @@ fn described(
     let (name, version, imports) = (&item.ident, options.version()?, shape::imports());
     let from = options.from.as_ref().map(shape::of_type).map_or(quote!(None), |from| quote!(Some(#from)));
     let mut generics = item.generics.clone();
-    generics
-        .type_params_mut()
-        .for_each(|param| param.bounds.push(parse_quote!(::vatkeep_sdk::__private::Described)));
+    for param in generics.type_params_mut() {
+        param.bounds.extend::<[syn::TypeParamBound; 2]>([
+            parse_quote!(::vatkeep_sdk::__private::Described),
+            parse_quote!(::vatkeep_sdk::Data),
+        ]);
+    }
     let (generics, arguments, bounds) = generics.split_for_impl();
     Ok(quote! {
         impl #generics ::vatkeep_sdk::__private::Described for #name #arguments #bounds {
@@ -156,11 +164,13 @@ fn stored(options: &Options, item: &DeriveInput, maps: &TokenStream) -> Result<T
     } else {
         derived(options, &excusing_unread(item.clone()))
     };
-    let (generics, arguments, _) = item.generics.split_for_impl();
+    let mut generics = item.generics.clone();
+    generics.make_where_clause().predicates.push(parse_quote!(Self: ::vatkeep_sdk::Data));
+    let (generics, arguments, bounds) = generics.split_for_impl();
     Ok(quote! {
         #codec
 
-        impl #generics ::vatkeep_sdk::Stored for #name #arguments where Self: ::vatkeep_sdk::Data {
+        impl #generics ::vatkeep_sdk::Stored for #name #arguments #bounds {
             const VERSION: u8 = #version;
             #migrate
             #maps
@@ -222,7 +232,7 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
         names.push(stored_name);
     }
     let text = options.name.as_ref().map_or_else(|| name.to_string(), LitStr::value);
-    let class = hash(&text);
+    let (class, is_stated) = (hash(&text), options.name.is_some());
     let binding = quote! {
         fn bind(&mut self, _owner: ::vatkeep_sdk::abi::Handle) {
             #(self.#maps.bind(_owner, #numbers);)*
@@ -238,6 +248,7 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
 
         impl ::vatkeep_sdk::Object for #name {
             const NAME: &'static str = #text;
+            const IS_STATED: bool = #is_stated;
             const CLASS: u32 = #class;
             #[allow(unused)]
             const MAPS: &'static [::vatkeep_sdk::__private::MapField] = {

@@ -369,6 +369,15 @@ fn end_with_value(body: &[u8], refs: &[Handle]) {
     end(VALUE, Value { body, refs });
 }
 
+/// In a hook, what `make` gives, unless it used the SDK for that.
+pub(crate) fn without_steps<R>(make: impl FnOnce() -> R) -> Option<R> {
+    let before = with(|history| history.steps.body.len());
+    record_again();
+    let made = make();
+    crank::with(|crank| crank.recording.set(false));
+    (with(|history| history.steps.body.len()) == before).then_some(made)
+}
+
 /// A step with no result.
 pub(crate) fn unit_step(act: impl FnOnce()) {
     let begun = begin(UNIT);

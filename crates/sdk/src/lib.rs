@@ -97,7 +97,7 @@ pub mod __private {
         crank::log,
         packed::{Packed, read_packed},
         returns::{Kind, OtherKind, Returns},
-        schema::{DescribeHeld, Described, Held, MapField, Part, Shape, Type, Usage},
+        schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},
         stored::{migrate, unknown_version},
         tail::{Last, tail},
         trail::{Capture, TraceCapture, Unchanged},

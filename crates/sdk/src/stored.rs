@@ -74,6 +74,9 @@ impl<A: Data, B: Data, C: Data> Stored for (A, B, C) {}
 pub trait Object: Stored + Described {
     #[doc(hidden)]
     const NAME: &'static str;
+    /// Its author has written that name in `#[object(name)]`.
+    #[doc(hidden)]
+    const IS_STATED: bool;
     #[doc(hidden)]
     const CLASS: u32;
     #[doc(hidden)]

@@ -32,8 +32,8 @@ pub trait Vat: Object {
     /// Code built with SDK 0.3 or earlier did not save its types, so an upgrade from it is refused unless this says that
     /// each type that it stored is unchanged, or has only had a change that the manual allows.
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = false;
-    /// SDK 0.4 did not save which places hold a set, a `Moment`, a partly untagged enum or a nested record of a later
-    /// version. An upgrade from it to code that has any is refused, unless this says that each was so already.
+    /// SDK 0.4 did not save fields' defaults, nor which places hold a set, a `Moment`, an untagged variant or a nested record of
+    /// a later version. An upgrade from it that could have changed any of those is refused, unless this says that it has not.
     const TYPES_UNCHANGED_SINCE_SDK_4: bool = false;
 
     /// Is offered each call that is open on earlier code: soon after the upgrade, and before that call resumes. It leaves
@@ -168,6 +168,7 @@ pub trait Methods: Object {
 pub struct Class {
     id: u32,
     pub(crate) name: &'static str,
+    pub(crate) is_stated: bool,
     pub(crate) shape: Type,
     pub(crate) maps: &'static [MapField],
     methods: &'static str,
@@ -180,6 +181,7 @@ impl Class {
         Self {
             id: T::CLASS,
             name: T::NAME,
+            is_stated: T::IS_STATED,
             shape: T::shape,
             maps: T::MAPS,
             methods: T::NAMES,

@@ -63,6 +63,7 @@ pub struct Parties {
 
 impl Vat for Arbiter {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let escrow = args.take("escrow")?;

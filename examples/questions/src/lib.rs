@@ -36,6 +36,8 @@ pub struct Asked {
 }
 
 impl Vat for Questions {
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
+
     fn start(args: Args) -> Result<Ref<Self>> {
         args.finish().map(|()| Ref::new(Self::default()))
     }
@@ -73,7 +75,7 @@ impl Questions {
 }
 
 /// What vats and clients that ask hold. It can do nothing else.
-#[object]
+#[object(name = "Asker")]
 pub struct Asker {
     questions: Ref<Questions>,
 }
@@ -87,7 +89,7 @@ impl Asker {
 }
 
 /// Takes a question off the list when its time is up. Only this vat ever holds it.
-#[object]
+#[object(name = "Timekeeper")]
 pub struct Timekeeper {
     questions: Ref<Questions>,
 }

@@ -31,6 +31,14 @@ fn describe(value: &impl Serialize) -> (ValueBuf, Option<u64>) {
     (encode_as(Form::Named, value), VARIANTS.take())
 }
 
+pub(crate) fn are_equal(value: &impl Serialize, copy: &impl Serialize) -> bool {
+    let ((ours, our_variants), (theirs, their_variants)) = (describe(value), describe(copy));
+    // A hash table's copy has another order.
+    let is_reordered =
+        || merge::digest_in_any_order(ours.as_value()) == merge::digest_in_any_order(theirs.as_value());
+    our_variants == their_variants && (ours == theirs || is_reordered())
+}
+
 /// Panics unless `written`, the exact form of `value`, is read as an equal `T`. Returns the copy.
 #[inline(never)]
 pub(crate) fn read_back<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
@@ -57,11 +65,7 @@ fn compare<T: Data>(value: &impl Serialize, written: Value<'_>) -> T {
     let copy = quietly(read)
         .or_else(|_| read())
         .unwrap_or_else(|error| unwritable(format_args!("this `{name}` could not be read back: {error}")));
-    let ((ours, our_variants), (theirs, their_variants)) = (describe(value), describe(&copy));
-    // A hash table's copy has another order.
-    let is_reordered =
-        || merge::digest_in_any_order(ours.as_value()) == merge::digest_in_any_order(theirs.as_value());
-    if our_variants != their_variants || ours != theirs && !is_reordered() {
+    if !are_equal(value, &copy) {
         unwritable(format_args!(
             "this `{name}` would be read back as another value, as when an untagged enum has an earlier variant that \
              fits, a field that is skipped has another default, or a list is read in another order"

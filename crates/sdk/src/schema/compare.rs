@@ -1,12 +1,11 @@
 //! Whether one code can read all that another may store.
 
 use super::{
-    is_within,
-    places::{Place, Role},
+    places::{Place, Role, parts_of},
     shape::SET,
 };
 
-const COMPACT: &str = "a compact struct of";
+pub(super) const COMPACT: &str = "a compact struct of";
 
 /// A path, and what is wrong there.
 pub(super) type Complaint = (String, String);
@@ -64,7 +63,7 @@ fn compact_can_read(read: &str, written: &str) -> bool {
     }) && read.all(|added| added.ends_with('?'))
 }
 
-fn can_read(reader: &Place, writer: &Place) -> bool {
+pub(super) fn can_read(reader: &Place, writer: &Place) -> bool {
     let (read, written) = (reader.kind.as_str(), writer.kind.as_str());
     let is_wider = match (integer(read), integer(written)) {
         (Some(read), Some(written)) => read.0 >= written.0 && read.1 >= written.1,
@@ -154,62 +153,6 @@ pub(super) fn dropped(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
     old.places().filter(|place| new.reaches(place)).filter_map(complain).collect()
 }
 
-/// Each field or map whose name may hold the data of another: of one that was dropped, or by a change of aliases.
-pub(super) fn reused(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
-    let complain = |place: &Place| {
-        let before = old.get(&place.path)?;
-        if before.is_retired {
-            let what = "was dropped, and would come back with what is left of its data";
-            return old
-                .get(before.parent())
-                .is_some_and(|parent| !parent.is_retired)
-                .then(|| what.to_owned());
-        }
-        let has_moved = |name: &&String| {
-            let path = [place.parent(), name].join(".");
-            before.names.contains(name) != place.names.contains(name)
-                && old.get(&path).and(new.get(&path)).is_some()
-        };
-        let name = before.names.iter().chain(&place.names).find(has_moved)?;
-        let were = if before.names.contains(name) {
-            "one field, and would be two"
-        } else {
-            "two fields, and would be one"
-        };
-        Some(format!("and `{name}` were {were}"))
-    };
-    let named = new.places().filter(|place| matches!(place.role, Role::Field | Role::Map));
-    named.filter_map(|place| Some((place.path.clone(), complain(place)?))).collect()
-}
-
-/// Each new map that could have been another of its object's, with that one's name. Code that renames a map and
-/// begins another under the old name has just the types of code that adds one, so only its author can tell.
-pub(super) fn maybe_renamed(old: &[Place], new: &[Place]) -> Vec<Complaint> {
-    let (old_index, new_index) = (Index::of(old, |_| true), Index::of(new, |_| true));
-    let could_be = |added: &Place, kept: &Place| {
-        let rename = |place: &Place| Place {
-            path: [&added.path, &place.path[kept.path.len()..]].concat(),
-            parent_bytes: match place.role {
-                Role::Map => place.parent_bytes,
-                _ => place.parent_bytes - kept.path.len() + added.path.len(),
-            },
-            kind: place.kind.replace(&kept.path, &added.path),
-            ..place.clone()
-        };
-        let renamed: Vec<_> =
-            old.iter().filter(|place| is_within(&place.path, &kept.path)).map(rename).collect();
-        unreadable(&new_index, &Index::of(&renamed, |_| true), was_required).is_empty()
-            && dropped(&Index::of(&renamed, |place| !place.is_retired), &new_index).is_empty()
-    };
-    let maps = || new.iter().filter(|place| place.role == Role::Map);
-    let complain = |added: &Place| {
-        let mut kept =
-            maps().filter(|map| map.parent() == added.parent()).filter_map(|map| old_index.get(&map.path));
-        Some((added.path.clone(), kept.find(|kept| could_be(added, kept))?.name().to_owned()))
-    };
-    maps().filter(|map| !map.is_stated && old_index.get(&map.path).is_none()).filter_map(complain).collect()
-}
-
 /// Each field that `writer` stores under a name that `reader` does not know for it. It would read as empty.
 pub(super) fn misnamed(reader: &Index<'_>, writer: &Index<'_>) -> Vec<Complaint> {
     let complain = |written: &Place| {
@@ -225,15 +168,11 @@ pub(super) fn misnamed(reader: &Index<'_>, writer: &Index<'_>) -> Vec<Complaint>
             .map(|known| (known.path.clone(), what.clone()))
             .collect::<Vec<_>>()
     };
-    writer.places().filter(|place| place.names.len() > 1).flat_map(complain).collect()
-}
-
-/// Each variant of the enum at `at`, with all that is in it. A schema lists a place's parts in order, just before it.
-fn variants(places: &[Place], at: usize) -> Vec<&[Place]> {
-    let path = &places[at].path;
-    let start =
-        places[..at].iter().rposition(|place| !is_within(&place.path, path)).map_or(0, |before| before + 1);
-    places[start..at].split_inclusive(|place| place.parent() == path).collect()
+    writer
+        .places()
+        .filter(|place| place.role == Role::Field && place.names.len() > 1)
+        .flat_map(complain)
+        .collect()
 }
 
 /// Each untagged enum in which a stored value might now fit an earlier variant than its own.
@@ -242,8 +181,8 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
         (&place.path, &place.kind, place.options, place.is_required)
     }
     let complain = |(at, place): (usize, &Place)| {
-        let now = variants(new, new.iter().position(|new| new.path == place.path && new.is_untagged())?);
-        let before = variants(old, at);
+        let before = parts_of(old, old.iter().position(|old| old.path == place.path && !old.is_retired)?);
+        let now = parts_of(new, at);
         let (last, others) = before.split_last()?;
         let name = |variant: &[Place]| variant.last().map(|place| place.path.clone());
         let is_kept = others.iter().zip(&now).all(|(old, new)| old.iter().map(form).eq(new.iter().map(form)))
@@ -252,11 +191,8 @@ pub(super) fn reordered(old: &[Place], new: &[Place]) -> Vec<Complaint> {
             "is read by the order of its variants, of which only the last may change or be followed by more";
         (!is_kept).then(|| (place.path.clone(), what.to_owned()))
     };
-    old.iter()
-        .enumerate()
-        .filter(|(_, place)| place.is_untagged() && !place.is_retired)
-        .filter_map(complain)
-        .collect()
+    // SDK 0.4 did not say which enums were partly untagged, so the new code is asked.
+    new.iter().enumerate().filter(|(_, place)| place.is_untagged()).filter_map(complain).collect()
 }
 
 /// Each place that no value can be read from.

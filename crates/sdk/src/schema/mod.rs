@@ -5,12 +5,15 @@
 //! outlast many upgrades, so for as long as any is open, the oldest form of each place is saved too.
 
 mod compare;
+mod defaults;
 mod names;
 mod places;
+mod renames;
 mod sdk4;
 mod shape;
 
 use compare::{Complaint, Index};
+pub use defaults::{Fill, Filled, by_name};
 use places::Place;
 pub use shape::{DescribeHeld, Described, Held, MapField, Part, Shape, Type, Usage};
 use vatkeep_abi::{Handle, Key, MapId, NULL_BODY, SCHEMA_KEY, SCHEMA_MAP, TAKE_OVER_KEY, Value};
@@ -68,10 +71,17 @@ fn check_records(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
 
 /// Checks that what can be read will not be taken for something else.
 fn check_meanings(old: &[Place], new: &[Place], excused: Excused) -> Result<()> {
+    let may_be_missing = Index::of(old, |place| place.may_be_missing);
     let (old, new) = (Index::of(old, |_| true), Index::of(new, |_| true));
-    if let Some((path, what)) = first(&compare::reused(&old, &new), excused, &[]) {
+    if let Some((path, what)) = first(&renames::reused(&old, &new), excused, &[]) {
         bail!(
             "`{path}` {what}. Use another name. If no record can be affected, list the place in `Vat::UNCHECKED`"
+        );
+    }
+    if let Some((path, what)) = first(&defaults::changed(&may_be_missing, &new), excused, &[]) {
+        bail!(
+            "`{path}` {what}. Keep the default, or give the object or map value a `version` and a `from`. If such \
+             records are to have the new one, list the place in `Vat::UNCHECKED`"
         );
     }
     let mut unsaved = String::new();
@@ -80,8 +90,9 @@ fn check_meanings(old: &[Place], new: &[Place], excused: Excused) -> Result<()> 
     }
     ensure!(
         unsaved.is_empty() || excused.unsaved_meanings,
-        "the old code was built with SDK 0.4, which did not save all of its types. Set \
-         `Vat::TYPES_UNCHANGED_SINCE_SDK_4` once you have checked that it too had{}",
+        "the old code was built with SDK 0.4, which did not save defaults, or which places are a `Moment`, a set, an \
+         untagged variant or a nested record's version. Set `Vat::TYPES_UNCHANGED_SINCE_SDK_4` once you have checked \
+         that none of those has changed. It too must have had{}",
         &unsaved[1..]
     );
     Ok(())
@@ -93,6 +104,7 @@ fn check_calls(old: &[Place], new: &[Place], excused: Excused) -> Result<Vec<Pla
         (Index::of(old, |place| !place.is_retired), Index::of(new, |place| place.is_written));
     let mut stranded = compare::unreadable(&old_code, &written, |_, written| !written.may_be_skipped);
     stranded.extend(compare::misnamed(&old_code, &written));
+    stranded.extend(defaults::changed(&old_code, &written));
     if let Some((path, what)) = first(&stranded, excused, excused.open_calls) {
         bail!(
             "calls are open on the old code, which cannot read what the new code stores: `{path}` {what}. Upgrade \
@@ -155,11 +167,8 @@ fn check_and_save(root: Handle, is_upgrade: bool, excused: Excused) -> Result<()
     sdk4::correct(&mut old, &new);
     check_records(&old, &new, excused)?;
     check_meanings(&old, &new, excused)?;
-    if let Some((path, other)) = first(&compare::maybe_renamed(&old, &new), excused, &[]) {
-        bail!(
-            "`{path}` is a new map of the same types as `{other}`, and may be that one renamed. Say which with \
-             #[map(name = \"..\")]: its own name if it is to begin empty, or `{other}` if it is to have those entries"
-        );
+    if let Some((path, what)) = first(&renames::maybe_renamed(&old, &new), excused, &[]) {
+        bail!("`{path}` {what}");
     }
     let mut earlier = Vec::new();
     if has_calls {
@@ -173,6 +182,7 @@ fn check_and_save(root: Handle, is_upgrade: bool, excused: Excused) -> Result<()
         earlier.extend(added.cloned().collect::<Vec<_>>());
     }
     save(EARLIER, &earlier);
+    defaults::inherit(&old, &mut new);
     new.extend(retired(&old, &new, excused));
     save(SCHEMA, &new);
     Ok(())

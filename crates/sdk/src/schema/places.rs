@@ -5,7 +5,11 @@
 //!
 //! Every module has this code, so it is kept small: a place is stored as one line of text, not through serde.
 
-use super::shape::{MapField, Part, Shape, TUPLE, Type, Usage};
+use super::{
+    defaults::{self, Filler},
+    is_within,
+    shape::{MapField, Part, Shape, TUPLE, Type, Usage},
+};
 use crate::vat::Class;
 
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
@@ -31,19 +35,25 @@ pub(super) struct Place {
     pub meaning: Option<String>,
     /// Serde reads it from a copy, as it does all within a tagged, untagged or flattened type. This is not stored.
     pub is_copied: bool,
-    /// A map whose author has stated its name. This is not stored.
+    /// Its author has stated its name. This is not stored.
     pub is_stated: bool,
     /// The paths, from this, of parts that only tests have. This is not stored.
     pub for_tests: &'static [&'static str],
     /// How many `Option`s are around it.
     pub options: u8,
-    /// A field's names, this one among them.
+    /// A field's or variant's names, this one among them.
     pub names: Vec<String>,
     /// A field that the code cannot read a record without.
     pub is_required: bool,
     /// The code writes it, and does not only read it as it does an alias or an earlier version.
     pub is_written: bool,
     pub may_be_skipped: bool,
+    /// This code or an earlier one may have left it out of a record.
+    pub may_be_missing: bool,
+    /// What it then reads as. It is empty if there is none, and SDK 0.4 did not say.
+    pub default: Vec<u8>,
+    /// This is not stored.
+    pub filler: Option<Filler>,
     /// Only earlier code had it. Records may have it still.
     pub is_retired: bool,
 }
@@ -82,18 +92,29 @@ impl Place {
     }
 }
 
+/// Each part of the place at `at`, with all that is in it. A schema lists a place's parts in order, just before it.
+pub(super) fn parts_of(places: &[Place], at: usize) -> Vec<&[Place]> {
+    let path = &places[at].path;
+    let start =
+        places[..at].iter().rposition(|place| !is_within(&place.path, path)).map_or(0, |before| before + 1);
+    places[start..at].split_inclusive(|place| place.parent() == path).collect()
+}
+
 /// Stored as their places here.
 const ROLES: [Role; 6] = [Role::Class, Role::Map, Role::Version, Role::Field, Role::Variant, Role::Item];
 const END_OF_PLACE: u8 = 0x1e;
 const END_OF_TEXT: u8 = 0x1f;
 
-/// Each place is its parent, the rest of its path, its kind, some digits with any `=` and meaning, and its names.
+/// Each place is its parent, the rest of its path, its kind, some digits with any `=` and meaning, and its names. From the
+/// eighth on, the digits are its default, as a letter for each half of a byte.
 pub(super) fn write(places: &[Place]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for place in places {
         let Place { options, is_required, is_written, may_be_skipped, is_retired, .. } = *place;
-        let [a, b, c, d] = [is_required, is_written, may_be_skipped, is_retired].map(u8::from);
-        let mut digits = [place.role as u8, options, a, b, c, d].map(|number| b'0' + number).to_vec();
+        let [a, b, c, d, e] =
+            [is_required, is_written, may_be_skipped, is_retired, place.may_be_missing].map(u8::from);
+        let mut digits = [place.role as u8, options, a, b, c, d, e].map(|number| b'0' + number).to_vec();
+        digits.extend(place.default.iter().flat_map(|byte| [b'a' + (byte >> 4), b'a' + (byte & 15)]));
         if let Some(meaning) = &place.meaning {
             digits.push(b'=');
             digits.extend_from_slice(meaning.as_bytes());
@@ -114,20 +135,24 @@ pub(super) fn read(bytes: &[u8]) -> Vec<Place> {
     let read_place = |line: &[u8]| {
         let mut texts = line.split(|byte| *byte == END_OF_TEXT).filter_map(vatkeep_guest::text);
         let (parent, rest, kind) = (texts.next()?, texts.next()?, texts.next()?);
-        let digits = texts.next()?;
-        let [role, options, a, b, c, d] = digits.as_bytes().first_chunk()?.map(|digit| digit - b'0');
+        let mut sides = texts.next()?.splitn(2, '=');
+        let (digits, later) = sides.next()?.as_bytes().split_first_chunk()?;
+        let [role, options, a, b, c, d] = digits.map(|digit| digit - b'0');
+        let default = later.get(1..).unwrap_or_default().as_chunks().0;
         Some(Place {
             path: [parent, rest].concat(),
             parent_bytes: parent.len(),
             role: *ROLES.get(usize::from(role))?,
             kind: kind.to_owned(),
-            meaning: digits.split_once('=').map(|(_, meaning)| meaning.to_owned()),
+            meaning: sides.next().map(str::to_owned),
             options,
             names: texts.map(str::to_owned).collect(),
             is_required: a == 1,
             is_written: b == 1,
             may_be_skipped: c == 1,
             is_retired: d == 1,
+            may_be_missing: later.first().map_or(a == 0, |e| *e == b'1'),
+            default: default.iter().map(|[high, low]| (high - b'a') << 4 | (low - b'a')).collect(),
             ..Place::default()
         })
     };
@@ -144,7 +169,7 @@ struct Lister {
 pub(super) fn of_classes(classes: &[Class]) -> Vec<Place> {
     let mut lister = Lister::default();
     for class in classes {
-        let place = Place::new("", class.name, Role::Class);
+        let place = Place { is_stated: class.is_stated, ..Place::new("", class.name, Role::Class) };
         lister.add_versions(&place.path, class.shape);
         let maps = [class.name, ".maps"].concat();
         for &MapField { name, is_stated, of } in class.maps {
@@ -205,7 +230,8 @@ impl Lister {
     }
 
     fn add(&mut self, mut place: Place, of: Type) {
-        let (depth, mut shape, mut meanings) = (self.within.len(), of(), Vec::new());
+        let (depth, mut shape, mut meanings) =
+            (self.within.len(), of(), Vec::from_iter(place.meaning.take()));
         let (mut is_in_newtype, mut has_version) = (false, place.role == Role::Version);
         let (kind, parts) = loop {
             // Only the outermost record of what is stored directly is migrated.
@@ -218,6 +244,12 @@ impl Lister {
                 }
                 Shape::Newtype(inner) => {
                     is_in_newtype = true;
+                    inner()
+                }
+                Shape::Default(filler, inner) => {
+                    // Nothing says which of a tuple's items may be left out.
+                    place.may_be_missing |= place.role == Role::Item;
+                    place.filler = Some(filler);
                     inner()
                 }
                 Shape::Meaning(meaning, inner) => {
@@ -245,34 +277,51 @@ impl Lister {
             };
         };
         (place.kind, place.meaning) = (kind, Some(meanings.join(", ")));
-        self.add_parts(&place, &parts, place.copies());
+        if place.role == Role::Field && !place.is_required {
+            place.filler.get_or_insert(defaults::NONE);
+        }
+        place.default = place.filler.map(|filler| filler(&[])).unwrap_or_default();
+        let is_copied = place.copies();
+        self.add_parts(&mut place, &parts, is_copied);
         self.places.push(place);
         self.within.truncate(depth);
     }
 
-    fn add_parts(&mut self, whole: &Place, parts: &[Part], is_copied: bool) {
+    fn add_parts(&mut self, whole: &mut Place, parts: &[Part], is_copied: bool) {
         for (nth, part) in parts.iter().enumerate() {
+            let mut versions = String::new();
+            if let Usage::Flattened = part.usage
+                && let Some(fields) = fields_of(part.of, &mut versions)
+            {
+                let meaning = [whole.meaning.take().unwrap_or_default(), versions].concat();
+                whole.meaning = Some(meaning.trim_start_matches(", ").to_owned());
+                self.add_parts(whole, &fields, true);
+                continue;
+            }
+            let names = || part.names.iter().map(|name| (*name).to_owned()).collect();
             for name in part.names {
                 let new = |name, role| Place {
                     is_written: whole.is_written && (role == Role::Item || name == part.written_as),
                     is_copied: is_copied || matches!(part.usage, Usage::Flattened),
+                    is_stated: part.is_stated,
                     ..Place::new(&whole.path, name, role)
                 };
                 let number = nth.to_string();
                 let place = match part.usage {
                     Usage::Field { has_default, may_be_skipped } => Place {
-                        names: part.names.iter().map(|name| (*name).to_owned()).collect(),
+                        names: names(),
+                        may_be_missing: may_be_skipped || !part.names.contains(&part.written_as),
                         is_required: !has_default,
                         may_be_skipped,
                         ..new(name, Role::Field)
                     },
-                    Usage::Flattened if let Some(fields) = fields_of(part.of) => {
-                        self.add_parts(whole, &fields, true);
-                        continue;
-                    }
-                    // Any other is checked as if it were a field.
-                    Usage::Flattened => Place { is_required: true, ..new(name, Role::Field) },
-                    Usage::Variant => new(name, Role::Variant),
+                    // One that is no plain struct is checked as if it were a field.
+                    Usage::Flattened => Place {
+                        is_required: true,
+                        meaning: Some("flattened".to_owned()),
+                        ..new(name, Role::Field)
+                    },
+                    Usage::Variant => Place { names: names(), ..new(name, Role::Variant) },
                     Usage::Item => {
                         new(if whole.kind.starts_with(TUPLE) { &number } else { name }, Role::Item)
                     }
@@ -283,9 +332,16 @@ impl Lister {
     }
 }
 
-fn fields_of(of: Type) -> Option<Vec<Part>> {
+/// The fields of a flattened struct. It is never migrated, so this notes any later version that it has.
+fn fields_of(of: Type, versions: &mut String) -> Option<Vec<Part>> {
     match of() {
-        Shape::Record { shape, .. } | Shape::Newtype(shape) => fields_of(shape),
+        Shape::Record { shape, version, .. } => {
+            if version > 1 {
+                *versions += &format!(", version {version} of a flattened record");
+            }
+            fields_of(shape, versions)
+        }
+        Shape::Newtype(shape) => fields_of(shape, versions),
         Shape::Of("a struct", fields) => Some(fields),
         _ => None,
     }

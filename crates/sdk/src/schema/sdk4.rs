@@ -1,6 +1,10 @@
 //! What SDK 0.4 said wrongly, or left out, in the schema that it saved. Its places are those with no meaning.
 
-use super::{compare::Index, is_within, places::Place};
+use super::{
+    compare::Index,
+    is_within,
+    places::{Place, Role},
+};
 
 /// Corrects `old` by what the `new` code says of the same places.
 pub(super) fn correct(old: &mut Vec<Place>, new: &[Place]) {
@@ -26,8 +30,18 @@ pub(super) fn correct(old: &mut Vec<Place>, new: &[Place]) {
     }
 }
 
-/// The path and meaning of each place that has one now, and may have had none.
+/// Each place that may have been something else than SDK 0.4's schema says, and what must be true of it.
 pub(super) fn unsaved<'a>(old: &Index<'_>, new: &Index<'a>) -> impl Iterator<Item = (&'a str, &'a str)> {
-    let doubtful = new.places().filter(|place| old.get(&place.path).is_some_and(|old| old.meaning.is_none()));
-    doubtful.filter_map(|place| Some((&*place.path, place.meaning.as_deref().filter(|it| !it.is_empty())?)))
+    new.places().filter_map(|place| {
+        let before = old.get(&place.path).filter(|old| old.meaning.is_none())?;
+        let what = match place.meaning.as_deref() {
+            _ if place.kind == "Any" => return None,
+            Some(meaning) if !meaning.is_empty() => meaning,
+            _ if before.role == Role::Field && !before.is_required && !place.is_required => "this default",
+            _ if before.kind.contains("u64") => "no Moment",
+            _ if before.kind.starts_with("an enum") => "these tags",
+            _ => return None,
+        };
+        Some((&*place.path, what))
+    })
 }

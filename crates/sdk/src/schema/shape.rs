@@ -5,6 +5,7 @@ use std::{
     marker::PhantomData,
 };
 
+use super::defaults::Filler;
 use crate::{Any, Bytes, Map, Promise, Ref, Resolver, Time};
 
 /// A type, described only when asked, since one may contain itself.
@@ -16,6 +17,8 @@ pub enum Shape {
     Option(Type),
     /// Stored as its field is. Serde requires it even if that is an `Option`.
     Newtype(Type),
+    /// A field of that type, with the default that it states.
+    Default(Filler, Type),
     /// Stored as the other type is, but not to be taken for it.
     Meaning(&'static str, Box<Shape>),
     /// A type that does not describe itself: its name and size, which is all that is known of it.
@@ -45,6 +48,8 @@ pub struct Part {
     pub names: &'static [&'static str],
     /// The one that it is written by, or nothing.
     pub written_as: &'static str,
+    /// Its author has written that name in `#[serde(rename)]`.
+    pub is_stated: bool,
     pub usage: Usage,
     pub of: Type,
 }
@@ -65,7 +70,7 @@ pub enum Usage {
 impl Part {
     #[inline(never)]
     pub fn new(names: &'static [&'static str], usage: Usage, of: Type) -> Self {
-        Self { names, written_as: names[0], usage, of }
+        Self { names, written_as: names[0], is_stated: false, usage, of }
     }
 }
 

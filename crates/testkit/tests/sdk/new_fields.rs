@@ -17,7 +17,7 @@ macro_rules! shop {
             #[derive(Clone)]
             pub struct Order {
                 paid: u64,
-                $(#[serde(default)] $tip: u64,)?
+                $(#[serde(default, rename = "tip")] $tip: u64,)?
             }
 
             fn order(paid: u64) -> Order {

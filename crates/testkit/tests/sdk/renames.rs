@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{
+    abi::{Delivery, End, Host},
+    prelude::*,
+};
 use vatkeep_testkit::World;
 
 /// One version of a bank, with these fields in the root and in the records of its map.
@@ -69,6 +72,12 @@ bank!(
 bank!(both, { holder: Option<String>, owner: Option<String>, accounts: Map<u64, Vec<Account>> }, { limit: Option<u64> });
 bank!(mapless, { owner: Option<String> }, {}, "Bank.maps.accounts");
 bank!(split, { owner: Option<String>, accounts: Map<u64, Vec<Account>> }, { ceiling: Option<u64>, limit: Option<u64> });
+bank!(swap, { owner: Option<String>, accounts: Map<u64, Vec<Account>> }, { limit: Option<u64>, ceiling: Option<u64> });
+bank!(
+    stated,
+    { owner: Option<String>, accounts: Map<u64, Vec<Account>> },
+    { #[serde(rename = "ceiling")] ceiling: Option<u64>, limit: Option<u64> }
+);
 bank!(small, { accounts: BTreeMap<u64, Vec<Account>> }, {});
 bank!(grown, { accounts: Map<u64, Vec<Account>> }, {});
 
@@ -124,7 +133,7 @@ fn a_name_that_may_hold_old_data_is_not_given_to_something_new() {
     world.upgrade(kernel, "field", replaced::run, ()).unwrap();
     world.upgrade(kernel, "map", mapless::run, ()).unwrap();
     world.upgrade(kernel, "alias", kept::run, ()).unwrap();
-    world.upgrade(kernel, "merger", split::run, ()).unwrap();
+    world.upgrade(kernel, "merger", stated::run, ()).unwrap();
 
     let refusals = [
         (world.upgrade(kernel, "field", both::run, ()), "`Bank.v1.owner` was dropped"),
@@ -137,14 +146,71 @@ fn a_name_that_may_hold_old_data_is_not_given_to_something_new() {
     assert!(refusals.iter().all(is_refused), "{refusals:#?}");
 }
 
-/// The new code has just the types of code that adds `ceiling`, which must be accepted.
 #[test]
-#[should_panic = "the rename was accepted"]
-fn known_issue_a_field_is_renamed_as_a_new_one_takes_its_name() {
+fn a_field_that_may_be_another_renamed_must_state_its_name() {
     let world = World::new();
     let [kernel] = world.kernels();
     world.deploy::<first::Bank>(kernel, "bank", first::run, ());
-    world.upgrade(kernel, "bank", split::run, ()).expect_err("the rename was accepted");
+    let upgrade =
+        |code: fn(Delivery<'_>, &mut (dyn Host + '_)) -> End| world.upgrade(kernel, "bank", code, ());
+
+    for code in [split::run, swap::run] {
+        let refusal = upgrade(code).unwrap_err().to_string();
+        assert!(refusal.contains("ceiling` is new or has moved, and may be `limit` renamed"), "{refusal}");
+    }
+    upgrade(stated::run).unwrap();
+    // The word is needed once.
+    upgrade(split::run).unwrap();
+    let refusal = upgrade(swap::run).unwrap_err().to_string();
+    assert!(refusal.contains("limit` is new or has moved, and may be `ceiling` renamed"), "{refusal}");
+}
+
+/// A shop with these other object types.
+macro_rules! shop {
+    ($module:ident, [$($dropped:literal)?] $(, $object:ident($($options:tt)*))*) => {
+        mod $module {
+            use super::*;
+
+            vat!(Shop $(, $object)*);
+
+            #[object]
+            pub struct Shop {}
+
+            impl Vat for Shop {
+                const DROPPED: &[&str] = &[$($dropped)?];
+
+                fn start(_: Args) -> Result<Ref<Self>> {
+                    Ok(Ref::new(Self {}))
+                }
+            }
+
+            #[methods]
+            impl Shop {}
+
+            $(#[object($($options)*)] pub struct $object { value: u64 } #[methods] impl $object {})*
+        }
+    };
+}
+
+shop!(vouchers, [], Voucher());
+shop!(no_vouchers, ["Voucher"]);
+shop!(coupons, [], Coupon(), Voucher());
+shop!(new_coupons, [], Coupon(name = "Coupon"), Voucher());
+
+#[test]
+fn an_object_type_does_not_take_over_the_objects_of_another() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    for vat in ["dropped", "renamed"] {
+        world.deploy::<vouchers::Shop>(kernel, vat, vouchers::run, ());
+    }
+    world.upgrade(kernel, "dropped", no_vouchers::run, ()).unwrap();
+    let refusal = world.upgrade(kernel, "dropped", vouchers::run, ()).unwrap_err().to_string();
+    assert!(refusal.contains("`Voucher` was dropped"), "{refusal}");
+
+    let refusal = world.upgrade(kernel, "renamed", coupons::run, ()).unwrap_err().to_string();
+    assert!(refusal.contains("`Coupon` is new or has moved, and may be `Voucher` renamed"), "{refusal}");
+    world.upgrade(kernel, "renamed", new_coupons::run, ()).unwrap();
 }
 
 #[test]

@@ -87,9 +87,9 @@ vat_with!(no_held, [] { paid: u32 }, { size: u32 }, { Shut });
 vat_with!(text, [] { paid: String }, { size: u32 }, { Shut, Held { by: u64 } });
 vat_with!(signed, [] { paid: i32 }, { size: u32 }, { Shut, Held { by: u64 } });
 vat_with!(no_from, [version = 2] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 } });
-vat_with!(optional, [] { paid: u32, #[serde(default)] tip: u64 }, { size: u32, colour: Option<String> }, { Shut, Held { by: u64 } });
+vat_with!(optional, [] { paid: u32, #[serde(default, rename = "tip")] tip: u64 }, { size: u32, colour: Option<String> }, { Shut, Held { by: u64 } });
 vat_with!(wider, [] { paid: Option<i64> }, { size: u128 }, { Shut, Held { by: u64 } });
-vat_with!(more_states, [] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 }, Lost });
+vat_with!(more_states, [] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 }, #[serde(rename = "Lost")] Lost });
 vat_with!(unpaid, [] {}, { size: u32 }, { Shut, Held { by: u64 } }; const DROPPED: &[&str] = &["Drawer.maps.things.v1.paid"];);
 vat_with!(first_again, [] { paid: u32 }, { size: u32 }, { Shut, Held { by: u64 } }; const DROPPED: &[&str] = &["Drawer.maps.things.v1.tip", "Drawer.maps.things.v1.inner[][1].colour"];);
 vat_with!(paid_again, [] { paid: Option<String> }, { size: u32 }, { Shut, Held { by: u64 } });
@@ -358,7 +358,7 @@ vat_around!(around, { a: u64 }, { b: u64 }, { c: u64 });
 vat_around!(in_generic, { a: u64, more: u64 }, { b: u64 }, { c: u64 });
 vat_around!(in_flattened, { a: u64 }, { b: u64, more: u64 }, { c: u64 });
 vat_around!(in_plain, { a: u64 }, { b: u64 }, { c: u64, more: u64 });
-vat_around!(aliased, { #[serde(alias = "a")] z: u64 }, { b: u64, more: Option<u64> }, { c: u64 });
+vat_around!(aliased, { #[serde(alias = "a")] z: u64 }, { b: u64, #[serde(rename = "more")] more: Option<u64> }, { c: u64 });
 vat_around!(unaliased, { z: u64 }, { b: u64, more: Option<u64> }, { c: u64 });
 
 #[test]
@@ -387,7 +387,7 @@ vat_beside!(default_fee, { #[serde(default)] fee: u64 });
 vat_beside!(no_fee, {}; const DROPPED: &[&str] = &["Drawer.maps.things.v1.fee"];);
 vat_beside!(wide_fee, { fee: u128 }; const DESPITE_OPEN_CALLS: &[&str] = &["Drawer.maps.things.v1.fee"];);
 vat_beside!(still_wide_fee, { fee: u128 });
-vat_with!(one_more_state, [] {}, {}, { Lost }; const DESPITE_OPEN_CALLS: &[&str] = &["Drawer.maps.things.v1.state"];);
+vat_with!(one_more_state, [] {}, {}, { #[serde(rename = "Lost")] Lost }; const DESPITE_OPEN_CALLS: &[&str] = &["Drawer.maps.things.v1.state"];);
 vat_with!(same_states, [] {}, {}, { Lost });
 
 #[test]
@@ -420,7 +420,7 @@ vat_with_enum!(payee, [untagged] { Short { bank: u8 }, Far { account: u8, code: 
 vat_with_enum!(payee_before, [untagged] { Short { bank: u8 }, Near { account: u8 }, Far { account: u8, code: u8 } });
 vat_with_enum!(payee_after, [untagged] { Short { bank: u8 }, Far { account: u16, code: u8 }, Near { account: u8 } });
 vat_with_enum!(payee_looser, [untagged] { Short { bank: Option<u8> }, Far { account: u8, code: u8 } });
-vat_beside!(nickname, { name: Name }, #[record] #[derive(Default)] pub struct Name(Option<String>););
+vat_beside!(nickname, { name: Name }, #[record] #[derive(Default)] pub struct Name(Option<String>);; const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;);
 vat_beside!(gated, { #[cfg(not(test))] limit: u64 });
 vat_beside!(ungated, { #[cfg(test)] limit: u64 });
 vat_with!(compact_note, [compact] { paid: u32, #[serde(default)] tip: Option<u32> }, { size: u32 }, { Shut, Held { by: u64 } });
@@ -490,7 +490,8 @@ fn a_call_that_is_kept_for_a_retry_holds_back_an_upgrade_too() {
     assert!(refusal.contains("calls are open"), "{refusal}");
 }
 
-/// Runs `code`, and leaves its schema as SDK 0.4 would have saved it: with no meanings, and no `Option` required.
+/// Runs `code`, and leaves its schema as SDK 0.4 would have saved it: with no meanings, defaults or variants'
+/// names, and no `Option` required.
 fn as_sdk_4(code: Run, delivery: Delivery<'_>, host: &mut dyn Host) -> End {
     let end = code(delivery, host);
     if let (Delivery::Start { .. }, End::Return(root)) = (delivery, &end) {
@@ -502,6 +503,9 @@ fn as_sdk_4(code: Run, delivery: Delivery<'_>, host: &mut dyn Host) -> End {
             texts[3].truncate(6);
             if &texts[3][1..2] != "0" {
                 texts[3].replace_range(2..3, "0");
+            }
+            if texts[3].starts_with('4') {
+                texts.truncate(4);
             }
             texts.join("\x1f") + "\x1e"
         };
@@ -526,7 +530,8 @@ macro_rules! vat_with_probes {
             $module,
             [$($options)*] { paid: u32, #[cfg(test)] #[cfg($cfg)] #[serde(default)] probes: Vec<u8> },
             {},
-            { #[cfg(test)] #[cfg($cfg)] Probed }
+            { #[cfg(test)] #[cfg($cfg)] Probed };
+            const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
         );
     };
 }
@@ -546,7 +551,8 @@ fn what_only_tests_have_is_not_missed_in_the_upgrade_from_sdk_4() {
     world.upgrade(desk(&world, old).0, "desk", compact_unprobed::run, ()).unwrap();
 }
 
-vat_beside!(new_set, { paid: Option<BTreeSet<u8>> });
+vat_of!(texts, String => Text = Text::default(), #[record] #[derive(Default)] pub struct Text { text: String });
+vat_of!(new_set, String => Text = Text::default(), #[record] #[derive(Default)] pub struct Text { text: String, paid: Option<BTreeSet<u8>> });
 vat_beside!(vouched_set, { paid: BTreeSet<u8>, at: Time }; const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;);
 
 #[test]
@@ -554,20 +560,15 @@ fn what_sdk_4_did_not_save_of_a_type_needs_its_authors_word() {
     let old: Run = |delivery, host| as_sdk_4(list::run, delivery, host);
     assert_refused(&[old, set::run], false, "`Drawer.maps.things.v1.paid` (a set)");
     assert_refused(&[old, moment::run], false, "`Drawer.maps.things.v1.at` (a Moment)");
-    assert_eq!(refusal(&[old, list::run], true), None);
     let old: Run = |delivery, host| as_sdk_4(euros::run, delivery, host);
     assert_refused(&[old, cents::run], false, "`Drawer.maps.things.v1.fee` (version 2)");
     // The word is needed once, and passes over nothing that is known.
     let old: Run = |delivery, host| as_sdk_4(set::run, delivery, host);
     assert_eq!(refusal(&[old, vouched_set::run, set::run], true), None);
     assert_refused(&[list::run, vouched_set::run], false, "would be read as a list (a set)");
-    let old: Run = |delivery, host| as_sdk_4(bare::run, delivery, host);
+    let old: Run = |delivery, host| as_sdk_4(texts::run, delivery, host);
     assert_eq!(refusal(&[old, new_set::run], true), None);
 }
 
-#[test]
-#[should_panic = "would be read as"]
-fn known_issue_a_moment_of_sdk_4_becomes_a_time() {
-    let old: Run = |delivery, host| as_sdk_4(moment::run, delivery, host);
-    assert_refused(&[old, list::run], false, "would be read as");
-}
+// After the macros, which it uses.
+mod misreads;

@@ -78,7 +78,7 @@ pub struct Escrow {
     #[serde(default)]
     name: String,
     /// The name that `never_restored` gives it. It is drawn at deployment, so that every backup comes to the same one.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, rename = "spare_name", skip_serializing_if = "is_default")]
     spare_name: String,
     #[serde(default)]
     counts: Counts,
@@ -387,6 +387,7 @@ impl Escrow {
 
 impl Vat for Escrow {
     const TYPES_UNCHANGED_SINCE_SDK_3: bool = true;
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
     /// An open settlement reads only its own record, which its own code wrote, and no ledger's.
     const DESPITE_OPEN_CALLS: &[&str] = &["Escrow.maps.records", "Escrow.maps.ledgers"];
     const DROPPED: &[&str] = &["Desk.v1.tellers_only"];

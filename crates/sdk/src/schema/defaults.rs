@@ -1,0 +1,75 @@
+//! A record that lacks a field holds that field's default, so the default is part of what is stored. A schema saves its value.
+
+use std::marker::PhantomData;
+
+use vatkeep_abi::NULL_BODY;
+
+use super::{
+    compare::{Complaint, Index},
+    places::Place,
+};
+use crate::{
+    Data,
+    cbor::{self, Form},
+    history,
+};
+
+/// Gives what a schema is to save of a default. That is `earlier` itself, if this code reads it as its own default.
+pub type Filler = fn(earlier: &[u8]) -> Vec<u8>;
+
+/// That of an `Option` which states none.
+pub(super) const NONE: Filler = |_| NULL_BODY.to_vec();
+
+/// For a default whose value cannot be saved. No value begins so.
+pub fn by_name(function: &str) -> Vec<u8> {
+    [&[0xff], function.as_bytes()].concat()
+}
+
+/// A field's type. Its default is saved by value if that is data; method lookup chooses.
+pub struct Filled<T>(pub PhantomData<T>);
+
+pub trait Fill<T> {
+    fn fill(&self, function: &str, _default: fn() -> T, _earlier: &[u8]) -> Vec<u8> {
+        by_name(function)
+    }
+}
+
+impl<T> Fill<T> for Filled<T> {}
+
+impl<T: Data> Fill<T> for &Filled<T> {
+    #[inline(never)]
+    fn fill(&self, function: &str, default: fn() -> T, earlier: &[u8]) -> Vec<u8> {
+        // One such as `now` has no one value.
+        let Some(default) = history::without_steps(default) else { return by_name(function) };
+        match cbor::take_carefully::<T>(&mut &*earlier, &[], 0) {
+            Ok(read) if cbor::are_equal(&read, &default) => earlier.to_vec(),
+            _ => {
+                let mut encoder = cbor::Encoder::new(Form::Exact);
+                encoder.write_leniently(&default);
+                encoder.into_value().body
+            }
+        }
+    }
+}
+
+/// Each field whose default is another in `new` than in `old`.
+pub(super) fn changed(old: &Index<'_>, new: &Index<'_>) -> Vec<Complaint> {
+    let complain = |place: &Place| {
+        let before = old.get(&place.path).filter(|old| !old.default.is_empty())?;
+        let what = "is a field that a record may lack, and would then have another default";
+        (place.kind != "Any" && place.filler?(&before.default) != before.default)
+            .then(|| (place.path.clone(), what.to_owned()))
+    };
+    new.places().filter_map(complain).collect()
+}
+
+/// Marks each field of `new` that a record of earlier code may lack. `old` is empty if that saved no schema.
+pub(super) fn inherit(old: &[Place], new: &mut [Place]) {
+    let index = Index::of(old, |_| true);
+    for place in new {
+        place.may_be_missing |= match index.get(&place.path) {
+            Some(before) => before.may_be_missing,
+            None => old.is_empty() || index.get(place.parent()).is_some(),
+        };
+    }
+}

@@ -1,0 +1,163 @@
+//! Upgrades after which every record could be read, but some as another value.
+
+use super::*;
+
+vat_with!(settled, [] {}, {}, { Settled });
+vat_with!(paid, [] {}, {}, { #[serde(alias = "Settled")] Paid }; const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;);
+vat_with!(paid_and_settled, [] {}, {}, { Paid, Settled }; const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;);
+vat_with!(paid_as_stated, [] {}, {}, { #[serde(rename = "Paid")] Paid, Settled });
+
+#[test]
+fn a_variants_name_is_not_given_to_another() {
+    assert_refused(&[settled::run, paid::run, paid_and_settled::run], false, "`Settled` were one variant");
+    assert_refused(&[settled::run, paid_and_settled::run], false, "Paid` is new or has moved");
+    assert_eq!(refusal(&[settled::run, paid_as_stated::run, paid::run], false), None);
+    let old: Run = |delivery, host| as_sdk_4(paid::run, delivery, host);
+    assert_refused(&[old, paid_and_settled::run], false, "Settled` was an alias");
+    assert_eq!(refusal(&[old, paid::run, paid::run], true), None);
+}
+
+macro_rules! vat_flattening {
+    ($module:ident, [$($options:tt)*]) => {
+        vat_beside!($module, { #[serde(flatten)] price: Price }, #[record($($options)*)] #[derive(Default)] pub struct Price { sum: u64 });
+    };
+}
+
+vat_flattening!(flat_euros, []);
+vat_flattening!(flat_cents, [version = 2]);
+vat_beside!(extras, { extras: BTreeMap<String, Any> });
+vat_beside!(flat_extras, { #[serde(flatten)] extras: BTreeMap<String, Any> });
+
+#[test]
+fn what_is_flattened_is_neither_migrated_nor_a_field() {
+    assert_refused(&[flat_euros::run, flat_cents::run], false, "(version 2 of a flattened record)");
+    assert_eq!(refusal(&[flat_cents::run, flat_cents::run], true), None);
+    assert_refused(&[extras::run, flat_extras::run], false, "would be read as a map (flattened)");
+}
+
+vat_with!(one_untagged, [] {}, {}, { Nobody, #[serde(untagged)] Cents(u64) });
+vat_with!(all_tagged, [] {}, {}, { Nobody, Cents(u64) });
+vat_with!(two_untagged, [] {}, {}, { #[serde(untagged)] Nobody, #[serde(untagged)] Cents(u64) });
+vat_with!(
+    percent_first, [] {}, {}, { Nobody, #[serde(untagged)] Percent(f64), #[serde(untagged)] Cents(u64) };
+    const TYPES_UNCHANGED_SINCE_SDK_4: bool = true;
+);
+
+#[test]
+fn a_partly_untagged_enum_keeps_its_tags_and_its_order() {
+    assert_refused(&[one_untagged::run, two_untagged::run], false, "would be read as null (untagged)");
+    assert_refused(&[two_untagged::run, one_untagged::run], false, "Nobody` is null (untagged)");
+    let old: Run = |delivery, host| as_sdk_4(one_untagged::run, delivery, host);
+    assert_refused(&[old, percent_first::run], false, "state` is read by the order of its variants");
+}
+
+fn usual() -> Option<u64> {
+    Some(500)
+}
+
+/// `overdraft` has these attributes, and `own` gives this value.
+macro_rules! vat_defaulting {
+    ($module:ident, [$($serde:tt)*] $field:ty = $own:expr $(, $item:item)*) => {
+        vat_beside!($module, { #[serde($($serde)*)] overdraft: $field }, fn own() -> $field { $own } $(, $item)*);
+    };
+}
+
+vat_defaulting!(always, [] Option<u64> = None);
+vat_defaulting!(skipping, [skip_serializing_if = "Option::is_none"] Option<u64> = None);
+vat_defaulting!(usually, [default = "usual"] Option<u64> = None);
+vat_defaulting!(as_usual, [default = "own"] Option<u128> = Some(500));
+vat_defaulting!(generous, [default = "own"] Option<u128> = Some(900));
+vat_defaulting!(zero, [default] u64 = 0);
+vat_defaulting!(drawn, [default = "random"] u64 = 0);
+vat_defaulting!(terms, [default] Terms = Terms::default(), #[record] #[derive(Default)] pub struct Terms { days: u8 });
+vat_defaulting!(
+    more_terms, [default] Terms = Terms::default(),
+    #[record] #[derive(Default)] pub struct Terms { days: u8, note: Option<String> }
+);
+vat_defaulting!(off, [default] Kind = Kind::On, #[record] #[derive(Default)] pub enum Kind { #[default] Off, On });
+vat_defaulting!(on, [default] Kind = Kind::On, #[record] #[derive(Default)] pub enum Kind { Off, #[default] On });
+
+const ANOTHER_DEFAULT: &str = "is a field that a record may lack, and would then have another default";
+
+#[test]
+fn a_field_that_a_record_may_lack_keeps_its_default() {
+    assert_refused(&[skipping::run, usually::run], false, ANOTHER_DEFAULT);
+    assert_refused(&[skipping::run, always::run, usually::run], false, ANOTHER_DEFAULT);
+    let changes: [[Run; 2]; 5] = [
+        [usually::run, always::run],
+        [as_usual::run, generous::run],
+        [zero::run, always::run],
+        [zero::run, drawn::run],
+        [off::run, on::run],
+    ];
+    for [old, new] in changes {
+        assert_refused(&[bare::run, old, old, new], false, ANOTHER_DEFAULT);
+        // Every record has it.
+        assert_eq!(refusal(&[old, old, new], false), None);
+    }
+    for [old, new] in
+        [[usually::run as Run, as_usual::run], [drawn::run, drawn::run], [terms::run, more_terms::run]]
+    {
+        assert_eq!(refusal(&[bare::run, old, new], false), None);
+    }
+    assert_refused(&[usually::run, skipping::run], true, "calls are open");
+}
+
+/// The default of `Number` is this, and `Terms` has that type.
+macro_rules! vat_with_terms {
+    ($module:ident, $default:literal, $terms:item) => {
+        vat_beside!(
+            $module,
+            { terms: Option<Terms<Number>> },
+            #[record] pub struct Number(u8);,
+            impl Default for Number { fn default() -> Self { Self($default) } },
+            #[record] #[derive(Default)] $terms
+        );
+    };
+}
+
+macro_rules! vats_with_terms {
+    ($old:ident, $new:ident, $terms:item) => {
+        vat_with_terms!($old, 1, $terms);
+        vat_with_terms!($new, 2, $terms);
+    };
+}
+
+fn never<T>(_: &T) -> bool {
+    false
+}
+
+vats_with_terms!(
+    of_struct,
+    of_other_struct,
+    #[serde(default)]
+    pub struct Terms<T>
+    where
+        T: Default,
+    {
+        #[serde(skip_serializing_if = "never")]
+        days: T,
+    }
+);
+vats_with_terms!(
+    in_tuple,
+    in_other_tuple,
+    pub struct Terms<T>(u8, #[serde(default, skip_serializing_if = "never")] T);
+);
+
+#[test]
+fn so_does_one_of_a_generic_struct_or_a_tuple() {
+    for [old, new] in [[of_struct::run as Run, of_other_struct::run], [in_tuple::run, in_other_tuple::run]] {
+        assert_refused(&[old, old, new], false, ANOTHER_DEFAULT);
+    }
+}
+
+#[test]
+fn what_sdk_4_may_have_had_in_place_of_a_plain_type_needs_its_authors_word() {
+    let old: Run = |delivery, host| as_sdk_4(moment::run, delivery, host);
+    assert_refused(&[old, list::run], false, "`Drawer.maps.things.v1.at` (no Moment)");
+    let old: Run = |delivery, host| as_sdk_4(usually::run, delivery, host);
+    assert_refused(&[old, always::run], false, "`Drawer.maps.things.v1.overdraft` (this default)");
+    let old: Run = |delivery, host| as_sdk_4(one_untagged::run, delivery, host);
+    assert_refused(&[old, all_tagged::run], false, "`Drawer.maps.things.v1.state` (these tags)");
+}
