@@ -7,5 +7,4 @@
 - **Fix:** only cranks that have not committed are withheld. The kernel stalls once long messages add 2 MiB to their share of the last room.
 - **Test:** `a_send_does_not_overtake_long_resolutions` and
   `an_answer_for_a_peer_that_is_away_does_not_hold_up_the_stream_that_brings_it` in lab/sim/tests/scenarios/small_disks.rs.
-- **Cost:** megabytes of resolutions for an absent peer stall a full kernel for all, and two such kernels can wait for each other until
-  one has more space. Two `known_issue_` tests there show it.
+- **Cost:** megabytes of resolutions for an absent peer stalled a full kernel for all, until the fix in long-values-stalled-a-full-disk.md.

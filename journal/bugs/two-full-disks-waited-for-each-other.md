@@ -5,7 +5,6 @@
 - **Cause:** the fix in burst-left-no-room-for-a-checkpoint.md stalled the whole kernel, which then acknowledged nothing. It reckoned
   long messages as all bytes less 512 for each entry, which rises as short ones leave.
 - **Fix:** a suspended call that would make another long message for that peer waits, as a short row, and a new call is declined. Each
-  pair counts its long entries as they are added. The stall remains for resolutions that have committed and the values of settled
-  promises inside one message, which nothing may overtake: see send-overtook-a-withheld-resolution.md. So core/260 is still open.
-- **Test:** lab/sim/tests/scenarios/small_disks.rs, where `known_issue_` tests show the stalls that remain.
+  pair counts its long entries as they are added. For resolutions that have committed, see long-values-stalled-a-full-disk.md.
+- **Test:** lab/sim/tests/scenarios/small_disks.rs.
 - **Cost:** a new table in row format 4. A suspended call that must wait runs its crank twice.

@@ -148,7 +148,10 @@ impl Engine {
         // A kernel that is stalled can crank again once it has a call to refuse.
         let overdue = || self.kernel.door_overdue_at_us().filter(|at_us| *at_us > self.now_us);
         let kernel = if self.can_crank() { self.kernel.wake_at() } else { overdue() };
-        [kernel, self.tick_at_us, self.dialler.wake_at()].into_iter().flatten().min()
+        [kernel, self.kernel.look_at_room_at_us(), self.tick_at_us, self.dialler.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Who is waiting for record `number` or a later one.

@@ -99,6 +99,12 @@ impl Log {
         self.uncovered.iter().map(|(_, volume)| volume).sum()
     }
 
+    /// About how much has been written that no checkpoint has.
+    pub fn unsettled_bytes(&self) -> u64 {
+        let unsealed_bytes = self.backing.written_bytes.get().saturating_sub(self.before_batch_bytes);
+        (self.uncovered_bytes() + self.volume()) as u64 + unsealed_bytes
+    }
+
     pub fn note_record(&mut self, bytes: usize, ends_epoch: bool) {
         self.logged_bytes += bytes;
         self.last_record_bytes = bytes;
@@ -198,11 +204,12 @@ impl Kernel {
             self.time_outcomes();
             self.save_vats();
             self.save_pairs();
+            self.save_room();
             self.write_record(ends_idle)
         });
-        self.look_at_room();
         self.log.begin_step();
         self.log.before_batch_bytes = self.log.before_step_bytes;
+        self.look_at_room();
         self.scheduler.sealed();
         let peers = self.announce_to_peers();
         Sealed { record, outputs: std::mem::take(&mut self.outputs), peers }

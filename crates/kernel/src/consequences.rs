@@ -11,7 +11,7 @@ use crate::{
     Kernel,
     graph::By,
     schedule::Source,
-    state::{Consequence, Decider, Outcome, Pending, PromiseId, SequelStage, Slot, outcome_bytes},
+    state::{Consequence, Decider, Pending, SequelStage, Slot, outcome_bytes, promise_in},
 };
 
 impl Consequence {
@@ -29,10 +29,6 @@ impl Consequence {
             Self::Follow(_) | Self::Forward(_) | Self::Sequels => {}
         }
     }
-}
-
-fn leader_in(outcome: &Outcome) -> Option<PromiseId> {
-    if let Slot::Promise(leader) = outcome.as_ref().ok()?.as_reference()? { Some(leader) } else { None }
 }
 
 impl Kernel {
@@ -60,7 +56,7 @@ impl Kernel {
 
     fn moves_stored_values(&mut self, act: &Consequence) -> bool {
         let Consequence::Settle(id, outcome) = act else { return false };
-        leader_in(outcome).is_some() || self.graph.pending(*id).is_some_and(|it| it.queued_calls > 0)
+        promise_in(outcome).is_some() || self.graph.pending(*id).is_some_and(|it| it.queued_calls > 0)
     }
 
     /// Leaves it to a later step, even after a restart.
@@ -121,7 +117,7 @@ impl Kernel {
 
     fn carry_out(&mut self, consequence: Consequence) {
         match consequence {
-            Consequence::Settle(id, outcome) => match leader_in(&outcome) {
+            Consequence::Settle(id, outcome) => match promise_in(&outcome) {
                 Some(leader) => self.follow(id, leader),
                 None => self.settle_now(id, outcome),
             },

@@ -129,6 +129,9 @@ impl Kernel {
             self.log.uncount_written(outcome_bytes(outcome));
         }
         let promise = self.graph.remove_promise(id);
+        if let PromiseState::Settled(outcome) = &promise.state {
+            self.log.room.note_rows(0, outcome_bytes(outcome));
+        }
         self.graph.release_all(promise.slots(), By::Node(id.into()));
         self.forget_relay(id, promise.relay);
     }

@@ -24,6 +24,7 @@ mod cycles;
 mod graph;
 mod holds;
 mod jobs;
+mod loans;
 mod objects;
 mod operate;
 mod overtaking;

@@ -13,7 +13,7 @@ use crate::{
     graph::By,
     state::{
         Consequence, Decider, Expiry, Listener, Message, Outcome, Pending, PromiseId, Report, Task, Timer,
-        VatId, outcome_bytes,
+        VatId, outcome_bytes, promise_in,
     },
 };
 
@@ -177,7 +177,7 @@ impl Kernel {
         {
             leader = next;
         }
-        if let Some(outcome) = self.graph.outcome(leader).map(followed) {
+        if let Some(outcome) = self.outcome_for_follower(leader) {
             return self.settle_now(id, outcome);
         }
         self.graph.hold(leader, By::Root);
@@ -189,7 +189,12 @@ impl Kernel {
     /// The outcome that is due to a promise whose leader has settled.
     pub(crate) fn outcome_of_leader(&mut self, id: PromiseId) -> Option<Rc<Outcome>> {
         let &Decider::Follows(leader) = self.graph.decider(id)? else { return None };
-        self.graph.outcome(leader).map(followed)
+        self.outcome_for_follower(leader)
+    }
+
+    fn outcome_for_follower(&mut self, leader: PromiseId) -> Option<Rc<Outcome>> {
+        self.loan_for_follower(leader)
+            .or_else(|| self.graph.value(leader).map(|(_, outcome)| followed(outcome)))
     }
 
     /// The end of the chain of promises that `id` follows.
@@ -220,6 +225,11 @@ impl Kernel {
         if let Ok(value) = &*outcome {
             self.graph.hold_all(&value.slots, By::Node(id.into()));
         }
+        self.log.room.note_rows(outcome_bytes(&outcome), 0);
+        let (owner, outcome) = match promise_in(&outcome) {
+            Some(owner) => (owner, self.graph.value(owner).expect("only a settled promise lends").1.clone()),
+            None => (id, outcome),
+        };
         self.graph.examine_soon(id.into());
         self.dismiss(id, pending.decider);
         if pending.waiter {
@@ -233,7 +243,7 @@ impl Kernel {
                 true
             }
             first => {
-                first.inspect(|listener| self.notify(*listener, &outcome));
+                first.inspect(|listener| self.notify(*listener, owner, &outcome));
                 pending.more_listeners > 0 && (self.is_step_full() || self.notify_more(id))
             }
         };
@@ -243,7 +253,7 @@ impl Kernel {
         self.log.count_written(outcome_bytes(&outcome));
         match (pending.report.map(|report| *report), &*outcome) {
             (Some(Report::Client(key)), _) => {
-                return self.answer_clients(id, Some(key), pending.since_s, &outcome);
+                return self.answer_clients(id, Some(key), pending.since_s, (owner, &outcome));
             }
             (Some(Report::Sender { vat, label, method }), Err(error)) => {
                 self.enqueue(vat, Task::SendFailed { label, method, error: error.clone() });
@@ -253,24 +263,25 @@ impl Kernel {
             }
             _ => {}
         }
-        self.answer_clients(id, None, pending.since_s, &outcome);
+        self.answer_clients(id, None, pending.since_s, (owner, &outcome));
     }
 
     /// Tells a slice of a settled promise's stored listeners. Returns whether there may be more.
     pub(crate) fn notify_more(&mut self, id: PromiseId) -> bool {
-        let outcome = self.graph.outcome(id).expect("it has settled").clone();
+        let (owner, outcome) =
+            self.graph.value(id).map(|(owner, it)| (owner, it.clone())).expect("it has settled");
         let keys = self.db.listeners.keys(&(id, Listener::FIRST), self.limits.slice_rows, |key| key.0 == id);
         for (told, key) in keys.iter().enumerate() {
             if told > 0 && self.is_step_full() {
                 return true;
             }
             self.db.listeners.remove(key);
-            self.notify(key.1, &outcome);
+            self.notify(key.1, owner, &outcome);
         }
         keys.len() == self.limits.slice_rows
     }
 
-    fn notify(&mut self, listener: Listener, outcome: &Rc<Outcome>) {
+    fn notify(&mut self, listener: Listener, owner: PromiseId, outcome: &Rc<Outcome>) {
         match listener {
             Listener::Call(call) => self.poke_call(call, outcome.is_err()),
             Listener::Follower(follower) => self.consequences.push_back(Consequence::Follow(follower)),
@@ -280,8 +291,12 @@ impl Kernel {
                     self.consequences.push_back(Consequence::Settle(held_back, Rc::new(Ok(value))));
                 }
             }
-            Listener::Result(pair, number) => self.send_resolution(pair, Question::Result(number), outcome),
-            Listener::Passed(pair, number) => self.send_resolution(pair, Question::Passed(number), outcome),
+            Listener::Result(pair, number) => {
+                self.send_value_of(pair, Question::Result(number), Some(owner), outcome)
+            }
+            Listener::Passed(pair, number) => {
+                self.send_value_of(pair, Question::Passed(number), Some(owner), outcome)
+            }
         }
     }
 

@@ -102,7 +102,7 @@ impl Kernel {
         let mut error = undeliverable(Code::BadTarget);
         if let Slot::Promise(id) = target
             && let end = self.last_leader(id)
-            && let Some(Err(cause)) = self.graph.outcome(end).map(|outcome| &**outcome)
+            && let Some(Err(cause)) = self.graph.verdict(end)
         {
             // A chain of pipelined calls all give the first cause.
             error.message = match cause.code {

@@ -53,7 +53,7 @@ impl Kernel {
         call.state.leave_footprint(self.log.footprints());
         let (mut settled, mut rejected) = (0, false);
         for promise in &call.promises {
-            if let Some(outcome) = self.graph.outcome(*promise) {
+            if let Some(outcome) = self.graph.verdict(*promise) {
                 settled += 1;
                 rejected |= outcome.is_err();
             }
@@ -96,7 +96,7 @@ impl Kernel {
     /// One of the promises that the call waits for has settled.
     pub(crate) fn poke_call(&mut self, id: CallId, rejected: bool) {
         let Some(call) = self.db.suspended.get(&id) else { return };
-        let is_settled = |id: &&PromiseId| self.graph.outcome(**id).is_some();
+        let is_settled = |id: &&PromiseId| self.graph.verdict(**id).is_some();
         let all_settled = || self.runner.joins.have_all_settled(id, &call.promises, is_settled);
         let ready = match call.until {
             Until::First => true,

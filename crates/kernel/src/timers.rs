@@ -47,6 +47,9 @@ impl Kernel {
     /// Sets the time for the inputs and work that follow.
     pub fn set_time(&mut self, now: Now) {
         self.clock.now = Now { wall: now.wall, steady_us: now.steady_us.max(self.clock.now.steady_us) };
+        if self.look_at_room_at_us().is_some_and(|at_us| at_us <= now.steady_us) {
+            self.look_at_room();
+        }
     }
 
     /// `number` is the ID of what the timer is for.

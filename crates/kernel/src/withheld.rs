@@ -1,4 +1,4 @@
-//! Calls that have woken and do not resume yet, since the disk has no [room](crate::room) for the long message that they make.
+//! Calls that have woken and do not resume yet, since the disk has no [room](crate::room) for the long value that they make.
 //!
 //! Such a crank has not committed, so it has no order to keep, and everything else goes on. What has committed is never withheld:
 //! later entries would overtake it.
@@ -16,8 +16,22 @@ use crate::{
 /// How many promises and calls a value is followed through, to find the peer that it is for.
 const MAX_LINKS: usize = 8;
 
+/// In place of a pair, for calls that wait for the store itself.
+const STORE: PairId = PairId(u32::MAX);
+
+/// What there is no room for.
+#[derive(Clone, Copy)]
+pub(crate) enum Want {
+    /// Another long message for this pair.
+    Outbox(PairId),
+    /// So many bytes more.
+    Store(u64),
+}
+
 #[derive(Default)]
 pub(crate) struct Withheld {
+    /// What the last call to wait for the store needed.
+    store_bytes: u64,
     /// The pairs that have such rows, each with the call that it has let go and that has yet to resume.
     pairs: BTreeMap<PairId, Option<CallId>>,
 }
@@ -42,17 +56,24 @@ impl Kernel {
         None
     }
 
-    pub(crate) fn withhold(&mut self, pair: PairId, call: CallId) {
+    pub(crate) fn withhold(&mut self, want: Want, call: CallId) {
+        let pair = match want {
+            Want::Outbox(pair) => pair,
+            Want::Store(bytes) => {
+                self.withheld.store_bytes = bytes;
+                STORE
+            }
+        };
         self.db.withheld.put((pair, Listener::Call(call)), ());
         self.withheld.pairs.entry(pair).or_default();
         // Only a peer that has entries waiting is sure to be dialled.
-        if self.peers[pair].outbox().entries == 0 {
+        if pair != STORE && self.peers[pair].outbox().entries == 0 {
             self.send(pair, &Entry::Ping);
         }
     }
 
     pub(crate) fn recall_withheld(&mut self) {
-        for pair in (0..self.peers.pairs.len() as u32).map(PairId) {
+        for pair in (0..self.peers.pairs.len() as u32).map(PairId).chain([STORE]) {
             if !self.db.withheld.is_empty() && self.first_withheld(pair).is_some() {
                 self.withheld.pairs.insert(pair, None);
             }
@@ -64,8 +85,12 @@ impl Kernel {
     }
 
     fn pair_with_room(&self) -> Option<PairId> {
+        let has_room = |pair| match pair {
+            STORE => self.has_room_to_store(self.withheld.store_bytes),
+            pair => self.has_room_for_long(pair),
+        };
         let mut pairs = self.withheld.pairs.iter();
-        pairs.find(|(pair, call)| call.is_none() && self.has_room_for_long(**pair)).map(|(pair, _)| *pair)
+        pairs.find(|(pair, call)| call.is_none() && has_room(**pair)).map(|(pair, _)| *pair)
     }
 
     pub(crate) fn wake_withheld(&mut self) {

@@ -84,3 +84,19 @@ fn reading_a_promise_makes_no_urls_on_a_full_disk() {
     assert!(world.is_fulfilled(0, before));
     assert!(matches!(world.members[0].replies[&after], Reply::Refused(Refusal::Busy(_))));
 }
+
+#[test]
+fn a_peers_call_may_renew_a_watch_or_an_alarm_on_a_full_disk_but_not_add_one() {
+    for (method, was_set) in [("watch", false), ("watch", true), ("alarm", false), ("alarm", true)] {
+        let mut world = World::connected();
+        let call = |world: &mut World| {
+            let (target, args) = (world.members[0].url, no_arguments());
+            let id = world.request(0, Request::Call { target, method: method.into(), args, key: None });
+            world.run(100);
+            world.is_fulfilled(0, id)
+        };
+        assert!(!was_set || call(&mut world));
+        world.fill_disk(1);
+        assert_eq!(call(&mut world), was_set, "{method}");
+    }
+}

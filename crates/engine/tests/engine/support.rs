@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use vatkeep_abi::{CodeId, Delivery, End, Host, Key, MapId, NULL_BODY, Time, Value, ValueBuf, Vm};
+use vatkeep_abi::{
+    AlarmId, CodeId, Delivery, End, Host, Key, MapId, NULL_BODY, Raise, Time, Value, ValueBuf, Vm,
+};
 use vatkeep_engine::{Action, Closing, ConnId, Engine, Options, Side};
 use vatkeep_kernel::{
     Boot, ClientValue, Limits, Now, Recovery, Reply, Request, RequestId, Start, Storage,
@@ -42,6 +44,15 @@ impl Vm for Echo {
             Delivery::Call { target, method: "stow", args, .. } => {
                 let (map, key) = (MapId { owner: target, number: 0 }, Key { object: None, bytes: b"key" });
                 host.map_set(map, key, Some(args)).unwrap();
+                (End::Return(null.to_buf()), 1)
+            }
+            Delivery::Call { target, method: "watch", .. } => {
+                host.watch(target, target).unwrap();
+                (End::Return(null.to_buf()), 1)
+            }
+            Delivery::Call { method: "alarm", .. } => {
+                host.set_alarm(AlarmId { name: "late", subject: "it" }, "look", Raise::AfterMs(60_000))
+                    .unwrap();
                 (End::Return(null.to_buf()), 1)
             }
             _ => (End::Return(null.to_buf()), 1),

@@ -104,7 +104,7 @@ impl Kernel {
         promise: PromiseId,
         key: Option<OutcomeKey>,
         since_s: u32,
-        outcome: &Outcome,
+        (owner, outcome): (PromiseId, &Outcome),
     ) {
         let waiting = self.clients.waiters.take(promise);
         if waiting.is_none() && key.is_none() {
@@ -130,11 +130,11 @@ impl Kernel {
         if self.call_ended_at(key.0, promise).is_err() {
             return self.free_key(&key);
         }
-        let outcome = self.for_clients(outcome);
+        let (loan, outcome) = (self.loan_of(owner, outcome), self.for_clients(outcome));
         if is_unannounced && outcome.as_ref().is_err_and(is_turned_back) {
             self.free_key(&key);
         } else {
-            self.keep_outcome(&key, outcome.clone());
+            self.keep_outcome(&key, outcome.clone(), loan);
         }
         self.reply_to_all(&ids, under_key(outcome));
     }

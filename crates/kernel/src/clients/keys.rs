@@ -15,7 +15,9 @@ use vatkeep_wire::{Tag, Token};
 
 use crate::{
     ClientOutcome, Kernel, Lookup, Request,
-    state::{Kept, KeyHash, KeyRow, OutcomeKey, PromiseId, Recorded, Tables, Timer, TimerKey},
+    state::{
+        Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Tables, Timer, TimerKey,
+    },
 };
 
 /// How many outcomes, and how many bytes of them, may share a timer. A look-up reads them all.
@@ -94,6 +96,7 @@ impl Kernel {
         let open = match self.db.keys.get(&hash(key)) {
             Some(KeyRow::Ended(timer)) => {
                 self.db.expiries.get(timer);
+                self.need_loan(Borrower::Key(hash(key)));
                 None
             }
             Some(&KeyRow::Open { result, .. }) => Some(result),
@@ -115,9 +118,20 @@ impl Kernel {
                 };
                 let kept =
                     kept.iter().find(|kept| kept.key == hash).expect("a key's timer holds its outcome");
-                Some(Recorded { call: kept.call, outcome: Ok(kept.outcome.clone()) })
+                let kept = kept.clone();
+                Some(self.made_whole(kept))
             }
         }
+    }
+
+    fn made_whole(&mut self, Kept { key, call, mut outcome }: Kept) -> Recorded {
+        if let Ok(value) = &mut outcome
+            && value.body.is_empty()
+            && let Some(body) = self.borrowed_body(Borrower::Key(key))
+        {
+            value.body = body.to_vec();
+        }
+        Recorded { call, outcome: Ok(outcome) }
     }
 
     /// No call has this key, or only one that was turned back.
@@ -143,8 +157,12 @@ impl Kernel {
     }
 
     /// The open call with this key has ended.
-    pub(super) fn keep_outcome(&mut self, key: &OutcomeKey, outcome: ClientOutcome) {
+    pub(super) fn keep_outcome(&mut self, key: &OutcomeKey, mut outcome: ClientOutcome, loan: Option<Loan>) {
         let hash = hash(key);
+        if let (Ok(value), Some(loan)) = (&mut outcome, loan) {
+            value.body = Vec::new();
+            self.lend(Borrower::Key(hash), loan);
+        }
         let call = match self.db.keys.get(&hash) {
             Some(&KeyRow::Open { call, .. }) => call,
             _ => self.db.outcomes.remove(key).expect("an open call's key is recorded").call,
@@ -180,9 +198,12 @@ impl Kernel {
     }
 
     pub(crate) fn forget_outcomes(&mut self, expired: Vec<Kept>) {
-        for Kept { key, call, outcome } in expired {
+        for kept in expired {
+            let key = kept.key;
             self.db.keys.remove_unread(&key);
-            self.clients.pins.expire(&key, || Some(Recorded { call, outcome: Ok(outcome) }));
+            let recorded = self.clients.pins.0.contains_key(&key).then(|| self.made_whole(kept));
+            self.clients.pins.expire(&key, || recorded);
+            self.end_loan(Borrower::Key(key));
         }
     }
 

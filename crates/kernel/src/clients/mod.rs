@@ -183,7 +183,7 @@ impl Kernel {
                 let Slot::Promise(promise) = self.url(promise)? else {
                     return Err(Refusal::Invalid("the URL is that of an object, not a promise".to_owned()));
                 };
-                let outcome = self.graph.outcome(promise).cloned();
+                let outcome = self.graph.value(promise).map(|(_, outcome)| outcome.clone());
                 if matches!(outcome.as_deref(), Some(Ok(value)) if !value.slots.is_empty()) {
                     self.admit_new_rows().map_err(Refusal::Busy)?;
                 }

@@ -23,7 +23,7 @@ impl Kernel {
             && let Some(Consequence::Settle(_, outcome)) = self.consequences.pop_back_if(has_failed)
         {
             self.clients.unstored_result = None;
-            self.answer_clients(result, None, self.clock.uptime_s(), &outcome);
+            self.answer_clients(result, None, self.clock.uptime_s(), (result, &outcome));
         }
         self.store_result();
     }
@@ -33,7 +33,7 @@ impl Kernel {
         let Some(result) = self.clients.unstored_result.take_if(|_| value.slots.is_empty()) else {
             return false;
         };
-        self.answer_clients(result, None, self.clock.uptime_s(), &Ok(std::mem::take(value)));
+        self.answer_clients(result, None, self.clock.uptime_s(), (result, &Ok(std::mem::take(value))));
         true
     }
 

@@ -116,7 +116,7 @@ impl Kernel {
                 });
                 lost.into_iter().for_each(|id| self.need_to_settle(id, &[]));
             }
-            EndStep::Outbox => _ = self.db.outbox.get(&(pair, self.peers[pair].row.first_chunk)),
+            EndStep::Outbox => _ = self.need_chunk(pair, self.peers[pair].row.first_chunk),
             EndStep::Watches => {
                 let mut targets = Vec::new();
                 self.db.watches.slice(&(ObjectId(from), ObjectId(0)), limit, |key, ()| targets.push(key.0));

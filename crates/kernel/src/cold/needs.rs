@@ -10,7 +10,7 @@ use crate::{
     graph::Quarry,
     objects::{first_map_key, key_slot},
     state::{
-        AlarmKey, AlarmTimer, CallId, Decider, Expiry, Kind, Listener, ObjectId, PairId, PromiseId,
+        AlarmKey, AlarmTimer, Borrower, CallId, Decider, Expiry, Kind, Listener, ObjectId, PairId, PromiseId,
         PromiseState, ReplyTo, Report, Scope, Slot, Stage, Task, Timer, VatId,
     },
 };
@@ -134,7 +134,10 @@ impl Kernel {
         self.need(id);
         let held = self.graph.promises().get(&id).map(|it| Slots::from_slice(it.slots())).unwrap_or_default();
         self.need_all(&held);
-        held
+        match self.graph.value(id) {
+            Some((owner, _)) if owner != id => self.need_value_of(owner),
+            _ => held,
+        }
     }
 
     fn need_to_settle_within(&mut self, id: PromiseId, value: &[Slot], depth: u32) {
@@ -318,7 +321,8 @@ impl Kernel {
             Timer::Alarm(ref key) => self.need_alarm(key),
             Timer::Lease(token) => self.need_to_end_url(token),
             Timer::Release(promise) => self.need(promise),
-            Timer::Outcome(_) | Timer::Outcomes(_) | Timer::Kept(_) => {}
+            Timer::Kept(ref kept) => kept.iter().for_each(|kept| _ = self.need_loan(Borrower::Key(kept.key))),
+            Timer::Outcome(_) | Timer::Outcomes(_) => {}
         }
     }
 

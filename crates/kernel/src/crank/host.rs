@@ -546,10 +546,12 @@ impl Host for Crank<'_> {
             });
         }
         self.kernel.graph.promises().get(&id).ok_or(Fault::COLD)?;
-        if self.draft.is_aside && self.kernel.graph.pending(id).is_some() {
-            self.draft.seen_pending.push(id);
+        if self.kernel.graph.pending(id).is_some() {
+            self.draft.seen_pending.extend(self.draft.is_aside.then_some(id));
+            return Ok(None);
         }
-        Ok(self.kernel.graph.outcome(id).map(|outcome| match &**outcome {
+        let (_, outcome) = self.kernel.graph.value(id).ok_or(Fault::COLD)?;
+        Ok(Some(match &**outcome {
             Ok(value) => Settled::Fulfilled(lend(self.draft, value)),
             Err(error) => Settled::Rejected(error),
         }))

@@ -5,9 +5,9 @@
 //! begins something, as a reserve does. One that also takes something out finishes something, as a commit does.
 //! Either may also make rows longer, but only by a little.
 //! Only peers' calls are judged so. Clients' are refused at the door, and a call between vats here is part of something
-//! that has begun. But any call is declined for a long message that the disk has no [room](crate::room) for.
+//! that has begun. But any call is declined for a long value that the disk has no [room](crate::room) for.
 
-use vatkeep_abi::{Code, Effect, End, Rejection};
+use vatkeep_abi::{Code, Effect, Raise, Rejection};
 
 use super::{
     Cause,
@@ -15,18 +15,32 @@ use super::{
 };
 use crate::{
     Kernel,
+    room::LITTLE_BYTES,
     route::Way,
-    state::{Kind, Listener, Message, PairId, ReplyTo, Slot},
+    state::{Kind, Listener, Message, PairId, ReplyTo, Slot, outcome_bytes},
+    withheld::Want,
 };
 
-/// How much a crank may add to what it replaces: enough for a count or a flag, or if it finishes something, for a record
-/// of that.
+/// How much a crank that finishes nothing may add to what it replaces: enough for a count or a flag.
 const GROWTH_BYTES: u64 = 64;
-const FINISHING_GROWTH_BYTES: u64 = 16 << 10;
 /// How much may wait for a vat, where nothing has yet seen what it would do.
 const WAITING_BYTES: u64 = 1 << 20;
 /// What a waiting call takes besides its arguments.
 const ROWS_PER_CALL_BYTES: u64 = 128;
+
+fn sent_bytes(draft: &Draft) -> u64 {
+    draft
+        .acts
+        .iter()
+        .map(|act| if let Act::Send { call, .. } = act { call.args.size_bytes() } else { 0 })
+        .sum()
+}
+
+/// What it sends, and settles promises with.
+fn message_bytes(draft: &Draft) -> u64 {
+    let settled = |act: &Act| if let Act::Resolve(_, outcome) = act { outcome_bytes(outcome) } else { 0 };
+    sent_bytes(draft) + draft.acts.iter().map(settled).sum::<u64>()
+}
 
 impl Kernel {
     /// Whether there is no room to store a call until it can run, here or at a third kernel. Promises are too many for each to have some.
@@ -50,14 +64,15 @@ impl Kernel {
         ending: &Ending,
         reply: ReplyTo,
     ) -> Option<(PairId, u64)> {
-        if !self.is_crammed() {
+        let is_crammed = self.is_crammed();
+        if !is_crammed && !self.may_owe_too_many_answers() {
             return None;
         }
         let mut messages = Vec::new();
         if let Ending::Return(value) = ending {
             messages.extend(self.destination(reply).map(|pair| (pair, self.weigh(value))));
         }
-        for act in &draft.acts {
+        for act in draft.acts.iter().filter(|_| is_crammed) {
             match act {
                 Act::Send { target, call, .. } => {
                     messages.extend(self.outbox_of(draft, *target).map(|pair| (pair, self.weigh(&call.args))))
@@ -77,39 +92,95 @@ impl Kernel {
             .max_by_key(|(_, bytes)| *bytes)
     }
 
-    /// Whether a call that has begun may make a message of this size, though it is unsendable.
-    pub(super) fn may_finish_with(&self, bytes: u64) -> bool {
-        bytes <= FINISHING_GROWTH_BYTES && self.has_room_to_finish()
-    }
-
-    /// The rejection for a crank that has run to `end`, if there is no room for it.
-    pub(super) fn want_of_space(
+    /// What a call that has begun must wait for, if there is no room for this crank of it.
+    pub(super) fn want_of_room(
         &mut self,
         draft: &Draft,
         cause: Cause<'_>,
-        reply: ReplyTo,
-        (end, ending): (&End, &Ending),
+        ending: &Ending,
         unsendable: Option<(PairId, u64)>,
-    ) -> Option<Rejection> {
-        if !self.is_space_low() || !matches!(cause, Cause::Call { .. }) {
+    ) -> Option<Want> {
+        if let Some((pair, bytes)) = unsendable
+            && (bytes > LITTLE_BYTES || !self.has_room_to_finish())
+        {
+            return Some(Want::Outbox(pair));
+        }
+        if !self.log.room.is_last() {
             return None;
         }
+        let (added, freed) = self.row_bytes(draft, cause, ending);
+        let result_bytes = if let Ending::Return(value) = ending { value.size_bytes() } else { 0 };
+        let bytes = (added + message_bytes(draft) + result_bytes).saturating_sub(freed);
+        (bytes > LITTLE_BYTES && !self.has_room_to_store(bytes)).then_some(Want::Store(bytes))
+    }
+
+    /// The rejection for a call's first crank, if there is no room for it.
+    pub(super) fn refusal_for_room(
+        &mut self,
+        draft: &Draft,
+        cause: Cause<'_>,
+        (reply, ending): (ReplyTo, &Ending),
+        unsendable: Option<(PairId, u64)>,
+    ) -> Option<Rejection> {
+        if !matches!(cause, Cause::Call { .. }) {
+            return None;
+        }
+        let is_low = self.is_space_low();
+        let text = if !is_low && unsendable.is_some() {
+            "the caller's kernel has yet to take too many answers"
+        } else if self.want_of_room(draft, cause, ending, unsendable).is_some()
+            || is_low && self.is_new_work(draft, cause, (reply, ending), unsendable.is_some())
+        {
+            "the disk of the target's kernel is full, so it takes no new work"
+        } else {
+            return None;
+        };
+        Some(Rejection::new(Code::QueueFull, Effect::DidNotRun, text))
+    }
+
+    fn is_new_work(
+        &mut self,
+        draft: &Draft,
+        cause: Cause<'_>,
+        (reply, ending): (ReplyTo, &Ending),
+        is_unsendable: bool,
+    ) -> bool {
         let changes = || draft.handles.iter().map(|(_, change)| change);
-        let mut adds = matches!(end, End::Wait { .. })
+        let mut adds = matches!(ending, Ending::Wait { .. })
             || self.returns_open_promise(ending)
             || changes().any(|change| matches!(change, Change::Created { .. } | Change::Opened { .. }))
-            || draft.acts.iter().any(|act| matches!(act, Act::Send { .. }));
+            || draft.acts.iter().any(|act| self.adds_a_row(act));
         let mut removes = changes().any(|change| matches!(change, Change::Revoked))
             || draft.acts.iter().any(|act| matches!(act, Act::Resolve(..)));
         for write in &draft.maps.all {
             adds |= write.value.is_some() && !write.is_stored;
             removes |= write.value.is_none() && write.is_stored;
         }
-        let most_bytes = if removes { FINISHING_GROWTH_BYTES } else { GROWTH_BYTES };
-        let is_declined = unsendable.is_some_and(|(_, bytes)| bytes > most_bytes)
-            || self.is_from_peer(reply) && (adds && !removes || self.growth_bytes(draft, end) > most_bytes);
-        let text = "the disk of the target's kernel is full, so it takes no new work";
-        is_declined.then(|| Rejection::new(Code::QueueFull, Effect::DidNotRun, text))
+        let (added, freed) = self.row_bytes(draft, cause, ending);
+        let growth_bytes = (added + sent_bytes(draft)).saturating_sub(freed);
+        let is_too_much =
+            if removes { growth_bytes > LITTLE_BYTES } else { adds || growth_bytes > GROWTH_BYTES };
+        is_too_much && self.is_from_peer(reply) || is_unsendable && !removes
+    }
+
+    fn adds_a_row(&mut self, act: &Act) -> bool {
+        match act {
+            Act::Send { .. } => true,
+            Act::Watch { target, watcher } => self.db.watches.get(&(*target, *watcher)).is_none(),
+            Act::Alarm(_, Raise::Never) | Act::Expire { .. } | Act::Resolve(..) => false,
+            Act::Alarm(key, _) => {
+                self.db.pending_alarms.get(key).is_none() && self.db.raised_alarms.get(key).is_none()
+            }
+        }
+    }
+
+    /// The crank is about to commit.
+    #[inline]
+    pub(super) fn note_growth(&mut self, draft: &Draft, cause: Cause<'_>, ending: &Ending) {
+        if self.log.room.is_last() {
+            let (added, freed) = self.row_bytes(draft, cause, ending);
+            self.log.room.note_rows(added, freed);
+        }
     }
 
     /// Its call is then stored until that settles.
@@ -118,10 +189,13 @@ impl Kernel {
         matches!(value.as_reference(), Some(Slot::Promise(id)) if self.graph.pending(id).is_some())
     }
 
-    /// What the crank stores and sends, less what that replaces.
-    fn growth_bytes(&mut self, draft: &Draft, end: &End) -> u64 {
-        let mut added = if let End::Wait { state, .. } = end { state.body.len() as u64 } else { 0 };
-        let mut freed = 0;
+    /// What the crank stores in its vat's rows and its own call's, and what that replaces.
+    fn row_bytes(&mut self, draft: &Draft, cause: Cause<'_>, ending: &Ending) -> (u64, u64) {
+        let mut added = if let Ending::Wait { state, .. } = ending { state.size_bytes() } else { 0 };
+        let mut freed = match cause {
+            Cause::Resume { state, .. } | Cause::TakeOver { state, .. } => state.size_bytes(),
+            _ => 0,
+        };
         for (slot, change) in &draft.handles {
             if let Change::Created { state, revoked: false, .. } | Change::Written { state, .. } = change {
                 added += state.size_bytes();
@@ -139,12 +213,7 @@ impl Kernel {
                 freed += self.db.maps.get(&write.key).map_or(0, entry_bytes);
             }
         }
-        for act in &draft.acts {
-            if let Act::Send { call, .. } = act {
-                added += call.args.size_bytes();
-            }
-        }
-        added.saturating_sub(freed)
+        (added, freed)
     }
 
     fn is_from_peer(&mut self, reply: ReplyTo) -> bool {

@@ -209,14 +209,14 @@ impl Kernel {
     /// An operator who retries a trapped call is told of the obstacle instead.
     fn resume_or_withhold(&mut self, id: CallId) -> Result<(), Obstacle> {
         match self.resume(id) {
-            Err(Obstacle::NoRoom(pair))
+            Err(Obstacle::NoRoom(want))
                 if self
                     .db
                     .suspended
                     .get(&id)
                     .is_some_and(|call| matches!(call.stage, Stage::Woken { .. })) =>
             {
-                self.withhold(pair, id);
+                self.withhold(want, id);
                 Ok(())
             }
             resumed => resumed,
@@ -291,10 +291,8 @@ impl Kernel {
             _ if self.misses().any() => Some(Obstacle::Cold),
             _ if needs_more => Some(Obstacle::Aside),
             End::HostFailed(why) => Some(Obstacle::Host(why.clone())),
-            _ if concluded.is_ok() && matches!(cause, Cause::Resume { .. } | Cause::TakeOver { .. }) => {
-                unsendable
-                    .filter(|(_, bytes)| !self.may_finish_with(*bytes))
-                    .map(|(pair, _)| Obstacle::NoRoom(pair))
+            _ if let (Ok(ending), Cause::Resume { .. } | Cause::TakeOver { .. }) = (&concluded, cause) => {
+                self.want_of_room(&draft, cause, ending, unsendable).map(Obstacle::NoRoom)
             }
             _ => None,
         };
@@ -312,7 +310,7 @@ impl Kernel {
 
         let result = match concluded {
             Ok(ref ending)
-                if let Some(error) = self.want_of_space(&draft, cause, reply, (&end, ending), unsendable) =>
+                if let Some(error) = self.refusal_for_room(&draft, cause, (reply, ending), unsendable) =>
             {
                 self.runner.vm.as_mut().expect("the crank is over").decline();
                 self.counters.cranks_rolled_back += 1;
@@ -322,6 +320,7 @@ impl Kernel {
                 let waits = matches!(end, End::Wait { .. });
                 self.runner.vm.as_mut().expect("the crank is over").recycle(end);
                 self.write_log(&mut draft);
+                self.note_growth(&draft, cause, &ending);
                 self.apply(&mut draft, code, ending, reply, cause.sent_method());
                 if waits {
                     self.add_surcharges(&draft, fuel);

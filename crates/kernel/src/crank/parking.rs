@@ -13,7 +13,8 @@ use crate::{
     admin::HostFailure,
     clipped,
     schedule::Source,
-    state::{PairId, ReplyTo, Task, VatId},
+    state::{ReplyTo, Task, VatId},
+    withheld::Want,
 };
 
 /// A failed crank is tried again after as long as its vat has been failing, within these bounds.
@@ -34,8 +35,8 @@ pub(crate) enum Obstacle {
     Loading,
     /// The crank is running aside, and needs another turn.
     Aside,
-    /// A suspended call's crank has a long message for this pair, and the disk has no room. Only that call waits.
-    NoRoom(PairId),
+    /// A suspended call's crank has a long value that there is no room for. Only that call waits.
+    NoRoom(Want),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,7 +52,9 @@ impl fmt::Display for Obstacle {
         match self {
             Self::Host(why) => write!(f, "this machine could not run the code, so nothing changed: {why}"),
             Self::Cold | Self::Loading | Self::Aside => write!(f, "the crank has been put off"),
-            Self::NoRoom(_) => write!(f, "the disk has no room for its messages, so nothing changed"),
+            Self::NoRoom(_) => {
+                write!(f, "there is no room for what it would store or send, so nothing changed")
+            }
         }
     }
 }

@@ -429,7 +429,7 @@ impl Kernel {
                     let (promises, until) = (call.promises.clone(), call.until);
                     // A promise that has settled but not yet told this call may be about to wake it.
                     let about_to_wake = promises.iter().any(|id| {
-                        self.graph.outcome(*id).is_some_and(|outcome| {
+                        self.graph.verdict(*id).is_some_and(|outcome| {
                             until == Until::First || until == Until::AllOrRejection && outcome.is_err()
                         })
                     });

@@ -13,10 +13,11 @@ use std::rc::Rc;
 use barrier::Barrier;
 pub(crate) use barrier::Watch;
 pub(crate) use suspects::Quarry;
+use vatkeep_abi::Rejection;
 
 use crate::state::{
     Backing, Counts, Decider, GraphTables, Object, ObjectId, Outcome, Pending, Promise, PromiseId,
-    PromiseState, Reader, Slot, Tagged,
+    PromiseState, Reader, Slot, Tagged, promise_in,
 };
 
 /// What kind of thing holds a reference.
@@ -93,7 +94,18 @@ impl Graph {
         self.pending(id).map(|pending| &pending.decider)
     }
 
-    pub fn outcome(&mut self, id: PromiseId) -> Option<&Rc<Outcome>> {
+    /// How it was settled: with an error, or with something. To read that, use [`Self::value`].
+    pub fn verdict(&mut self, id: PromiseId) -> Option<Result<(), &Rejection>> {
+        self.stored_outcome(id).map(|outcome| outcome.as_ref().as_ref().map(|_| ()))
+    }
+
+    /// Its outcome, and the promise that stores it: itself, or one that it [borrows](crate::loans) from.
+    pub fn value(&mut self, id: PromiseId) -> Option<(PromiseId, &Rc<Outcome>)> {
+        let owner = promise_in(self.stored_outcome(id)?).unwrap_or(id);
+        Some((owner, self.stored_outcome(owner)?))
+    }
+
+    fn stored_outcome(&mut self, id: PromiseId) -> Option<&Rc<Outcome>> {
         match &self.db.promises.get(&id)?.state {
             PromiseState::Settled(outcome) => Some(outcome),
             PromiseState::Pending(_) => None,

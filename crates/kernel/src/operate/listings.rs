@@ -9,7 +9,8 @@ use crate::{
     Kernel,
     admin::{Action, AdminError, Break, CallInfo, DeadLetter, OutboxEntry, Page, Paging, PromiseInfo},
     state::{
-        BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, ReplyTo, Report, Stage, Suspended, VatId,
+        Borrower, BreakKind, CallId, Decider, Expiry, PromiseId, PromiseState, ReplyTo, Report, Stage,
+        Suspended, VatId,
     },
 };
 
@@ -157,6 +158,10 @@ impl Kernel {
                     number < from || filling.offer(number, || Some(describe_entry(number, bytes).0))
                 })
         });
+        for entry in &mut filling.page.rows {
+            entry.bytes +=
+                self.db.loans.get(&Borrower::Entry(pair, entry.number)).map_or(0, |loan| loan.bytes);
+        }
         Ok(filling.page)
     }
 
@@ -291,7 +296,11 @@ impl Kernel {
                     incarnation: row.incarnation,
                     entry,
                     error: letter.error(row),
-                    body: value.as_ref().map(|value| hex::encode(value.body)),
+                    // An answer that had only borrowed its body has none.
+                    body: value
+                        .as_ref()
+                        .filter(|value| target.is_some() || !value.body.is_empty())
+                        .map(|value| hex::encode(value.body)),
                     target: target.filter(|_| export).map(|target| describe_target(target, own, row.peer)),
                     refs: refs.map(|reference| describe_reference(reference, own, row.peer)).collect(),
                 })

@@ -6,7 +6,8 @@ use crate::{
     Kernel,
     objects::{first_map_key, key_slot},
     state::{
-        CallId, Decider, Kind, Node, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId, Work,
+        Borrower, CallId, Decider, Kind, Node, ObjectId, PairId, PromiseId, PromiseState, Slot, Timer, VatId,
+        Work,
     },
 };
 
@@ -54,6 +55,7 @@ impl Kernel {
         db.pins.freeze((pair, 0));
         db.urls.freeze(Token::default());
         db.jobs.freeze(0);
+        db.loans.freeze(Borrower::Entry(pair, 0));
         db.consequences.freeze(0);
         self.graph.recounts().freeze(Slot::FIRST);
         db.expiries.freeze((0, 0));
@@ -94,6 +96,12 @@ impl Kernel {
                 _ => {}
             })
             || db.consequences.read_frozen(limit, |_, it| it.each_slot(|slot| hold(Holder::Job, &[slot])))
+            || db.loans.read_frozen(limit, |borrower, loan| match *borrower {
+                Borrower::Entry(pair, _) => {
+                    hold(Holder::Peer(pair, "an answer owed to"), &[loan.owner.into()])
+                }
+                Borrower::Key(_) => hold(Holder::Url, &[loan.owner.into()]),
+            })
             || db.suspended.read_frozen(limit, |id, call| {
                 hold(Holder::Call(*id), &call.state.slots);
                 call.promises.iter().for_each(|promise| hold(Holder::Call(*id), &[(*promise).into()]));

@@ -2,7 +2,7 @@
 //!
 //! | It leaves | Past the bound |
 //! |---|---|
-//! | Answers in its own outbox | Two of its entries are taken for each of ours that it acknowledges, and one once that has doubled the share |
+//! | Answers in its own outbox | Two of its entries are taken for each of ours that it acknowledges, and one once that has doubled the share. At twice the share in bytes, no long answer is made for it |
 //! | Claims for a third kernel that is away | Its calls that would add more are refused |
 //! | Flushes in a vat's queue | Its next flush waits for that vat |
 //! | A row for each of its incarnations | It must wait to be met again |
@@ -28,6 +28,8 @@ const ANSWERS_SHARE: u64 = 4;
 const ONWARD_SHARE: u64 = 8;
 /// However low the limits are, a pair's whole table can be handed over.
 const LEAST_ONWARD: u64 = 1 << 16;
+/// Its share on a full disk.
+const LOW_SPACE_ONWARD: u64 = 1 << 10;
 /// How many entries it may be ahead of its acknowledgements, once its answers are past their share.
 const SLACK: u64 = 64;
 /// A member may begin so many incarnations, and one more for each gap in our uptime.
@@ -114,6 +116,23 @@ impl Kernel {
         received - received_then >= SLACK + repaid + repaid.min(most.0)
     }
 
+    /// One short acknowledgement pays for a call whose answer may be long, so the first rule alone bounds no bytes.
+    pub(crate) fn owes_too_many_answers(&self, id: PairId) -> bool {
+        let (pair, most) = (&self.peers[id], self.most_answer_bytes());
+        pair.outbox().bytes > most
+            && self.peers.by_id.get(&pair.row.peer).is_some_and(|it| it.account.answers.bytes > most)
+    }
+
+    #[inline]
+    pub(crate) fn may_owe_too_many_answers(&self) -> bool {
+        self.peers.outbox.bytes > self.most_answer_bytes()
+    }
+
+    #[inline]
+    fn most_answer_bytes(&self) -> u64 {
+        self.limits.peer_outbox_bytes / ANSWERS_SHARE * 2
+    }
+
     fn has_flushed_too_much(&mut self, pair: PairId, target: Target) -> bool {
         let way = self.target_of(pair, target).map(|slot| self.way(slot));
         matches!(way, Ok(Way::Vat(vat, _)) if self.holds_back_flush(vat, Source::Peer(pair)))
@@ -122,6 +141,11 @@ impl Kernel {
     /// A home for which it has caused nothing may only have yet to be dialled.
     pub(super) fn has_handed_over_too_much(&mut self, pair: PairId, value: &Payload<'_>) -> bool {
         let most = (self.limits.peer_outbox_entries / ONWARD_SHARE).max(LEAST_ONWARD);
+        if self.is_space_low() {
+            let is_unlinked = |it: &&Reference| matches!(it, Reference::Third { name, .. } if self.peers.link(name.home).is_none());
+            let claims = value.refs.iter().filter(is_unlinked).count() as u64;
+            return claims > 0 && self.account(pair).onward.values().sum::<u64>() + claims > LOW_SPACE_ONWARD;
+        }
         let onward = &self.account(pair).onward;
         let is_away =
             |it: &Reference| matches!(it, Reference::Third { name, .. } if onward.contains_key(&name.home));

@@ -62,6 +62,7 @@ impl Kernel {
         self.pair_mut(id).row.standing = Standing::Ended(code);
         self.close_chunk(id);
         self.peers.outbox = self.peers.outbox - self.peers[id].outbox();
+        self.log.room.forget_outbox_bytes(self.peers[id].outbox().bytes);
         let peer = self.peers.by_id.entry(peer).or_default();
         peer.live.take_if(|live| *live == id);
         peer.rumoured.retain(|other| *other != id);
@@ -160,7 +161,9 @@ impl Kernel {
     /// Empties the first chunk of the outbox.
     fn keep_dead_letters(&mut self, pair: PairId) -> Option<u64> {
         let first = self.peers[pair].row.first_chunk;
-        let chunk = self.db.outbox.remove(&(pair, first))?;
+        let whole = self.may_keep_body(pair, first).then(|| self.whole_chunk(pair, first)).flatten();
+        let stored = self.take_first_chunk(pair)?;
+        let chunk = whole.unwrap_or(stored);
         let (mut rest, acknowledged) = (&chunk.entries[..], self.peers[pair].row.acknowledged);
         self.log.count_written(chunk.entries.len() as u64);
         let end = first + u64::from(chunk.count);
@@ -186,10 +189,7 @@ impl Kernel {
             let id = self.next_id();
             self.db.dead_letters.create(id, Letter { at: self.wall(), pair, number, entry: bytes.to_vec() });
         }
-        let row = &mut self.pair_mut(pair).row;
-        row.first_chunk = end;
-        row.acknowledged = acknowledged.max(end - 1);
-        row.outbox_bytes -= chunk.entries.len() as u64;
+        self.pair_mut(pair).row.acknowledged = acknowledged.max(end - 1);
         Some(0)
     }
 

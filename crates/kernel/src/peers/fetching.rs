@@ -4,7 +4,13 @@ use bytes::Bytes;
 use vatkeep_wire::{Entry, record};
 
 use super::Pair;
-use crate::{Kernel, cold::Waiter, schedule::Source, state::PairId};
+use crate::{
+    Kernel,
+    cold::Waiter,
+    room::SHORT_BYTES,
+    schedule::Source,
+    state::{Borrower, Load, PairId, REF_BYTES, ReplyTo},
+};
 
 /// How much of a peer's inbox is probed while its first entry waits, so that their reads run at once.
 const ENTRIES_AHEAD: u64 = 128;
@@ -22,7 +28,24 @@ impl Kernel {
             self.read_ahead(pair, rest);
             return false;
         }
-        vat.is_none_or(|vat| !self.holds_back(vat, source)) && !self.is_past_its_bounds(pair, entry)
+        vat.is_none_or(|vat| !self.holds_back(vat, source))
+            && !self.is_past_its_bounds(pair, entry)
+            && self.has_room_for_entry(pair, entry)
+    }
+
+    /// A call that does not fit is declined. An answer cannot be.
+    #[inline]
+    fn has_room_for_entry(&mut self, pair: PairId, entry: &Entry<'_>) -> bool {
+        let Entry::Resolve { question, outcome, .. } = entry else { return true };
+        let bytes = match outcome {
+            Ok(value) => value.body.len() + REF_BYTES * value.refs.len(),
+            Err(error) => error.message.len() + error.data.len(),
+        } as u64;
+        if bytes <= SHORT_BYTES || !self.log.room.is_last() {
+            return true;
+        }
+        let onward = self.asked(pair, *question).and_then(|id| self.destination(ReplyTo::Promise(id)));
+        self.has_room_for_answer(pair, bytes, onward)
     }
 
     #[cold]
@@ -59,6 +82,14 @@ impl Kernel {
             .then_some(key)
     }
 
+    /// A probe for sending or removing it. Returns what it holds as it is sent, if it is at hand.
+    pub(crate) fn need_chunk(&mut self, pair: PairId, key: u64) -> Option<Load> {
+        let chunk = self.db.outbox.get(&(pair, key))?;
+        let (entries, stored_bytes) = (chunk.count.into(), chunk.entries.len() as u64);
+        let bytes = stored_bytes + self.need_loan(Borrower::Entry(pair, key));
+        (!self.misses().any()).then_some(Load { entries, bytes })
+    }
+
     /// How far the link's outbox can be read now, towards `room_bytes`: the number of the first entry that cannot.
     pub(super) fn outbox_at_hand(
         &mut self,
@@ -73,10 +104,10 @@ impl Kernel {
             // The first may be partly sent, and the last is read only to see that it does not fit.
             while chunk <= sealed
                 && bytes <= room_bytes
-                && let Some(found) = kernel.db.outbox.get(&(pair, chunk))
+                && let Some(found) = kernel.need_chunk(pair, chunk)
             {
-                bytes += if chunk == first { 0 } else { found.entries.len() };
-                chunk += u64::from(found.count);
+                bytes += if chunk == first { 0 } else { found.bytes as usize };
+                chunk += found.entries;
             }
         });
         if !is_whole && chunk > first {
@@ -91,8 +122,8 @@ impl Kernel {
         let (mut chunk, last) =
             (row.first_chunk, (row.acknowledged + 1).min(row.sent - u64::from(*tail_count)));
         self.is_at_hand(Waiter::Trim(pair), |kernel| {
-            while let Some(found) = (chunk <= last).then(|| kernel.db.outbox.get(&(pair, chunk))).flatten() {
-                chunk += u64::from(found.count);
+            while let Some(found) = (chunk <= last).then(|| kernel.need_chunk(pair, chunk)).flatten() {
+                chunk += found.entries;
             }
         })
     }

@@ -1,7 +1,8 @@
 //! Taking a peer's entries, one a step and in order.
 //!
 //! An entry is checked in full before it changes anything. A good one is consumed however full any queue is, or two
-//! kernels could wait on each other for ever; only its sender's [`super::account`] holds it up. Taking it commits even if the crank that it causes does not.
+//! kernels could wait on each other for ever; only its sender's [`super::account`] holds it up, or a disk with no [room](crate::room) for it.
+//! Taking it commits even if the crank that it causes does not.
 
 use std::rc::Rc;
 
@@ -53,7 +54,7 @@ impl Kernel {
         let Some(id) = self.peers.live(peer).filter(|id| self.peers[*id].link.is_some()) else {
             return Ok(());
         };
-        if !self.is_running() || self.is_overdrawn(id) {
+        if !self.is_running() || self.is_overdrawn(id) || self.waits_for_room(id) {
             self.be_bound(id, batch.mark)?;
         }
         let link = self.peers[id].link.as_mut().expect("it is connected");
@@ -225,7 +226,7 @@ impl Kernel {
     }
 
     /// The pending promise that the pair owes us as `question`.
-    fn asked(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
+    pub(super) fn asked(&mut self, pair: PairId, question: Question) -> Option<PromiseId> {
         let id = match question {
             Question::Result(number) => PromiseId(number),
             Question::Passed(number) => *self.db.passed.get(&(pair, number))?,

@@ -70,12 +70,23 @@ impl Kernel {
     }
 
     pub(crate) fn send_resolution(&mut self, pair: PairId, question: Question, outcome: &Outcome) {
+        self.send_value_of(pair, question, None, outcome);
+    }
+
+    /// `owner` is the promise that stores the outcome, if one does.
+    pub(crate) fn send_value_of(
+        &mut self,
+        pair: PairId,
+        question: Question,
+        owner: Option<PromiseId>,
+        outcome: &Outcome,
+    ) {
         if self.peers[pair].has_ended() {
             // Until the sweep came, the answer would keep a copy of the value on the disk.
             return self.forget_answer(pair, question);
         }
         let mut sequel = Sequel::default();
-        self.resolve_question(pair, question, outcome, false, &mut sequel);
+        self.resolve_question(pair, question, owner, outcome, false, &mut sequel);
         self.send_sequel(pair, sequel);
     }
 
@@ -83,6 +94,7 @@ impl Kernel {
         &mut self,
         pair: PairId,
         question: Question,
+        owner: Option<PromiseId>,
         outcome: &Outcome,
         keep: bool,
         sequel: &mut Sequel,
@@ -95,8 +107,14 @@ impl Kernel {
             self.note_rejection(pair, question, error);
         }
         sequel.is_nested = matches!(question, Question::Passed(_));
-        let outcome = outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone);
-        self.send(pair, &Entry::Resolve { question, outcome, keep });
+        let loan = owner.and_then(|owner| self.loan_of(owner, outcome));
+        match (outcome.as_ref().map(|value| self.payload(pair, value, sequel)).map_err(Clone::clone), loan) {
+            (Ok(Payload { refs, .. }), Some(loan)) => {
+                let outcome = Ok(Payload { body: &[], refs });
+                self.send_on_loan(pair, &Entry::Resolve { question, outcome, keep }, loan)
+            }
+            (outcome, _) => _ = self.send(pair, &Entry::Resolve { question, outcome, keep }),
+        }
         self.counters.resolutions_sent += 1;
     }
 
@@ -115,8 +133,9 @@ impl Kernel {
     }
 
     fn send_settled(&mut self, pair: PairId, number: u64, id: PromiseId, sequel: &mut Sequel) {
-        let outcome = self.graph.outcome(id).expect("it had settled").clone();
-        self.resolve_question(pair, Question::Passed(number), &outcome, true, sequel);
+        let (owner, outcome) =
+            self.graph.value(id).map(|(owner, it)| (owner, it.clone())).expect("it had settled");
+        self.resolve_question(pair, Question::Passed(number), Some(owner), &outcome, true, sequel);
     }
 
     /// Stores the settled promises that are left in it.

@@ -12,7 +12,7 @@ use vatkeep_wire::{Ack, Batch, Entry, KernelId, Protocol, record};
 use super::expiry::withdraw;
 use crate::{
     Kernel, LinkError,
-    state::{Chunk, Load, PairId, VatId},
+    state::{Borrower, Chunk, Load, Loan, PairId, VatId},
 };
 
 const CHUNK_BYTES: usize = 32 << 10;
@@ -36,9 +36,20 @@ pub(crate) fn skip_entries(mut entries: &[u8], count: u64) -> &[u8] {
 impl Kernel {
     /// Adds an entry to the pair's stream and returns its number. Does nothing if the pair has ended.
     pub(crate) fn send(&mut self, id: PairId, entry: &Entry<'_>) -> u64 {
-        if self.peers[id].has_ended() {
-            return 0;
+        if self.peers[id].has_ended() { 0 } else { self.append(id, entry, 0) }
+    }
+
+    /// Adds a resolution that lacks its body. Limits count it as it will be sent.
+    pub(super) fn send_on_loan(&mut self, id: PairId, entry: &Entry<'_>, loan: Loan) {
+        if !self.peers[id].has_ended() {
+            self.close_chunk(id);
+            let number = self.append(id, entry, loan.bytes);
+            self.close_chunk(id);
+            self.lend(Borrower::Entry(id, number), loan);
         }
+    }
+
+    fn append(&mut self, id: PairId, entry: &Entry<'_>, borrowed_bytes: u64) -> u64 {
         let now = self.clock.moment();
         let pair = self.pair_mut(id);
         if pair.row.sent == pair.row.acknowledged {
@@ -47,7 +58,7 @@ impl Kernel {
         let before = pair.tail.len();
         let length = record::write_sized(&mut pair.tail, |out| record::append(out, entry));
         assert!(length <= MAX_ENTRY_BYTES, "limits on values keep entries short");
-        let bytes = (pair.tail.len() - before) as u64;
+        let bytes = (pair.tail.len() - before) as u64 + borrowed_bytes;
         pair.tail_count += 1;
         pair.row.sent += 1;
         pair.row.outbox_bytes += bytes;
@@ -65,7 +76,7 @@ impl Kernel {
         if !matches!(entry, Entry::Call { .. }) {
             self.charge_answer(id, bytes);
         }
-        self.log.count_written(bytes);
+        self.log.count_written(bytes - borrowed_bytes);
         self.note_entry(id, bytes);
         self.peers.outbox = self.peers.outbox + Load { entries: 1, bytes };
         number
@@ -84,6 +95,7 @@ impl Kernel {
             // The next batch will most likely be as long.
             pair.tail.clear();
             pair.tail.shrink_to((4 * chunk.entries.len()).clamp(4096, 2 * CHUNK_BYTES));
+            self.log.room.add_chunk(&chunk);
             self.db.outbox.create_new((id, pair.row.sent + 1 - u64::from(count)), chunk);
         }
     }
@@ -174,12 +186,17 @@ impl Kernel {
         let (first, sealed) = (link.next, link.sealed.filter(|sealed| link.next <= *sealed)?);
         let mut key = link.next_chunk.or_else(|| self.find_chunk(id, first))?;
         let sealed = self.outbox_at_hand(id, key, sealed, room_bytes.max(LEAST_LOAN_BYTES)) - 1;
-        let link = self.peers[id].link.as_mut()?;
+        let mut next = first;
+        let protocol = self.peers[id].link.as_ref()?.protocol;
         let (mut parts, mut room_bytes) =
             (smallvec::SmallVec::<[Bytes; 1]>::new(), room_bytes.min(Batch::MAX_BYTES));
-        while link.next <= sealed {
-            let chunk = self.db.outbox.get(&(id, key)).expect("unacknowledged entries are stored");
-            let place = link.next - key;
+        while next <= sealed {
+            let whole = self.whole_chunk(id, key);
+            let chunk = whole
+                .as_ref()
+                .or_else(|| self.db.outbox.get(&(id, key)))
+                .expect("unacknowledged entries are stored");
+            let place = next - key;
             let entries = skip_entries(&chunk.entries, place);
             if entries.len() > room_bytes && !parts.is_empty() {
                 break;
@@ -190,26 +207,27 @@ impl Kernel {
             }
             let (mut rest, end) = (entries, key + u64::from(chunk.count));
             if entries.len() <= room_bytes {
-                (rest, link.next) = (&[], end);
+                (rest, next) = (&[], end);
             }
             while !rest.is_empty()
-                && (link.next == first || entries.len() - skip_entries(rest, 1).len() <= room_bytes)
+                && (next == first || entries.len() - skip_entries(rest, 1).len() <= room_bytes)
             {
-                (rest, link.next) = (skip_entries(rest, 1), link.next + 1);
+                (rest, next) = (skip_entries(rest, 1), next + 1);
             }
             let part = &entries[..entries.len() - rest.len()];
-            let rewritten = (link.protocol >= Protocol::V2)
-                .then(|| withdraw(chunk, place as u32, part, self.clock.moment()));
+            let rewritten =
+                (protocol >= Protocol::V2).then(|| withdraw(chunk, place as u32, part, self.clock.moment()));
             let (part, withdrawn) = rewritten.flatten().unwrap_or_else(|| (chunk.entries.slice_ref(part), 0));
             self.counters.calls_expired += withdrawn;
             parts.push(part);
-            if link.next < end {
+            if next < end {
                 break;
             }
             (key, room_bytes) = (end, room_bytes.saturating_sub(entries.len()));
         }
-        link.next_chunk = Some(key);
-        let count = (link.next - first) as u32;
+        let link = self.peers[id].link.as_mut()?;
+        (link.next, link.next_chunk) = (next, Some(key));
+        let count = (next - first) as u32;
         let entries = if parts.len() > 1 { parts.concat().into() } else { parts.pop()? };
         Some(Batch { first, count, mark: self.give_mark(id), entries })
     }
@@ -286,23 +304,35 @@ impl Kernel {
         self.peers.drained += entries;
     }
 
+    /// Removes it. If its entry had borrowed a body, that is gone.
+    pub(super) fn take_first_chunk(&mut self, id: PairId) -> Option<Chunk> {
+        let first = self.peers[id].row.first_chunk;
+        let chunk = self.db.outbox.remove(&(id, first))?;
+        let borrowed_bytes = self.end_loan(Borrower::Entry(id, first));
+        let row = &mut self.pair_mut(id).row;
+        row.first_chunk += u64::from(chunk.count);
+        row.outbox_bytes -= chunk.entries.len() as u64 + borrowed_bytes;
+        Some(chunk)
+    }
+
     /// Removes the chunks that hold only acknowledged entries.
     fn trim(&mut self, id: PairId) {
         let before_bytes = self.pair_mut(id).row.outbox_bytes;
-        let pair = &mut self.peers[id];
         // Whatever is left after the last chunk is in the tail, and new.
-        pair.oldest = self.clock.moment();
-        while pair.row.first_chunk + u64::from(pair.tail_count) <= pair.row.sent {
+        self.peers[id].oldest = self.clock.moment();
+        while let pair = &mut self.peers[id]
+            && pair.row.first_chunk + u64::from(pair.tail_count) <= pair.row.sent
+        {
             let key = (id, pair.row.first_chunk);
             let chunk = self.db.outbox.get(&key).expect("unacknowledged entries are stored");
             if key.1 + u64::from(chunk.count) > pair.row.acknowledged + 1 {
                 pair.oldest = chunk.made;
                 break;
             }
-            pair.row.first_chunk += u64::from(chunk.count);
-            pair.row.outbox_bytes -= chunk.entries.len() as u64;
-            self.db.outbox.remove(&key);
+            self.log.room.remove_chunk(chunk);
+            self.take_first_chunk(id);
         }
+        let pair = &mut self.peers[id];
         pair.long_bytes = pair.long_bytes.min(pair.row.outbox_bytes);
         self.peers.outbox.bytes -= before_bytes - self.peers[id].row.outbox_bytes;
         if self.peers[id].outbox().entries == 0 {

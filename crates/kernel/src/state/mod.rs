@@ -210,8 +210,11 @@ tables! {
     64 url_keys: Token => UrlKeys, ordered false;
     /// Pairs that have carried a call with an expiry.
     65 watched: PairId => (), ordered false;
-    /// Who must wait for room on the disk before a long message is made for the pair.
+    /// Who must wait for room on the disk before a long value is made: for the pair, or with the last of all IDs, for the store.
     66 withheld: (PairId, Listener) => (), ordered true;
     /// The last incarnation of each peer to say that it has retired this kernel.
     67 retired_us: KernelId => vatkeep_wire::Incarnation, ordered false;
+    68 loans: Borrower => Loan, ordered false;
+    /// One row, at 0.
+    69 growth: u8 => Growth, ordered false;
 }

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use journal::{Fact, Journal};
 pub use model::*;
+use refusals::Made;
 use severance::Severance;
 use vatkeep_abi::{Code, Effect, Time, Until};
 
@@ -26,6 +27,8 @@ struct KernelModel {
     has_lost_state: bool,
     /// Its store has said that the disk is full, and not yet that there is room.
     is_space_low: bool,
+    /// The end of its last time without space that is over.
+    lacked_space_at_us: Option<u64>,
     /// The latest that its wall clock has ever read.
     latest_wall: Time,
 }
@@ -46,12 +49,12 @@ pub struct Oracle {
     versions: u32,
     /// For each version that a cell has had, the lengths of its body and of its references.
     sizes: BTreeMap<u32, [usize; 2]>,
-    /// The bytes of the messages and records that the last crank made.
-    pub crank_bytes: usize,
-    /// It returned an open promise or a long value, either of which must be stored for its caller.
-    pub has_costly_result: bool,
-    /// It fulfilled a promise with more than a full disk allows.
-    pub has_resolved_at_length: bool,
+    /// What the last crank made.
+    pub made: Made,
+    /// The bytes of all the messages and records that cranks have made.
+    all_made_bytes: usize,
+    /// A call that was declined for its long message, so its kernel's outboxes must have had their share.
+    pub declined_for_backlog: Option<Id>,
     born_before_loss: usize,
     born_before_rollback: usize,
     born_before_split: usize,
@@ -62,8 +65,6 @@ pub struct Oracle {
     pub tight_limits: bool,
     /// A disk has been full, so clients may have been refused.
     has_lacked_space: bool,
-    /// The end of the last time without space that is over.
-    lacked_space_at_us: u64,
     /// Vats that have had a long crank, whose queues may be shed.
     pub slow_vats: BTreeSet<Vat>,
     /// A call has been refused because its outbox was too far behind for its expiry.

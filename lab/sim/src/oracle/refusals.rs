@@ -13,25 +13,55 @@ use super::{
 /// A slow vat may shed a call that has waited this long.
 const SHED_US: u64 = 30_000_000;
 /// What a call that finishes something may add to a full disk.
-const FINISHING_BYTES: usize = 16 << 10;
+const FINISHING_BYTES: i64 = 16 << 10;
 /// A value of this size is paid for by the reserve.
 const SHORT_BYTES: usize = 512;
 
+/// What a crank that finishes nothing may add to a row.
+const FLAG_BYTES: i64 = 64;
+/// At most what the key of a map's entry takes.
+const KEY_BYTES: i64 = 8;
+/// However little room a store has, it may grow by this much.
+const GRACE_BYTES: usize = 256 << 10;
+
+/// What a crank has made, besides its rows.
+#[derive(Default)]
+pub struct Made {
+    /// The bytes of its calls and of the state that it waits with.
+    call_bytes: usize,
+    /// And of what it returns, and fulfils promises with.
+    answer_bytes: usize,
+    /// One of those is long, or has a promise whose value may be.
+    has_long_message: bool,
+    /// It returns a promise that may be open at its kernel, so its call is stored.
+    may_follow: bool,
+}
+
+fn size_bytes(value: &ValueBuf) -> usize {
+    value.body.len() + 32 * value.refs.len()
+}
+
 impl Oracle {
     pub fn set_space_low(&mut self, kernel: usize, is_low: bool) {
-        if std::mem::replace(&mut self.kernels[kernel].is_space_low, is_low) {
-            self.lacked_space_at_us = self.now_us;
+        let kernel = &mut self.kernels[kernel];
+        if std::mem::replace(&mut kernel.is_space_low, is_low) {
+            kernel.lacked_space_at_us = Some(self.now_us);
         }
         self.has_lacked_space |= is_low;
     }
 
     pub fn note_size(&mut self, version: u32, value: &ValueBuf) {
         self.sizes.insert(version, [value.body.len(), value.refs.len()]);
-        self.crank_bytes += value.body.len() + 32 * value.refs.len();
+        self.all_made_bytes += size_bytes(value);
     }
 
-    pub fn note_resolution(&mut self, value: &ValueBuf) {
-        self.has_resolved_at_length |= value.body.len() > FINISHING_BYTES;
+    pub fn note_call(&mut self, value: &ValueBuf) {
+        self.made.call_bytes += size_bytes(value);
+    }
+
+    pub fn note_message(&mut self, message: &ValueBuf, has_promises: bool) {
+        self.made.has_long_message |= has_promises || size_bytes(message) > SHORT_BYTES;
+        self.all_made_bytes += size_bytes(message);
     }
 
     /// A call with an expiry had its outcome in the crank that made it, as it does if its outbox is too far behind.
@@ -40,24 +70,34 @@ impl Oracle {
         self.has_refused_as_late = true;
     }
 
-    /// The kernel has thrown away the crank since `savepoint`. Only a full disk allows that, and only for a peer's call
-    /// that adds a row, lengthens one or has a costly result, and takes nothing out, or adds over 16 KiB.
+    /// The kernel has thrown away the crank since `savepoint`. A full disk allows that for a peer's call that is new work, and for
+    /// over 16 KiB once the store can have grown. Otherwise the call must have a long message, and the world checks the outboxes.
     pub fn decline(&mut self, kernel: usize, savepoint: usize, call: Option<Id>) {
-        assert!(self.kernels[kernel].is_space_low, "backpressure: k{kernel} has room, but declined {call:?}");
+        let is_low = self.kernels[kernel].is_space_low;
+        assert!(
+            is_low || self.made.has_long_message,
+            "backpressure: k{kernel} has room, but declined {call:?}"
+        );
         if let Some(id) = call {
             let Call { sender, target, .. } = *self.call(id);
             let is_local = target.kind == Kind::Object && sender.is_some_and(|vat| vat.kernel == kernel);
-            assert!(!is_local, "backpressure: k{kernel} declined {id:?}, which no peer sent");
-            let (adds, removes) = self.adds_and_removes(kernel, savepoint, id);
-            let is_large = self.crank_bytes > FINISHING_BYTES;
-            assert!(
-                !removes || is_large,
-                "backpressure: k{kernel} declined {id:?}, which finishes something"
-            );
-            assert!(
-                adds || self.has_costly_result || removes && self.has_resolved_at_length,
-                "backpressure: k{kernel} declined {id:?}, which needs no room"
-            );
+            let (adds, removes, row_bytes) = self.changes(kernel, savepoint, id);
+            let growth = row_bytes + self.made.call_bytes as i64;
+            let is_new_work = match removes {
+                true => growth > FINISHING_BYTES,
+                false => adds || self.made.may_follow || growth > FLAG_BYTES,
+            };
+            let may_not_fit = growth + self.made.answer_bytes as i64 > FINISHING_BYTES
+                && self.all_made_bytes >= GRACE_BYTES;
+            if !(is_low && (is_new_work && !is_local || may_not_fit)) {
+                let why = match (is_local, removes) {
+                    (true, _) => "no peer sent",
+                    (_, true) => "finishes something",
+                    _ => "needs no room",
+                };
+                assert!(self.made.has_long_message, "backpressure: k{kernel} declined {id:?}, which {why}");
+                self.declined_for_backlog = Some(id);
+            }
         }
         self.abort(kernel, savepoint);
         if let Some(id) = call {
@@ -65,7 +105,8 @@ impl Oracle {
         }
     }
 
-    fn adds_and_removes(&self, kernel: usize, savepoint: usize, call: Id) -> (bool, bool) {
+    /// Whether the crank adds something, whether it takes something out, and at most how much its rows grow.
+    fn changes(&self, kernel: usize, savepoint: usize, call: Id) -> (bool, bool, i64) {
         let (mut adds, mut removes, mut before) = (false, false, BTreeMap::<_, Option<u32>>::new());
         for fact in self.facts_since(kernel, savepoint) {
             match *fact {
@@ -78,40 +119,38 @@ impl Oracle {
                 _ => {}
             }
         }
-        // A reference takes 32 bytes, and 64 in all are allowed for a count or a flag.
+        let bytes = |version: Option<&u32>| {
+            version.and_then(|it| self.sizes.get(it)).map_or(0, |[body, refs]| (body + 32 * refs) as i64)
+        };
         let mut growth = 0;
         for (cell, was) in before {
             let (was_stored, is_stored) = (was.is_some(), self.cells.contains_key(&cell));
-            if let [Some(old), Some(new)] =
-                [was.as_ref(), self.cells.get(&cell)].map(|it| self.sizes.get(it?))
-            {
-                growth += (new[0] + 32 * new[1]) as i64 - (old[0] + 32 * old[1]) as i64;
-            }
+            growth += bytes(self.cells.get(&cell)) + KEY_BYTES * i64::from(is_stored && !was_stored);
+            growth -= if self.is_modelled(cell) { bytes(was.as_ref()) } else { 0 };
             adds |= is_stored && (!was_stored || !self.is_modelled(cell));
             removes |= was_stored && !is_stored && self.is_modelled(cell);
         }
-        (adds || growth > 64, removes)
+        (adds, removes, growth)
     }
 
-    /// A call to a promise may pass through any kernel. Once a history is lost, its kernel's disk is not heard of.
-    fn has_lacked_space_since(&self, since_us: u64) -> bool {
-        let is_low = self.kernels.iter().any(|kernel| kernel.is_space_low);
-        self.has_lacked_space && (is_low || self.lacked_space_at_us >= since_us || self.has_lost_state())
+    /// Whether a disk that the call can have reached has been full since it was made. Once a history is lost, its kernel's disk is not heard of.
+    fn may_meet_a_full_disk(&self, id: Id) -> bool {
+        let was_full = |kernel: &usize| {
+            let made_us = Some(self.call(id).made_us);
+            self.kernels.get(*kernel).is_some_and(|it| it.is_space_low || it.lacked_space_at_us >= made_us)
+        };
+        self.has_lacked_space && (self.has_lost_state() || self.severance.kernels(id).iter().any(was_full))
     }
 
-    /// Whether `kernel` must store something for a caller that is given this answer: a long value, or a promise that may be open there.
-    pub fn is_costly(&self, kernel: usize, decision: Decision, value: &ValueBuf) -> bool {
-        let Decision::Follows(leader) = decision else { return value.body.len() > SHORT_BYTES };
+    /// The crank returns this, or fulfils a promise with it.
+    pub fn note_answer(&mut self, kernel: usize, decision: Decision, value: &ValueBuf, is_result: bool) {
+        self.made.answer_bytes += size_bytes(value);
+        let Decision::Follows(leader) = decision else { return };
         let leader = self.promise(leader);
         let is_own = matches!(leader.origin, Origin::Open { vat, .. } if vat.kernel == kernel);
-        let is_short = match leader.decision {
-            Some((_, Decision::Value(version))) => {
-                self.sizes.get(&version).is_some_and(|[bytes, refs]| *bytes <= SHORT_BYTES && *refs == 0)
-            }
-            Some((_, Decision::Object(_) | Decision::Rejected(_))) => true,
-            Some((_, Decision::Follows(_))) | None => false,
-        };
-        !(is_own && is_short) || self.has_lost_state()
+        let is_decided = !matches!(leader.decision, Some((_, Decision::Follows(_))) | None);
+        self.made.may_follow |= is_result && (!(is_own && is_decided) || self.has_lost_state());
+        self.made.has_long_message = true;
     }
 
     /// Whether backpressure may have refused any call at all.
@@ -130,8 +169,7 @@ impl Oracle {
             Code::OutboxFull => self.tight_limits || call.failed_at_once,
             Code::QueueFull => {
                 let is_shed = self.now_us >= call.made_us + SHED_US && self.may_be_shed(call.target);
-                let had_to_wait =
-                    self.has_lacked_space_since(call.made_us) && call.target.kind == Kind::Promise;
+                let had_to_wait = call.target.kind == Kind::Promise && self.may_meet_a_full_disk(id);
                 self.tight_limits || call.declined.is_some_and(is_declined) || is_shed || had_to_wait
             }
             Code::Overdue => self.may_be_withdrawn(id, call),
@@ -230,6 +268,32 @@ mod tests {
     #[should_panic(expected = "which finishes something")]
     fn a_full_disk_may_not_decline_a_call_that_takes_something_out() {
         decline(true, true);
+    }
+
+    #[test]
+    #[should_panic(expected = "which needs no room")]
+    fn a_full_disk_may_not_decline_a_call_that_rewrites_a_long_row() {
+        let (mut oracle, owner, [call, _]) = two_calls();
+        let (cell, value) =
+            (Cell { owner, place: Place::Record }, ValueBuf { body: vec![0; 300_000], refs: Vec::new() });
+        (1..=2).for_each(|version| oracle.note_size(version, &value));
+        oracle.write(cell, Some(1));
+        oracle.set_space_low(1, true);
+        let savepoint = oracle.savepoint(1);
+        oracle.write(cell, Some(2));
+        oracle.decline(1, savepoint, Some(call));
+    }
+
+    #[test]
+    fn a_full_disk_excuses_only_the_pipelined_calls_that_can_have_reached_it() {
+        let (mut oracle, _, [first, _]) = two_calls();
+        oracle.add_kernel();
+        let pipelined = oracle.send(Some(NEAR), Label::new(first, Kind::Promise), "go", false);
+        let is_excused = [2, 1].map(|kernel| {
+            oracle.set_space_low(kernel, true);
+            oracle.may_turn_away(pipelined, ALL_SEEING, Code::QueueFull)
+        });
+        assert_eq!(is_excused, [false, true]);
     }
 
     #[test]

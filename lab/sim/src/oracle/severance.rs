@@ -48,7 +48,8 @@ impl Severance {
         self.journey(id).with.push(carrier);
     }
 
-    fn kernels(&self, id: Id) -> BTreeSet<usize> {
+    /// Those that it can have reached.
+    pub fn kernels(&self, id: Id) -> BTreeSet<usize> {
         let (mut kernels, mut seen, mut stack) = (BTreeSet::new(), BTreeSet::from([id]), vec![id]);
         while let Some(id) = stack.pop() {
             let journey = &self.journeys[id.0 as usize];

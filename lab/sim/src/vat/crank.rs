@@ -134,13 +134,15 @@ impl<'a> Crank<'a> {
             reference.label.route = self.stage.oracle.new_version();
         }
         let message = Payload::pack(number, task, &refs, self.padding);
-        self.stage.oracle.crank_bytes += message.body.len() + 32 * message.refs.len();
+        self.stage.oracle.note_message(&message, refs.iter().any(|it| it.label.kind == Kind::Promise));
         message
     }
 
     fn pack_call(&mut self, call: Id, task: Task, refs: &[Ref]) -> ValueBuf {
         self.stage.oracle.carry(call, refs.iter().map(Ref::id));
-        self.pack_to_send(call.0, task, refs)
+        let args = self.pack_to_send(call.0, task, refs);
+        self.stage.oracle.note_call(&args);
+        args
     }
 
     pub(super) fn pack_answer(&mut self, promise: Id, answer: &Answer) -> (ValueBuf, Decision) {
@@ -412,7 +414,7 @@ impl<'a> Crank<'a> {
         let (in_time, decision) = match &answer {
             Some(answer) => {
                 let (value, decision) = self.pack_answer(resolver.id(), answer);
-                self.stage.oracle.note_resolution(&value);
+                self.stage.oracle.note_answer(self.kernel, decision, &value, false);
                 (sure(self.host.fulfil(resolver.handle, value.as_value())), decision)
             }
             None => {

@@ -145,8 +145,7 @@ impl NativeVm {
         }
         let mut stage = self.stage.borrow_mut();
         let (savepoint, breaks) = (stage.oracle.savepoint(self.kernel), stage.breaks.len());
-        (self.last, stage.oracle.crank_bytes) = ((savepoint, None), 0);
-        (stage.oracle.has_costly_result, stage.oracle.has_resolved_at_length) = (false, false);
+        (self.last, stage.oracle.made) = ((savepoint, None), Default::default());
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),
@@ -331,8 +330,7 @@ impl Crank<'_> {
         match finish {
             Finish::Return(answer) => {
                 let (value, decision) = self.pack_answer(call, &answer);
-                self.stage.oracle.has_costly_result =
-                    self.stage.oracle.is_costly(self.kernel, decision, &value);
+                self.stage.oracle.note_answer(self.kernel, decision, &value, true);
                 self.stage.say(format_args!("  returns {decision:?} {answer:?}"));
                 self.stage.oracle.finish(self.kernel, call, decision);
                 End::Return(value)
@@ -344,6 +342,7 @@ impl Crank<'_> {
                 let number = self.stage.oracle.wait(call, vat, awaited, until, due);
                 let refs = [&[self.root, self.this], &promises[..], &keep[..]].concat();
                 let state = Payload::pack(number, then, &refs, 0);
+                self.stage.oracle.note_call(&state);
                 let promises = promises.iter().map(|promise| promise.handle).collect();
                 End::Wait { state, promises, until, deadline, label: "wait".into() }
             }

@@ -251,6 +251,20 @@ impl World {
         }
     }
 
+    /// A call may be declined for a long message only once the outboxes have had their share. They shrink only in a seal.
+    fn check_backlog(&mut self, machine: usize) {
+        let Some(call) = self.stage.borrow_mut().oracle.declined_for_backlog.take() else { return };
+        let share_bytes = (self.setup.limits.peer_outbox_bytes / 2).min(1 << 20);
+        let status = self.without_counting_waits(machine, |world| {
+            world.peek(machine, |engine| engine.kernel_mut().status())
+        });
+        let bytes = status.map_or(share_bytes, |status| status.outbox_bytes);
+        assert!(
+            bytes >= share_bytes,
+            "backpressure: {call:?} was declined, with only {bytes} bytes in the outboxes"
+        );
+    }
+
     pub(super) fn step(&mut self, machine: usize) -> Result<(), Error> {
         let (now_us, leader) = (self.now_us, self.machines[machine].leader.as_mut());
         if leader.and_then(|leader| leader.step_at_us.take_if(|at_us| *at_us <= now_us)).is_none() {
@@ -258,6 +272,7 @@ impl World {
         }
         let budget_us = self.rng.u64(1..=self.setup.budget_us);
         let has_more = self.drive(machine, |engine| engine.work(budget_us))?;
+        self.check_backlog(machine);
         // A node's turns are far more even than these, so batches must also be safe if they end anywhere.
         let ends_early = self.rng.u32(..8) == 0;
         let Leader { engine, committer, busy_until_us, born_us, .. } = self.leader(machine);

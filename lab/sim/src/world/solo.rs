@@ -66,6 +66,12 @@ impl World {
         }
     }
 
+    /// Lifts the limit on a single copy's disk. Its store sees that in its next round, which a real one has by the clock.
+    pub fn add_space(&mut self, kernel: usize) {
+        self.disk(kernel).set_capacity(None);
+        self.plan_solo(self.machine_of(kernel), RETRY_US, 0, SoloChore::Maintain);
+    }
+
     pub(super) fn do_solo_chore(&mut self, machine: usize, chore: SoloChore) -> Result<(), Error> {
         let store = self.solo(machine).store.clone();
         match chore {

@@ -235,3 +235,30 @@ fn quiet_kernels_have_synced_their_calls_while_old_outcomes_go_on_expiring() {
     world.lose_power_and_recover(vats[0].kernel);
     assert_eq!(world.deliveries(object), ["deposit"]);
 }
+
+#[test]
+fn a_full_disk_stores_few_claims_for_a_kernel_that_is_away() {
+    let (mut world, [a, b, c]) =
+        World::with_setup(1, large(Limits { peer_outbox_bytes: 1 << 30, ..Limits::default() }));
+    let (root, home) = (world.introduce(b, a), world.introduce(a, c));
+    let keep = world.keeping();
+    let objects = world.crank(c, move |vat| {
+        let (home, objects) = (vat.get(home), Vec::from_iter((0..3000).map(|_| vat.create(&[]))));
+        vat.notify(home, "take", &objects, keep);
+        Vec::from_iter(objects.iter().map(|object| object.id()))
+    });
+    world.run_until_quiet();
+    world.cut(b.kernel, c.kernel);
+    fill(&mut world, a, b, root);
+
+    for objects in objects.chunks(100).map(<[Id]>::to_vec) {
+        world.crank(a, move |vat| {
+            let (root, objects) = (vat.get(root), Vec::from_iter(objects.iter().map(|id| vat.get(*id))));
+            vat.notify(root, "look", &objects, Task::Nothing);
+        });
+    }
+    world.run_for_ms(5000);
+
+    let claims = world.status(b.kernel).expect("it is running").outbox_entries;
+    assert!(claims < 2500, "{claims} entries wait");
+}

@@ -133,14 +133,8 @@ fn owe_each_other(way: Way) {
 
 #[test]
 fn two_kernels_that_owe_each_other_long_messages_take_each_others() {
-    owe_each_other(resuming);
-}
-
-/// Each must drain, and takes no entry meanwhile.
-#[test]
-#[should_panic(expected = "calls were fulfilled")]
-fn known_issue_two_kernels_that_owe_each_other_many_long_resolutions_stall() {
     owe_each_other(following);
+    owe_each_other(resuming);
 }
 
 fn owe_two_peers(way: Way) {
@@ -165,14 +159,8 @@ fn owe_two_peers(way: Way) {
 
 #[test]
 fn copies_for_a_peer_that_is_away_hold_up_no_other_peer() {
-    owe_two_peers(resuming);
-}
-
-/// Nothing may overtake a resolution.
-#[test]
-#[should_panic(expected = "calls were fulfilled")]
-fn known_issue_many_long_resolutions_for_a_peer_that_is_away_stall_the_kernel() {
     owe_two_peers(following);
+    owe_two_peers(resuming);
 }
 
 #[test]
@@ -234,9 +222,14 @@ fn reads_of_long_values_are_declined_while_their_answers_have_no_room() {
 
 #[test]
 fn short_messages_that_drain_do_not_pass_for_long_ones_that_are_added() {
+    drain_short_messages(following);
+    drain_short_messages(resuming);
+}
+
+fn drain_short_messages(way: Way) {
     let (mut world, [a, b, c]) = small_disks(1);
     let (root, far) = (world.introduce(a, c), world.introduce(c, a));
-    let (promise, _) = wait_at(&mut world, a, b, resuming);
+    let (promise, _) = wait_at(&mut world, a, b, way);
     world.cut(a.kernel, b.kernel);
     world.cut(a.kernel, c.kernel);
     for _ in 0..10 {
@@ -257,38 +250,174 @@ fn short_messages_that_drain_do_not_pass_for_long_ones_that_are_added() {
 
 /// The values of settled promises follow the entry that mentions them, and nothing may overtake them.
 #[test]
-#[should_panic(expected = "the kernel has stalled")]
-fn known_issue_long_values_inside_one_message_for_a_peer_that_is_away_stall_the_kernel() {
+fn long_values_inside_one_message_for_a_peer_that_is_away_are_not_copied() {
     let (mut world, [a, b, c]) = small_disks(1);
     let (root, taker) = (world.introduce(a, c), world.introduce(b, a));
     let promises = Vec::from_iter((0..40).map(|_| open(&mut world, a, Some(DAY_S))));
     promises.iter().for_each(|promise| publish(&mut world, a, *promise));
     world.cut(a.kernel, b.kernel);
 
+    let read = world.script(|vat| {
+        vat.args.clone().into_iter().for_each(|promise| _ = vat.outcome(promise));
+        Finish::DONE
+    });
+    let take = world.script(move |vat| Finish::wait_for(&vat.args.clone(), read));
     let send = world.script(move |vat| {
         let (taker, promises) = (vat.get(taker), Vec::from_iter(promises.iter().map(|id| vat.get(*id))));
-        vat.notify(taker, "take", &promises, Task::Nothing);
+        vat.notify(taker, "take", &promises, take);
         Finish::DONE
     });
     world.send(c, root, "send", &[], send);
     world.run_for_ms(5000);
 
-    assert!(ping(&mut world, c, root).is_some(), "the kernel has stalled");
+    assert_eq!(ping(&mut world, c, root), FULFILLED);
+    assert_room_is_left(&world, a);
+    world.lose_power_and_recover(a.kernel);
+    world.join(a.kernel, b.kernel);
+    world.run_until_settled();
+    assert!(world.deliveries(taker).contains(&"take"));
+    world.add_space(a.kernel);
+    world.assert_all_is_collected();
 }
 
-/// A result cannot be refused, and the reserve counts 192 bytes for each.
-#[test]
-#[should_panic(expected = "bytes are used")]
-fn known_issue_long_results_that_a_vat_keeps_use_up_the_last_of_its_disk() {
-    let (mut world, [a, b]) = small_disks(1);
+/// The second kernel answers calls of the first, which keeps their long results.
+fn keep_results() -> (World, [Vat; 3], Vec<Id>) {
+    let (mut world, [a, b, c]) = small_disks(1);
     let (root, promise) = (world.introduce(b, a), open(&mut world, b, Some(DAY_S)));
+    world.introduce(a, b);
+    world.introduce(a, c);
     let follow = following(&mut world, promise);
-    (0..CALLS).for_each(|_| _ = world.send(a, root, "await", &[], follow));
+    let calls = Vec::from_iter((0..CALLS).map(|_| world.send(a, root, "await", &[], follow)));
     world.run_until_quiet();
-
     publish(&mut world, b, promise);
     world.run_for_ms(20_000);
+    (world, [a, b, c], calls)
+}
 
+#[test]
+fn long_results_that_do_not_fit_wait_in_their_stream_until_there_is_space() {
+    let (mut world, [a, _, c], calls) = keep_results();
+    let root = world.root(a).label.id;
+
+    for _ in 0..12 {
+        world.lose_power_and_recover(a.kernel);
+        world.run_for_ms(5000);
+    }
+
+    assert_room_is_left(&world, a);
+    assert_eq!(ping(&mut world, c, root), FULFILLED);
+    world.add_space(a.kernel);
+    assert_all_settle(&mut world, &calls);
+}
+
+/// A result can be neither refused nor overtaken.
+#[test]
+#[should_panic(expected = "its stream waits")]
+fn known_issue_a_peers_calls_wait_behind_its_long_result_that_does_not_fit() {
+    let (mut world, [a, b, _], _) = keep_results();
+    let root = world.root(a).label.id;
+
+    assert!(ping(&mut world, b, root).is_some(), "its stream waits");
+}
+
+#[test]
+fn calls_that_have_begun_wait_to_store_long_rows_until_there_is_space() {
+    let (mut world, [a, b]) = small_disks(1);
+    let root = world.introduce(a, b);
+    let (promise, calls) = wait_at(&mut world, a, b, |world, promise| {
+        let store = world.script(|vat| {
+            vat.padding = VALUE_BYTES;
+            let object = vat.create(&[]);
+            vat.padding = 0;
+            vat.keep(object);
+            Finish::DONE
+        });
+        world.script(move |vat| Finish::wait_for(&[vat.get(promise)], store))
+    });
+
+    fulfil(&mut world, a, promise, None);
+    world.run_for_ms(20_000);
+    world.lose_power_and_recover(a.kernel);
+    world.run_for_ms(5000);
+
+    assert_room_is_left(&world, a);
+    assert_eq!(ping(&mut world, b, root), FULFILLED);
+    world.add_space(a.kernel);
+    assert_all_settle(&mut world, &calls);
+}
+
+#[test]
+fn promises_that_follow_one_long_value_share_it() {
+    let (mut world, [a, b]) = small_disks(1);
+    let (root, promise) = (world.introduce(a, b), open(&mut world, a, Some(DAY_S)));
+    let (own, follow) = (create(&mut world, a), following(&mut world, promise));
+    let calls = Vec::from_iter((0..CALLS).map(|_| world.send(a, own, "await", &[], follow)));
+    world.run_until_quiet();
+
+    publish(&mut world, a, promise);
+
+    assert_all_settle(&mut world, &calls);
+    assert_room_is_left(&world, a);
+    world.add_space(a.kernel);
+    world.forget(a, promise);
+    world.lose_power_and_recover(a.kernel);
+    let last = following(&mut world, calls[CALLS - 1]);
+    let read = world.send(b, root, "read", &[], last);
+    world.run_until_settled();
+    assert_eq!(world.outcome(read), FULFILLED);
+    world.assert_all_is_collected();
+}
+
+#[test]
+fn clients_keys_share_one_long_value() {
+    let (mut world, [a]) = small_disks(1);
+    let promise = open(&mut world, a, Some(DAY_S));
+    let follow = following(&mut world, promise);
+    let (calls, requests): (Vec<_>, Vec<_>) =
+        (0..CALLS).map(|_| world.prepare_call(world.root(a), &[], follow, true)).unzip();
+    for request in &requests {
+        let id = world.submit(a.kernel, request.clone(), |_, _, _| {});
+        world.run_for_ms(5);
+        world.hang_up(id);
+    }
+
+    publish(&mut world, a, promise);
+    world.run_for_ms(5000);
+    world.lose_power_and_recover(a.kernel);
+
+    assert_room_is_left(&world, a);
+    for (call, request) in calls.iter().zip(requests) {
+        let reply = world.ask(a.kernel, request);
+        world.read_reply(a.kernel, *call, reply, true);
+    }
+    assert_all_settle(&mut world, &calls);
+}
+
+#[test]
+fn a_dead_letter_keeps_the_last_copy_of_a_long_value() {
+    let (mut world, [a, b], promise, _) = waiting_calls();
+    world.cut(a.kernel, b.kernel);
+    // The calls then hold all that is left of it.
+    world.crank(a, move |vat| {
+        let resolver = vat.resolver(promise);
+        vat.forget(promise);
+        vat.padding = VALUE_BYTES;
+        vat.resolve(resolver, Some(Answer::Value(vec![])));
+        vat.padding = 0;
+    });
+    world.run_for_ms(5000);
+
+    world.order_retirement(a.kernel, b.kernel);
+    world.run_for_ms(30_000);
+
+    let (mut last, mut next) = (None, Some(0));
+    while let Some(from) = next {
+        let list = Command::DeadLetters { export: true, paging: Paging { from, ..EVERYTHING } };
+        let Reply::DeadLetters(page) = world.admin(a.kernel, list) else { panic!("no list of dead letters") };
+        next = page.next;
+        last = page.rows.into_iter().rfind(|letter| letter.entry.kind == "resolution").or(last);
+    }
+    assert!(last.and_then(|letter| letter.body).is_some_and(|hex| hex.len() > VALUE_BYTES as usize));
     assert_room_is_left(&world, a);
 }
 
@@ -402,4 +531,89 @@ fn a_call_that_would_fulfil_a_promise_with_a_long_value_for_a_peer_that_is_away_
     world.run_for_ms(5000);
 
     assert_eq!(world.outcome(call), rejected(Code::QueueFull, Effect::DidNotRun));
+}
+
+/// Peers' calls that each finish something, and send a little to the peer that is away. Restarts come between so many of them.
+fn finish_many(between_restarts: usize) {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let (root, away) = (world.introduce(a, c), world.introduce(b, a));
+    let objects = world.crank(a, |vat| {
+        Vec::from_iter((0..1200).map(|_| {
+            let object = vat.create(&[]);
+            vat.keep(object)
+        }))
+    });
+    cram(&mut world, [a, b]);
+    let outbox_bytes =
+        |world: &mut World| world.peer(a.kernel, b.kernel).expect("they have met").outbox_bytes;
+    let before = outbox_bytes(&mut world);
+
+    for objects in objects.chunks(between_restarts) {
+        for &object in objects {
+            let finish = world.script(move |vat| {
+                let (away, object) = (vat.get(away), vat.get(object));
+                vat.revoke(object);
+                vat.padding = 15_000;
+                vat.notify(away, "post", &[], Task::Nothing);
+                vat.padding = 0;
+                Finish::DONE
+            });
+            world.send(c, root, "finish", &[], finish);
+        }
+        world.run_for_ms(5000);
+        world.lose_power_and_recover(a.kernel);
+    }
+
+    assert_eq!(ping(&mut world, c, root), FULFILLED);
+    assert_room_is_left(&world, a);
+    let added = outbox_bytes(&mut world) - before;
+    assert!(added < 5 << 19, "{added} bytes were added");
+}
+
+#[test]
+fn calls_that_finish_something_send_a_peer_that_is_away_no_more_than_there_is_room_for() {
+    finish_many(1200);
+}
+
+#[test]
+fn a_restart_gives_no_new_share_of_the_last_room() {
+    finish_many(50);
+}
+
+#[test]
+fn long_answers_for_a_peer_that_acknowledges_nothing_are_bounded_in_bytes() {
+    let limits = Limits { peer_outbox_bytes: 4 << 20, ..Limits::default() };
+    let (mut world, [a, b]) = World::with_setup(1, large(limits));
+    let (root, read) = (world.introduce(a, b), long_answer(&mut world));
+    assert_eq!(ping(&mut world, b, root), FULFILLED);
+    world.cut_one_way(a.kernel, b.kernel);
+
+    world.crank(b, move |vat| {
+        let root = vat.get(root);
+        (0..CALLS).for_each(|_| _ = vat.call(root, "read", &[], read));
+    });
+    world.run_for_ms(1000);
+
+    let outbox = world.peer(a.kernel, b.kernel).expect("they have met").outbox_bytes;
+    assert!((2 << 20..3 << 20).contains(&outbox), "{outbox} bytes wait");
+    world.heal();
+    world.assert_all_is_collected();
+}
+
+/// Each entry has references of its own, and nothing may overtake it.
+#[test]
+#[should_panic(expected = "the kernel has stalled")]
+fn known_issue_megabytes_of_references_for_a_peer_that_is_away_stall_the_kernel() {
+    let (mut world, [a, b, c]) = small_disks(1);
+    let root = world.introduce(a, c);
+    let (promise, _) = wait_at(&mut world, a, b, following);
+    world.cut(a.kernel, b.kernel);
+
+    world.crank(a, move |vat| {
+        let resolver = vat.resolver(promise);
+        vat.resolve(resolver, Some(Answer::Value(vec![vat.root; 5000])));
+    });
+    world.run_for_ms(5000);
+
+    assert!(ping(&mut world, c, root).is_some(), "the kernel has stalled");
 }

@@ -6,6 +6,7 @@ mod kernel;
 mod objects;
 mod peers;
 mod promises;
+mod room;
 mod values;
 mod vats;
 
@@ -15,5 +16,6 @@ pub(crate) use kernel::*;
 pub(crate) use objects::*;
 pub(crate) use peers::*;
 pub(crate) use promises::*;
+pub(crate) use room::*;
 pub(crate) use values::*;
 pub(crate) use vats::*;

@@ -86,6 +86,7 @@ pub(crate) struct Relay {
 pub(crate) enum PromiseState {
     /// It stays until it settles, held or not.
     Pending(Pending),
+    /// If the value is just another promise, it [borrows](crate::loans) that one's.
     Settled(Rc<Outcome>),
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatkeep_abi::{NULL_BODY, REF_BODY, Rejection};
 
-use crate::state::{Body, Footprints, Print, Slot};
+use crate::state::{Body, Footprints, Print, PromiseId, Slot};
 
 /// What a reference counts for against limits in bytes.
 pub(crate) const REF_BYTES: usize = 32;
@@ -57,4 +57,10 @@ pub(crate) type Outcome = Result<Message, Rejection>;
 
 pub(crate) fn outcome_bytes(outcome: &Outcome) -> u64 {
     outcome.as_ref().map_or_else(|error| (error.message.len() + error.data.len()) as u64, Message::size_bytes)
+}
+
+/// The promise that it is, if it is just one.
+#[inline]
+pub(crate) fn promise_in(outcome: &Outcome) -> Option<PromiseId> {
+    if let Slot::Promise(id) = outcome.as_ref().ok()?.as_reference()? { Some(id) } else { None }
 }
