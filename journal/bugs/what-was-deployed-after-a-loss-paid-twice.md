@@ -10,5 +10,5 @@
   examples/settlement/tests/settlement/closed.rs;
   `what_is_applied_at_an_emptied_kernel_moves_no_money_until_its_operator_says_what_was_lost` in crates/cli/tests/commands/reapply.rs.
 - **Cost:** At a kernel that was ever emptied, restored or moved, each new ledger or escrow needs one call. The SDK has
-  `kernel_may_have_lost_state`. A kernel with a new ID, or one that was emptied under 0.4, knows of no loss: a vat there is a new one
-  unless its operator says otherwise.
+  `kernel_may_have_lost_state`. A kernel with a new ID, or one that was emptied under 0.4, knows of no loss; see
+  replacement-under-a-new-name-paid-twice.md.

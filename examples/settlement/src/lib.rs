@@ -94,6 +94,8 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 /// its escrow three times, and each time it may wait for such a crank, so they are kept to about a millisecond.
 const SLICE_ROWS: usize = 100;
 
+/// How long to wait for a vat whose silence is an answer too.
+const PATIENCE: Duration = Duration::from_secs(10);
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_NOTE_BYTES: usize = 1024;

@@ -37,14 +37,12 @@ pub use when::Lookout;
 use when::Waiting;
 
 use crate::{
-    Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, Page, Pruned, check_name, check_note,
+    Accounts, Cursor, Decision, Hold, Mandate, MandateCalls, PATIENCE, Page, Pruned, check_name, check_note,
     feed::Feed, id::IdKey, is_default,
 };
 
 vat!(Escrow, Desk, Witness, Teller, EscrowReader, Closer, Lookout);
 
-/// How long to wait for a ledger whose silence is an answer too.
-const PATIENCE: Duration = Duration::from_secs(10);
 /// A page of settlements ends once their legs take this much, so that reading it fits in a crank.
 const PAGE_BYTES: usize = 2 << 20;
 /// How often to look again at records that calls of version 0.3 still use.
@@ -80,6 +78,9 @@ pub struct Escrow {
     /// The name that `never_restored` gives it. It is drawn at deployment, so that every backup comes to the same one.
     #[serde(default, rename = "spare_name", skip_serializing_if = "is_default")]
     spare_name: String,
+    /// Its operator has said that it takes no other's place.
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_vouched_for: bool,
     #[serde(default)]
     counts: Counts,
     #[serde(default)]
@@ -131,6 +132,7 @@ impl Escrow {
             counts: Counts { salt: random() | 1, born, admitted: 0 },
             name,
             spare_name,
+            is_vouched_for: false,
             feed: Feed::default(),
             has_earlier: false,
             restores: Restores::default(),
@@ -180,26 +182,29 @@ impl Escrow {
         self.name.clone()
     }
 
-    /// Gives an escrow that has no name yet that of the lost one whose place it takes.
+    /// Gives an escrow that has settled nothing, and was told nothing, the name of the lost one whose place it takes.
     pub fn replace(&mut self, name: String) -> Result<()> {
         check_name(&name, "an escrow's")?;
-        ensure!(self.name.is_empty() || self.name == name, "this escrow is named `{}`", self.name);
-        if self.name.is_empty() {
-            (self.name, self.spare_name, self.counts.born) = (name, String::new(), 0);
+        if self.name != name {
+            let is_unused = !self.is_heir() && !self.is_vouched_for && self.numbers.iter().next().is_none();
+            ensure!(is_unused, "this escrow is named `{}`; deploy another with the old name", self.name);
+            (self.name, self.spare_name) = (name, String::new());
+            (self.counts.born, self.restores.reconciled_in) = (0, 0);
         }
         self.set_restore_alarm();
         Ok(())
     }
 
-    /// The operator's word that this escrow has forgotten nothing. One that came from version 0.3 cannot tell by itself.
-    /// One with no name yet learns only that it replaces no other: it can tell a restore since its deployment.
+    /// The operator's word that this escrow replaces no other, and has forgotten nothing. One that came from version 0.3
+    /// cannot tell that by itself. One with no name yet learns only the first: it can tell a restore since its deployment.
     pub fn never_restored(&mut self) -> Result<()> {
+        self.is_vouched_for = true;
         if self.name.is_empty() {
             self.name = std::mem::take(&mut self.spare_name);
             self.set_restore_alarm();
             return Ok(());
         }
-        let is_upgraded = self.counts.born == 0 && self.name == self.upgraded_name();
+        let is_upgraded = self.is_heir() && self.name == self.upgraded_name();
         ensure!(
             is_upgraded || !self.may_have_forgotten(),
             "this escrow has been restored, or took another's place"
@@ -215,7 +220,7 @@ impl Escrow {
         let greetings: Vec<_> = this.update(|escrow| {
             escrow.note_reconciled();
             let ledgers = escrow.ledgers.iter().filter(|(_, ledger)| ledger.counts_legs);
-            ledgers.map(|(_, ledger)| ledger.mandate.greet(&escrow.name, Some(true), None)).collect()
+            ledgers.map(|(_, ledger)| ledger.mandate.greet(&escrow.name, Some(true), None, None)).collect()
         });
         _ = timeout(PATIENCE, join_all(&greetings)).await;
     }
@@ -234,9 +239,11 @@ impl Escrow {
         check_name(&ledger, "a ledger's")?;
         this.read(Escrow::check_named)?;
         ensure!(!mandate.cast::<Teller>().is_own(), "that is a teller; give the ledger's mandate");
-        let (name, is_ready, has_met) = this
-            .read(|escrow| (escrow.name(), !escrow.may_have_forgotten(), escrow.ledgers.contains(&ledger)));
-        let mut greeted = mandate.greet(&name, Some(is_ready), Some(has_met)).await;
+        let (name, is_ready, has_met, is_vouched_for) = this.read(|escrow| {
+            let has_met = escrow.ledgers.contains(&ledger) || escrow.is_heir() && escrow.is_unreconciled();
+            (escrow.name(), !escrow.may_have_forgotten(), has_met, escrow.is_vouched_for)
+        });
+        let mut greeted = mandate.greet(&name, Some(is_ready), Some(has_met), Some(is_vouched_for)).await;
         let counts_legs = !greeted.as_ref().is_err_and(|error| error.code() == Some(Code::BadArguments));
         if !counts_legs {
             greeted = mandate.call("greet", (&name,)).await;

@@ -34,7 +34,7 @@ pub(super) struct Restores {
     /// The newest settlement at the last of them, or that was taken over from earlier code.
     connected_after: u64,
     /// The history in which the operator has checked the statements.
-    reconciled_in: u64,
+    pub reconciled_in: u64,
     /// The history in which every settlement that waits has been woken.
     pub woken_in: u64,
     /// The first settlement since a ledger was last connected in place of one that may have been lost.
@@ -52,6 +52,11 @@ impl Escrow {
     pub(super) fn suspect_open_holds(&mut self) {
         self.restores.connections += 1;
         self.restores.connected_after = self.counts.admitted;
+    }
+
+    /// It was given its name, or has it from version 0.3.
+    pub(super) fn is_heir(&self) -> bool {
+        self.counts.born == 0
     }
 
     pub(super) fn is_unreconciled(&self) -> bool {

@@ -13,8 +13,11 @@ const CLOSED: Alarm = Alarm::new(
 const DATA: &str = "closed";
 
 pub(super) fn refusal() -> Error {
-    Error::new("the ledger was restored or replaced, and its operator has not called `reopen`")
-        .with_data(&DATA)
+    for_now("the ledger was restored or replaced, and its operator has not called `reopen`".to_owned())
+}
+
+pub(super) fn for_now(refusal: String) -> Error {
+    Error::new(refusal).with_data(&DATA)
 }
 
 /// Whether a reserve was declined only for now.

@@ -31,7 +31,7 @@ pub(super) struct Caller {
     pub number: u64,
     /// The name that came with it last, and that name's number.
     name: Option<String>,
-    escrow: EscrowNo,
+    pub escrow: EscrowNo,
 }
 
 impl From<u64> for Caller {
@@ -183,15 +183,18 @@ impl Ledger {
         if !self.is_open() {
             return self.decline_while_closed(request);
         }
-        self.counts.reserved += 1;
-        let number = self.counts.reserved;
         let caller = self.escrows.get(&witness);
         let known = caller.as_ref().map(|caller| caller.number);
         let met = caller.filter(|caller| caller.name.as_deref() == name).map(|it| (it.number, it.escrow));
         let escrow = match met {
             Some((_, escrow)) => escrow,
-            None => name.map_or(Ok(UNNAMED), |name| self.meet_escrow(name))?,
+            None => name.map_or(Ok(UNNAMED), |name| self.meet_stranger(name))?,
         };
+        if let Some(later) = self.put_off(this, escrow, request) {
+            return later.settled().unwrap_or(Ok(later.pipeline()));
+        }
+        self.counts.reserved += 1;
+        let number = self.counts.reserved;
         let id = Id::of(id);
         let has_sole_mark =
             self.mark_new(LegName { escrow, id: &id, leg }, (account, amount), number, known)?;

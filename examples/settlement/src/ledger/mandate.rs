@@ -185,14 +185,15 @@ impl Mandate {
     }
 
     /// As [`Ledger::greet`].
-    pub fn greet(
-        &self,
+    pub async fn greet(
+        this: Ref<Self>,
         escrow: String,
         is_ready: Option<bool>,
         has_met: Option<bool>,
+        is_vouched_for: Option<bool>,
     ) -> Result<Option<String>> {
-        self.check_current()?;
-        self.ledger.update(|ledger| ledger.greet(escrow.clone(), is_ready, has_met))
+        let ledger = this.read(|mandate| mandate.check_current().map(|()| mandate.ledger))?;
+        tail!(Ledger::greet(ledger, escrow, is_ready, has_met, is_vouched_for))
     }
 
     /// As [`Ledger::recall`].

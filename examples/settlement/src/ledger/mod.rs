@@ -8,10 +8,13 @@ mod account;
 mod closure;
 mod hold;
 mod mandate;
+mod newcomers;
 mod once;
 mod overdue;
 mod statement;
 mod upkeep;
+
+use std::collections::BTreeSet;
 
 use account::Account;
 pub use account::Balance;
@@ -20,6 +23,7 @@ use hold::{Caller, Request, Reserved};
 pub use hold::{Hold, HoldCalls, HoldResolution, OpenHold, Standing};
 use mandate::{Grant, Sums};
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
+use newcomers::PutOff;
 pub use once::{Earlier, Recalled, Trace};
 use once::{EscrowNo, LegName, Mark, MarkKey, UNNAMED};
 use overdue::Group;
@@ -62,6 +66,8 @@ pub struct Ledger {
     /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
     escrows: Map<Ref, Caller>,
     lost_escrows: Map<u64, Time>,
+    /// The escrows that came with no greeting, each with the earlier ones that have answered since.
+    strangers: Map<EscrowNo, BTreeSet<EscrowNo>>,
     /// The escrows that bar `reopen`, each with the history in which it does.
     unready: Map<EscrowNo, u64>,
     /// The histories in which its operator has called `reopen`.
@@ -82,6 +88,8 @@ pub struct Ledger {
     /// The holds after this one may need a mark or an alarm.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unreviewed: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_strangers: bool,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -235,19 +243,43 @@ impl Ledger {
 
     /// Notes an escrow's name, and returns the ledger's currency. An escrow `is_ready` if it commits on no lost hold, and
     /// has forgotten no leg or been reconciled. One that is not bars a closed ledger's `reopen`. It `has_met` the ledger
-    /// if it was connected to one of this name before.
-    pub fn greet(
-        &mut self,
+    /// if it was connected to one of this name before, or may have forgotten that. A new name is refused while an earlier
+    /// escrow is missing, unless it `is_vouched_for` as taking no other's place.
+    pub async fn greet(
+        this: Ref<Self>,
         escrow: String,
         is_ready: Option<bool>,
         has_met: Option<bool>,
+        is_vouched_for: Option<bool>,
     ) -> Result<Option<String>> {
-        if has_met == Some(true) && !self.escrow_numbers.contains(&escrow) {
-            self.close_if_new();
+        let is_vouched_for = is_vouched_for == Some(true);
+        if !is_vouched_for
+            && let Some(absent) = this.read(|ledger| ledger.call_the_roll(&escrow)).absentee(this).await
+        {
+            bail!("{}", newcomers::refusal(&escrow, &absent));
         }
-        let escrow = self.meet_escrow(&escrow)?;
-        self.note_readiness(escrow, is_ready == Some(true));
-        Ok(self.currency.clone())
+        this.update(|ledger| {
+            if has_met == Some(true) && !ledger.escrow_numbers.contains(&escrow) {
+                ledger.close_if_new();
+            }
+            let number = ledger.meet_escrow(&escrow)?;
+            if is_vouched_for {
+                ledger.strangers.remove(&number);
+            }
+            ledger.note_readiness(number, is_ready == Some(true));
+            Ok(ledger.currency.clone())
+        })
+    }
+
+    /// The operator's word that the escrow of this name is none that this ledger knows by another.
+    pub fn admit(&mut self, escrow: String) -> Result<()> {
+        self.meet_escrow(&escrow).map(|number| _ = self.strangers.remove(&number))
+    }
+
+    /// The ledger calls this itself.
+    #[expect(private_interfaces, reason = "only a `pub` method takes messages")]
+    pub async fn reserve_after_roll_call(this: Ref<Self>, reserve: PutOff) -> Result<Ref<Hold>> {
+        reserve.reserve(this).await
     }
 
     /// The legs that it holds or has applied under an escrow's ID. `terms` are the accounts and amounts that the
@@ -356,6 +388,8 @@ impl Ledger {
             self.shift_net(&mandate, amount)?;
         }
         let escrow = escrow.map_or(Ok(UNNAMED), |name| self.meet_escrow(&name))?;
+        // No witness may stand for this leg.
+        self.wary = true;
         let mut funds = self.account(account)?;
         funds.reserve(account, amount)?;
         let balance = funds.end(amount, Decision::Commit);

@@ -144,6 +144,16 @@ impl Ledger {
         marks.map(|(_, mark)| self.compare(mark, terms)).collect()
     }
 
+    /// The named escrows before this one that have a leg of the ID.
+    pub(super) fn earlier_escrows_with(&self, id: &Id, escrow: EscrowNo) -> Vec<EscrowNo> {
+        if escrow <= UNNAMED + 1 {
+            return Vec::new();
+        }
+        let from = self.key(LegName { escrow: UNNAMED + 1, id, leg: 0 });
+        let keys = self.marks.iter_from(&from).map(|(key, _)| key);
+        keys.take_while(|key| key.0 == from.0 && key.1 < escrow).map(|key| key.1).collect()
+    }
+
     /// An unnamed leg is told from other escrows' by its account and amount, so those outlast its entry.
     pub(super) fn keep_terms(&mut self, number: u64, change: &Change) {
         if change.id.is_some() && change.escrow == UNNAMED {

@@ -8,6 +8,7 @@ mod early;
 mod faults;
 mod lost_disks;
 mod model;
+mod newcomers;
 mod once;
 mod repeats;
 mod room;

@@ -1,0 +1,140 @@
+//! An escrow that takes a lost one's place under a new name would pay that one's IDs again, and only a ledger can notice.
+//!
+//! An escrow that still answers has not been replaced. So a new name is taken only if the earlier escrows answer, or on
+//! an operator's word. `greet` asks all of them. Direct legs need no greeting, so their escrow is a *stranger*, and
+//! each of its legs asks the earlier escrows that have that ID.
+
+use std::collections::BTreeSet;
+
+use vatkeep_sdk::prelude::*;
+
+use super::{EscrowNo, Hold, Ledger, LedgerCalls, Request, closure};
+use crate::{PATIENCE, id::Id};
+
+/// More cannot be asked in a crank, and count as silent.
+const MOST_WITNESSES: usize = 1000;
+
+/// A question to each witness of some escrows.
+#[record]
+pub(super) struct RollCall {
+    escrows: Vec<EscrowNo>,
+    asked: Vec<(EscrowNo, Promise<Any>)>,
+}
+
+impl RollCall {
+    /// The name of an escrow that has not answered. A witness has no methods, and saying so is its answer.
+    pub async fn absentee(&self, ledger: Ref<Ledger>) -> Option<String> {
+        let answers: Vec<_> = self.asked.iter().map(|(_, answer)| *answer).collect();
+        if !answers.is_empty() {
+            _ = timeout(PATIENCE, join_all(&answers)).await;
+        }
+        let is_there = |it: Result<Any>| it.err().is_none_or(|it| it.code() == Some(Code::NoSuchMethod));
+        let present = self.asked.iter().filter(|(_, answer)| answer.settled().is_some_and(is_there));
+        let present: BTreeSet<_> = present.map(|(escrow, _)| *escrow).collect();
+        let absent = *self.escrows.iter().find(|escrow| !present.contains(escrow))?;
+        ledger.read(|ledger| ledger.escrow_name(absent))
+    }
+}
+
+pub(super) fn refusal(newcomer: &str, absent: &str) -> String {
+    format!(
+        "the ledger has served the escrow `{absent}`, which is lost or does not answer. If `{newcomer}` takes its place, it \
+         needs that name: call its `replace`. If it is another, call its `never_restored` and then `connect`, or the ledger's \
+         `admit`"
+    )
+}
+
+/// A stranger's reserve, which waits for a roll call.
+#[record]
+pub(super) struct PutOff {
+    leg: (String, u32, u64, i64),
+    witness: Ref,
+    escrow: (EscrowNo, String),
+    currency: Option<String>,
+    timeout_ms: Option<u64>,
+    legs: Option<u32>,
+    mandate: Option<String>,
+    rivals: Vec<EscrowNo>,
+}
+
+impl PutOff {
+    pub async fn reserve(self, this: Ref<Ledger>) -> Result<Ref<Hold>> {
+        let Self {
+            leg: (id, leg, account, amount), witness, escrow: (number, name), timeout_ms, legs, ..
+        } = self;
+        let roll_call = this.read(|ledger| ledger.call_on(self.rivals.clone()));
+        if let Some(absent) = roll_call.absentee(this).await {
+            return Err(closure::for_now(format!("`{id}` may have been paid: {}", refusal(&name, &absent))));
+        }
+        this.update(|ledger| {
+            ledger.strangers.update(&number, |others| others.extend(&self.rivals));
+            let (id, escrow) = (&id[..], Some(&name[..]));
+            let (currency, mandate) = (self.currency.as_deref(), self.mandate.as_deref());
+            ledger.hold(
+                this,
+                Request { id, leg, account, amount, witness, escrow, currency, timeout_ms, legs, mandate },
+            )
+        })
+    }
+}
+
+impl Ledger {
+    fn call_on(&self, escrows: Vec<EscrowNo>) -> RollCall {
+        let wanted: BTreeSet<_> = escrows.iter().collect();
+        let witnesses =
+            self.escrows.iter().take(MOST_WITNESSES).filter(|(_, it)| wanted.contains(&it.escrow));
+        let ask = |witness: Ref| witness.with_expiry(PATIENCE).call("standing", ());
+        RollCall {
+            asked: witnesses.map(|(witness, caller)| (caller.escrow, ask(witness))).collect(),
+            escrows,
+        }
+    }
+
+    /// Nobody is asked for the sake of a name that is known.
+    pub(super) fn call_the_roll(&self, newcomer: &str) -> RollCall {
+        let earlier = if self.escrow_numbers.contains(newcomer) { 0 } else { self.counts.named_escrows };
+        let mut roll_call = self.call_on((1..=earlier).take(MOST_WITNESSES + 1).collect());
+        let is_whole =
+            roll_call.escrows.len() <= MOST_WITNESSES && self.escrows.iter().nth(MOST_WITNESSES).is_none();
+        // If no witness was lost, an escrow that has none has only greeted.
+        if is_whole && !self.wary {
+            roll_call.escrows = roll_call.asked.iter().map(|(escrow, _)| *escrow).collect();
+        }
+        roll_call
+    }
+
+    /// For a name that comes with a reserve.
+    pub(super) fn meet_stranger(&mut self, name: &str) -> Result<EscrowNo> {
+        let earlier = self.counts.named_escrows;
+        let number = self.meet_escrow(name)?;
+        if earlier > 0 && number > earlier {
+            self.strangers.insert(&number, &BTreeSet::new());
+            self.has_strangers = true;
+        }
+        Ok(number)
+    }
+
+    /// The hold to come, if an escrow that this one may be replacing has the ID.
+    pub(super) fn put_off(
+        &self,
+        this: Ref<Self>,
+        escrow: EscrowNo,
+        request: Request<'_>,
+    ) -> Option<Promise<Ref<Hold>>> {
+        let Request { id, leg, account, amount, witness, timeout_ms, legs, .. } = request;
+        let mut rivals = self.has_strangers.then(|| self.earlier_escrows_with(&Id::of(id), escrow))?;
+        let others = (!rivals.is_empty()).then(|| self.strangers.get(&escrow))??;
+        rivals.retain(|rival| !others.contains(rival));
+        let reserve = (!rivals.is_empty()).then_some(PutOff {
+            leg: (id.to_owned(), leg, account, amount),
+            witness,
+            escrow: (escrow, request.escrow?.to_owned()),
+            currency: request.currency.map(str::to_owned),
+            timeout_ms,
+            legs,
+            mandate: request.mandate.map(str::to_owned),
+            rivals,
+        })?;
+        Some(this.reserve_after_roll_call(reserve))
+    }
+}
