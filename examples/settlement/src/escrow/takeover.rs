@@ -6,7 +6,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow, Run,
+    Escrow, Label, Run,
     book::{EARLIER, Found},
 };
 
@@ -29,6 +29,8 @@ impl Escrow {
         }
         let Some(number) = this.update(|escrow| escrow.number_if_undecided(&run)) else { return Ok(None) };
         run.number = number;
+        let legs = this.read(|escrow| escrow.kept(number, &run.id).postings());
+        run.stale_at = legs.iter().any(|leg| matches!(leg.ledger, Label::Direct(_))).then(now);
         Ok(Some(match when {
             Some(when) => Restart::new("await_condition", (run, when, timeout_ms)),
             None => Restart::new("decide", (run, timeout_ms)),

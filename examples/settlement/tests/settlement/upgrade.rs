@@ -411,3 +411,25 @@ fn a_restored_ledger_does_not_reopen_for_an_escrow_of_the_last_version() {
     market.ledgers[0].reopen().wait().unwrap();
     market.commit("x", 5);
 }
+
+#[test]
+fn a_deal_with_direct_legs_that_is_taken_over_needs_every_ledgers_word_to_commit() {
+    for escrow in [OLD_ESCROW, LAST_ESCROW] {
+        let world = sandboxed();
+        let market = Market::direct(&world, escrow, LEDGER);
+        let backup = world.backup(market.banks[0]);
+        let keeper = world.deploy::<conditions::Conditions>(market.hub, "keeper", conditions::run, ());
+        market
+            .escrow
+            .settle(Settlement { when: Some(keeper.open().wait().unwrap().0), ..market.swap("x", 5) });
+        world.run();
+        market.upgrade(0);
+        world.run();
+        world.cut(market.hub, market.banks[0]);
+        world.restore(market.banks[0], &backup);
+        keeper.fulfil(Vec::new()).wait().unwrap();
+        world.advance(Duration::from_secs(70));
+        assert_eq!(market.escrow.status("x").wait().unwrap().unwrap().outcome, Outcome::Refunded);
+        assert_eq!(market.balances(), [1000, 1000]);
+    }
+}
