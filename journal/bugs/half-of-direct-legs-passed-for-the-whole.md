@@ -7,4 +7,3 @@
 - **Test:** `the_surviving_half_of_an_exchange_with_direct_legs_does_not_pass_for_the_whole` in
   examples/settlement/tests/settlement/repeats.rs.
 - **Cost:** One more call and answer for each leg of such a settlement. Pairs and tellers are as before.
-- **Left:** Nothing says how many legs an exchange had that a module of 0.4 took part in. A `known_issue_` test beside the other shows it.

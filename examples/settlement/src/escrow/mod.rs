@@ -81,6 +81,9 @@ pub struct Escrow {
     /// Its operator has said that it takes no other's place.
     #[serde(default, skip_serializing_if = "is_default")]
     is_vouched_for: bool,
+    /// No code before version 0.5 has settled under its name, so only a pair of legs was ever sent with no count.
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_always_counted: bool,
     #[serde(default)]
     counts: Counts,
     #[serde(default)]
@@ -133,6 +136,7 @@ impl Escrow {
             name,
             spare_name,
             is_vouched_for: false,
+            has_always_counted: born != 0,
             feed: Feed::default(),
             has_earlier: false,
             restores: Restores::default(),
@@ -188,7 +192,7 @@ impl Escrow {
         if self.name != name {
             let is_unused = !self.is_heir() && !self.is_vouched_for && self.numbers.iter().next().is_none();
             ensure!(is_unused, "this escrow is named `{}`; deploy another with the old name", self.name);
-            (self.name, self.spare_name) = (name, String::new());
+            (self.name, self.spare_name, self.has_always_counted) = (name, String::new(), false);
             (self.counts.born, self.restores.reconciled_in) = (0, 0);
         }
         self.set_restore_alarm();

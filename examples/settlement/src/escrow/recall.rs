@@ -29,6 +29,12 @@ pub(super) struct Findings {
     pub pruned: bool,
     /// Some could be another escrow's.
     pub unnamed: bool,
+    /// Some state how many there are.
+    pub is_counted: bool,
+    /// Some would, if the escrow had sent a count.
+    pub has_one_as_sent: bool,
+    /// Every ledger that was asked has answered, and is open. So none has a leg, or has lost one, that is not known.
+    pub is_complete: bool,
     /// A ledger has a leg of the ID that is none of these.
     pub has_others: bool,
     pub has_paid_others: bool,
@@ -140,6 +146,8 @@ impl Inquiry {
             found.may_have_lost |= candidates.iter().flatten().flatten().any(|answer| answer.is_closed);
             found.note(trace);
         }
+        found.is_complete =
+            answers.iter().all(|it| matches!(it, Some(Ok(Recalled { is_closed: false, .. }))));
         for other in unmatched.into_values().flatten() {
             found.has_others = true;
             found.has_paid_others |= !matches!(other.earlier, Earlier::Held(_));
@@ -178,6 +186,8 @@ impl Findings {
     fn note(&mut self, trace: Option<Trace>) {
         self.places.push(trace.map(|trace| trace.leg));
         self.unnamed |= trace.is_some_and(|trace| !trace.named);
+        self.is_counted |= trace.is_some_and(|trace| trace.legs.is_some());
+        self.has_one_as_sent |= trace.is_some_and(|trace| trace.named && trace.is_as_sent);
         match trace.map(|trace| trace.earlier) {
             None => {}
             Some(Earlier::Held(_)) => self.held += 1,

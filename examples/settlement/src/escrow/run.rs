@@ -41,6 +41,9 @@ pub(super) struct Sent {
     /// Unused, but a call of version 0.4 has it, and `cancel` must read that call's arguments.
     #[serde(default, skip_serializing_if = "is_default")]
     final_form: bool,
+    /// The call that told a direct leg's hold how many legs there are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    count: Option<Promise<()>>,
 }
 
 /// A leg's place, and the latest sending of the decision to it, or its reserve if that has yet to be answered.
@@ -150,10 +153,10 @@ impl Escrow {
             };
             // A direct leg's ledger may be of version 0.4, which refuses a count in a reserve, and may refuse this
             // harmlessly. No part of a pair can pass for a settlement, so a pair needs none.
-            if matches!(route.label, Label::Direct(_)) && count > 2 {
-                send::<()>(hold.pipeline().cast(), "count", due_ms, (count,))?;
-            }
-            sent.push(Sent { ledger: route.ledger, hold, final_form: false });
+            let count = (matches!(route.label, Label::Direct(_)) && count > 2)
+                .then(|| send(hold.pipeline().cast(), "count", due_ms, (count,)))
+                .transpose()?;
+            sent.push(Sent { ledger: route.ledger, hold, final_form: false, count });
         }
         Ok(Ok((number, sent)))
     }
@@ -169,7 +172,10 @@ impl Run {
     pub async fn decide(self, this: Ref<Escrow>, timeout_ms: u64, checked: Option<u64>) -> Result<Status> {
         let due = Moment::now() + Duration::from_millis(timeout_ms);
         let reason = match timeout_at(due, try_join_all(&self.holds())).await {
-            Ok(Ok(_)) => return self.commit(this, due, checked).await,
+            Ok(Ok(_)) => match self.lost_count(due).await {
+                None => return self.commit(this, due, checked).await,
+                Some(reason) => reason,
+            },
             Ok(Err((leg, error))) if is_closed(&error) => {
                 return self.withdraw(this, format!("leg {leg}: {error}"), due).await;
             }
@@ -177,6 +183,22 @@ impl Run {
             _ => "timed out".to_owned(),
         };
         self.refund(this, reason).await
+    }
+
+    /// A line that lacked its count would pass for one of a pair. A ledger of version 0.4 owns up to keeping none.
+    async fn lost_count(&self, due: Moment) -> Option<String> {
+        let counts: Vec<_> = self.legs.iter().filter_map(|leg| leg.count).collect();
+        if counts.is_empty() {
+            return None;
+        }
+        let Ok(answers) = timeout_at(due, join_all(&counts)).await else {
+            return Some("timed out".to_owned());
+        };
+        let mut errors =
+            answers.into_iter().enumerate().filter_map(|(leg, answer)| Some((leg, answer.err()?)));
+        errors
+            .find(|(_, error)| error.code() != Some(Code::NoSuchMethod))
+            .map(|(leg, error)| format!("leg {leg}: {error}"))
     }
 
     /// A ledger that is closed is no reason to use up the ID. That is freed once no ledger has anything of it.

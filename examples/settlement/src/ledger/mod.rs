@@ -90,6 +90,9 @@ pub struct Ledger {
     unreviewed: Option<u64>,
     #[serde(default, skip_serializing_if = "is_default")]
     has_strangers: bool,
+    /// It never ran code before version 0.5, which kept no count of legs.
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_always_counted: bool,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -152,7 +155,7 @@ impl Ledger {
     pub fn create(currency: Option<String>) -> Ref<Self> {
         let open_in = if vatkeep_sdk::kernel_may_have_lost_state() { 0 } else { incarnation() };
         let counts = Counts { salt: random() | 1, open_in, ..Counts::default() };
-        let ledger = Self { counts, currency, ..Self::default() };
+        let ledger = Self { counts, currency, has_always_counted: true, ..Self::default() };
         ledger.set_closure_alarm();
         Ref::new(ledger)
     }

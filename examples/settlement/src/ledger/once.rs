@@ -68,6 +68,8 @@ pub struct Trace {
     pub terms: Option<(u64, i64)>,
     /// How many legs its settlement has, if that is known.
     pub legs: Option<u32>,
+    /// It would have `legs` if its escrow had sent them.
+    pub is_as_sent: bool,
     /// Otherwise it could be any escrow's.
     pub named: bool,
 }
@@ -109,16 +111,18 @@ impl Ledger {
     /// What a mark stands for. It has an account and amount unless they were pruned.
     fn follow(&self, leg: u32, mark: Mark) -> Trace {
         let number = mark.unsigned_abs();
+        let mut is_as_sent = self.has_always_counted;
         let (earlier, terms, legs) = if mark < 0 {
             let hold = self.holds.get(&number).expect("a hold's mark goes with it");
             (Earlier::Held(number), Some((hold.account, hold.amount)), hold.legs)
         } else if let Some(change) = self.statement.get(&number) {
+            is_as_sent &= change.note.is_none();
             (Earlier::Applied(number), Some((change.account, change.amount)), change.legs)
         } else {
             let terms = self.unnamed_terms.get(&number);
             (if terms.is_some() { Earlier::Applied(number) } else { Earlier::Pruned(number) }, terms, None)
         };
-        Trace { leg, earlier, terms, legs, named: false }
+        Trace { leg, earlier, terms, legs, is_as_sent, named: false }
     }
 
     fn compare(&self, mark: Mark, terms: (u64, i64)) -> Match {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vatkeep_sdk::abi::{Delivery, End, Host};
 use vatkeep_testkit::admin::Command;
 
 use super::*;
@@ -179,12 +180,50 @@ fn the_surviving_half_of_an_exchange_with_direct_legs_does_not_pass_for_the_whol
     assert_eq!(lines.map(|line| line.legs).collect::<Vec<_>>(), [Some(4); 2]);
 }
 
-/// Nothing that is left says how many legs it had.
 #[test]
-#[should_panic = "the half passed for the whole"]
-fn known_issue_the_surviving_half_of_an_exchange_that_0_4_settled_passes_for_the_whole() {
-    let world = sandboxed();
-    let market = Market::direct(&world, upgrade::LAST_ESCROW, vatkeep_vats::LEDGER);
-    let upgrade = || world.upgrade(market.hub, "escrow", vatkeep_vats::ESCROW, ()).unwrap();
-    assert!(repeat_the_surviving_half(&market, upgrade).is_err(), "the half passed for the whole");
+fn nor_does_it_if_a_module_of_0_4_took_part_and_so_nothing_says_how_many_legs_it_had() {
+    use upgrade::{LAST_ESCROW, LAST_LEDGER};
+    use vatkeep_vats::{ESCROW, LEDGER};
+    for (escrow, ledger) in [(LAST_ESCROW, LEDGER), (ESCROW, LAST_LEDGER)] {
+        let world = sandboxed();
+        let market = Market::direct(&world, escrow, ledger);
+        let refusal = repeat_the_surviving_half(&market, || (0..3).for_each(|part| market.upgrade(part)));
+        assert!(refusal.unwrap_err().message().contains("perhaps more"));
+        assert_eq!(market.outcome("x"), None);
+    }
+}
+
+#[test]
+fn a_pair_that_only_this_version_settled_is_known_to_be_whole_while_another_ledger_is_closed() {
+    let world = World::new();
+    let market = Market::direct(&world, escrow::run, ledger::run);
+    let backups = [market.hub, market.banks[1]].map(|kernel| (kernel, world.backup(kernel)));
+    let pay = || {
+        let mandate = market.ledgers[0].mandate("direct", any_terms()).wait().unwrap();
+        let legs = vec![Leg::new(mandate, 1, -5), Leg::new(mandate, 2, 5)];
+        assert_eq!(
+            market.escrow.settle(Settlement::new("x", legs)).wait().unwrap().outcome,
+            Outcome::Committed
+        );
+    };
+    pay();
+    backups.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
+    market.connect(market.escrow);
+    pay();
+    assert_eq!(market.balances()[0], OPENING - 5);
+}
+
+#[test]
+fn an_exchange_whose_count_fails_at_a_ledger_does_not_commit() {
+    let world = World::new();
+    let deaf = |delivery: Delivery<'_>, host: &mut dyn Host| match delivery {
+        Delivery::Call { method: "count", .. } => End::OutOfMemory,
+        delivery => ledger::run(delivery, host),
+    };
+    let market = Market::direct(&world, escrow::run, deaf);
+    let legs =
+        market.tellers.into_iter().flat_map(|teller| [Leg::new(teller, 1, -5), Leg::new(teller, 2, 5)]);
+    let status = market.escrow.settle(Settlement::new("x", legs.collect())).wait().unwrap();
+    assert_eq!(status.outcome, Outcome::Refunded);
+    market.assert_nothing_frozen();
 }

@@ -20,7 +20,7 @@ impl<'w> Market<'w> {
     }
 
     /// The escrow is part 0, and the ledgers are 1 and 2.
-    fn upgrade(&self, part: usize) {
+    pub fn upgrade(&self, part: usize) {
         match part {
             0 => self.world.upgrade(self.hub, "escrow", ESCROW, ()),
             _ => self.world.upgrade(self.banks[part - 1], "ledger", LEDGER, ()),
