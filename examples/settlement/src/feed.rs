@@ -182,7 +182,9 @@ impl Feed {
         let Place { number, at, branches } = match *cursor {
             Cursor::Text(ref text) => Place::parse(text).ok_or("this cursor is not the `next` of a page")?,
             Cursor::Number(number) => {
-                ensure!(number == 0 || own.len() == 1 && number <= self.tip.last, "{UNKNOWN}");
+                // A history that wrote no row before its backup has left no branch.
+                let is_only_history = own.len() == 1 && !vatkeep_sdk::kernel_may_have_lost_state();
+                ensure!(number == 0 || is_only_history && number <= self.tip.last, "{UNKNOWN}");
                 return Ok(number);
             }
         };

@@ -229,3 +229,20 @@ fn a_cursor_is_refused_after_a_rollback_though_its_row_was_pruned_or_a_restore_f
         assert!(refusal.message().contains("where the two part is unknown"), "{refusal}");
     }
 }
+
+#[test]
+fn a_number_is_refused_after_a_restore_to_before_the_first_row() {
+    let world = World::new();
+    let mut market = Market::native(&world);
+    market.escrow = world.deploy::<Escrow>(market.hub, "second", escrow::run, ());
+    let backup = world.backup(market.hub);
+    let mut settle_and_follow = |ids: [&str; 2]| {
+        market.tellers = market.connect(market.escrow);
+        _ = ids.map(|id| market.settle(id, 1).wait().unwrap());
+        let page = market.escrow.outcomes(Some(Cursor::Number(1)), None, None).wait();
+        world.restore(market.hub, &backup);
+        page
+    };
+    assert_eq!(settle_and_follow(["a", "b"]).unwrap().rows.len(), 1);
+    assert!(settle_and_follow(["c", "d"]).unwrap_err().message().contains("history that was lost"));
+}
